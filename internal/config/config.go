@@ -1,0 +1,35 @@
+// Package config defines the cluster configuration file that every node reads.
+package config
+
+// FormatVersion is the value of Cluster.Version that this release reads and writes.
+const FormatVersion = 1
+
+// Cluster is the JSON configuration file. The order of Regions and of Nodes assigns the home and
+// node IDs that are stored on disk, so neither may change once the cluster has data.
+type Cluster struct {
+	Version int      `json:"version"`
+	Regions []string `json:"regions"`
+	// PartitionsPerHome is the number of log partitions of each home. 0 means 1.
+	PartitionsPerHome int `json:"partitions_per_home,omitempty"`
+	// DisableCompression makes nodes write their files uncompressed, so that grep can search them.
+	DisableCompression bool `json:"disable_compression,omitempty"`
+	// CheckpointIntervalMS is the time between checkpoints. 0 means the default.
+	CheckpointIntervalMS int `json:"checkpoint_interval_ms,omitempty"`
+	// CacheMiB is the size of each node's row and block caches together. 0 means the default.
+	CacheMiB int    `json:"cache_mib,omitempty"`
+	Nodes    []Node `json:"nodes"`
+}
+
+// Node describes one node. Addresses are host:port.
+type Node struct {
+	Name   string `json:"name"`
+	Region string `json:"region"`
+	Zone   string `json:"zone"`
+	// PeerAddress is the address that other nodes dial.
+	PeerAddress string `json:"peer_address"`
+	// PeerListenAddress is the address that the node binds, if it differs from PeerAddress.
+	PeerListenAddress string `json:"peer_listen_address,omitempty"`
+	SQLAddress        string `json:"sql_address"`
+	HTTPAddress       string `json:"http_address"`
+	DataDirectory     string `json:"data_dir"`
+}

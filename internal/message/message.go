@@ -1,0 +1,50 @@
+// Package message defines the envelope that nodes exchange. Delivery is best-effort: a message may
+// be lost, delayed, reordered or duplicated, and every protocol tolerates that.
+package message
+
+import "github.com/domicile-db/domicile/internal/txn"
+
+// Kind selects the handler and the payload format. The numbers are part of the wire format.
+type Kind uint8
+
+// Kinds that a node's log server handles.
+const (
+	Raft             Kind = 1
+	Submit           Kind = 2
+	Certify          Kind = 3
+	Subscribe        Kind = 4
+	MirrorBatches    Kind = 5
+	Progress         Kind = 6
+	ReadIndexRequest Kind = 7
+	ClockProbe       Kind = 8
+	EraSchedule      Kind = 9
+)
+
+// Kinds that a node's executor handles.
+const (
+	SliceBatches   Kind = 64
+	Inputs         Kind = 65
+	InputsRequest  Kind = 66
+	Outcome        Kind = 67
+	ShardStatus    Kind = 68
+	ReadRequest    Kind = 69
+	ReadReply      Kind = 70
+	ReadIndexReply Kind = 71
+	ClockReply     Kind = 72
+)
+
+// IsForLogServer reports whether the log server, rather than the executor, handles k.
+func (k Kind) IsForLogServer() bool { return k < SliceBatches }
+
+// Message is one datagram. Its slices are immutable once sent, and the receiver may retain them.
+type Message struct {
+	From, To txn.NodeID
+	Kind     Kind
+	Public   []byte
+	// Personal is the only part that may hold personal values. The transport refuses to carry it
+	// between regions.
+	Personal []byte
+}
+
+// Sender queues a message without blocking. It sets From; To may be the sending node.
+type Sender func(Message)

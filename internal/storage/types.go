@@ -1,0 +1,44 @@
+// Package storage keeps a node's checkpoints: the newest version of each row, and the executor's
+// state that goes with them.
+package storage
+
+import (
+	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Version is a row as one transaction wrote it. Row is nil if the row is absent.
+type Version struct {
+	Position txn.Position
+	Row      row.Row
+	// Personal holds the values of Row's references. It is nil outside the row's home.
+	Personal personal.Values
+}
+
+// KeyVersion is a Version with its key.
+type KeyVersion struct {
+	Key txn.Key
+	Version
+}
+
+// Checkpoint is everything that changed since the previous one. It is stored atomically.
+type Checkpoint struct {
+	// Rows has distinct keys in any order.
+	Rows []KeyVersion
+	// State replaces the previous checkpoint's. It is opaque and holds no personal value.
+	State []byte
+	// PersonalState is the opaque part of the state that holds personal values.
+	PersonalState []byte
+}
+
+// Reader reads checkpointed rows. Results are immutable and may be retained. While a checkpoint is
+// being written, what it returns for that checkpoint's keys is unspecified. A node cannot continue
+// after a read error, because it would diverge from the other replicas.
+type Reader interface {
+	// Get returns the version at key, with its personal values, or the zero Version.
+	Get(key txn.Key) (Version, error)
+	// Scan calls visit for the rows in span, in key order or its reverse, until visit returns false.
+	// It sets Version.Personal only if withPersonal is true.
+	Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error
+}

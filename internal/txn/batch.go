@@ -1,0 +1,84 @@
+package txn
+
+import (
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/codec"
+)
+
+// batchVersion is the format version of batches and of the records in them.
+const batchVersion = 1
+
+// Certificate states that a member of View other than the home has durably mirrored a stream
+// through Seal.
+type Certificate struct {
+	View ViewNumber
+	Seal Seal
+}
+
+// Encode appends c.
+func (c Certificate) Encode(w *codec.Writer) {
+	w.PutUint(uint64(c.View))
+	c.Seal.Encode(w)
+}
+
+// DecodeCertificate consumes a Certificate.
+func DecodeCertificate(r *codec.Reader) Certificate {
+	return Certificate{View: ViewNumber(r.GetUint()), Seal: DecodeSeal(r)}
+}
+
+// Entry is an encoded record and its index in the whole batch.
+type Entry struct {
+	Index  uint32
+	Record []byte
+}
+
+// Batch is the public section of one log entry of a stream. A slice of a batch is a Batch with a
+// subset of the entries.
+type Batch struct {
+	// Sequence numbers the batches of a stream from 1, without gaps.
+	Sequence uint64
+	// Seal is strictly above the previous batch's. In the global log it is the era that the batch
+	// opens and the time at which that era starts.
+	Seal Seal
+	// PreviousHash is the hash of the previous batch's encoding.
+	PreviousHash uint64
+	// Leader is the node that sealed the batch. Gateways submit to the newest batch's Leader.
+	Leader NodeID
+	// MirroredSequence is the highest batch that every region is known to store durably.
+	MirroredSequence uint64
+	// Certificates holds the highest certificate of each view that the leader has received.
+	Certificates []Certificate
+	Entries      []Entry
+}
+
+// Encode appends b.
+func (b *Batch) Encode(w *codec.Writer) {
+	w.PutByte(batchVersion)
+	w.PutUint(b.Sequence)
+	b.Seal.Encode(w)
+	w.PutFixed64(b.PreviousHash)
+	w.PutUint(uint64(b.Leader))
+	w.PutUint(b.MirroredSequence)
+	codec.PutList(w, b.Certificates, Certificate.Encode)
+	codec.PutList(w, b.Entries, func(entry Entry, w *codec.Writer) {
+		w.PutUint(uint64(entry.Index))
+		w.PutBytes(entry.Record)
+	})
+}
+
+// DecodeBatch decodes a batch. The result aliases data.
+func DecodeBatch(data []byte) (Batch, error) {
+	r := codec.NewReader(data)
+	if version := r.GetByte(); version != batchVersion {
+		return Batch{}, fmt.Errorf("batch format version %d, expected %d: %w", version, batchVersion, codec.ErrCorrupt)
+	}
+	batch := Batch{
+		Sequence: r.GetUint(), Seal: DecodeSeal(&r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()),
+		MirroredSequence: r.GetUint(), Certificates: codec.GetList(&r, DecodeCertificate),
+		Entries: codec.GetList(&r, func(r *codec.Reader) Entry {
+			return Entry{Index: uint32(r.GetUint()), Record: r.GetBytes()}
+		}),
+	}
+	return batch, r.Finish()
+}

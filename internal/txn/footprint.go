@@ -1,0 +1,128 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/codec"
+)
+
+// Mode says what a transaction may do with a key or span.
+type Mode uint8
+
+const (
+	// Read permits reading.
+	Read Mode = iota
+	// Add permits only bounded adds within KeyAccess.Bounds. It does not apply to spans.
+	Add
+	// Write permits reading, writing, deleting and unbounded adds.
+	Write
+)
+
+// AddBound limits the total that a transaction adds to one integer field: Min <= 0 <= Max.
+type AddBound struct {
+	Field    int
+	Min, Max int64
+}
+
+// KeyAccess declares access to one key.
+type KeyAccess struct {
+	Key    Key
+	Mode   Mode
+	Bounds []AddBound
+}
+
+// SpanAccess declares access to every key in a span, absent ones included.
+type SpanAccess struct {
+	Span
+	Mode Mode
+}
+
+// Footprint is everything that a transaction may touch outside the Global home. Keys is sorted and
+// has no duplicates. Spans is sorted and disjoint, and no key with mode Add lies in a span.
+type Footprint struct {
+	Keys  []KeyAccess
+	Spans []SpanAccess
+}
+
+// FindKey returns the index of key in f.Keys.
+func (f *Footprint) FindKey(key Key) (int, bool) {
+	return slices.BinarySearchFunc(f.Keys, key, func(access KeyAccess, key Key) int {
+		return bytes.Compare(access.Key, key)
+	})
+}
+
+// FindSpan returns the index of the span in f.Spans that contains key.
+func (f *Footprint) FindSpan(key Key) (int, bool) {
+	return slices.BinarySearchFunc(f.Spans, key, func(access SpanAccess, key Key) int {
+		if access.Contains(key) {
+			return 0
+		}
+		return bytes.Compare(access.Start, key)
+	})
+}
+
+// CollectHomes returns the homes that f touches.
+func (f *Footprint) CollectHomes() HomeSet {
+	var homes HomeSet
+	for _, access := range f.Keys {
+		homes = homes.With(access.Key.Home())
+	}
+	for _, access := range f.Spans {
+		homes = homes.With(access.Start.Home())
+	}
+	return homes
+}
+
+// CollectBuckets returns the sorted buckets that f touches, or nil if it touches all of them.
+func (f *Footprint) CollectBuckets() []Bucket {
+	buckets := make([]Bucket, 0, len(f.Keys)+len(f.Spans))
+	for _, access := range f.Keys {
+		buckets = append(buckets, access.Key.Bucket())
+	}
+	for _, access := range f.Spans {
+		bucket, isSingle := access.Bucket()
+		if !isSingle {
+			return nil
+		}
+		buckets = append(buckets, bucket)
+	}
+	slices.Sort(buckets)
+	return slices.Compact(buckets)
+}
+
+// Encode appends f.
+func (f *Footprint) Encode(w *codec.Writer) {
+	codec.PutList(w, f.Keys, func(access KeyAccess, w *codec.Writer) {
+		w.PutBytes(access.Key)
+		w.PutByte(byte(access.Mode))
+		if access.Mode == Add {
+			codec.PutList(w, access.Bounds, func(bound AddBound, w *codec.Writer) {
+				w.PutUint(uint64(bound.Field))
+				w.PutInt(bound.Min)
+				w.PutInt(bound.Max)
+			})
+		}
+	})
+	codec.PutList(w, f.Spans, func(access SpanAccess, w *codec.Writer) {
+		access.Encode(w)
+		w.PutByte(byte(access.Mode))
+	})
+}
+
+// DecodeFootprint consumes a Footprint.
+func DecodeFootprint(r *codec.Reader) Footprint {
+	keys := codec.GetList(r, func(r *codec.Reader) KeyAccess {
+		access := KeyAccess{Key: DecodeKey(r), Mode: Mode(r.GetByte())}
+		if access.Mode == Add {
+			access.Bounds = codec.GetList(r, func(r *codec.Reader) AddBound {
+				return AddBound{Field: int(r.GetUint()), Min: r.GetInt(), Max: r.GetInt()}
+			})
+		}
+		return access
+	})
+	spans := codec.GetList(r, func(r *codec.Reader) SpanAccess {
+		return SpanAccess{Span: DecodeSpan(r), Mode: Mode(r.GetByte())}
+	})
+	return Footprint{Keys: keys, Spans: spans}
+}

@@ -1,0 +1,111 @@
+package txn
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/codec"
+)
+
+// ID identifies one attempt of a transaction. Serial starts at a random value on each boot of Origin.
+type ID struct {
+	Origin NodeID
+	Serial uint64
+}
+
+// SelectPartition returns the log partition that takes the record in a home with partitionCount.
+func (id ID) SelectPartition(partitionCount int) uint8 {
+	return uint8(id.Serial % uint64(partitionCount))
+}
+
+func (id ID) String() string { return fmt.Sprintf("%04x%016x", uint16(id.Origin), id.Serial) }
+
+// Encode appends id.
+func (id ID) Encode(w *codec.Writer) {
+	w.PutUint(uint64(id.Origin))
+	w.PutFixed64(id.Serial)
+}
+
+// DecodeID consumes an ID.
+func DecodeID(r *codec.Reader) ID { return ID{Origin: NodeID(r.GetUint()), Serial: r.GetFixed64()} }
+
+// MaxRecordLifetime bounds how far a record's expiry may lie ahead of the seal that accepts it, and
+// therefore how long a partition remembers IDs.
+const MaxRecordLifetime = 10 * time.Second
+
+// Header is the part of a record that logs read. The rest is opaque to them.
+type Header struct {
+	ID ID
+	// Expiry is the highest seal time at which a partition accepts the record.
+	Expiry Time
+	// Homes is the homes of the footprint, or only Global for a global transaction.
+	Homes HomeSet
+	// View is 0 unless the record is cross-border.
+	View ViewNumber
+	// Position is the reserved position of a cross-border record. For any other record it is the
+	// session token, which the assigned position must exceed.
+	Position Position
+	// Buckets is Footprint.CollectBuckets: nil stands for all buckets.
+	Buckets []Bucket
+}
+
+// IsCrossBorder reports whether the record has a reserved position and follows the commit rule.
+func (h *Header) IsCrossBorder() bool { return h.View != 0 }
+
+// Record is the public section of one transaction attempt.
+type Record struct {
+	Header
+	Footprint Footprint
+	// ReferenceOwner is the Owner of the references that the transaction creates. It is the same in
+	// all attempts.
+	ReferenceOwner ID
+	// PersonalSlots lists, in ascending order, the references whose values the personal section holds.
+	PersonalSlots []uint32
+	// ReturnsPersonal asks that the result carry the personal values that the transaction read.
+	ReturnsPersonal bool
+	// Program is the statements and their arguments, in the SQL engine's encoding.
+	Program []byte
+}
+
+// Encode returns the encoding of record.
+func (record *Record) Encode() []byte {
+	w := make(codec.Writer, 0, 96+len(record.Program)+24*len(record.Footprint.Keys))
+	record.ID.Encode(&w)
+	w.PutInt(int64(record.Expiry))
+	w.PutUint(uint64(record.Homes))
+	w.PutUint(uint64(record.View))
+	record.Position.Encode(&w)
+	codec.PutList(&w, record.Buckets, func(bucket Bucket, w *codec.Writer) { w.PutUint(uint64(bucket)) })
+	record.Footprint.Encode(&w)
+	codec.PutList(&w, record.PersonalSlots, func(slot uint32, w *codec.Writer) { w.PutUint(uint64(slot)) })
+	record.ReferenceOwner.Encode(&w)
+	w.PutBool(record.ReturnsPersonal)
+	w.PutBytes(record.Program)
+	return w
+}
+
+func decodeHeader(r *codec.Reader) Header {
+	return Header{
+		ID: DecodeID(r), Expiry: Time(r.GetInt()), Homes: HomeSet(r.GetUint()), View: ViewNumber(r.GetUint()),
+		Position: DecodePosition(r),
+		Buckets:  codec.GetList(r, func(r *codec.Reader) Bucket { return Bucket(r.GetUint() % BucketCount) }),
+	}
+}
+
+// DecodeHeader decodes only the header of an encoded record.
+func DecodeHeader(data []byte) (Header, error) {
+	r := codec.NewReader(data)
+	header := decodeHeader(&r)
+	return header, r.Err()
+}
+
+// DecodeRecord decodes a record. The result aliases data.
+func DecodeRecord(data []byte) (Record, error) {
+	r := codec.NewReader(data)
+	record := Record{
+		Header: decodeHeader(&r), Footprint: DecodeFootprint(&r),
+		PersonalSlots:  codec.GetList(&r, func(r *codec.Reader) uint32 { return uint32(r.GetUint()) }),
+		ReferenceOwner: DecodeID(&r), ReturnsPersonal: r.GetBool(), Program: r.GetBytes(),
+	}
+	return record, r.Finish()
+}
