@@ -1,0 +1,232 @@
+package parser
+
+import (
+	"cmp"
+	"math"
+	"math/big"
+	"slices"
+	"strconv"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// LiteralType is the type that PostgreSQL gives a literal.
+type LiteralType uint8
+
+// A string literal has no type until its context gives it one.
+const (
+	UnknownLiteral LiteralType = iota
+	Int4Literal
+	Int8Literal
+	NumericLiteral
+)
+
+// Literal is a constant of the client's text, in the text input format of its type.
+type Literal struct {
+	Type LiteralType
+	Text string
+}
+
+// String keeps a literal, which may be personal, out of logs.
+func (Literal) String() string { return "<literal>" }
+
+// lifter collects the constants of one statement that become parameters.
+type lifter struct {
+	constants      []*pg_query.A_Const
+	parameterCount int
+	// syntactic holds the constants that select a column or a field, and so are not values.
+	syntactic map[*pg_query.A_Const]bool
+	// parents is a union-find forest over the locations of constants that share a parameter.
+	parents map[int32]int32
+}
+
+// liftLiterals sets the Text, ParameterCount and Literals of statement.
+func liftLiterals(statement *Statement, text string, tokens []token) error {
+	l := lifter{syntactic: map[*pg_query.A_Const]bool{}, parents: map[int32]int32{}}
+	Walk(statement.Node, l.visitMessage)
+	if l.parameterCount > MaxParameterCount {
+		return sqlerr.New(sqlerr.UndefinedParameter, "parameter numbers must be from 1 to %d", MaxParameterCount)
+	}
+	statement.ParameterCount = l.parameterCount
+	slices.SortFunc(l.constants, func(a, b *pg_query.A_Const) int { return cmp.Compare(a.Location, b.Location) })
+	replacements := make([]string, len(tokens))
+	parameters := map[int32]string{}
+	for _, constant := range l.constants {
+		if constant.GetBsval() != nil {
+			return sqlerr.NewUnsupported("a bit string literal")
+		}
+		index, isLiteral := claimTokens(tokens, replacements, constant.Location)
+		if !isLiteral {
+			continue
+		}
+		root := l.findRoot(constant.Location)
+		if parameters[root] == "" {
+			statement.Literals = append(statement.Literals, convertConstant(constant))
+			parameters[root] = "$" + strconv.Itoa(l.parameterCount+len(statement.Literals))
+		}
+		replacements[index] = parameters[root]
+	}
+	statement.Text = renderTokens(text, tokens, replacements)
+	return nil
+}
+
+// claimTokens returns the index of the literal token of the constant at location, and omits its other
+// tokens: the signs that the parser folded into it, and a UESCAPE clause. It returns false for a
+// constant that the parser made from a keyword.
+func claimTokens(tokens []token, replacements []string, location int32) (int, bool) {
+	first, isFound := slices.BinarySearchFunc(tokens, location, func(t token, location int32) int {
+		return cmp.Compare(t.start, location)
+	})
+	if !isFound {
+		return 0, false
+	}
+	index := first
+	for index < len(tokens)-1 && (tokens[index].kind == '-' || index > first && tokens[index].kind == '(') {
+		index++
+	}
+	switch tokens[index].kind {
+	case pg_query.Token_ICONST, pg_query.Token_FCONST, pg_query.Token_SCONST:
+	case pg_query.Token_USCONST:
+		if index+2 < len(tokens) && tokens[index+1].kind == pg_query.Token_UESCAPE {
+			replacements[index+1], replacements[index+2] = omittedToken, omittedToken
+		}
+	default:
+		return 0, false
+	}
+	for i := first; i < index; i++ {
+		if tokens[i].kind == '-' {
+			replacements[i] = omittedToken
+		}
+	}
+	return index, true
+}
+
+func convertConstant(constant *pg_query.A_Const) Literal {
+	if integer := constant.GetIval(); integer != nil {
+		return Literal{Type: Int4Literal, Text: strconv.Itoa(int(integer.Ival))}
+	}
+	if constant.GetFval() == nil {
+		return Literal{Type: UnknownLiteral, Text: constant.GetSval().GetSval()}
+	}
+	text := strings.ReplaceAll(constant.GetFval().Fval, "_", "")
+	if strings.ContainsAny(text, "xXoObB") {
+		if integer, isValid := new(big.Int).SetString(text, 0); isValid {
+			text = integer.String()
+		}
+	}
+	switch integer, err := strconv.ParseInt(text, 10, 64); {
+	case err != nil:
+		return Literal{Type: NumericLiteral, Text: text}
+	case integer >= math.MinInt32 && integer <= math.MaxInt32:
+		return Literal{Type: Int4Literal, Text: text}
+	default:
+		return Literal{Type: Int8Literal, Text: text}
+	}
+}
+
+func (l *lifter) visitMessage(message proto.Message) bool {
+	switch node := message.(type) {
+	case *pg_query.TypeName:
+		return false
+	case *pg_query.ParamRef:
+		if l.parameterCount = max(l.parameterCount, int(node.Number)); node.Number < 1 {
+			l.parameterCount = math.MaxInt
+		}
+	case *pg_query.A_Const:
+		if !node.Isnull && node.GetBoolval() == nil && !l.syntactic[node] {
+			l.constants = append(l.constants, node)
+		}
+		return false
+	case *pg_query.FuncCall:
+		name := node.Funcname[len(node.Funcname)-1].GetString_().GetSval()
+		if name == "extract" && node.Funcformat == pg_query.CoercionForm_COERCE_SQL_SYNTAX {
+			l.syntactic[node.Args[0].GetAConst()] = true
+		}
+	case *pg_query.SelectStmt:
+		for _, item := range slices.Concat(node.GroupClause, node.DistinctClause, node.SortClause) {
+			if sortBy := item.GetSortBy(); sortBy != nil {
+				item = sortBy.Node
+			}
+			l.syntactic[item.GetAConst()] = true
+		}
+		l.shareParameters(node)
+	}
+	return true
+}
+
+// shareParameters gives one parameter to the corresponding constants of expressions that the planner
+// must recognize as equal. No others share one, since that would publish their equality.
+func (l *lifter) shareParameters(query *pg_query.SelectStmt) {
+	keys := slices.DeleteFunc(collectKeyExpressions(query), func(key *pg_query.Node) bool {
+		return key.GetAConst() != nil || !containsConstant(key)
+	})
+	if len(keys) == 0 {
+		return
+	}
+	var pairs []constantPair
+	matchKeys := func(message proto.Message) bool {
+		if node, isNode := message.(*pg_query.Node); isNode {
+			for _, key := range keys {
+				if pairs = pairs[:0]; matchTrees(key.ProtoReflect(), node.ProtoReflect(), &pairs) {
+					l.mergePairs(pairs)
+				}
+			}
+		}
+		return true
+	}
+	for _, clause := range slices.Concat(query.TargetList, query.SortClause, query.DistinctClause) {
+		Walk(clause, matchKeys)
+	}
+	Walk(query.HavingClause, matchKeys)
+}
+
+// collectKeyExpressions returns the expressions that query groups or deduplicates by.
+func collectKeyExpressions(query *pg_query.SelectStmt) []*pg_query.Node {
+	keys := slices.Concat(query.GroupClause, query.DistinctClause)
+	for _, item := range keys {
+		// Plain DISTINCT is a list of one empty node, and matters only together with ORDER BY.
+		isEveryTarget := item.Node == nil && len(query.SortClause) > 0
+		fields := item.GetColumnRef().GetFields()
+		for i, node := range query.TargetList {
+			target := node.GetResTarget()
+			if isEveryTarget || int(item.GetAConst().GetIval().GetIval()) == i+1 ||
+				len(fields) == 1 && target.Name != "" && fields[0].GetString_().GetSval() == target.Name {
+				keys = append(keys, target.Val)
+			}
+		}
+	}
+	return keys
+}
+
+func containsConstant(root *pg_query.Node) bool {
+	isFound := false
+	Walk(root, func(message proto.Message) bool {
+		_, isConstant := message.(*pg_query.A_Const)
+		isFound = isFound || isConstant
+		return !isFound
+	})
+	return isFound
+}
+
+func (l *lifter) mergePairs(pairs []constantPair) {
+	for _, pair := range pairs {
+		// A negative location marks a constant that the parser supplied, which has no token.
+		if a, b := l.findRoot(pair[0]), l.findRoot(pair[1]); a != b && a >= 0 && b >= 0 {
+			l.parents[max(a, b)] = min(a, b)
+		}
+	}
+}
+
+func (l *lifter) findRoot(location int32) int32 {
+	for {
+		parent, hasParent := l.parents[location]
+		if !hasParent {
+			return location
+		}
+		location = parent
+	}
+}

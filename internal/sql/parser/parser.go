@@ -1,0 +1,189 @@
+// Package parser adapts PostgreSQL's parser. It bounds the size and nesting of its input, classifies
+// statements, and rewrites queries into a canonical text that holds no literal and no comment, which
+// is the only form in which a query leaves the gateway.
+//
+// Errors quote the client's text, which may be personal: return them to the client and never log them.
+package parser
+
+import (
+	"errors"
+	"strings"
+	"unicode/utf8"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	cparser "github.com/pganalyze/pg_query_go/v6/parser"
+
+	"github.com/domicile-db/domicile/internal/sql/cache"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+const (
+	// MaxTextLength bounds the bytes of one query string.
+	MaxTextLength = 8 << 20
+	// MaxParameterCount is the highest parameter number that a client may use, as in PostgreSQL.
+	MaxParameterCount = 65535
+
+	cacheCapacity = 2 << 20
+	// cacheEntryOverhead is the cost of an entry beyond its text length.
+	cacheEntryOverhead = 128
+)
+
+// Statement is one parsed statement. It is immutable and may be shared between goroutines.
+type Statement struct {
+	Kind Kind
+	// Node is the tree of the client's text, literals included.
+	Node *pg_query.Node
+	// Text is the canonical text. It has no comments, and for the kinds Query and Explain each
+	// literal is replaced by a parameter.
+	Text string
+	// ParameterCount is the highest parameter number in the client's text.
+	ParameterCount int
+	// Literals[i] is the value of parameter ParameterCount+i+1 in Text.
+	Literals []Literal
+}
+
+// Only statements without literals are cached: a literal may be personal, and must not outlive an
+// erasure in a cache.
+var statementCache = cache.New[[]*Statement](cacheCapacity)
+
+// Parse returns the statements of text, none if it is empty. The caller must not modify the result.
+// It fails with 42601 for a syntax error, and with 54000 if text is too long or too deeply nested.
+func Parse(text string) ([]*Statement, error) {
+	if statements, isCached := statementCache.Get(text); isCached {
+		return statements, nil
+	}
+	tokens, trees, err := parseBounded(text)
+	if err != nil {
+		return nil, err
+	}
+	statements := make([]*Statement, len(trees))
+	isCacheable := true
+	for i, tree := range trees {
+		var own []token
+		own, tokens = splitTokens(tokens, tree)
+		if statements[i], err = buildStatement(text, own, tree.Stmt); err != nil {
+			return nil, err
+		}
+		isCacheable = isCacheable && len(statements[i].Literals) == 0 && statements[i].Kind != Other
+	}
+	if isCacheable {
+		statementCache.Put(strings.Clone(text), statements, len(text)+cacheEntryOverhead)
+	}
+	return statements, nil
+}
+
+// ParseTrees returns a new tree for each statement of text, with Parse's bounds but without lifting
+// literals. It is for text that is already public: canonical texts and the contents of the catalog.
+func ParseTrees(text string) ([]*pg_query.Node, error) {
+	_, trees, err := parseBounded(text)
+	if err != nil {
+		return nil, err
+	}
+	nodes := make([]*pg_query.Node, len(trees))
+	for i, tree := range trees {
+		nodes[i] = tree.Stmt
+	}
+	return nodes, nil
+}
+
+// ParseTree is ParseTrees for a text that must hold exactly one statement.
+func ParseTree(text string) (*pg_query.Node, error) {
+	nodes, err := ParseTrees(text)
+	if err != nil {
+		return nil, err
+	}
+	if len(nodes) != 1 {
+		return nil, sqlerr.New(sqlerr.SyntaxError, "expected one statement, found %d", len(nodes))
+	}
+	return nodes[0], nil
+}
+
+func parseBounded(text string) ([]token, []*pg_query.RawStmt, error) {
+	tokens, err := scanTokens(text)
+	if err != nil {
+		return nil, nil, err
+	}
+	if depth := estimateDepth(tokens); depth > MaxNestingDepth {
+		return nil, nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
+			"statement is nested %d levels deep, above the limit of %d", depth, MaxNestingDepth)
+	}
+	result, err := pg_query.Parse(text)
+	if err != nil {
+		return nil, nil, ConvertError(err)
+	}
+	return tokens, result.Stmts, nil
+}
+
+// token is a lexical token at text[start:end].
+type token struct {
+	kind       pg_query.Token
+	start, end int32
+}
+
+// scanTokens returns the tokens of text, without its comments.
+func scanTokens(text string) ([]token, error) {
+	if len(text) > MaxTextLength {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
+			"statement has %d bytes, above the limit of %d", len(text), MaxTextLength)
+	}
+	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+		return nil, newEncodingError()
+	}
+	result, err := pg_query.Scan(text)
+	if err != nil {
+		return nil, ConvertError(err)
+	}
+	tokens := make([]token, 0, len(result.Tokens))
+	for _, scanned := range result.Tokens {
+		if scanned.Token != pg_query.Token_SQL_COMMENT && scanned.Token != pg_query.Token_C_COMMENT {
+			tokens = append(tokens, token{kind: scanned.Token, start: scanned.Start, end: scanned.End})
+		}
+	}
+	return tokens, nil
+}
+
+// splitTokens returns the tokens of the statement tree, and those after it.
+func splitTokens(tokens []token, tree *pg_query.RawStmt) (own, rest []token) {
+	for len(tokens) > 0 && (tokens[0].start < tree.StmtLocation || tokens[0].kind == ';') {
+		tokens = tokens[1:]
+	}
+	count := 0
+	// A StmtLen of 0 means that the statement extends to the end of the text.
+	for count < len(tokens) && (tree.StmtLen == 0 || tokens[count].start < tree.StmtLocation+tree.StmtLen) {
+		count++
+	}
+	return tokens[:count], tokens[count:]
+}
+
+func buildStatement(text string, tokens []token, node *pg_query.Node) (*Statement, error) {
+	statement := &Statement{Kind: classifyNode(node), Node: node}
+	var err error
+	switch {
+	case node.GetDoStmt() != nil:
+		statement.Text, err = renderBlock(node.GetDoStmt())
+	case statement.Kind == Query || statement.Kind == Explain:
+		err = liftLiterals(statement, text, tokens)
+	default:
+		statement.Text = renderTokens(text, tokens, nil)
+	}
+	return statement, err
+}
+
+// ConvertError returns an error of the pg_query package as a *sqlerr.Error.
+func ConvertError(err error) error {
+	parseError, isParseError := errors.AsType[*cparser.Error](err)
+	if !isParseError {
+		return sqlerr.New(sqlerr.SyntaxError, "statement cannot be parsed: %v", err)
+	}
+	switch {
+	case strings.HasPrefix(parseError.Message, "invalid byte sequence"):
+		return newEncodingError()
+	case strings.HasPrefix(parseError.Message, "memory exhausted"):
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement is nested too deeply for the parser")
+	}
+	return &sqlerr.Error{Code: sqlerr.SyntaxError, Message: parseError.Message, Position: int32(parseError.Cursorpos)}
+}
+
+func newEncodingError() error {
+	return sqlerr.New(sqlerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+}
