@@ -1,0 +1,144 @@
+// Package catalog holds the definitions of tables, indexes and routines, and stores them as rows of
+// home txn.Global. A Catalog and everything that it returns are immutable and safe to share.
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// The schemas that hold user objects. Unqualified names refer to PublicSchema.
+const (
+	PublicSchema = "public"
+	GlobalSchema = "global"
+)
+
+// FirstRelationID is the ID of the first user relation. Lower IDs are reserved for system rows.
+const FirstRelationID txn.RelationID = 1024
+
+// Version identifies a state of the catalog, or the state in which an object last changed. It is a
+// change counter in the high 24 bits and a hash of all changes in the low 40. Versions thus increase,
+// and the catalog of a transaction that rolls back is not mistaken for the next committed one.
+// The empty catalog has version 0.
+type Version uint64
+
+const versionHashBits = 40
+
+type qualifiedName struct{ schema, name string }
+
+func qualifyName(schema, name string) qualifiedName {
+	return qualifiedName{cmp.Or(schema, PublicSchema), name}
+}
+
+func (n qualifiedName) compare(other qualifiedName) int {
+	return cmp.Or(cmp.Compare(n.schema, other.schema), cmp.Compare(n.name, other.name))
+}
+
+// Catalog is one state of all definitions.
+type Catalog struct {
+	Version Version
+
+	nextID   txn.RelationID
+	tables   map[txn.RelationID]*Table
+	routines map[qualifiedName]*Routine
+
+	// The remaining members derive from tables.
+	sortedTables []*Table
+	// relations maps the name of a table, an index or a primary key to its table, since all three
+	// share one namespace.
+	relations   map[qualifiedName]*Table
+	indexOwners map[txn.RelationID]*Table
+	children    map[txn.RelationID][]*Table
+}
+
+// NewEmpty returns the catalog of a new database.
+func NewEmpty() *Catalog {
+	return &Catalog{nextID: FirstRelationID, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+}
+
+func (c *Catalog) buildLookupMaps() {
+	c.sortedTables = slices.SortedFunc(maps.Values(c.tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
+	c.relations = map[qualifiedName]*Table{}
+	c.indexOwners = map[txn.RelationID]*Table{}
+	c.children = map[txn.RelationID][]*Table{}
+	for _, table := range c.sortedTables {
+		c.relations[qualifyName(table.Schema, table.Name)] = table
+		c.relations[qualifyName(table.Schema, table.PrimaryKeyName)] = table
+		for _, index := range table.Indexes {
+			c.relations[qualifyName(table.Schema, index.Name)] = table
+			c.indexOwners[index.ID] = table
+		}
+		for _, key := range table.ForeignKeys {
+			if !slices.Contains(c.children[key.Parent], table) {
+				c.children[key.Parent] = append(c.children[key.Parent], table)
+			}
+		}
+	}
+}
+
+// FindTable returns the named table, or nil. An empty schema means PublicSchema, here and below.
+func (c *Catalog) FindTable(schema, name string) *Table {
+	if table := c.FindRelationOwner(schema, name); table != nil && table.Name == name {
+		return table
+	}
+	return nil
+}
+
+// ResolveTable is FindTable, with PostgreSQL's 42P01 for a missing table.
+func (c *Catalog) ResolveTable(schema, name string) (*Table, error) {
+	if table := c.FindTable(schema, name); table != nil {
+		return table, nil
+	}
+	if schema != "" {
+		name = schema + "." + name
+	}
+	return nil, sqlerr.New(sqlerr.UndefinedTable, `relation "%s" does not exist`, name)
+}
+
+// FindRelationOwner returns the table that has the given name, or whose index or primary key has it.
+func (c *Catalog) FindRelationOwner(schema, name string) *Table {
+	return c.relations[qualifyName(schema, name)]
+}
+
+// GetTable returns the table with the given ID, or nil.
+func (c *Catalog) GetTable(id txn.RelationID) *Table { return c.tables[id] }
+
+// GetIndex returns the index with the given ID and its table, or nil for both.
+func (c *Catalog) GetIndex(id txn.RelationID) (*Table, *Index) {
+	table := c.indexOwners[id]
+	if table == nil {
+		return nil, nil
+	}
+	return table, table.FindIndex(id)
+}
+
+// ListTables returns all tables in creation order. The caller must not modify the list.
+func (c *Catalog) ListTables() []*Table { return c.sortedTables }
+
+// ListChildren returns the tables that have a foreign key to parent, in creation order. The caller
+// must not modify the list.
+func (c *Catalog) ListChildren(parent txn.RelationID) []*Table { return c.children[parent] }
+
+// IsDropped reports whether id belonged to a table or index that has been dropped. DDL cannot touch
+// homed rows, so the rows of such a relation remain until storage discards them.
+func (c *Catalog) IsDropped(id txn.RelationID) bool {
+	return id >= FirstRelationID && id < c.nextID && c.tables[id] == nil && c.indexOwners[id] == nil
+}
+
+// FindRoutine returns the named function or procedure, or nil.
+func (c *Catalog) FindRoutine(schema, name string) *Routine {
+	return c.routines[qualifyName(schema, name)]
+}
+
+// ListRoutines returns all routines, sorted by schema and name.
+func (c *Catalog) ListRoutines() []*Routine {
+	routines := make([]*Routine, 0, len(c.routines))
+	for _, name := range slices.SortedFunc(maps.Keys(c.routines), qualifiedName.compare) {
+		routines = append(routines, c.routines[name])
+	}
+	return routines
+}

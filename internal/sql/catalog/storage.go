@@ -1,0 +1,116 @@
+package catalog
+
+import (
+	"encoding/json"
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// RelationID is the reserved relation of home txn.Global that holds the catalog. Every row has the
+// fields (formatVersion, Version, JSON), under one of these keys:
+//
+//	(headerElement)                the catalog's version and next relation ID
+//	(tableElement, ID)             a Table
+//	(routineElement, schema, name) a Routine
+const RelationID txn.RelationID = 1
+
+const formatVersion = 1
+
+const (
+	headerElement = iota
+	tableElement
+	routineElement
+)
+
+type header struct {
+	NextID txn.RelationID
+}
+
+func newKey(element int64) txn.Key { return txn.NewKey(txn.Global, RelationID).AppendInt(element) }
+
+var headerKey = newKey(headerElement)
+
+func newTableKey(id txn.RelationID) txn.Key { return newKey(tableElement).AppendInt(int64(id)) }
+
+func newRoutineKey(name qualifiedName) txn.Key {
+	return newKey(routineElement).AppendString(name.schema).AppendString(name.name)
+}
+
+func encodeDefinition(definition any) []byte {
+	data, err := json.Marshal(definition)
+	if err != nil {
+		panic(fmt.Sprintf("catalog: encode %T: %v", definition, err))
+	}
+	return data
+}
+
+func encodeRow(version Version, definition []byte) row.Row {
+	return row.Row(nil).AppendInt(formatVersion).AppendInt(int64(version)).AppendString(string(definition))
+}
+
+// decodeRow returns the version in stored, and decodes its JSON into definition unless that is nil.
+func decodeRow(stored row.Row, definition any) (Version, error) {
+	var format, version, data row.Field
+	stored.DecodeNext(&format).DecodeNext(&version).DecodeNext(&data)
+	if format.Int != formatVersion {
+		return 0, sqlerr.New(sqlerr.DataCorrupted, "catalog row has format version %d, expected %d", format.Int, formatVersion)
+	}
+	if definition != nil {
+		if err := json.Unmarshal(data.Bytes, definition); err != nil {
+			return 0, sqlerr.New(sqlerr.DataCorrupted, "catalog row is malformed: %v", err)
+		}
+	}
+	return Version(version.Int), nil
+}
+
+func readHeader(store kv.Store, definition any) (Version, error) {
+	stored, err := store.Get(headerKey, 0)
+	if stored == nil || err != nil {
+		return 0, err
+	}
+	return decodeRow(stored, definition)
+}
+
+// ReadVersion returns the version of the catalog in store, with one Get.
+func ReadVersion(store kv.Store) (Version, error) { return readHeader(store, nil) }
+
+// Load reads the whole catalog from store, which must be a consistent snapshot of home txn.Global.
+func Load(store kv.Store) (*Catalog, error) {
+	c := NewEmpty()
+	state := header{NextID: c.nextID}
+	var err error
+	if c.Version, err = readHeader(store, &state); err != nil {
+		return nil, err
+	}
+	c.nextID = state.NextID
+	err = loadDefinitions(store, tableElement, func(table *Table, version Version) {
+		table.Version, c.tables[table.ID] = version, table
+	})
+	if err != nil {
+		return nil, err
+	}
+	err = loadDefinitions(store, routineElement, func(routine *Routine, version Version) {
+		routine.Version, c.routines[qualifyName(routine.Schema, routine.Name)] = version, routine
+	})
+	if err != nil {
+		return nil, err
+	}
+	c.buildLookupMaps()
+	return c, nil
+}
+
+func loadDefinitions[T any](store kv.Store, element int64, add func(*T, Version)) error {
+	return store.Scan(txn.NewPrefixSpan(newKey(element)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		definition := new(T)
+		version, err := decodeRow(stored, definition)
+		if err != nil {
+			return false, err
+		}
+		add(definition, version)
+		return true, nil
+	})
+}

@@ -1,0 +1,163 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// TableKind says how a table's rows find their home.
+type TableKind uint8
+
+const (
+	// HomedByColumn tables name each row's home in PrimaryKey[0], a column of type region.
+	HomedByColumn TableKind = iota
+	// HomedInRegion tables keep all rows in Table.Home, the region that created them.
+	HomedInRegion
+	// Global tables keep all rows in txn.Global.
+	Global
+)
+
+// Table defines a table. Columns are identified by ordinal: their index in Columns.
+type Table struct {
+	ID     txn.RelationID
+	Schema string
+	Name   string
+	// Version changes with the table, with its indexes, and with every table that references it
+	// directly or transitively, because deletes and erasures reach those tables.
+	Version Version `json:"-"`
+	Kind    TableKind
+	// Home owns all rows unless Kind is HomedByColumn.
+	Home    txn.Home
+	Columns []Column
+	// FieldCount is the number of row fields that have been assigned. Numbers are never reused.
+	FieldCount int
+	// PrimaryKey lists the key's ordinals, including the home column if there is one.
+	PrimaryKey     []int
+	PrimaryKeyName string
+	// Indexes lists the secondary indexes, building ones included, in creation order.
+	Indexes []*Index
+	// Checks is sorted by name, the order in which PostgreSQL evaluates them.
+	Checks      []Check
+	ForeignKeys []ForeignKey
+	// Subject is the table of the data subjects that own this table's rows. It may be ID itself.
+	Subject txn.RelationID
+}
+
+// Column defines a column.
+type Column struct {
+	Name      string
+	Type      value.Type
+	IsNotNull bool
+	// Default is a SQL expression, or "" for NULL.
+	Default string
+	// Field is the column's index in a stored row. It increases with the ordinal.
+	Field int
+}
+
+// Check is a CHECK constraint.
+type Check struct {
+	Name string
+	// Expression is SQL over the table's columns.
+	Expression string
+}
+
+// Index defines a secondary index.
+type Index struct {
+	ID   txn.RelationID
+	Name string
+	// Columns lists the indexed ordinals. Entries live in the home of their row, so the home column
+	// is never a key element, and a search that does not fix the home visits every home.
+	Columns  []int
+	IsUnique bool
+	// IsConstraint marks the index of a UNIQUE constraint, which DROP INDEX refuses to drop.
+	IsConstraint bool
+	// IsBuilding marks an index that writers maintain but that may lack older rows. Reads must not use it.
+	IsBuilding bool
+	// IsPersonal marks a unique index with a personal column. It supports only equality on all columns.
+	IsPersonal bool
+	// BucketField is the hidden row field that holds the hash bucket of a personal index's entry.
+	BucketField int
+}
+
+// DeleteAction says what the deletion of a referenced row does.
+type DeleteAction uint8
+
+const (
+	// NoAction fails at the end of the statement if a referencing row has no referenced row.
+	NoAction DeleteAction = iota
+	// Restrict is NoAction, except that another row cannot take over the referenced key.
+	Restrict
+	// Cascade deletes the referencing rows.
+	Cascade
+)
+
+// ForeignKey is a FOREIGN KEY constraint of the referencing table.
+type ForeignKey struct {
+	Name string
+	// Columns and ParentColumns are parallel lists of ordinals, in the order of the definition.
+	Columns       []int
+	Parent        txn.RelationID
+	ParentColumns []int
+	// ParentIndex is the unique index on ParentColumns, or 0 for the parent's primary key.
+	ParentIndex        txn.RelationID
+	OnDelete           DeleteAction
+	IsUpdateRestricted bool
+	// IsSubjectLink means that the key maps this table's home and partition column to the parent's,
+	// so that a row belongs to its parent's data subject.
+	IsSubjectLink bool
+}
+
+// FindColumn returns the ordinal of the named column, or -1.
+func (t *Table) FindColumn(name string) int {
+	return slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
+}
+
+// GetHomeColumn returns the ordinal of the column that names a row's home, or -1.
+func (t *Table) GetHomeColumn() int {
+	if t.Kind != HomedByColumn {
+		return -1
+	}
+	return t.PrimaryKey[0]
+}
+
+// GetKeyColumns returns the primary key without the home column. The first is the partition column.
+func (t *Table) GetKeyColumns() []int {
+	if t.Kind == HomedByColumn {
+		return t.PrimaryKey[1:]
+	}
+	return t.PrimaryKey
+}
+
+// HasPersonalColumn reports whether any column has a personal type.
+func (t *Table) HasPersonalColumn() bool {
+	return slices.ContainsFunc(t.Columns, func(column Column) bool { return column.Type.IsPersonal })
+}
+
+// FindIndex returns the table's index with the given ID, or nil.
+func (t *Table) FindIndex(id txn.RelationID) *Index {
+	for _, index := range t.Indexes {
+		if index.ID == id {
+			return index
+		}
+	}
+	return nil
+}
+
+// GetColumnNames returns the names of the columns with the given ordinals.
+func (t *Table) GetColumnNames(ordinals []int) []string {
+	names := make([]string, len(ordinals))
+	for i, ordinal := range ordinals {
+		names[i] = t.Columns[ordinal].Name
+	}
+	return names
+}
+
+// Clone returns a copy of t whose lists may be edited. The elements of Indexes are still shared.
+func (t *Table) Clone() *Table {
+	clone := *t
+	clone.Columns, clone.Indexes = slices.Clone(t.Columns), slices.Clone(t.Indexes)
+	clone.Checks, clone.ForeignKeys = slices.Clone(t.Checks), slices.Clone(t.ForeignKeys)
+	return &clone
+}
