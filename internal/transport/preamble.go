@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	// PreambleSize is the encoded size of a Preamble in bytes.
+	PreambleSize = 12
+	// WireVersion is the version of the preamble, the framing and the message payloads.
+	WireVersion = 1
+
+	preambleMagic = "DMCL"
+)
+
+// Preamble is the first thing that the dialer writes on a peer connection.
+type Preamble struct {
+	Source      txn.NodeID
+	Destination txn.NodeID
+}
+
+// Append appends the PreambleSize bytes of p to buffer.
+func (p Preamble) Append(buffer []byte) []byte {
+	buffer = append(buffer, preambleMagic...)
+	buffer = binary.BigEndian.AppendUint16(buffer, WireVersion)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Source))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Destination))
+	return binary.BigEndian.AppendUint16(buffer, 0)
+}
+
+// ReadPreamble reads exactly PreambleSize bytes from reader and validates them.
+func ReadPreamble(reader io.Reader) (Preamble, error) {
+	var data [PreambleSize]byte
+	if _, err := io.ReadFull(reader, data[:]); err != nil {
+		return Preamble{}, fmt.Errorf("read preamble: %w", err)
+	}
+	if string(data[:4]) != preambleMagic {
+		return Preamble{}, fmt.Errorf("preamble does not start with %q", preambleMagic)
+	}
+	if version := binary.BigEndian.Uint16(data[4:]); version != WireVersion {
+		return Preamble{}, fmt.Errorf("preamble has wire version %d, expected %d", version, WireVersion)
+	}
+	if reserved := binary.BigEndian.Uint16(data[10:]); reserved != 0 {
+		return Preamble{}, fmt.Errorf("preamble has reserved field %d, expected 0", reserved)
+	}
+	return Preamble{
+		Source:      txn.NodeID(binary.BigEndian.Uint16(data[6:])),
+		Destination: txn.NodeID(binary.BigEndian.Uint16(data[8:])),
+	}, nil
+}
