@@ -1,0 +1,72 @@
+package eval
+
+import "github.com/domicile-db/domicile/internal/sqlerr"
+
+// Limits of one transaction. Replicas must agree on them, so they are part of the log format.
+const (
+	// MaxStepCount bounds the statements, loop iterations and intermediate rows of a sequenced transaction.
+	MaxStepCount = 20_000_000
+	// MaxRowCount bounds the stored rows that a sequenced transaction reads or writes.
+	MaxRowCount = 4_000_000
+	// MaxWrittenBytes bounds the keys and rows that a transaction writes.
+	MaxWrittenBytes = 64 << 20
+	// MaxMemoryBytes bounds the rows that sorts, hash tables and results hold at one time.
+	MaxMemoryBytes = 512 << 20
+)
+
+// interruptInterval is the number of steps between two polls of Context.Interrupt.
+const interruptInterval = 1024
+
+// Budget is what a transaction has used of its limits. In a sequenced transaction every count is a
+// function of public data, so all replicas fail at the same step.
+type Budget struct {
+	StepCount    int
+	RowCount     int
+	WrittenBytes int
+	MemoryBytes  int
+}
+
+// ChargeStep counts one statement, loop iteration or intermediate row, and polls Interrupt.
+func (c *Context) ChargeStep() error {
+	if c.StepCount++; c.StepCount%interruptInterval != 0 {
+		return nil
+	}
+	return c.checkSteps()
+}
+
+func (c *Context) checkSteps() error {
+	if c.StepCount > MaxStepCount && c.Mode != ReadOnly {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "write transaction exceeds the limit of %d steps", MaxStepCount)
+	}
+	if c.Interrupt != nil {
+		return c.Interrupt()
+	}
+	return nil
+}
+
+// ChargeRow counts one stored row that was read or written, which is also a step.
+func (c *Context) ChargeRow() error {
+	if c.RowCount++; c.RowCount > MaxRowCount && c.Mode != ReadOnly {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "write transaction exceeds the limit of %d rows", MaxRowCount)
+	}
+	return c.ChargeStep()
+}
+
+// ChargeWrite counts one written row or index entry of byteCount bytes, its key included.
+func (c *Context) ChargeWrite(byteCount int) error {
+	if c.WrittenBytes += byteCount; c.WrittenBytes > MaxWrittenBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction writes more than %d MiB", MaxWrittenBytes>>20)
+	}
+	return c.ChargeRow()
+}
+
+// ReserveMemory counts byteCount bytes as held until ReleaseMemory, even if it fails.
+func (c *Context) ReserveMemory(byteCount int) error {
+	if c.MemoryBytes += byteCount; c.MemoryBytes > MaxMemoryBytes {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement holds more than %d MiB of rows in memory", MaxMemoryBytes>>20)
+	}
+	return nil
+}
+
+// ReleaseMemory undoes ReserveMemory.
+func (c *Context) ReleaseMemory(byteCount int) { c.MemoryBytes -= byteCount }

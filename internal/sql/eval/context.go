@@ -1,0 +1,140 @@
+// Package eval holds the run-time state of SQL execution: the Context that compiled expressions run
+// in, its budgets, and the Oracle that stands in for computations over personal values.
+package eval
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Mode says where and why a Context runs.
+type Mode uint8
+
+const (
+	// ReadOnly runs at a gateway and is never sequenced. It has no memo and no step or row budget.
+	ReadOnly Mode = iota
+	// Reconnaissance runs at a gateway and records personal computations in the memo.
+	Reconnaissance
+	// Replay runs on a replica and takes the outcomes of personal computations from the memo.
+	Replay
+)
+
+// maxNoticeCount bounds Context.Notices. Later notices are dropped.
+const maxNoticeCount = 1000
+
+// Expr is a compiled expression. It is immutable and goroutine-safe; all state is in the Context.
+type Expr func(*Context) (value.Value, error)
+
+// Frame is the storage that an Expr reads its operands from.
+type Frame struct {
+	// Slots holds the parameters of a statement, or the variables of a routine.
+	Slots []value.Value
+	// Row holds the current row of every relation of a statement. For a CHECK constraint it is the
+	// table's row, indexed like the table's columns.
+	Row []value.Value
+}
+
+// Context is the state of one execution of a transaction. One goroutine uses it at a time. The zero
+// value of every field except Store is usable.
+type Context struct {
+	Frame
+	builtin.Environment
+	Budget
+
+	Store kv.Store
+	Mode  Mode
+	// Home is the home of the gateway that received the transaction.
+	Home txn.Home
+	// RegionNames is indexed by home.
+	RegionNames []string
+	// Oracle is needed only if the transaction computes on personal values.
+	Oracle *Oracle
+	// Interrupt, if set, is polled during long executions, and its error ends them. A replay has none.
+	Interrupt func() error
+	Notices   []*sqlerr.Error
+	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
+	Host any
+
+	stack      []value.Value
+	probeDepth int
+}
+
+// Reset returns c to its zero value, but retains its memory for reuse.
+func (c *Context) Reset() {
+	clear(c.stack)
+	*c = Context{stack: c.stack[:0]}
+}
+
+// PushValues returns count NULL values of scratch space. PopValues must release them, in last-in
+// first-out order.
+func (c *Context) PushValues(count int) []value.Value {
+	start := len(c.stack)
+	if start+count > cap(c.stack) {
+		// Earlier callers keep their slices of the old array, so its contents need no copy.
+		c.stack = make([]value.Value, start, 2*(start+count)+32)
+	}
+	c.stack = c.stack[:start+count]
+	return c.stack[start : start+count : start+count]
+}
+
+// PopValues releases the result of the last PushValues.
+func (c *Context) PopValues(values []value.Value) {
+	clear(values)
+	c.stack = c.stack[:len(c.stack)-len(values)]
+}
+
+// EvaluateOnRow evaluates expr, such as a CHECK constraint, with row as the Frame's Row.
+func (c *Context) EvaluateOnRow(expr Expr, row []value.Value) (value.Value, error) {
+	saved := c.Row
+	c.Row = row
+	result, err := expr(c)
+	c.Row = saved
+	return result, err
+}
+
+// AddNotice queues a notice for the client.
+func (c *Context) AddNotice(notice *sqlerr.Error) {
+	if len(c.Notices) < maxNoticeCount {
+		c.Notices = append(c.Notices, notice)
+	}
+}
+
+// Probe runs code that the transaction does not execute, through kv.Store.Probe. It leaves no trace
+// in the random state, the budgets, the notices or the encoded memo. The caller restores its slots.
+func (c *Context) Probe(run func() error) error {
+	random, budget, noticeCount := c.Random, c.Budget, len(c.Notices)
+	c.probeDepth++
+	err := c.Store.Probe(run)
+	c.probeDepth--
+	c.Random, c.Budget, c.Notices = random, budget, c.Notices[:noticeCount]
+	return err
+}
+
+// LookupHome returns the home that a value of type region names.
+func (c *Context) LookupHome(name string) (txn.Home, bool) {
+	index := slices.Index(c.RegionNames, name)
+	return txn.Home(index), index >= 0
+}
+
+// GetHomeName returns the name of home, or "global" if it is not a region.
+func (c *Context) GetHomeName(home txn.Home) string {
+	if int(home) < len(c.RegionNames) {
+		return c.RegionNames[home]
+	}
+	return "global"
+}
+
+// ListHomesByName returns the homes of all regions, in the order of their names.
+func (c *Context) ListHomesByName() []txn.Home {
+	homes := make([]txn.Home, 0, len(c.RegionNames))
+	for _, name := range slices.Sorted(slices.Values(c.RegionNames)) {
+		home, _ := c.LookupHome(name)
+		homes = append(homes, home)
+	}
+	return homes
+}
