@@ -61,6 +61,8 @@ type Record struct {
 	ReferenceOwner ID
 	// PersonalSlots lists, in ascending order, the references whose values the personal section holds.
 	PersonalSlots []uint32
+	// PersonalHome is the gateway's region, the only home whose log gets the personal section.
+	PersonalHome Home
 	// ReturnsPersonal asks that the result carry the personal values that the transaction read.
 	ReturnsPersonal bool
 	// Program is the statements and their arguments, in the SQL engine's encoding.
@@ -78,6 +80,7 @@ func (record *Record) Encode() []byte {
 	codec.PutList(&w, record.Buckets, func(bucket Bucket, w *codec.Writer) { w.PutUint(uint64(bucket)) })
 	record.Footprint.Encode(&w)
 	codec.PutList(&w, record.PersonalSlots, func(slot uint32, w *codec.Writer) { w.PutUint(uint64(slot)) })
+	w.PutByte(byte(record.PersonalHome))
 	record.ReferenceOwner.Encode(&w)
 	w.PutBool(record.ReturnsPersonal)
 	w.PutBytes(record.Program)
@@ -104,8 +107,8 @@ func DecodeRecord(data []byte) (Record, error) {
 	r := codec.NewReader(data)
 	record := Record{
 		Header: decodeHeader(&r), Footprint: DecodeFootprint(&r),
-		PersonalSlots:  codec.GetList(&r, func(r *codec.Reader) uint32 { return uint32(r.GetUint()) }),
-		ReferenceOwner: DecodeID(&r), ReturnsPersonal: r.GetBool(), Program: r.GetBytes(),
+		PersonalSlots: codec.GetList(&r, func(r *codec.Reader) uint32 { return uint32(r.GetUint()) }),
+		PersonalHome:  Home(r.GetByte()), ReferenceOwner: DecodeID(&r), ReturnsPersonal: r.GetBool(), Program: r.GetBytes(),
 	}
 	return record, r.Finish()
 }
