@@ -38,16 +38,16 @@ func (s *bracketStack) closeBracket() {
 
 // estimateDepth returns an upper bound, up to a small constant factor, on the depth of the trees that
 // tokens parse to. Lists, AND and OR chains and CASE arms are flat in the tree, and do not count.
-func estimateDepth(tokens []token) int {
+func estimateDepth(tokens []Token) int {
 	// The bottom element collects the depths of the statements, and the next is the current statement.
 	stack := make(bracketStack, 2, 16)
 	var previous pg_query.Token
 	for _, current := range tokens {
-		kind := current.kind
-		if (previous == '.' || previous == pg_query.Token_AS) && kind >= pg_query.Token_IDENT {
+		kind := current.Kind
+		if (previous == '.' || previous == pg_query.Token_AS) && current.IsKeyword {
 			kind = pg_query.Token_IDENT // any keyword is a name in these positions
 		}
-		previous = current.kind
+		previous = current.Kind
 		top := &stack[len(stack)-1]
 		switch kind {
 		case pg_query.Token_IDENT, pg_query.Token_UIDENT, pg_query.Token_PARAM, pg_query.Token_ICONST,

@@ -45,7 +45,7 @@ type lifter struct {
 }
 
 // liftLiterals sets the Text, ParameterCount and Literals of statement.
-func liftLiterals(statement *Statement, text string, tokens []token) error {
+func liftLiterals(statement *Statement, text string, tokens []Token) error {
 	l := lifter{syntactic: map[*pg_query.A_Const]bool{}, parents: map[int32]int32{}}
 	Walk(statement.Node, l.visitMessage)
 	if l.parameterCount > MaxParameterCount {
@@ -77,28 +77,28 @@ func liftLiterals(statement *Statement, text string, tokens []token) error {
 // claimTokens returns the index of the literal token of the constant at location, and omits its other
 // tokens: the signs that the parser folded into it, and a UESCAPE clause. It returns false for a
 // constant that the parser made from a keyword.
-func claimTokens(tokens []token, replacements []string, location int32) (int, bool) {
-	first, isFound := slices.BinarySearchFunc(tokens, location, func(t token, location int32) int {
-		return cmp.Compare(t.start, location)
+func claimTokens(tokens []Token, replacements []string, location int32) (int, bool) {
+	first, isFound := slices.BinarySearchFunc(tokens, location, func(t Token, location int32) int {
+		return cmp.Compare(t.Start, location)
 	})
 	if !isFound {
 		return 0, false
 	}
 	index := first
-	for index < len(tokens)-1 && (tokens[index].kind == '-' || index > first && tokens[index].kind == '(') {
+	for index < len(tokens)-1 && (tokens[index].Kind == '-' || index > first && tokens[index].Kind == '(') {
 		index++
 	}
-	switch tokens[index].kind {
+	switch tokens[index].Kind {
 	case pg_query.Token_ICONST, pg_query.Token_FCONST, pg_query.Token_SCONST:
 	case pg_query.Token_USCONST:
-		if index+2 < len(tokens) && tokens[index+1].kind == pg_query.Token_UESCAPE {
+		if index+2 < len(tokens) && tokens[index+1].Kind == pg_query.Token_UESCAPE {
 			replacements[index+1], replacements[index+2] = omittedToken, omittedToken
 		}
 	default:
 		return 0, false
 	}
 	for i := first; i < index; i++ {
-		if tokens[i].kind == '-' {
+		if tokens[i].Kind == '-' {
 			replacements[i] = omittedToken
 		}
 	}

@@ -8,7 +8,6 @@ package parser
 import (
 	"errors"
 	"strings"
-	"unicode/utf8"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	cparser "github.com/pganalyze/pg_query_go/v6/parser"
@@ -59,7 +58,7 @@ func Parse(text string) ([]*Statement, error) {
 	statements := make([]*Statement, len(trees))
 	isCacheable := true
 	for i, tree := range trees {
-		var own []token
+		var own []Token
 		own, tokens = splitTokens(tokens, tree)
 		if statements[i], err = buildStatement(text, own, tree.Stmt); err != nil {
 			return nil, err
@@ -98,8 +97,8 @@ func ParseTree(text string) (*pg_query.Node, error) {
 	return nodes[0], nil
 }
 
-func parseBounded(text string) ([]token, []*pg_query.RawStmt, error) {
-	tokens, err := scanTokens(text)
+func parseBounded(text string) ([]Token, []*pg_query.RawStmt, error) {
+	tokens, err := ScanTokens(text)
 	if err != nil {
 		return nil, nil, err
 	}
@@ -109,53 +108,12 @@ func parseBounded(text string) ([]token, []*pg_query.RawStmt, error) {
 	}
 	result, err := pg_query.Parse(text)
 	if err != nil {
-		return nil, nil, ConvertError(err)
+		return nil, nil, convertError(err)
 	}
 	return tokens, result.Stmts, nil
 }
 
-// token is a lexical token at text[start:end].
-type token struct {
-	kind       pg_query.Token
-	start, end int32
-}
-
-// scanTokens returns the tokens of text, without its comments.
-func scanTokens(text string) ([]token, error) {
-	if len(text) > MaxTextLength {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
-			"statement has %d bytes, above the limit of %d", len(text), MaxTextLength)
-	}
-	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
-		return nil, newEncodingError()
-	}
-	result, err := pg_query.Scan(text)
-	if err != nil {
-		return nil, ConvertError(err)
-	}
-	tokens := make([]token, 0, len(result.Tokens))
-	for _, scanned := range result.Tokens {
-		if scanned.Token != pg_query.Token_SQL_COMMENT && scanned.Token != pg_query.Token_C_COMMENT {
-			tokens = append(tokens, token{kind: scanned.Token, start: scanned.Start, end: scanned.End})
-		}
-	}
-	return tokens, nil
-}
-
-// splitTokens returns the tokens of the statement tree, and those after it.
-func splitTokens(tokens []token, tree *pg_query.RawStmt) (own, rest []token) {
-	for len(tokens) > 0 && (tokens[0].start < tree.StmtLocation || tokens[0].kind == ';') {
-		tokens = tokens[1:]
-	}
-	count := 0
-	// A StmtLen of 0 means that the statement extends to the end of the text.
-	for count < len(tokens) && (tree.StmtLen == 0 || tokens[count].start < tree.StmtLocation+tree.StmtLen) {
-		count++
-	}
-	return tokens[:count], tokens[count:]
-}
-
-func buildStatement(text string, tokens []token, node *pg_query.Node) (*Statement, error) {
+func buildStatement(text string, tokens []Token, node *pg_query.Node) (*Statement, error) {
 	statement := &Statement{Kind: classifyNode(node), Node: node}
 	var err error
 	switch {
@@ -169,8 +127,8 @@ func buildStatement(text string, tokens []token, node *pg_query.Node) (*Statemen
 	return statement, err
 }
 
-// ConvertError returns an error of the pg_query package as a *sqlerr.Error.
-func ConvertError(err error) error {
+// convertError returns an error of the pg_query package as a *sqlerr.Error.
+func convertError(err error) error {
 	parseError, isParseError := errors.AsType[*cparser.Error](err)
 	if !isParseError {
 		return sqlerr.New(sqlerr.SyntaxError, "statement cannot be parsed: %v", err)

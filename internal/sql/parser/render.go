@@ -11,16 +11,16 @@ import (
 // renderTokens returns the text of tokens, with one space for each run of white space and comments.
 // If replacements is not nil, each of its non-empty elements stands in for the token at its index.
 // Copying tokens, unlike deparsing a tree, cannot change how the text parses.
-func renderTokens(text string, tokens []token, replacements []string) string {
+func renderTokens(text string, tokens []Token, replacements []string) string {
 	var rendered []byte
 	needsSpace, followsReplacement := false, false
 	for i, current := range tokens {
-		spelling := text[current.start:current.end]
+		spelling := text[current.Start:current.End]
 		isReplaced := replacements != nil && replacements[i] != ""
 		if isReplaced {
 			spelling = replacements[i]
 		}
-		needsSpace = needsSpace || i > 0 && tokens[i-1].end < current.start
+		needsSpace = needsSpace || i > 0 && tokens[i-1].End < current.Start
 		if spelling == omittedToken {
 			continue
 		}
@@ -66,7 +66,7 @@ func renderBlock(block *pg_query.DoStmt) (string, error) {
 	if err != nil {
 		return "", err
 	}
-	tokens, err := scanTokens(body)
+	tokens, err := ScanTokens(body)
 	if err != nil {
 		return "", err
 	}
