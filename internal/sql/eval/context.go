@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -37,10 +38,12 @@ type Frame struct {
 	// Row holds the current row of every relation of a statement. For a CHECK constraint it is the
 	// table's row, indexed like the table's columns.
 	Row []value.Value
+	// Statement is the state of the running plan, such as its cached subquery results.
+	Statement any
 }
 
 // Context is the state of one execution of a transaction. One goroutine uses it at a time. The zero
-// value of every field except Store is usable.
+// value of every field except Store and Catalog is usable.
 type Context struct {
 	Frame
 	builtin.Environment
@@ -48,6 +51,9 @@ type Context struct {
 
 	Store kv.Store
 	Mode  Mode
+	// Catalog is the catalog that the running statement sees. domicile.resolve needs it, because its
+	// argument names a table at run time.
+	Catalog *catalog.Catalog
 	// Home is the home of the gateway that received the transaction.
 	Home txn.Home
 	// RegionNames is indexed by home.
