@@ -1,0 +1,2 @@
+// Package devcluster runs a cluster on loopback, one process per node.
+package devcluster
