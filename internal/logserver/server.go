@@ -1,0 +1,2 @@
+// Package logserver runs all the logs of one node.
+package logserver
