@@ -22,15 +22,16 @@ const (
 
 // Kinds that a node's executor handles.
 const (
-	SliceBatches   Kind = 64
-	Inputs         Kind = 65
-	InputsRequest  Kind = 66
-	Outcome        Kind = 67
-	ShardStatus    Kind = 68
-	ReadRequest    Kind = 69
-	ReadReply      Kind = 70
-	ReadIndexReply Kind = 71
-	ClockReply     Kind = 72
+	SliceBatches     Kind = 64
+	Inputs           Kind = 65
+	InputsRequest    Kind = 66
+	Outcome          Kind = 67
+	ShardStatus      Kind = 68
+	ReadRequest      Kind = 69
+	ReadReply        Kind = 70
+	ReadIndexReply   Kind = 71
+	ClockReply       Kind = 72
+	CheckpointNotice Kind = 73
 )
 
 // IsForLogServer reports whether the log server, rather than the executor, handles k.

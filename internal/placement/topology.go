@@ -105,6 +105,16 @@ func (t *Topology) GetBucketOwner(node txn.NodeID, bucket txn.Bucket) txn.NodeID
 	return zone[int(bucket)%len(zone)]
 }
 
+// ListSpanOwners returns the nodes that store part of span in the zone of node.
+func (t *Topology) ListSpanOwners(node txn.NodeID, span txn.Span) []txn.NodeID {
+	location := t.GetLocation(node)
+	zone := t.zones[location.Region][location.Zone]
+	if bucket, isSingle := span.Bucket(); isSingle {
+		return zone[int(bucket)%len(zone):][:1]
+	}
+	return zone
+}
+
 // IsInSlice reports whether node's slice of a batch includes the record: node owns one of its
 // buckets, submitted it, or the record is global.
 func (t *Topology) IsInSlice(node txn.NodeID, header *txn.Header) bool {

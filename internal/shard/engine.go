@@ -1,0 +1,323 @@
+// Package shard executes transactions deterministically on the buckets that one node owns, for
+// every home. It is a state machine with no goroutines or clock of its own.
+//
+// A record passes through these steps:
+//
+//  1. Append holds it until its home's frontier passes its position.
+//  2. In position order, each home installs a placeholder version for every write that it declares.
+//  3. A cross-border record waits for the commit rule.
+//  4. It gathers its inputs, waiting only for earlier transactions that write them, and sends them
+//     to the other nodes of the zone that write.
+//  5. Each writing node executes it and keeps the writes to its own buckets.
+//
+// Steps 3 to 5 run in any order across transactions, and the result equals serial execution in
+// position order.
+package shard
+
+import (
+	"container/heap"
+	"container/list"
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/commit"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// Eras is the states of the Global home.
+type Eras interface {
+	// GetNewestEra returns the highest era whose state is known.
+	GetNewestEra() txn.Era
+	// GetSource returns the Global home in an era from Engine.FindOldestEra to GetNewestEra.
+	GetSource(era txn.Era) workspace.Source
+}
+
+// Evaluator runs a record's program. It must be a pure function of program and of what it reads
+// from store. It returns an error only if store did, or kv.ErrStaleGuess.
+type Evaluator func(era txn.Era, store kv.Store, program []byte, encodeResults bool) (results []byte, commit bool, err error)
+
+// Config is what an Engine needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	Storage  storage.Reader
+	Eras     Eras
+	Evaluate Evaluator
+	Send     message.Sender
+	// OnOutcome receives the outcomes of records that Self submitted.
+	OnOutcome func(Outcome)
+}
+
+// maxHeldCount is the number of held records in a home above which its leading streams are paused.
+const maxHeldCount = 200_000
+
+// homeState is the progress of one home's shard.
+type homeState struct {
+	// frontier is the seal through which every record of the home is installed.
+	frontier txn.Seal
+	// held is the known transactions that name the home and lie above frontier.
+	held transactionHeap
+	// uncertified is the installed cross-border transactions that await the home's certificate.
+	uncertified []*transaction
+	// spanWriters is the installed transactions that may still write anywhere in some span.
+	spanWriters []*transaction
+	seals       []txn.Seal // by partition
+	digest      digestHistory
+}
+
+// Engine is the shards of one node. Only TryRead and the Get methods may run concurrently, and only
+// with each other. After a method returns an error the node must stop.
+type Engine struct {
+	Config
+	region   txn.Home
+	peers    []txn.NodeID // the nodes of this zone
+	evidence *commit.Evidence
+	homes    []homeState
+	rows     *versionStore
+
+	// transactions and pending hold the unfinished transactions; pending gives a repeatable order.
+	transactions map[txn.Position]*transaction
+	pending      list.List
+	ready        []*transaction
+	replay       workspace.Replay
+
+	exchanger
+	parkedReads []parkedRead
+	statistics  Statistics
+}
+
+// Statistics counts what an Engine has done since it started, and what it holds now.
+type Statistics struct {
+	CommittedCount, FailedCount, StaleGuessCount, AbortedCount uint64
+	// AmbiguousAddCount counts executions repeated because a bounded add needed the exact row.
+	AmbiguousAddCount uint64
+	// MissingValueCount counts references stored at home without their value. It must stay 0.
+	MissingValueCount                                 uint64
+	PendingCount, ChainCount, DirtyCount, OutboxCount int
+}
+
+// NewEngine returns an Engine with no history. Restore loads a checkpoint into it.
+func NewEngine(config Config) *Engine {
+	location := config.Topology.GetLocation(config.Self)
+	e := &Engine{
+		Config: config, region: location.Region,
+		peers:        config.Topology.ListZoneNodes(location.Region, location.Zone),
+		evidence:     commit.NewEvidence(config.Topology, location.Region),
+		homes:        make([]homeState, config.Topology.Regions().Count()),
+		rows:         newVersionStore(config.Storage),
+		transactions: map[txn.Position]*transaction{},
+	}
+	for home := range e.homes {
+		e.homes[home].seals = make([]txn.Seal, config.Topology.GetPartitionCount(txn.Home(home)))
+	}
+	e.exchanger = newExchanger(len(e.peers))
+	return e
+}
+
+// GetFrontier returns the seal through which home's records are installed on this node.
+func (e *Engine) GetFrontier(home txn.Home) txn.Seal { return e.homes[home].frontier }
+
+// GetStatistics returns the current counters.
+func (e *Engine) GetStatistics() Statistics {
+	statistics := e.statistics
+	statistics.PendingCount, statistics.OutboxCount = len(e.transactions), len(e.outbox)
+	statistics.ChainCount, statistics.DirtyCount = len(e.rows.chains), len(e.rows.dirty)
+	return statistics
+}
+
+// IsBacklogged reports whether the caller should stop appending batches of stream for now, because
+// they would only add to records that wait for another partition or for an era.
+func (e *Engine) IsBacklogged(stream txn.Stream) bool {
+	state := &e.homes[stream.Home]
+	return len(state.held) > maxHeldCount && state.frontier.Less(state.seals[stream.Partition])
+}
+
+// FindOldestEra returns the lowest era in which a transaction may still execute.
+func (e *Engine) FindOldestEra() txn.Era {
+	oldest := e.homes[0].frontier.Era
+	for home := range e.homes {
+		oldest = min(oldest, e.homes[home].frontier.Era)
+	}
+	for t := range e.iteratePending {
+		oldest = min(oldest, t.position.Era)
+	}
+	return oldest
+}
+
+func (e *Engine) iteratePending(yield func(*transaction) bool) {
+	for element := e.pending.Front(); element != nil && yield(element.Value.(*transaction)); element = element.Next() {
+	}
+}
+
+// Append takes this node's slice of the next committed batch of a region's stream. sections is nil
+// or parallel to batch.Entries. Run then executes what has become possible.
+func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) error {
+	for i, entry := range batch.Entries {
+		record, err := txn.DecodeRecord(entry.Record)
+		if err != nil {
+			return fmt.Errorf("record %d of batch %d in stream %v: %w", entry.Index, batch.Sequence, stream, err)
+		}
+		position := record.Position
+		if !record.IsCrossBorder() {
+			position = txn.NewLocalPosition(batch.Seal, stream, entry.Index)
+		}
+		t := e.transactions[position]
+		if t == nil {
+			if t = e.admit(position, &record, entry.Record); t == nil {
+				continue
+			}
+		}
+		t.accepted = t.accepted.With(stream.Home)
+		if sections != nil && len(sections[i]) > 0 {
+			t.section = sections[i]
+		}
+	}
+	e.homes[stream.Home].seals[stream.Partition] = batch.Seal
+	e.evidence.Observe(stream, batch)
+	return nil
+}
+
+// admit starts tracking a record. It returns nil if this node has no part in it, or if one of its
+// homes has already passed it, which means that it is aborted.
+func (e *Engine) admit(position txn.Position, record *txn.Record, encoded []byte) *transaction {
+	for home := range record.Homes.All() {
+		if e.homes[home].frontier.Covers(position) {
+			return nil
+		}
+	}
+	t := e.newTransaction(position, record, encoded)
+	if t != nil {
+		e.track(t)
+		e.claimEarlyInputs(t)
+	}
+	return t
+}
+
+// track adds t to the pending set, and holds it in each home that has not installed it.
+func (e *Engine) track(t *transaction) {
+	e.transactions[t.position] = t
+	t.element = e.pending.PushBack(t)
+	for home := range (t.record.Homes &^ t.installed).All() {
+		heap.Push(&e.homes[home].held, t)
+	}
+}
+
+// Run installs the records that the frontiers have passed, executes every transaction that can
+// execute, answers the reads that were waiting, and sends the resulting messages.
+func (e *Engine) Run(now txn.Time) error {
+	for offset := range e.homes {
+		// The region's own home goes first.
+		if err := e.advanceHome(txn.Home((int(e.region)+offset)%len(e.homes)), now); err != nil {
+			return err
+		}
+	}
+	if err := e.runReady(now); err != nil {
+		return err
+	}
+	e.flushMessages()
+	e.retryParkedReads(now)
+	return nil
+}
+
+func (e *Engine) advanceHome(home txn.Home, now txn.Time) error {
+	state := &e.homes[home]
+	if frontier := e.evidence.GetFrontier(home); frontier.Era <= e.Eras.GetNewestEra() {
+		for len(state.held) > 0 && frontier.Covers(state.held[0].position) {
+			if err := e.release(heap.Pop(&state.held).(*transaction), home, now); err != nil {
+				return err
+			}
+			// Executing now keeps the chains of hot rows short.
+			if err := e.runReady(now); err != nil {
+				return err
+			}
+		}
+		state.frontier = frontier
+	}
+	state.uncertified = slices.DeleteFunc(state.uncertified, func(t *transaction) bool {
+		if t.isFinished {
+			return true
+		}
+		isCertified := e.evidence.IsCertified(home, &t.record.Header)
+		if isCertified {
+			e.decide(t)
+		}
+		return isCertified
+	})
+	return nil
+}
+
+// release handles a transaction whose position home's frontier has reached.
+func (e *Engine) release(t *transaction, home txn.Home, now txn.Time) error {
+	if t.isFinished {
+		return nil
+	}
+	if t.accepted.Contains(home) {
+		if err := e.install(t, home, now); err != nil {
+			return err
+		}
+		if t.record.IsCrossBorder() && !e.evidence.IsCertified(home, &t.record.Header) {
+			e.homes[home].uncertified = append(e.homes[home].uncertified, t)
+		}
+	}
+	e.decide(t)
+	return nil
+}
+
+// decide aborts t, or schedules it once it is committed and installed in all its homes.
+func (e *Engine) decide(t *transaction) {
+	if t.isCommitted {
+		return
+	}
+	decision := commit.Commit
+	if t.record.IsCrossBorder() {
+		decision = e.evidence.Decide(&t.record.Header, t.accepted)
+	}
+	switch {
+	case decision == commit.Abort:
+		e.statistics.AbortedCount++
+		e.finish(t)
+	case decision == commit.Commit && t.installed == t.record.Homes:
+		t.isCommitted = true
+		e.schedule(t)
+	}
+}
+
+func (e *Engine) schedule(t *transaction) {
+	if t.isCommitted && !t.isScheduled && !t.isFinished {
+		t.isScheduled = true
+		e.ready = append(e.ready, t)
+	}
+}
+
+func (e *Engine) runReady(now txn.Time) error {
+	// Finishing a transaction appends its waiters to e.ready.
+	for i := 0; i < len(e.ready); i++ {
+		t := e.ready[i]
+		e.ready[i], t.isScheduled = nil, false
+		if err := e.advanceTransaction(t, now); err != nil {
+			return err
+		}
+	}
+	e.ready = e.ready[:0]
+	return nil
+}
+
+// transactionHeap is a min-heap by position.
+type transactionHeap []*transaction
+
+func (h transactionHeap) Len() int           { return len(h) }
+func (h transactionHeap) Less(i, j int) bool { return h[i].position.Less(h[j].position) }
+func (h transactionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
+func (h *transactionHeap) Push(t any)        { *h = append(*h, t.(*transaction)) }
+
+func (h *transactionHeap) Pop() any {
+	last := len(*h) - 1
+	t := (*h)[last]
+	(*h)[last], *h = nil, (*h)[:last]
+	return t
+}

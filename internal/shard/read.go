@@ -1,0 +1,190 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	// maxParkedTime is how long a read waits before it is answered with the reason. The gateway then
+	// checks its deadline and asks again, so abandoned reads do not accumulate.
+	maxParkedTime = 200 * time.Millisecond
+	// maxPageBytes ends a page early.
+	maxPageBytes = 1 << 20
+)
+
+// ReadMode says what a read does about a pending version.
+type ReadMode uint8
+
+const (
+	// ReadWaiting waits for it.
+	ReadWaiting ReadMode = iota
+	// ReadWithoutWaiting reports ReadBlocked at once, so that the reader can go below it.
+	ReadWithoutWaiting
+	// ReadGuessing ignores it, and Position too: it returns the newest executed versions.
+	ReadGuessing
+)
+
+// ReadRequest asks for this node's rows in a span at a snapshot position.
+type ReadRequest struct {
+	// Span is the single key Span.Start if Span.End is nil.
+	Span     txn.Span
+	Position txn.Position
+	// Barrier makes the read wait until every erasure in Span at or below it has executed.
+	Barrier                 txn.Seal
+	Mode                    ReadMode
+	IsReverse, WithPersonal bool
+	// Limit bounds the keys examined in a span. It is at least 1.
+	Limit int
+}
+
+// ReadStatus says whether a read was served.
+type ReadStatus uint8
+
+const (
+	// ReadServed means that the result has rows, or that there are none.
+	ReadServed ReadStatus = iota
+	// ReadBehind means that the home's log has not reached the position on this node.
+	ReadBehind
+	// ReadBlocked means that the transaction at ReadResult.Position is pending on the next row.
+	ReadBlocked
+	// ReadTooOld means that a version that the position needs has been collected.
+	ReadTooOld
+	// ReadFailed means that this node could not read its storage.
+	ReadFailed
+)
+
+// ReadResult is one page of rows.
+type ReadResult struct {
+	Status ReadStatus
+	Rows   []storage.KeyVersion
+	// Resume is nil if the span is exhausted. Otherwise it is the first key that was not examined.
+	Resume txn.Key
+	// Position is the newest version examined, absent rows included, if Status is ReadServed.
+	Position txn.Position
+	// canWait is set if waiting may change Status.
+	canWait bool
+}
+
+type parkedRead struct {
+	request  ReadRequest
+	deadline txn.Time
+	reply    func(ReadResult)
+}
+
+// Read calls reply exactly once, now or from a later Run.
+func (e *Engine) Read(now txn.Time, request ReadRequest, reply func(ReadResult)) {
+	if result, isFinal := e.TryRead(&request); isFinal {
+		reply(result)
+	} else {
+		e.parkedReads = append(e.parkedReads, parkedRead{request: request, deadline: now.Add(maxParkedTime), reply: reply})
+	}
+}
+
+func (e *Engine) retryParkedReads(now txn.Time) {
+	e.parkedReads = slices.DeleteFunc(e.parkedReads, func(parked parkedRead) bool {
+		result, isFinal := e.TryRead(&parked.request)
+		if isFinal = isFinal || now >= parked.deadline; isFinal {
+			parked.reply(result)
+		}
+		return isFinal
+	})
+}
+
+// TryRead answers request from the current state, and reports whether that answer is final. If it
+// is not, Read would wait. It changes nothing.
+func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
+	page := pageBuilder{request: request}
+	if request.Mode != ReadGuessing {
+		frontier := e.homes[request.Span.Start.Home()].frontier
+		if !frontier.Covers(request.Position) || frontier.Less(request.Barrier) {
+			return ReadResult{Status: ReadBehind}, false
+		}
+		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.LastPosition())); writer != nil {
+			page.block(writer)
+			// Going below a writer that lies above Position would not get past the barrier.
+			return page.result, !page.result.canWait && !request.Position.Less(writer.position)
+		}
+	}
+	tombstone := e.rows.tombstones[relationKey(request.Span.Start)]
+	var err error
+	if key := request.Span.Start; request.Span.End == nil {
+		stored := storage.KeyVersion{Key: key}
+		c := e.rows.chains[string(key)]
+		if c == nil {
+			if stored.Version, err = e.Storage.Get(key); stored.Row == nil {
+				stored.Position = tombstone
+			}
+		}
+		page.add(c, stored)
+	} else if page.examine(tombstone) {
+		err = e.rows.scan(request.Span, request.IsReverse, request.WithPersonal, page.add)
+	}
+	if err != nil {
+		return ReadResult{Status: ReadFailed}, true
+	}
+	return page.result, !page.result.canWait
+}
+
+// pageBuilder accumulates the result of one request.
+type pageBuilder struct {
+	request             *ReadRequest
+	result              ReadResult
+	keyCount, byteCount int
+}
+
+func (p *pageBuilder) block(writer *transaction) {
+	p.result = ReadResult{Status: ReadBlocked, Position: writer.position, canWait: p.request.Mode == ReadWaiting}
+}
+
+// examine notes that the result depends on the version at position. It fails if that is above the
+// snapshot, which means that the version before it is gone.
+func (p *pageBuilder) examine(position txn.Position) bool {
+	if p.request.Mode != ReadGuessing && p.request.Position.Less(position) {
+		p.result = ReadResult{Status: ReadTooOld}
+		return false
+	}
+	p.result.Position = txn.MaxPosition(p.result.Position, position)
+	return true
+}
+
+// add examines the next key, which has chain c or else the stored version, and reports whether the
+// page has room for more.
+func (p *pageBuilder) add(c *chain, found storage.KeyVersion) bool {
+	if p.keyCount > 0 && (p.keyCount >= p.request.Limit || p.byteCount >= maxPageBytes) {
+		p.result.Resume = found.Key
+		return false
+	}
+	switch {
+	case c == nil:
+	case p.request.Mode == ReadGuessing:
+		found.Version = c.guess()
+	default:
+		var blocker *transaction
+		if found.Version, blocker = c.read(p.request.Position); blocker != nil {
+			// The reader may need only the rows so far.
+			if p.result.Resume = found.Key; p.keyCount == 0 {
+				p.block(blocker)
+			}
+			return false
+		}
+		if !p.examine(c.validFrom) {
+			return false
+		}
+	}
+	if !p.examine(found.Position) {
+		return false
+	}
+	p.keyCount++
+	if found.Row != nil {
+		if !p.request.WithPersonal {
+			found.Personal = nil
+		}
+		p.byteCount += len(found.Key) + len(found.Row) + len(found.Personal)
+		p.result.Rows = append(p.result.Rows, found)
+	}
+	return true
+}
