@@ -1,0 +1,89 @@
+package storage
+
+import (
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	benchmarkRowCount   = 2_000_000
+	benchmarkHomeCount  = 6
+	rowsPerPartition    = 10
+	checkpointRowCount  = 100_000
+	benchmarkCachedRows = 500_000
+)
+
+func newBenchmarkKey(index int) txn.Key {
+	partition := index / rowsPerPartition
+	return txn.NewKey(txn.Home(partition%benchmarkHomeCount), 1).AppendInt(int64(partition)).AppendInt(int64(index) << 20)
+}
+
+// newBenchmarkCheckpoint returns rows of about 60 bytes. Those of home 0 have a personal value.
+func newBenchmarkCheckpoint(random *rand.Rand, indexes []int) Checkpoint {
+	var checkpoint Checkpoint
+	for _, index := range indexes {
+		reference := txn.Reference{Owner: txn.ID{Origin: 1, Serial: uint64(index)}}
+		changed := KeyVersion{Key: newBenchmarkKey(index), Version: Version{
+			Position: txn.Position{Era: 1, Time: txn.Time(random.Int64N(1 << 50)), TieBreak: random.Uint64N(1 << 50)},
+			Row:      row.Row{}.AppendInt(random.Int64()).AppendInt(random.Int64()).AppendString("a status of typical length").AppendReference(reference),
+		}}
+		if changed.Key.Home() == 0 {
+			changed.Personal = changed.Personal.Append(reference, formatValue(reference))
+		}
+		checkpoint.Rows = append(checkpoint.Rows, changed)
+	}
+	return checkpoint
+}
+
+// BenchmarkStore runs on the real file system, with the default caches.
+func BenchmarkStore(b *testing.B) {
+	store, err := Open(Options{Directory: b.TempDir()})
+	require.NoError(b, err)
+	defer func() { require.NoError(b, store.Close()) }()
+	random := rand.New(rand.NewPCG(1, 1))
+	indexes := random.Perm(benchmarkRowCount)
+	for start := 0; start < benchmarkRowCount; start += checkpointRowCount {
+		require.NoError(b, store.WriteCheckpoint(newBenchmarkCheckpoint(random, indexes[start:][:checkpointRowCount])))
+	}
+	for _, index := range indexes[:benchmarkCachedRows] {
+		_, err := store.Get(newBenchmarkKey(index))
+		require.NoError(b, err)
+	}
+	measureReads := func(name string, indexCount int, read func(txn.Key) error) {
+		b.Run(name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				if err := read(newBenchmarkKey(indexes[random.IntN(indexCount)])); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	measureReads("GetCached", benchmarkCachedRows, func(key txn.Key) error {
+		_, err := store.Get(key)
+		return err
+	})
+	measureReads("GetUncached", benchmarkRowCount, func(key txn.Key) error {
+		_, err := store.readVersion(key, true)
+		return err
+	})
+	measureReads("GetUncachedAbsent", benchmarkRowCount, func(key txn.Key) error {
+		_, err := store.readVersion(key.AppendNull(), true)
+		return err
+	})
+	measureReads("Scan10Rows", benchmarkRowCount, func(key txn.Key) error {
+		return store.Scan(txn.NewPrefixSpan(key.PartitionPrefix()), true, false, func(KeyVersion) bool { return true })
+	})
+	b.Run("WriteCheckpoint", func(b *testing.B) {
+		checkpoint := newBenchmarkCheckpoint(random, indexes[:checkpointRowCount])
+		for b.Loop() {
+			require.NoError(b, store.WriteCheckpoint(checkpoint))
+		}
+		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*checkpointRowCount), "ns/row")
+	})
+}

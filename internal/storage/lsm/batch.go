@@ -1,0 +1,118 @@
+package lsm
+
+import (
+	"bytes"
+	"cmp"
+	"context"
+	"encoding/binary"
+	"errors"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
+	"github.com/cockroachdb/pebble/v2/sstable"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// Batch is a set of writes to distinct keys, in any order. It copies its arguments. An empty value
+// deletes the key. The zero Batch is empty.
+type Batch struct {
+	data    []byte
+	entries []write
+	records []write
+}
+
+// write locates a key, followed by its value, in Batch.data.
+type write struct {
+	// keyPrefix is the first 16 bytes of the key, zero-padded. It decides most comparisons of a sort
+	// without a cache miss in data.
+	keyPrefix              [2]uint64
+	offset                 int
+	keyLength, valueLength uint32
+}
+
+// Grow reserves capacity for entryCount more entries with byteCount bytes of keys and values.
+func (b *Batch) Grow(entryCount, byteCount int) {
+	b.entries, b.data = slices.Grow(b.entries, entryCount), slices.Grow(b.data, byteCount)
+}
+
+// Set writes the entry at key.
+func (b *Batch) Set(key, value []byte) { b.entries = append(b.entries, b.appendData(key, value)) }
+
+// SetRecord writes a named record.
+func (b *Batch) SetRecord(name string, value []byte) {
+	b.records = append(b.records, b.appendData([]byte(recordPrefix+name), value))
+}
+
+func (b *Batch) appendData(key, value []byte) write {
+	var prefix [16]byte
+	copy(prefix[:], key)
+	offset := len(b.data)
+	b.data = append(append(b.data, key...), value...)
+	return write{
+		keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
+		offset:    offset, keyLength: uint32(len(key)), valueLength: uint32(len(value)),
+	}
+}
+
+func (b *Batch) getKey(w write) []byte { return b.data[w.offset:][:w.keyLength] }
+
+func (b *Batch) getValue(w write) []byte { return b.data[w.offset+int(w.keyLength):][:w.valueLength] }
+
+func (b *Batch) compareKeys(x, y write) int {
+	if x.keyPrefix[0] != y.keyPrefix[0] {
+		return cmp.Compare(x.keyPrefix[0], y.keyPrefix[0])
+	}
+	if x.keyPrefix[1] != y.keyPrefix[1] {
+		return cmp.Compare(x.keyPrefix[1], y.keyPrefix[1])
+	}
+	return bytes.Compare(b.getKey(x), b.getKey(y))
+}
+
+// Commit applies batch atomically and durably. After an error it may or may not have been applied.
+func (s *Store) Commit(batch *Batch) error {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.endOperation()
+	// Records get a table of their own, so that the entries' table spans only the entries' keys.
+	var paths []string
+	for index, writes := range [...][]write{batch.entries, batch.records} {
+		if len(writes) == 0 {
+			continue
+		}
+		path := s.options.FS.PathJoin(s.stagingDirectory, strconv.Itoa(index)+".sst")
+		if err := s.writeTable(path, batch, writes); err != nil {
+			return err
+		}
+		paths = append(paths, path)
+	}
+	if len(paths) == 0 {
+		return nil
+	}
+	return s.database.Ingest(context.Background(), paths)
+}
+
+// writeTable sorts writes into a synced table file.
+func (s *Store) writeTable(path string, batch *Batch, writes []write) error {
+	slices.SortFunc(writes, batch.compareKeys)
+	file, err := s.options.FS.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.database.TableFormat()))
+	for index, w := range writes {
+		switch {
+		case index > 0 && batch.compareKeys(writes[index-1], w) == 0:
+			err = errors.New("batch has a duplicate key")
+		case w.valueLength == 0:
+			err = writer.Delete(batch.getKey(w))
+		default:
+			err = writer.Set(batch.getKey(w), batch.getValue(w))
+		}
+		if err != nil {
+			break
+		}
+	}
+	return errors.Join(err, writer.Close())
+}

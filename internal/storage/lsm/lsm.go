@@ -1,0 +1,209 @@
+// Package lsm is a sorted key-value store on Pebble whose only write operation is an atomic, durable
+// batch. A batch is written as sorted tables and ingested, so the store has no write-ahead log, and
+// its memtables stay empty.
+//
+// Besides entries, whose keys must not start with the byte 0xFF, a store holds named records.
+package lsm
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"log/slog"
+	"strconv"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// ErrClosed is returned by operations that start after Close.
+var ErrClosed = errors.New("store is closed")
+
+const (
+	recordPrefix = "\xff"
+	formatRecord = "format"
+)
+
+// Options holds the parameters of a Store. All fields are required.
+type Options struct {
+	FS        vfs.FS
+	Directory string
+	// DisableCompression keeps values searchable in the files.
+	DisableCompression bool
+	BlockCache         *pebble.Cache
+	Logger             *slog.Logger
+}
+
+// Store is goroutine-safe, except that only one Commit may run at a time.
+type Store struct {
+	database *pebble.DB
+	options  *pebble.Options
+	// stagingDirectory holds the tables of the Commit in progress.
+	stagingDirectory string
+
+	isClosed       atomic.Bool
+	operationCount atomic.Int64
+}
+
+// Open opens or creates a store. It fails if the store was created with another formatVersion, which
+// numbers the caller's encoding of keys and values.
+func Open(options Options, formatVersion int) (*Store, error) {
+	s := &Store{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	var err error
+	if s.database, err = pebble.Open(options.Directory, s.options); err != nil {
+		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
+	}
+	if err = s.resetStagingDirectory(); err == nil {
+		err = s.checkFormatVersion(strconv.Itoa(formatVersion))
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", options.Directory, errors.Join(err, s.database.Close()))
+	}
+	return s, nil
+}
+
+func newPebbleOptions(options Options) *pebble.Options {
+	result := &pebble.Options{
+		FS: options.FS, Cache: options.BlockCache, Logger: pebbleLogger{options.Logger},
+		DisableWAL:         true,
+		FormatMajorVersion: pebble.FormatTableFormatV6,
+		MemTableSize:       256 << 10,
+		// Each batch spans the key space, so an L0 compaction rewrites all of the base level. This
+		// threshold starts one after about four batches.
+		L0CompactionThreshold: 8,
+		L0StopWritesThreshold: 1000,
+		// Pebble's default handler ends the process. The failed read also returns the error.
+		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
+			options.Logger.Error("file is corrupt", "path", info.Path)
+		}},
+	}
+	result.TargetFileSizes[0] = 8 << 20
+	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
+	result.Levels[0].IndexBlockSize = 256 << 10
+	// Compactions triggered by reads would make the cost of a read-heavy load unpredictable.
+	result.Experimental.ReadSamplingMultiplier = -1
+	compression := pebble.DBCompressionFastest
+	if options.DisableCompression {
+		compression = pebble.DBCompressionNone
+	}
+	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	result.EnsureDefaults()
+	return result
+}
+
+func (s *Store) resetStagingDirectory() error {
+	if err := s.options.FS.RemoveAll(s.stagingDirectory); err != nil {
+		return err
+	}
+	return s.options.FS.MkdirAll(s.stagingDirectory, 0o700)
+}
+
+func (s *Store) checkFormatVersion(expected string) error {
+	actual, err := s.GetRecord(formatRecord)
+	if err != nil || string(actual) == expected {
+		return err
+	}
+	if actual != nil || s.database.Metrics().Total().TablesCount > 0 {
+		return fmt.Errorf("format version is %q, expected %q", actual, expected)
+	}
+	var batch Batch
+	batch.SetRecord(formatRecord, []byte(expected))
+	return s.Commit(&batch)
+}
+
+// beginOperation makes Close wait for the matching endOperation. Unlike a read lock it may nest.
+func (s *Store) beginOperation() error {
+	if s.operationCount.Add(1); s.isClosed.Load() {
+		s.endOperation()
+		return ErrClosed
+	}
+	return nil
+}
+
+func (s *Store) endOperation() { s.operationCount.Add(-1) }
+
+// Get returns a copy of the value at key, or nil if there is none.
+func (s *Store) Get(key []byte) ([]byte, error) {
+	if err := s.beginOperation(); err != nil {
+		return nil, err
+	}
+	defer s.endOperation()
+	value, closer, err := s.database.Get(key)
+	if errors.Is(err, pebble.ErrNotFound) {
+		return nil, nil
+	}
+	if err != nil {
+		return nil, err
+	}
+	value = bytes.Clone(value)
+	return value, closer.Close()
+}
+
+// GetRecord returns the value of a named record, or nil if there is none.
+func (s *Store) GetRecord(name string) ([]byte, error) { return s.Get([]byte(recordPrefix + name)) }
+
+// Scan calls visit for the entries from start up to but excluding end, as of one instant, until
+// visit returns false or an error. The arguments of visit are valid only during the call.
+func (s *Store) Scan(start, end []byte, reverse bool, visit func(key, value []byte) (bool, error)) (err error) {
+	if err := s.beginOperation(); err != nil {
+		return err
+	}
+	defer s.endOperation()
+	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, iterator.Close()) }()
+	seek, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
+	if reverse {
+		seek, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
+	}
+	for isValid := seek(iterator); isValid; isValid = advance(iterator) {
+		value, err := iterator.ValueAndErr()
+		if err != nil {
+			return err
+		}
+		if proceed, err := visit(iterator.Key(), value); err != nil || !proceed {
+			return err
+		}
+	}
+	return nil
+}
+
+// GetDiskUsage returns the size of the store's files in bytes, or 0 after Close.
+func (s *Store) GetDiskUsage() uint64 {
+	if s.beginOperation() != nil {
+		return 0
+	}
+	defer s.endOperation()
+	return s.database.Metrics().DiskSpaceUsage()
+}
+
+// Close waits for the operations in progress and releases the store.
+func (s *Store) Close() error {
+	if s.isClosed.Swap(true) {
+		return nil
+	}
+	for s.operationCount.Load() > 0 {
+		time.Sleep(time.Millisecond)
+	}
+	return s.database.Close()
+}
+
+type pebbleLogger struct{ logger *slog.Logger }
+
+func (l pebbleLogger) Infof(format string, arguments ...any) {
+	l.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l pebbleLogger) Errorf(format string, arguments ...any) {
+	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+// Fatalf must not return.
+func (l pebbleLogger) Fatalf(format string, arguments ...any) {
+	panic("pebble: " + fmt.Sprintf(format, arguments...))
+}

@@ -1,0 +1,251 @@
+package storage
+
+import (
+	"cmp"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/storage/lsm"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// DefaultCacheBytes is the default of Options.CacheBytes.
+const DefaultCacheBytes = 256 << 20
+
+const (
+	rowsFormatVersion = 1
+	// numberRecord counts the committed checkpoints, and stateRecord is the newest one's State.
+	numberRecord = "number"
+	stateRecord  = "state"
+)
+
+// Options holds the parameters of a Store.
+type Options struct {
+	// FS defaults to the operating system's file system.
+	FS vfs.FS
+	// Directory gets the subdirectories rows and personal.
+	Directory string
+	// DisableCompression keeps values searchable in the files.
+	DisableCompression bool
+	// CacheBytes is the memory budget of the row cache and the block cache together. They allocate
+	// it as they fill.
+	CacheBytes int64
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+}
+
+// Store is a node's durable checkpoint. Its methods are goroutine-safe.
+type Store struct {
+	rows     *lsm.Store
+	personal *personal.Store
+	cache    *rowCache
+
+	checkpointMutex  sync.Mutex
+	checkpointNumber uint64
+	// checkpointError is sticky: after a failed write only Open can tell which checkpoint is durable.
+	checkpointError error
+}
+
+var _ Reader = (*Store)(nil)
+
+// Open opens or creates the store in options.Directory, at its newest complete checkpoint.
+func Open(options Options) (*Store, error) {
+	if options.Directory == "" || options.CacheBytes < 0 {
+		return nil, fmt.Errorf("storage: invalid Directory %q or CacheBytes %d", options.Directory, options.CacheBytes)
+	}
+	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	blockCache := pebble.NewCache(cacheBytes * 3 / 8)
+	defer blockCache.Unref()
+	fs := cmp.Or(options.FS, vfs.Default)
+	getOptions := func(subdirectory string) lsm.Options {
+		return lsm.Options{
+			FS: fs, Directory: fs.PathJoin(options.Directory, subdirectory), BlockCache: blockCache,
+			DisableCompression: options.DisableCompression, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+		}
+	}
+	// The remaining eighth of the budget is for the row cache's index.
+	s := &Store{cache: newRowCache(cacheBytes / 2)}
+	var err error
+	if s.rows, err = lsm.Open(getOptions("rows"), rowsFormatVersion); err != nil {
+		return nil, fmt.Errorf("storage: %w", err)
+	}
+	if s.personal, err = personal.OpenStore(getOptions("personal")); err != nil {
+		return nil, fmt.Errorf("storage: %w", errors.Join(err, s.rows.Close()))
+	}
+	if err = s.recoverCheckpoint(); err != nil {
+		return nil, fmt.Errorf("storage: recover %s: %w", options.Directory, errors.Join(err, s.Close()))
+	}
+	return s, nil
+}
+
+func (s *Store) recoverCheckpoint() error {
+	encodedNumber, err := s.rows.GetRecord(numberRecord)
+	if err != nil {
+		return err
+	}
+	if encodedNumber != nil {
+		reader := codec.NewReader(encodedNumber)
+		if s.checkpointNumber = reader.GetFixed64(); reader.Finish() != nil {
+			return fmt.Errorf("record %q: %w", numberRecord, reader.Err())
+		}
+	}
+	return s.personal.Recover(s.checkpointNumber, func(key txn.Key) (row.Row, error) {
+		version, err := s.readVersion(key, false)
+		return version.Row, err
+	})
+}
+
+// Get implements Reader. A deleted row gives the zero Version, without the deletion's position.
+func (s *Store) Get(key txn.Key) (Version, error) {
+	version, isHit, generation := s.cache.getVersion(key)
+	if isHit {
+		return version, nil
+	}
+	version, err := s.readVersion(key, true)
+	if err != nil {
+		return Version{}, fmt.Errorf("storage: get: %w", err)
+	}
+	s.cache.fillVersion(key, version, generation)
+	return version, nil
+}
+
+func (s *Store) readVersion(key txn.Key, withPersonal bool) (Version, error) {
+	value, err := s.rows.Get(key)
+	if value == nil || err != nil {
+		return Version{}, err
+	}
+	return s.decodeStoredVersion(key, value, withPersonal)
+}
+
+// Scan implements Reader. It bypasses the row cache. visit may call Get and Scan.
+func (s *Store) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error {
+	if span.IsEmpty() {
+		return nil
+	}
+	err := s.rows.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
+		data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
+		version, err := s.decodeStoredVersion(key, data[len(key):], withPersonal)
+		return err == nil && visit(KeyVersion{Key: data[:len(key):len(key)], Version: version}), err
+	})
+	if err != nil {
+		return fmt.Errorf("storage: scan: %w", err)
+	}
+	return nil
+}
+
+// appendStoredVersion appends the value of a present row: its position, whether the personal store
+// has an entry for it, and its fields.
+func appendStoredVersion(w codec.Writer, version Version) codec.Writer {
+	version.Position.Encode(&w)
+	w.PutBool(len(version.Personal) > 0)
+	return append(w, version.Row...)
+}
+
+// decodeStoredVersion returns a Version that aliases value.
+func (s *Store) decodeStoredVersion(key txn.Key, value []byte, withPersonal bool) (Version, error) {
+	reader := codec.NewReader(value)
+	version := Version{Position: txn.DecodePosition(&reader)}
+	hasPersonal := reader.GetBool()
+	if version.Row = reader.GetRaw(len(reader.Remaining())); version.Row == nil {
+		return Version{}, fmt.Errorf("row of relation %d: %w", key.Relation(), codec.ErrCorrupt)
+	}
+	var err error
+	if hasPersonal && withPersonal {
+		version.Personal, err = s.personal.Get(key, version.Row)
+	}
+	return version, err
+}
+
+// WriteCheckpoint stores checkpoint atomically, and durably before it returns. Reads continue
+// meanwhile. It neither modifies nor retains checkpoint.
+//
+// A row keeps a personal value that is already stored under its key for as long as it refers to it,
+// even if Version.Personal omits it. After an error every later call fails, and reopening the store
+// gives either this checkpoint or the previous one.
+func (s *Store) WriteCheckpoint(checkpoint Checkpoint) error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if s.checkpointError == nil {
+		if err := s.commitCheckpoint(checkpoint, s.checkpointNumber+1); err != nil {
+			s.checkpointError = fmt.Errorf("storage: write checkpoint: %w", err)
+		}
+	}
+	return s.checkpointError
+}
+
+func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
+	const estimatedHeaderSize = 20
+	byteCount := len(checkpoint.State)
+	for i := range checkpoint.Rows {
+		byteCount += len(checkpoint.Rows[i].Key) + estimatedHeaderSize + len(checkpoint.Rows[i].Row)
+	}
+	var batch lsm.Batch
+	batch.Grow(len(checkpoint.Rows), byteCount)
+
+	update := s.personal.NewUpdate(number)
+	storedValues := make([]personal.Values, len(checkpoint.Rows))
+	var value codec.Writer
+	for i, changed := range checkpoint.Rows {
+		var err error
+		if changed.Personal, err = update.AddRow(changed.Key, changed.Row, changed.Personal); err != nil {
+			return err
+		}
+		storedValues[i] = changed.Personal
+		if value = value[:0]; len(changed.Row) > 0 {
+			value = appendStoredVersion(value, changed.Version)
+		}
+		batch.Set(changed.Key, value)
+	}
+	batch.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
+	batch.SetRecord(stateRecord, checkpoint.State)
+
+	if err := update.Prepare(checkpoint.PersonalState); err != nil {
+		return err
+	}
+	if err := s.rows.Commit(&batch); err != nil {
+		return err
+	}
+	s.checkpointNumber = number
+	// This precedes Finish, so a Get that read an old row cannot cache it without its values.
+	for i, changed := range checkpoint.Rows {
+		changed.Personal = storedValues[i]
+		s.cache.replaceVersion(changed.Key, changed.Version)
+	}
+	return update.Finish()
+}
+
+// LoadState returns the State and PersonalState of the newest checkpoint. Each is nil if it was
+// empty or if there has been no checkpoint.
+func (s *Store) LoadState() (state, personalState []byte, err error) {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	if s.checkpointError != nil {
+		return nil, nil, s.checkpointError
+	}
+	state, stateError := s.rows.GetRecord(stateRecord)
+	personalState, personalError := s.personal.LoadState(s.checkpointNumber)
+	if err = errors.Join(stateError, personalError); err != nil {
+		return nil, nil, fmt.Errorf("storage: load state: %w", err)
+	}
+	return state, personalState, nil
+}
+
+// GetDiskUsage returns the size of the store's files in bytes.
+func (s *Store) GetDiskUsage() uint64 { return s.rows.GetDiskUsage() + s.personal.GetDiskUsage() }
+
+// Close waits for the operations in progress and releases the store. Later reads that miss the row
+// cache, and later checkpoints, fail with lsm.ErrClosed.
+func (s *Store) Close() error {
+	s.checkpointMutex.Lock()
+	defer s.checkpointMutex.Unlock()
+	return errors.Join(s.rows.Close(), s.personal.Close())
+}
