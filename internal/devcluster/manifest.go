@@ -1,17 +1,10 @@
 package devcluster
 
 import (
-	"encoding/json"
-	"errors"
 	"fmt"
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 	"strings"
 )
-
-const manifestFileName = "cluster.json"
 
 // Manifest is the content of cluster.json, through which clients find the nodes.
 type Manifest struct {
@@ -27,7 +20,7 @@ type Node struct {
 	HTTPURL       string `json:"http_url"`
 	DataDirectory string `json:"data_dir"`
 	LogFile       string `json:"log_file"`
-	// PID is 0 if the node was not running when the last command on the cluster ended.
+	// PID is 0 if the node is not running.
 	PID int `json:"pid"`
 }
 
@@ -63,22 +56,4 @@ func (m *Manifest) SelectNodes(selector string) ([]Node, error) {
 		return nil, fmt.Errorf("no region, zone or node is named %q (the regions are %s)", selector, strings.Join(m.ListRegions(), ", "))
 	}
 	return selected, nil
-}
-
-// ErrNoCluster reports a directory in which no cluster was ever started.
-var ErrNoCluster = errors.New("no cluster")
-
-func readClusterFile(directory, name string, value any) error {
-	path := filepath.Join(directory, name)
-	data, err := os.ReadFile(path)
-	if errors.Is(err, fs.ErrNotExist) {
-		return fmt.Errorf("%w in %s: create one with 'domicile dev up --dir %s'", ErrNoCluster, directory, directory)
-	}
-	if err != nil {
-		return err
-	}
-	if err := json.Unmarshal(data, value); err != nil {
-		return fmt.Errorf("parse %s: %w", path, err)
-	}
-	return nil
 }

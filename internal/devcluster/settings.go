@@ -2,12 +2,31 @@ package devcluster
 
 import (
 	"fmt"
+	"math"
+	"net"
+	"path/filepath"
+	"slices"
+	"strconv"
+	"strings"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/placement"
 )
 
 const (
-	settingsFileName = "settings.json"
-	settingsVersion  = 1
+	settingsVersion = 1
+	maxPortCount    = 1000
+)
+
+// A cluster's ports are one run of consecutive ports for each kind, with one port for each node, and
+// then the proxy's control port.
+const (
+	portKindSQL = iota
+	portKindHTTP
+	portKindProxy
+	portKindPeer
+	portKindCount
 )
 
 // Settings are the options with which a cluster was created. They never change afterwards.
@@ -29,15 +48,91 @@ type settingsFile struct {
 	Settings
 }
 
+// NewDefaultSettings returns the defaults of 'domicile dev up'.
+func NewDefaultSettings() Settings {
+	return Settings{Regions: slices.Clone(zalentaRegions), NodesPerZone: 1, BasePort: 6400, RTT: RTTZalenta, Partitions: 1}
+}
+
 // ReadSettings returns the settings of the cluster in directory, or an error that wraps ErrNoCluster.
 func ReadSettings(directory string) (Settings, error) {
 	var file settingsFile
 	if err := readClusterFile(directory, settingsFileName, &file); err != nil {
 		return Settings{}, err
 	}
+	path := filepath.Join(directory, settingsFileName)
 	if file.Version != settingsVersion {
-		return Settings{}, fmt.Errorf("%s in %s has version %d, this release reads version %d",
-			settingsFileName, directory, file.Version, settingsVersion)
+		return Settings{}, fmt.Errorf("%s has version %d, this release reads version %d", path, file.Version, settingsVersion)
+	}
+	if err := file.Validate(); err != nil {
+		return Settings{}, fmt.Errorf("%s: %w", path, err)
 	}
 	return file.Settings, nil
+}
+
+// Validate returns an error that names the flag of the first invalid setting.
+func (s Settings) Validate() error {
+	if err := config.ValidateRegionNames(s.Regions); err != nil {
+		return fmt.Errorf("--regions: %w", err)
+	}
+	for _, region := range s.Regions {
+		// With a hyphen, a region could be mistaken for a zone, and two capture files could share a name.
+		if strings.Contains(region, "-") {
+			return fmt.Errorf("--regions: region name %q contains '-', which separates region, zone and node", region)
+		}
+		if _, err := s.RTT.GetRoundTrip(region, region); err != nil {
+			return err
+		}
+	}
+	maxNodesPerZone := (maxPortCount - 1) / portKindCount / (len(s.Regions) * placement.ZonesPerRegion)
+	switch {
+	case s.NodesPerZone < 1 || s.NodesPerZone > maxNodesPerZone:
+		return fmt.Errorf("--nodes-per-zone is %d, expected 1 to %d (%d regions must fit in %d ports)",
+			s.NodesPerZone, maxNodesPerZone, len(s.Regions), maxPortCount)
+	case s.BasePort < 1 || s.BasePort > math.MaxUint16+1-s.CountPorts():
+		return fmt.Errorf("--base-port is %d, expected 1 to %d", s.BasePort, math.MaxUint16+1-s.CountPorts())
+	case s.Partitions < 1 || s.Partitions > config.MaxPartitionsPerHome:
+		return fmt.Errorf("--partitions is %d, expected 1 to %d", s.Partitions, config.MaxPartitionsPerHome)
+	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
+		return fmt.Errorf("--checkpoint-interval is %s, expected at least 1ms", s.CheckpointInterval)
+	}
+	return nil
+}
+
+// CountNodes returns the number of nodes in the cluster.
+func (s Settings) CountNodes() int { return len(s.Regions) * placement.ZonesPerRegion * s.NodesPerZone }
+
+// CountPorts returns the number of consecutive ports, from BasePort, that the cluster listens on.
+func (s Settings) CountPorts() int { return portKindCount*s.CountNodes() + 1 }
+
+func (s Settings) getAddress(portKind, nodeIndex int) string {
+	return formatLoopbackAddress(s.BasePort + portKind*s.CountNodes() + nodeIndex)
+}
+
+func (s Settings) getControlAddress() string { return s.getAddress(portKindCount, 0) }
+
+func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
+
+// buildConfig returns the nodes' configuration for a cluster in directory.
+func (s Settings) buildConfig(directory string) *config.Cluster {
+	cluster := &config.Cluster{
+		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
+		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
+	}
+	for _, region := range s.Regions {
+		for zoneIndex := range placement.ZonesPerRegion {
+			zone := fmt.Sprintf("%s-%c", region, 'a'+zoneIndex)
+			for number := 1; number <= s.NodesPerZone; number++ {
+				name, index := fmt.Sprintf("%s-%d", zone, number), len(cluster.Nodes)
+				cluster.Nodes = append(cluster.Nodes, config.Node{
+					Name: name, Region: region, Zone: zone,
+					PeerAddress:       s.getAddress(portKindProxy, index),
+					PeerListenAddress: s.getAddress(portKindPeer, index),
+					SQLAddress:        s.getAddress(portKindSQL, index),
+					HTTPAddress:       s.getAddress(portKindHTTP, index),
+					DataDirectory:     filepath.Join(directory, dataDirectoryName, name),
+				})
+			}
+		}
+	}
+	return cluster
 }

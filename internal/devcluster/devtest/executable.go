@@ -1,0 +1,75 @@
+package devtest
+
+import (
+	"fmt"
+	"io/fs"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+)
+
+// BuildExecutable returns the path of the domicile binary, which it builds once for each test process.
+func BuildExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildExecutableOnce()
+	if err != nil {
+		t.Fatal(err)
+	}
+	return path
+}
+
+var buildExecutableOnce = sync.OnceValues(func() (string, error) {
+	directory, err := createProcessDirectoryOnce()
+	if err != nil {
+		return "", err
+	}
+	moduleFile, err := exec.Command("go", "env", "GOMOD").Output()
+	if err != nil {
+		return "", fmt.Errorf("go env GOMOD: %w", err)
+	}
+	moduleRoot := filepath.Dir(strings.TrimSpace(string(moduleFile)))
+	declareSourceDependencies(moduleRoot)
+	path := filepath.Join(directory, "domicile")
+	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/domicile")
+	command.Dir = moduleRoot
+	if output, err := command.CombinedOutput(); err != nil {
+		return "", fmt.Errorf("go build ./cmd/domicile: %w\n%s", err, output)
+	}
+	return path, nil
+})
+
+// declareSourceDependencies lists the binary's source directories. 'go test' invalidates a cached
+// result when an entry changes in a directory that the test opened; otherwise it would report a
+// cached pass for a binary that has changed.
+func declareSourceDependencies(moduleRoot string) {
+	_, _ = os.Stat(filepath.Join(moduleRoot, "go.mod"))
+	for _, name := range []string{"cmd", "internal"} {
+		_ = filepath.WalkDir(filepath.Join(moduleRoot, name), func(string, fs.DirEntry, error) error { return nil })
+	}
+}
+
+// removerInput is a package variable so that no finalizer closes it before this process exits.
+var removerInput *os.File
+
+// createProcessDirectoryOnce returns a temporary directory that is deleted when the test process exits,
+// even by a panic or SIGKILL: a child process waits for the end of a pipe and then deletes it.
+var createProcessDirectoryOnce = sync.OnceValues(func() (string, error) {
+	directory, err := os.MkdirTemp("", "domicile-test-")
+	if err != nil {
+		return "", err
+	}
+	var reader *os.File
+	if reader, removerInput, err = os.Pipe(); err != nil {
+		return "", err
+	}
+	defer func() { _ = reader.Close() }()
+	// The second attempt covers nodes that created files while they were being killed.
+	remover := exec.Command("sh", "-c", `read -r line; rm -rf "$1" || { sleep 1; rm -rf "$1"; }`, "sh", directory)
+	remover.Stdin = reader
+	remover.SysProcAttr = &syscall.SysProcAttr{Setsid: true}
+	return directory, remover.Start()
+})

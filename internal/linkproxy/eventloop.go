@@ -1,0 +1,267 @@
+package linkproxy
+
+import (
+	"container/heap"
+	"errors"
+	"fmt"
+	"math"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const (
+	// deliveryTolerance is how early a chunk may be delivered. It lets one wakeup serve the chunks that
+	// are due at nearly the same time, and offsets the latency of the wakeup itself.
+	deliveryTolerance = 50 * time.Microsecond
+	readBufferSize    = 256 << 10
+	maxChunksPerWrite = 64
+	maxEventsPerWait  = 256
+	timerDisarmed     = time.Duration(math.MaxInt64)
+)
+
+// An epoll event carries a stream ID in Fd and one of these in Pad. It does not carry the descriptor,
+// which may be closed and reused between the wait and the handling of its event.
+const (
+	eventTimer = iota
+	eventSource
+	eventDestination
+)
+
+var clockOrigin = time.Now()
+
+func readClock() time.Duration { return time.Since(clockOrigin) }
+
+// eventLoop moves the bytes of many streams on one goroutine. It uses epoll and a timerfd directly,
+// because the Go runtime rounds an idle process's timers up to a millisecond.
+type eventLoop struct {
+	epoll, timer     int
+	totalQueuedBytes *atomic.Int64 // shared by all loops
+
+	mutex      sync.Mutex
+	streams    map[int32]*stream
+	lastID     int32
+	scheduled  streamHeap
+	timerDue   time.Duration
+	isStopped  bool
+	err        error // the first failure, which ends run
+	readBuffer []byte
+	vectors    [][]byte
+}
+
+func newEventLoop(totalQueuedBytes *atomic.Int64) (*eventLoop, error) {
+	l := &eventLoop{
+		totalQueuedBytes: totalQueuedBytes, streams: map[int32]*stream{}, timerDue: timerDisarmed,
+		readBuffer: make([]byte, readBufferSize), vectors: make([][]byte, 0, maxChunksPerWrite),
+	}
+	var epollErr, timerErr error
+	l.epoll, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
+	l.timer, timerErr = unix.TimerfdCreate(unix.CLOCK_MONOTONIC, unix.TFD_CLOEXEC|unix.TFD_NONBLOCK)
+	// Edge triggering reports each expiry once, so the timer never needs a read.
+	event := unix.EpollEvent{Events: unix.EPOLLIN | unix.EPOLLET, Pad: eventTimer}
+	if err := errors.Join(epollErr, timerErr, unix.EpollCtl(l.epoll, unix.EPOLL_CTL_ADD, l.timer, &event)); err != nil {
+		l.close()
+		return nil, fmt.Errorf("create event loop: %w", err)
+	}
+	return l, nil
+}
+
+// run handles events until stop is called or the loop fails.
+func (l *eventLoop) run() error {
+	events := make([]unix.EpollEvent, maxEventsPerWait)
+	for {
+		count, err := unix.EpollWait(l.epoll, events, -1)
+		if err != nil && !isRetryable(err) {
+			return fmt.Errorf("epoll_wait: %w", err)
+		}
+		if isDone, err := l.handleEvents(events[:max(count, 0)]); isDone {
+			return err
+		}
+	}
+}
+
+func (l *eventLoop) handleEvents(events []unix.EpollEvent) (isDone bool, err error) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := readClock()
+	for _, event := range events {
+		s := l.streams[event.Fd]
+		switch {
+		case event.Pad == eventTimer:
+			l.timerDue = timerDisarmed
+		case s == nil || s.isCut:
+		case event.Pad == eventSource:
+			l.readSourceLocked(s, now)
+		case event.Events == unix.EPOLLOUT:
+			l.writeDestinationLocked(s, now)
+		default:
+			l.closeStreamLocked(s)
+		}
+	}
+	// A stream that is still due after its write is served again, so the bound lets reads run too.
+	for range maxEventsPerWait {
+		now = readClock()
+		if len(l.scheduled) == 0 || l.scheduled[0].getDueTime() > now+deliveryTolerance {
+			break
+		}
+		l.writeDestinationLocked(l.scheduled[0], now)
+	}
+	if len(l.scheduled) > 0 {
+		l.wakeByLocked(l.scheduled[0].getDueTime() - deliveryTolerance/2)
+	}
+	return l.isStopped || l.err != nil, l.err
+}
+
+func (l *eventLoop) readSourceLocked(s *stream, now time.Duration) {
+	count, err := unix.Read(s.source.descriptor, l.readBuffer)
+	previousBytes := s.queuedBytes
+	if count > 0 {
+		l.recordErrorLocked(s.enqueue(l.readBuffer[:count], now))
+	} else if !isRetryable(err) {
+		s.isSourceClosed = true
+	}
+	l.totalQueuedBytes.Add(s.queuedBytes - previousBytes)
+	l.scheduleLocked(s, now)
+}
+
+func (l *eventLoop) writeDestinationLocked(s *stream, now time.Duration) {
+	l.unscheduleLocked(s)
+	previousBytes := s.queuedBytes
+	s.isBlocked = false
+	err := s.writeDueChunks(now+deliveryTolerance, l.vectors)
+	l.totalQueuedBytes.Add(s.queuedBytes - previousBytes)
+	if err != nil {
+		l.closeStreamLocked(s)
+		return
+	}
+	l.scheduleLocked(s, now)
+}
+
+// scheduleLocked registers what the uncut stream s waits for next. A stream with queued chunks is
+// always either in the heap or waiting for EPOLLOUT, so a suspended read is always reconsidered.
+func (l *eventLoop) scheduleLocked(s *stream, now time.Duration) {
+	if s.isSourceClosed && len(s.queue) == 0 {
+		l.closeStreamLocked(s)
+		return
+	}
+	sourceEvents, destinationEvents := uint32(0), uint32(unix.EPOLLRDHUP)
+	if s.canRead(now, l.totalQueuedBytes.Load()) {
+		sourceEvents = unix.EPOLLIN
+	}
+	if s.isBlocked {
+		destinationEvents |= unix.EPOLLOUT
+	} else if len(s.queue) > 0 && s.heapIndex < 0 {
+		heap.Push(&l.scheduled, s)
+	}
+	l.registerLocked(s, &s.source, eventSource, sourceEvents)
+	l.registerLocked(s, &s.destination, eventDestination, destinationEvents)
+}
+
+// unscheduleLocked must precede any change to the due time of s, which orders the heap.
+func (l *eventLoop) unscheduleLocked(s *stream) {
+	if s.heapIndex >= 0 {
+		heap.Remove(&l.scheduled, s.heapIndex)
+	}
+}
+
+func (l *eventLoop) registerLocked(s *stream, target *socket, kind int32, events uint32) {
+	operation := unix.EPOLL_CTL_MOD
+	switch {
+	case events == target.events:
+		return
+	case events == 0:
+		// epoll reports errors and hangups even for an empty event mask.
+		operation = unix.EPOLL_CTL_DEL
+	case target.events == 0:
+		operation = unix.EPOLL_CTL_ADD
+	}
+	target.events = events
+	l.recordErrorLocked(unix.EpollCtl(l.epoll, operation, target.descriptor, &unix.EpollEvent{Events: events, Fd: s.id, Pad: kind}))
+}
+
+// suspendLocked drops the queued bytes of s and ignores its sockets, which stay open.
+func (l *eventLoop) suspendLocked(s *stream) {
+	l.unscheduleLocked(s)
+	l.registerLocked(s, &s.source, eventSource, 0)
+	l.registerLocked(s, &s.destination, eventDestination, 0)
+	l.totalQueuedBytes.Add(-s.queuedBytes)
+	s.queue, s.queuedBytes = nil, 0
+}
+
+func (l *eventLoop) closeStreamLocked(s *stream) {
+	l.suspendLocked(s)
+	s.closeSockets()
+	delete(l.streams, s.id)
+}
+
+// wakeByLocked makes run handle events no later than due.
+func (l *eventLoop) wakeByLocked(due time.Duration) {
+	if due >= l.timerDue {
+		return
+	}
+	l.timerDue = due
+	// A zero value would disarm the timer.
+	setting := unix.ItimerSpec{Value: unix.NsecToTimespec(max(int64(due-readClock()), 1))}
+	l.recordErrorLocked(unix.TimerfdSettime(l.timer, 0, &setting, nil))
+}
+
+func (l *eventLoop) recordErrorLocked(err error) {
+	if l.err == nil {
+		l.err = err
+	}
+}
+
+// addStream takes ownership of s, and forwards its preamble.
+func (l *eventLoop) addStream(s *stream, initial conditions) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.lastID++
+	s.id, s.conditions = l.lastID, initial
+	l.streams[s.id] = s
+	if s.isCut {
+		return
+	}
+	now := readClock()
+	l.recordErrorLocked(s.enqueue(s.link.Append(nil), now))
+	l.totalQueuedBytes.Add(s.queuedBytes)
+	l.scheduleLocked(s, now)
+	l.wakeByLocked(now)
+}
+
+func (l *eventLoop) updateConditions(getConditions func(link) conditions) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	now := readClock()
+	for _, s := range l.streams {
+		l.unscheduleLocked(s)
+		wasCut := s.isCut
+		s.conditions = getConditions(s.link)
+		switch {
+		case s.isCut:
+			l.suspendLocked(s)
+		case wasCut:
+			l.closeStreamLocked(s)
+		default:
+			l.scheduleLocked(s, now)
+		}
+	}
+	l.wakeByLocked(now)
+}
+
+func (l *eventLoop) stop() {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.isStopped = true
+	l.wakeByLocked(readClock())
+}
+
+// close releases all descriptors. run must not be running.
+func (l *eventLoop) close() {
+	for _, s := range l.streams {
+		s.closeSockets()
+	}
+	_ = unix.Close(l.timer)
+	_ = unix.Close(l.epoll)
+}
