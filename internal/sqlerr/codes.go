@@ -39,6 +39,7 @@ const (
 	NoActiveSQLTransaction       Code = "25P01"
 	InFailedSQLTransaction       Code = "25P02"
 	InvalidSQLStatementName      Code = "26000"
+	TriggeredDataChangeViolation Code = "27000"
 	DependentObjectsStillExist   Code = "2BP01"
 	FunctionExecutedNoReturn     Code = "2F005"
 	InvalidCursorName            Code = "34000"
