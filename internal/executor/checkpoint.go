@@ -1,0 +1,128 @@
+package executor
+
+import (
+	"fmt"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/globallog"
+	"github.com/domicile-db/domicile/internal/logserver"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	// stateVersion is the format version of Checkpoint.State and Checkpoint.PersonalState.
+	stateVersion = 1
+	// progressInterval is the time between reports of the durable checkpoint to the logs.
+	progressInterval = time.Second
+	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
+	earlyCheckpointRowCount = 300_000
+	// maxDirtyRowCount is the number of changed rows at which the node stops taking batches until the
+	// checkpoint in progress is durable.
+	maxDirtyRowCount = 4 * earlyCheckpointRowCount
+)
+
+type checkpointState struct {
+	// durable is the batches that the durable checkpoint covers.
+	durable       []logserver.StreamSequence
+	progressTimer periodicTimer
+}
+
+// Checkpoint is the state of an Executor on its way to storage.
+type Checkpoint struct {
+	header        codec.Writer
+	sequences     []logserver.StreamSequence
+	encodeHistory func(*codec.Writer)
+	snapshot      *shard.Snapshot
+}
+
+// IsCheckpointUrgent reports whether so many rows have changed that a checkpoint should start now.
+func (x *Executor) IsCheckpointUrgent() bool {
+	return x.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount
+}
+
+func (x *Executor) isCheckpointOverdue() bool {
+	return x.shards.GetStatistics().DirtyCount >= maxDirtyRowCount
+}
+
+// describeLayout returns the facts of the topology that this node's stored data depends on.
+func (x *Executor) describeLayout() string {
+	topology := x.config.Topology
+	return fmt.Sprintf("regions %s, %d partitions a home, node %d of %v in zone %d of region %d",
+		strings.Join(topology.RegionNames(), ","), topology.GetPartitionCount(0), x.config.Self,
+		topology.ListZoneNodes(x.location.Region, x.location.Zone), x.location.Zone, x.location.Region)
+}
+
+// TakeCheckpoint captures the state after a call of Run or Tick. The caller stores the result of
+// Build and then calls FinishCheckpoint, before it takes another.
+func (x *Executor) TakeCheckpoint() *Checkpoint {
+	c := &Checkpoint{sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: x.shards.TakeSnapshot()}
+	c.header.PutByte(stateVersion)
+	c.header.PutString(x.describeLayout())
+	for _, f := range x.followers.all {
+		c.header.PutUint(f.sequence)
+		f.seal.Encode(&c.header)
+		c.header.PutUint(uint64(f.leader))
+	}
+	return c
+}
+
+func (x *Executor) listSequences() []logserver.StreamSequence {
+	var sequences []logserver.StreamSequence
+	for _, f := range x.followers.all {
+		sequences = append(sequences, logserver.StreamSequence{Stream: f.stream, Sequence: f.sequence})
+	}
+	return sequences
+}
+
+// Build encodes the checkpoint. It does not touch the Executor, so it may run on another goroutine.
+func (c *Checkpoint) Build() storage.Checkpoint {
+	state := slices.Clone(c.header)
+	c.encodeHistory(&state)
+	personalState := c.snapshot.Encode(&state)
+	return storage.Checkpoint{Rows: c.snapshot.Rows, State: state, PersonalState: personalState}
+}
+
+// FinishCheckpoint records that c is durable, which lets logs and versions before it be dropped.
+func (x *Executor) FinishCheckpoint(c *Checkpoint) {
+	x.shards.FinishCheckpoint(c.snapshot)
+	x.checkpoints.durable = c.sequences
+}
+
+func (x *Executor) restore(now txn.Time) error {
+	r := codec.NewReader(x.config.State)
+	if version := r.GetByte(); version != stateVersion {
+		return fmt.Errorf("checkpoint has format version %d, and this release reads version %d", version, stateVersion)
+	}
+	if stored, configured := r.GetString(), x.describeLayout(); stored != configured {
+		return fmt.Errorf("the data was written for %s, but the configuration gives %s", stored, configured)
+	}
+	for _, f := range x.followers.all {
+		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(&r), txn.NodeID(r.GetUint())
+	}
+	x.checkpoints.durable = x.listSequences()
+	x.history = globallog.DecodeHistory(&r)
+	if err := x.shards.Restore(now, &r, x.config.PersonalState); err != nil {
+		return err
+	}
+	return r.Finish()
+}
+
+// reportProgress tells every log replica in the region what the durable checkpoint covers.
+func (x *Executor) reportProgress(now txn.Time) {
+	if x.checkpoints.durable == nil || !x.checkpoints.progressTimer.fire(now, progressInterval) {
+		return
+	}
+	var replicas []txn.NodeID
+	for _, f := range x.followers.all {
+		replicas = append(replicas, x.config.Topology.ListReplicas(x.location.Region, f.stream)...)
+	}
+	slices.Sort(replicas)
+	for _, replica := range slices.Compact(replicas) {
+		x.config.Send(logserver.NewProgress(replica, x.checkpoints.durable))
+	}
+}

@@ -1,0 +1,91 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/logserver"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	clockProbeInterval = 200 * time.Millisecond
+	delaySampleCount   = 16
+)
+
+// delaySample is one probe of a home's leader.
+type delaySample struct {
+	// arrival is the leader's clock on receipt minus this node's clock on sending. It includes the
+	// offset between the clocks, which is what a reserved position must allow for.
+	arrival   time.Duration
+	roundTrip time.Duration
+}
+
+// delayEstimate summarizes the newest probes of one home.
+type delayEstimate struct {
+	samples     [delaySampleCount]delaySample
+	sampleCount int
+	// arrival is the upper quartile of the samples: one stall does not move it, and lasting load does.
+	arrival time.Duration
+	// roundTrip and clockOffset come from the fastest sample.
+	roundTrip, clockOffset time.Duration
+}
+
+type delayEstimator struct {
+	homes      []delayEstimate
+	timer      periodicTimer
+	probeCount int
+}
+
+func newDelayEstimator(topology *placement.Topology) delayEstimator {
+	return delayEstimator{homes: make([]delayEstimate, topology.Regions().Count())}
+}
+
+func (e *delayEstimate) addSample(sample delaySample) {
+	e.samples[e.sampleCount%delaySampleCount] = sample
+	e.sampleCount++
+	fastest := sample
+	arrivals := make([]time.Duration, 0, delaySampleCount)
+	for _, sample := range e.samples[:min(e.sampleCount, delaySampleCount)] {
+		if arrivals = append(arrivals, sample.arrival); sample.roundTrip < fastest.roundTrip {
+			fastest = sample
+		}
+	}
+	slices.Sort(arrivals)
+	e.arrival = arrivals[len(arrivals)*3/4]
+	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
+}
+
+// probeClocks measures the delay to one leader of each home, taking the partitions in turn.
+func (x *Executor) probeClocks(now txn.Time) {
+	if !x.delays.timer.fire(now, clockProbeInterval) {
+		return
+	}
+	x.delays.probeCount++
+	for home := range x.delays.homes {
+		followers := x.followers.byHome[home]
+		if leader := followers[x.delays.probeCount%len(followers)].leader; leader != 0 {
+			x.config.Send(logserver.NewClockProbe(leader, now))
+		}
+	}
+}
+
+func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
+	sentAt, receivedAt, err := logserver.DecodeClockReply(m)
+	if err == nil && sentAt <= now {
+		home := x.config.Topology.GetLocation(m.From).Region
+		x.delays.homes[home].addSample(delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)})
+	}
+	return err
+}
+
+// GetMaxRoundTrip returns the highest measured round trip to any region.
+func (x *Executor) GetMaxRoundTrip() time.Duration {
+	var highest time.Duration
+	for home := range x.delays.homes {
+		highest = max(highest, x.delays.homes[home].roundTrip)
+	}
+	return highest
+}

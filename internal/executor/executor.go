@@ -1,0 +1,171 @@
+// Package executor is the half of a node that follows the logs. It feeds committed batches to the
+// shards and to the era history, and gives the gateway submission, read indexes and reads.
+//
+// Executor is a state machine with no goroutines, clock or I/O of its own. Runner drives one in real
+// time.
+package executor
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/globallog"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// TickInterval is how often Tick must be called.
+const TickInterval = 10 * time.Millisecond
+
+// Config is what an Executor needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	Storage  storage.Reader
+	// State and PersonalState are those of the checkpoint in Storage, or nil if there is none.
+	State, PersonalState []byte
+	Evaluate             globallog.Evaluator
+	Send                 message.Sender
+	Random               *rand.Rand
+	Logger               *slog.Logger
+	// FindOldestSnapshot returns the time of the oldest snapshot open at this node's gateway, or 0.
+	FindOldestSnapshot func() txn.Time
+}
+
+// Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
+// and with nothing else. Callbacks run inside its methods and must not call back into it. After a
+// method returns an error the node must stop.
+type Executor struct {
+	config   Config
+	location placement.Location
+	history  *globallog.History
+	shards   *shard.Engine
+
+	followers   followerSet
+	delays      delayEstimator
+	submissions submitter
+	readIndexes readIndexer
+	remoteReads remoteReader
+	status      statusExchange
+	checkpoints checkpointState
+}
+
+// New returns an Executor that continues from the checkpoint in config.
+func New(now txn.Time, config Config) (*Executor, error) {
+	x := &Executor{config: config, location: config.Topology.GetLocation(config.Self), history: globallog.NewHistory()}
+	x.shards = shard.NewEngine(shard.Config{
+		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
+		OnOutcome: x.completeSubmission,
+		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
+			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
+		},
+	})
+	x.followers = newFollowerSet(now, config.Topology)
+	x.delays = newDelayEstimator(config.Topology)
+	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
+	x.readIndexes = readIndexer{round: config.Random.Uint64(), partnerZone: (x.location.Zone + 1) % placement.ZonesPerRegion}
+	x.remoteReads = remoteReader{nextID: config.Random.Uint64(), waiting: map[uint64]func(shard.ReadResult){}}
+	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
+	if config.State != nil {
+		if err := x.restore(now); err != nil {
+			return nil, err
+		}
+		x.config.State, x.config.PersonalState = nil, nil
+	}
+	x.subscribe()
+	return x, nil
+}
+
+// eraSource presents the era history to the shards.
+type eraSource struct{ executor *Executor }
+
+func (s eraSource) GetNewestEra() txn.Era { return s.executor.history.GetNewestEra() }
+
+func (s eraSource) GetSource(era txn.Era) workspace.Source {
+	return s.executor.history.GetSnapshot(era)
+}
+
+// Step handles one message. The caller calls Run after one or more of them.
+func (x *Executor) Step(now txn.Time, m message.Message) error {
+	var err error
+	switch m.Kind {
+	case message.SliceBatches:
+		return x.receiveBatches(now, m)
+	case message.ReadRequest:
+		err = x.serveRemoteRead(now, m)
+	case message.ReadReply:
+		err = x.receiveRemoteRead(m)
+	case message.ReadIndexReply:
+		err = x.receiveReadIndex(now, m)
+	case message.ClockReply:
+		err = x.receiveClockReply(now, m)
+	case message.ShardStatus:
+		err = x.receiveStatus(now, m)
+	default:
+		err = x.shards.Step(m)
+	}
+	if err != nil {
+		x.config.Logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+	}
+	return nil
+}
+
+// Run executes what the messages so far have made possible.
+func (x *Executor) Run(now txn.Time) error {
+	if err := x.shards.Run(now); err != nil {
+		return fmt.Errorf("shard: %w", err)
+	}
+	x.releaseGlobalOutcomes()
+	return nil
+}
+
+// Tick does the work that depends on time, and then calls Run.
+func (x *Executor) Tick(now txn.Time) error {
+	x.tickFollowers(now)
+	x.probeClocks(now)
+	x.tickSubmissions(now)
+	x.tickReadIndex(now)
+	x.expireRemoteReads(now)
+	x.reportProgress(now)
+	if err := x.exchangeStatus(now); err != nil {
+		return err
+	}
+	x.shards.Tick(now, x.status.oldestSnapshot)
+	return x.Run(now)
+}
+
+// GetFrontier returns the seal through which this node has installed the records of home.
+func (x *Executor) GetFrontier(home txn.Home) txn.Seal { return x.shards.GetFrontier(home) }
+
+// GetNewestEra returns the highest era that this node knows.
+func (x *Executor) GetNewestEra() txn.Era { return x.history.GetNewestEra() }
+
+// GetGlobalSnapshot returns the Global home in era, or nil if era is unknown or has been dropped.
+func (x *Executor) GetGlobalSnapshot(era txn.Era) *globallog.Snapshot {
+	return x.history.GetSnapshot(era)
+}
+
+// GetStatistics returns the shards' counters.
+func (x *Executor) GetStatistics() shard.Statistics { return x.shards.GetStatistics() }
+
+// CollectDigests returns the digest of each region's home on this node.
+func (x *Executor) CollectDigests() []shard.Digest { return x.shards.CollectDigests() }
+
+// periodicTimer fires at most once per interval. The zero value fires at once.
+type periodicTimer struct{ firedAt txn.Time }
+
+// fire reports whether interval has passed, in either direction, since it last returned true.
+func (t *periodicTimer) fire(now txn.Time, interval time.Duration) bool {
+	if t.firedAt != 0 && now.Sub(t.firedAt).Abs() < interval {
+		return false
+	}
+	t.firedAt = now
+	return true
+}

@@ -1,0 +1,157 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/logserver"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// eraScheduleInterval is the time between repeats of the era schedule to this node's home logs.
+const eraScheduleInterval = 250 * time.Millisecond
+
+// follower is this node's progress in one stream.
+type follower struct {
+	stream     txn.Stream
+	subscriber *feed.Subscriber
+	// sequence, seal and leader are those of the newest batch.
+	sequence uint64
+	seal     txn.Seal
+	leader   txn.NodeID
+	// heardAt is when that batch arrived, or when the node started.
+	heardAt  txn.Time
+	isHeard  bool
+	isPaused bool
+}
+
+type followerSet struct {
+	all           []*follower
+	byHome        [txn.Global + 1][]*follower
+	scheduleTimer periodicTimer
+}
+
+func newFollowerSet(now txn.Time, topology *placement.Topology) followerSet {
+	var set followerSet
+	for _, stream := range topology.ListStreams() {
+		f := &follower{stream: stream, heardAt: now}
+		set.all, set.byHome[stream.Home] = append(set.all, f), append(set.byHome[stream.Home], f)
+	}
+	return set
+}
+
+// find returns the follower of stream, or nil if the cluster has no such stream.
+func (s *followerSet) find(stream txn.Stream) *follower {
+	if stream.Home > txn.Global || int(stream.Partition) >= len(s.byHome[stream.Home]) {
+		return nil
+	}
+	return s.byHome[stream.Home][stream.Partition]
+}
+
+// subscribe follows each stream from this region's replicas of it, this zone's first.
+func (x *Executor) subscribe() {
+	for _, f := range x.followers.all {
+		replicas := x.config.Topology.ListReplicas(x.location.Region, f.stream)
+		f.subscriber = feed.NewSubscriber(feed.SubscriberConfig{
+			Self: x.config.Self, Stream: f.stream, IsSliced: true, NextSequence: f.sequence + 1, Send: x.config.Send,
+			Sources: slices.Concat(replicas[x.location.Zone:], replicas[:x.location.Zone]),
+		})
+	}
+}
+
+func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
+	stream, err := feed.PeekStream(m)
+	f := x.followers.find(stream)
+	if err != nil || f == nil {
+		x.config.Logger.Warn("dropped batches of an unknown stream", "from", m.From)
+		return nil
+	}
+	deliveries, err := f.subscriber.Receive(now, m)
+	if errors.Is(err, feed.ErrTruncated) {
+		return fmt.Errorf("batch %d of stream %v, which follows this node's checkpoint: %w", f.sequence+1, stream, err)
+	} else if err != nil {
+		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
+	}
+	for i := range deliveries {
+		batch := &deliveries[i].Batch
+		f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true
+		x.observeBatch(now, stream, batch)
+		if stream.Home == txn.Global {
+			err = x.appendGlobalBatch(now, batch)
+		} else {
+			err = x.shards.Append(stream, batch, deliveries[i].Personal)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
+	results, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
+	for _, result := range results {
+		outcome := shard.Outcome{ID: result.ID, Position: result.Position, Status: shard.StatusFailed, Results: result.Results}
+		if result.IsStale {
+			outcome.Status = shard.StatusStaleGuess
+		} else if result.IsCommitted {
+			outcome.Status = shard.StatusCommitted
+		}
+		x.submissions.globalOutcomes = append(x.submissions.globalOutcomes, outcome)
+	}
+	x.sendEraSchedule(now)
+	return err
+}
+
+// sendEraSchedule tells the home logs on this node when to enter the eras that the region has mirrored.
+func (x *Executor) sendEraSchedule(now txn.Time) {
+	x.config.Send(logserver.NewEraSchedule(x.config.Self, x.history.ListStarts(now)))
+}
+
+func (x *Executor) tickFollowers(now txn.Time) {
+	for _, f := range x.followers.all {
+		isPaused := f.stream.Home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsBacklogged(f.stream))
+		if isPaused != f.isPaused {
+			f.isPaused = isPaused
+			f.subscriber.SetPaused(now, isPaused)
+		}
+		f.subscriber.Tick(now)
+	}
+	if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
+		x.sendEraSchedule(now)
+		x.history.DropEras(x.shards.FindOldestEra(), now.Add(-shard.MaxSnapshotAge))
+	}
+}
+
+// HomeHealth describes how current this node's copy of a home's log is.
+type HomeHealth struct {
+	// IsKnown is false until the node has heard from every partition and measured the delay to the home.
+	IsKnown bool
+	// Silence is the longest time since a partition delivered a batch.
+	Silence time.Duration
+	// Lag is the age of the frontier by the home's own clock.
+	Lag time.Duration
+}
+
+// GetHomeHealth returns the health of a region's home.
+func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
+	estimate := &x.delays.homes[home]
+	health := HomeHealth{IsKnown: estimate.sampleCount > 0}
+	for _, f := range x.followers.byHome[home] {
+		health.IsKnown = health.IsKnown && f.isHeard
+		health.Silence = max(health.Silence, now.Sub(f.heardAt))
+	}
+	if health.IsKnown {
+		health.Lag = now.Add(estimate.clockOffset).Sub(x.shards.GetFrontier(home).Time)
+	}
+	return health
+}
+
+// HasGlobalLeader reports whether this node knows where to submit global records.
+func (x *Executor) HasGlobalLeader() bool { return x.followers.find(txn.GlobalStream).leader != 0 }
