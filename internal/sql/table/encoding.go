@@ -1,0 +1,178 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Elements of Table.fieldColumns that are not ordinals.
+const (
+	// nullField is the home column, or a field that is no longer in use.
+	nullField = -1
+	// bucketField is the hidden field of a personal index.
+	bucketField = -2
+)
+
+// scratchSize is the size of the stack buffer in which a row is built before its exact allocation.
+const scratchSize = 256
+
+var encodedNull = row.Row(nil).AppendNull()
+
+// decoder decodes some columns of a table row or an index entry.
+type decoder struct {
+	table *Table
+	// fieldColumns maps a field to an ordinal, or to nullField to skip it. It ends at the last requested field.
+	fieldColumns []int
+	needsHome    bool
+}
+
+// newDecoder returns a decoder of the requested ordinals from rows whose fields hold fieldColumns.
+func (t *Table) newDecoder(fieldColumns, requested []int) decoder {
+	d := decoder{table: t, needsHome: slices.Contains(requested, t.homeColumn)}
+	for field, ordinal := range fieldColumns {
+		if slices.Contains(requested, ordinal) {
+			d.fieldColumns = append(d.fieldColumns, slices.Repeat([]int{nullField}, field-len(d.fieldColumns))...)
+			d.fieldColumns = append(d.fieldColumns, ordinal)
+		}
+	}
+	return d
+}
+
+// decode sets the requested elements of values from stored, which belongs to the row at key.
+func (d *decoder) decode(ctx *eval.Context, key txn.Key, stored row.Row, values []value.Value) {
+	definition := d.table.Definition
+	if d.needsHome {
+		values[d.table.homeColumn] = value.NewText(ctx.GetHomeName(key.Home()))
+	}
+	var field row.Field
+	for _, ordinal := range d.fieldColumns {
+		stored = stored.DecodeNext(&field)
+		switch {
+		case ordinal == nullField:
+		case field.Tag == row.TagReference:
+			values[ordinal] = value.NewReference(value.Reference{Reference: field.Reference, Key: key, Subject: definition.Subject})
+		default:
+			values[ordinal] = value.FromField(definition.Columns[ordinal].Type, &field)
+		}
+	}
+}
+
+// decodeAll returns all columns of a table row.
+func (t *Table) decodeAll(ctx *eval.Context, stored Stored) []value.Value {
+	values := t.newRow()
+	t.allColumns.decode(ctx, stored.Key, stored.Row, values)
+	return values
+}
+
+// encodeRow returns the stored form of values, and the columns in which it differs from old. It
+// copies the hidden fields from old, which is nil for a new row.
+func (t *Table) encodeRow(values []value.Value, old row.Row) (row.Row, columnSet) {
+	var scratch [scratchSize]byte
+	encoded := row.Row(scratch[:0])
+	var changed columnSet
+	for _, ordinal := range t.fieldColumns {
+		var oldField row.Row
+		oldField, old = splitField(old)
+		switch start := len(encoded); ordinal {
+		case nullField:
+			encoded = encoded.AppendNull()
+		case bucketField:
+			encoded = append(encoded, oldField...)
+		default:
+			if encoded = values[ordinal].AppendField(encoded); !bytes.Equal(encoded[start:], oldField) {
+				changed |= newColumnSet(ordinal)
+			}
+		}
+	}
+	return copyRow(encoded), changed
+}
+
+// encodeColumns returns a row whose fields are the given columns of values.
+func encodeColumns(values []value.Value, ordinals []int) row.Row {
+	if len(ordinals) == 0 {
+		return encodedNull
+	}
+	var scratch [scratchSize]byte
+	encoded := row.Row(scratch[:0])
+	for _, ordinal := range ordinals {
+		encoded = values[ordinal].AppendField(encoded)
+	}
+	return copyRow(encoded)
+}
+
+// copyRow is slices.Clone in a form that lets encoded stay on the stack.
+func copyRow(encoded row.Row) row.Row {
+	result := make(row.Row, len(encoded))
+	copy(result, encoded)
+	return result
+}
+
+// splitField returns the encoding of the first field of stored, and the rest.
+func splitField(stored row.Row) (first, rest row.Row) {
+	if len(stored) == 0 {
+		return encodedNull, nil
+	}
+	var field row.Field
+	rest = stored.DecodeNext(&field)
+	return stored[:len(stored)-len(rest)], rest
+}
+
+func getField(stored row.Row, number int) row.Field {
+	var field row.Field
+	for range number + 1 {
+		stored = stored.DecodeNext(&field)
+	}
+	return field
+}
+
+// replaceField returns a copy of stored in which the field with the given number is v.
+func replaceField(stored row.Row, number int, v value.Value) row.Row {
+	result := make(row.Row, 0, len(stored)+4)
+	for range number {
+		var field row.Row
+		field, stored = splitField(stored)
+		result = append(result, field...)
+	}
+	_, stored = splitField(stored)
+	return append(v.AppendField(result), stored...)
+}
+
+// appendColumns appends the given columns of values to key.
+func appendColumns(key txn.Key, values []value.Value, ordinals []int) txn.Key {
+	for _, ordinal := range ordinals {
+		key = values[ordinal].AppendKey(key)
+	}
+	return key
+}
+
+func selectColumns(values []value.Value, ordinals []int) []value.Value {
+	selected := make([]value.Value, len(ordinals))
+	for i, ordinal := range ordinals {
+		selected[i] = values[ordinal]
+	}
+	return selected
+}
+
+func hasNull(values []value.Value, ordinals []int) bool {
+	for _, ordinal := range ordinals {
+		if values[ordinal].IsNull() {
+			return true
+		}
+	}
+	return false
+}
+
+// areColumnsEqual reports whether a and b are equal or both NULL in each of the given shared columns.
+func areColumnsEqual(a, b []value.Value, ordinals []int) bool {
+	for _, ordinal := range ordinals {
+		if value.Compare(a[ordinal], b[ordinal]) != 0 {
+			return false
+		}
+	}
+	return true
+}

@@ -1,0 +1,91 @@
+package table
+
+import (
+	"math"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Erase sets every personal column of one data subject to NULL: in subject, and in each table whose
+// key prefix references it, directly or transitively. It needs no personal value.
+//
+// home is a region name. id is a plain value of any type, and is converted through text to the type
+// of the partition column. Its dependencies are all covered by subject.Version.
+func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value) error {
+	if subject.Kind == catalog.Global || len(subject.GetKeyColumns()) == 0 {
+		return sqlerr.New(sqlerr.WrongObjectType, `table "%s" cannot hold data subjects`, subject.Name)
+	}
+	if home.IsNull() || id.IsNull() {
+		return sqlerr.New(sqlerr.NullValueNotAllowed, "the home and the ID of a data subject must not be null")
+	}
+	owner, err := resolveRegion(ctx, home)
+	if err != nil {
+		return err
+	}
+	if subject.Kind == catalog.HomedInRegion && owner != subject.Home {
+		return sqlerr.New(sqlerr.InvalidParameterValue, `table "%s" is homed in region "%s", not "%s"`, subject.Name, ctx.GetHomeName(subject.Home), home)
+	}
+	idType := value.NewType(subject.Columns[subject.GetKeyColumns()[0]].Type.Kind)
+	if id, err = value.ParseText(idType, id.FormatText(ctx.TimeZone), ctx.TimeZone); err != nil {
+		return err
+	}
+	for _, definition := range c.ListOwnedTables(subject) {
+		if !definition.HasPersonalColumn() {
+			continue
+		}
+		span := txn.NewPrefixSpan(id.AppendKey(txn.NewKey(owner, definition.ID)))
+		if err := newTable(definition).eraseSpan(ctx, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// eraseSpan erases the rows in span. No foreign key or CHECK can fail, because none has a personal column.
+func (t *Table) eraseSpan(ctx *eval.Context, span txn.Span) error {
+	if err := ctx.Store.Erase(span); err != nil {
+		return err
+	}
+	rows, err := collectRows(ctx, span, 0, math.MaxInt)
+	if err != nil {
+		return err
+	}
+	writer := t.NewWriter(ctx, nil)
+	for _, stored := range slices.DeleteFunc(rows, func(stored Stored) bool { return !stored.Row.HasReference() }) {
+		if err := t.erasePersonalEntries(ctx, stored); err != nil {
+			return err
+		}
+		values := t.decodeAll(ctx, stored)
+		for _, ordinal := range t.personalColumns {
+			values[ordinal] = value.Null
+		}
+		if err := t.checkNotNull(ctx, values); err != nil {
+			return err
+		}
+		encoded, changed := t.encodeRow(values, stored.Row)
+		if _, err := writer.applyChange(t, image{Stored: stored}, image{Stored{stored.Key, encoded}, values}, changed); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// erasePersonalEntries erases the keyed hashes of a row's values, which are personal data too.
+func (t *Table) erasePersonalEntries(ctx *eval.Context, stored Stored) error {
+	for _, x := range t.indexes {
+		if !x.IsPersonal {
+			continue
+		}
+		if bucket, hasEntry := x.getBucket(stored.Row); hasEntry {
+			if err := ctx.Store.Erase(txn.NewPrefixSpan(x.buildPersonalEntryKey(bucket, stored.Key))); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,191 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// foreignKey enforces one constraint. Its key values are parallel to Columns and ParentColumns.
+type foreignKey struct {
+	*catalog.ForeignKey
+	child, parent             *Table
+	childSearch, parentSearch keySearch
+}
+
+// keySearch finds the rows of one table that have given key values.
+type keySearch struct {
+	reader *Reader
+	// homePosition and prefixPositions are indexes into the key values. homePosition may be -1.
+	homePosition    int
+	prefixPositions []int
+}
+
+func newForeignKey(definition *catalog.ForeignKey, child, parent *Table) *foreignKey {
+	f := &foreignKey{ForeignKey: definition, child: child, parent: parent}
+	f.parentSearch = newKeySearch(parent.NewReader(parent.Definition.FindIndex(f.ParentIndex), nil), f.ParentColumns)
+	f.childSearch = newKeySearch(child.NewReader(nil, f.Columns), f.Columns)
+	for _, candidate := range child.Definition.Indexes {
+		if candidate.IsBuilding || candidate.IsPersonal {
+			continue
+		}
+		if search := newKeySearch(child.NewReader(candidate, f.Columns), f.Columns); len(search.prefixPositions) > len(f.childSearch.prefixPositions) {
+			f.childSearch = search
+		}
+	}
+	return f
+}
+
+// newKeySearch returns a search by the longest prefix of reader's key that lies within ordinals.
+func newKeySearch(reader *Reader, ordinals []int) keySearch {
+	search := keySearch{reader: reader, homePosition: slices.Index(ordinals, reader.table.homeColumn)}
+	for _, ordinal := range reader.keyColumns {
+		position := slices.Index(ordinals, ordinal)
+		if position < 0 {
+			break
+		}
+		search.prefixPositions = append(search.prefixPositions, position)
+	}
+	return search
+}
+
+// hasParent reports whether the referenced row exists.
+func (f *foreignKey) hasParent(ctx *eval.Context, keyValues []value.Value) (bool, error) {
+	search := &f.parentSearch
+	var home value.Value
+	if search.homePosition >= 0 {
+		home = keyValues[search.homePosition]
+	}
+	values := ctx.PushValues(len(f.parent.Definition.Columns))
+	defer ctx.PopValues(values)
+	stored, err := search.reader.Get(ctx, home, selectColumns(keyValues, search.prefixPositions), 0, values)
+	return stored.Exists(), err
+}
+
+// scanChildren visits the referencing rows. Without a suitable index it scans the whole child table.
+func (f *foreignKey) scanChildren(ctx *eval.Context, keyValues []value.Value, flags kv.Flags, visit Visit) error {
+	search := &f.childSearch
+	keys := Range{HasHome: search.homePosition >= 0, Prefix: selectColumns(keyValues, search.prefixPositions)}
+	if keys.HasHome {
+		keys.Home = keyValues[search.homePosition]
+	}
+	values := f.child.newRow()
+	return search.reader.Scan(ctx, &keys, flags, values, func(stored Stored) (bool, error) {
+		if !f.isReferencing(values, keyValues) {
+			return true, nil
+		}
+		return visit(stored)
+	})
+}
+
+func (f *foreignKey) isReferencing(childValues, keyValues []value.Value) bool {
+	for position, ordinal := range f.Columns {
+		if value.Compare(childValues[ordinal], keyValues[position]) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// pendingCheck is work that a write leaves for the end of its statement.
+type pendingCheck struct {
+	key       *foreignKey
+	keyValues []value.Value
+	// childKey is the row that now references keyValues. It is nil if a parent row lost them, and
+	// action then says what to do.
+	childKey txn.Key
+	action   catalog.DeleteAction
+}
+
+// queueChecks queues the foreign key work for a change to a row of t.
+func (w *Writer) queueChecks(t *Table, old, next image) {
+	for _, f := range t.childKeys {
+		if !hasDistinctKey(old, next, f.ParentColumns) {
+			continue
+		}
+		check := pendingCheck{key: f, keyValues: selectColumns(old.values, f.ParentColumns)}
+		if !next.Exists() {
+			check.action = f.OnDelete
+		} else if f.IsUpdateRestricted {
+			check.action = catalog.Restrict
+		}
+		w.pending = append(w.pending, check)
+	}
+	for _, f := range t.parentKeys {
+		if hasDistinctKey(next, old, f.Columns) {
+			w.pending = append(w.pending, pendingCheck{key: f, keyValues: selectColumns(next.values, f.Columns), childKey: next.Key})
+		}
+	}
+}
+
+// hasDistinctKey reports whether holder has a key without NULLs in ordinals that other lacks.
+func hasDistinctKey(holder, other image, ordinals []int) bool {
+	return holder.Exists() && !hasNull(holder.values, ordinals) && (!other.Exists() || !areColumnsEqual(holder.values, other.values, ordinals))
+}
+
+// Finish ends the statement: it checks foreign keys and performs cascading deletes.
+func (w *Writer) Finish() error {
+	// A cascade appends to pending.
+	for len(w.pending) > 0 {
+		check := w.pending[0]
+		w.pending = w.pending[1:]
+		var err error
+		switch {
+		case check.childKey != nil:
+			err = check.requireParent(w.ctx)
+		case check.action == catalog.Cascade:
+			err = w.deleteChildren(check)
+		default:
+			err = check.requireNoChildren(w.ctx)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *pendingCheck) requireParent(ctx *eval.Context) error {
+	f := c.key
+	if exists, err := f.hasParent(ctx, c.keyValues); exists || err != nil {
+		return err
+	}
+	// A function that the statement called may have deleted the row or changed its reference since.
+	encoded, err := getRow(ctx, c.childKey, 0)
+	if encoded == nil || err != nil || !f.isReferencing(f.child.decodeAll(ctx, Stored{c.childKey, encoded}), c.keyValues) {
+		return err
+	}
+	return f.newMissingParentError(ctx, c.keyValues)
+}
+
+func (c *pendingCheck) requireNoChildren(ctx *eval.Context) error {
+	if c.action == catalog.NoAction {
+		if exists, err := c.key.hasParent(ctx, c.keyValues); exists || err != nil {
+			return err
+		}
+	}
+	return c.key.scanChildren(ctx, c.keyValues, 0, func(Stored) (bool, error) {
+		return false, c.key.newStillReferencedError(ctx, c.keyValues)
+	})
+}
+
+func (w *Writer) deleteChildren(check pendingCheck) error {
+	var children []Stored
+	err := check.key.scanChildren(w.ctx, check.keyValues, kv.ForWrite, func(child Stored) (bool, error) {
+		children = append(children, child)
+		return true, nil
+	})
+	if err != nil {
+		return err
+	}
+	for _, child := range children {
+		if _, err := w.applyChange(check.key.child, image{Stored: child}, image{}, ^columnSet(0)); err != nil {
+			return err
+		}
+	}
+	return nil
+}

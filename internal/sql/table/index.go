@@ -1,0 +1,111 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// index maintains the entries of one secondary index.
+type index struct {
+	*catalog.Index
+	table *Table
+	// keyColumns is Columns without the home column.
+	keyColumns []int
+	// entryColumns is keyColumns and then the rest of the table's key columns.
+	entryColumns []int
+	entrySet     columnSet
+	// keyReader finds a row and requests no column.
+	keyReader *Reader
+}
+
+func newIndex(t *Table, definition *catalog.Index) *index {
+	x := &index{Index: definition, table: t}
+	for _, ordinal := range definition.Columns {
+		if ordinal != t.homeColumn {
+			x.keyColumns = append(x.keyColumns, ordinal)
+		}
+	}
+	x.entryColumns = slices.Clone(x.keyColumns)
+	for _, ordinal := range t.keyColumns {
+		if !slices.Contains(x.entryColumns, ordinal) {
+			x.entryColumns = append(x.entryColumns, ordinal)
+		}
+	}
+	x.entrySet = newColumnSet(x.entryColumns...)
+	return x
+}
+
+// entry is the index entry of one row. The zero entry belongs to no row.
+type entry struct {
+	key txn.Key
+	row row.Row
+	// isExclusive means that key lacks the primary key, so that another row may have the same one.
+	isExclusive bool
+}
+
+// buildEntry returns the entry of a shared index for values, which is nil for no row.
+func (x *index) buildEntry(home txn.Home, values []value.Value) entry {
+	if values == nil {
+		return entry{}
+	}
+	e := entry{row: encodeColumns(values, x.entryColumns), isExclusive: x.IsUnique && !hasNull(values, x.keyColumns)}
+	columns := x.entryColumns
+	if e.isExclusive {
+		columns = x.keyColumns
+	}
+	e.key = appendColumns(txn.NewKey(home, x.ID), values, columns)
+	return e
+}
+
+// replaceEntry updates a shared index for a row that changes from oldValues to newValues. Either is
+// nil for no row.
+func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newValues []value.Value) error {
+	oldEntry, newEntry := x.buildEntry(home, oldValues), x.buildEntry(home, newValues)
+	if oldValues != nil {
+		if bytes.Equal(oldEntry.row, newEntry.row) {
+			return nil
+		}
+		if err := x.removeEntry(ctx, oldEntry); err != nil {
+			return err
+		}
+	}
+	if newValues == nil {
+		return nil
+	}
+	return x.addEntry(ctx, newEntry, newValues)
+}
+
+// addEntry writes e unless it is already present.
+func (x *index) addEntry(ctx *eval.Context, e entry, values []value.Value) error {
+	if err := checkKeyLength(e.key, x.Name); err != nil {
+		return err
+	}
+	if e.isExclusive {
+		existing, err := ctx.Store.Get(e.key, kv.ForWrite)
+		if err != nil || bytes.Equal(existing, e.row) {
+			return err
+		}
+		if existing != nil {
+			return x.table.newUniqueViolation(ctx, x.Name, x.Columns, values)
+		}
+	}
+	return putRow(ctx, e.key, e.row)
+}
+
+func (x *index) removeEntry(ctx *eval.Context, e entry) error {
+	if x.IsBuilding && e.isExclusive {
+		// The backfill may not have reached this row, and a duplicate of it may own the entry.
+		existing, err := ctx.Store.Get(e.key, kv.ForWrite)
+		if err != nil || !bytes.Equal(existing, e.row) {
+			return err
+		}
+	}
+	return putRow(ctx, e.key, nil)
+}

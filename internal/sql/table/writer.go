@@ -1,0 +1,236 @@
+package table
+
+import (
+	"bytes"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Check evaluates the CHECK constraint Definition.Checks[index] on a typed row. It returns false only
+// if the result is false, not if it is NULL.
+type Check func(index int, values []value.Value) (bool, error)
+
+// Writer performs the writes of one execution of one statement, which ends with Finish. It retains
+// no values slice. It must not be used during a Scan.
+type Writer struct {
+	table *Table
+	ctx   *eval.Context
+	check Check
+	// pending holds the foreign key work that waits for the end of the statement.
+	pending []pendingCheck
+}
+
+// NewWriter starts a statement. check may be nil if the table has no CHECK or the statement only deletes.
+func (t *Table) NewWriter(ctx *eval.Context, check Check) Writer {
+	return Writer{table: t, ctx: ctx, check: check}
+}
+
+// image is one side of a row change. The zero image is no row.
+type image struct {
+	Stored
+	values []value.Value
+}
+
+// Insert adds a row and returns it, so that its references can be read back with their subject.
+func (w *Writer) Insert(values []value.Value) (Stored, error) {
+	key, err := w.validateRow(values)
+	if err != nil {
+		return Stored{}, err
+	}
+	if err := w.table.claimKey(w.ctx, key, values); err != nil {
+		return Stored{}, err
+	}
+	encoded, _ := w.table.encodeRow(values, nil)
+	return w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, ^columnSet(0))
+}
+
+// Update replaces old, which was read with kv.ForWrite, by values, which hold all columns. It returns
+// the new row.
+func (w *Writer) Update(old Stored, values []value.Value) (Stored, error) {
+	t := w.table
+	if err := w.checkColumns(values); err != nil {
+		return Stored{}, err
+	}
+	if t.homeColumn >= 0 && values[t.homeColumn].Text() != w.ctx.GetHomeName(old.Key.Home()) {
+		return Stored{}, sqlerr.NewUnsupported(`changing the home column "%s" of a row`, t.Definition.Columns[t.homeColumn].Name)
+	}
+	if err := w.checkUnmodified(old, "updated"); err != nil {
+		return Stored{}, err
+	}
+	encoded, changed := t.encodeRow(values, old.Row)
+	key := old.Key
+	if changed&t.keySet != 0 {
+		var err error
+		if key, err = t.buildRowKey(w.ctx, values); err != nil {
+			return Stored{}, err
+		}
+		if !bytes.Equal(key, old.Key) {
+			if err := t.claimKey(w.ctx, key, values); err != nil {
+				return Stored{}, err
+			}
+		}
+	}
+	if err := t.checkSubjects(key, values); err != nil {
+		return Stored{}, err
+	}
+	return w.applyChange(t, image{Stored: old}, image{Stored{key, encoded}, values}, changed)
+}
+
+// Delete removes old, which was read with kv.ForWrite.
+func (w *Writer) Delete(old Stored) error {
+	if err := w.checkUnmodified(old, "deleted"); err != nil {
+		return err
+	}
+	_, err := w.applyChange(w.table, image{Stored: old}, image{}, ^columnSet(0))
+	return err
+}
+
+// FindConflict returns the row that the insertion of values would collide with, for ON CONFLICT, or
+// the zero Stored. It checks NOT NULL and CHECK first, as PostgreSQL does. It searches the primary
+// key if checksPrimaryKey is set, and then the given unique indexes. The row is read with
+// kv.ForWrite and flags; Reader.Decode decodes it.
+func (w *Writer) FindConflict(values []value.Value, checksPrimaryKey bool, indexes []*catalog.Index, flags kv.Flags) (Stored, error) {
+	key, err := w.validateRow(values)
+	if err != nil {
+		return Stored{}, err
+	}
+	flags |= kv.ForWrite
+	if checksPrimaryKey {
+		if encoded, err := w.ctx.Store.Get(key, flags); encoded != nil || err != nil {
+			return Stored{key, encoded}, err
+		}
+	}
+	for _, definition := range indexes {
+		reader := w.table.findIndex(definition.ID).keyReader
+		stored, err := reader.getInHome(w.ctx, key.Home(), selectColumns(values, reader.keyColumns), flags, w.table.newRow())
+		if stored.Exists() || err != nil {
+			return stored, err
+		}
+	}
+	return Stored{}, nil
+}
+
+// validateRow checks the constraints that concern only a new row itself, and returns its key.
+func (w *Writer) validateRow(values []value.Value) (txn.Key, error) {
+	if err := w.checkColumns(values); err != nil {
+		return nil, err
+	}
+	key, err := w.table.buildRowKey(w.ctx, values)
+	if err != nil {
+		return nil, err
+	}
+	return key, w.table.checkSubjects(key, values)
+}
+
+func (t *Table) checkNotNull(ctx *eval.Context, values []value.Value) error {
+	for _, ordinal := range t.notNullColumns {
+		if values[ordinal].IsNull() {
+			return t.newNotNullViolation(ctx, ordinal, values)
+		}
+	}
+	return nil
+}
+
+func (w *Writer) checkColumns(values []value.Value) error {
+	t := w.table
+	if err := t.checkNotNull(w.ctx, values); err != nil {
+		return err
+	}
+	for i := range t.Definition.Checks {
+		isSatisfied, err := w.check(i, values)
+		if err != nil {
+			return err
+		}
+		if !isSatisfied {
+			return t.NewCheckViolation(w.ctx, i, values)
+		}
+	}
+	return nil
+}
+
+// checkUnmodified fails if a function that the statement called has written old since it was read.
+// Writing over that change would lose it, and would leave its index entries behind. Reconnaissance
+// does not read a snapshot, so it leaves this error to the replay.
+func (w *Writer) checkUnmodified(old Stored, verb string) error {
+	current, err := w.ctx.Store.Get(old.Key, kv.ForWrite)
+	if err != nil || bytes.Equal(current, old.Row) || w.ctx.Mode == eval.Reconnaissance {
+		return err
+	}
+	return sqlerr.New(sqlerr.TriggeredDataChangeViolation, "tuple to be %s was already modified by an operation triggered by the current command", verb)
+}
+
+// claimKey fails if a row exists at key.
+func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) error {
+	existing, err := ctx.Store.Get(key, kv.ForWrite)
+	if existing != nil && err == nil {
+		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
+	}
+	return err
+}
+
+// checkSubjects keeps each personal value within one data subject, where an erasure finds it.
+func (t *Table) checkSubjects(key txn.Key, values []value.Value) error {
+	for _, ordinal := range t.personalColumns {
+		v := values[ordinal]
+		if v.IsNull() {
+			continue
+		}
+		if !v.IsReference() {
+			return sqlerr.New(sqlerr.InternalError, `personal column "%s" received a plain value`, t.Definition.Columns[ordinal].Name)
+		}
+		if err := eval.CheckSubject(v, key, t.Definition.Subject); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// applyChange writes a validated change to a row of t, with its index entries, and queues its foreign
+// key checks. It decodes old.values only if a column in changed is constrained.
+func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stored, error) {
+	if changed&t.constrainedSet != 0 && len(t.indexes)+len(t.parentKeys)+len(t.childKeys) > 0 {
+		if old.Exists() {
+			old.values = t.decodeAll(w.ctx, old.Stored)
+		}
+		if err := t.updateIndexes(w.ctx, old, &next, changed); err != nil {
+			return Stored{}, err
+		}
+		w.queueChecks(t, old, next)
+	}
+	if next.Exists() {
+		if err := putRow(w.ctx, next.Key, next.Row); err != nil {
+			return Stored{}, err
+		}
+	}
+	if old.Exists() && !bytes.Equal(old.Key, next.Key) {
+		return next.Stored, putRow(w.ctx, old.Key, nil)
+	}
+	return next.Stored, nil
+}
+
+// updateIndexes updates the entries of a row, and the hidden fields of next.Row.
+func (t *Table) updateIndexes(ctx *eval.Context, old image, next *image, changed columnSet) error {
+	key := old.Key
+	if key == nil {
+		key = next.Key
+	}
+	for _, x := range t.indexes {
+		var err error
+		switch {
+		case old.Exists() && next.Exists() && changed&x.entrySet == 0:
+		case x.IsPersonal:
+			err = x.replacePersonalEntry(ctx, old, next)
+		default:
+			err = x.replaceEntry(ctx, key.Home(), old.values, next.values)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
