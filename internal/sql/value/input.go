@@ -1,0 +1,187 @@
+package value
+
+import (
+	"encoding/hex"
+	"errors"
+	"strconv"
+	"strings"
+	"time"
+	"unicode/utf8"
+
+	"github.com/domicile-db/domicile/internal/sql/value/datetime"
+	"github.com/domicile-db/domicile/internal/sql/value/decimal"
+	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// ValidateText returns 22021 unless text is UTF-8 without NUL.
+func ValidateText(text string) error {
+	if !utf8.ValidString(text) || strings.IndexByte(text, 0) >= 0 {
+		return sqlerr.New(sqlerr.CharacterNotInRepertoire, `invalid byte sequence for encoding "UTF8"`)
+	}
+	return nil
+}
+
+// ParseText converts PostgreSQL's text format to a plain value of t, and applies t's modifier as an
+// assignment does. It ignores t.IsPersonal. A nil zone is UTC.
+func ParseText(t Type, text string, zone *time.Location) (Value, error) {
+	if err := ValidateText(text); err != nil {
+		return Null, err
+	}
+	v, err := parseUnmodified(t, text, zone)
+	return finishInput(t, v, err)
+}
+
+func finishInput(t Type, v Value, err error) (Value, error) {
+	if err == nil {
+		err = CheckSize(int64(len(v.data)))
+	}
+	if err != nil {
+		return Null, err
+	}
+	return ApplyModifier(v, t, false)
+}
+
+func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
+	switch t.Kind {
+	case Void:
+		return NewVoid(), nil
+	case Bool:
+		return parseBool(text)
+	case Int2, Int4, Int8:
+		number, err := strconv.ParseInt(trimSpace(text), 10, 8*int(t.Size()))
+		return NewInt(number), convertNumberError(err, t.Kind, text)
+	case Numeric:
+		number, err := decimal.Parse(trimSpace(text))
+		return NewNumeric(number), err
+	case Float4, Float8:
+		return parseFloat(t, text)
+	case Char:
+		return NewChar(text), nil
+	case Bytea:
+		return parseBytea(text)
+	case UUID:
+		return parseUUID(text)
+	case Date:
+		date, err := datetime.ParseDate(text)
+		return NewDate(date), err
+	case Timestamp:
+		timestamp, err := datetime.ParseTimestamp(text, nil, false)
+		return NewTimestamp(timestamp), err
+	case Timestamptz:
+		timestamp, err := datetime.ParseTimestamp(text, zone, true)
+		return NewTimestamptz(timestamp), err
+	case Interval:
+		interval, err := datetime.ParseInterval(text, t.getIntervalFields())
+		return NewInterval(interval), err
+	case JSONB:
+		node, err := jsonb.Parse(text)
+		if err != nil {
+			return Null, err
+		}
+		return NewJSONB(node)
+	case Record:
+		return Null, sqlerr.NewUnsupported("input of anonymous composite types")
+	}
+	return NewText(text), nil
+}
+
+// ParseNumberLiteral converts a numeric literal and returns its type: Int4, Int8 or Numeric.
+func ParseNumberLiteral(text string) (Value, Type, error) {
+	if integer, err := strconv.ParseInt(text, 10, 64); err == nil {
+		if integer == int64(int32(integer)) {
+			return NewInt(integer), NewType(Int4), nil
+		}
+		return NewInt(integer), NewType(Int8), nil
+	}
+	number, err := decimal.Parse(text)
+	return NewNumeric(number), NewType(Numeric), err
+}
+
+func trimSpace(text string) string { return strings.Trim(text, " \t\n\r\v\f") }
+
+func newSyntaxError(kind Kind, text string) error {
+	return sqlerr.New(sqlerr.InvalidTextRepresentation, `invalid input syntax for type %s: "%s"`, kind, text)
+}
+
+// convertNumberError converts an error of strconv, or nil.
+func convertNumberError(err error, kind Kind, text string) error {
+	switch {
+	case err == nil:
+		return nil
+	case errors.Is(err, strconv.ErrRange):
+		return sqlerr.New(sqlerr.NumericValueOutOfRange, `value "%s" is out of range for type %s`, text, kind)
+	}
+	return newSyntaxError(kind, text)
+}
+
+func parseBool(text string) (Value, error) {
+	switch strings.ToLower(trimSpace(text)) {
+	case "t", "tr", "tru", "true", "y", "ye", "yes", "on", "1":
+		return NewBool(true), nil
+	case "f", "fa", "fal", "fals", "false", "n", "no", "of", "off", "0":
+		return NewBool(false), nil
+	}
+	return Null, newSyntaxError(Bool, text)
+}
+
+func parseBytea(text string) (Value, error) {
+	if digits, isHex := strings.CutPrefix(text, `\x`); isHex {
+		return DecodeHex(digits)
+	}
+	return DecodeEscapes(text)
+}
+
+// DecodeHex converts pairs of hexadecimal digits, with optional white space between them, to bytea.
+func DecodeHex(text string) (Value, error) {
+	data := make([]byte, 0, len(text)/2)
+	for digits := range strings.FieldsFuncSeq(text, func(r rune) bool { return r == ' ' || r == '\n' || r == '\t' || r == '\r' }) {
+		var err error
+		if data, err = hex.AppendDecode(data, viewBytes(digits)); err != nil {
+			return Null, sqlerr.New(sqlerr.InvalidParameterValue, "invalid hexadecimal data: expected pairs of digits")
+		}
+	}
+	return NewByteaFromString(viewString(data)), nil
+}
+
+// DecodeEscapes converts bytea's escape format, in which \\ is a backslash and \ooo is an octal byte.
+func DecodeEscapes(text string) (Value, error) {
+	data := make([]byte, 0, len(text))
+	for {
+		run, rest, hasEscape := strings.Cut(text, `\`)
+		if data = append(data, run...); !hasEscape {
+			return NewByteaFromString(viewString(data)), nil
+		}
+		if strings.HasPrefix(rest, `\`) {
+			data, text = append(data, '\\'), rest[1:]
+			continue
+		}
+		octet, err := strconv.ParseUint(rest[:min(len(rest), 3)], 8, 8)
+		if err != nil || len(rest) < 3 {
+			return Null, sqlerr.New(sqlerr.InvalidTextRepresentation, "invalid input syntax for type bytea")
+		}
+		data, text = append(data, byte(octet)), rest[3:]
+	}
+}
+
+// parseUUID accepts optional braces, and a hyphen after any group of four digits.
+func parseUUID(text string) (Value, error) {
+	rest := text
+	if strings.HasPrefix(text, "{") && strings.HasSuffix(text, "}") {
+		rest = text[1 : len(text)-1]
+	}
+	var uuid [16]byte
+	for offset := 0; offset < len(uuid); offset += 2 {
+		if offset > 0 {
+			rest = strings.TrimPrefix(rest, "-")
+		}
+		if count, _ := hex.Decode(uuid[offset:], viewBytes(rest[:min(len(rest), 4)])); count != 2 {
+			return Null, newSyntaxError(UUID, text)
+		}
+		rest = rest[4:]
+	}
+	if rest != "" {
+		return Null, newSyntaxError(UUID, text)
+	}
+	return NewUUID(uuid), nil
+}

@@ -1,0 +1,199 @@
+package value
+
+import (
+	"fmt"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// Kind is a type without its modifier. The numbers are part of the disk and log formats.
+type Kind uint8
+
+// Kinds. Unknown is the type of an untyped literal or parameter, whose value is text or NULL.
+// Region is a domain over Text.
+const (
+	Unknown Kind = iota
+	Void
+	Bool
+	Int2
+	Int4
+	Int8
+	Numeric
+	Float4
+	Float8
+	Text
+	Varchar
+	Char
+	Region
+	Bytea
+	UUID
+	Date
+	Timestamp
+	Timestamptz
+	Interval
+	JSONB
+	Record
+
+	// KindCount is the number of kinds.
+	KindCount = iota
+)
+
+// kindTable mirrors pg_type.
+var kindTable = [KindCount]struct {
+	name, sqlName string
+	oid           uint32
+	size          int16
+	canBePersonal bool
+}{
+	Unknown:     {"unknown", "unknown", 705, -2, false},
+	Void:        {"void", "void", 2278, 4, false},
+	Bool:        {"bool", "boolean", 16, 1, false},
+	Int2:        {"int2", "smallint", 21, 2, false},
+	Int4:        {"int4", "integer", 23, 4, false},
+	Int8:        {"int8", "bigint", 20, 8, true},
+	Numeric:     {"numeric", "numeric", 1700, -1, true},
+	Float4:      {"float4", "real", 700, 4, false},
+	Float8:      {"float8", "double precision", 701, 8, true},
+	Text:        {"text", "text", 25, -1, true},
+	Varchar:     {"varchar", "character varying", 1043, -1, false},
+	Char:        {"bpchar", "character", 1042, -1, false},
+	Region:      {"region", "region", 25, -1, false},
+	Bytea:       {"bytea", "bytea", 17, -1, true},
+	UUID:        {"uuid", "uuid", 2950, 16, true},
+	Date:        {"date", "date", 1082, 4, true},
+	Timestamp:   {"timestamp", "timestamp without time zone", 1114, 8, false},
+	Timestamptz: {"timestamptz", "timestamp with time zone", 1184, 8, true},
+	Interval:    {"interval", "interval", 1186, 16, false},
+	JSONB:       {"jsonb", "jsonb", 3802, -1, true},
+	Record:      {"record", "record", 2249, -1, false},
+}
+
+// unsupportedTypeNames are PostgreSQL types that get 0A000 instead of 42704.
+var unsupportedTypeNames = strings.Fields(`time timetz json jsonpath xml money bit varbit inet cidr macaddr
+	macaddr8 point line lseg box path polygon circle tsvector tsquery oid name char regclass regtype regproc
+	int4range int8range numrange tsrange tstzrange daterange refcursor trigger anyelement anyarray
+	serial serial2 serial4 serial8 smallserial bigserial`)
+
+// String returns the SQL standard name, as in error messages: "bigint".
+func (k Kind) String() string { return kindTable[k].sqlName }
+
+// Name returns the name in pg_type, which also names the result column of a cast: "int8".
+func (k Kind) Name() string { return kindTable[k].name }
+
+// IsInteger reports whether k is Int2, Int4 or Int8.
+func (k Kind) IsInteger() bool { return k >= Int2 && k <= Int8 }
+
+// IsFloat reports whether k is Float4 or Float8.
+func (k Kind) IsFloat() bool { return k == Float4 || k == Float8 }
+
+// IsNumber reports whether k is an integer kind, Numeric or a float kind.
+func (k Kind) IsNumber() bool { return k >= Int2 && k <= Float8 }
+
+// IsText reports whether k is Text, Varchar, Char or Region.
+func (k Kind) IsText() bool { return k >= Text && k <= Region }
+
+// IsIndexable reports whether a column of kind k may be in a primary key or an index.
+func (k Kind) IsIndexable() bool { return k >= Bool && k <= Interval }
+
+// Type is the static type of a column or an expression. Types are comparable.
+type Type struct {
+	Kind Kind
+	// Modifier is PostgreSQL's typmod plus one, so that zero means no modifier.
+	Modifier   int32
+	IsPersonal bool
+}
+
+// NewType returns the shared type of kind, without a modifier.
+func NewType(kind Kind) Type { return Type{Kind: kind} }
+
+// Base returns t without IsPersonal.
+func (t Type) Base() Type { return Type{Kind: t.Kind, Modifier: t.Modifier} }
+
+// OID returns the type OID that clients see.
+func (t Type) OID() uint32 { return kindTable[t.Kind].oid }
+
+// Size returns the type size for RowDescription; it is negative for a variable-length type.
+func (t Type) Size() int16 { return kindTable[t.Kind].size }
+
+// Typmod returns the type modifier for RowDescription, or -1.
+func (t Type) Typmod() int32 { return t.Modifier - 1 }
+
+// String returns t as SQL, with its modifier: "character varying(10)", "personal.text".
+func (t Type) String() string {
+	if t.IsPersonal {
+		return "personal." + t.Kind.Name()
+	}
+	if t.Modifier == 0 {
+		return t.Kind.String()
+	}
+	switch t.Kind {
+	case Varchar, Char:
+		return fmt.Sprintf("%s(%d)", t.Kind, t.getLength())
+	case Numeric:
+		precision, scale := t.getPrecisionAndScale()
+		return fmt.Sprintf("numeric(%d,%d)", precision, scale)
+	case Timestamp, Timestamptz:
+		return strings.Replace(t.Kind.String(), " ", "("+strconv.Itoa(int(t.Typmod()))+") ", 1)
+	}
+	return t.Kind.String()
+}
+
+// Encode appends t.
+func (t Type) Encode(w *codec.Writer) {
+	w.PutByte(byte(t.Kind))
+	w.PutInt(int64(t.Modifier))
+	w.PutBool(t.IsPersonal)
+}
+
+// DecodeType consumes a Type.
+func DecodeType(r *codec.Reader) Type {
+	t := Type{Kind: Kind(r.GetByte()), Modifier: int32(r.GetInt()), IsPersonal: r.GetBool()}
+	if t.Kind >= KindCount {
+		r.Fail()
+		return Type{}
+	}
+	return t
+}
+
+// LookupOID returns the type that a client names by oid. OID 0 is Unknown.
+func LookupOID(oid uint32) (Type, bool) {
+	for kind := range kindTable {
+		if kindTable[kind].oid == oid || oid == 0 {
+			return NewType(Kind(kind)), true
+		}
+	}
+	return Type{}, false
+}
+
+// LookupType resolves the Names and Typmods of a parsed type name, such as ["pg_catalog", "int8"],
+// ["personal", "text"] or ["region"].
+func LookupType(names []string, modifiers []int32) (Type, error) {
+	schema, name := "", strings.Join(names, ".")
+	if len(names) == 2 {
+		schema, name = names[0], names[1]
+	}
+	for index, entry := range kindTable {
+		if entry.name != name {
+			continue
+		}
+		kind := Kind(index)
+		if schema == "personal" && entry.canBePersonal {
+			if len(modifiers) > 0 {
+				return Type{}, sqlerr.New(sqlerr.SyntaxError, `type modifier is not allowed for type "personal.%s"`, name)
+			}
+			return Type{Kind: kind, IsPersonal: true}, nil
+		}
+		if schema == "" || schema == "pg_catalog" && kind != Region || schema == "public" && kind == Region {
+			modifier, err := encodeModifier(kind, modifiers)
+			return Type{Kind: kind, Modifier: modifier}, err
+		}
+	}
+	if (schema == "" || schema == "pg_catalog") && slices.Contains(unsupportedTypeNames, name) {
+		return Type{}, sqlerr.NewUnsupported("type %s", name)
+	}
+	return Type{}, sqlerr.New(sqlerr.UndefinedObject, `type "%s" does not exist`, strings.Join(names, "."))
+}

@@ -1,0 +1,164 @@
+// Package value defines SQL types and values, and their wire, row, key and log encodings. Input,
+// output and comparison match PostgreSQL 15 with DateStyle ISO, IntervalStyle postgres,
+// extra_float_digits 1 and collation C.
+//
+// Error messages quote the offending input, as PostgreSQL's do. A caller that handles a personal
+// value must replace the message.
+package value
+
+import (
+	"math"
+	"unsafe"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// MaxSize bounds the size of one value in bytes.
+const MaxSize = 64 << 20
+
+// kindReference marks a Value that holds a Reference. No Type has this kind.
+const kindReference Kind = 0x7F
+
+// Value is one immutable SQL value. The zero Value is NULL. Two Values are == only if their
+// representations are identical; SQL equality is Compare.
+//
+// The struct has four fields in four words, the most that the compiler keeps in registers.
+type Value struct {
+	data   string
+	number int64
+	extra  int32
+	kind   Kind
+}
+
+// Null is the NULL of every type.
+var Null Value
+
+// NewBool returns a boolean.
+func NewBool(v bool) Value {
+	if v {
+		return Value{kind: Bool, number: 1}
+	}
+	return Value{kind: Bool}
+}
+
+// NewInt returns a value of any integer kind. The caller checks the range of a narrow kind.
+func NewInt(v int64) Value { return Value{kind: Int8, number: v} }
+
+// NewFloat returns a double precision value.
+func NewFloat(v float64) Value {
+	if math.IsNaN(v) {
+		// The sign and payload of a computed NaN depend on the processor.
+		return Value{kind: Float8, number: 0x7FF8 << 48}
+	}
+	return Value{kind: Float8, number: int64(math.Float64bits(v))}
+}
+
+// NewFloat4 returns a real value.
+func NewFloat4(v float32) Value { return Value{kind: Float4, number: NewFloat(float64(v)).number} }
+
+// NewText returns a value of kind Text, Varchar, Region or Unknown. v must pass ValidateText.
+func NewText(v string) Value { return Value{kind: Text, data: v} }
+
+// NewChar returns a value of kind Char, whose trailing spaces do not take part in comparison.
+func NewChar(v string) Value { return Value{kind: Char, data: v} }
+
+// NewBytea returns a bytea value that holds a copy of v.
+func NewBytea(v []byte) Value { return Value{kind: Bytea, data: string(v)} }
+
+// NewByteaFromString returns a bytea value that holds the bytes of v.
+func NewByteaFromString(v string) Value { return Value{kind: Bytea, data: v} }
+
+// NewUUID returns a uuid value.
+func NewUUID(v [16]byte) Value { return Value{kind: UUID, data: string(v[:])} }
+
+// NewVoid returns the value of kind Void, which prints as an empty string.
+func NewVoid() Value { return Value{kind: Void} }
+
+// NewRecord returns an anonymous composite value.
+func NewRecord(fields []Value) Value {
+	var w codec.Writer
+	codec.PutList(&w, fields, Value.Encode)
+	return Value{kind: Record, data: viewString(w)}
+}
+
+// IsNull reports whether v is NULL.
+func (v Value) IsNull() bool { return v.kind == Unknown }
+
+// Kind returns the representation of v: Int8 for every integer kind, Text for Varchar and Region
+// too, and Unknown for NULL or a reference.
+func (v Value) Kind() Kind {
+	if v.kind == kindReference {
+		return Unknown
+	}
+	return v.kind
+}
+
+// Bool returns a boolean. It returns false for NULL.
+func (v Value) Bool() bool { return v.number != 0 }
+
+// Int returns an integer.
+func (v Value) Int() int64 { return v.number }
+
+// Float returns a real or double precision value.
+func (v Value) Float() float64 { return math.Float64frombits(uint64(v.number)) }
+
+// Text returns the content of a value of a text kind (with the padding of a Char), the bytes of a
+// bytea or uuid, or the normalized text of a jsonb.
+func (v Value) Text() string { return v.data }
+
+// Bytes is Text without a copy. The caller must not modify the result.
+func (v Value) Bytes() []byte { return viewBytes(v.data) }
+
+// Fields returns the fields of a record.
+func (v Value) Fields() []Value {
+	r := codec.NewReader(v.Bytes())
+	return codec.GetList(&r, Decode)
+}
+
+// Size returns the approximate memory size of v in bytes, for budgets.
+func (v Value) Size() int { return int(unsafe.Sizeof(v)) + len(v.data) }
+
+// Reference is a personal value as public data holds it.
+type Reference struct {
+	txn.Reference
+	// Key is the row that the reference was read from, or nil if the client supplied the value in
+	// the current transaction.
+	Key txn.Key
+	// Subject is the table of the data subject of that row.
+	Subject txn.RelationID
+}
+
+// NewReference returns a non-NULL value of a personal type. It copies reference.Key.
+func NewReference(reference Reference) Value {
+	w := make(codec.Writer, 0, 24+len(reference.Key))
+	reference.Encode(&w)
+	w = append(w, reference.Key...)
+	return Value{kind: kindReference, data: viewString(w), number: int64(reference.Subject)}
+}
+
+// IsReference reports whether v holds a Reference.
+func (v Value) IsReference() bool { return v.kind == kindReference }
+
+// Reference returns the Reference that v holds. The caller must not modify its Key.
+func (v Value) Reference() Reference {
+	r := codec.NewReader(v.Bytes())
+	reference := Reference{Reference: txn.DecodeReference(&r), Subject: txn.RelationID(v.number)}
+	reference.Key = r.GetRaw(len(r.Remaining()))
+	return reference
+}
+
+// CheckSize returns 54000 if a value of size bytes would exceed MaxSize.
+func CheckSize(size int64) error {
+	if size > MaxSize {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "value size exceeds the limit of %d bytes", MaxSize)
+	}
+	return nil
+}
+
+// viewString returns data as a string without a copy. data must not change while the result is used.
+func viewString(data []byte) string { return unsafe.String(unsafe.SliceData(data), len(data)) }
+
+// viewBytes returns text as a read-only slice without a copy.
+func viewBytes(text string) []byte { return unsafe.Slice(unsafe.StringData(text), len(text)) }
