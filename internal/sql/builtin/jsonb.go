@@ -1,0 +1,142 @@
+package builtin
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sql/value/datetime"
+	"github.com/domicile-db/domicile/internal/sql/value/decimal"
+	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+func listJSONBFunctions() []*Function {
+	const document = value.JSONB
+	contains := defineBinary("@>", document, document, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
+		return value.NewBool(a.JSONB().Contains(b.JSONB())), nil
+	})
+	isContained := commute(contains)
+	isContained.Name = "<@"
+	return slices.Concat(
+		listJSONBAccessors(value.Text, func(node jsonb.Node, key value.Value) (jsonb.Node, bool) { return node.GetMember(key.Text()) }),
+		listJSONBAccessors(value.Int4, func(node jsonb.Node, index value.Value) (jsonb.Node, bool) { return node.GetElement(index.Int()) }),
+		[]*Function{
+			contains, isContained,
+			declare("-", document, document, value.Text),
+			declare("-", document, document, value.Int4),
+			defineBinary("?", document, value.Text, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
+				return value.NewBool(a.JSONB().HasKey(b.Text())), nil
+			}),
+			defineBinary("||", document, document, document, func(_ *Environment, a, b value.Value) (value.Value, error) {
+				return value.NewJSONB(jsonb.Concatenate(a.JSONB(), b.JSONB()))
+			}),
+			defineUnary("jsonb_typeof", document, value.Text, func(_ *Environment, a value.Value) (value.Value, error) {
+				return value.NewText(a.JSONB().Kind.String()), nil
+			}),
+			defineUnary("jsonb_array_length", document, value.Int4, func(_ *Environment, a value.Value) (value.Value, error) {
+				node := a.JSONB()
+				if node.Kind != jsonb.Array {
+					return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "cannot get array length of a non-array")
+				}
+				return value.NewInt(int64(len(node.Children))), nil
+			}),
+			defineUnary("to_jsonb", anyKind, document, func(env *Environment, a value.Value) (value.Value, error) {
+				nodes, err := convertToNodes(env, []value.Value{a})
+				if err != nil {
+					return value.Null, err
+				}
+				return value.NewJSONB(nodes[0])
+			}).withVolatility(Stable),
+			declare("jsonb_build_object", document).withVariadic(buildObject),
+			declare("jsonb_build_object", document, anyKind).withVariadic(buildObject).withRepeatedParameter().withVolatility(Stable),
+			declare("jsonb_build_array", document).withVariadic(buildArray),
+			declare("jsonb_build_array", document, anyKind).withVariadic(buildArray).withRepeatedParameter().withVolatility(Stable),
+		})
+}
+
+func listJSONBAccessors(selector value.Kind, getChild func(jsonb.Node, value.Value) (jsonb.Node, bool)) []*Function {
+	return []*Function{
+		defineBinary("->", value.JSONB, selector, value.JSONB, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			if child, isFound := getChild(a.JSONB(), b); isFound {
+				return value.NewJSONB(child)
+			}
+			return value.Null, nil
+		}),
+		defineBinary("->>", value.JSONB, selector, value.Text, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			switch child, isFound := getChild(a.JSONB(), b); {
+			case !isFound || child.Kind == jsonb.Null:
+				return value.Null, nil
+			case child.IsScalar():
+				return value.NewText(child.Text), nil
+			default:
+				return wrapText(child.Format())
+			}
+		}),
+	}
+}
+
+func buildArray(env *Environment, arguments []value.Value) (value.Value, error) {
+	elements, err := convertToNodes(env, arguments)
+	if err != nil {
+		return value.Null, err
+	}
+	return value.NewJSONB(jsonb.Node{Kind: jsonb.Array, Children: elements})
+}
+
+func buildObject(env *Environment, arguments []value.Value) (value.Value, error) {
+	if len(arguments)%2 != 0 {
+		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "argument list must have even number of elements")
+	}
+	nodes, err := convertToNodes(env, arguments)
+	if err != nil {
+		return value.Null, err
+	}
+	var members []jsonb.Node
+	for index := 0; index < len(nodes); index += 2 {
+		key, member := arguments[index], nodes[index+1]
+		if key.IsNull() || key.Kind() == value.JSONB {
+			return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "argument %d: key must not be null or jsonb", index+1)
+		}
+		if member.Key = nodes[index].Text; key.Kind().IsFloat() {
+			member.Key = key.FormatText(nil)
+		}
+		members = append(members, member)
+	}
+	return value.NewJSONB(jsonb.NewObject(members))
+}
+
+func convertToNodes(env *Environment, values []value.Value) ([]jsonb.Node, error) {
+	nodes := make([]jsonb.Node, len(values))
+	var size int64
+	for index, v := range values {
+		if v.Kind() == value.Record {
+			return nil, sqlerr.NewUnsupported("conversion of a record to jsonb")
+		}
+		size += int64(len(v.Text()))
+		if err := value.CheckSize(size); err != nil {
+			return nil, err
+		}
+		nodes[index] = convertToNode(env, v)
+	}
+	return nodes, nil
+}
+
+func convertToNode(env *Environment, v value.Value) jsonb.Node {
+	switch kind := v.Kind(); {
+	case v.IsNull():
+		return jsonb.Node{}
+	case kind == value.JSONB:
+		return v.JSONB()
+	case kind == value.Bool:
+		return jsonb.Node{Kind: jsonb.Boolean, Text: castToText(env, v)}
+	case kind == value.Timestamp:
+		return jsonb.Node{Kind: jsonb.String, Text: string(v.Timestamp().AppendText(nil, datetime.StyleJSON, nil, false))}
+	case kind == value.Timestamptz:
+		return jsonb.Node{Kind: jsonb.String, Text: string(v.Timestamp().AppendText(nil, datetime.StyleJSON, env.TimeZone, true))}
+	case kind.IsNumber():
+		if number, err := decimal.Parse(v.FormatText(nil)); err == nil && number.Form() == decimal.Finite {
+			return jsonb.Node{Kind: jsonb.Number, Text: number.String()}
+		}
+	}
+	return jsonb.Node{Kind: jsonb.String, Text: v.FormatText(nil)}
+}

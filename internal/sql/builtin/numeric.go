@@ -1,0 +1,53 @@
+package builtin
+
+import (
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sql/value/decimal"
+)
+
+func wrapNumeric(d decimal.Decimal, err error) (value.Value, error) { return value.NewNumeric(d), err }
+
+func defineNumericUnary(names string, apply func(decimal.Decimal) (decimal.Decimal, error)) *Function {
+	return defineUnary(names, value.Numeric, value.Numeric, func(_ *Environment, a value.Value) (value.Value, error) {
+		return wrapNumeric(apply(a.Numeric()))
+	})
+}
+
+func defineNumericBinary(names string, apply func(a, b decimal.Decimal) (decimal.Decimal, error)) *Function {
+	return defineBinary(names, value.Numeric, value.Numeric, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
+		return wrapNumeric(apply(a.Numeric(), b.Numeric()))
+	})
+}
+
+func listNumericFunctions() []*Function {
+	return []*Function{
+		defineNumericBinary("+", decimal.Add),
+		defineNumericBinary("-", decimal.Subtract),
+		defineNumericBinary("*", decimal.Multiply),
+		defineNumericBinary("/", decimal.Divide),
+		defineNumericBinary("% mod", decimal.Modulo),
+		defineNumericBinary("^ power pow", decimal.Power),
+		defineUnary("+", value.Numeric, value.Numeric, returnArgument),
+		defineNumericUnary("ceil ceiling", decimal.Decimal.Ceil),
+		defineNumericUnary("floor", decimal.Decimal.Floor),
+		defineNumericUnary("sqrt", decimal.Decimal.Sqrt),
+		defineNumericUnary("exp", decimal.Decimal.Exp),
+		defineNumericUnary("ln", decimal.Decimal.Ln),
+		defineNumericUnary("-", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Negate(), nil }),
+		defineNumericUnary("@ abs", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Abs(), nil }),
+		defineNumericUnary("round", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Round(0) }),
+		defineNumericUnary("trunc", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Truncate(0), nil }),
+		defineNumericUnary("sign", func(d decimal.Decimal) (decimal.Decimal, error) {
+			if d.Form() == decimal.NaN {
+				return d, nil
+			}
+			return decimal.New(int64(d.Sign()), 0), nil
+		}),
+		defineBinary("round", value.Numeric, value.Int4, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return wrapNumeric(a.Numeric().Round(int32(b.Int())))
+		}),
+		defineBinary("trunc", value.Numeric, value.Int4, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return value.NewNumeric(a.Numeric().Truncate(int32(b.Int()))), nil
+		}),
+	}
+}

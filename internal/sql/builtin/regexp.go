@@ -1,0 +1,193 @@
+package builtin
+
+import (
+	"cmp"
+	"regexp"
+	"regexp/syntax"
+	"slices"
+	"strconv"
+	"strings"
+	"sync"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+const (
+	maxRegexpLength           = 1 << 12
+	maxRegexpInstructionCount = 1 << 14
+	maxRepetitionCount        = 255
+	regexpCacheCapacity       = 128
+)
+
+type regexpKey struct {
+	pattern           string
+	isCaseInsensitive bool
+}
+
+type compiledRegexp struct {
+	*regexp.Regexp
+	instructionCount int
+}
+
+// regexpCache is emptied when it is full.
+var regexpCache = struct {
+	sync.Mutex
+	entries map[regexpKey]compiledRegexp
+}{entries: map[regexpKey]compiledRegexp{}}
+
+func matchRegexp(text, pattern string, isCaseInsensitive bool) (bool, error) {
+	regexpCache.Lock()
+	compiled, isCached := regexpCache.entries[regexpKey{pattern, isCaseInsensitive}]
+	regexpCache.Unlock()
+	if !isCached {
+		var err error
+		if compiled, err = compileRegexp(pattern, isCaseInsensitive); err != nil {
+			return false, err
+		}
+		regexpCache.Lock()
+		if len(regexpCache.entries) >= regexpCacheCapacity {
+			clear(regexpCache.entries)
+		}
+		regexpCache.entries[regexpKey{strings.Clone(pattern), isCaseInsensitive}] = compiled
+		regexpCache.Unlock()
+	}
+	if int64(len(text))*int64(compiled.instructionCount) > maxMatchSteps {
+		return false, newMatchLimitError()
+	}
+	return compiled.MatchString(text), nil
+}
+
+func compileRegexp(pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
+	limitError := sqlerr.New(sqlerr.ProgramLimitExceeded, "regular expression exceeds %d bytes or %d instructions",
+		maxRegexpLength, maxRegexpInstructionCount)
+	if len(pattern) > maxRegexpLength {
+		return compiledRegexp{}, limitError
+	}
+	if rest, hasOption := strings.CutPrefix(pattern, "(?i)"); hasOption {
+		pattern, isCaseInsensitive = rest, true
+	}
+	translated, err := translateRegexp(pattern, isCaseInsensitive)
+	if err != nil {
+		return compiledRegexp{}, err
+	}
+	tree, err := syntax.Parse(translated, syntax.Perl)
+	if err != nil {
+		return compiledRegexp{}, newInvalidRegexpError(err.Error())
+	}
+	program, err := syntax.Compile(tree.Simplify())
+	if err != nil || len(program.Inst) > maxRegexpInstructionCount {
+		return compiledRegexp{}, limitError
+	}
+	compiled, err := regexp.Compile(translated)
+	return compiledRegexp{Regexp: compiled, instructionCount: len(program.Inst)}, err
+}
+
+// regexpToken splits a pattern into the constructs that translateRegexp treats as units.
+var regexpToken = regexp.MustCompile(`(?s)\\.?|\[\^?\]?(?:\[:[a-z]*:\]|\\.|[^\]])*\]|\(\?.?|\{[0-9][0-9,]*\}?|.`)
+
+// regexpEscapes maps PostgreSQL's escapes that consist of a letter to RE2.
+var regexpEscapes = map[byte]string{
+	'a': `\a`, 'b': `\x08`, 'B': `\\`, 'e': `\x1B`, 'f': `\f`, 'n': `\n`, 'r': `\r`, 't': `\t`, 'v': `\v`,
+	'd': `\d`, 'D': `\D`, 's': `[:space:]`, 'S': `[:^space:]`, 'w': `\w`, 'W': `\W`,
+	'A': `\A`, 'Z': `\z`, 'y': `\b`, 'Y': `\B`,
+}
+
+// translateRegexp converts an advanced regular expression to RE2. What RE2 cannot express, such as
+// back references and lookaround, is 0A000.
+func translateRegexp(pattern string, isCaseInsensitive bool) (string, error) {
+	if strings.HasPrefix(pattern, "***") {
+		return "", sqlerr.NewUnsupported("a regular expression director")
+	}
+	translated := "(?s)"
+	if isCaseInsensitive {
+		translated = "(?si)"
+	}
+	previous := ""
+	for _, token := range regexpToken.FindAllString(pattern, -1) {
+		isQuantifier := strings.Contains("*+?", token) || token[0] == '{' && token != "{"
+		if isQuantifier && slices.Contains([]string{"", "^", "$", `\A`, `\Z`, `\y`, `\Y`}, previous) {
+			return "", newInvalidRegexpError("quantifier operand invalid")
+		}
+		replacement, err := translateRegexpToken(token, isCaseInsensitive)
+		if err != nil {
+			return "", err
+		}
+		translated, previous = translated+replacement, token
+	}
+	return translated, nil
+}
+
+func translateRegexpToken(token string, isCaseInsensitive bool) (string, error) {
+	isASCII := utf8.RuneCountInString(token) == len(token)
+	switch {
+	case token == `\s` || token == `\S`:
+		return "[" + regexpEscapes[token[1]] + "]", nil
+	case token[0] == '\\':
+		return translateRegexpEscape(token)
+	case token[0] == '{' && token != "{":
+		return token, checkRepetitionBound(token)
+	case strings.HasPrefix(token, "(?") && token != "(?:":
+		if len(token) == 2 || !strings.ContainsAny(token[2:], "=!<#bceimnpqstwx") {
+			return "", newInvalidRegexpError("quantifier operand invalid")
+		}
+		return "", sqlerr.NewUnsupported(`"%s" in a regular expression`, token)
+	case token[0] == '[':
+		if strings.Contains(token[1:], "[.") || strings.Contains(token[1:], "[=") || isCaseInsensitive && !isASCII {
+			return "", sqlerr.NewUnsupported(`the bracket expression "%s"`, token)
+		}
+		return translateBracketEscapes(token)
+	case !isASCII:
+		// Collation C folds the case of ASCII letters only.
+		return "(?-i:" + token + ")", nil
+	}
+	return token, nil
+}
+
+func translateBracketEscapes(token string) (string, error) {
+	prefix, rest, hasEscape := strings.Cut(token, `\`)
+	if !hasEscape {
+		return token, nil
+	}
+	_, size := utf8.DecodeRuneInString(rest)
+	escape, err := translateRegexpEscape(`\` + rest[:size])
+	if err != nil {
+		return "", err
+	}
+	rest, err = translateBracketEscapes(rest[size:])
+	return prefix + escape + rest, err
+}
+
+func translateRegexpEscape(token string) (string, error) {
+	character, size := utf8.DecodeRuneInString(token[1:])
+	switch {
+	case size == 0:
+		return "", newInvalidRegexpError(`invalid escape \ sequence`)
+	case size > 1:
+		return token[1:], nil
+	case !unicode.IsLetter(character) && !unicode.IsDigit(character):
+		return token, nil
+	case regexpEscapes[token[1]] != "":
+		return regexpEscapes[token[1]], nil
+	case strings.ContainsRune("0123456789cmMuUx", character):
+		return "", sqlerr.NewUnsupported(`the escape "%s" in a regular expression`, token)
+	}
+	return "", newInvalidRegexpError(`invalid escape \ sequence`)
+}
+
+// checkRepetitionBound rejects the malformed {m,n} that RE2 would take literally.
+func checkRepetitionBound(token string) error {
+	bounds, isClosed := strings.CutSuffix(token[1:], "}")
+	minimum, maximum, _ := strings.Cut(bounds, ",")
+	for _, bound := range [...]string{minimum, cmp.Or(maximum, minimum)} {
+		if count, err := strconv.Atoi(bound); err != nil || !isClosed || count > maxRepetitionCount || strconv.Itoa(count) != bound {
+			return newInvalidRegexpError("invalid repetition count(s)")
+		}
+	}
+	return nil
+}
+
+func newInvalidRegexpError(reason string) error {
+	return sqlerr.New(sqlerr.InvalidRegularExpression, "invalid regular expression: %s", reason)
+}

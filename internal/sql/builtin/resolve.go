@@ -1,0 +1,149 @@
+package builtin
+
+import (
+	"slices"
+	"strings"
+	"unicode"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// overloadsByName holds operators and scalar functions.
+var overloadsByName = indexFunctions(slices.Concat(
+	listComparisons(), listIntegerFunctions(), listFloatFunctions(), listNumericFunctions(), listTextFunctions(),
+	listByteaFunctions(), listPatternFunctions(), listDatetimeFunctions(), listJSONBFunctions(), listSessionFunctions(),
+))
+
+// unsupportedNames are common PostgreSQL functions and operators that get 0A000 instead of 42883.
+var unsupportedNames = strings.Fields(`#> #>> #- ?| ?& @? @@ && |/ ||/ ^@
+	acos age array_agg array_length asin atan atan2 bit_and bit_or cbrt clock_timestamp cos current_time currval
+	date_bin degrees div factorial format gcd initcap json_agg json_build_object jsonb_agg jsonb_extract_path
+	jsonb_extract_path_text jsonb_insert jsonb_object_agg jsonb_pretty jsonb_set jsonb_strip_nulls justify_days
+	justify_hours justify_interval lastval lcm localtime log log10 make_date make_interval make_timestamp nextval
+	overlaps overlay pg_sleep pg_typeof quote_ident quote_literal radians regexp_match regexp_matches regexp_replace
+	row_to_json setseed setval similar_to_escape sin statement_timestamp stddev stddev_pop stddev_samp
+	string_to_array tan timeofday to_char to_date to_hex to_json to_number translate var_pop var_samp variance
+	width_bucket`)
+
+func indexFunctions(functions []*Function) map[string][]*Function {
+	overloads := map[string][]*Function{}
+	for _, f := range functions {
+		for name := range strings.FieldsSeq(f.Name) {
+			alias := *f
+			alias.Name = name
+			overloads[name] = append(overloads[name], &alias)
+		}
+	}
+	return overloads
+}
+
+// ResolveOperator resolves a binary operator by its name in the parse tree ("<>", "~~", "!~~*").
+// Errors are 42883, 42725 and 0A000.
+func ResolveOperator(name string, left, right value.Type) (*Function, error) {
+	// An Unknown operand first takes the type of the other one.
+	for _, operands := range [...][2]value.Type{{left, right}, {right, left}} {
+		if operands[0].Kind != value.Unknown {
+			continue
+		}
+		known := value.NewType(getBaseKind(operands[1]))
+		if index := findExactCandidate([]value.Type{known, known}, listCandidates(name, 2)); index >= 0 {
+			return instantiate(overloadsByName[name][index], []value.Type{left, right})
+		}
+	}
+	return selectOperator(name, []value.Type{left, right})
+}
+
+// ResolvePrefixOperator resolves a prefix operator.
+func ResolvePrefixOperator(name string, operand value.Type) (*Function, error) {
+	return selectOperator(name, []value.Type{operand})
+}
+
+func selectOperator(name string, operands []value.Type) (*Function, error) {
+	index := selectCandidate(operands, listCandidates(name, len(operands)))
+	if index >= 0 {
+		return instantiate(overloadsByName[name][index], operands)
+	}
+	if slices.Contains(unsupportedNames, name) {
+		return nil, sqlerr.NewUnsupported("operator %s", name)
+	}
+	expression := name + " " + operands[len(operands)-1].Kind.String()
+	if len(operands) == 2 {
+		expression = operands[0].Kind.String() + " " + expression
+	}
+	if index == ambiguousCandidate {
+		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "operator is not unique: %s", expression).WithHint(castHint)
+	}
+	return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", expression).WithHint(castHint)
+}
+
+// IsFunction reports whether name, without a schema, is a built-in scalar function.
+func IsFunction(name string) bool {
+	return overloadsByName[name] != nil && unicode.IsLetter(rune(name[0]))
+}
+
+// ResolveFunction resolves a scalar function by its name without a schema. The SQL value functions
+// are functions without arguments: current_date, current_timestamp, localtimestamp, current_user,
+// current_role, session_user, user, current_catalog, current_schema. A type name with one argument is
+// a cast. Errors are 42883, 42725 and 0A000.
+func ResolveFunction(name string, arguments []value.Type) (*Function, error) {
+	if slices.Contains(unsupportedNames, name) {
+		return nil, sqlerr.NewUnsupported("function %s", name)
+	}
+	if target, err := value.LookupType([]string{name}, nil); err == nil && len(arguments) == 1 {
+		if cast, err := ResolveCast(arguments[0], target, Explicit); err == nil {
+			return defineUnary(name, arguments[0].Kind, target.Kind, cast.Apply).withVolatility(cast.Volatility), nil
+		}
+	}
+	if name == "to_jsonb" && len(arguments) == 1 && arguments[0].Kind == value.Unknown {
+		return nil, sqlerr.New(sqlerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
+	}
+	var candidates [][]value.Type
+	if IsFunction(name) {
+		candidates = listCandidates(name, len(arguments))
+	}
+	index, err := SelectOverload(name, arguments, candidates)
+	if err != nil {
+		return nil, err
+	}
+	return instantiate(overloadsByName[name][index], arguments)
+}
+
+func listCandidates(name string, argumentCount int) [][]value.Type {
+	candidates := make([][]value.Type, len(overloadsByName[name]))
+	for index, f := range overloadsByName[name] {
+		candidates[index] = f.expandParameters(argumentCount)
+	}
+	return candidates
+}
+
+func (f *Function) expandParameters(argumentCount int) []value.Type {
+	declaredCount := len(f.Parameters)
+	if !f.repeatsLastParameter || argumentCount <= declaredCount {
+		return f.Parameters
+	}
+	return slices.Concat(f.Parameters, slices.Repeat(f.Parameters[declaredCount-1:], argumentCount-declaredCount))
+}
+
+func instantiate(f *Function, arguments []value.Type) (*Function, error) {
+	if f.Unary == nil && f.Binary == nil && f.Variadic == nil {
+		return nil, sqlerr.NewUnsupported(`"%s" with parameter types %v`, f.Name, f.Parameters)
+	}
+	instance := *f
+	instance.Parameters = bindParameters(f.expandParameters(len(arguments)), arguments)
+	return &instance, nil
+}
+
+// bindParameters replaces each anyKind by the type of its argument, or by Text if that is Unknown.
+func bindParameters(parameters, arguments []value.Type) []value.Type {
+	bound := slices.Clone(parameters)
+	for position, argument := range arguments {
+		if bound[position].Kind != anyKind {
+			continue
+		}
+		if bound[position].Kind = argument.Kind; argument.Kind == value.Unknown {
+			bound[position].Kind = value.Text
+		}
+	}
+	return bound
+}

@@ -1,0 +1,52 @@
+package builtin
+
+import (
+	"encoding/binary"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// defineNullary defines a function without arguments.
+func defineNullary(names string, result value.Kind, volatility Volatility, get func(*Environment) (value.Value, error)) *Function {
+	return declare(names, result).withVolatility(volatility).withVariadic(
+		func(env *Environment, _ []value.Value) (value.Value, error) { return get(env) })
+}
+
+func defineConstant(names string, constant value.Value) *Function {
+	return defineNullary(names, constant.Kind(), Immutable, func(*Environment) (value.Value, error) { return constant, nil })
+}
+
+func listSessionFunctions() []*Function {
+	defineLocalClock := func(name string, kind value.Kind) *Function {
+		return defineNullary(name, kind, Stable, func(env *Environment) (value.Value, error) {
+			return castDatetime(value.NewTimestamptzFromTime(env.Now), kind, env.TimeZone)
+		})
+	}
+	return []*Function{
+		defineConstant("version", value.NewText("PostgreSQL 15.0 (Domicile)")),
+		defineConstant("current_database current_catalog", value.NewText("domicile")),
+		defineConstant("current_schema", value.NewText("public")),
+		defineNullary("current_user current_role session_user user", value.Text, Stable, func(env *Environment) (value.Value, error) {
+			return value.NewText(env.Role), nil
+		}),
+		defineNullary("now current_timestamp transaction_timestamp", value.Timestamptz, Stable, func(env *Environment) (value.Value, error) {
+			return value.NewTimestamptzFromTime(env.Now), nil
+		}),
+		defineLocalClock("current_date", value.Date),
+		defineLocalClock("localtimestamp", value.Timestamp),
+		defineNullary("random", value.Float8, Volatile, func(env *Environment) (value.Value, error) {
+			return value.NewFloat(float64(env.Random.Uint64()>>11) * 0x1p-53), nil
+		}),
+		defineNullary("gen_random_uuid", value.UUID, Volatile, generateUUID),
+	}
+}
+
+// generateUUID returns a version 4 UUID. It is as predictable as the seed, so it is no secret token.
+func generateUUID(env *Environment) (value.Value, error) {
+	var uuid [16]byte
+	binary.BigEndian.PutUint64(uuid[:], env.Random.Uint64())
+	binary.BigEndian.PutUint64(uuid[8:], env.Random.Uint64())
+	uuid[6] = uuid[6]&0x0F | 0x40
+	uuid[8] = uuid[8]&0x3F | 0x80
+	return value.NewUUID(uuid), nil
+}
