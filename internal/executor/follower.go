@@ -137,6 +137,8 @@ type HomeHealth struct {
 	Silence time.Duration
 	// Lag is the age of the frontier by the home's own clock.
 	Lag time.Duration
+	// IsPaused is set while this node takes no batches of the home because it is overloaded.
+	IsPaused bool
 }
 
 // GetHomeHealth returns the health of a region's home.
@@ -145,6 +147,7 @@ func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
 	health := HomeHealth{IsKnown: estimate.sampleCount > 0}
 	for _, f := range x.followers.byHome[home] {
 		health.IsKnown = health.IsKnown && f.isHeard
+		health.IsPaused = health.IsPaused || f.isPaused
 		health.Silence = max(health.Silence, now.Sub(f.heardAt))
 	}
 	if health.IsKnown {

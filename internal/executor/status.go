@@ -43,18 +43,6 @@ type statusExchange struct {
 	oldestSnapshot txn.Time
 }
 
-// listReplicaPeers returns the nodes in the region's other zones that store exactly this node's buckets.
-func (x *Executor) listReplicaPeers() []txn.NodeID {
-	var peers []txn.NodeID
-	own := x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone)
-	for _, zone := range allZones {
-		if nodes := x.config.Topology.ListZoneNodes(x.location.Region, zone); zone != x.location.Zone && len(nodes) == len(own) {
-			peers = append(peers, nodes[x.location.Index])
-		}
-	}
-	return peers
-}
-
 func (x *Executor) exchangeStatus(now txn.Time) error {
 	if !x.status.timer.fire(now, statusInterval) {
 		return nil
@@ -85,7 +73,7 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 		sums[home].Start = digests[home].FinalBelow
 		sums[home].Sum, _ = digests[home].SumBelow(sums[home].Start)
 	}
-	replicaPeers := x.listReplicaPeers()
+	replicaPeers := x.config.Topology.ListBucketReplicas(x.config.Self)
 	differing := x.config.Topology.Regions()
 	for _, node := range replicaPeers {
 		send(node, sums)

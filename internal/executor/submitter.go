@@ -67,17 +67,13 @@ type submitter struct {
 	expiryTimer    periodicTimer
 }
 
-// AllocateID returns an ID that no other call returns.
-func (x *Executor) AllocateID() txn.ID {
-	x.submissions.nextSerial++
-	return txn.ID{Origin: x.config.Self, Serial: x.submissions.nextSerial}
-}
-
 // Submit sends a record to the logs of its homes and returns its ID.
 func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 	record := &request.Record
 	transferTime := transferTimePerMiB * time.Duration(len(record.Program)+len(request.Section)) >> 20
-	record.ID, record.Position, record.PersonalHome = x.AllocateID(), request.Token, x.location.Region
+	x.submissions.nextSerial++
+	record.ID = txn.ID{Origin: x.config.Self, Serial: x.submissions.nextSerial}
+	record.Position, record.PersonalHome = request.Token, x.location.Region
 	if record.Homes.Contains(txn.Global) {
 		record.Expiry = now.Add(globalLifetime)
 	} else {

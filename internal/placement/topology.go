@@ -105,6 +105,20 @@ func (t *Topology) GetBucketOwner(node txn.NodeID, bucket txn.Bucket) txn.NodeID
 	return zone[int(bucket)%len(zone)]
 }
 
+// ListBucketReplicas returns the nodes in the other zones of node's region that store exactly its
+// buckets, starting with the next zone.
+func (t *Topology) ListBucketReplicas(node txn.NodeID) []txn.NodeID {
+	var replicas []txn.NodeID
+	location := t.GetLocation(node)
+	zones := &t.zones[location.Region]
+	for offset := 1; offset < ZonesPerRegion; offset++ {
+		if zone := zones[(location.Zone+offset)%ZonesPerRegion]; len(zone) == len(zones[location.Zone]) {
+			replicas = append(replicas, zone[location.Index])
+		}
+	}
+	return replicas
+}
+
 // ListSpanOwners returns the nodes that store part of span in the zone of node.
 func (t *Topology) ListSpanOwners(node txn.NodeID, span txn.Span) []txn.NodeID {
 	location := t.GetLocation(node)

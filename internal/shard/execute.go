@@ -69,7 +69,8 @@ func (e *Engine) demandExactRow(t *transaction, index int) {
 
 // applyWrites turns the effects of the execution in e.replay into versions.
 func (e *Engine) applyWrites(t *transaction, now txn.Time) (err error) {
-	values := valueFinder{transaction: t}
+	// A transaction stores its own new values, or copies within one subject, whose rows share a bucket.
+	values := personal.NewIndex(append(t.values, t.section))
 	for i, effect := range e.replay.GetEffects() {
 		c := t.keys[i].chain
 		if c == nil || (!effect.IsWritten && effect.Deltas == nil) {
@@ -78,7 +79,7 @@ func (e *Engine) applyWrites(t *transaction, now txn.Time) (err error) {
 		t.keys[i].chain = nil
 		v := &c.versions[c.findVersion(t.position)]
 		if effect.IsWritten {
-			v.Version, v.unresolved = e.buildVersion(c.key, effect.Row, &values), nil
+			v.Version, v.unresolved = e.buildVersion(t.position, c.key, effect.Row, &values), nil
 		} else {
 			*v.unresolved = unresolvedVersion{deltas: effect.Deltas}
 		}
@@ -91,7 +92,7 @@ func (e *Engine) applyWrites(t *transaction, now txn.Time) (err error) {
 		}
 		var c *chain
 		if c, err = e.rows.loadChain(write.Key, now); err == nil {
-			c.insert(version{Version: e.buildVersion(c.key, write.Row, &values)})
+			c.insert(version{Version: e.buildVersion(t.position, c.key, write.Row, &values)})
 			e.homes[c.key.Home()].digest.addWrite(t.position, c.key, write.Row, nil)
 			e.rows.resolveChain(c)
 		}
@@ -107,55 +108,19 @@ func (e *Engine) applyWrites(t *transaction, now txn.Time) (err error) {
 }
 
 // buildVersion attaches to a written row the values that it refers to, if this is its home.
-func (e *Engine) buildVersion(key txn.Key, value row.Row, values *valueFinder) storage.Version {
-	built := storage.Version{Position: values.transaction.position, Row: value}
+func (e *Engine) buildVersion(position txn.Position, key txn.Key, value row.Row, values *personal.Index) storage.Version {
+	built := storage.Version{Position: position, Row: value}
 	if !e.Topology.MayHoldPersonal(e.Self, key.Home()) {
 		return built
 	}
 	for reference := range value.References() {
-		if data, isFound := values.find(reference); isFound {
+		if data, isFound := values.Find(reference); isFound {
 			built.Personal = built.Personal.Append(reference, data)
 		} else {
 			e.statistics.MissingValueCount++
 		}
 	}
 	return built
-}
-
-// valueFinder looks up the values that a transaction can store: those in its personal section, and
-// those of its local inputs. A copy stays within one subject, whose rows share a bucket.
-type valueFinder struct {
-	transaction *transaction
-	lookupCount int
-	index       map[txn.Reference][]byte
-}
-
-// maxLinearLookupCount is the number of lookups after which a valueFinder builds an index.
-const maxLinearLookupCount = 16
-
-func (f *valueFinder) find(reference txn.Reference) ([]byte, bool) {
-	t := f.transaction
-	if f.lookupCount++; f.lookupCount <= maxLinearLookupCount {
-		if reference.Owner == t.record.ReferenceOwner {
-			return t.section.Find(reference)
-		}
-		for _, values := range t.values {
-			if data, isFound := values.Find(reference); isFound {
-				return data, true
-			}
-		}
-		return nil, false
-	}
-	if f.index == nil {
-		f.index = map[txn.Reference][]byte{}
-		for _, values := range append([]personal.Values{t.section}, t.values...) {
-			for reference, data := range values.All() {
-				f.index[reference] = data
-			}
-		}
-	}
-	data, isFound := f.index[reference]
-	return data, isFound
 }
 
 // collectValues returns the personal values of all of t's inputs.

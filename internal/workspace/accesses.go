@@ -13,6 +13,7 @@ import (
 type Accesses struct {
 	keys  map[string]txn.KeyAccess
 	spans []txn.SpanAccess
+	homes txn.HomeSet
 }
 
 // combineModes returns the weakest mode that permits both a and b.
@@ -79,21 +80,24 @@ func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
 	if a.keys == nil {
 		a.keys = map[string]txn.KeyAccess{}
 	}
-	a.keys[string(access.Key)] = merged
+	a.keys[string(access.Key)], a.homes = merged, a.homes.With(access.Key.Home())
 }
 
 func (a *Accesses) declareSpan(span txn.Span, mode txn.Mode) {
 	if span.Start.Home() != txn.Global && !span.IsEmpty() {
-		a.spans = append(a.spans, txn.SpanAccess{Span: span, Mode: mode})
+		a.spans, a.homes = append(a.spans, txn.SpanAccess{Span: span, Mode: mode}), a.homes.With(span.Start.Home())
 	}
 }
+
+// CollectHomes returns the homes that a touches.
+func (a *Accesses) CollectHomes() txn.HomeSet { return a.homes }
 
 // Unite makes a cover everything that other covers.
 func (a *Accesses) Unite(other *Accesses) {
 	for _, access := range other.keys {
 		a.mergeKey(access, uniteBounds)
 	}
-	a.spans = append(a.spans, other.spans...)
+	a.spans, a.homes = append(a.spans, other.spans...), a.homes|other.homes
 }
 
 func (a *Accesses) sortKeys() []txn.KeyAccess {

@@ -18,22 +18,48 @@ type PersonalSource interface {
 	Resolve(reference txn.Reference) ([]byte, bool)
 }
 
-// Recorder is the kv.Store of a gateway. It records the footprint of what runs on it, and which of
-// the transaction's own personal values were stored.
-type Recorder struct {
+// Resolver is a Buffer that resolves personal values. It is the kv.Store of a read-only statement.
+type Resolver struct {
 	Buffer
 	personalSource PersonalSource
+	defined        map[txn.Reference][]byte
+}
+
+// NewResolver returns a Resolver with no writes and no values of its own.
+func NewResolver(source PersonalSource) *Resolver {
+	return &Resolver{Buffer: Buffer{source: source}, personalSource: source}
+}
+
+// Resolve implements kv.Store.
+func (r *Resolver) Resolve(reference txn.Reference) ([]byte, bool) {
+	if value, isDefined := r.defined[reference]; isDefined {
+		return value, true
+	}
+	return r.personalSource.Resolve(reference)
+}
+
+// Define implements kv.Store.
+func (r *Resolver) Define(reference txn.Reference, value []byte) {
+	if r.defined == nil {
+		r.defined = map[txn.Reference][]byte{}
+	}
+	r.defined[reference] = value
+}
+
+// Recorder is the kv.Store of reconnaissance. It records the footprint of what runs on it, and which
+// of the transaction's own personal values were stored.
+type Recorder struct {
+	Resolver
 	home           txn.Home
 	referenceOwner txn.ID
 	accesses       Accesses
-	defined        map[txn.Reference][]byte
 	stored         map[txn.Reference]struct{}
 }
 
 // NewRecorder returns the store of a transaction at a gateway of home, whose new references have
 // referenceOwner as their owner.
 func NewRecorder(source PersonalSource, home txn.Home, referenceOwner txn.ID) *Recorder {
-	return &Recorder{Buffer: Buffer{source: source}, personalSource: source, home: home, referenceOwner: referenceOwner}
+	return &Recorder{Resolver: *NewResolver(source), home: home, referenceOwner: referenceOwner}
 }
 
 // GetAccesses returns what has been touched so far.
@@ -99,22 +125,6 @@ func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high ro
 func (r *Recorder) Erase(span txn.Span) error {
 	r.accesses.declareSpan(span, txn.Write)
 	return nil
-}
-
-// Resolve implements kv.Store.
-func (r *Recorder) Resolve(reference txn.Reference) ([]byte, bool) {
-	if value, isDefined := r.defined[reference]; isDefined {
-		return value, true
-	}
-	return r.personalSource.Resolve(reference)
-}
-
-// Define implements kv.Store.
-func (r *Recorder) Define(reference txn.Reference, value []byte) {
-	if r.defined == nil {
-		r.defined = map[txn.Reference][]byte{}
-	}
-	r.defined[reference] = value
 }
 
 // BuildPersonalSection returns the values that were stored, and their slots in ascending order.

@@ -1,0 +1,84 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Config is what a Gateway needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	Engine   *sql.Engine
+	Runner   *executor.Runner
+	// Stopped is closed when Runner stops.
+	Stopped <-chan struct{}
+	// Attempts counts submitted records. Its labels are "path" and "outcome".
+	Attempts *prometheus.CounterVec
+}
+
+// Gateway runs the transactions of one node's clients.
+type Gateway struct {
+	Config
+	region txn.Home
+	// nextReferenceSerial starts at a random value, so references stay unique across restarts.
+	nextReferenceSerial atomic.Uint64
+	// newestEra caches the most recently used era.
+	newestEra atomic.Pointer[eraState]
+
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
+}
+
+// New returns a Gateway.
+func New(config Config) *Gateway {
+	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
+	g.nextReferenceSerial.Store(rand.Uint64())
+	return g
+}
+
+// OpenSession implements SessionOpener.
+func (g *Gateway) OpenSession(settings *Settings) Session {
+	s := newSession(g, settings)
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sessions[s] = struct{}{}
+	return s
+}
+
+func (g *Gateway) removeSession(s *session) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.sessions, s)
+}
+
+// FindOldestSnapshot returns the time of the oldest open snapshot, or 0 if there is none.
+func (g *Gateway) FindOldestSnapshot() txn.Time {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var oldest txn.Time
+	for s := range g.sessions {
+		if time := txn.Time(s.snapshotTime.Load()); time != 0 && (oldest == 0 || time < oldest) {
+			oldest = time
+		}
+	}
+	return oldest
+}
+
+func (g *Gateway) getFrontier(home txn.Home) (frontier txn.Seal) {
+	g.Runner.View(func(x *executor.Executor) { frontier = x.GetFrontier(home) })
+	return frontier
+}
+
+func (g *Gateway) getNewestEra() (era txn.Era) {
+	g.Runner.View(func(x *executor.Executor) { era = x.GetNewestEra() })
+	return era
+}

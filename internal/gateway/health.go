@@ -1,0 +1,131 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	// maxSilence is the time without a batch after which no record is sent to a home.
+	maxSilence = 300 * time.Millisecond
+	// maxLag is how far behind another home's log may be for a record to be sent to it.
+	maxLag = time.Second
+	// unavailableAfter is how long a statement waits for an unhealthy home before it gets 55R01. It
+	// outlasts a leader election, which clients therefore see only as latency.
+	unavailableAfter = 1500 * time.Millisecond
+	pollInterval     = 10 * time.Millisecond
+)
+
+func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
+	g.Runner.View(func(x *executor.Executor) { health = x.GetHomeHealth(executor.ReadClock(), home) })
+	return health
+}
+
+// IsHomeCurrent reports whether records can be sent to a region's home now.
+func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
+	health := g.getHomeHealth(home)
+	return health.IsKnown && health.Silence < maxSilence && (home == g.region || health.Lag < maxLag)
+}
+
+// IsGlobalLogReachable reports whether the global log has had a leader, and this node hears a
+// majority of the regions.
+func (g *Gateway) IsGlobalLogReachable() bool {
+	var hasLeader bool
+	g.Runner.View(func(x *executor.Executor) { hasLeader = x.HasGlobalLeader() })
+	heardCount := 0
+	for home := range g.Topology.Regions().All() {
+		if health := g.getHomeHealth(home); health.IsKnown && (health.Silence < maxSilence || health.IsPaused) {
+			heardCount++
+		}
+	}
+	return hasLeader && 2*heardCount > g.Topology.Regions().Count()
+}
+
+func (g *Gateway) newUnavailableError(home txn.Home) error {
+	return sqlerr.New(sqlerr.HomeUnavailable, "home %q is unreachable or has no quorum", g.Topology.GetHomeName(home))
+}
+
+// poll waits until isDone returns true. Between calls it asks shouldFail for an error, given the
+// time that it has waited.
+func (s *session) poll(isDone func() bool, shouldFail func(waited time.Duration) error) error {
+	for start := time.Now(); !isDone(); {
+		select {
+		case <-time.After(pollInterval):
+		case <-s.gateway.Stopped:
+			return newShutdownError()
+		}
+		if isDone() {
+			break
+		}
+		if err := shouldFail(time.Since(start)); err != nil {
+			return err
+		}
+		if err := s.checkDeadline(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// checkReachable returns 55R01 if home has been silent for so long that waiting is pointless.
+func (g *Gateway) checkReachable(home txn.Home) error {
+	if health := g.getHomeHealth(home); !health.IsPaused && health.Silence >= unavailableAfter {
+		return g.newUnavailableError(home)
+	}
+	return nil
+}
+
+// awaitHomes returns once a record can be sent to all of homes. Refusing before anything is
+// sequenced is what makes 55R01 clean.
+func (s *session) awaitHomes(homes txn.HomeSet) error {
+	g := s.gateway
+	if homes.Contains(txn.Global) {
+		return s.poll(g.IsGlobalLogReachable, g.failGlobalWait)
+	}
+	for home := range homes.All() {
+		err := s.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {
+			if waited >= unavailableAfter && !g.getHomeHealth(home).IsPaused {
+				return g.newUnavailableError(home)
+			}
+			return g.checkReachable(home)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) failGlobalWait(waited time.Duration) error {
+	if waited >= unavailableAfter {
+		return g.newUnavailableError(txn.Global)
+	}
+	return nil
+}
+
+// awaitEra returns once this node has the state of era.
+func (s *session) awaitEra(era txn.Era) error {
+	return s.poll(func() bool { return s.gateway.getNewestEra() >= era }, s.gateway.failGlobalWait)
+}
+
+// fetchReadIndex returns the read index of homes.
+func (s *session) fetchReadIndex(homes txn.HomeSet) (executor.ReadIndex, error) {
+	g := s.gateway
+	for start := time.Now(); ; {
+		g.Runner.Update(func(x *executor.Executor, now txn.Time) { x.RequestReadIndex(now, homes, s.onReadIndex) })
+		index, err := receive(s, s.readIndexes)
+		if index != nil || err != nil {
+			return index, err
+		}
+		// An overloaded node that still gets its home's batches only takes longer.
+		if time.Since(start) >= unavailableAfter && !g.IsHomeCurrent(g.region) {
+			return nil, g.newUnavailableError(g.region)
+		}
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+	}
+}

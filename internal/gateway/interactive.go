@@ -1,0 +1,152 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/globallog"
+	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// interactiveTransaction runs on a snapshot and takes no locks. At commit its calls are sequenced as
+// one record, which commits if each call gives the result that the client saw.
+type interactiveTransaction struct {
+	transaction
+	// source and recorder are nil until the first call.
+	source    *source
+	recorder  *workspace.Recorder
+	startedAt time.Time
+	writes    bool
+	hasDDL    bool
+	// writeRefusal is why an earlier call could run only outside the log, if one could.
+	writeRefusal error
+}
+
+// Begin implements Session.
+func (s *session) Begin() {
+	s.interactive = &interactiveTransaction{transaction: s.newTransaction()}
+	s.interactive.isInteractive = true
+}
+
+// Rollback implements Session.
+func (s *session) Rollback() {
+	s.interactive = nil
+	s.snapshotTime.Store(0)
+}
+
+// Commit implements Session.
+func (s *session) Commit() error {
+	s.startCall()
+	t := s.interactive
+	s.Rollback()
+	if t == nil || !t.writes {
+		return nil
+	}
+	if t.hasDDL {
+		s.deadline = time.Time{}
+	}
+	_, err := s.write(&t.transaction)
+	return err
+}
+
+// openSnapshot fixes t's snapshot. The client sees results before all homes are known, so in mode
+// fresh it is at or above the read index of every home.
+func (s *session) openSnapshot(t *interactiveTransaction) error {
+	g := s.gateway
+	p := &snapshot{covered: g.Topology.Regions().With(txn.Global)}
+	src := &source{session: s, snapshot: p}
+	homes := txn.NewHomeSet(g.region)
+	if s.settings.ReadMode == ReadFresh {
+		homes = g.Topology.Regions()
+	}
+	if err := src.loadSeals(homes); err != nil {
+		return err
+	}
+	for home := range homes.All() {
+		p.position = txn.MaxPosition(p.position, p.seals[home].LastPosition())
+	}
+	if s.settings.ReadMode != ReadStale {
+		p.position = txn.MaxPosition(p.position, s.token)
+	}
+	var err error
+	if src.era, err = s.loadEra(p.position.Era); err != nil {
+		return err
+	}
+	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
+	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), time.Now()
+	return nil
+}
+
+func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
+	t := s.interactive
+	if t.source == nil {
+		if err := s.openSnapshot(t); err != nil {
+			return nil, err
+		}
+	} else {
+		// The values read so far may have been erased since.
+		t.source.values, t.source.snapshot.hasBarrier = personal.Index{}, false
+	}
+	if time.Since(t.startedAt) > shard.MaxSnapshotAge {
+		return nil, newSnapshotTooOldError()
+	}
+	defer func() { s.observe(t.source.newest) }()
+	results := make([]*sql.Result, 0, len(calls))
+	for _, call := range calls {
+		result, err := s.runInteractiveCall(t, call)
+		if err == nil {
+			err = t.sql.Reveal(result, t.recorder.Resolve)
+		}
+		if err != nil {
+			return results, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
+	c := t.getCatalog(t.source.era)
+	prepared, err := s.prepareInTransaction(&t.transaction, t.source.era, call.Statement)
+	if err != nil {
+		return nil, err
+	}
+	writes := mayWrite(prepared)
+	if writes && s.settings.IsReadOnly {
+		return nil, newReadOnlyError()
+	}
+	bound, err := t.sql.Bind(prepared, call.Arguments)
+	if err != nil {
+		return nil, err
+	}
+	t.writes, t.isGlobal = t.writes || writes, t.isGlobal || prepared.WritesGlobal
+	t.hasDDL = t.hasDDL || prepared.Statement.Kind == parser.DDL
+	t.source.recordOrigins = writes
+
+	var result *sql.Result
+	if t.writes || t.writeRefusal == nil {
+		result, err = t.sql.Run(c, t.recorder, bound, sql.Reconnaissance)
+		// A record has budgets and cannot sort on personal values, but a read-only transaction can.
+		if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) {
+			t.writeRefusal = err
+		}
+	}
+	switch {
+	case t.writeRefusal != nil && t.writes:
+		return nil, t.writeRefusal
+	case t.writeRefusal != nil:
+		return t.sql.Run(c, t.recorder, bound, sql.ReadOnly)
+	case t.isGlobal && t.recorder.GetAccesses().CollectHomes() != 0:
+		return nil, globallog.NewHomedAccessError()
+	case err != nil:
+		return nil, err
+	}
+	t.sql.ExpectResult(bound, result)
+	t.calls, t.bound = append(t.calls, Call{Statement: call.Statement}), append(t.bound, bound)
+	return result, nil
+}

@@ -1,0 +1,86 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// read runs calls that do not write on one snapshot, without the log.
+func (s *session) read(calls []Call) ([]*sql.Result, error) {
+	defer s.snapshotTime.Store(0)
+	var p snapshot
+	for {
+		if s.settings.ReadMode == ReadStale {
+			p.mode = shard.ReadWithoutWaiting
+		}
+		era, err := s.loadSnapshotEra(&p)
+		if err != nil {
+			return nil, err
+		}
+		p.covered, p.plans = 0, p.plans[:0]
+		for _, call := range calls {
+			prepared, err := s.prepare(era.catalog, call.Statement)
+			if err != nil {
+				return nil, err
+			}
+			p.plans = append(p.plans, prepared)
+		}
+		if slices.ContainsFunc(p.plans, mayWrite) {
+			// A routine was replaced after the calls were classified.
+			s.observe(txn.Position{Era: era.number})
+			return s.Execute(calls)
+		}
+		src := &source{session: s, era: era, snapshot: &p}
+		results, err := s.runReads(src, calls)
+		switch {
+		case errors.Is(err, errRestart):
+		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
+			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there.
+			p = snapshot{}
+		default:
+			s.observe(src.newest)
+			return results, err
+		}
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// loadSnapshotEra returns the era that the next execution on p runs in.
+func (s *session) loadSnapshotEra(p *snapshot) (*eraState, error) {
+	if p.ceiling != (txn.Position{}) {
+		return s.loadEra(p.ceiling.Era)
+	}
+	era, err := s.loadCurrentEra()
+	if err == nil && era.number < p.floor.Era {
+		return s.loadEra(p.floor.Era)
+	}
+	return era, err
+}
+
+func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
+	t, store := s.newTransaction(), workspace.NewResolver(src)
+	results := make([]*sql.Result, 0, len(calls))
+	for i, call := range calls {
+		bound, err := t.sql.Bind(src.snapshot.plans[i], call.Arguments)
+		if err != nil {
+			return results, err
+		}
+		result, err := t.sql.Run(src.era.catalog, store, bound, sql.ReadOnly)
+		if err == nil {
+			err = t.sql.Reveal(result, store.Resolve)
+		}
+		if err != nil {
+			return results, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}

@@ -1,0 +1,121 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/globallog"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// guess is the result of a dry run.
+type guess struct {
+	recorder                *workspace.Recorder
+	erases, returnsPersonal bool
+}
+
+// reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal
+// computations. A first local attempt declares only the branches that it took, which keeps the cost
+// of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
+func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
+	if !isRetry {
+		first, err := s.dryRun(t, sql.Reconnaissance)
+		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
+			return first, err
+		}
+	}
+	return s.dryRun(t, sql.ReconnaissanceAllBranches)
+}
+
+// dryRun returns errRestart if it should be repeated.
+func (s *session) dryRun(t *transaction, mode sql.RunMode) (guess, error) {
+	g := s.gateway
+	number := max(g.getFrontier(g.region).Era, s.token.Era)
+	if t.isGlobal {
+		// A global record follows every era that has been opened, started or not.
+		number = max(number, g.getNewestEra())
+	}
+	era, err := s.loadEra(number)
+	if err != nil {
+		return guess{}, err
+	}
+	src := &source{session: s, era: era}
+	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner)}
+	t.sql.Restart()
+	var failure error
+	for i := range t.calls {
+		if err := s.bindCall(t, era, i); err != nil {
+			return guess{}, err
+		}
+		prepared := t.bound[i].Prepared
+		if prepared.WritesGlobal && !t.isGlobal {
+			// A routine was replaced after the calls were classified.
+			t.isGlobal = true
+			return guess{}, errRestart
+		}
+		result.erases, result.returnsPersonal = result.erases || prepared.Erases, result.returnsPersonal || prepared.ReturnsPersonal && !t.isInteractive
+		if failure != nil {
+			continue
+		}
+		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
+		var guessed *sql.Result
+		guessed, failure = t.sql.Run(t.getCatalog(era), result.recorder, t.bound[i], mode)
+		if failure == nil && prepared.ReturnsPersonal && !t.isInteractive {
+			// A result that cannot be shown here must be refused before the transaction commits.
+			failure = t.sql.Reveal(guessed, result.recorder.Resolve)
+		}
+		if t.isGlobal && result.recorder.GetAccesses().CollectHomes() != 0 {
+			return guess{}, globallog.NewHomedAccessError()
+		}
+		if err := s.classifyFailure(t, failure); err != nil {
+			if t.isGlobal {
+				s.observe(src.newest)
+			}
+			return guess{}, err
+		}
+	}
+	return result, nil
+}
+
+// classifyFailure returns nil if the transaction must be sequenced although its dry run failed. An
+// error that depends on rows is only a guess, and execution at a position gives the real outcome.
+func (s *session) classifyFailure(t *transaction, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
+	if !isSQLError {
+		return failure
+	}
+	switch sqlError.Code {
+	case sqlerr.SerializationFailure:
+		// A value was erased between two reads.
+		return errRestart
+	case sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded,
+		sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
+		return failure
+	}
+	if t.isGlobal && t.isInteractive {
+		return newConflictError()
+	} else if t.isGlobal {
+		// The dry run saw one whole era, so its error is real. DDL that fails is never logged, since
+		// it may hold a literal that the personal type check has not reached.
+		return failure
+	}
+	return nil
+}
+
+// bindCall makes t.bound[index] valid for the catalog that the call sees.
+func (s *session) bindCall(t *transaction, era *eraState, index int) error {
+	if bound := t.bound[index]; bound != nil && bound.Prepared.IsCurrent(t.getCatalog(era)) {
+		return nil
+	} else if bound != nil && t.isInteractive {
+		return newConflictError()
+	}
+	prepared, err := s.prepareInTransaction(t, era, t.calls[index].Statement)
+	if err == nil {
+		t.bound[index], err = t.sql.Bind(prepared, t.calls[index].Arguments)
+	}
+	return err
+}

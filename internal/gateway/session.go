@@ -1,0 +1,195 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// maxTokenLead is how far a session token may lie ahead of this node's clock.
+const maxTokenLead = time.Second
+
+// session implements Session.
+type session struct {
+	gateway  *Gateway
+	settings *Settings
+	token    txn.Position
+	// interactive is the open transaction, if there is one.
+	interactive *interactiveTransaction
+	// snapshotTime is the time of the open snapshot, or 0.
+	snapshotTime atomic.Int64
+
+	// deadline bounds the call in progress. It is zero if the call has no timeout.
+	deadline   time.Time
+	isCanceled atomic.Bool
+	canceled   chan struct{}
+
+	// These channels and functions carry the Executor's callbacks, one request at a time.
+	readIndexes    chan executor.ReadIndex
+	onReadIndex    func(executor.ReadIndex)
+	readResults    chan shard.ReadResult
+	onReadResult   func(shard.ReadResult)
+	checkInterrupt func() error
+}
+
+func newSession(g *Gateway, settings *Settings) *session {
+	s := &session{
+		gateway: g, settings: settings, canceled: make(chan struct{}, 1),
+		readIndexes: make(chan executor.ReadIndex, 1), readResults: make(chan shard.ReadResult, 1),
+	}
+	s.onReadIndex = func(index executor.ReadIndex) { s.readIndexes <- index }
+	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
+	s.checkInterrupt = s.checkDeadline
+	return s
+}
+
+// startCall starts the timeout of one call from the protocol layer.
+func (s *session) startCall() {
+	if s.isCanceled.Swap(false) {
+		select {
+		case <-s.canceled:
+		default:
+		}
+	}
+	if s.deadline = (time.Time{}); s.settings.StatementTimeout > 0 {
+		s.deadline = time.Now().Add(s.settings.StatementTimeout)
+	}
+}
+
+// checkDeadline returns 57014 if the call in progress was canceled or has timed out.
+func (s *session) checkDeadline() error {
+	if s.isCanceled.Load() {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	}
+	if !s.deadline.IsZero() && time.Until(s.deadline) <= 0 {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
+	}
+	return nil
+}
+
+func newShutdownError() error {
+	return sqlerr.New(sqlerr.AdminShutdown, "terminating connection because the node is stopping")
+}
+
+// receive waits for a callback of the Executor, which comes within a second unless the node stops.
+func receive[T any](s *session, results <-chan T) (result T, err error) {
+	select {
+	case result = <-results:
+		return result, nil
+	case <-s.gateway.Stopped:
+		return result, newShutdownError()
+	}
+}
+
+// Cancel implements Session.
+func (s *session) Cancel() {
+	s.isCanceled.Store(true)
+	select {
+	case s.canceled <- struct{}{}:
+	default:
+	}
+}
+
+// Close implements Session.
+func (s *session) Close() { s.gateway.removeSession(s) }
+
+// GetToken implements Session.
+func (s *session) GetToken() txn.Position { return s.token }
+
+func (s *session) observe(position txn.Position) { s.token = txn.MaxPosition(s.token, position) }
+
+// AdvanceToken implements Session.
+func (s *session) AdvanceToken(token txn.Position) error {
+	s.startCall()
+	if lead := token.Time.Sub(executor.ReadClock()); token.Time > executor.ReadClock().Add(maxTokenLead) {
+		return sqlerr.New(sqlerr.InvalidParameterValue, "session token is %v ahead of this node's clock; the limit is %v",
+			lead.Round(time.Millisecond), maxTokenLead)
+	}
+	if err := s.awaitEra(token.Era); err != nil {
+		return err
+	}
+	s.observe(token)
+	return nil
+}
+
+// Describe implements Session.
+func (s *session) Describe(statement *Statement) error {
+	s.startCall()
+	if s.interactive != nil && s.interactive.recorder != nil {
+		_, err := s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
+		return err
+	}
+	_, err := s.prepareCurrent(statement)
+	return err
+}
+
+// Execute implements Session.
+func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
+	s.startCall()
+	if s.interactive != nil {
+		return s.executeInteractive(calls)
+	}
+	writes, isGlobal := false, false
+	for i, call := range calls {
+		if call.Statement.Parsed.Kind == parser.DDL {
+			// The calls after it may depend on it, so they are prepared in turn.
+			s.deadline = time.Time{}
+			writes, isGlobal = true, true
+			break
+		}
+		prepared, err := s.prepareCurrent(call.Statement)
+		if err != nil {
+			if writes || i == 0 {
+				return nil, err
+			}
+			results, readErr := s.read(calls[:i])
+			if readErr != nil {
+				err = readErr
+			}
+			return results, err
+		}
+		writes, isGlobal = writes || mayWrite(prepared), isGlobal || prepared.WritesGlobal
+	}
+	if !writes {
+		return s.read(calls)
+	}
+	if s.settings.IsReadOnly {
+		return nil, newReadOnlyError()
+	}
+	t := s.newTransaction()
+	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
+	return s.write(&t)
+}
+
+func mayWrite(prepared *sql.Prepared) bool { return prepared.WritesHomed || prepared.WritesGlobal }
+
+func newReadOnlyError() error {
+	return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute a statement that may write in a read-only transaction")
+}
+
+// transaction is the state that all attempts of a transaction share.
+type transaction struct {
+	sql            *sql.Transaction
+	referenceOwner txn.ID
+	calls          []Call
+	// bound is parallel to calls. An element is nil until its call first runs.
+	bound []*sql.Call
+	// isInteractive is set if the client has seen the results of the calls.
+	isGlobal, isInteractive bool
+}
+
+func (s *session) newTransaction() transaction {
+	g := s.gateway
+	owner := txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
+	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
+		Now: executor.ReadClock(), Seed: rand.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
+		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt,
+	})}
+}

@@ -1,0 +1,251 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// A scan's pages grow, so that a small LIMIT reads little and a long scan sends few messages.
+const (
+	firstPageRowCount = 16
+	maxPageRowCount   = 1024
+)
+
+// source reads the shards of this zone for one execution. It implements workspace.PersonalSource.
+type source struct {
+	session *session
+	era     *eraState
+	// snapshot is nil in reconnaissance, which guesses from the newest executed versions.
+	snapshot *snapshot
+	// newest is the newest version examined.
+	newest txn.Position
+	// values holds the personal values of the rows read by the current statement.
+	values personal.Index
+	// origins maps references to the keys that they were read from while recordOrigins was set. It is
+	// set while a statement writes, because a later read may get such a reference from the write buffer.
+	origins       map[txn.Reference]txn.Key
+	recordOrigins bool
+}
+
+// newRequest returns the request for span, once the snapshot is valid for its home.
+func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest, error) {
+	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, IsReverse: flags&kv.Reverse != 0, Limit: firstPageRowCount}
+	isOwnHome := span.Start.Home() == src.session.gateway.region
+	request.WithPersonal = isOwnHome && (flags&kv.WithPersonal != 0 || src.recordOrigins)
+	if src.snapshot == nil {
+		return request, nil
+	}
+	if err := src.coverHome(span.Start.Home()); err != nil {
+		return request, err
+	}
+	request.Position, request.Mode = src.snapshot.position, src.snapshot.mode
+	if request.WithPersonal && flags&kv.WithPersonal != 0 {
+		var err error
+		request.Barrier, err = src.getErasureBarrier()
+		return request, err
+	}
+	return request, nil
+}
+
+func (src *source) examineGlobal(key txn.Key) error {
+	if src.snapshot != nil {
+		if err := src.coverHome(txn.Global); err != nil {
+			return err
+		}
+	}
+	src.newest = txn.MaxPosition(src.newest, src.era.global.GetModifiedAt(key.Relation()))
+	return nil
+}
+
+// Get implements workspace.Source.
+func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if key.Home() == txn.Global {
+		if err := src.examineGlobal(key); err != nil {
+			return nil, err
+		}
+		return src.era.global.Get(key, flags)
+	}
+	request, err := src.newRequest(txn.Span{Start: key}, flags)
+	if err != nil {
+		return nil, err
+	}
+	g := src.session.gateway
+	page, err := src.readPage(g.Topology.GetBucketOwner(g.Self, key.Bucket()), &request)
+	if err != nil || len(page.Rows) == 0 {
+		return nil, err
+	}
+	src.retainValues(&page.Rows[0], flags)
+	return page.Rows[0].Row, nil
+}
+
+// scanCursor is one node's part of a scan.
+type scanCursor struct {
+	owner       txn.NodeID
+	request     shard.ReadRequest
+	rows        []storage.KeyVersion
+	isExhausted bool
+}
+
+// Scan implements workspace.Source by merging the rows of the nodes that own part of span.
+func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	if span.Start.Home() == txn.Global {
+		if err := src.examineGlobal(span.Start); err != nil {
+			return err
+		}
+		return src.era.global.Scan(span, flags, visit)
+	}
+	request, err := src.newRequest(span, flags)
+	if err != nil {
+		return err
+	}
+	var cursors []scanCursor
+	for _, owner := range src.session.gateway.Topology.ListSpanOwners(src.session.gateway.Self, span) {
+		cursors = append(cursors, scanCursor{owner: owner, request: request})
+	}
+	for {
+		var next *scanCursor
+		for i := range cursors {
+			cursor := &cursors[i]
+			if err := src.fillCursor(cursor); err != nil {
+				return err
+			}
+			if len(cursor.rows) > 0 && (next == nil || (bytes.Compare(cursor.rows[0].Key, next.rows[0].Key) < 0) != request.IsReverse) {
+				next = cursor
+			}
+		}
+		if next == nil {
+			return nil
+		}
+		found := &next.rows[0]
+		next.rows = next.rows[1:]
+		src.retainValues(found, flags)
+		if proceed, err := visit(found.Key, found.Row); err != nil || !proceed {
+			return err
+		}
+	}
+}
+
+// fillCursor reads pages until cursor has a row or is exhausted.
+func (src *source) fillCursor(cursor *scanCursor) error {
+	for len(cursor.rows) == 0 && !cursor.isExhausted {
+		page, err := src.readPage(cursor.owner, &cursor.request)
+		if err != nil {
+			return err
+		}
+		cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
+		switch {
+		case page.Resume == nil:
+			cursor.isExhausted = true
+		case cursor.request.IsReverse:
+			cursor.request.Span.End = page.Resume.Next()
+		default:
+			cursor.request.Span.Start = page.Resume
+		}
+		if !cursor.isExhausted {
+			if err := src.session.checkDeadline(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readPage asks owner until it serves request, or until waiting longer is pointless.
+func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
+	s, g := src.session, src.session.gateway
+	home := request.Span.Start.Home()
+	var blockedSince time.Time
+	for {
+		page, err := s.sendRead(owner, request)
+		if err != nil {
+			return page, err
+		}
+		switch page.Status {
+		case shard.ReadServed:
+			src.newest = txn.MaxPosition(src.newest, page.Position)
+			return page, nil
+		case shard.ReadTooOld:
+			return page, newSnapshotTooOldError()
+		case shard.ReadBehind:
+			err = g.checkReachable(home)
+		case shard.ReadBlocked:
+			if request.Mode == shard.ReadWithoutWaiting && !request.Position.Less(page.Position) {
+				return page, src.snapshot.restartBelow(page.Position)
+			}
+			if blockedSince.IsZero() {
+				blockedSince = time.Now()
+			} else if time.Since(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {
+				err = sqlerr.New(sqlerr.LockNotAvailable, "a row of home %q awaits a transaction whose outcome is not known yet",
+					g.Topology.GetHomeName(home))
+			}
+		case shard.ReadFailed:
+			// A read at a position has one answer, so the next zone can give it.
+			if replicas := g.Topology.ListBucketReplicas(owner); len(replicas) > 0 && owner != g.Self {
+				owner = replicas[0]
+			} else {
+				err = sqlerr.New(sqlerr.HomeUnavailable, "the node that stores this part of home %q cannot read it", g.Topology.GetHomeName(home))
+			}
+		}
+		if err == nil {
+			err = s.checkDeadline()
+		}
+		if err != nil {
+			return page, err
+		}
+	}
+}
+
+func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
+	runner := s.gateway.Runner
+	if owner == s.gateway.Self {
+		var isFinal bool
+		if runner.View(func(x *executor.Executor) { page, isFinal = x.TryRead(request) }); isFinal {
+			return page, nil
+		}
+	}
+	runner.Update(func(x *executor.Executor, now txn.Time) { x.Read(now, owner, *request, s.onReadResult) })
+	return receive(s, s.readResults)
+}
+
+func (g *Gateway) isAnyHomeUnreachable() bool {
+	return slices.ContainsFunc(slices.Collect(g.Topology.Regions().All()), func(home txn.Home) bool {
+		return g.checkReachable(home) != nil
+	})
+}
+
+func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {
+	if flags&kv.WithPersonal != 0 {
+		src.values.Add(found.Personal)
+	}
+	if src.recordOrigins {
+		for reference := range found.Personal.All() {
+			if src.origins == nil {
+				src.origins = map[txn.Reference]txn.Key{}
+			}
+			src.origins[reference] = found.Key
+		}
+	}
+}
+
+// Resolve implements workspace.PersonalSource.
+func (src *source) Resolve(reference txn.Reference) ([]byte, bool) {
+	value, isFound := src.values.Find(reference)
+	if key, isKnown := src.origins[reference]; !isFound && isKnown {
+		// Reading it again is what shows that the value has not been erased since.
+		if _, err := src.Get(key, kv.WithPersonal); err == nil {
+			return src.values.Find(reference)
+		}
+	}
+	return value, isFound
+}

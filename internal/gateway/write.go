@@ -1,0 +1,177 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// The numbers of stale guesses after which a retry widens its footprint further.
+const (
+	widenTailAfter       = 2
+	crossPartitionsAfter = 4
+	widenPrefixAfter     = 6
+)
+
+// cancelGrace is how long a canceled statement still waits for the outcome of a submitted record.
+const cancelGrace = time.Second
+
+// write sequences t, retrying until one attempt has a final outcome. At most one attempt takes effect,
+// because the next starts only once the previous is known to have changed nothing.
+func (s *session) write(t *transaction) ([]*sql.Result, error) {
+	var declared workspace.Accesses
+	staleCount, lateCount := 0, 0
+	for {
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+		guess, err := s.reconnoiter(t, staleCount > 0)
+		if errors.Is(err, errRestart) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
+		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
+		request.Section, request.Record.PersonalSlots = guess.recorder.BuildPersonalSection()
+		homes := txn.NewHomeSet(txn.Global)
+		if t.isGlobal {
+			request.Record.Homes = homes
+		} else {
+			request.Record.Footprint = s.declareFootprint(&declared, guess.recorder.GetAccesses(), staleCount)
+			homes = request.Record.Footprint.CollectHomes()
+		}
+		if guess.erases && homes.Count() > 1 {
+			return nil, sqlerr.NewUnsupported("domicile.erase in a transaction with rows of another home")
+		}
+		outcome, err := s.submit(request, homes)
+		if err != nil {
+			return nil, err
+		}
+		switch outcome.Status {
+		case shard.StatusNotSequenced:
+			lateCount++
+		case shard.StatusStaleGuess:
+			staleCount++
+			// The record may have met a catalog that this gateway has yet to use.
+			s.observe(txn.Position{Era: outcome.Position.Era})
+		default:
+			s.observe(outcome.Position)
+			return s.finishWrite(t, outcome)
+		}
+	}
+}
+
+// declareFootprint adds the latest guess to declared, which covers the earlier attempts, and returns
+// the footprint of the next attempt.
+func (s *session) declareFootprint(declared, latest *workspace.Accesses, staleCount int) txn.Footprint {
+	region := s.gateway.region
+	if staleCount >= widenTailAfter {
+		level := workspace.WidenTail
+		if staleCount >= widenPrefixAfter {
+			level = workspace.WidenPrefix
+		}
+		isLocal := declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(region)
+		declared.Widen(latest, level, isLocal && staleCount >= crossPartitionsAfter)
+	}
+	declared.Unite(latest)
+	footprint := declared.BuildFootprint()
+	if len(footprint.Keys)+len(footprint.Spans) == 0 {
+		// Some shard must execute the record. This key belongs to no relation.
+		footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(region, 0)}}
+	}
+	return footprint
+}
+
+// submit sends one attempt and waits for its outcome.
+func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
+	g := s.gateway
+	if err := s.awaitHomes(homes); err != nil {
+		return shard.Outcome{}, err
+	}
+	outcomes := make(chan shard.Outcome, 1)
+	request.Done = func(outcome shard.Outcome) { outcomes <- outcome }
+	outcome := shard.Outcome{Status: executor.StatusUnknown}
+	g.Runner.Update(func(x *executor.Executor, now txn.Time) { outcome.ID = x.Submit(now, request) })
+
+	var timeout <-chan time.Time
+	if !s.deadline.IsZero() {
+		timer := time.NewTimer(time.Until(s.deadline))
+		defer timer.Stop()
+		timeout = timer.C
+	}
+	select {
+	case outcome = <-outcomes:
+	case <-timeout:
+	case <-g.Stopped:
+	case <-s.canceled:
+		select {
+		case outcome = <-outcomes:
+		case <-time.After(cancelGrace):
+		}
+	}
+	g.Attempts.WithLabelValues(g.getPathName(homes), statusNames[outcome.Status]).Inc()
+	if outcome.Status == executor.StatusUnknown {
+		return outcome, newUnknownOutcomeError(outcome.ID, "the outcome of the transaction is not known yet")
+	}
+	return outcome, nil
+}
+
+var statusNames = map[shard.Status]string{
+	executor.StatusUnknown: "unknown", shard.StatusCommitted: "committed", shard.StatusFailed: "failed",
+	shard.StatusStaleGuess: "stale_guess", shard.StatusTooLarge: "failed", shard.StatusNotSequenced: "late",
+}
+
+func (g *Gateway) getPathName(homes txn.HomeSet) string {
+	switch homes {
+	case txn.NewHomeSet(g.region):
+		return "local"
+	case txn.NewHomeSet(txn.Global):
+		return "global"
+	default:
+		return "cross_border"
+	}
+}
+
+func newUnknownOutcomeError(id txn.ID, message string) error {
+	return sqlerr.New(sqlerr.StatementCompletionUnknown, "%s", message).WithDetail("%s", id)
+}
+
+// finishWrite returns the client's results for a final outcome.
+func (s *session) finishWrite(t *transaction, outcome shard.Outcome) ([]*sql.Result, error) {
+	if outcome.Status == shard.StatusTooLarge {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a transaction that writes may scan at most %d rows", shard.MaxSpanRowCount)
+	}
+	results, err := t.sql.DecodeResults(t.bound, outcome.Results)
+	if err != nil && outcome.Status == shard.StatusCommitted {
+		return nil, newUnknownOutcomeError(outcome.ID, "the transaction committed, but its results cannot be decoded")
+	}
+	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) {
+		// The client saw the statement succeed.
+		return nil, newConflictError()
+	}
+	values := personal.NewIndex([]personal.Values{outcome.Values})
+	for i := 0; i < len(results) && !t.isInteractive; i++ {
+		if revealErr := t.sql.Reveal(results[i], values.Find); revealErr != nil && err != nil {
+			return nil, err
+		} else if revealErr != nil {
+			return nil, newUnknownOutcomeError(outcome.ID, "the transaction committed, but a personal value in its results is unavailable here")
+		}
+	}
+	if err == nil {
+		err = s.buildIndexes(results)
+	}
+	return results, err
+}
+
+func newConflictError() error {
+	return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update").
+		WithHint("The transaction might succeed if retried.")
+}
