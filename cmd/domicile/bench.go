@@ -1,0 +1,282 @@
+package main
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/domicile-db/domicile/internal/devcluster"
+	"github.com/domicile-db/domicile/internal/workload"
+)
+
+const (
+	phaseLoad   = "load"
+	phaseRun    = "run"
+	phaseVerify = "verify"
+)
+
+// benchFlags holds the command line of domicile bench.
+type benchFlags struct {
+	directory     string
+	gateways      []string
+	metricsURLs   []string
+	rttProfile    string
+	postmasterPID int
+	riderCount    int64
+	phases        []string
+	historyPaths  []string
+	startAt       string
+	printsJSON    bool
+	target        workload.Target
+	options       workload.RunOptions
+}
+
+func newBenchCommand() *cobra.Command {
+	bench := &benchFlags{}
+	command := &cobra.Command{
+		Use:   "bench (--dir D | --gateway REGION=URL...) --rate N",
+		Short: "Load and run the reference workload, and check its invariants",
+		Long: "Loads the reference workload, offers N transactions a second with 7.5 reads each, and checks the\n" +
+			"invariants in every region. Exits 1 if an invariant fails. Progress goes to standard error.",
+		Args: requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			bench.target.Progress = command.ErrOrStderr()
+			if err := bench.resolvePhases(); err != nil {
+				return addUsageHint(command, err)
+			}
+			if err := bench.resolveTarget(); err != nil {
+				return err
+			}
+			return bench.runPhases(command.Context(), command.OutOrStdout())
+		},
+	}
+	flags := command.Flags()
+	flags.StringVar(&bench.directory, "dir", "", "directory of a cluster that domicile dev up started")
+	flags.StringArrayVar(&bench.gateways, "gateway", nil, "a gateway as REGION=URL, instead of --dir; repeatable")
+	flags.StringArrayVar(&bench.metricsURLs, "metrics", nil, "a node's metrics URL, with --gateway; repeat it for every node")
+	flags.StringVar(&bench.rttProfile, "rtt", "", "round trips for the latency limits: zalenta, none, or one duration for all pairs "+
+		"(default: the cluster's with --dir, none with --postgres, else zalenta)")
+	flags.Float64Var(&bench.options.Rate, "rate", 0, "transactions a second that this driver offers")
+	flags.DurationVar(&bench.options.Duration, "duration", time.Minute, "length of the measured window")
+	flags.DurationVar(&bench.options.Warmup, "warmup", 4*time.Second, "unmeasured load before the window")
+	flags.Int64Var(&bench.riderCount, "riders", 0, "riders to load, over all drivers (default 200 for each offered transaction a second)")
+	flags.StringVar((*string)(&bench.options.Mix), "mix", string(workload.MixFull), "transaction mix: full or light")
+	flags.Float64Var(&bench.options.CrossBorderPercent, "cross-border-percent", 10, "share of trips and transfers that involve a second region")
+	flags.Float64Var(&bench.options.ExtraHotProfileRate, "extra-hot-profile-rate", 0, "changes a second for each hot-profile rider, on top of --rate")
+	flags.Uint64Var(&bench.options.Seed, "seed", 1, "seed of the operations and their keys")
+	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "scale the connection pools down to about this total")
+	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,run,verify (default: all; load,run with several drivers)")
+	flags.StringArrayVar(&bench.historyPaths, "history", nil, "file that the run phase writes; for a separate verify phase, repeat it for every driver")
+	flags.IntVar(&bench.target.DriverIndex, "driver-index", 0, "this driver's index, from 0")
+	flags.IntVar(&bench.target.DriverCount, "driver-count", 1, "number of drivers that load one cluster together")
+	flags.StringVar(&bench.startAt, "start-at", "", "RFC 3339 time at which the warmup starts, to align several drivers")
+	flags.BoolVar(&bench.target.IsPostgres, "postgres", false, "the gateways are one stock PostgreSQL database")
+	flags.StringVar(&bench.target.Isolation, "isolation", "serializable", "with --postgres: serializable, repeatable-read or read-committed")
+	flags.IntVar(&bench.postmasterPID, "postmaster-pid", 0, "with --postgres: the process whose tree's CPU time is measured")
+	flags.BoolVar(&bench.printsJSON, "json", false, "print the report as one JSON object")
+	return command
+}
+
+func (b *benchFlags) hasPhase(phase string) bool { return slices.Contains(b.phases, phase) }
+
+// resolvePhases applies defaults, and rejects bad options before a long load starts.
+func (b *benchFlags) resolvePhases() error {
+	if len(b.phases) == 0 {
+		b.phases = []string{phaseLoad, phaseRun}
+		if b.target.DriverCount == 1 {
+			b.phases = append(b.phases, phaseVerify)
+		}
+	}
+	for _, phase := range b.phases {
+		if !slices.Contains([]string{phaseLoad, phaseRun, phaseVerify}, phase) {
+			return fmt.Errorf("phase %q is not load, run or verify", phase)
+		}
+	}
+	if b.riderCount == 0 {
+		b.riderCount = int64(math.Ceil(b.options.Rate * workload.RidersPerTransactionRate * float64(b.target.DriverCount)))
+	}
+	switch {
+	case b.target.DriverCount < 1:
+		return fmt.Errorf("--driver-count %d must be positive", b.target.DriverCount)
+	case b.options.Rate == 0 && (b.hasPhase(phaseRun) || b.hasPhase(phaseLoad) && b.riderCount == 0):
+		return errors.New("--rate is required")
+	case !b.hasPhase(phaseRun):
+		return nil
+	case len(b.historyPaths) > 1:
+		return errors.New("the run phase writes one --history file")
+	case b.target.DriverCount > 1 && b.hasPhase(phaseVerify):
+		return errors.New("with several drivers, run --phases verify once after all have finished, with the --history of each")
+	}
+	if b.startAt != "" {
+		var err error
+		if b.options.StartAt, err = time.Parse(time.RFC3339, b.startAt); err != nil {
+			return fmt.Errorf("--start-at: %w", err)
+		}
+	}
+	return b.options.Validate()
+}
+
+func (b *benchFlags) resolveTarget() error {
+	b.target.Isolation = strings.ReplaceAll(b.target.Isolation, "-", " ")
+	switch {
+	case (b.directory == "") == (len(b.gateways) == 0):
+		return errors.New("give either --dir or --gateway")
+	case b.directory != "" && (b.target.IsPostgres || len(b.metricsURLs) > 0):
+		return errors.New("--postgres and --metrics need --gateway instead of --dir")
+	case !b.target.IsPostgres && (b.postmasterPID != 0 || b.target.Isolation != "serializable"):
+		return errors.New("--postmaster-pid and --isolation need --postgres")
+	}
+	resolveGateways := b.parseGateways
+	if b.directory != "" {
+		resolveGateways = b.readDevCluster
+	}
+	if err := resolveGateways(); err != nil {
+		return err
+	}
+	return b.resolveRoundTrips()
+}
+
+func (b *benchFlags) addGateway(regionName, url string) {
+	index := slices.IndexFunc(b.target.Regions, func(region workload.Region) bool { return region.Name == regionName })
+	if index < 0 {
+		index = len(b.target.Regions)
+		b.target.Regions = append(b.target.Regions, workload.Region{Name: regionName})
+	}
+	b.target.Regions[index].GatewayURLs = append(b.target.Regions[index].GatewayURLs, url)
+}
+
+func (b *benchFlags) readDevCluster() error {
+	manifest, err := devcluster.ReadManifest(b.directory)
+	if err != nil {
+		return err
+	}
+	for _, node := range manifest.Nodes {
+		b.addGateway(node.Region, node.SQLURL)
+	}
+	// A restart changes a node's PID, so each sample reads the manifest again.
+	b.options.ListServers = func() ([]workload.Server, error) {
+		current, err := devcluster.ReadManifest(b.directory)
+		if err != nil {
+			return nil, err
+		}
+		var servers []workload.Server
+		for _, node := range current.Nodes {
+			servers = append(servers, workload.Server{Name: node.Name, PID: node.PID, MetricsURL: node.HTTPURL + "/metrics"})
+		}
+		return servers, nil
+	}
+	if b.rttProfile != "" {
+		return nil
+	}
+	settings, err := devcluster.ReadSettings(b.directory)
+	b.rttProfile = string(settings.RTT)
+	return err
+}
+
+func (b *benchFlags) parseGateways() error {
+	for i, gateway := range b.gateways {
+		regionName, url, _ := strings.Cut(gateway, "=")
+		if url == "" || strings.Contains(regionName, ":") {
+			// The value is not quoted, since a URL may hold a password.
+			return fmt.Errorf("--gateway number %d is not of the form REGION=URL", i+1)
+		}
+		b.addGateway(regionName, url)
+	}
+	var servers []workload.Server
+	for _, url := range b.metricsURLs {
+		base := strings.TrimSuffix(strings.TrimSuffix(url, "/"), "/metrics")
+		servers = append(servers, workload.Server{Name: base, MetricsURL: base + "/metrics"})
+	}
+	if b.postmasterPID != 0 {
+		servers = append(servers, workload.Server{Name: "postgres", PID: b.postmasterPID})
+	}
+	b.options.ListServers = func() ([]workload.Server, error) { return servers, nil }
+	if b.rttProfile == "" {
+		b.rttProfile = string(devcluster.RTTZalenta)
+		if b.target.IsPostgres {
+			b.rttProfile = string(devcluster.RTTNone)
+		}
+	}
+	return nil
+}
+
+func (b *benchFlags) resolveRoundTrips() error {
+	if uniform, err := time.ParseDuration(b.rttProfile); err == nil && uniform >= 0 {
+		b.target.GetRoundTrip = func(string, string) time.Duration { return uniform }
+		return nil
+	}
+	roundTrips := map[[2]string]time.Duration{}
+	for _, from := range b.target.Regions {
+		for _, to := range b.target.Regions {
+			roundTrip, err := devcluster.RTTProfile(b.rttProfile).GetRoundTrip(from.Name, to.Name)
+			if err != nil {
+				return err
+			}
+			roundTrips[[2]string{from.Name, to.Name}] = roundTrip
+		}
+	}
+	b.target.GetRoundTrip = func(from, to string) time.Duration { return roundTrips[[2]string{from, to}] }
+	return nil
+}
+
+func (b *benchFlags) runPhases(ctx context.Context, output io.Writer) error {
+	var report workload.Report
+	err := b.fillReport(ctx, &report)
+	if err != nil && report.Measurements == nil {
+		return err
+	}
+	// The measurements of a finished run are printed even if the verify phase could not complete.
+	if b.printsJSON {
+		encoder := json.NewEncoder(output)
+		encoder.SetIndent("", "  ")
+		err = errors.Join(err, encoder.Encode(report))
+	} else {
+		report.WriteText(output)
+	}
+	if report.Verification != nil && !report.InvariantsHold {
+		return fmt.Errorf("violated invariants: %s", strings.Join(report.ListViolated(), ", "))
+	}
+	return err
+}
+
+func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (err error) {
+	if b.hasPhase(phaseLoad) {
+		if err := workload.Load(ctx, b.target, b.riderCount); err != nil {
+			return fmt.Errorf("load: %w", err)
+		}
+	}
+	var histories []*workload.History
+	if b.hasPhase(phaseRun) {
+		var history *workload.History
+		if report.Measurements, history, err = workload.Run(ctx, b.target, b.options); err != nil {
+			return fmt.Errorf("run: %w", err)
+		}
+		histories = append(histories, history)
+	}
+	for _, path := range b.historyPaths {
+		if b.hasPhase(phaseRun) {
+			err = histories[0].WriteFile(path)
+		} else {
+			var history *workload.History
+			history, err = workload.ReadHistory(path)
+			histories = append(histories, history)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	if b.hasPhase(phaseVerify) {
+		if report.Verification, err = workload.Verify(ctx, b.target, histories...); err != nil {
+			return fmt.Errorf("verify: %w", err)
+		}
+	}
+	return nil
+}

@@ -1,0 +1,163 @@
+package workload
+
+import (
+	"maps"
+	"slices"
+	"time"
+)
+
+// Measurements is the result of Run. Unless a field says otherwise, it covers the measured window of one driver.
+type Measurements struct {
+	Regions            string  `json:"regions"`
+	RiderCount         int64   `json:"riders"`
+	Mix                Mix     `json:"mix"`
+	CrossBorderPercent float64 `json:"cross_border_percent"`
+	OfferedRate        float64 `json:"offered_transactions_per_second"`
+	DurationSeconds    float64 `json:"duration_seconds"`
+	ConnectionCount    int     `json:"connections"`
+
+	// TransactionsPerSecond counts the transactions that changed a row, and were acknowledged in the window.
+	TransactionsPerSecond float64 `json:"transactions_per_second"`
+	ReadsPerSecond        float64 `json:"reads_per_second"`
+	// ServerCPUMicrosecondsPerTransaction includes the transaction's reads. It is nil if no server was monitored.
+	// With several drivers, it assumes that each completes as many transactions as this one.
+	ServerCPUMicrosecondsPerTransaction *float64 `json:"server_cpu_us_per_transaction"`
+	// LatencyLimitsMet is true if every Latency with a limit meets it.
+	LatencyLimitsMet bool `json:"latency_limits_met"`
+
+	// Latencies is keyed by local, corporate_local, cross_border, local_read, foreign_read, global_write and erasure.
+	Latencies map[string]Latency `json:"latencies"`
+	// CrossBorderByRoundTrip divides the class cross_border, in ascending order of the round-trip time.
+	CrossBorderByRoundTrip []RoundTripLatency `json:"cross_border_by_round_trip"`
+	// SchedulingDelay is how late the generator queued the operations. Every latency includes it.
+	SchedulingDelay Latency `json:"scheduling_delay"`
+
+	Transactions    Counts           `json:"transactions"`
+	Reads           Counts           `json:"reads"`
+	CompletedByName map[string]int64 `json:"completed_by_operation"`
+
+	// The next four fields include the warmup.
+
+	// ErrorCounts is keyed by SQLSTATE or connection_lost.
+	ErrorCounts map[string]int64 `json:"errors_by_code"`
+	// PaymentCounts is keyed by the result of complete_trip.
+	PaymentCounts map[string]int64 `json:"payments"`
+	// SkippedTripSteps counts the slots in which every sampled rider or driver was busy.
+	SkippedTripSteps int64 `json:"skipped_trip_steps"`
+	// HotProfileRate is the number of changes a second of each hot-profile rider.
+	HotProfileRate float64 `json:"hot_profile_changes_per_rider_second"`
+
+	ServerCores                 float64     `json:"server_cores"`
+	GeneratorCores              float64     `json:"generator_cores"`
+	WideAreaBytesPerTransaction *float64    `json:"wide_area_bytes_per_transaction"`
+	ForeignLag                  *Lag        `json:"foreign_lag"`
+	Nodes                       []NodeUsage `json:"nodes"`
+	// FailedResourceSamples is above 0 if the resource figures are incomplete.
+	FailedResourceSamples int `json:"failed_resource_samples"`
+}
+
+// Latency holds the percentiles of the completed operations of one class, from the time at which each was due.
+type Latency struct {
+	Count  int64   `json:"count"`
+	P50MS  float64 `json:"p50_ms"`
+	P99MS  float64 `json:"p99_ms"`
+	P999MS float64 `json:"p99_9_ms"`
+	// IsLimitMet is true if at least 99% of the operations succeeded within their own limit, and nil without a limit.
+	IsLimitMet *bool `json:"limit_met,omitempty"`
+}
+
+// RoundTripLatency is the latency of the cross-border transactions whose farthest home is RoundTripMS away.
+type RoundTripLatency struct {
+	RoundTripMS float64 `json:"round_trip_ms"`
+	Latency
+	// ExcessP50MS and ExcessP99MS are the percentiles minus 1.5 round trips.
+	ExcessP50MS float64 `json:"excess_p50_ms"`
+	ExcessP99MS float64 `json:"excess_p99_ms"`
+}
+
+// Lag describes the highest lag of any home at any node, over the samples of the window.
+type Lag struct {
+	MedianMS float64 `json:"median_ms"`
+	MaxMS    float64 `json:"max_ms"`
+	// GrowthMS is the median of the last third of the window minus that of the first third.
+	GrowthMS  float64 `json:"growth_ms"`
+	IsGrowing bool    `json:"is_growing"`
+}
+
+// NodeUsage is what one server used.
+type NodeUsage struct {
+	Name            string  `json:"name"`
+	Cores           float64 `json:"cores"`
+	PeakMemoryBytes int64   `json:"peak_memory_bytes"`
+	DiskBytes       int64   `json:"disk_bytes"`
+	CheckpointCount int64   `json:"checkpoints"`
+}
+
+const corporateClassName = "corporate_local"
+
+func (s *latencySeries) summarize(hasLimit bool) Latency {
+	getPercentile := func(percent float64) float64 { return float64(s.histogram.ValueAtPercentile(percent)) / 1000 }
+	latency := Latency{Count: s.histogram.TotalCount(), P50MS: getPercentile(50), P99MS: getPercentile(99), P999MS: getPercentile(99.9)}
+	if hasLimit {
+		latency.IsLimitMet = new(s.missCount*100 <= s.operationCount)
+	}
+	return latency
+}
+
+func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySeries) *Measurements {
+	g, seconds := r.generator, r.options.Duration.Seconds()
+	hotRiderCount := float64(len(g.data)) * float64(max(1, g.countOwnedIDs(hotProfileRidersPerRegion)))
+	m := &Measurements{
+		Regions: r.target.joinRegionNames(), RiderCount: g.data.countRiders(), Mix: r.options.Mix,
+		CrossBorderPercent: r.options.CrossBorderPercent, OfferedRate: r.options.Rate, DurationSeconds: seconds,
+		LatencyLimitsMet: true, Latencies: map[string]Latency{}, SchedulingDelay: schedulingDelays.summarize(false),
+		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{},
+		PaymentCounts: g.paymentCounts, SkippedTripSteps: g.skippedTripStepCount,
+		HotProfileRate: float64(g.hotProfileChangeCount) / hotRiderCount / r.measured.end.Sub(r.start).Seconds(),
+	}
+	for c := range classCount {
+		merged := newStatistics()
+		for _, pools := range r.pools {
+			merged.merge(pools[c].statistics)
+			m.ConnectionCount += len(pools[c].connections)
+		}
+		m.addClass(c, merged)
+	}
+	resources.fillMeasurements(m, m.TransactionsPerSecond*seconds*float64(r.target.DriverCount))
+	return m
+}
+
+func (m *Measurements) addClass(c class, merged *statistics) {
+	rate := float64(merged.throughputCount) / m.DurationSeconds
+	if c.isRead() {
+		m.Reads.add(merged.due)
+		m.ReadsPerSecond += rate
+	} else {
+		m.Transactions.add(merged.due)
+		m.TransactionsPerSecond += rate
+	}
+	addCounters(m.CompletedByName, merged.completedByName)
+	addCounters(m.ErrorCounts, merged.errorCounts)
+
+	latency := merged.mergeSeries(func(seriesKey) bool { return true }).summarize(c.getLatencyLimit(0) > 0)
+	m.Latencies[classNames[c]] = latency
+	if latency.IsLimitMet != nil && !*latency.IsLimitMet {
+		m.LatencyLimitsMet = false
+	}
+	switch c {
+	case classLocal:
+		// These count as local for the limit, and are only reported on their own.
+		m.Latencies[corporateClassName] = merged.mergeSeries(func(key seriesKey) bool { return key.isCorporate }).summarize(false)
+	case classCrossBorder:
+		roundTrips := map[time.Duration]bool{}
+		for key := range merged.series {
+			roundTrips[key.roundTrip] = true
+		}
+		for _, roundTrip := range slices.Sorted(maps.Keys(roundTrips)) {
+			latency := merged.mergeSeries(func(key seriesKey) bool { return key.roundTrip == roundTrip }).summarize(false)
+			roundTripMS := float64(roundTrip) / float64(time.Millisecond)
+			m.CrossBorderByRoundTrip = append(m.CrossBorderByRoundTrip,
+				RoundTripLatency{roundTripMS, latency, latency.P50MS - 1.5*roundTripMS, latency.P99MS - 1.5*roundTripMS})
+		}
+	}
+}

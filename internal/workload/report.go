@@ -1,0 +1,130 @@
+package workload
+
+import (
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"strings"
+)
+
+// Report combines the results of the phases that ran. Its JSON form has the fields of both at the top level.
+type Report struct {
+	*Measurements
+	*Verification
+}
+
+// WriteText writes r as tables.
+func (r Report) WriteText(w io.Writer) {
+	if r.Measurements != nil {
+		r.writeThroughput(w)
+		r.writeLatencies(w)
+		r.writeResources(w)
+	}
+	if r.Verification != nil {
+		r.writeInvariants(w)
+	}
+}
+
+func formatCounters(counters map[string]int64) string {
+	if len(counters) == 0 {
+		return "none"
+	}
+	var parts []string
+	for _, name := range slices.Sorted(maps.Keys(counters)) {
+		parts = append(parts, fmt.Sprintf("%s %d", name, counters[name]))
+	}
+	return strings.Join(parts, ", ")
+}
+
+func formatVerdict(isMet bool) string {
+	if isMet {
+		return "met"
+	}
+	return "MISSED"
+}
+
+func (m *Measurements) writeThroughput(w io.Writer) {
+	fmt.Fprintf(w, "Regions %s, %d riders, %s mix, %g%% cross-border, %g transactions/s offered for %g s on %d connections\n\n",
+		m.Regions, m.RiderCount, m.Mix, m.CrossBorderPercent, m.OfferedRate, m.DurationSeconds, m.ConnectionCount)
+	fmt.Fprintf(w, "%-14s %10s %10s %10s %8s %8s %8s %8s %8s\n",
+		"", "per second", "completed", "unchanged", "refused", "unknown", "failed", "dropped", "retries")
+	writeCounts := func(name string, rate float64, c Counts) {
+		fmt.Fprintf(w, "%-14s %10.1f %10d %10d %8d %8d %8d %8d %8d\n",
+			name, rate, c.Completed, c.Unchanged, c.Refused, c.Unknown, c.Failed, c.Dropped, c.Retries)
+	}
+	writeCounts("transactions", m.TransactionsPerSecond, m.Transactions)
+	writeCounts("reads", m.ReadsPerSecond, m.Reads)
+	fmt.Fprintf(w, "\nCompleted: %s\nPayments: %s\nErrors: %s\nTrip steps skipped for lack of an idle rider or driver: %d\n",
+		formatCounters(m.CompletedByName), formatCounters(m.PaymentCounts), formatCounters(m.ErrorCounts), m.SkippedTripSteps)
+	fmt.Fprintf(w, "Changes per hot-profile rider: %.2f/s\n\n", m.HotProfileRate)
+}
+
+func (m *Measurements) writeLatencies(w io.Writer) {
+	fmt.Fprintf(w, "%-24s %10s %9s %9s %9s\n", "Latency in ms", "count", "p50", "p99", "p99.9")
+	writeLatency := func(name string, latency Latency, note string) {
+		if latency.IsLimitMet != nil {
+			note = "  limit " + formatVerdict(*latency.IsLimitMet)
+		}
+		fmt.Fprintf(w, "%-24s %10d %9.2f %9.2f %9.2f%s\n", name, latency.Count, latency.P50MS, latency.P99MS, latency.P999MS, note)
+	}
+	for c, name := range classNames {
+		writeLatency(name, m.Latencies[name], "")
+		switch class(c) {
+		case classLocal:
+			writeLatency("  "+corporateClassName, m.Latencies[corporateClassName], "")
+		case classCrossBorder:
+			for _, latency := range m.CrossBorderByRoundTrip {
+				writeLatency(fmt.Sprintf("  round trip %g ms", latency.RoundTripMS), latency.Latency,
+					fmt.Sprintf("  1.5 round trips %+.1f at p50, %+.1f at p99", latency.ExcessP50MS, latency.ExcessP99MS))
+			}
+		}
+	}
+	writeLatency("scheduling delay", m.SchedulingDelay, "  included above")
+	fmt.Fprintf(w, "Latency limits: %s\n\n", formatVerdict(m.LatencyLimitsMet))
+}
+
+func (m *Measurements) writeResources(w io.Writer) {
+	const mebibyte = 1 << 20
+	if len(m.Nodes) > 0 {
+		fmt.Fprintf(w, "%-24s %8s %12s %10s %12s\n", "Node", "cores", "memory MiB", "disk MiB", "checkpoints")
+	}
+	for _, node := range m.Nodes {
+		fmt.Fprintf(w, "%-24s %8.2f %12d %10d %12d\n", node.Name, node.Cores, node.PeakMemoryBytes/mebibyte, node.DiskBytes/mebibyte, node.CheckpointCount)
+	}
+	if cpu := m.ServerCPUMicrosecondsPerTransaction; cpu != nil {
+		fmt.Fprintf(w, "Server CPU: %.0f us per transaction with its reads (%.2f cores)\n", *cpu, m.ServerCores)
+	}
+	fmt.Fprintf(w, "Generator CPU: %.2f cores\n", m.GeneratorCores)
+	if m.WideAreaBytesPerTransaction != nil {
+		fmt.Fprintf(w, "Wide-area traffic: %.0f bytes per transaction\n", *m.WideAreaBytesPerTransaction)
+	}
+	if lag := m.ForeignLag; lag != nil {
+		trend := "not growing"
+		if lag.IsGrowing {
+			trend = "GROWING, so the run does not count"
+		}
+		fmt.Fprintf(w, "Foreign lag: median %.0f ms, maximum %.0f ms, change %+.0f ms: %s\n", lag.MedianMS, lag.MaxMS, lag.GrowthMS, trend)
+	}
+	if m.FailedResourceSamples > 0 {
+		fmt.Fprintf(w, "%d resource samples failed, so these figures are incomplete\n", m.FailedResourceSamples)
+	}
+	fmt.Fprintln(w)
+}
+
+func (v *Verification) writeInvariants(w io.Writer) {
+	fmt.Fprintln(w, "Invariants")
+	for _, invariant := range v.Invariants {
+		verdict := "holds"
+		switch {
+		case invariant.IsSkipped:
+			verdict = "not checked: needs the run's history"
+		case invariant.ViolationCount > 0:
+			verdict = fmt.Sprintf("VIOLATED %d times", invariant.ViolationCount)
+		}
+		fmt.Fprintf(w, "  %-22s %s\n", invariant.Name, verdict)
+		for _, example := range invariant.Examples {
+			fmt.Fprintf(w, "      %s\n", example)
+		}
+	}
+}

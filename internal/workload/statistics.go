@@ -1,0 +1,218 @@
+package workload
+
+import (
+	"sync"
+	"time"
+
+	hdrhistogram "github.com/HdrHistogram/hdrhistogram-go"
+)
+
+// class is a latency class. Each class has its own connections at each region.
+type class int
+
+const (
+	classLocal class = iota
+	classCrossBorder
+	classGlobalWrite
+	classErasure
+	classLocalRead
+	classForeignRead
+	classCount
+)
+
+var classNames = [classCount]string{"local", "cross_border", "global_write", "erasure", "local_read", "foreign_read"}
+
+func (c class) isRead() bool { return c >= classLocalRead }
+
+// getLatencyLimit returns the p99 limit of an operation whose farthest home is roundTrip away, or 0 if it has none.
+func (c class) getLatencyLimit(roundTrip time.Duration) time.Duration {
+	switch c {
+	case classLocal:
+		return 25 * time.Millisecond
+	case classCrossBorder:
+		return roundTrip*3/2 + 40*time.Millisecond
+	case classLocalRead:
+		return 10 * time.Millisecond
+	case classForeignRead:
+		return roundTrip + 40*time.Millisecond
+	default:
+		return 0
+	}
+}
+
+// Counts says how operations ended. Only Completed is throughput.
+type Counts struct {
+	// Completed counts the transactions that changed a row, or the reads that returned.
+	Completed int64 `json:"completed"`
+	// Unchanged counts the calls that committed without changing a row.
+	Unchanged int64 `json:"unchanged"`
+	// Refused counts the operations that were not applied because of a fault, overload or repeated conflicts.
+	Refused int64 `json:"refused"`
+	// Unknown counts the operations that ended with 40003 or a lost connection.
+	Unknown int64 `json:"unknown"`
+	// Failed counts the errors that a correct server never returns to this workload.
+	Failed int64 `json:"failed"`
+	// Dropped counts the operations that the generator never sent, because no connection became free.
+	Dropped int64 `json:"dropped"`
+	// Retries counts the attempts repeated after 40001 or 40P01.
+	Retries int64 `json:"retries"`
+}
+
+func (c *Counts) add(other Counts) {
+	c.Completed += other.Completed
+	c.Unchanged += other.Unchanged
+	c.Refused += other.Refused
+	c.Unknown += other.Unknown
+	c.Failed += other.Failed
+	c.Dropped += other.Dropped
+	c.Retries += other.Retries
+}
+
+func (c Counts) countUnsuccessful() int64 { return c.Refused + c.Unknown + c.Failed + c.Dropped }
+
+func newCounts(outcome status, didWork bool, retryCount int64) Counts {
+	counts := Counts{Retries: retryCount}
+	switch outcome {
+	case statusCommitted:
+		if didWork {
+			counts.Completed = 1
+		} else {
+			counts.Unchanged = 1
+		}
+	case statusConflict, statusRefused:
+		counts.Refused = 1
+	case statusUnknown:
+		counts.Unknown = 1
+	case statusFailed:
+		counts.Failed = 1
+	case statusDropped:
+		counts.Dropped = 1
+	}
+	return counts
+}
+
+const maxRecordedLatency = 10 * time.Minute
+
+// latencySeries holds the latencies of completed operations, in microseconds.
+type latencySeries struct {
+	histogram *hdrhistogram.Histogram
+	// missCount counts the operations that exceeded their limit or did not succeed.
+	missCount, operationCount int64
+}
+
+func newLatencySeries() *latencySeries {
+	return &latencySeries{histogram: hdrhistogram.New(1, maxRecordedLatency.Microseconds(), 3)}
+}
+
+func (s *latencySeries) record(latency, limit time.Duration, counts Counts) {
+	if counts.Unchanged > 0 {
+		return
+	}
+	s.operationCount++
+	if counts.Completed == 0 || latency > limit {
+		s.missCount++
+	}
+	if counts.Completed > 0 {
+		_ = s.histogram.RecordValue(min(max(latency, 0), maxRecordedLatency).Microseconds()) // The value is in range.
+	}
+}
+
+func (s *latencySeries) merge(other *latencySeries) {
+	s.histogram.Merge(other.histogram)
+	s.missCount += other.missCount
+	s.operationCount += other.operationCount
+}
+
+// seriesKey identifies a latencySeries within a class.
+type seriesKey struct {
+	roundTrip   time.Duration
+	isCorporate bool
+}
+
+// window is the measured part of a run.
+type window struct{ start, end time.Time }
+
+func (w window) contains(instant time.Time) bool {
+	return !instant.Before(w.start) && instant.Before(w.end)
+}
+
+// statistics accumulates the operations of one class at one region.
+type statistics struct {
+	mutex sync.Mutex
+	// total covers the whole run, for the progress line.
+	total Counts
+	// due, series and completedByName cover the operations that were due in the window, whenever they ended.
+	due             Counts
+	series          map[seriesKey]*latencySeries
+	completedByName map[string]int64
+	// throughputCount counts the operations that completed in the window, so a backlog that drains later adds nothing.
+	throughputCount int64
+	// errorCounts covers the whole run, by SQLSTATE.
+	errorCounts map[string]int64
+}
+
+func newStatistics() *statistics {
+	return &statistics{series: map[seriesKey]*latencySeries{}, completedByName: map[string]int64{}, errorCounts: map[string]int64{}}
+}
+
+func (s *statistics) getSeries(key seriesKey) *latencySeries {
+	if s.series[key] == nil {
+		s.series[key] = newLatencySeries()
+	}
+	return s.series[key]
+}
+
+func (s *statistics) recordOperation(op *operation, counts Counts, endedAt time.Time, measured window) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.total.add(counts)
+	if measured.contains(endedAt) {
+		s.throughputCount += counts.Completed
+	}
+	if measured.contains(op.due) {
+		s.due.add(counts)
+		s.completedByName[op.statement.name] += counts.Completed
+		series := s.getSeries(seriesKey{op.roundTrip, op.isCorporate})
+		series.record(endedAt.Sub(op.due), op.class.getLatencyLimit(op.roundTrip), counts)
+	}
+}
+
+func (s *statistics) recordError(code string) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.errorCounts[code]++
+}
+
+func (s *statistics) getTotal() Counts {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.total
+}
+
+// merge adds other to s. Nothing may be recording into either.
+func (s *statistics) merge(other *statistics) {
+	s.due.add(other.due)
+	s.throughputCount += other.throughputCount
+	for key, series := range other.series {
+		s.getSeries(key).merge(series)
+	}
+	addCounters(s.completedByName, other.completedByName)
+	addCounters(s.errorCounts, other.errorCounts)
+}
+
+func addCounters(sum, other map[string]int64) {
+	for name, count := range other {
+		sum[name] += count
+	}
+}
+
+// mergeSeries returns the union of the series whose key satisfies isSelected.
+func (s *statistics) mergeSeries(isSelected func(seriesKey) bool) *latencySeries {
+	merged := newLatencySeries()
+	for key, series := range s.series {
+		if isSelected(key) {
+			merged.merge(series)
+		}
+	}
+	return merged
+}
