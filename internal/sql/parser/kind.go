@@ -29,7 +29,8 @@ const (
 	Discard
 )
 
-func classifyNode(node *pg_query.Node) Kind {
+// ClassifyNode returns the Kind of the statement node.
+func ClassifyNode(node *pg_query.Node) Kind {
 	switch node.Node.(type) {
 	case *pg_query.Node_SelectStmt, *pg_query.Node_InsertStmt, *pg_query.Node_UpdateStmt, *pg_query.Node_DeleteStmt,
 		*pg_query.Node_MergeStmt, *pg_query.Node_CallStmt, *pg_query.Node_DoStmt:

@@ -41,8 +41,11 @@ type Statement struct {
 	Literals []Literal
 }
 
-// Only statements without literals are cached: a literal may be personal, and must not outlive an
-// erasure in a cache.
+func (s *Statement) mayHoldPersonalLiteral() bool {
+	return len(s.Literals) > 0 || s.Kind == DDL || s.Kind == Copy || s.Kind == Other || s.Node.GetDoStmt() != nil
+}
+
+// statementCache holds no literal that may be personal, since that would outlive an erasure.
 var statementCache = cache.New[[]*Statement](cacheCapacity)
 
 // Parse returns the statements of text, none if it is empty. The caller must not modify the result.
@@ -63,7 +66,7 @@ func Parse(text string) ([]*Statement, error) {
 		if statements[i], err = buildStatement(text, own, tree.Stmt); err != nil {
 			return nil, err
 		}
-		isCacheable = isCacheable && len(statements[i].Literals) == 0 && statements[i].Kind != Other
+		isCacheable = isCacheable && !statements[i].mayHoldPersonalLiteral()
 	}
 	if isCacheable {
 		statementCache.Put(strings.Clone(text), statements, len(text)+cacheEntryOverhead)
@@ -114,7 +117,7 @@ func parseBounded(text string) ([]Token, []*pg_query.RawStmt, error) {
 }
 
 func buildStatement(text string, tokens []Token, node *pg_query.Node) (*Statement, error) {
-	statement := &Statement{Kind: classifyNode(node), Node: node}
+	statement := &Statement{Kind: ClassifyNode(node), Node: node}
 	var err error
 	switch {
 	case node.GetDoStmt() != nil:

@@ -1,0 +1,189 @@
+package sql
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// compiledStatement is the executable form of a descriptor. It is goroutine-safe.
+type compiledStatement struct {
+	descriptor   descriptor
+	dependencies dependencies
+	// parameterTypes covers the client's parameters and then the lifted literals.
+	parameterTypes []value.Type
+	code
+}
+
+// code is what compiling one kind of statement gives.
+type code struct {
+	// run executes the statement with its arguments in x.Slots. It passes its rows to x.emit, and
+	// returns the row count of its command tag.
+	run func(x *execution) (int64, error)
+	// command is the command tag without the row count, or "" for DDL.
+	command         string
+	tagHasRowCount  bool
+	effects         plan.Effects
+	columns         []Column
+	returnsRows     bool
+	returnsPersonal bool
+	// erasure is set for CALL domicile.erase.
+	erasure *plpgsql.ProcedureCall
+}
+
+func (c *code) setColumns(columns []plan.Column) {
+	c.returnsRows = true
+	for _, column := range columns {
+		c.columns = append(c.columns, Column{Name: column.Name, Type: column.Type.Base()})
+		c.returnsPersonal = c.returnsPersonal || column.Type.IsPersonal
+	}
+}
+
+// compileStatement compiles the text of source, whatever its fingerprint.
+func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStatement, err error) {
+	defer recoverAsError(&err)
+	declaredTypes, text, err := source.decodeSource()
+	if err != nil {
+		return nil, newCorruptError("statement")
+	}
+	node, err := parser.ParseTree(text)
+	if err != nil {
+		return nil, err
+	}
+	s = &compiledStatement{}
+	linker, err := plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
+		scope := l.NewScope()
+		scope.Parameters = slices.Clone(declaredTypes)
+		s.code, err = compileNode(l, scope, node, text)
+		s.parameterTypes = scope.Parameters
+		return err
+	})
+	if err != nil {
+		return nil, err
+	}
+	for i := range s.parameterTypes {
+		if s.parameterTypes[i].Kind == value.Unknown {
+			s.parameterTypes[i].Kind = value.Text
+		}
+	}
+	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
+	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version
+	s.dependencies.verifiedVersion.Store(uint64(c.Version))
+	s.descriptor = source.withFingerprint(s.dependencies.computeFingerprint())
+	return s, nil
+}
+
+// cacheStatement stores s under key. DDL is left out: its literals are checked only when it runs.
+func (e *Engine) cacheStatement(key descriptor, s *compiledStatement) {
+	if s.isDefinition() {
+		return
+	}
+	cost := statementOverhead + len(key)
+	for _, routine := range s.dependencies.routines {
+		cost += len(routine.Body)
+	}
+	e.statements.Put(string(key), s, cost)
+}
+
+func compileNode(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node, text string) (code, error) {
+	switch {
+	case parser.ClassifyNode(node) == parser.DDL:
+		return compileDefinition(text), nil
+	case node.GetExplainStmt() != nil:
+		return compileExplain(l, scope, node.GetExplainStmt())
+	case node.GetCallStmt() != nil:
+		call, err := l.CompileCall(scope, node.GetCallStmt())
+		if err != nil {
+			return code{}, err
+		}
+		return wrapCall("CALL", call), nil
+	case node.GetDoStmt() != nil:
+		body, err := parser.GetBlockBody(node.GetDoStmt())
+		if err != nil {
+			return code{}, err
+		}
+		call, err := l.CompileBlock(body)
+		if err != nil {
+			return code{}, err
+		}
+		return wrapCall("DO", call), nil
+	}
+	query, err := compilePlan(l, scope, node)
+	if err != nil {
+		return code{}, err
+	}
+	return wrapPlan(query), nil
+}
+
+func compilePlan(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node) (*plan.Plan, error) {
+	query, err := plan.Compile(scope, node)
+	if err == nil {
+		l.AddTables(query.Tables...)
+	}
+	return query, err
+}
+
+func wrapPlan(query *plan.Plan) code {
+	wrapped := code{command: query.Command, tagHasRowCount: true, effects: query.Effects}
+	if query.Command == "INSERT" {
+		wrapped.command = "INSERT 0" // the protocol's obsolete OID field
+	}
+	if !query.ReturnsRows {
+		wrapped.run = func(x *execution) (int64, error) { return query.Run(&x.Context, nil) }
+		return wrapped
+	}
+	wrapped.setColumns(query.Columns)
+	wrapped.run = func(x *execution) (int64, error) { return query.Run(&x.Context, x.emit) }
+	return wrapped
+}
+
+func wrapCall(command string, call *plpgsql.ProcedureCall) code {
+	wrapped := code{command: command, effects: call.Effects}
+	if len(call.Columns) > 0 {
+		wrapped.setColumns(call.Columns)
+	}
+	if call.Definition == eraseDefinition {
+		wrapped.erasure = call
+	}
+	wrapped.run = func(x *execution) (int64, error) {
+		outputs := x.PushValues(len(call.Columns))
+		err := call.Run(&x.Context, outputs)
+		if err == nil && len(outputs) > 0 {
+			err = x.emit(outputs)
+		}
+		x.PopValues(outputs)
+		return 0, err
+	}
+	return wrapped
+}
+
+func compileExplain(l *plpgsql.Linker, scope *plan.Scope, explain *pg_query.ExplainStmt) (code, error) {
+	for _, node := range explain.Options {
+		// A plan has no costs and only one level of detail, so these two options change nothing.
+		if name := node.GetDefElem().GetDefname(); name != "costs" && name != "verbose" {
+			return code{}, sqlerr.NewUnsupported("the EXPLAIN option %q", name)
+		}
+	}
+	query, err := compilePlan(l, scope, explain.Query)
+	if err != nil {
+		return code{}, err
+	}
+	lines := query.Explain()
+	wrapped := code{command: "EXPLAIN", run: func(x *execution) (int64, error) {
+		for _, line := range lines {
+			if err := x.emit([]value.Value{value.NewText(line)}); err != nil {
+				return 0, err
+			}
+		}
+		return 0, nil
+	}}
+	wrapped.setColumns([]plan.Column{{Name: "QUERY PLAN", Type: value.NewType(value.Text)}})
+	return wrapped, nil
+}

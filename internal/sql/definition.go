@@ -1,0 +1,43 @@
+package sql
+
+import (
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// definitionResult is the part of a Result that only DDL has.
+type definitionResult struct {
+	tag        string
+	indexes    []txn.RelationID
+	indexHomes [][]string
+}
+
+// compileDefinition returns the code of a DDL statement, which does all its work when it runs.
+func compileDefinition(text string) code {
+	return code{effects: plan.Effects{WritesGlobal: true}, run: func(x *execution) (int64, error) {
+		result, err := ddl.Execute(&x.Context, ddl.Request{
+			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, ValidateRoutine: validateRoutine,
+		})
+		if err != nil {
+			return 0, err
+		}
+		x.Catalog, x.definition.tag = result.Catalog, result.Tag
+		for _, pending := range result.PendingIndexes {
+			var names []string
+			for _, home := range pending.Homes {
+				names = append(names, x.GetHomeName(home))
+			}
+			x.definition.indexes, x.definition.indexHomes = append(x.definition.indexes, pending.ID), append(x.definition.indexHomes, names)
+		}
+		return 0, nil
+	}}
+}
+
+func (c *code) isDefinition() bool { return c.command == "" }
+
+func validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
+	return plpgsql.Validate(c, systemRoutines, definition)
+}

@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// dependencies is the part of the catalog that a compiled statement depends on. Compiling its text
+// against any catalog in which areCurrent holds gives the same code and the same fingerprint.
+type dependencies struct {
+	tables   []*catalog.Table
+	routines []*catalog.Routine
+	// isWholeCatalog means that any change to the catalog of compiledVersion outdates the statement.
+	isWholeCatalog  bool
+	compiledVersion catalog.Version
+	// verifiedVersion is the catalog version that areCurrent last accepted.
+	verifiedVersion atomic.Uint64
+}
+
+func (d *dependencies) areCurrent(c *catalog.Catalog) bool {
+	if d.verifiedVersion.Load() == uint64(c.Version) {
+		return true
+	}
+	if d.isWholeCatalog {
+		return false
+	}
+	for _, table := range d.tables {
+		if current := c.GetTable(table.ID); current == nil || current.Version != table.Version {
+			return false
+		}
+	}
+	for _, routine := range d.routines {
+		if current := c.FindRoutine(routine.Schema, routine.Name); current == nil || current.Version != routine.Version {
+			return false
+		}
+	}
+	d.verifiedVersion.Store(uint64(c.Version))
+	return true
+}
+
+// computeFingerprint returns a hash, never 0, that does not depend on the order of the lists.
+func (d *dependencies) computeFingerprint() uint64 {
+	var sum uint64
+	addObject := func(schema, name string, version catalog.Version) {
+		var w codec.Writer
+		w.PutString(schema)
+		w.PutString(name)
+		w.PutFixed64(uint64(version))
+		sum += xxhash.Sum64(w)
+	}
+	for _, table := range d.tables {
+		addObject(table.Schema, table.Name, table.Version)
+	}
+	for _, routine := range d.routines {
+		addObject(routine.Schema, routine.Name, routine.Version)
+	}
+	if d.isWholeCatalog {
+		addObject("", "", d.compiledVersion)
+	}
+	return sum | 1
+}

@@ -1,0 +1,44 @@
+package sql
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// descriptor identifies a compiled statement, both in a program and in the cache:
+//
+//	fixed64  fingerprint of the dependencies; 0 in the cache key of the newest compilation
+//	bytes    the declared value.Kind of each parameter
+//	rest     the canonical text
+type descriptor []byte
+
+func newDescriptor(kinds []value.Kind, text string) descriptor {
+	w := make(codec.Writer, 0, 12+len(kinds)+len(text))
+	w.PutFixed64(0)
+	codec.PutList(&w, kinds, func(kind value.Kind, w *codec.Writer) { w.PutByte(byte(kind)) })
+	return append(descriptor(w), text...)
+}
+
+func (d descriptor) withFingerprint(fingerprint uint64) descriptor {
+	clone := slices.Clone(d)
+	binary.BigEndian.PutUint64(clone, fingerprint)
+	return clone
+}
+
+// decodeSource returns the declared parameter types and the text.
+func (d descriptor) decodeSource() ([]value.Type, string, error) {
+	r := codec.NewReader(d)
+	r.GetFixed64()
+	kinds := r.GetBytes()
+	// The list is never nil, which in a plan.Scope would mean that $n names a variable.
+	types := make([]value.Type, len(kinds))
+	for i, kind := range kinds {
+		if types[i].Kind = value.Kind(kind); kind >= value.KindCount {
+			r.Fail()
+		}
+	}
+	return types, string(r.Remaining()), r.Err()
+}

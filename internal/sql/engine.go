@@ -1,0 +1,80 @@
+// Package sql is the facade of the SQL engine. A gateway prepares statements, runs them in a
+// Transaction and encodes them as a program; every replica passes that program to Engine.Replay.
+//
+// A program is public. It holds canonical texts, which have no literals, and arguments in which each
+// personal value is a reference. Gateways and replicas compile the same text with the same code, and
+// replay is a pure function of the program, the catalog and the rows.
+package sql
+
+import (
+	"encoding/binary"
+	"runtime"
+	"slices"
+	"sync"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/cache"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+const (
+	catalogCacheCapacity = 16
+	// statementCacheCapacity is in bytes of source text, those of called routines included. Compiled
+	// code is many times larger.
+	statementCacheCapacity = 4 << 20
+	// statementOverhead is the cost of a cached statement beyond its source text.
+	statementOverhead = 256
+)
+
+// Engine compiles and executes statements. It is goroutine-safe.
+type Engine struct {
+	regionNames []string
+	catalogs    *cache.Cache[*catalog.Catalog]
+	// statements is keyed by descriptor. An entry is valid for every catalog in which its
+	// dependencies are unchanged.
+	statements *cache.Cache[*compiledStatement]
+	executions sync.Pool
+}
+
+// NewEngine returns an Engine for a cluster whose region with Home h is regionNames[h].
+func NewEngine(regionNames []string) *Engine {
+	return &Engine{
+		regionNames: slices.Clone(regionNames),
+		catalogs:    cache.New[*catalog.Catalog](catalogCacheCapacity),
+		statements:  cache.New[*compiledStatement](statementCacheCapacity),
+		executions:  sync.Pool{New: func() any { return newExecution() }},
+	}
+}
+
+// LoadCatalog returns the catalog in global, a snapshot of home txn.Global that holds only committed
+// rows. It costs one Get if that version is cached. For uncommitted DDL see Transaction.Catalog.
+func (e *Engine) LoadCatalog(global kv.Store) (*catalog.Catalog, error) {
+	version, err := catalog.ReadVersion(global)
+	if err != nil {
+		return nil, err
+	}
+	var key [8]byte
+	binary.BigEndian.PutUint64(key[:], uint64(version))
+	if cached, isCached := e.catalogs.GetBytes(key[:]); isCached {
+		return cached, nil
+	}
+	loaded, err := catalog.Load(global)
+	if err == nil {
+		e.catalogs.Put(string(key[:]), loaded, 1)
+	}
+	return loaded, err
+}
+
+// recoverAsError, when deferred, turns a panic into XX000 in *err. Every replica would meet the same
+// bug at the same record, so a crash would stop the whole cluster. Only the text of a runtime error is
+// kept, because any other may hold a personal value.
+func recoverAsError(err *error) {
+	switch cause := recover().(type) {
+	case nil:
+	case runtime.Error:
+		*err = sqlerr.New(sqlerr.InternalError, "internal error in the SQL engine: %v", cause)
+	default:
+		*err = sqlerr.New(sqlerr.InternalError, "internal error in the SQL engine")
+	}
+}

@@ -1,0 +1,166 @@
+package sql
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+const (
+	// maxSequencedResultBytes bounds the result rows of a sequenced transaction, which travel to the
+	// gateway in one message.
+	maxSequencedResultBytes = 64 << 20
+	// maxRetainedBytes bounds each buffer of a pooled execution.
+	maxRetainedBytes = 64 << 10
+)
+
+// rowSink says what an execution does with result rows. It never affects the outcome.
+type rowSink uint8
+
+const (
+	discardRows rowSink = iota
+	collectRows
+	encodeRows
+)
+
+// execution is the state of one Run or Replay. Executions are pooled with their buffers.
+type execution struct {
+	eval.Context
+	interpreter plpgsql.State
+	// emit is receiveRow, bound once.
+	emit plan.Emit
+	// committedCatalog is the catalog that the transaction started with.
+	committedCatalog *catalog.Catalog
+	// resultBytes is the size of the transaction's result rows so far.
+	resultBytes int
+
+	// These fields describe the statement in progress.
+	statement   *compiledStatement
+	sink        rowSink
+	rowCount    int
+	rows        [][]value.Value
+	rowValues   []value.Value
+	encodedRows codec.Writer
+	definition  definitionResult
+
+	// These are the buffers of Replay.
+	programStatements []*compiledStatement
+	encodedResults    codec.Writer
+	previousRole      string
+}
+
+func newExecution() *execution {
+	x := &execution{}
+	x.emit = x.receiveRow
+	x.interpreter.Reset()
+	return x
+}
+
+func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.Mode) *execution {
+	x := e.executions.Get().(*execution)
+	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
+	x.committedCatalog = c
+	return x
+}
+
+func (e *Engine) releaseExecution(x *execution) {
+	if cap(x.encodedRows) > maxRetainedBytes || cap(x.encodedResults) > maxRetainedBytes {
+		return
+	}
+	x.Reset()
+	x.interpreter.Reset()
+	clear(x.programStatements)
+	x.programStatements, x.encodedResults = x.programStatements[:0], x.encodedResults[:0]
+	x.resultBytes, x.committedCatalog, x.statement, x.rows, x.rowValues = 0, nil, nil, nil, nil
+	e.executions.Put(x)
+}
+
+// runStatement runs s with the arguments in x.Slots, and returns the row count of its command tag.
+func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount int64, err error) {
+	defer recoverAsError(&err)
+	x.statement, x.sink, x.rowCount, x.encodedRows, x.definition = s, sink, 0, x.encodedRows[:0], definitionResult{}
+	x.Notices, x.MemoryBytes = nil, 0
+	if err := x.ChargeStep(); err != nil {
+		return 0, err
+	}
+	return s.run(x)
+}
+
+func (x *execution) receiveRow(row []value.Value) error {
+	if x.statement.returnsPersonal {
+		if err := x.checkReferences(row); err != nil {
+			return err
+		}
+	}
+	byteCount := rowOverheadBytes
+	for _, v := range row {
+		byteCount += v.Size()
+	}
+	if err := x.ReserveMemory(byteCount); err != nil {
+		return err
+	}
+	if x.Mode != eval.ReadOnly {
+		if x.resultBytes += byteCount; x.resultBytes > maxSequencedResultBytes {
+			return sqlerr.New(sqlerr.ProgramLimitExceeded, "write transaction returns more than %d MiB", maxSequencedResultBytes>>20)
+		}
+	}
+	x.rowCount++
+	switch x.sink {
+	case collectRows:
+		x.collectRow(row)
+	case encodeRows:
+		encodeRow(&x.encodedRows, row)
+	}
+	return nil
+}
+
+// rowOverheadBytes is the size of a slice header.
+const rowOverheadBytes = 24
+
+// collectRow appends a copy of row to x.rows. Rows share arrays, each as large as all earlier ones
+// together, up to a limit.
+func (x *execution) collectRow(row []value.Value) {
+	const maxRowsPerArray = 256
+	if len(x.rowValues) < len(row) {
+		x.rowValues = make([]value.Value, len(row)*min(x.rowCount, maxRowsPerArray))
+	}
+	length := copy(x.rowValues, row)
+	x.rows, x.rowValues = append(x.rows, x.rowValues[:length:length]), x.rowValues[length:]
+}
+
+// checkReferences refuses a row that Reveal could not present. Doing so during execution keeps a
+// transaction from committing and then failing at the gateway.
+func (x *execution) checkReferences(row []value.Value) error {
+	for i, v := range row {
+		if !v.IsReference() {
+			continue
+		}
+		if column, key := x.statement.columns[i], v.Reference().Key; key != nil && key.Home() != x.Home && !column.Type.Kind.IsText() {
+			return sqlerr.New(sqlerr.InsufficientPrivilege, `column "%s" holds a personal value of home %q, which cannot be read in region %q`,
+				column.Name, x.GetHomeName(key.Home()), x.GetHomeName(x.Home)).WithHint("Select domicile.ref(%s) to get its reference.", column.Name)
+		}
+	}
+	return nil
+}
+
+func encodeRow(w *codec.Writer, row []value.Value) {
+	for _, v := range row {
+		v.Encode(w)
+	}
+}
+
+// computeDigest returns the digest of what a client saw of one statement.
+func computeDigest(tag string, encodedRows []byte, notices []*sqlerr.Error) uint64 {
+	var w codec.Writer
+	w.PutString(tag)
+	w.PutFixed64(xxhash.Sum64(encodedRows))
+	codec.PutList(&w, notices, (*sqlerr.Error).Encode)
+	return xxhash.Sum64(w)
+}

@@ -1,0 +1,175 @@
+// Package plpgsql compiles routines and DO blocks into Go closures over the plans of package plan, and
+// links the calls of a statement to them.
+//
+// A body is compiled whole and before it runs, because the gateway must know what a statement may
+// write, and which values are personal, in advance. All state of a call is in the slots of its
+// eval.Frame and in the State of the execution, so compiled code is immutable and goroutine-safe.
+package plpgsql
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// SystemRoutine is a function or procedure that Go code implements.
+type SystemRoutine struct {
+	// Definition gives the signature. A parameter of kind Unknown takes any shared value.
+	Definition *catalog.Routine
+	Effects    plan.Effects
+	Run        SystemFunc
+}
+
+// Linker resolves the routine calls of one statement. It compiles each routine once, and records what
+// the code depends on.
+type Linker struct {
+	// Tables and Routines list the definitions that the compiled code depends on.
+	Tables   []*catalog.Table
+	Routines []*catalog.Routine
+	// HasDeferredError means that a body holds a statement that did not compile, and fails when it is
+	// reached. Any change of the catalog may repair it.
+	HasDeferredError bool
+
+	catalog  *catalog.Catalog
+	system   []SystemRoutine
+	compiled map[*catalog.Routine]*routine
+	// knownEffects holds the effects that earlier passes of Link found.
+	knownEffects map[*catalog.Routine]plan.Effects
+	needsPass    bool
+	depth        int
+}
+
+// Link calls compile with a new Linker for c, and returns that Linker. A recursive call is compiled
+// before the effects of its callee are known, so Link repeats compile until they stop growing.
+func Link(c *catalog.Catalog, system []SystemRoutine, compile func(*Linker) error) (*Linker, error) {
+	knownEffects := map[*catalog.Routine]plan.Effects{}
+	for {
+		l := &Linker{catalog: c, system: system, compiled: map[*catalog.Routine]*routine{}, knownEffects: knownEffects}
+		if err := compile(l); err != nil || !l.needsPass {
+			return l, err
+		}
+	}
+}
+
+// Validate compiles definition, a routine of c, as CREATE FUNCTION does. It reports syntax errors,
+// unsupported features and personal type errors, but not names that do not exist yet.
+func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine) error {
+	_, err := Link(c, system, func(l *Linker) error {
+		_, err := l.compileRoutine(definition)
+		return err
+	})
+	return err
+}
+
+// NewScope returns a scope whose function calls l resolves.
+func (l *Linker) NewScope() *plan.Scope {
+	return &plan.Scope{Catalog: l.catalog, ResolveRoutine: l.resolveFunction}
+}
+
+// AddTables records tables as dependencies.
+func (l *Linker) AddTables(tables ...*catalog.Table) {
+	for _, table := range tables {
+		if !slices.Contains(l.Tables, table) {
+			l.Tables = append(l.Tables, table)
+		}
+	}
+}
+
+func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
+	if r := l.compiled[definition]; r != nil {
+		r.isRecursive = r.isRecursive || r.body == nil
+		return r, r.failure
+	}
+	if l.depth >= maxCallDepth {
+		return nil, newCallDepthError()
+	}
+	r := newRoutine(definition)
+	r.effects = l.knownEffects[definition]
+	l.compiled[definition] = r
+	l.Routines = append(l.Routines, definition)
+
+	l.depth++
+	effects, err := compileBody(l, r)
+	l.depth--
+	effects.Merge(r.effects)
+	l.needsPass = l.needsPass || r.isRecursive && effects != r.effects
+	r.effects, r.failure, l.knownEffects[definition] = effects, err, effects
+	return r, err
+}
+
+// findRoutine returns the named routine, compiled, or nil.
+func (l *Linker) findRoutine(schema, name string) (*routine, error) {
+	for _, system := range l.system {
+		if system.Definition.Schema == schema && system.Definition.Name == name {
+			return newSystemRoutine(system), nil
+		}
+	}
+	definition := l.catalog.FindRoutine(schema, name)
+	if definition == nil {
+		return nil, nil
+	}
+	return l.compileRoutine(definition)
+}
+
+func (l *Linker) resolveFunction(call plan.RoutineCall) (*plan.Routine, error) {
+	r, err := l.findRoutine(call.Schema, call.Name)
+	if r == nil || err != nil {
+		return nil, err
+	}
+	if r.definition.IsProcedure {
+		return nil, sqlerr.New(sqlerr.WrongObjectType, "%s is a procedure", formatCall(call)).WithHint("To call a procedure, use CALL.")
+	}
+	slots, isMatch := r.matchArguments(call.Arguments)
+	if !isMatch {
+		return nil, nil
+	}
+	site := &callSite{routine: r, argumentSlots: slots}
+	resolved := &plan.Routine{
+		Parameters: site.listParameters(), Result: r.definition.ReturnType, Columns: r.columns,
+		ReturnsSet: r.definition.ReturnsSet, Effects: r.effects, Rows: site.callForRows,
+	}
+	if !resolved.ReturnsSet && len(r.columns) == 1 {
+		resolved.Call = site.callForValue
+	}
+	return resolved, nil
+}
+
+// matchArguments returns the index of the parameter that each argument is for, which is also its slot.
+// It returns false unless the arguments match the signature in number, names and known types.
+func (r *routine) matchArguments(arguments []plan.Column) ([]int, bool) {
+	parameters := r.definition.Parameters
+	var open []int
+	for i, parameter := range parameters {
+		if parameter.Mode.IsInput() || r.definition.IsProcedure {
+			open = append(open, i)
+		}
+	}
+	if len(open) != len(arguments) {
+		return nil, false
+	}
+	slots := make([]int, len(arguments))
+	for i, argument := range arguments {
+		index := slices.IndexFunc(open, func(slot int) bool { return argument.Name == "" || argument.Name == parameters[slot].Name })
+		if index < 0 || argument.Name == "" && i > 0 && arguments[i-1].Name != "" {
+			return nil, false
+		}
+		slots[i], open = open[index], slices.Delete(open, index, index+1)
+		if expected := parameters[slots[i]].Type; expected.Kind != value.Unknown && !builtin.CanCast(argument.Type, expected, builtin.Implicit) {
+			return nil, false
+		}
+	}
+	return slots, true
+}
+
+func formatCall(call plan.RoutineCall) string {
+	types := make([]string, len(call.Arguments))
+	for i, argument := range call.Arguments {
+		types[i] = argument.Type.Kind.String()
+	}
+	return strings.TrimPrefix(call.Schema+"."+call.Name, ".") + "(" + strings.Join(types, ", ") + ")"
+}

@@ -1,0 +1,153 @@
+package plpgsql
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// maxCallDepth bounds nested calls. With the bounds on the nesting of statements and expressions, it
+// keeps a goroutine's stack far below the size at which the Go runtime ends the process.
+const maxCallDepth = 256
+
+func newCallDepthError() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "routine calls are nested more than %d levels deep", maxCallDepth)
+}
+
+// SystemFunc implements a SystemRoutine. arguments is in the order of the parameters, and the result
+// of a procedure is ignored. One that changes the catalog replaces c.Catalog.
+type SystemFunc func(c *eval.Context, arguments []value.Value) (value.Value, error)
+
+// routine is a compiled routine. Its frame starts with one slot for each parameter.
+type routine struct {
+	definition *catalog.Routine
+	// columns describes a result row, which is in outputSlots when the body returns. A procedure
+	// without output parameters has no column.
+	columns     []plan.Column
+	outputSlots []int
+	// resultSlot is the slot that RETURN assigns, or -1 if the routine has output parameters.
+	resultSlot int
+	slotCount  int
+	effects    plan.Effects
+	// body is nil during compilation.
+	body        statement
+	isRecursive bool
+	failure     error
+}
+
+func newRoutine(definition *catalog.Routine) *routine {
+	r := &routine{definition: definition, resultSlot: -1, slotCount: len(definition.Parameters)}
+	for slot, parameter := range definition.Parameters {
+		if parameter.Mode.IsOutput() {
+			r.outputSlots = append(r.outputSlots, slot)
+			name := cmp.Or(parameter.Name, "column"+strconv.Itoa(len(r.outputSlots)))
+			r.columns = append(r.columns, plan.Column{Name: name, Type: parameter.Type})
+		}
+	}
+	if len(r.columns) == 0 && !definition.IsProcedure {
+		r.resultSlot = r.allocateSlot()
+		r.columns, r.outputSlots = []plan.Column{{Name: definition.Name, Type: definition.ReturnType}}, []int{r.resultSlot}
+	}
+	return r
+}
+
+func newSystemRoutine(system SystemRoutine) *routine {
+	r := newRoutine(system.Definition)
+	r.effects = system.Effects
+	r.body = func(c *eval.Context) (flow, error) {
+		result, err := system.Run(c, c.Slots[:len(system.Definition.Parameters)])
+		if r.resultSlot >= 0 {
+			c.Slots[r.resultSlot] = result
+		}
+		return flowReturn, err
+	}
+	return r
+}
+
+func (r *routine) allocateSlot() int {
+	r.slotCount++
+	return r.slotCount - 1
+}
+
+// returnsValue reports whether RETURN takes an expression.
+func (r *routine) returnsValue() bool {
+	return r.resultSlot >= 0 && !r.definition.ReturnsSet && r.definition.ReturnType.Kind != value.Void
+}
+
+func (r *routine) copyOutputs(slots []value.Value) []value.Value {
+	outputs := make([]value.Value, len(r.outputSlots))
+	for i, slot := range r.outputSlots {
+		outputs[i] = slots[slot]
+	}
+	return outputs
+}
+
+// callSite is a routine with the mapping from the arguments of one call to its slots.
+type callSite struct {
+	*routine
+	argumentSlots []int
+}
+
+func (s *callSite) listParameters() []plan.Column {
+	parameters := make([]plan.Column, len(s.argumentSlots))
+	for i, slot := range s.argumentSlots {
+		parameters[i] = plan.Column{Name: s.definition.Parameters[slot].Name, Type: s.definition.Parameters[slot].Type}
+	}
+	return parameters
+}
+
+// runBody runs the routine in slots, a new frame. It leaves the outputs NULL if the routine is strict
+// and an argument is NULL.
+func (s *callSite) runBody(c *eval.Context, arguments, slots []value.Value) error {
+	if s.definition.IsStrict && slices.ContainsFunc(arguments, value.Value.IsNull) {
+		return nil
+	}
+	state := GetState(c)
+	if state.callDepth >= maxCallDepth {
+		return newCallDepthError()
+	}
+	for i, slot := range s.argumentSlots {
+		slots[slot] = arguments[i]
+	}
+	callerFrame, callerProbed := c.Frame, state.probed
+	c.Frame = eval.Frame{Slots: slots}
+	if !state.isProbing {
+		state.probed = nil
+	}
+	state.callDepth++
+	_, err := s.body(c)
+	state.callDepth--
+	if c.Frame = callerFrame; !state.isProbing {
+		state.probed = callerProbed
+	}
+	return err
+}
+
+func (s *callSite) callForValue(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	slots := c.PushValues(s.slotCount)
+	err := s.runBody(c, arguments, slots)
+	result := slots[s.outputSlots[0]]
+	c.PopValues(slots)
+	return result, err
+}
+
+func (s *callSite) callForRows(c *eval.Context, arguments []value.Value) ([][]value.Value, error) {
+	state := GetState(c)
+	callerRows, callerMemoryBytes := state.returnedRows, c.MemoryBytes
+	state.returnedRows = nil
+	slots := c.PushValues(s.slotCount)
+	err := s.runBody(c, arguments, slots)
+	rows := state.returnedRows
+	if !s.definition.ReturnsSet {
+		rows = [][]value.Value{s.copyOutputs(slots)}
+	}
+	c.PopValues(slots)
+	state.returnedRows, c.MemoryBytes = callerRows, callerMemoryBytes
+	return rows, err
+}

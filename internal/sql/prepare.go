@@ -1,0 +1,98 @@
+package sql
+
+import (
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// Column describes a result column as clients see it: Type is never personal.
+type Column struct {
+	Name string
+	Type value.Type
+}
+
+// Prepared is a compiled statement. It is immutable and goroutine-safe.
+type Prepared struct {
+	Statement *parser.Statement
+	// ParameterTypes has the types of the client's parameters. IsPersonal is set on those that are
+	// personal, whose values no error message may quote.
+	ParameterTypes []value.Type
+	Columns        []Column
+	ReturnsRows    bool
+
+	// WritesHomed and WritesGlobal say what the statement may write, on any branch of any routine.
+	// DDL writes global rows.
+	WritesHomed, WritesGlobal bool
+	// UsesPersonal means that a personal value may be needed, and ReturnsPersonal, which implies it,
+	// that the Result may hold references.
+	UsesPersonal, ReturnsPersonal bool
+	// Erases means that the statement may call domicile.erase. It implies WritesHomed.
+	Erases bool
+
+	compiled *compiledStatement
+}
+
+var literalKinds = [...]value.Kind{
+	parser.UnknownLiteral: value.Unknown, parser.Int4Literal: value.Int4,
+	parser.Int8Literal: value.Int8, parser.NumericLiteral: value.Numeric,
+}
+
+// Prepare compiles a statement of kind Query, DDL or Explain. parameterOIDs holds the types that the
+// client declared: an OID of 0, or a missing one, is inferred. DDL is checked only when it runs.
+func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs []uint32) (*Prepared, error) {
+	if s.Kind != parser.Query && s.Kind != parser.DDL && s.Kind != parser.Explain {
+		return nil, sqlerr.NewUnsupported("this kind of statement")
+	}
+	declaredTypes := make([]value.Type, max(s.ParameterCount, len(parameterOIDs)))
+	for i, oid := range parameterOIDs {
+		var isKnown bool
+		if declaredTypes[i], isKnown = value.LookupOID(oid); !isKnown {
+			return nil, sqlerr.NewUnsupported("the type with OID %d of parameter $%d", oid, i+1)
+		}
+	}
+	kinds := make([]value.Kind, 0, s.ParameterCount+len(s.Literals))
+	for _, declared := range declaredTypes[:s.ParameterCount] {
+		kinds = append(kinds, declared.Kind)
+	}
+	for _, literal := range s.Literals {
+		kinds = append(kinds, literalKinds[literal.Type])
+	}
+	compiled, err := e.findOrCompile(c, newDescriptor(kinds, s.Text))
+	if err != nil {
+		// A position would be one in the canonical text, which the client has not seen.
+		failure := *sqlerr.Convert(err)
+		failure.Position = 0
+		return nil, &failure
+	}
+	// The client may declare more parameters than the text uses. Bind discards their values.
+	copy(declaredTypes, compiled.parameterTypes[:s.ParameterCount])
+	for i := s.ParameterCount; i < len(declaredTypes); i++ {
+		if declaredTypes[i].Kind == value.Unknown {
+			return nil, sqlerr.New(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
+		}
+	}
+	effects := compiled.effects
+	return &Prepared{
+		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
+		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases,
+		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal,
+		compiled: compiled,
+	}, nil
+}
+
+// findOrCompile returns the compilation for c of the text in key.
+func (e *Engine) findOrCompile(c *catalog.Catalog, key descriptor) (*compiledStatement, error) {
+	if cached, isCached := e.statements.GetBytes(key); isCached && cached.dependencies.areCurrent(c) {
+		return cached, nil
+	}
+	compiled, err := compileStatement(c, key)
+	if err == nil {
+		e.cacheStatement(key, compiled)
+	}
+	return compiled, err
+}
+
+// IsCurrent reports whether p's dependencies have the same versions in c.
+func (p *Prepared) IsCurrent(c *catalog.Catalog) bool { return p.compiled.dependencies.areCurrent(c) }

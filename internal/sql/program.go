@@ -1,0 +1,195 @@
+package sql
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// programVersion starts a program. The rest is:
+//
+//	now, seed, home, time zone ("" for UTC), role
+//	the memo of personal computations
+//	the number of calls, and for each:
+//	    statement index << 1 | has digest
+//	    its descriptor, if the index is that of a statement not seen before
+//	    the digest, if it has one
+//	    one value for each parameter
+const programVersion = 1
+
+// EncodeProgram returns the public program of calls, with the memo of the dry run since Restart.
+func (t *Transaction) EncodeProgram(calls []*Call) []byte {
+	environment := &t.environment
+	w := make(codec.Writer, 0, 256)
+	w.PutByte(programVersion)
+	w.PutInt(int64(environment.Now))
+	w.PutFixed64(environment.Seed)
+	w.PutByte(byte(environment.Home))
+	if environment.TimeZone == nil || environment.TimeZone == time.UTC {
+		w.PutString("")
+	} else {
+		w.PutString(environment.TimeZone.String())
+	}
+	w.PutString(environment.Role)
+	t.oracle.Encode(&w)
+
+	w.PutCount(len(calls))
+	indexes := map[string]uint64{}
+	for _, call := range calls {
+		source := call.Prepared.compiled.descriptor
+		index, isSeen := indexes[string(source)]
+		if !isSeen {
+			if index = uint64(len(indexes)); len(calls) > 1 {
+				indexes[string(source)] = index
+			}
+		}
+		if call.hasDigest {
+			w.PutUint(index<<1 | 1)
+		} else {
+			w.PutUint(index << 1)
+		}
+		if !isSeen {
+			w.PutBytes(source)
+		}
+		if call.hasDigest {
+			w.PutFixed64(call.digest)
+		}
+		encodeRow(&w, call.arguments)
+	}
+	return w
+}
+
+// Replay executes program on store. If encodeResults is set it returns the input of DecodeResults.
+//
+// A SQL error gives commit=false and is inside results. err is only a scheduling signal from store,
+// or kv.ErrStaleGuess. DDL changes the catalog for the later statements of the program.
+func (e *Engine) Replay(c *catalog.Catalog, store kv.Store, program []byte, encodeResults bool) (results []byte, commit bool, err error) {
+	x := e.acquireExecution(c, store, eval.Replay)
+	defer e.releaseExecution(x)
+	x.encodedResults.PutByte(resultsVersion)
+	if err = e.replayCalls(x, program, encodeResults); err != nil {
+		failure, isSQL := errors.AsType[*sqlerr.Error](err)
+		if !isSQL {
+			return nil, false, err
+		}
+		x.encodedResults.PutByte(entryError)
+		failure.Encode(&x.encodedResults)
+	}
+	if encodeResults {
+		results = slices.Clone(x.encodedResults)
+	}
+	return results, err == nil, nil
+}
+
+func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) error {
+	r := codec.NewReader(program)
+	if err := x.decodeEnvironment(&r); err != nil {
+		return err
+	}
+	for range r.GetCount() {
+		header := r.GetUint()
+		s, err := e.decodeStatement(x, &r, header>>1)
+		if err != nil {
+			return err
+		}
+		hasDigest, digest := header&1 != 0, uint64(0)
+		if hasDigest {
+			digest = r.GetFixed64()
+		}
+		arguments := x.PushValues(len(s.parameterTypes))
+		for i := range arguments {
+			arguments[i] = value.Decode(&r)
+		}
+		if r.Err() != nil {
+			break
+		}
+		sink := discardRows
+		if hasDigest || encodeResults {
+			sink = encodeRows
+		}
+		x.Slots = arguments
+		tagCount, err := x.runStatement(s, sink)
+		if hasDigest {
+			err = x.verifyDigest(digest, tagCount, err)
+		}
+		if err != nil {
+			return err
+		}
+		if x.PopValues(arguments); encodeResults {
+			x.encodeResult(tagCount, !hasDigest)
+		}
+	}
+	if r.Finish() != nil {
+		return newCorruptError("program")
+	}
+	return nil
+}
+
+func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
+	if r.GetByte() != programVersion {
+		r.Fail()
+	}
+	x.Now = txn.Time(r.GetInt())
+	x.SetSeed(r.GetFixed64())
+	x.Home = txn.Home(r.GetByte())
+	if zone := r.GetString(); zone != "" {
+		x.TimeZone, err = value.LoadTimeZone(zone)
+	}
+	if role := r.GetBytes(); string(role) != x.previousRole {
+		x.previousRole = string(role)
+	}
+	x.Role = x.previousRole
+	x.Oracle = eval.DecodeOracle(r)
+	return err
+}
+
+// decodeStatement returns the program's statement at index, compiled for the current catalog.
+func (e *Engine) decodeStatement(x *execution, r *codec.Reader, index uint64) (*compiledStatement, error) {
+	c, seenCount := x.Catalog, uint64(len(x.programStatements))
+	if index < seenCount {
+		if s := x.programStatements[index]; s.dependencies.areCurrent(c) {
+			return s, nil
+		}
+		return nil, kv.ErrStaleGuess
+	}
+	source := descriptor(r.GetBytes())
+	if index > seenCount || r.Err() != nil {
+		return nil, newCorruptError("program")
+	}
+	s, isCached := e.statements.GetBytes(source)
+	if !isCached {
+		// The gateway compiled this text, so a failure here means that the catalog has changed.
+		var err error
+		if s, err = compileStatement(c, source); err != nil || !bytes.Equal(s.descriptor, source) {
+			return nil, kv.ErrStaleGuess
+		}
+		e.cacheStatement(source, s)
+	}
+	if !s.dependencies.areCurrent(c) {
+		return nil, kv.ErrStaleGuess
+	}
+	x.programStatements = append(x.programStatements, s)
+	return s, nil
+}
+
+// verifyDigest returns 40001 unless the statement that just ran, and returned err, gave the result
+// that the client saw. A SQL error is a different result.
+func (x *execution) verifyDigest(digest uint64, tagCount int64, err error) error {
+	if err == nil && digest == computeDigest(x.statement.formatTag(tagCount, &x.definition), x.encodedRows, x.Notices) {
+		return nil
+	}
+	if _, isSQL := errors.AsType[*sqlerr.Error](err); err != nil && !isSQL {
+		return err
+	}
+	return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to a concurrent update").
+		WithDetail("A result that this transaction returned has changed.").WithHint("The transaction might succeed if retried.")
+}

@@ -1,0 +1,132 @@
+package sql
+
+import (
+	"strconv"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Result is the outcome of one statement.
+type Result struct {
+	Columns []Column
+	Rows    [][]value.Value
+	Tag     string
+	// Notices have the severity WARNING if their code is of class 01, and else NOTICE.
+	Notices []*sqlerr.Error
+	// PendingIndexes lists the indexes that DDL left building. PendingIndexHomes[i] names the homes
+	// in which PendingIndexes[i] must be backfilled.
+	PendingIndexes    []txn.RelationID
+	PendingIndexHomes [][]string
+}
+
+// singleRowTags spares the most frequent tags an allocation.
+var singleRowTags = map[string]string{"SELECT": "SELECT 1", "INSERT 0": "INSERT 0 1", "UPDATE": "UPDATE 1", "DELETE": "DELETE 1"}
+
+func (s *compiledStatement) formatTag(tagCount int64, definition *definitionResult) string {
+	switch {
+	case s.isDefinition():
+		return definition.tag
+	case !s.tagHasRowCount:
+		return s.command
+	case tagCount == 1:
+		return singleRowTags[s.command]
+	}
+	return s.command + " " + strconv.FormatInt(tagCount, 10)
+}
+
+func (s *compiledStatement) newResult(tagCount int64, definition *definitionResult, rows [][]value.Value, notices []*sqlerr.Error) *Result {
+	return &Result{
+		Columns: s.columns, Rows: rows, Tag: s.formatTag(tagCount, definition), Notices: notices,
+		PendingIndexes: definition.indexes, PendingIndexHomes: definition.indexHomes,
+	}
+}
+
+// The results of a replay are resultsVersion and then one entry for each statement that ran:
+//
+//	entryResult, tag count, notices, [DDL: tag, indexes, their homes], row count, values
+//	entryError, the error that ended the transaction
+const (
+	resultsVersion = 1
+
+	entryResult = 0
+	entryError  = 1
+)
+
+// encodeResult appends the result of the statement that just ran, and its rows if includesRows.
+func (x *execution) encodeResult(tagCount int64, includesRows bool) {
+	w := &x.encodedResults
+	w.PutByte(entryResult)
+	w.PutInt(tagCount)
+	codec.PutList(w, x.Notices, (*sqlerr.Error).Encode)
+	if x.statement.isDefinition() {
+		w.PutString(x.definition.tag)
+		codec.PutList(w, x.definition.indexes, func(id txn.RelationID, w *codec.Writer) { w.PutUint(uint64(id)) })
+		codec.PutList(w, x.definition.indexHomes, func(names []string, w *codec.Writer) {
+			codec.PutList(w, names, func(name string, w *codec.Writer) { w.PutString(name) })
+		})
+	}
+	if !includesRows {
+		w.PutUint(0)
+		return
+	}
+	w.PutUint(uint64(x.rowCount))
+	*w = append(*w, x.encodedRows...)
+}
+
+func decodeResult(r *codec.Reader, s *compiledStatement) *Result {
+	tagCount, notices := r.GetInt(), codec.GetList(r, sqlerr.DecodeError)
+	var definition definitionResult
+	if s.isDefinition() {
+		definition.tag = r.GetString()
+		definition.indexes = codec.GetList(r, func(r *codec.Reader) txn.RelationID { return txn.RelationID(r.GetUint()) })
+		definition.indexHomes = codec.GetList(r, func(r *codec.Reader) []string { return codec.GetList(r, (*codec.Reader).GetString) })
+	}
+	// A row may have no column and so no byte, but each value has one.
+	rowCount, width := r.GetUint(), len(s.columns)
+	if rowCount > maxSequencedResultBytes/rowOverheadBytes || int(rowCount)*width > len(r.Remaining()) {
+		r.Fail()
+		return nil
+	}
+	values := make([]value.Value, int(rowCount)*width)
+	for i := range values {
+		values[i] = value.Decode(r)
+	}
+	var rows [][]value.Value
+	for i := range int(rowCount) {
+		rows = append(rows, values[i*width:(i+1)*width:(i+1)*width])
+	}
+	return s.newResult(tagCount, &definition, rows, notices)
+}
+
+// DecodeResults decodes what Replay returned for the program of calls: the results of the statements
+// that ran, and then the *sqlerr.Error that ended the transaction, if one did. The Result of a call
+// that was passed to ExpectResult has no rows, since the client has them already.
+func (t *Transaction) DecodeResults(calls []*Call, data []byte) ([]*Result, error) {
+	r := codec.NewReader(data)
+	if r.GetByte() != resultsVersion {
+		r.Fail()
+	}
+	results := make([]*Result, 0, len(calls))
+	var failure error
+	for failure == nil && len(r.Remaining()) > 0 {
+		switch entry := r.GetByte(); {
+		case entry == entryError:
+			failure = sqlerr.DecodeError(&r)
+		case entry == entryResult && len(results) < len(calls):
+			results = append(results, decodeResult(&r, calls[len(results)].Prepared.compiled))
+		default:
+			r.Fail()
+		}
+	}
+	if r.Finish() != nil || failure == nil && len(results) < len(calls) {
+		return nil, newCorruptError("result")
+	}
+	return results, failure
+}
+
+func newCorruptError(object string) error {
+	return sqlerr.New(sqlerr.DataCorrupted, "the encoded %s of a transaction is malformed, or of an unknown version", object)
+}

@@ -1,0 +1,125 @@
+package sql
+
+import (
+	"math"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// The routines of schema domicile find their table when they run, in the catalog of the transaction's
+// era, so a statement that calls one has no dependency on it. If a child table was added after the
+// reconnaissance, the replay leaves its footprint and the gateway retries.
+var systemRoutines = []plpgsql.SystemRoutine{
+	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject},
+	{
+		Definition: defineSystemRoutine("backfill_index", value.Bytea,
+			defineInput("index_id", value.Int8), defineInput("home", value.Text), defineInput("after", value.Bytea)),
+		Effects: plan.Effects{WritesHomed: true, UsesPersonal: true}, Run: backfillIndex,
+	},
+	{
+		Definition: defineSystemRoutine("finish_index", value.Void, defineInput("index_id", value.Int8), defineInput("publish", value.Bool)),
+		Effects:    plan.Effects{WritesGlobal: true}, Run: finishIndex,
+	},
+}
+
+var eraseDefinition = defineSystemRoutine("erase", value.Void,
+	defineInput("subject_table", value.Text), defineInput("subject_home", value.Text), defineInput("subject_id", value.Unknown))
+
+// defineSystemRoutine returns the signature of a function, or of a procedure if result is Void.
+func defineSystemRoutine(name string, result value.Kind, parameters ...catalog.Parameter) *catalog.Routine {
+	return &catalog.Routine{
+		Schema: "domicile", Name: name, IsProcedure: result == value.Void, Parameters: parameters, ReturnType: value.NewType(result),
+	}
+}
+
+func defineInput(name string, kind value.Kind) catalog.Parameter {
+	return catalog.Parameter{Name: name, Mode: catalog.In, Type: value.NewType(kind)}
+}
+
+func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	if arguments[0].IsNull() {
+		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
+	}
+	subject, err := c.Catalog.ResolveTable(splitTableName(arguments[0].Text()))
+	if err != nil {
+		return value.Null, err
+	}
+	return value.Null, table.Erase(c, c.Catalog, subject, arguments[1], arguments[2])
+}
+
+// splitTableName splits text into a schema, or "", and a name, by the rules of SQL identifiers.
+func splitTableName(text string) (schema, name string) {
+	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyz0123456789_") == "" {
+		return "", text
+	}
+	node, err := parser.ParseTree("TABLE " + text)
+	if err != nil || len(node.GetSelectStmt().GetFromClause()) != 1 {
+		return "", text
+	}
+	relation := node.GetSelectStmt().FromClause[0].GetRangeVar()
+	return relation.GetSchemaname(), relation.GetRelname()
+}
+
+// EraseHome returns the subject's home if call is CALL domicile.erase with a valid home. It returns
+// false if the arguments read rows, or if a routine erases: then only the footprint shows the home.
+func (call *Call) EraseHome() (txn.Home, bool) {
+	s := call.Prepared.compiled
+	if s.erasure == nil || len(s.dependencies.tables) > 0 || s.erasure.Arguments.Effects != (plan.Effects{}) {
+		return 0, false
+	}
+	x := call.transaction.acquireExecution(nil, nil, call, eval.ReadOnly)
+	defer call.transaction.engine.releaseExecution(x)
+	rows, _, err := s.erasure.Arguments.Collect(&x.Context)
+	if err != nil {
+		return 0, false
+	}
+	return x.LookupHome(rows[0][1].Text())
+}
+
+func convertIndexID(id value.Value) (txn.RelationID, error) {
+	if id.IsNull() || id.Int() < 0 || id.Int() > math.MaxUint32 {
+		return 0, sqlerr.New(sqlerr.InvalidParameterValue, "index_id %s is not the ID of an index", id)
+	}
+	return txn.RelationID(id.Int()), nil
+}
+
+func backfillIndex(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	id, err := convertIndexID(arguments[0])
+	if err != nil {
+		return value.Null, err
+	}
+	home, isRegion := c.LookupHome(arguments[1].Text())
+	if !isRegion {
+		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, `home "%s" is not a region`, arguments[1])
+	}
+	cursor, err := table.BackfillIndex(c, c.Catalog, id, home, arguments[2].Bytes())
+	if cursor == nil || err != nil {
+		return value.Null, err
+	}
+	return value.NewBytea(cursor), nil
+}
+
+func finishIndex(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	id, err := convertIndexID(arguments[0])
+	if err != nil {
+		return value.Null, err
+	}
+	if arguments[1].IsNull() {
+		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "publish must not be null")
+	}
+	next, err := ddl.FinishIndex(c, c.Catalog, id, arguments[1].Bool())
+	if err == nil {
+		c.Catalog = next
+	}
+	return value.Null, err
+}

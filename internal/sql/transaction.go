@@ -1,0 +1,193 @@
+package sql
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Environment is the input of a transaction besides its statements and rows.
+type Environment struct {
+	Now  txn.Time
+	Seed uint64
+	// TimeZone comes from value.LoadTimeZone, or is nil for UTC.
+	TimeZone *time.Location
+	Role     string
+	// Home is the gateway's home.
+	Home txn.Home
+	// ReferenceOwner is the Owner of the references that the transaction creates.
+	ReferenceOwner txn.ID
+	// Interrupt, if set, is polled during Run, which its error ends. Once it has returned an error it
+	// must keep doing so.
+	Interrupt func() error
+}
+
+// RunMode says why a gateway runs a call.
+type RunMode uint8
+
+const (
+	// ReadOnly is for a call that is never sequenced. It has no row budget, and refuses writes.
+	ReadOnly RunMode = iota
+	// Reconnaissance is a dry run: it applies the budgets of replay and records personal computations.
+	Reconnaissance
+	// ReconnaissanceAllBranches also runs, inside Store.Probe, the statements that routines skip.
+	ReconnaissanceAllBranches
+)
+
+// Transaction is a gateway's state of one transaction, across its statements and its attempts. It is
+// not safe for concurrent use.
+type Transaction struct {
+	engine      *Engine
+	environment Environment
+	oracle      eval.Oracle
+	attempt     attempt
+}
+
+// attempt is what one dry run carries from each call to the next, as a replay does.
+type attempt struct {
+	// Both catalogs are nil until the first call has run.
+	catalog, committedCatalog *catalog.Catalog
+	random                    rand.PCG
+	budget                    eval.Budget
+	resultBytes               int
+}
+
+// Call is a statement with its arguments, in which every personal value is a reference.
+type Call struct {
+	Prepared *Prepared
+
+	transaction *Transaction
+	arguments   []value.Value
+	hasDigest   bool
+	digest      uint64
+}
+
+// NewTransaction starts a transaction.
+func (e *Engine) NewTransaction(environment Environment) *Transaction {
+	return &Transaction{engine: e, environment: environment, oracle: *eval.NewOracle(environment.ReferenceOwner)}
+}
+
+// Bind returns the call of p with arguments, which are plain values of p.ParameterTypes. Personal
+// arguments and literals become references.
+func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) {
+	if len(arguments) != len(p.ParameterTypes) {
+		return nil, sqlerr.New(sqlerr.UndefinedParameter, "statement has %d parameters, but %d values were supplied", len(p.ParameterTypes), len(arguments))
+	}
+	types, clientCount := p.compiled.parameterTypes, p.Statement.ParameterCount
+	call := &Call{Prepared: p, transaction: t, arguments: make([]value.Value, len(types))}
+	copy(call.arguments, arguments[:clientCount])
+	for i, literal := range p.Statement.Literals {
+		var err error
+		if call.arguments[clientCount+i], err = value.ParseText(types[clientCount+i], literal.Text, t.environment.TimeZone); err != nil {
+			if types[clientCount+i].IsPersonal {
+				err = eval.RedactError(err)
+			}
+			return nil, err
+		}
+	}
+	for i := range types {
+		if types[i].IsPersonal {
+			call.arguments[i] = t.oracle.Bind(call.arguments[i])
+		}
+	}
+	return call, nil
+}
+
+// acquireExecution returns an execution that continues the current attempt with call.
+func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call *Call, mode eval.Mode) *execution {
+	x, environment := t.engine.acquireExecution(c, store, mode), &t.environment
+	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, environment.TimeZone, environment.Role, environment.Home
+	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
+	x.Random, x.Budget, x.resultBytes = t.attempt.random, t.attempt.budget, t.attempt.resultBytes
+	if t.attempt.catalog == nil {
+		x.SetSeed(environment.Seed)
+	} else if c != nil && c.Version == t.attempt.catalog.Version {
+		x.committedCatalog = t.attempt.committedCatalog
+	}
+	return x
+}
+
+// Run executes call on store, on which it first defines the transaction's personal values. The Result
+// holds references until Reveal. Run returns kv.ErrStaleGuess if call.Prepared is not current in c.
+func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode RunMode) (*Result, error) {
+	s := call.Prepared.compiled
+	if !s.dependencies.areCurrent(c) {
+		return nil, kv.ErrStaleGuess
+	}
+	evalMode := eval.Reconnaissance
+	if mode == ReadOnly {
+		if evalMode = eval.ReadOnly; s.effects.HasWrites() {
+			return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot write in a read-only transaction")
+		}
+	}
+	x := t.acquireExecution(c, store, call, evalMode)
+	defer t.engine.releaseExecution(x)
+	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches
+	t.oracle.DefineBound(store)
+	tagCount, err := x.runStatement(s, collectRows)
+	t.attempt = attempt{
+		catalog: x.Catalog, committedCatalog: x.committedCatalog,
+		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes,
+	}
+	if err != nil {
+		return nil, err
+	}
+	return s.newResult(tagCount, &x.definition, x.rows, x.Notices), nil
+}
+
+// Catalog returns the catalog after the last Run, uncommitted DDL included, or nil if no call has run
+// since NewTransaction or Restart. The next statement must be prepared and run against it.
+func (t *Transaction) Catalog() *catalog.Catalog { return t.attempt.catalog }
+
+// Restart prepares a new dry run of all calls. It resets the random state, the budgets and the set of
+// memo entries in use. The outcome of each personal computation stays fixed.
+func (t *Transaction) Restart() {
+	t.attempt = attempt{}
+	t.oracle.Restart()
+}
+
+// ExpectResult makes replay fail with 40001 unless call has the same result there. result must come
+// from a reconnaissance, and must not have been passed to Reveal.
+func (t *Transaction) ExpectResult(call *Call, result *Result) {
+	var rows codec.Writer
+	for _, row := range result.Rows {
+		encodeRow(&rows, row)
+	}
+	call.hasDigest, call.digest = true, computeDigest(result.Tag, rows, result.Notices)
+}
+
+// Reveal replaces each reference in result: by its plain value if its home is the gateway's, and else
+// by the text 'ref:<home>:<opaque>'. resolve must also know the values that Run defined on its Store.
+// If it fails, the value was erased, and Reveal returns 40001.
+func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte, bool)) error {
+	for _, row := range result.Rows {
+		for i, v := range row {
+			if !v.IsReference() {
+				continue
+			}
+			reference := v.Reference()
+			if reference.Key != nil && reference.Key.Home() != t.environment.Home {
+				// The column is text, or execution would have refused the row.
+				row[i] = value.NewText(plan.FormatReference(t.engine.regionNames, reference))
+				continue
+			}
+			data, isFound := resolve(reference.Reference)
+			if !isFound {
+				return eval.NewErasedError()
+			}
+			var err error
+			if row[i], err = eval.DecodePersonal(data); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
