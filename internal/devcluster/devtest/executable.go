@@ -52,9 +52,6 @@ func declareSourceDependencies(moduleRoot string) {
 	}
 }
 
-// removerInput is a package variable so that no finalizer closes it before this process exits.
-var removerInput *os.File
-
 // createProcessDirectoryOnce returns a temporary directory that is deleted when the test process exits,
 // even by a panic or SIGKILL: a child process waits for the end of a pipe and then deletes it.
 var createProcessDirectoryOnce = sync.OnceValues(func() (string, error) {
@@ -62,10 +59,12 @@ var createProcessDirectoryOnce = sync.OnceValues(func() (string, error) {
 	if err != nil {
 		return "", err
 	}
-	var reader *os.File
-	if reader, removerInput, err = os.Pipe(); err != nil {
+	// The write end stays open until this process exits. As a bare descriptor, it has no finalizer.
+	var pipe [2]int
+	if err := syscall.Pipe2(pipe[:], syscall.O_CLOEXEC); err != nil {
 		return "", err
 	}
+	reader := os.NewFile(uintptr(pipe[0]), "pipe")
 	defer func() { _ = reader.Close() }()
 	// The second attempt covers nodes that created files while they were being killed.
 	remover := exec.Command("sh", "-c", `read -r line; rm -rf "$1" || { sleep 1; rm -rf "$1"; }`, "sh", directory)
