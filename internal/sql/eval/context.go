@@ -35,8 +35,7 @@ type Expr func(*Context) (value.Value, error)
 type Frame struct {
 	// Slots holds the parameters of a statement, or the variables of a routine.
 	Slots []value.Value
-	// Row holds the current row of every relation of a statement. For a CHECK constraint it is the
-	// table's row, indexed like the table's columns.
+	// Row holds the current row of every relation of a statement.
 	Row []value.Value
 	// Statement is the state of the running plan, such as its cached subquery results.
 	Statement any
@@ -92,15 +91,6 @@ func (c *Context) PushValues(count int) []value.Value {
 func (c *Context) PopValues(values []value.Value) {
 	clear(values)
 	c.stack = c.stack[:len(c.stack)-len(values)]
-}
-
-// EvaluateOnRow evaluates expr, such as a CHECK constraint, with row as the Frame's Row.
-func (c *Context) EvaluateOnRow(expr Expr, row []value.Value) (value.Value, error) {
-	saved := c.Row
-	c.Row = row
-	result, err := expr(c)
-	c.Row = saved
-	return result, err
 }
 
 // AddNotice queues a notice for the client.

@@ -139,7 +139,7 @@ func DecodeOracle(r *codec.Reader) *Oracle {
 // reference belongs to the data subject of the inputs.
 func (c *Context) Compute(site Site, inputs []value.Value, run func() (Outcome, error)) (value.Value, error) {
 	for _, input := range inputs {
-		if err := c.checkResidency(input); err != nil {
+		if err := c.CheckResidency(input); err != nil {
 			return value.Null, err
 		}
 	}

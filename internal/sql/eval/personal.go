@@ -44,7 +44,7 @@ func (c *Context) Resolve(v value.Value) (value.Value, error) {
 	if !v.IsReference() {
 		return v, nil
 	}
-	if err := c.checkResidency(v); err != nil {
+	if err := c.CheckResidency(v); err != nil {
 		return value.Null, err
 	}
 	data, isFound := c.Store.Resolve(v.Reference().Reference)
@@ -54,7 +54,8 @@ func (c *Context) Resolve(v value.Value) (value.Value, error) {
 	return DecodePersonal(data)
 }
 
-func (c *Context) checkResidency(v value.Value) error {
+// CheckResidency returns 42501 if v is a reference of another home than the gateway's.
+func (c *Context) CheckResidency(v value.Value) error {
 	if !v.IsReference() {
 		return nil
 	}

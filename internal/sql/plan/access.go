@@ -1,0 +1,239 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// Terms of accessPath.score.
+const (
+	homeScore     = 1
+	sortedScore   = 2
+	rangeScore    = 4
+	equalityScore = 20
+	// listPenalty prefers one value to a list of values.
+	listPenalty = 5
+	// uniqueScore is that of a path that fixes all columns of a unique key.
+	uniqueScore = 1000
+)
+
+// ordering is an ORDER BY on plain columns.
+type ordering struct {
+	columns []*column
+	keys    []sortKey
+	// isLimited means that a LIMIT can stop a sorted scan early.
+	isLimited bool
+	// isOnlyTable means that there is no join, so rows with equal primary keys are one row.
+	isOnlyTable bool
+}
+
+// constraint is a conjunct in the form `column comparison operand`.
+type constraint struct {
+	conjunct   *expr
+	ordinal    int
+	comparison string
+	// operands has several elements for an IN list.
+	operands []*expr
+	// subquery is set for IN (subquery). operands[0] is then evaluated on each of its rows.
+	subquery *subquery
+	// isRounded means that the column is an integer and the operand a numeric. The rounded operand
+	// selects a superset of the rows, on which the conjunct is tested again.
+	isRounded bool
+}
+
+func (k *constraint) isSingleValue() bool { return len(k.operands) == 1 && k.subquery == nil }
+
+// accessPath is one way to read a table.
+type accessPath struct {
+	item *fromItem
+	// index is nil for the primary key.
+	index *catalog.Index
+	// home is nil if the table has no home column or the path visits all homes.
+	home *constraint
+	// prefix has an equality for each leading key column, and lower and upper limit the next one.
+	prefix       []*constraint
+	lower, upper *constraint
+	// isUnique means that prefix covers a unique key.
+	isUnique  bool
+	isSorted  bool
+	isReverse bool
+	score     int
+	// conjuncts is all that the rows must satisfy, the constraints included.
+	conjuncts []*expr
+}
+
+// extractConstraint returns conjunct as a constraint on r whose operands read nothing in unavailable, or nil.
+func extractConstraint(conjunct *expr, r *relation, unavailable []*relation) *constraint {
+	tryOperands := func(tested *expr, comparison string, operands ...*expr) *constraint {
+		k := &constraint{conjunct: conjunct, comparison: comparison, operands: operands}
+		kind := tested.typ.Kind
+		if tested.isCall(castName) && tested.typ == value.NewType(value.Numeric) && tested.args[0].typ.Kind.IsInteger() {
+			tested, k.isRounded = tested.args[0], true
+		}
+		if tested.op != opColumn || tested.column.relation != r || tested.isPersonal() != conjunct.isPersonal() ||
+			slices.ContainsFunc(operands, func(operand *expr) bool {
+				return operand.readsAny(unavailable) || !haveSameEncoding(kind, operand.typ.Kind)
+			}) {
+			return nil
+		}
+		k.ordinal = tested.column.getOrdinal()
+		return k
+	}
+	switch {
+	case conjunct.isVolatile:
+	case conjunct.op == opColumn:
+		return tryOperands(conjunct, "=", newConstant(value.NewBool(true), boolType))
+	case conjunct.op == opNot && conjunct.args[0].op == opColumn:
+		return tryOperands(conjunct.args[0], "=", newConstant(value.NewBool(false), boolType))
+	case conjunct.isCall(inListName):
+		return tryOperands(conjunct.args[0], "=", conjunct.args[1:]...)
+	case conjunct.op == opFunction && commutedComparisons[conjunct.name] != "":
+		if k := tryOperands(conjunct.args[0], conjunct.name, conjunct.args[1]); k != nil {
+			return k
+		}
+		return tryOperands(conjunct.args[1], commutedComparisons[conjunct.name], conjunct.args[0])
+	case conjunct.op == opSubquery && len(conjunct.args) == 1 && len(conjunct.subquery.query.outer) == 0:
+		if left, right, isEquality := conjunct.subquery.splitEquality(); isEquality && left.op == opColumn {
+			if k := tryOperands(conjunct.args[0], "=", right); k != nil {
+				k.subquery = conjunct.subquery
+				return k
+			}
+		}
+	}
+	return nil
+}
+
+// chooseAccessPath returns the best way to read the table of item. Ties go to the primary key, and
+// then to the oldest index.
+func (p *joinPlanner) chooseAccessPath(item *fromItem, conjuncts []*expr) *accessPath {
+	var constraints []*constraint
+	for _, conjunct := range conjuncts {
+		if k := extractConstraint(conjunct, item.relation, p.pending); k != nil {
+			constraints = append(constraints, k)
+		}
+	}
+	best := newAccessPath(item, nil, constraints, p.order)
+	for _, index := range item.table.Definition.Indexes {
+		if index.IsBuilding {
+			continue
+		}
+		if path := newAccessPath(item, index, constraints, p.order); path.score > best.score && (path.isUnique || !index.IsPersonal) {
+			best = path
+		}
+	}
+	best.conjuncts = conjuncts
+	return best
+}
+
+// findConstraint returns a constraint on the column with one of comparisons, or nil. It prefers a single value.
+func findConstraint(constraints []*constraint, ordinal int, comparisons ...string) *constraint {
+	var found *constraint
+	for _, k := range constraints {
+		if k.ordinal == ordinal && slices.Contains(comparisons, k.comparison) && (found == nil || k.isSingleValue() && !found.isSingleValue()) {
+			found = k
+		}
+	}
+	return found
+}
+
+func newAccessPath(item *fromItem, index *catalog.Index, constraints []*constraint, order *ordering) *accessPath {
+	path := &accessPath{item: item, index: index}
+	if path.home = findConstraint(constraints, item.table.Definition.GetHomeColumn(), "="); path.home != nil {
+		path.score += homeScore
+	}
+	keyColumns := item.table.GetKeyColumns(index)
+	for _, ordinal := range keyColumns {
+		k := findConstraint(constraints, ordinal, "=")
+		if k == nil || k.conjunct.isPersonal() && (!k.isSingleValue() || k.isRounded) {
+			path.lower, path.upper = findConstraint(constraints, ordinal, ">", ">="), findConstraint(constraints, ordinal, "<", "<=")
+			break
+		}
+		path.prefix = append(path.prefix, k)
+		if path.score += equalityScore; !k.isSingleValue() {
+			path.score -= listPenalty
+		}
+	}
+	for _, bound := range []*constraint{path.lower, path.upper} {
+		if bound != nil {
+			path.score += rangeScore
+		}
+	}
+	if path.isUnique = len(path.prefix) == len(keyColumns) && (index == nil || index.IsUnique); path.isUnique {
+		// A longer unique key is no better than a shorter one.
+		path.score += uniqueScore - equalityScore*len(keyColumns)
+	}
+	if order != nil {
+		if path.matchOrder(order); path.isSorted && order.isLimited {
+			path.score += sortedScore
+		}
+	}
+	return path
+}
+
+// listEqualities returns the constraints on the home and the prefix, in key order.
+func (path *accessPath) listEqualities() []*constraint {
+	if path.home == nil {
+		return path.prefix
+	}
+	return slices.Concat([]*constraint{path.home}, path.prefix)
+}
+
+func (path *accessPath) visitsAllHomes() bool {
+	return path.home == nil && path.item.table.Definition.GetHomeColumn() >= 0
+}
+
+// isPoint reports whether the path reads at most one key.
+func (path *accessPath) isPoint() bool {
+	return path.isUnique && !path.visitsAllHomes() && !path.hasList()
+}
+
+func (path *accessPath) hasList() bool {
+	return slices.ContainsFunc(path.listEqualities(), func(k *constraint) bool { return !k.isSingleValue() })
+}
+
+// matchOrder sets isSorted and isReverse if the path produces its rows in order.
+func (path *accessPath) matchOrder(order *ordering) {
+	definition := path.item.table.Definition
+	if path.visitsAllHomes() && path.hasList() {
+		return // each element of the list visits all homes
+	}
+	isFixed := func(ordinal int) bool {
+		return slices.ContainsFunc(path.listEqualities(), func(k *constraint) bool { return k.ordinal == ordinal && k.isSingleValue() })
+	}
+	var remaining []int
+	for _, ordinal := range slices.Concat([]int{definition.GetHomeColumn()}, path.item.table.GetKeyColumns(path.index), definition.GetKeyColumns()) {
+		if ordinal >= 0 && !isFixed(ordinal) && !slices.Contains(remaining, ordinal) {
+			remaining = append(remaining, ordinal)
+		}
+	}
+	isFirst, isReverse := true, false
+	for i, sorted := range order.columns {
+		if len(remaining) == 0 && order.isOnlyTable {
+			break
+		}
+		if sorted.relation != path.item.relation {
+			return
+		}
+		key, ordinal := order.keys[i], sorted.getOrdinal()
+		if isFixed(ordinal) {
+			continue
+		}
+		if len(remaining) == 0 || remaining[0] != ordinal || !isFirst && key.isDescending != isReverse ||
+			key.isNullsFirst != key.isDescending && !definition.Columns[ordinal].IsNotNull {
+			return
+		}
+		remaining, isFirst, isReverse = remaining[1:], false, key.isDescending
+	}
+	path.isSorted, path.isReverse = true, isReverse
+}
+
+// listResidualConjuncts returns the conjuncts that the key range does not imply.
+func (path *accessPath) listResidualConjuncts() []*expr {
+	used := append(slices.Clone(path.listEqualities()), path.lower, path.upper)
+	_, residual := partition(path.conjuncts, func(conjunct *expr) bool {
+		return slices.ContainsFunc(used, func(k *constraint) bool { return k != nil && k.conjunct == conjunct && !k.isRounded })
+	})
+	return residual
+}

@@ -1,0 +1,295 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// functionCall is a call with bound arguments, before its function is resolved.
+type functionCall struct {
+	schema, name string
+	args         []*expr
+	// argumentNames is parallel to args, with "" for a positional argument.
+	argumentNames []string
+}
+
+func isBuiltinSchema(schema string) bool { return schema == "" || schema == "pg_catalog" }
+
+func (call *functionCall) hasNamedArgument() bool {
+	return slices.ContainsFunc(call.argumentNames, func(name string) bool { return name != "" })
+}
+
+func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
+	if schema, name := splitQualifiedName(node.Funcname); isBuiltinSchema(schema) && builtin.IsAggregate(name) && node.Over == nil {
+		return b.bindAggregate(name, node)
+	}
+	var call *functionCall
+	outer := b.collectOuterUses(func() { call = b.bindArguments(node) })
+	if call.isSeries() {
+		return b.addTargetSet(b.newSeriesItem(call, outer))
+	}
+	scalar, routine := b.resolveCall(call)
+	switch {
+	case scalar != nil:
+		return scalar
+	case routine.ReturnsSet:
+		return b.addTargetSet(b.newRoutineItem(call.name, routine, call.args, outer))
+	}
+	return b.newRoutineCall(call.name, call.args, routine)
+}
+
+func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
+	call := &functionCall{}
+	call.schema, call.name = splitQualifiedName(node.Funcname)
+	switch {
+	case node.Over != nil:
+		abortUnsupported("a window function")
+	case node.FuncVariadic:
+		abortUnsupported("VARIADIC")
+	case node.AggWithinGroup:
+		abortUnsupported("WITHIN GROUP")
+	case node.AggStar || node.AggDistinct || len(node.AggOrder) > 0 || isPresent(node.AggFilter):
+		abort(sqlerr.WrongObjectType, "aggregate syntax specified, but %s is not an aggregate function", call.name)
+	}
+	for _, argument := range node.Args {
+		name := ""
+		if named := argument.GetNamedArgExpr(); named != nil {
+			name, argument = named.Name, named.Arg
+		} else if call.hasNamedArgument() {
+			abort(sqlerr.SyntaxError, "positional argument cannot follow named argument")
+		}
+		call.args, call.argumentNames = append(call.args, b.bindExpr(argument)), append(call.argumentNames, name)
+	}
+	if call.name == "extract" && node.Funcformat == pg_query.CoercionForm_COERCE_SQL_SYNTAX {
+		// The field of EXTRACT is syntax, so it may meet a personal value in a definition.
+		call.args[0] = newConstant(call.args[0].constant, call.args[0].typ)
+	}
+	return call
+}
+
+// resolveCall returns either a call of a built-in scalar function or a routine.
+func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
+	var builtinError error
+	switch {
+	case call.schema == "domicile":
+		if e := b.bindDomicileFunction(call.name, call.args); e != nil {
+			return e, nil
+		}
+	case !isBuiltinSchema(call.schema) || !builtin.IsFunction(call.name):
+	case call.hasNamedArgument():
+		builtinError = sqlerr.NewUnsupported("named notation for the built-in function %s", call.name)
+	default:
+		var function *builtin.Function
+		if function, builtinError = builtin.ResolveFunction(call.name, listTypes(call.args)); builtinError == nil {
+			return b.newCall(call.name, function, b.coerceArguments(call.args, function.Parameters)...), nil
+		}
+	}
+	if b.scope.ResolveRoutine != nil {
+		request := RoutineCall{Schema: call.schema, Name: call.name}
+		for i, arg := range call.args {
+			request.Arguments = append(request.Arguments, Column{call.argumentNames[i], arg.typ})
+		}
+		if routine := abortOnError(b.scope.ResolveRoutine(request)); routine != nil {
+			return nil, routine
+		}
+	}
+	if builtinError != nil {
+		abortWith(builtinError)
+	}
+	if isBuiltinSchema(call.schema) && len(call.args) == 1 {
+		// PostgreSQL accepts a type's name as a function that casts to it.
+		if target, err := value.LookupType([]string{call.name}, nil); err == nil && builtin.CanCast(call.args[0].typ.Base(), target, builtin.Explicit) {
+			return b.coerce(call.args[0], target, builtin.Explicit), nil
+		}
+	}
+	if b.scope.ResolveRoutine == nil && b.scope.Catalog.FindRoutine(call.schema, call.name) != nil {
+		abortUnsupported("calling the routine %s in %s", call.name, b.names.level.clause)
+	}
+	abortUndefinedFunction(call.schema, call.name, call.args)
+	return nil, nil
+}
+
+func abortUndefinedFunction(schema, name string, args []*expr) {
+	if schema != "" {
+		name = schema + "." + name
+	}
+	typeNames := make([]string, len(args))
+	for i, arg := range args {
+		typeNames[i] = arg.typ.Kind.String()
+	}
+	abortWith(sqlerr.New(sqlerr.UndefinedFunction, "function %s(%s) does not exist", name, strings.Join(typeNames, ", ")).
+		WithHint("No function matches the given name and argument types. You might need to add explicit type casts."))
+}
+
+// passArguments converts args to the parameters of routine, and records its effects.
+func (b *compiler) passArguments(args []*expr, routine *Routine) []*expr {
+	b.summary.Merge(routine.Effects)
+	if routine.Effects.HasWrites() {
+		b.volatileCount++
+		b.needsSnapshot = true
+	}
+	passed := make([]*expr, len(args))
+	for i, arg := range args {
+		passed[i] = b.assign(arg, "parameter", routine.Parameters[i], builtin.Implicit)
+	}
+	return passed
+}
+
+func (b *compiler) newRoutineCall(name string, args []*expr, routine *Routine) *expr {
+	typ := routine.Result
+	if routine.Call == nil && len(routine.Columns) == 1 {
+		typ = routine.Columns[0].Type
+	} else if routine.Call == nil {
+		if slices.ContainsFunc(routine.Columns, func(c Column) bool { return c.Type.IsPersonal }) {
+			abortWith(sqlerr.NewUnsupported("a record with a personal field").WithHint("Call %s in FROM.", name))
+		}
+		typ = value.NewType(value.Record)
+	}
+	return newNode(expr{
+		op: opRoutine, typ: typ, name: name, routine: routine, args: b.passArguments(args, routine),
+		isVolatile: routine.Effects.HasWrites(),
+	})
+}
+
+// addTargetSet joins the rows of a set-returning function in a target list to the current query.
+func (b *compiler) addTargetSet(item *fromItem) *expr {
+	level := b.names.level
+	if !level.allowsSet {
+		abort(sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", level.clause)
+	}
+	if level.query.targetSet != nil {
+		abortUnsupported("more than one set-returning function in a target list")
+	}
+	level.query.targetSet = item
+	fields := b.expandNames(nameRelation(item.relation, nil).columns)
+	if len(fields) == 1 {
+		return fields[0]
+	}
+	return b.newRecord(fields)
+}
+
+// callRoutine evaluates args, and calls the function with them. It restores the Frame afterwards.
+func callRoutine[T any](c *eval.Context, args []eval.Expr, function func(*eval.Context, []value.Value) (T, error)) (result T, err error) {
+	arguments := c.PushValues(len(args))
+	if err = evaluateAll(c, args, arguments); err == nil {
+		frame := c.Frame
+		result, err = function(c, arguments)
+		c.Frame = frame
+	}
+	c.PopValues(arguments)
+	return result, err
+}
+
+func (b *compiler) generateRoutineCall(e *expr) eval.Expr {
+	args, routine := b.generateAll(e.args), e.routine
+	if routine.Call != nil {
+		return func(c *eval.Context) (value.Value, error) { return callRoutine(c, args, routine.Call) }
+	}
+	return func(c *eval.Context) (value.Value, error) {
+		rows, err := callRoutine(c, args, routine.Rows)
+		switch {
+		case err != nil || len(rows) == 0:
+			return value.Null, err
+		case len(routine.Columns) == 1:
+			return rows[0][0], nil
+		}
+		return value.NewRecord(rows[0]), nil
+	}
+}
+
+// newRoutineItem returns the rows of routine as a FROM item. outer lists the columns that args read.
+func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, outer []*column) *fromItem {
+	if routine.Rows == nil {
+		return b.newScalarItem(name, b.newRoutineCall(name, args, routine), outer)
+	}
+	args = b.passArguments(args, routine)
+	r := b.newRelation(name, routine.Columns)
+	for _, output := range r.columns {
+		output.origins = args
+	}
+	return &fromItem{relation: r, outer: outer, build: func() *operator {
+		arguments := b.generateAll(args)
+		return &operator{label: "Function Scan on " + name, run: func(c *eval.Context, next consumer) error {
+			rows, err := callRoutine(c, arguments, routine.Rows)
+			for i := 0; err == nil && i < len(rows); i++ {
+				copy(r.getValues(c), rows[i])
+				err = produceRow(c, next)
+			}
+			return err
+		}}
+	}}
+}
+
+// newScalarItem returns the value of e as a FROM item of one row.
+func (b *compiler) newScalarItem(name string, e *expr, outer []*column) *fromItem {
+	item := b.newValuesItem([][]*expr{{e}}, []Column{{name, e.typ}}, outer)
+	item.relation.name = name
+	return item
+}
+
+func (call *functionCall) isSeries() bool {
+	return isBuiltinSchema(call.schema) && call.name == "generate_series" && !call.hasNamedArgument()
+}
+
+var seriesSignatures = func() (signatures [][]value.Type) {
+	for _, kind := range []value.Kind{value.Int4, value.Int8, value.Numeric} {
+		typ := value.NewType(kind)
+		signatures = append(signatures, []value.Type{typ, typ}, []value.Type{typ, typ, typ})
+	}
+	for _, kind := range []value.Kind{value.Timestamp, value.Timestamptz} {
+		typ := value.NewType(kind)
+		signatures = append(signatures, []value.Type{typ, typ, value.NewType(value.Interval)})
+	}
+	return signatures
+}()
+
+func (b *compiler) newSeriesItem(call *functionCall, outer []*column) *fromItem {
+	signature := seriesSignatures[abortOnError(builtin.SelectOverload(call.name, listTypes(call.args), seriesSignatures))]
+	var args []*expr
+	for i, arg := range call.args {
+		args = append(args, b.assign(arg, "parameter", Column{call.name, signature[i]}, builtin.Implicit))
+	}
+	typ, stepType := signature[0], signature[len(signature)-1]
+	if len(args) == 2 {
+		args = append(args, newConstant(abortOnError(value.ParseText(stepType, "1", nil)), stepType))
+	}
+	zero := abortOnError(value.ParseText(stepType, "0", nil))
+	add := getBinary(abortOnError(builtin.ResolveOperator("+", typ, stepType)))
+	r := b.newRelation(call.name, []Column{{call.name, typ}})
+	r.columns[0].origins = args
+	return &fromItem{relation: r, outer: outer, build: func() *operator {
+		arguments := b.generateAll(args)
+		return &operator{label: "Function Scan on " + call.name, run: func(c *eval.Context, next consumer) error {
+			var bounds [3]value.Value
+			if err := evaluateAll(c, arguments, bounds[:]); err != nil || slices.Contains(bounds[:], value.Null) {
+				return err
+			}
+			current, stop, step := bounds[0], bounds[1], bounds[2]
+			direction := value.Compare(step, zero)
+			if direction == 0 {
+				return sqlerr.New(sqlerr.InvalidParameterValue, "step size cannot equal zero")
+			}
+			for value.Compare(current, stop)*direction <= 0 {
+				c.Row[r.base] = current
+				err := produceRow(c, next)
+				if err != nil {
+					return err
+				}
+				if current, err = add(&c.Environment, current, step); err != nil {
+					if typ.Kind.IsInteger() {
+						break // the next value would exceed stop
+					}
+					return err
+				}
+			}
+			return nil
+		}}
+	}}
+}

@@ -1,0 +1,262 @@
+package plan
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// inListName is the expr.name of `x IN (a, b, ...)`, whose arguments are x and the list.
+const inListName = "= ANY"
+
+// commutedComparisons maps each comparison to the one that takes its operands in the other order.
+var commutedComparisons = map[string]string{"=": "=", "<": ">", "<=": ">=", ">": "<", ">=": "<="}
+
+func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
+	_, name := splitQualifiedName(node.Name)
+	switch node.Kind {
+	case pg_query.A_Expr_Kind_AEXPR_IN:
+		return b.bindListComparison(name, name == "=", node.Lexpr, node.Rexpr.GetList().Items)
+	case pg_query.A_Expr_Kind_AEXPR_OP_ANY, pg_query.A_Expr_Kind_AEXPR_OP_ALL:
+		elements := node.Rexpr.GetAArrayExpr().GetElements()
+		if len(elements) == 0 {
+			abortUnsupported("an array")
+		}
+		return b.bindListComparison(name, node.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ANY, node.Lexpr, elements)
+	case pg_query.A_Expr_Kind_AEXPR_DISTINCT:
+		return b.bindDistinct(node.Lexpr, node.Rexpr)
+	case pg_query.A_Expr_Kind_AEXPR_NOT_DISTINCT:
+		return newLogical(opNot, b.bindDistinct(node.Lexpr, node.Rexpr))
+	case pg_query.A_Expr_Kind_AEXPR_NULLIF:
+		return b.bindNullIf(node)
+	case pg_query.A_Expr_Kind_AEXPR_BETWEEN, pg_query.A_Expr_Kind_AEXPR_BETWEEN_SYM:
+		return b.bindBetween(node)
+	case pg_query.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg_query.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
+		return newLogical(opNot, b.bindBetween(node))
+	}
+	if !isPresent(node.Lexpr) {
+		operand := b.bindExpr(node.Rexpr)
+		function := abortOnError(builtin.ResolvePrefixOperator(name, operand.typ.Base()))
+		return b.newCall(name, function, b.coerceArguments([]*expr{operand}, function.Parameters)...)
+	}
+	if link := node.Rexpr.GetSubLink(); node.Lexpr.GetRowExpr() != nil && link.GetSubLinkType() == pg_query.SubLinkType_EXPR_SUBLINK {
+		return b.bindComparingSubquery(rowSubquery, name, node.Lexpr, link.Subselect)
+	}
+	return b.compareOperands(name, b.bindOperand(node.Lexpr), b.bindOperand(node.Rexpr))
+}
+
+// operand is one side of a comparison: a single value, or the fields of a row constructor.
+type operand struct {
+	fields []*expr
+	isRow  bool
+}
+
+func (b *compiler) bindOperand(node *pg_query.Node) operand {
+	if row := node.GetRowExpr(); row != nil {
+		return operand{b.bindAll(row.Args), true}
+	}
+	return operand{fields: []*expr{b.bindExpr(node)}}
+}
+
+func (b *compiler) mergeFields(side operand) *expr {
+	if side.isRow {
+		return b.newRecord(slices.Clone(side.fields))
+	}
+	return side.fields[0]
+}
+
+func (b *compiler) compareOperands(name string, left, right operand) *expr {
+	if left.isRow && right.isRow {
+		return b.compareRows(name, left.fields, right.fields)
+	}
+	return b.newOperator(name, b.mergeFields(left), b.mergeFields(right))
+}
+
+// resolveOperator returns a binary operator, and its operands converted to its parameter types.
+func (b *compiler) resolveOperator(name string, left, right *expr) (*builtin.Function, []*expr) {
+	args := []*expr{b.refreshParameter(left), b.refreshParameter(right)}
+	function := abortOnError(builtin.ResolveOperator(name, args[0].typ.Base(), args[1].typ.Base()))
+	return function, b.coerceArguments(args, function.Parameters)
+}
+
+// refreshParameter gives an operand that is used twice the type that its first use inferred.
+func (b *compiler) refreshParameter(e *expr) *expr {
+	if e.op == opParameter && e.typ.Kind == value.Unknown {
+		return b.bindParameter(e.slot + 1)
+	}
+	return e
+}
+
+func (b *compiler) newOperator(name string, left, right *expr) *expr {
+	function, args := b.resolveOperator(name, left, right)
+	return b.newCall(name, function, args...)
+}
+
+func checkRowLengths(left, right []*expr) {
+	if len(left) != len(right) {
+		abort(sqlerr.SyntaxError, "unequal number of entries in row expressions")
+	}
+	if len(left) == 0 {
+		abortUnsupported("comparing rows of zero length")
+	}
+}
+
+// compareRows compares two rows field by field.
+func (b *compiler) compareRows(name string, left, right []*expr) *expr {
+	checkRowLengths(left, right)
+	compareField := func(name string, i int) *expr {
+		comparison := b.newOperator(name, left[i], right[i])
+		if comparison.typ.Kind != value.Bool {
+			abort(sqlerr.DatatypeMismatch, "row comparison operator must yield type boolean, not type %s", comparison.typ.Kind)
+		}
+		return comparison
+	}
+	last := len(left) - 1
+	result := compareField(name, last)
+	for i := last - 1; i >= 0; i-- {
+		switch name {
+		case "=":
+			result = newLogical(opAnd, compareField(name, i), result)
+		case "<>":
+			result = newLogical(opOr, compareField(name, i), result)
+		case "<", "<=", ">", ">=":
+			// In this form the first conjunct can bound a key range.
+			strict := name[:1]
+			result = newLogical(opAnd, compareField(strict+"=", i), newLogical(opOr, compareField(strict, i), result))
+		default:
+			abortUnsupported("the row comparison operator %s", name)
+		}
+	}
+	return result
+}
+
+func (b *compiler) bindBetween(node *pg_query.A_Expr) *expr {
+	bounds := node.Rexpr.GetList().Items
+	tested, low, high := b.bindOperand(node.Lexpr), b.bindOperand(bounds[0]), b.bindOperand(bounds[1])
+	testRange := func(low, high operand) *expr {
+		return newLogical(opAnd, b.compareOperands(">=", tested, low), b.compareOperands("<=", tested, high))
+	}
+	if node.Kind == pg_query.A_Expr_Kind_AEXPR_BETWEEN || node.Kind == pg_query.A_Expr_Kind_AEXPR_NOT_BETWEEN {
+		return testRange(low, high)
+	}
+	return newLogical(opOr, testRange(low, high), testRange(high, low))
+}
+
+// bindDistinct binds IS DISTINCT FROM.
+func (b *compiler) bindDistinct(leftNode, rightNode *pg_query.Node) *expr {
+	if leftNode.GetAConst().GetIsnull() {
+		leftNode, rightNode = rightNode, leftNode
+	}
+	if rightNode.GetAConst().GetIsnull() {
+		return newNullTest(b.bindExpr(leftNode), true)
+	}
+	left, right := b.bindOperand(leftNode), b.bindOperand(rightNode)
+	if !left.isRow || !right.isRow {
+		left.fields, right.fields = []*expr{b.mergeFields(left)}, []*expr{b.mergeFields(right)}
+	}
+	checkRowLengths(left.fields, right.fields)
+	tests := make([]*expr, len(left.fields))
+	for i := range tests {
+		equality, args := b.resolveOperator("=", left.fields[i], right.fields[i])
+		isEqual := getBinary(equality)
+		isDistinct := func(env *builtin.Environment, x, y value.Value) (value.Value, error) {
+			if x.IsNull() || y.IsNull() {
+				return value.NewBool(x.IsNull() != y.IsNull()), nil
+			}
+			result, err := isEqual(env, x, y)
+			return value.NewBool(!result.Bool()), err
+		}
+		tests[i] = b.newCall("IS DISTINCT FROM", &builtin.Function{Result: boolType, Volatility: equality.Volatility, Binary: isDistinct}, args...)
+	}
+	return newLogical(opOr, tests...)
+}
+
+func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
+	equality, args := b.resolveOperator("=", b.bindExpr(node.Lexpr), b.bindExpr(node.Rexpr))
+	isEqual := getBinary(equality)
+	nullIf := func(env *builtin.Environment, x, y value.Value) (value.Value, error) {
+		if x.IsNull() || y.IsNull() {
+			return x, nil
+		}
+		result, err := isEqual(env, x, y)
+		if result.Bool() {
+			return value.Null, err
+		}
+		return x, err
+	}
+	return b.newCall("NULLIF", &builtin.Function{Result: args[0].typ.Base(), Volatility: equality.Volatility, Binary: nullIf}, args...)
+}
+
+// getBinary returns the implementation of a binary operator, for operands that are not NULL.
+func getBinary(function *builtin.Function) builtin.BinaryFunc {
+	if function.Binary != nil {
+		return function.Binary
+	}
+	return func(env *builtin.Environment, x, y value.Value) (value.Value, error) {
+		return function.Variadic(env, []value.Value{x, y})
+	}
+}
+
+// bindListComparison compares a value with each element of a list: IN, NOT IN, ANY and ALL.
+func (b *compiler) bindListComparison(name string, isAny bool, testedNode *pg_query.Node, nodes []*pg_query.Node) *expr {
+	tested := b.bindOperand(testedNode)
+	elements := make([]operand, len(nodes))
+	scalars, hasRow := slices.Clone(tested.fields), tested.isRow
+	for i, node := range nodes {
+		elements[i] = b.bindOperand(node)
+		scalars, hasRow = append(scalars, elements[i].fields...), hasRow || elements[i].isRow
+	}
+	if !hasRow && len(elements) > 1 {
+		if comparison := b.newListComparison(name, isAny, scalars); comparison != nil {
+			return comparison
+		}
+	}
+	comparisons := make([]*expr, len(elements))
+	for i, element := range elements {
+		comparisons[i] = b.coerceForClause(b.compareOperands(name, tested, element), boolType, "IN")
+	}
+	if isAny {
+		return newLogical(opOr, comparisons...)
+	}
+	return newLogical(opAnd, comparisons...)
+}
+
+// newListComparison compares args[0] with the rest in one call. It returns nil if they have no common type.
+func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *expr {
+	common, err := builtin.SelectCommonType("IN", listTypes(args))
+	if err != nil || slices.ContainsFunc(args, func(arg *expr) bool {
+		return !builtin.CanCast(arg.typ.Base(), common, builtin.Implicit)
+	}) {
+		return nil
+	}
+	common.Modifier = 0
+	comparison := abortOnError(builtin.ResolveOperator(name, args[0].typ.Base(), common))
+	if comparison.Result.Kind != value.Bool {
+		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
+	}
+	args[0] = b.coerce(args[0], comparison.Parameters[0], builtin.Implicit)
+	for i, element := range args[1:] {
+		args[i+1] = b.coerce(b.coerce(element, common, builtin.Implicit), comparison.Parameters[1], builtin.Implicit)
+	}
+	compare := getBinary(comparison)
+	compareAll := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {
+		result := value.NewBool(!isAny)
+		for _, element := range arguments[1:] {
+			if element.IsNull() || arguments[0].IsNull() {
+				result = value.Null
+			} else if outcome, err := compare(env, arguments[0], element); err != nil || outcome.Bool() == isAny {
+				return outcome, err
+			}
+		}
+		return result, nil
+	}
+	quantifier := " ALL"
+	if isAny {
+		quantifier = " ANY"
+	}
+	return b.newCall(name+quantifier, &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Variadic: compareAll}, args...)
+}

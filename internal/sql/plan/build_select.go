@@ -1,0 +1,226 @@
+package plan
+
+import (
+	"cmp"
+	"errors"
+	"math"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// minTruncatedRowCount is how many rows beyond its limit a sort collects before it discards any.
+const minTruncatedRowCount = 1024
+
+// buildQuery returns the operator that produces the rows of q in q.outputs.
+func (b *compiler) buildQuery(q *query) *operator {
+	input, isSorted := b.buildFrom(q.from, q.where, q.describeOrder())
+	if q.targetSet != nil {
+		input = buildNestedLoop(innerJoin, input, q.targetSet.build(), nil)
+	}
+	if q.isGrouped {
+		input = b.buildFilter(b.buildGrouping(q, input), q.having)
+	}
+	needsSort := len(q.order) > 0 && !isSorted
+
+	// A target that has effects or needs a personal value is evaluated only for the rows that LIMIT keeps.
+	var early, late projection
+	for i, target := range q.targets {
+		step := assignment{q.outputs.base + i, b.generate(target.expr)}
+		if needsSort && !q.isKeyTarget(i) && (target.expr.isVolatile || target.expr.contains((*expr).isComputation)) {
+			late = append(late, step)
+		} else {
+			early = append(early, step)
+		}
+	}
+	input = buildProjection(input, early)
+
+	var window *rowWindow
+	if q.limit != nil || q.offset != nil {
+		window = b.generateWindow(q)
+	}
+	if needsSort {
+		registers := q.outputs.listRegisters()
+		if len(late) > 0 {
+			registers = append(registers, listUsedRegisters(q.listResultRelations()...)...)
+		}
+		input = b.buildSort(q, input, registers, window)
+	}
+	if len(q.distinctTargets) > 0 {
+		keys := make([]*expr, len(q.distinctTargets))
+		for i, target := range q.distinctTargets {
+			keys[i] = q.outputs.columns[target].newRead()
+		}
+		input = buildDistinct(input, b.generateKeys(keys))
+	}
+	input = buildProjection(input, late)
+	if window != nil {
+		input = buildLimit(input, window)
+	}
+	return buildCacheReset(input, q.commonTables)
+}
+
+func (q *query) isKeyTarget(target int) bool {
+	return slices.Contains(q.distinctTargets, target) || slices.ContainsFunc(q.order, func(key sortKey) bool { return key.target == target })
+}
+
+// describeOrder returns the ORDER BY of q if the order of a table's key could satisfy it, or nil.
+func (q *query) describeOrder() *ordering {
+	if q.isGrouped || len(q.order) == 0 {
+		return nil
+	}
+	order := &ordering{keys: q.order, isLimited: q.limit != nil}
+	for _, key := range q.order {
+		target := q.targets[key.target].expr
+		if target.op != opColumn || target.isPersonal() {
+			return nil
+		}
+		order.columns = append(order.columns, target.column)
+	}
+	return order
+}
+
+// rowWindow is a LIMIT and an OFFSET. The limit operator evaluates them before it runs its input.
+type rowWindow struct {
+	limit, offset eval.Expr
+	// endRegister receives offset + limit, which is the number of rows that a sort must retain.
+	endRegister int
+}
+
+func (b *compiler) generateWindow(q *query) *rowWindow {
+	null := newConstant(value.Null, int8Type)
+	return &rowWindow{
+		limit: b.generate(cmp.Or(q.limit, null)), offset: b.generate(cmp.Or(q.offset, null)),
+		endRegister: b.newTemporary(int8Type).register,
+	}
+}
+
+// evaluate returns the numbers of the first row in the window and of the first row after it.
+func (w *rowWindow) evaluate(c *eval.Context) (start, end int64, err error) {
+	offset, err := w.offset(c)
+	if err != nil {
+		return 0, 0, err
+	}
+	if start = offset.Int(); start < 0 {
+		return 0, 0, sqlerr.New(sqlerr.InvalidRowCountInOffset, "OFFSET must not be negative")
+	}
+	switch limit, err := w.limit(c); {
+	case err != nil:
+		return 0, 0, err
+	case limit.Int() < 0:
+		return 0, 0, sqlerr.New(sqlerr.InvalidRowCountInLimit, "LIMIT must not be negative")
+	case limit.IsNull() || limit.Int() > math.MaxInt64-start:
+		return start, math.MaxInt64, nil
+	default:
+		return start, start + limit.Int(), nil
+	}
+}
+
+func buildLimit(input *operator, window *rowWindow) *operator {
+	return newOperator("Limit", func(c *eval.Context, next consumer) error {
+		start, end, err := window.evaluate(c)
+		if err != nil || start == end {
+			return err
+		}
+		c.Row[window.endRegister] = value.NewInt(end)
+		var rowCount int64
+		isComplete := false
+		err = input.run(c, func(c *eval.Context) error {
+			if rowCount++; rowCount <= start {
+				return nil
+			}
+			if err := next(c); err != nil || rowCount < end {
+				return err
+			}
+			isComplete = true
+			return errEnoughRows
+		})
+		if isComplete && errors.Is(err, errEnoughRows) {
+			return nil
+		}
+		return err
+	}, input)
+}
+
+// compareByKeys orders two rows whose elements keys refers to.
+func compareByKeys(keys []sortKey, x, y []value.Value) int {
+	for _, key := range keys {
+		left, right := x[key.target], y[key.target]
+		order := value.Compare(left, right)
+		if order == 0 {
+			continue
+		}
+		// Compare puts NULL last.
+		if hasNull := left.IsNull() || right.IsNull(); hasNull && key.isNullsFirst || !hasNull && key.isDescending {
+			return -order
+		}
+		return order
+	}
+	return 0
+}
+
+// buildSort sorts the given registers, which begin with q.outputs. Equal rows keep their order.
+func (b *compiler) buildSort(q *query, input *operator, registers []int, window *rowWindow) *operator {
+	keys := slices.Clone(q.order)
+	var resolution projection
+	for i, key := range keys {
+		if output := q.outputs.columns[key.target]; output.Type.IsPersonal {
+			plain := b.newTemporary(output.Type.Base())
+			resolution = append(resolution, assignment{plain.register, b.generate(b.newPlain(output.newRead()))})
+			keys[i].target, registers = len(registers), append(registers, plain.register)
+		}
+	}
+	input = buildProjection(input, resolution)
+	isBounded := window != nil && len(q.distinctTargets) == 0
+	return newOperator("Sort", func(c *eval.Context, next consumer) error {
+		rows := &rowBuffer{registers: registers}
+		defer rows.release(c)
+		retainedCount := math.MaxInt32
+		if isBounded {
+			retainedCount = int(min(c.Row[window.endRegister].Int(), math.MaxInt32))
+		}
+		err := input.run(c, func(c *eval.Context) error {
+			if rows.rowCount >= 2*retainedCount+minTruncatedRowCount {
+				if err := rows.sort(c, keys, retainedCount); err != nil {
+					return err
+				}
+			}
+			return rows.saveRow(c)
+		})
+		if err == nil {
+			err = rows.sort(c, keys, retainedCount)
+		}
+		if err != nil {
+			return err
+		}
+		return rows.produceRows(c, next)
+	}, input)
+}
+
+// sort orders the rows of r, and discards all but the first retainedCount.
+func (r *rowBuffer) sort(c *eval.Context, keys []sortKey, retainedCount int) error {
+	indexes := make([]int, r.rowCount)
+	for i := range indexes {
+		indexes[i] = i
+	}
+	slices.SortFunc(indexes, func(i, j int) int { return cmp.Or(compareByKeys(keys, r.getRow(i), r.getRow(j)), i-j) })
+	indexes = indexes[:min(len(indexes), retainedCount)]
+	sorted, byteCount := make([]value.Value, 0, len(indexes)*len(r.registers)), 0
+	for _, index := range indexes {
+		sorted = append(sorted, r.getRow(index)...)
+		byteCount += measureRow(r.getRow(index))
+	}
+	r.values, r.rowCount = sorted, len(indexes)
+	r.release(c)
+	return r.reserve(c, byteCount)
+}
+
+func measureRow(row []value.Value) int {
+	byteCount := rowOverheadBytes
+	for _, v := range row {
+		byteCount += v.Size()
+	}
+	return byteCount
+}

@@ -1,0 +1,140 @@
+package plan
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// Values of queryLevel.clause for the expressions that the catalog stores.
+const (
+	checkClause   = "check constraint"
+	defaultClause = "DEFAULT expression"
+)
+
+// ValidateTable compiles the defaults and CHECK constraints of definition, and returns the first error.
+func ValidateTable(c *catalog.Catalog, definition *catalog.Table) error {
+	_, err := compile(&Scope{Catalog: c}, func(b *compiler) func() *checkSet {
+		for ordinal := range definition.Columns {
+			b.bindDefault(definition, ordinal)
+		}
+		checks := b.bindChecks(definition, nil)
+		return func() *checkSet { return checks }
+	})
+	return err
+}
+
+// bindStored binds an expression of the catalog, which sees names and nothing of the statement.
+func (b *compiler) bindStored(clause, text string, names nameList, convert func(*expr) *expr) *expr {
+	targets := abortOnError(parser.ParseTree("SELECT " + text)).GetSelectStmt().GetTargetList()
+	if len(targets) != 1 {
+		abort(sqlerr.SyntaxError, "%s must be one expression", clause)
+	}
+	scope, outer := b.scope, b.names
+	defer func() { b.scope, b.names = scope, outer }()
+	b.scope = &Scope{Catalog: scope.Catalog, IsDefinition: true}
+	b.names = &namespace{nameList: names, level: &queryLevel{clause: clause}}
+	node := targets[0].GetResTarget().Val
+	if clause == defaultClause && hasColumnReference(node) {
+		abort(sqlerr.FeatureNotSupported, "cannot use column reference in %s", clause)
+	}
+	return convert(b.bindExpr(node))
+}
+
+func hasColumnReference(root *pg_query.Node) bool {
+	isFound := false
+	parser.Walk(root, func(message proto.Message) bool {
+		_, isReference := message.(*pg_query.ColumnRef)
+		isFound = isFound || isReference
+		return !isFound
+	})
+	return isFound
+}
+
+func (b *compiler) bindDefault(definition *catalog.Table, ordinal int) *expr {
+	target := definition.Columns[ordinal]
+	if target.Default == "" {
+		return newConstant(value.Null, target.Type)
+	}
+	return b.bindStored(defaultClause, target.Default, nameList{}, func(e *expr) *expr {
+		return b.assignColumn(e, definition, ordinal)
+	})
+}
+
+func (b *compiler) assignColumn(e *expr, definition *catalog.Table, ordinal int) *expr {
+	target := definition.Columns[ordinal]
+	return b.assign(e, "column", Column{target.Name, target.Type}, builtin.Assignment)
+}
+
+// checkSet is the CHECK constraints that one kind of write must test.
+type checkSet struct {
+	row *relation
+	// conditions is parallel to the table's Checks. It has nil for a constraint that the write cannot violate.
+	conditions []*expr
+}
+
+// bindChecks binds the constraints that read one of the assigned ordinals, or all if assigned is nil.
+// The others held before the write, so a foreign gateway can update a row that has a CHECK on a
+// personal column.
+func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkSet {
+	if len(definition.Checks) == 0 {
+		return &checkSet{}
+	}
+	checks := &checkSet{row: b.newTableRelation(definition.Name, definition), conditions: make([]*expr, len(definition.Checks))}
+	names := nameRelation(checks.row, nil)
+	for i, check := range definition.Checks {
+		condition := b.bindStored(checkClause, check.Expression, names, func(e *expr) *expr {
+			return b.coerceForClause(e, boolType, "CHECK")
+		})
+		isAffected := assigned == nil || condition.contains(func(e *expr) bool {
+			return e.op == opColumn && slices.Contains(assigned, e.column.getOrdinal()) ||
+				e.op == opFunction && e.function.Volatility != builtin.Immutable
+		})
+		if isAffected {
+			checks.conditions[i] = condition
+		}
+	}
+	return checks
+}
+
+// needsPersonalValues reports whether testing the constraints computes on a personal column.
+func (s *checkSet) needsPersonalValues() bool {
+	return slices.ContainsFunc(s.conditions, func(condition *expr) bool {
+		return condition != nil && condition.contains(func(e *expr) bool { return e.isComputation() || e.op == opBranch || e.op == opDisclose })
+	})
+}
+
+// generateChecks returns the function that gives a table.Writer its table.Check.
+func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Check {
+	conditions, row := make([]eval.Expr, len(checks.conditions)), checks.row
+	hasCondition := false
+	for i, condition := range checks.conditions {
+		if condition != nil {
+			conditions[i], hasCondition = b.generate(b.newBranch(b.newBooleanTest(pg_query.BoolTestType_IS_NOT_FALSE, condition))), true
+		}
+	}
+	if !hasCondition {
+		return func(*eval.Context) table.Check { return acceptRow }
+	}
+	return func(c *eval.Context) table.Check {
+		return func(index int, values []value.Value) (bool, error) {
+			if conditions[index] == nil {
+				return true, nil
+			}
+			copy(row.getValues(c), values)
+			result, err := conditions[index](c)
+			return result.Bool(), err
+		}
+	}
+}
+
+func acceptRow(int, []value.Value) (bool, error) { return true, nil }

@@ -1,0 +1,196 @@
+package plan
+
+import (
+	"iter"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// maxExpressionSize bounds expr.size. BETWEEN and similar forms use an operand twice, so nesting them
+// gives a tree that is exponential in the length of the text.
+const maxExpressionSize = 1 << 18
+
+var (
+	boolType = value.NewType(value.Bool)
+	int8Type = value.NewType(value.Int8)
+	textType = value.NewType(value.Text)
+)
+
+// operation is the kind of an expr.
+type operation uint8
+
+const (
+	opConstant operation = iota
+	opParameter
+	opVariable
+	opColumn
+
+	// These are pure functions of plain values. With a personal type they are part of a personal computation.
+	opFunction
+	opAnd
+	opOr
+	opNot
+
+	// These accept references, and never look at the values behind them.
+	opIsNull
+	opCase // condition, result, ..., default
+	opCoalesce
+	opLet // stores its first argument in column, and returns its second
+	opRoutine
+	opSubquery
+
+	// These end a personal computation with a public result. opBranch maps NULL to false.
+	opDisclose
+	opBranch
+	// opPlain is the plain value of a reference, in a statement that is not sequenced.
+	opPlain
+)
+
+// expr is a typed expression. The value of an expr with a personal type is NULL or a reference.
+// Parents may share a node, so a node does not change once it has been returned.
+type expr struct {
+	op   operation
+	typ  value.Type
+	args []*expr
+	// name is that of an operator, function, routine or variable.
+	name string
+
+	constant value.Value
+	// isLiteral marks a constant that is written in the statement, or was computed from one that is.
+	isLiteral bool
+	slot      int
+	column    *column
+	function  *builtin.Function
+	routine   *Routine
+	subquery  *subquery
+
+	// size is the number of nodes in the tree, with a shared node counted for each use.
+	size int
+	// isVolatile means that the number of evaluations is observable.
+	isVolatile bool
+	generated  eval.Expr
+}
+
+// newNode completes e from its arguments.
+func newNode(e expr) *expr {
+	e.size = 1
+	for _, arg := range e.args {
+		e.size += arg.size
+		e.isVolatile = e.isVolatile || arg.isVolatile
+	}
+	if e.size > maxExpressionSize {
+		abort(sqlerr.ProgramLimitExceeded, "expression has more than %d terms", maxExpressionSize)
+	}
+	return &e
+}
+
+func newConstant(v value.Value, typ value.Type) *expr {
+	return newNode(expr{op: opConstant, typ: typ, constant: v})
+}
+
+// withType returns e as a value of typ, which has the same representation.
+func (e *expr) withType(typ value.Type) *expr {
+	if e.typ == typ {
+		return e
+	}
+	retyped := *e
+	retyped.typ, retyped.generated = typ, nil
+	return &retyped
+}
+
+// withArguments returns a copy of e with other arguments.
+func (e *expr) withArguments(args ...*expr) *expr {
+	changed := *e
+	changed.args, changed.generated = args, nil
+	return newNode(changed)
+}
+
+func (e *expr) isPersonal() bool { return e.typ.IsPersonal }
+
+func (e *expr) isNullConstant() bool { return e.op == opConstant && e.constant.IsNull() }
+
+// isComputation reports whether e computes on personal values.
+func (e *expr) isComputation() bool { return e.isPersonal() && e.op >= opFunction && e.op <= opNot }
+
+// isCall reports whether e applies the operator or function name.
+func (e *expr) isCall(name string) bool { return e.op == opFunction && e.name == name }
+
+// contains reports whether matches accepts a node of e. It does not enter subqueries.
+func (e *expr) contains(matches func(*expr) bool) bool {
+	return matches(e) || slices.ContainsFunc(e.args, func(arg *expr) bool { return arg.contains(matches) })
+}
+
+func (e *expr) hasSubquery() bool {
+	return e.contains(func(node *expr) bool { return node.op == opSubquery })
+}
+
+// iterateColumns yields the columns that e reads, those that its subqueries read from outside included.
+func (e *expr) iterateColumns() iter.Seq[*column] {
+	return func(yield func(*column) bool) {
+		e.contains(func(node *expr) bool {
+			if node.op == opSubquery {
+				return slices.ContainsFunc(node.subquery.query.outer, func(outer *column) bool { return !yield(outer) })
+			}
+			return node.op == opColumn && !yield(node.column)
+		})
+	}
+}
+
+// readsAny reports whether e reads a column of one of relations.
+func (e *expr) readsAny(relations []*relation) bool {
+	for read := range e.iterateColumns() {
+		if slices.Contains(relations, read.relation) {
+			return true
+		}
+	}
+	return false
+}
+
+// areEqual reports whether a and b are the same expression.
+func areEqual(a, b *expr) bool {
+	if a == b {
+		return true
+	}
+	if a.op != b.op || a.size != b.size || a.name != b.name || a.slot != b.slot || a.column != b.column ||
+		a.constant != b.constant || a.subquery != b.subquery {
+		return false
+	}
+	if a.op == opFunction && a.function.Result != b.function.Result || a.op == opConstant && a.typ != b.typ {
+		return false
+	}
+	return slices.EqualFunc(a.args, b.args, areEqual)
+}
+
+// splitConjuncts appends the operands of the top-level ANDs of e, which may be nil, to list.
+func splitConjuncts(list []*expr, e *expr) []*expr {
+	switch {
+	case e == nil:
+		return list
+	case e.op != opAnd:
+		return append(list, e)
+	}
+	for _, arg := range e.args {
+		list = splitConjuncts(list, arg)
+	}
+	return list
+}
+
+func listTypes(exprs []*expr) []value.Type {
+	types := make([]value.Type, len(exprs))
+	for i, e := range exprs {
+		types[i] = e.typ.Base()
+	}
+	return types
+}
+
+func hasPersonal(exprs []*expr) bool { return slices.ContainsFunc(exprs, (*expr).isPersonal) }
+
+// haveSameEncoding reports whether equal values of kinds a and b have equal key elements.
+func haveSameEncoding(a, b value.Kind) bool {
+	isPlainText := func(kind value.Kind) bool { return kind.IsText() && kind != value.Char }
+	return a == b || a.IsInteger() && b.IsInteger() || a.IsFloat() && b.IsFloat() || isPlainText(a) && isPlainText(b)
+}

@@ -1,0 +1,275 @@
+package plan
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// insertion is a bound INSERT.
+type insertion struct {
+	target *writeTarget
+	// proposed holds the row to insert. ON CONFLICT calls it "excluded".
+	proposed *relation
+	// rows has an expression for each column of each row of VALUES, or one row over the result of query.
+	rows  [][]*expr
+	query *query
+	// readsTables means that computing the rows may read a table.
+	readsTables bool
+	checks      *checkSet
+	conflict    *conflictClause
+	returning   *returningClause
+}
+
+// conflictClause is a bound ON CONFLICT.
+type conflictClause struct {
+	checksPrimaryKey bool
+	indexes          []*catalog.Index
+	// update is nil for DO NOTHING.
+	update *rowUpdate
+	where  []*expr
+}
+
+func (b *compiler) bindInsert(statement *pg_query.InsertStmt, into []Column) func() *Plan {
+	b.bindWith(statement.WithClause)
+	n := &insertion{target: b.bindWriteTarget(statement.Relation)}
+	definition := n.target.table.Definition
+	n.proposed = b.newTableRelation("excluded", definition)
+
+	source := statement.SelectStmt.GetSelectStmt()
+	switch {
+	case source == nil:
+		n.rows = [][]*expr{nil}
+	case len(source.ValuesLists) > 0 && source.WithClause == nil && len(source.SortClause) == 0 &&
+		!isPresent(source.LimitCount) && !isPresent(source.LimitOffset):
+		n.rows = b.bindValuesRows(source.ValuesLists, true)
+	default:
+		n.query = b.bindQuery(source)
+		n.rows = [][]*expr{make([]*expr, n.query.columnCount)}
+		for i := range n.rows[0] {
+			n.rows[0][i] = n.query.readOutput(i)
+		}
+	}
+	n.readsTables = len(b.scanned) > 0
+	b.completeRows(n, n.target.listInsertedOrdinals(statement.Cols, len(n.rows[0])))
+	n.checks = b.bindChecks(definition, nil)
+	if statement.OnConflictClause != nil {
+		b.bindAfterWrites(func() { n.conflict = b.bindConflict(n, statement.OnConflictClause) })
+	}
+	b.names.nameList = n.target.names
+	n.returning = b.bindReturning(statement.ReturningList, into)
+	return func() *Plan { return b.buildInsert(n) }
+}
+
+// listInsertedOrdinals returns the columns that receive the valueCount values of each row.
+func (t *writeTarget) listInsertedOrdinals(columns []*pg_query.Node, valueCount int) []int {
+	var ordinals []int
+	for _, node := range columns {
+		ordinal := t.findColumn(node.GetResTarget())
+		if slices.Contains(ordinals, ordinal) {
+			abort(sqlerr.DuplicateColumn, `column "%s" specified more than once`, node.GetResTarget().Name)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	if len(columns) == 0 {
+		ordinals = t.table.ListAllColumns()
+	} else if valueCount < len(ordinals) {
+		abort(sqlerr.SyntaxError, "INSERT has more target columns than expressions")
+	}
+	if valueCount > len(ordinals) {
+		abort(sqlerr.SyntaxError, "INSERT has more expressions than target columns")
+	}
+	return ordinals[:valueCount]
+}
+
+// completeRows converts the values of each row to the columns at ordinals, and adds the defaults.
+func (b *compiler) completeRows(n *insertion, ordinals []int) {
+	definition := n.target.table.Definition
+	defaults := make([]*expr, len(definition.Columns))
+	for i, given := range n.rows {
+		row := make([]*expr, len(definition.Columns))
+		for j, e := range given {
+			if e != nil {
+				row[ordinals[j]] = b.assignColumn(e, definition, ordinals[j])
+			}
+		}
+		for ordinal := range row {
+			if row[ordinal] != nil {
+				continue
+			}
+			if defaults[ordinal] == nil {
+				defaults[ordinal] = b.bindDefault(definition, ordinal)
+			}
+			row[ordinal] = defaults[ordinal]
+		}
+		n.rows[i] = row
+	}
+	for ordinal, proposed := range n.proposed.columns {
+		proposed.origins = selectColumn(n.rows, ordinal)
+	}
+}
+
+func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause) *conflictClause {
+	conflict := chooseArbiters(n.target.table.Definition, clause.Infer)
+	if clause.Action == pg_query.OnConflictAction_ONCONFLICT_NOTHING {
+		return conflict
+	}
+	if clause.Infer == nil {
+		abort(sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
+	}
+	b.names.nameList = mergeNames(n.target.names, nameRelation(n.proposed, &pg_query.Alias{Aliasname: "excluded"}))
+	conflict.update = b.bindRowUpdate(n.target, clause.TargetList)
+	conflict.where = b.bindCondition("WHERE", clause.WhereClause)
+	return conflict
+}
+
+// chooseArbiters returns the unique keys that inference selects, or all if it is nil.
+func chooseArbiters(definition *catalog.Table, inference *pg_query.InferClause) *conflictClause {
+	var ordinals []int
+	for _, node := range inference.GetIndexElems() {
+		element := node.GetIndexElem()
+		ordinal := definition.FindColumn(element.Name)
+		if ordinal < 0 && element.Name != "" {
+			abort(sqlerr.UndefinedColumn, `column "%s" does not exist`, element.Name)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	slices.Sort(ordinals)
+	ordinals = slices.Compact(ordinals)
+	isSelected := func(name string, isConstraint bool, columns []int) bool {
+		return inference == nil || isConstraint && inference.Conname == name || slices.Equal(ordinals, slices.Sorted(slices.Values(columns)))
+	}
+	conflict := &conflictClause{checksPrimaryKey: isSelected(definition.PrimaryKeyName, true, definition.PrimaryKey)}
+	for _, index := range definition.Indexes {
+		if index.IsUnique && !index.IsBuilding && isSelected(index.Name, index.IsConstraint, index.Columns) {
+			conflict.indexes = append(conflict.indexes, index)
+		}
+	}
+	if conflict.checksPrimaryKey || len(conflict.indexes) > 0 {
+		return conflict
+	}
+	if inference.Conname != "" {
+		abort(sqlerr.UndefinedObject, `constraint "%s" for table "%s" does not exist`, inference.Conname, definition.Name)
+	}
+	abort(sqlerr.InvalidColumnReference, "there is no unique or exclusion constraint matching the ON CONFLICT specification")
+	return nil
+}
+
+func (b *compiler) buildInsert(n *insertion) *Plan {
+	p, result := b.newWritePlan("INSERT", n.target, n.returning)
+	var source *operator
+	if n.query != nil {
+		source = buildProjection(b.buildQuery(n.query), b.generateProjection(n.proposed, n.rows[0]))
+	} else {
+		source = b.buildValues(n.proposed, n.rows)
+	}
+	if n.readsTables && (n.query != nil || len(n.rows) > 1) {
+		source = buildBuffer(source, n.proposed.listRegisters())
+	}
+	stored, proposed, newCheck := n.target.table, n.proposed, b.generateChecks(n.checks)
+	p.root = newOperator("Insert on "+stored.Definition.Name, nil, source)
+	switch {
+	case n.conflict != nil:
+		u := b.generateUpsert(n)
+		p.execute = func(c *eval.Context, emit Emit) (int64, error) {
+			w := &rowWriter{Writer: stored.NewWriter(c, newCheck(c)), result: result, emit: emit}
+			written := &keyTable{}
+			defer written.release(c)
+			return w.finish(source.run(c, func(c *eval.Context) error { return u.upsertRow(c, w, written) }))
+		}
+	case n.query == nil && len(n.rows) == 1:
+		row := b.generateProjection(proposed, n.rows[0])
+		p.execute = func(c *eval.Context, emit Emit) (int64, error) {
+			if err := row.apply(c); err != nil {
+				return 0, err
+			}
+			w := rowWriter{Writer: stored.NewWriter(c, newCheck(c)), result: result, emit: emit}
+			return w.finish(w.insertRow(c, proposed))
+		}
+	default:
+		p.execute = func(c *eval.Context, emit Emit) (int64, error) {
+			w := &rowWriter{Writer: stored.NewWriter(c, newCheck(c)), result: result, emit: emit}
+			return w.finish(source.run(c, func(c *eval.Context) error { return w.insertRow(c, proposed) }))
+		}
+	}
+	return p
+}
+
+func (w *rowWriter) insertRow(c *eval.Context, proposed *relation) error {
+	stored, err := w.Insert(proposed.getValues(c))
+	if err != nil {
+		return err
+	}
+	return w.reportRow(c, stored)
+}
+
+// upsert is a generated INSERT with ON CONFLICT.
+type upsert struct {
+	checksPrimaryKey bool
+	indexes          []*catalog.Index
+	flags            kv.Flags
+	proposed         *relation
+
+	// The rest is set for DO UPDATE. reader decodes the conflicting row into existing.
+	reader            *table.Reader
+	existing, updated *relation
+	where             filter
+	projection        projection
+}
+
+func (b *compiler) generateUpsert(n *insertion) *upsert {
+	u := &upsert{checksPrimaryKey: n.conflict.checksPrimaryKey, indexes: n.conflict.indexes, proposed: n.proposed}
+	if update := n.conflict.update; update != nil {
+		// The writer tests the constraints of an insertion on the updated row too.
+		b.keepPersonalValues(n.target, update, n.checks)
+		u.reader, u.flags = n.target.table.NewReader(nil, n.target.table.ListAllColumns()), b.getReadFlags(n.target.row)
+		u.existing, u.updated = n.target.row, update.row
+		u.where, u.projection = b.generateFilter(n.conflict.where), b.generateUpdate(update)
+	}
+	return u
+}
+
+// upsertRow writes the proposed row. written holds the keys that DO UPDATE must not change again.
+func (u *upsert) upsertRow(c *eval.Context, w *rowWriter, written *keyTable) error {
+	stored, err := w.FindConflict(u.proposed.getValues(c), u.checksPrimaryKey, u.indexes, u.flags)
+	switch {
+	case err != nil:
+	case !stored.Exists():
+		stored, err = w.Insert(u.proposed.getValues(c))
+	case u.reader == nil:
+		return nil
+	default:
+		stored, err = u.updateRow(c, w, stored, written)
+	}
+	if err != nil || !stored.Exists() {
+		return err
+	}
+	if u.reader != nil {
+		if _, _, err := written.add(c, stored.Key); err != nil {
+			return err
+		}
+	}
+	return w.reportRow(c, stored)
+}
+
+// updateRow returns no row if the WHERE of DO UPDATE rejects old.
+func (u *upsert) updateRow(c *eval.Context, w *rowWriter, old table.Stored, written *keyTable) (table.Stored, error) {
+	if _, isWritten := written.indexes[string(old.Key)]; isWritten {
+		return table.Stored{}, sqlerr.New(sqlerr.CardinalityViolation, "ON CONFLICT DO UPDATE command cannot affect row a second time").
+			WithHint("Ensure that no rows proposed for insertion within the same command have duplicate constrained values.")
+	}
+	u.reader.Decode(c, old, u.existing.getValues(c))
+	if isAccepted, err := u.where.accepts(c); !isAccepted {
+		return table.Stored{}, err
+	}
+	if err := computeUpdate(c, u.existing, u.updated, u.projection); err != nil {
+		return table.Stored{}, err
+	}
+	return w.Update(old, u.updated.getValues(c))
+}

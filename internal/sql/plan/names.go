@@ -1,0 +1,350 @@
+package plan
+
+import (
+	"cmp"
+	"slices"
+	"strconv"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+const anonymousColumn = "?column?"
+
+// namedExpr is a column as SQL text refers to it, or an element of a target list.
+type namedExpr struct {
+	name string
+	expr *expr
+}
+
+// rangeEntry is a relation as a qualified name refers to it.
+type rangeEntry struct {
+	// schema is set for a table without an alias.
+	schema, name string
+	columns      []namedExpr
+}
+
+// nameList is the names that a FROM item defines.
+type nameList struct {
+	entries []rangeEntry
+	// columns is what * and unqualified names refer to.
+	columns []namedExpr
+}
+
+// namespace is the names of one query, inside those of the queries around it.
+type namespace struct {
+	nameList
+	parent       *namespace
+	commonTables []*commonTable
+	level        *queryLevel
+}
+
+// queryLevel is the binding state that the clauses of one query share.
+type queryLevel struct {
+	// query is nil outside a SELECT.
+	query *query
+	// clause names the clause being bound if it allows no aggregates, and is "" otherwise.
+	clause string
+	// allowsSet is set while a set-returning function is allowed.
+	allowsSet bool
+}
+
+// enterNamespace starts the names of a query, and returns the function that ends them.
+func (b *compiler) enterNamespace(level *queryLevel) func() {
+	outer := b.names
+	b.names = &namespace{parent: outer, level: level}
+	return func() { b.names = outer }
+}
+
+// withNames calls bind with names instead of the current query's own names.
+func (b *compiler) withNames(names nameList, bind func()) {
+	saved := b.names.nameList
+	b.names.nameList = names
+	bind()
+	b.names.nameList = saved
+}
+
+// bindInClause binds an expression of a clause that allows no aggregates.
+func (b *compiler) bindInClause(clause string, node *pg_query.Node) *expr {
+	level := b.names.level
+	saved := *level
+	level.clause, level.allowsSet = clause, false
+	e := b.bindExpr(node)
+	*level = saved
+	return e
+}
+
+// nameRelation returns the names of r, with alias applied if it is not nil.
+func nameRelation(r *relation, alias *pg_query.Alias) nameList {
+	entry := rangeEntry{name: r.name}
+	if r.definition != nil && alias == nil {
+		entry.schema = r.definition.Schema
+	}
+	for _, register := range r.columns {
+		entry.columns = append(entry.columns, namedExpr{register.Name, register.newRead()})
+	}
+	if alias != nil {
+		r.name = alias.Aliasname
+	}
+	return nameEntry(entry, alias)
+}
+
+func nameEntry(entry rangeEntry, alias *pg_query.Alias) nameList {
+	if alias != nil {
+		if len(alias.Colnames) > len(entry.columns) {
+			abort(sqlerr.InvalidColumnReference, `table "%s" has %d columns available but %d columns specified`,
+				alias.Aliasname, len(entry.columns), len(alias.Colnames))
+		}
+		entry.name, entry.columns = alias.Aliasname, slices.Clone(entry.columns)
+		for i, name := range listStrings(alias.Colnames) {
+			entry.columns[i].name = name
+		}
+	}
+	return nameList{entries: []rangeEntry{entry}, columns: entry.columns}
+}
+
+// mergeNames returns the names of two FROM items together.
+func mergeNames(left, right nameList) nameList {
+	for _, entry := range right.entries {
+		if slices.ContainsFunc(left.entries, func(other rangeEntry) bool {
+			return other.name == entry.name && (other.schema == entry.schema || other.schema == "" || entry.schema == "")
+		}) {
+			abort(sqlerr.DuplicateAlias, `table name "%s" specified more than once`, entry.name)
+		}
+	}
+	return nameList{slices.Concat(left.entries, right.entries), slices.Concat(left.columns, right.columns)}
+}
+
+// findNamed returns the column name of columns, or nil.
+func findNamed(columns []namedExpr, name string) *expr {
+	var found *expr
+	for _, candidate := range columns {
+		if candidate.name != name {
+			continue
+		}
+		if found != nil {
+			abort(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, name)
+		}
+		found = candidate.expr
+	}
+	return found
+}
+
+// findEntry returns the relation that qualifier, [name] or [schema, name], refers to, or nil.
+func (b *compiler) findEntry(qualifier []string) *rangeEntry {
+	for names := b.names; names != nil && len(qualifier) <= 2; names = names.parent {
+		for i, entry := range names.entries {
+			if entry.name == qualifier[len(qualifier)-1] && (len(qualifier) == 1 || entry.schema == qualifier[0]) {
+				return &names.entries[i]
+			}
+		}
+	}
+	return nil
+}
+
+func (b *compiler) findColumn(path []string) *expr {
+	qualifier, name := path[:len(path)-1], path[len(path)-1]
+	if len(qualifier) > 0 {
+		if entry := b.findEntry(qualifier); entry != nil {
+			return findNamed(entry.columns, name)
+		}
+		return nil
+	}
+	for names := b.names; names != nil; names = names.parent {
+		if found := findNamed(names.columns, name); found != nil {
+			return found
+		}
+	}
+	return nil
+}
+
+func (b *compiler) findVariable(path []string) (*Variable, error) {
+	if b.scope.ResolveVariable == nil {
+		return nil, nil
+	}
+	return b.scope.ResolveVariable(path)
+}
+
+func endsWithStar(node *pg_query.Node) bool {
+	fields := node.GetColumnRef().GetFields()
+	return len(fields) > 0 && fields[len(fields)-1].GetAStar() != nil
+}
+
+func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
+	if endsWithStar(node) {
+		return b.newRecord(b.expandNames(b.findStarColumns(node)))
+	}
+	path := listStrings(node.GetColumnRef().Fields)
+	found := b.findColumn(path)
+	variable, err := b.findVariable(path)
+	switch {
+	case found != nil && variable != nil:
+		abortWith(sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(path, ".")).
+			WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
+	case found != nil:
+		return b.recordUse(found)
+	case err != nil:
+		abortWith(err)
+	case variable != nil:
+		return b.readVariable(variable)
+	}
+	if entry := b.findEntry(path); entry != nil {
+		return b.newRecord(b.expandNames(entry.columns))
+	}
+	if len(path) == 1 {
+		abort(sqlerr.UndefinedColumn, `column "%s" does not exist`, path[0])
+	}
+	if b.findEntry(path[:len(path)-1]) == nil {
+		abortMissingEntry(path[len(path)-2])
+	}
+	abort(sqlerr.UndefinedColumn, "column %s does not exist", strings.Join(path[len(path)-2:], "."))
+	return nil
+}
+
+func abortMissingEntry(name string) {
+	abort(sqlerr.UndefinedTable, `missing FROM-clause entry for table "%s"`, name)
+}
+
+// findStarColumns returns the columns of * or name.*.
+func (b *compiler) findStarColumns(node *pg_query.Node) []namedExpr {
+	fields := node.GetColumnRef().Fields
+	qualifier := listStrings(fields[:len(fields)-1])
+	if len(qualifier) == 0 {
+		if len(b.names.entries) == 0 {
+			abort(sqlerr.SyntaxError, "SELECT * with no tables specified is not valid")
+		}
+		return b.names.columns
+	}
+	if entry := b.findEntry(qualifier); entry != nil {
+		return entry.columns
+	}
+	variable := abortOnError(b.findVariable(qualifier))
+	if variable == nil || variable.Type.Kind != value.Record {
+		abortMissingEntry(qualifier[len(qualifier)-1])
+	}
+	return b.readFields(variable)
+}
+
+// expandNames returns the expressions of columns, and marks them as used.
+func (b *compiler) expandNames(columns []namedExpr) []*expr {
+	exprs := make([]*expr, len(columns))
+	for i, named := range columns {
+		exprs[i] = b.recordUse(named.expr)
+	}
+	return exprs
+}
+
+func (b *compiler) readFields(record *Variable) []namedExpr {
+	fields := make([]namedExpr, len(record.Fields))
+	for i := range fields {
+		fields[i] = namedExpr{record.Fields[i].Name, b.readVariable(&record.Fields[i])}
+	}
+	return fields
+}
+
+func (b *compiler) readVariable(variable *Variable) *expr {
+	if len(variable.Fields) > 0 {
+		return b.newRecord(b.expandNames(b.readFields(variable)))
+	}
+	return newNode(expr{op: opVariable, typ: variable.Type, name: variable.Name, slot: variable.Slot})
+}
+
+func (b *compiler) bindParameter(number int) *expr {
+	if number >= 1 && number <= len(b.scope.Parameters) {
+		return newNode(expr{op: opParameter, typ: b.scope.Parameters[number-1], slot: number - 1})
+	}
+	var variable *Variable
+	if b.scope.Parameters == nil {
+		variable = abortOnError(b.findVariable([]string{"$" + strconv.Itoa(number)}))
+	}
+	if variable == nil {
+		abort(sqlerr.UndefinedParameter, "there is no parameter $%d", number)
+	}
+	return b.readVariable(variable)
+}
+
+// bindTargetList binds the target list of a SELECT or a RETURNING clause.
+func (b *compiler) bindTargetList(nodes []*pg_query.Node) []namedExpr {
+	var targets []namedExpr
+	for _, node := range nodes {
+		target := node.GetResTarget()
+		if endsWithStar(target.Val) {
+			columns := b.findStarColumns(target.Val)
+			b.expandNames(columns)
+			targets = append(targets, columns...)
+			continue
+		}
+		e := b.bindExpr(target.Val)
+		name, _ := deriveColumnName(target.Val)
+		if e.op == opSubquery && target.Val.GetSubLink() != nil && e.subquery.kind == scalarSubquery {
+			name = e.subquery.query.targets[0].name
+		}
+		targets = append(targets, namedExpr{cmp.Or(target.Name, name, anonymousColumn), e})
+	}
+	if len(targets) > maxColumnCount {
+		abort(tooManyColumns, "target lists can have at most %d entries", maxColumnCount)
+	}
+	return targets
+}
+
+// deriveColumnName returns PostgreSQL's name for a result column, or "". A cast or a CASE takes the
+// name of its operand only if that name isStrong.
+func deriveColumnName(node *pg_query.Node) (name string, isStrong bool) {
+	getLastName := func(nodes []*pg_query.Node) string { return nodes[len(nodes)-1].GetString_().GetSval() }
+	switch n := node.GetNode().(type) {
+	case *pg_query.Node_ColumnRef:
+		return getLastName(n.ColumnRef.Fields), true
+	case *pg_query.Node_AIndirection:
+		return getLastName(n.AIndirection.Indirection), true
+	case *pg_query.Node_FuncCall:
+		return getLastName(n.FuncCall.Funcname), true
+	case *pg_query.Node_AExpr:
+		if n.AExpr.Kind == pg_query.A_Expr_Kind_AEXPR_NULLIF {
+			return "nullif", true
+		}
+	case *pg_query.Node_TypeCast:
+		if name, isStrong = deriveColumnName(n.TypeCast.Arg); isStrong {
+			return name, true
+		}
+		return getLastName(n.TypeCast.TypeName.Names), false
+	case *pg_query.Node_CollateClause:
+		return deriveColumnName(n.CollateClause.Arg)
+	case *pg_query.Node_CaseExpr:
+		if name, isStrong = deriveColumnName(n.CaseExpr.Defresult); isStrong {
+			return name, true
+		}
+		return "case", false
+	case *pg_query.Node_SubLink:
+		return deriveSubqueryName(n.SubLink)
+	case *pg_query.Node_RowExpr:
+		return "row", true
+	case *pg_query.Node_CoalesceExpr:
+		return "coalesce", true
+	case *pg_query.Node_MinMaxExpr:
+		return getMinMaxName(n.MinMaxExpr), true
+	case *pg_query.Node_SqlvalueFunction:
+		return valueFunctionNames[n.SqlvalueFunction.Op], true
+	}
+	return "", false
+}
+
+func deriveSubqueryName(link *pg_query.SubLink) (name string, isStrong bool) {
+	switch link.SubLinkType {
+	case pg_query.SubLinkType_EXISTS_SUBLINK:
+		return "exists", true
+	case pg_query.SubLinkType_EXPR_SUBLINK:
+		statement := link.Subselect.GetSelectStmt()
+		for statement.Larg != nil {
+			statement = statement.Larg
+		}
+		if len(statement.TargetList) > 0 {
+			target := statement.TargetList[0].GetResTarget()
+			name, _ = deriveColumnName(target.Val)
+			return cmp.Or(target.Name, name, anonymousColumn), true
+		}
+	}
+	return "", false
+}

@@ -1,0 +1,275 @@
+package plan
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// consumer receives the row that is in the registers. Its error ends the operator that called it.
+type consumer func(*eval.Context) error
+
+// operator produces rows. It may run any number of times, and keeps no state between runs except in
+// the statement's caches.
+type operator struct {
+	run func(c *eval.Context, next consumer) error
+	// label and inputs are for EXPLAIN, which omits an operator without a label.
+	label  string
+	inputs []*operator
+}
+
+func newOperator(label string, run func(*eval.Context, consumer) error, inputs ...*operator) *operator {
+	return &operator{run: run, label: label, inputs: inputs}
+}
+
+// produceRow charges one step and passes the registers to next.
+func produceRow(c *eval.Context, next consumer) error {
+	if err := c.ChargeStep(); err != nil {
+		return err
+	}
+	return next(c)
+}
+
+// singleRow is the input of a SELECT without FROM.
+var singleRow = newOperator("Result", func(c *eval.Context, next consumer) error { return next(c) })
+
+func (b *compiler) buildFilter(input *operator, conjuncts []*expr) *operator {
+	if len(conjuncts) == 0 {
+		return input
+	}
+	conditions := b.generateFilter(conjuncts)
+	return newOperator("Filter", func(c *eval.Context, next consumer) error {
+		return input.run(c, func(c *eval.Context) error {
+			if isAccepted, err := conditions.accepts(c); !isAccepted {
+				return err
+			}
+			return next(c)
+		})
+	}, input)
+}
+
+// assignment stores the value of an expression in a register.
+type assignment struct {
+	register int
+	evaluate eval.Expr
+}
+
+// projection is a list of assignments, made in order.
+type projection []assignment
+
+// generateProjection assigns exprs to the first registers of r.
+func (b *compiler) generateProjection(r *relation, exprs []*expr) projection {
+	p := make(projection, len(exprs))
+	for i, e := range exprs {
+		p[i] = assignment{r.base + i, b.generate(e)}
+	}
+	return p
+}
+
+func (p projection) apply(c *eval.Context) error {
+	for _, step := range p {
+		v, err := step.evaluate(c)
+		if err != nil {
+			return err
+		}
+		c.Row[step.register] = v
+	}
+	return nil
+}
+
+func buildProjection(input *operator, p projection) *operator {
+	switch {
+	case len(p) == 0:
+		return input
+	case input == singleRow:
+		return newOperator("", func(c *eval.Context, next consumer) error {
+			if err := p.apply(c); err != nil {
+				return err
+			}
+			return next(c)
+		}, input)
+	}
+	return newOperator("", func(c *eval.Context, next consumer) error {
+		return input.run(c, func(c *eval.Context) error {
+			if err := p.apply(c); err != nil {
+				return err
+			}
+			return next(c)
+		})
+	}, input)
+}
+
+func setNull(c *eval.Context, registers []int) {
+	for _, register := range registers {
+		c.Row[register] = value.Null
+	}
+}
+
+// Approximate sizes of bookkeeping, for the memory budget.
+const (
+	rowOverheadBytes   = 8
+	entryOverheadBytes = 64
+)
+
+// reservation is memory that counts against the budget until release.
+type reservation struct{ byteCount int }
+
+func (r *reservation) reserve(c *eval.Context, byteCount int) error {
+	r.byteCount += byteCount
+	return c.ReserveMemory(byteCount)
+}
+
+func (r *reservation) release(c *eval.Context) {
+	c.ReleaseMemory(r.byteCount)
+	r.byteCount = 0
+}
+
+// rowBuffer holds copies of some registers.
+type rowBuffer struct {
+	reservation
+	registers []int
+	values    []value.Value
+	rowCount  int
+}
+
+// saveRow appends the current contents of the registers.
+func (r *rowBuffer) saveRow(c *eval.Context) error {
+	byteCount := rowOverheadBytes
+	for _, register := range r.registers {
+		r.values = append(r.values, c.Row[register])
+		byteCount += c.Row[register].Size()
+	}
+	r.rowCount++
+	return r.reserve(c, byteCount)
+}
+
+func (r *rowBuffer) getRow(index int) []value.Value {
+	return r.values[index*len(r.registers):][:len(r.registers)]
+}
+
+func (r *rowBuffer) restoreRow(c *eval.Context, index int) {
+	for i, v := range r.getRow(index) {
+		c.Row[r.registers[i]] = v
+	}
+}
+
+// produceRows restores each row in turn and passes it to next.
+func (r *rowBuffer) produceRows(c *eval.Context, next consumer) error {
+	for index := range r.rowCount {
+		r.restoreRow(c, index)
+		if err := produceRow(c, next); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// buildBuffer reads all rows of input before it produces the first, so its consumer may write.
+func buildBuffer(input *operator, registers []int) *operator {
+	return newOperator("", func(c *eval.Context, next consumer) error {
+		rows := &rowBuffer{registers: registers}
+		defer rows.release(c)
+		if err := input.run(c, rows.saveRow); err != nil {
+			return err
+		}
+		return rows.produceRows(c, next)
+	}, input)
+}
+
+// buildCache runs input once, and produces the same rows on every run until the cache is cleared.
+func buildCache(input *operator, registers []int, cacheIndex int) *operator {
+	return newOperator("Materialize", func(c *eval.Context, next consumer) error {
+		cached := getCache(c, cacheIndex)
+		if !cached.isFilled {
+			cached.rows.registers = registers
+			if err := input.run(c, cached.rows.saveRow); err != nil {
+				return err
+			}
+			cached.isFilled = true
+		}
+		return cached.rows.produceRows(c, next)
+	}, input)
+}
+
+// keyTable numbers distinct keys in order of first appearance, so that no result depends on map order.
+type keyTable struct {
+	reservation
+	indexes map[string]int
+	scratch txn.Key
+}
+
+// add returns the number of key, and whether it is new.
+func (t *keyTable) add(c *eval.Context, key txn.Key) (index int, isNew bool, err error) {
+	if index, exists := t.indexes[string(key)]; exists {
+		return index, false, nil
+	}
+	if t.indexes == nil {
+		t.indexes = map[string]int{}
+	}
+	index = len(t.indexes)
+	t.indexes[string(key)] = index
+	return index, true, t.reserve(c, len(key)+entryOverheadBytes)
+}
+
+// encodeKey returns the key of the values of exprs, which is valid until the next call.
+func (t *keyTable) encodeKey(c *eval.Context, exprs []eval.Expr) (key txn.Key, hasNull bool, err error) {
+	key = t.scratch[:0]
+	for _, evaluate := range exprs {
+		v, err := evaluate(c)
+		if err != nil {
+			return nil, false, err
+		}
+		key, hasNull = v.AppendKey(key), hasNull || v.IsNull()
+	}
+	t.scratch = key
+	return key, hasNull, nil
+}
+
+// addValues is add for the key of the values of exprs. NULLs are equal.
+func (t *keyTable) addValues(c *eval.Context, exprs []eval.Expr) (index int, isNew bool, err error) {
+	key, _, err := t.encodeKey(c, exprs)
+	if err != nil {
+		return 0, false, err
+	}
+	return t.add(c, key)
+}
+
+// generateKeys generates the plain values of exprs.
+func (b *compiler) generateKeys(exprs []*expr) []eval.Expr {
+	keys := slices.Clone(exprs)
+	for i, key := range keys {
+		keys[i] = b.newPlain(key)
+	}
+	return b.generateAll(keys)
+}
+
+// buildDistinct passes the first row of input for each value of keys.
+func buildDistinct(input *operator, keys []eval.Expr) *operator {
+	return newOperator("Unique", func(c *eval.Context, next consumer) error {
+		seen := &keyTable{}
+		defer seen.release(c)
+		return input.run(c, func(c *eval.Context) error {
+			if _, isNew, err := seen.addValues(c, keys); !isNew || err != nil {
+				return err
+			}
+			return next(c)
+		})
+	}, input)
+}
+
+// explain appends one line for each labelled operator of the tree.
+func (o *operator) explain(lines []string, indent string) []string {
+	if o.label != "" {
+		if indent == "" {
+			lines, indent = append(lines, o.label), "  "
+		} else {
+			lines, indent = append(lines, indent+"->  "+o.label), indent+"      "
+		}
+	}
+	for _, input := range o.inputs {
+		lines = input.explain(lines, indent)
+	}
+	return lines
+}

@@ -1,0 +1,186 @@
+package plan
+
+import (
+	"strconv"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// conceal returns e as a personal value.
+func (b *compiler) conceal(e *expr) *expr {
+	b.markPersonal(e)
+	return newConcealed(e)
+}
+
+// newConcealed is conceal for an e that markPersonal has seen.
+func newConcealed(e *expr) *expr {
+	typ := e.typ
+	typ.IsPersonal = true
+	if e.isPersonal() || e.isNullConstant() {
+		return e.withType(typ)
+	}
+	identity := &builtin.Function{Result: e.typ, Unary: func(_ *builtin.Environment, v value.Value) (value.Value, error) {
+		return v, nil
+	}}
+	return newNode(expr{op: opFunction, typ: typ, name: "conceal", function: identity, args: []*expr{e}})
+}
+
+// markPersonal records that the value of e meets a personal value. Each parameter that flows into e
+// becomes personal, so that it stays out of the public log. A variable or a stored literal is public
+// already, and is refused. A table's shared column is an ordinary input.
+func (b *compiler) markPersonal(e *expr) {
+	if !e.isPersonal() {
+		b.markSources(e, map[*column]bool{})
+	}
+}
+
+func (b *compiler) markSources(e *expr, visited map[*column]bool) {
+	if e.isPersonal() {
+		return
+	}
+	var sources []*expr
+	switch e.op {
+	case opParameter:
+		if parameter := &b.scope.Parameters[e.slot]; !parameter.IsPersonal {
+			parameter.IsPersonal, b.hasChangedParameters = true, true
+		}
+	case opVariable:
+		abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, `"%s" is not declared personal, but flows into or meets a personal value`, e.name).
+			WithHint("Declare it with a type of schema personal."))
+	case opConstant:
+		if e.isLiteral && b.scope.IsDefinition && !e.constant.IsNull() {
+			abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, "a literal in a definition cannot flow into or meet a personal value").
+				WithDetail("Definitions are stored in every region.").WithHint("Pass the value as a parameter of a personal type."))
+		}
+	case opColumn:
+		if !visited[e.column] {
+			visited[e.column], sources = true, e.column.origins
+		}
+	case opFunction, opCoalesce, opRoutine:
+		sources = e.args
+	case opCase:
+		for i := 1; i < len(e.args); i += 2 {
+			sources = append(sources, e.args[i])
+		}
+		sources = append(sources, e.args[len(e.args)-1])
+	case opLet:
+		sources = e.args[1:]
+	case opSubquery:
+		if e.subquery.kind == scalarSubquery {
+			sources = []*expr{e.subquery.result}
+		}
+	}
+	for _, source := range sources {
+		b.markSources(source, visited)
+	}
+}
+
+// newBranch returns condition as a shared boolean. If it is personal, other regions learn whether it is true.
+func (b *compiler) newBranch(condition *expr) *expr {
+	if !condition.isPersonal() {
+		return condition
+	}
+	b.summary.Branches = true
+	return newNode(expr{op: opBranch, typ: boolType, args: []*expr{condition}})
+}
+
+func newDisclosure(e *expr) *expr {
+	return newNode(expr{op: opDisclose, typ: e.typ.Base(), args: []*expr{e}})
+}
+
+// newPlain returns the plain value of e, for a sort key, a hash key or an aggregate.
+func (b *compiler) newPlain(e *expr) *expr {
+	if !e.isPersonal() {
+		return e
+	}
+	b.resolvesPersonal, b.summary.ResolvesPersonal, b.summary.UsesPersonal = true, true, true
+	return newNode(expr{op: opPlain, typ: e.typ.Base(), args: []*expr{e}})
+}
+
+// computation is a maximal tree of pure functions over personal values.
+type computation struct {
+	inputs []*expr
+	// description names the function that the tree computes. It has operators and types, and no values.
+	description strings.Builder
+}
+
+// extractBody returns e as a shared expression that reads the plain value of inputs[i] from slot i.
+func (p *computation) extractBody(e *expr) *expr {
+	p.description.WriteString(e.typ.String())
+	if !e.isComputation() {
+		p.inputs = append(p.inputs, e)
+		p.description.WriteString(";")
+		return newNode(expr{op: opVariable, typ: e.typ.Base(), slot: len(p.inputs) - 1})
+	}
+	p.description.WriteString(" " + strconv.Itoa(int(e.op)) + strconv.Quote(e.name))
+	if e.op == opFunction {
+		p.description.WriteString(e.function.Result.String())
+	}
+	p.description.WriteString("(")
+	args := make([]*expr, len(e.args))
+	for i, arg := range e.args {
+		args[i] = p.extractBody(arg)
+	}
+	p.description.WriteString(")")
+	return e.withArguments(args...).withType(e.typ.Base())
+}
+
+// generateComputation generates e, which is a computation, an opDisclose or an opBranch.
+func (b *compiler) generateComputation(e *expr) eval.Expr {
+	b.summary.UsesPersonal = true
+	var p computation
+	root, op := e, e.op
+	if !e.isComputation() {
+		root = e.args[0]
+		p.description.WriteString(strconv.Itoa(int(op)) + " ")
+	}
+	body := b.generate(p.extractBody(root))
+	site, inputs := eval.NewSite(p.description.String()), b.generateAll(p.inputs)
+	return func(c *eval.Context) (value.Value, error) {
+		arguments := c.PushValues(len(inputs))
+		defer c.PopValues(arguments)
+		if err := evaluateAll(c, inputs, arguments); err != nil {
+			return value.Null, err
+		}
+		return c.Compute(site, arguments, func() (eval.Outcome, error) {
+			result, err := evaluateResolved(c, body, arguments)
+			switch {
+			case err != nil:
+				return eval.Outcome{}, err
+			case op == opBranch:
+				return eval.Outcome{Disclosed: value.NewBool(result.Bool())}, nil
+			case op == opDisclose:
+				return eval.Outcome{Disclosed: result}, nil
+			}
+			return newPersonalOutcome(result), nil
+		})
+	}
+}
+
+func newPersonalOutcome(plain value.Value) eval.Outcome {
+	if plain.IsNull() {
+		return eval.Outcome{}
+	}
+	return eval.Outcome{Personal: eval.EncodePersonal(plain)}
+}
+
+// evaluateResolved evaluates body with the plain values of arguments as its slots.
+func evaluateResolved(c *eval.Context, body eval.Expr, arguments []value.Value) (value.Value, error) {
+	plain := c.PushValues(len(arguments))
+	defer c.PopValues(plain)
+	for i, argument := range arguments {
+		var err error
+		if plain[i], err = c.Resolve(argument); err != nil {
+			return value.Null, err
+		}
+	}
+	slots := c.Slots
+	c.Slots = plain
+	result, err := body(c)
+	c.Slots = slots
+	return result, eval.RedactError(err)
+}

@@ -1,0 +1,235 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// Plan is a compiled statement.
+type Plan struct {
+	Summary
+	// Command is "SELECT", "INSERT", "UPDATE" or "DELETE".
+	Command string
+	// ReturnsRows is set for SELECT, and for a write with RETURNING.
+	ReturnsRows bool
+	Columns     []Column
+	// ReturnsPersonal means that a column has a personal type.
+	ReturnsPersonal bool
+
+	layout  frameLayout
+	execute func(*eval.Context, Emit) (int64, error)
+	// root and subplans are for EXPLAIN.
+	root     *operator
+	subplans []*operator
+}
+
+// Emit receives one result row, which is valid only during the call. It must not write to the
+// Store: a caller that writes for each row uses Plan.Collect. It may return ErrStop.
+type Emit func(row []value.Value) error
+
+// ErrStop, from an Emit, asks for no more rows. A write still completes, and Run returns no error.
+var ErrStop = errors.New("no more rows are needed")
+
+// Run executes p with the parameters or variables in c.Slots. It returns the number of rows that a
+// SELECT produced or a write changed. emit may be nil.
+func (p *Plan) Run(c *eval.Context, emit Emit) (int64, error) {
+	outer, err := p.layout.enter(c)
+	if err != nil {
+		return 0, err
+	}
+	rowCount, err := p.execute(c, emit)
+	p.layout.leave(c, outer)
+	return rowCount, err
+}
+
+// Collect is Run that returns all rows. They stay charged to c's memory budget: a caller that
+// discards them restores c.MemoryBytes.
+func (p *Plan) Collect(c *eval.Context) ([][]value.Value, int64, error) {
+	var rows [][]value.Value
+	rowCount, err := p.Run(c, func(row []value.Value) error {
+		rows = append(rows, slices.Clone(row))
+		return c.ReserveMemory(measureRow(row))
+	})
+	return rows, rowCount, err
+}
+
+// Explain returns the lines of EXPLAIN.
+func (p *Plan) Explain() []string {
+	lines := p.root.explain(nil, "")
+	for _, subplan := range p.subplans {
+		lines = subplan.explain(lines, "")
+	}
+	return lines
+}
+
+// Expression is a compiled expression, which may contain subqueries.
+type Expression struct {
+	Summary
+	Type value.Type
+	// Evaluate reads the parameters or variables in the Context's Slots.
+	Evaluate eval.Expr
+}
+
+// Compile compiles a SELECT, VALUES, INSERT, UPDATE or DELETE.
+func Compile(scope *Scope, statement *pg_query.Node) (*Plan, error) {
+	return CompileInto(scope, statement, nil)
+}
+
+// CompileInto is Compile for SELECT INTO, FOR and RETURN QUERY: it converts each column that has a
+// target as CompileAssignment does. A target of kind Unknown leaves its column as it is.
+func CompileInto(scope *Scope, statement *pg_query.Node, targets []Column) (*Plan, error) {
+	return compilePlan(scope, func(b *compiler) func() *Plan {
+		switch n := statement.GetNode().(type) {
+		case *pg_query.Node_SelectStmt:
+			return b.bindSelect(n.SelectStmt, targets)
+		case *pg_query.Node_InsertStmt:
+			return b.bindInsert(n.InsertStmt, targets)
+		case *pg_query.Node_UpdateStmt:
+			return b.bindUpdate(n.UpdateStmt, targets)
+		case *pg_query.Node_DeleteStmt:
+			return b.bindDelete(n.DeleteStmt, targets)
+		}
+		abortUnsupported("the statement %s in this context", getNodeName(statement))
+		return nil
+	})
+}
+
+// CompileArguments compiles the arguments of a CALL into a plan that returns one row. It converts each
+// to its parameter as in a function call. A parameter of kind Unknown takes any shared value.
+func CompileArguments(scope *Scope, arguments []*pg_query.Node, parameters []Column) (*Plan, error) {
+	return compilePlan(scope, func(b *compiler) func() *Plan {
+		exprs, columns := make([]*expr, len(arguments)), make([]Column, len(arguments))
+		for i, argument := range arguments {
+			exprs[i] = b.assign(b.bindInClause("CALL arguments", argument), "parameter", parameters[i], builtin.Implicit)
+			columns[i] = Column{parameters[i].Name, exprs[i].typ}
+		}
+		result := b.newRelation("", columns)
+		return func() *Plan {
+			return newSelectPlan(buildProjection(singleRow, b.generateProjection(result, exprs)), result)
+		}
+	})
+}
+
+func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error) {
+	return compile(scope, func(b *compiler) func() *Plan {
+		build := bind(b)
+		return func() *Plan {
+			p := build()
+			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
+			p.Summary, p.layout, p.subplans = b.summary, b.getLayout(), b.subplans
+			return p
+		}
+	})
+}
+
+// convertResult gives the result columns of a statement their final types.
+func (b *compiler) convertResult(outputs []namedExpr, into []Column) ([]*expr, []Column) {
+	exprs, columns := make([]*expr, len(outputs)), make([]Column, len(outputs))
+	for i, output := range outputs {
+		if i < len(into) && into[i].Type.Kind != value.Unknown {
+			exprs[i] = b.assign(output.expr, "variable", into[i], builtin.Procedural)
+		} else {
+			exprs[i] = b.resolveUnknown(output.expr)
+		}
+		columns[i] = Column{output.name, exprs[i].typ}
+	}
+	return exprs, columns
+}
+
+func (p *Plan) setResult(result *relation) {
+	p.ReturnsRows = true
+	for _, output := range result.columns {
+		p.Columns = append(p.Columns, output.Column)
+		p.ReturnsPersonal = p.ReturnsPersonal || output.Type.IsPersonal
+	}
+}
+
+func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) func() *Plan {
+	q := b.bindQuery(statement)
+	exprs, columns := b.convertResult(q.readOutputs(), into)
+	result := b.newRelation("", columns)
+	return func() *Plan {
+		source := b.buildQuery(q)
+		if slices.ContainsFunc(exprs, func(e *expr) bool { return e.op != opColumn }) {
+			return newSelectPlan(buildProjection(source, b.generateProjection(result, exprs)), result)
+		}
+		result.base = q.outputs.base // no column needs a conversion
+		return newSelectPlan(source, result)
+	}
+}
+
+func newSelectPlan(source *operator, result *relation) *Plan {
+	p := &Plan{Command: "SELECT", root: source}
+	p.setResult(result)
+	p.execute = func(c *eval.Context, emit Emit) (int64, error) {
+		var rowCount int64
+		err := source.run(c, func(c *eval.Context) error {
+			if rowCount++; emit == nil {
+				return nil
+			}
+			return emit(result.getValues(c))
+		})
+		if err != nil && errors.Is(err, ErrStop) {
+			err = nil
+		}
+		return rowCount, err
+	}
+	return p
+}
+
+// CompileExpression compiles an expression with its own type, which may be personal.
+func CompileExpression(scope *Scope, node *pg_query.Node) (*Expression, error) {
+	return compileExpression(scope, func(b *compiler) *expr { return b.resolveUnknown(b.bindExpr(node)) })
+}
+
+// CompileAssignment compiles an expression and converts it to target as PL/pgSQL does. It fails with
+// 42501 if that would move a personal value to a shared target, or public text to a personal one.
+func CompileAssignment(scope *Scope, node *pg_query.Node, target Column) (*Expression, error) {
+	return compileExpression(scope, func(b *compiler) *expr {
+		return b.assign(b.bindExpr(node), "variable", target, builtin.Procedural)
+	})
+}
+
+// CompileCondition compiles the condition of an IF or a loop to a shared boolean. A personal
+// condition is a branch.
+func CompileCondition(scope *Scope, node *pg_query.Node) (*Expression, error) {
+	return compileExpression(scope, func(b *compiler) *expr {
+		return b.newBranch(b.coerce(b.bindExpr(node), boolType, builtin.Procedural))
+	})
+}
+
+// CompileCoercion is CompileAssignment for the value of a variable.
+func CompileCoercion(source Variable, target Column) (*Expression, error) {
+	return compileExpression(&Scope{IsDefinition: true}, func(b *compiler) *expr {
+		return b.assign(b.readVariable(&source), "variable", target, builtin.Procedural)
+	})
+}
+
+func compileExpression(scope *Scope, bind func(*compiler) *expr) (*Expression, error) {
+	return compile(scope, func(b *compiler) func() *Expression {
+		e := bind(b)
+		return func() *Expression {
+			evaluate := b.generate(e)
+			compiled, layout := &Expression{Summary: b.summary, Type: e.typ, Evaluate: evaluate}, b.getLayout()
+			if layout.registerCount == 0 && layout.cacheCount == 0 {
+				return compiled
+			}
+			compiled.Evaluate = func(c *eval.Context) (value.Value, error) {
+				outer, err := layout.enter(c)
+				if err != nil {
+					return value.Null, err
+				}
+				result, err := evaluate(c)
+				layout.leave(c, outer)
+				return result, err
+			}
+			return compiled
+		}
+	})
+}

@@ -1,0 +1,326 @@
+package plan
+
+import (
+	"slices"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// tableScan is a generated accessPath.
+type tableScan struct {
+	label    string
+	reader   *table.Reader
+	flags    kv.Flags
+	relation *relation
+	// stored is fromItem.stored.
+	stored *relation
+	// equalities has the home, if hasHome is set, and then the prefix.
+	equalities   []keyValues
+	hasHome      bool
+	lower, upper keyBound
+	residual     filter
+	isPoint      bool
+	// usesSnapshot means that the statement may have written by the time that the scan runs.
+	usesSnapshot bool
+}
+
+// keyValues is the values that one key column may have.
+type keyValues struct {
+	operands []eval.Expr
+	// source, if set, supplies the rows on which operands[0] is evaluated.
+	source *operator
+}
+
+// keyBound is one end of a range. It has no operand if the range is open at that end.
+type keyBound struct {
+	operand     eval.Expr
+	isInclusive bool
+	// isOptional means that NULL stands for an operand outside the column's type, so it sets no bound.
+	isOptional bool
+}
+
+// generateKeyOperand generates an operand of k in the encoding of its column.
+func (b *compiler) generateKeyOperand(k *constraint, operand *expr) eval.Expr {
+	if k.conjunct.isPersonal() {
+		return b.generate(newConcealed(operand))
+	}
+	evaluate := b.generate(operand)
+	if !k.isRounded {
+		return evaluate
+	}
+	round := abortOnError(builtin.ResolveCast(operand.typ, int8Type, builtin.Explicit))
+	return func(c *eval.Context) (value.Value, error) {
+		v, err := evaluate(c)
+		if err != nil {
+			return value.Null, err
+		}
+		if rounded, castErr := round.Apply(&c.Environment, v); castErr == nil {
+			return rounded, nil
+		}
+		return value.Null, nil
+	}
+}
+
+func (b *compiler) generateBound(k *constraint) keyBound {
+	if k == nil {
+		return keyBound{}
+	}
+	return keyBound{b.generateKeyOperand(k, k.operands[0]), k.isRounded || len(k.comparison) == 2, k.isRounded}
+}
+
+// getReadFlags returns the flags for reading the used columns of r, a table.
+func (b *compiler) getReadFlags(r *relation) kv.Flags {
+	if !slices.ContainsFunc(r.columns, func(read *column) bool { return read.Type.IsPersonal && read.valueUseCount > 0 }) {
+		return 0
+	}
+	b.summary.UsesPersonal = true
+	return kv.WithPersonal
+}
+
+func (b *compiler) generateScan(path *accessPath) *tableScan {
+	item := path.item
+	s := &tableScan{
+		label: path.describe(), relation: item.relation, stored: item.stored,
+		reader: item.table.NewReader(path.index, item.relation.listUsedOrdinals()), flags: b.getReadFlags(item.relation),
+		hasHome: path.home != nil, lower: b.generateBound(path.lower), upper: b.generateBound(path.upper),
+		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), usesSnapshot: b.needsSnapshot,
+	}
+	if item.stored != nil {
+		s.flags |= kv.ForWrite
+	}
+	if path.isReverse {
+		s.flags |= kv.Reverse
+	}
+	for _, k := range path.listEqualities() {
+		var values keyValues
+		for _, operand := range k.operands {
+			values.operands = append(values.operands, b.generateKeyOperand(k, operand))
+		}
+		if k.subquery != nil {
+			values.source = b.buildSource(k.subquery)
+		}
+		s.equalities = append(s.equalities, values)
+	}
+	return s
+}
+
+// describe returns the line of EXPLAIN. It names columns and never values, which may be personal.
+func (path *accessPath) describe() string {
+	definition := path.item.table.Definition
+	var conditions []string
+	for _, k := range append(slices.Clone(path.listEqualities()), path.lower, path.upper) {
+		switch {
+		case k == nil:
+		case k.isSingleValue():
+			conditions = append(conditions, definition.Columns[k.ordinal].Name+" "+k.comparison+" ?")
+		default:
+			conditions = append(conditions, definition.Columns[k.ordinal].Name+" IN (...)")
+		}
+	}
+	label, indexName := "Index Scan", definition.PrimaryKeyName
+	if path.index != nil {
+		indexName = path.index.Name
+	}
+	if path.isUnique {
+		label = "Index Lookup"
+	} else if path.isReverse {
+		label += " Backward"
+	}
+	label += " using " + indexName + " on " + definition.Name
+	if len(conditions) > 0 {
+		label += " (" + strings.Join(conditions, " AND ") + ")"
+	}
+	if path.visitsAllHomes() {
+		label += " in every home"
+	}
+	return label
+}
+
+func (s *tableScan) buildOperator() *operator {
+	if s.isPoint {
+		return newOperator(s.label, func(c *eval.Context, next consumer) error {
+			stored, err := s.getRow(c)
+			if !stored.Exists() {
+				return err
+			}
+			s.saveStored(c, stored)
+			return next(c)
+		})
+	}
+	if !s.usesSnapshot {
+		return newOperator(s.label, s.scanRows)
+	}
+	// The consumer may write, which a kv.Store forbids during a scan.
+	relations := []*relation{s.relation}
+	if s.stored != nil {
+		relations = append(relations, s.stored)
+	}
+	buffer := buildBuffer(newOperator(s.label, s.scanRows), listUsedRegisters(relations...))
+	return newOperator("", func(c *eval.Context, next consumer) error {
+		return buffer.run(c, func(c *eval.Context) error { return s.filterRow(c, next) })
+	}, buffer)
+}
+
+// saveStored makes stored part of the current row, so that it survives joins and buffers.
+func (s *tableScan) saveStored(c *eval.Context, stored table.Stored) {
+	if s.stored != nil {
+		c.Row[s.stored.base], c.Row[s.stored.base+1] = value.NewBytea(stored.Key), value.NewBytea(stored.Row)
+	}
+}
+
+// restoreStored is the inverse of saveStored.
+func restoreStored(c *eval.Context, stored *relation) table.Stored {
+	return table.Stored{Key: c.Row[stored.base].Bytes(), Row: c.Row[stored.base+1].Bytes()}
+}
+
+// evaluatePoint evaluates the equalities of a point lookup into values, and splits them.
+func (s *tableScan) evaluatePoint(c *eval.Context, values []value.Value) (home value.Value, elements []value.Value, err error) {
+	for i := range s.equalities {
+		if values[i], err = s.equalities[i].operands[0](c); err != nil {
+			return value.Null, nil, err
+		}
+	}
+	home, elements = s.splitHome(values)
+	return home, elements, nil
+}
+
+func (s *tableScan) splitHome(values []value.Value) (home value.Value, elements []value.Value) {
+	if s.hasHome {
+		return values[0], values[1:]
+	}
+	return value.Null, values
+}
+
+// getRow performs a point lookup. It returns no row if the row is absent or fails the residual filter.
+func (s *tableScan) getRow(c *eval.Context) (stored table.Stored, err error) {
+	values := c.PushValues(len(s.equalities))
+	home, elements, err := s.evaluatePoint(c, values)
+	if err == nil {
+		store := s.selectStore(c)
+		stored, err = s.reader.Get(c, home, elements, s.flags, s.relation.getValues(c))
+		c.Store = store
+	}
+	c.PopValues(values)
+	if err != nil || !stored.Exists() {
+		return table.Stored{}, err
+	}
+	if isAccepted, err := s.residual.accepts(c); !isAccepted {
+		return table.Stored{}, err
+	}
+	return stored, nil
+}
+
+// selectStore switches c to the statement's snapshot if s needs it, and returns the Store to restore.
+func (s *tableScan) selectStore(c *eval.Context) kv.Store {
+	store := c.Store
+	if s.usesSnapshot {
+		c.Store = snapshotReader{getState(c).snapshot}
+	}
+	return store
+}
+
+// scanRows reads a range for each combination of the values of the equalities, in key order. If the
+// scan uses the snapshot, it leaves the residual filter to its consumer.
+func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
+	keys := &table.Range{HasHome: s.hasHome}
+	if keys.Lower, err = s.lower.evaluate(c); err != nil {
+		return err
+	}
+	if keys.Upper, err = s.upper.evaluate(c); err != nil {
+		return err
+	}
+	lists := make([][]value.Value, len(s.equalities))
+	values := make([]value.Value, len(s.equalities))
+	for i := range lists {
+		if lists[i], err = s.equalities[i].evaluate(c, values[i:i:i+1], s.flags&kv.Reverse != 0); err != nil {
+			return err
+		}
+	}
+	// The consumer's error bypasses the Store, which then records only the visited part of the range.
+	var consumerErr error
+	visit := func(stored table.Stored) (bool, error) {
+		if s.saveStored(c, stored); s.usesSnapshot {
+			consumerErr = next(c)
+		} else {
+			consumerErr = s.filterRow(c, next)
+		}
+		return consumerErr == nil, nil
+	}
+	store := s.selectStore(c)
+	defer func() { c.Store = store }()
+	return visitCombinations(lists, values, 0, func() error {
+		keys.Home, keys.Prefix = s.splitHome(values)
+		if err := c.ChargeStep(); err != nil {
+			return err
+		}
+		if err := s.reader.Scan(c, keys, s.flags, s.relation.getValues(c), visit); err != nil {
+			return err
+		}
+		return consumerErr
+	})
+}
+
+func (s *tableScan) filterRow(c *eval.Context, next consumer) error {
+	if isAccepted, err := s.residual.accepts(c); !isAccepted {
+		return err
+	}
+	return next(c)
+}
+
+// visitCombinations sets values[i] to each element of lists[i] for all i from index, and calls visit.
+func visitCombinations(lists [][]value.Value, values []value.Value, index int, visit func() error) error {
+	if index == len(lists) {
+		return visit()
+	}
+	for _, values[index] = range lists[index] {
+		if err := visitCombinations(lists, values, index+1, visit); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (k *keyBound) evaluate(c *eval.Context) (table.Bound, error) {
+	if k.operand == nil {
+		return table.Bound{}, nil
+	}
+	v, err := k.operand(c)
+	return table.Bound{Value: v, IsSet: !k.isOptional || !v.IsNull(), IsInclusive: k.isInclusive}, err
+}
+
+// evaluate appends the distinct values to list, in key order or its reverse.
+func (k *keyValues) evaluate(c *eval.Context, list []value.Value, isReverse bool) ([]value.Value, error) {
+	if k.source != nil {
+		var err error
+		if list, err = k.collectRows(c); err != nil {
+			return nil, err
+		}
+	} else {
+		list = slices.Grow(list, len(k.operands))[:len(k.operands)]
+		if err := evaluateAll(c, k.operands, list); err != nil {
+			return nil, err
+		}
+	}
+	if len(list) > 1 {
+		slices.SortFunc(list, value.Compare)
+		list = slices.CompactFunc(list, func(x, y value.Value) bool { return value.Compare(x, y) == 0 })
+		if isReverse {
+			slices.Reverse(list)
+		}
+	}
+	return list, nil
+}
+
+func (k *keyValues) collectRows(c *eval.Context) (list []value.Value, err error) {
+	err = k.source.run(c, func(c *eval.Context) error {
+		v, err := k.operands[0](c)
+		list = append(list, v)
+		return err
+	})
+	return list, err
+}

@@ -1,0 +1,119 @@
+// Package plan compiles SELECT, INSERT, UPDATE, DELETE and expressions into immutable, goroutine-safe
+// plans of Go closures.
+//
+// Compilation has two passes. Binding resolves names, assigns types and applies the personal type
+// check. Building picks access paths and join orders, and generates the closures. Both depend only on
+// the statement and the catalog, never on data, so every replica builds the same plan.
+//
+// A running statement keeps the current row of each of its relations in one array of registers,
+// eval.Frame.Row. An operator sets its registers and calls the next operator, and a correlated
+// subquery reads the registers of the query around it.
+package plan
+
+import (
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// Scope is what a statement can refer to besides its own relations. Only Catalog is required. One
+// compilation may call a hook several times with the same arguments.
+type Scope struct {
+	Catalog *catalog.Catalog
+	// Parameters holds the types of a client statement's parameters; $n is in slot n-1. Compilation
+	// updates it in place: an Unknown type is inferred, or becomes Text, and IsPersonal is set on each
+	// parameter that flows into or meets a personal value. The slot of such a parameter must hold a
+	// reference (eval.Oracle.Bind).
+	Parameters []value.Type
+	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are
+	// public, so one that meets a personal value is refused.
+	IsDefinition bool
+	// ResolveVariable returns the variable that a dotted name such as [v], [record, field] or
+	// [label, v] refers to, or nil. If Parameters is nil, it receives $n as the name ["$n"].
+	ResolveVariable func(names []string) (*Variable, error)
+	// ResolveRoutine returns the function that call refers to, or nil if there is none. It sees every
+	// function that is not built in. Of schema domicile, only disclose, ref and resolve are built in.
+	ResolveRoutine func(call RoutineCall) (*Routine, error)
+	// ResolveView returns a system view as a Routine without parameters, or nil. It sees the names
+	// in FROM that are not tables.
+	ResolveView func(schema, name string) (*Routine, error)
+}
+
+// Variable is a PL/pgSQL variable or record field, in an element of eval.Frame.Slots.
+type Variable struct {
+	Name string
+	Slot int
+	Type value.Type
+	// Fields is set instead of Slot if Type is Record.
+	Fields []Variable
+}
+
+// Column is a result column, or the target of an assignment.
+type Column struct {
+	Name string
+	Type value.Type
+}
+
+// RoutineCall is a call of a function that is not built in.
+type RoutineCall struct {
+	// Schema is "" for an unqualified name.
+	Schema, Name string
+	// Arguments has the type of each argument, and its name if the call uses named notation.
+	Arguments []Column
+}
+
+// Routine is a resolved RoutineCall. Its functions must not retain arguments. They may change the
+// Context's Frame, which the plan restores.
+type Routine struct {
+	// Parameters is parallel to RoutineCall.Arguments. The plan converts each argument to its
+	// parameter's type, and applies the personal type check.
+	Parameters []Column
+	// Result is the type of Call's result.
+	Result value.Type
+	// Columns describes the rows of Rows.
+	Columns    []Column
+	ReturnsSet bool
+	Effects    Effects
+	// Call evaluates a call in an expression. If it is nil, the plan uses Rows: a row of several
+	// columns becomes a record.
+	Call func(c *eval.Context, arguments []value.Value) (value.Value, error)
+	// Rows evaluates a call in FROM. If it is nil, the plan uses Call as one row of one column.
+	Rows func(c *eval.Context, arguments []value.Value) ([][]value.Value, error)
+}
+
+// Effects is what a statement may do, in the routines that it calls too.
+type Effects struct {
+	WritesHomed  bool
+	WritesGlobal bool
+	// UsesPersonal means that a personal value, and not only its nullness, may be needed.
+	UsesPersonal bool
+	// Discloses means a call of domicile.disclose, and Branches a condition on a personal value.
+	Discloses bool
+	Branches  bool
+	Erases    bool
+	// ResolvesPersonal means sorting, grouping or aggregating on personal values, which fails with
+	// 0A000 unless the mode is eval.ReadOnly.
+	ResolvesPersonal bool
+}
+
+// Merge adds other to e.
+func (e *Effects) Merge(other Effects) {
+	e.WritesHomed = e.WritesHomed || other.WritesHomed
+	e.WritesGlobal = e.WritesGlobal || other.WritesGlobal
+	e.UsesPersonal = e.UsesPersonal || other.UsesPersonal
+	e.Discloses = e.Discloses || other.Discloses
+	e.Branches = e.Branches || other.Branches
+	e.Erases = e.Erases || other.Erases
+	e.ResolvesPersonal = e.ResolvesPersonal || other.ResolvesPersonal
+}
+
+// HasWrites reports whether any row may be written.
+func (e Effects) HasWrites() bool { return e.WritesHomed || e.WritesGlobal || e.Erases }
+
+// Summary is what compilation learned about a statement or an expression.
+type Summary struct {
+	Effects
+	// Tables lists the definitions that the compiled code depends on, in order of first use. The
+	// caller tracks the routines that its hooks returned.
+	Tables []*catalog.Table
+}

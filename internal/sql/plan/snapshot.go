@@ -1,0 +1,105 @@
+package plan
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/tidwall/btree"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// snapshot is a kv.Store that remembers what each write replaced, so that a statement can read the
+// state at its start while it, or a routine that it calls, writes. Most statements finish reading
+// before they write, and use none.
+type snapshot struct {
+	kv.Store
+	// relations lists the tables and indexes that the statement reads. Writes to others pass through,
+	// so a bounded add on them does not become a read.
+	relations []txn.RelationID
+	flags     kv.Flags
+	// originals maps each written key to its row at the start, which is nil if it was absent.
+	originals btree.Map[string, row.Row]
+}
+
+func (s *snapshot) saveOriginal(key txn.Key) error {
+	if !slices.Contains(s.relations, key.Relation()) {
+		return nil
+	}
+	if _, isSaved := s.originals.Get(string(key)); isSaved {
+		return nil
+	}
+	original, err := s.Store.Get(key, s.flags|kv.ForWrite)
+	if err == nil {
+		s.originals.Set(string(key), original)
+	}
+	return err
+}
+
+// Put implements kv.Store.
+func (s *snapshot) Put(key txn.Key, value row.Row) error {
+	if err := s.saveOriginal(key); err != nil {
+		return err
+	}
+	return s.Store.Put(key, value)
+}
+
+// Add implements kv.Store.
+func (s *snapshot) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
+	if err := s.saveOriginal(key); err != nil {
+		return err
+	}
+	return s.Store.Add(key, deltas, decide)
+}
+
+// snapshotReader is a kv.Store whose reads return the rows at the start of a snapshot.
+type snapshotReader struct{ *snapshot }
+
+// Get implements kv.Store.
+func (r snapshotReader) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if original, isWritten := r.originals.Get(string(key)); isWritten {
+		return original, nil
+	}
+	return r.Store.Get(key, flags)
+}
+
+// Scan implements kv.Store. It merges the originals of the written keys into the rows of the Store.
+func (r snapshotReader) Scan(span txn.Span, flags kv.Flags, visit func(txn.Key, row.Row) (bool, error)) error {
+	var written []txn.Key
+	r.originals.Ascend(string(span.Start), func(key string, _ row.Row) bool {
+		if key >= string(span.End) {
+			return false
+		}
+		written = append(written, txn.Key(key))
+		return true
+	})
+	direction := 1
+	if flags&kv.Reverse != 0 {
+		direction = -1
+		slices.Reverse(written)
+	}
+	continues := true
+	// visitWritten visits the originals up to and including limit, or all of them if limit is nil.
+	visitWritten := func(limit txn.Key) (err error) {
+		for continues && err == nil && len(written) > 0 && (limit == nil || direction*bytes.Compare(written[0], limit) <= 0) {
+			if original, _ := r.originals.Get(string(written[0])); original != nil {
+				continues, err = visit(written[0], original)
+			}
+			written = written[1:]
+		}
+		return err
+	}
+	err := r.Store.Scan(span, flags, func(key txn.Key, current row.Row) (bool, error) {
+		err := visitWritten(key)
+		if _, isWritten := r.originals.Get(string(key)); continues && err == nil && !isWritten {
+			continues, err = visit(key, current)
+		}
+		return continues, err
+	})
+	if err != nil {
+		return err
+	}
+	return visitWritten(nil)
+}

@@ -1,0 +1,106 @@
+package plan
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// commonTable is one query of a WITH clause.
+type commonTable struct {
+	name           string
+	columnNames    []string
+	query          *query
+	referenceCount int
+	source         *operator
+	// cacheIndex holds the rows if isCached.
+	cacheIndex int
+	isCached   bool
+}
+
+// bindWith adds the queries of clause, which may be nil, to the current namespace.
+func (b *compiler) bindWith(clause *pg_query.WithClause) []*commonTable {
+	if clause.GetRecursive() {
+		abortUnsupported("WITH RECURSIVE")
+	}
+	for _, node := range clause.GetCtes() {
+		definition := node.GetCommonTableExpr()
+		if definition.Ctequery.GetSelectStmt() == nil {
+			abortUnsupported("a data-modifying statement in WITH")
+		}
+		common := &commonTable{name: definition.Ctename, columnNames: listStrings(definition.Aliascolnames)}
+		if slices.ContainsFunc(b.names.commonTables, func(other *commonTable) bool { return other.name == common.name }) {
+			abort(sqlerr.DuplicateAlias, `WITH query name "%s" specified more than once`, common.name)
+		}
+		if common.query = b.bindQuery(definition.Ctequery.GetSelectStmt()); len(common.columnNames) > common.query.columnCount {
+			abort(sqlerr.InvalidColumnReference, `WITH query "%s" has %d columns available but %d columns specified`,
+				common.name, common.query.columnCount, len(common.columnNames))
+		}
+		b.names.commonTables = append(b.names.commonTables, common)
+	}
+	return b.names.commonTables
+}
+
+func (b *compiler) findCommonTable(name *pg_query.RangeVar) *commonTable {
+	for names := b.names; names != nil && name.Schemaname == ""; names = names.parent {
+		for _, common := range names.commonTables {
+			if common.name == name.Relname {
+				return common
+			}
+		}
+	}
+	return nil
+}
+
+func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
+	common.referenceCount++
+	b.commonTableUseCount++
+	// A query that reads a correlated common table is correlated too.
+	b.uses = append(b.uses, common.query.outer...)
+	r, exprs := b.newDerivedRelation(common.query)
+	r.name = common.name
+	for i, name := range common.columnNames {
+		r.columns[i].Name = name
+	}
+	return &fromItem{relation: r, build: func() *operator {
+		source := b.buildCommonTable(common)
+		scan := newOperator("CTE Scan on "+common.name, source.run)
+		return buildProjection(scan, b.generateProjection(r, exprs))
+	}}
+}
+
+// buildCommonTable streams a query that has one reader and no volatile call, and caches any other.
+func (b *compiler) buildCommonTable(common *commonTable) *operator {
+	if common.source == nil {
+		common.source = b.buildQuery(common.query)
+		if common.isCached = common.referenceCount > 1 || common.query.isVolatile; common.isCached {
+			common.cacheIndex = b.newCacheIndex()
+			common.source = buildCache(common.source, common.query.outputs.listRegisters(), common.cacheIndex)
+		}
+		b.subplans = append(b.subplans, newOperator("CTE "+common.name, nil, common.source))
+	}
+	return common.source
+}
+
+// buildCacheReset makes each run of input evaluate its correlated common tables anew. All their
+// readers have been built.
+func buildCacheReset(input *operator, commonTables []*commonTable) *operator {
+	var cacheIndexes []int
+	for _, common := range commonTables {
+		if common.isCached && len(common.query.outer) > 0 {
+			cacheIndexes = append(cacheIndexes, common.cacheIndex)
+		}
+	}
+	if len(cacheIndexes) == 0 {
+		return input
+	}
+	return newOperator("", func(c *eval.Context, next consumer) error {
+		for _, cacheIndex := range cacheIndexes {
+			getCache(c, cacheIndex).clear(c)
+		}
+		return input.run(c, next)
+	}, input)
+}
