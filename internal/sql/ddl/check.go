@@ -1,0 +1,59 @@
+package ddl
+
+import (
+	"cmp"
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// addChecks adds the CHECK constraints, and validates them and the defaults.
+func (b *tableBuilder) addChecks() error {
+	t := b.table
+	var usedColumns []string
+	for _, definition := range b.constraints[pg_query.ConstrType_CONSTR_CHECK] {
+		columns := b.listUsedColumns(definition.RawExpr)
+		usedColumns = append(usedColumns, columns...)
+		if len(columns) != 1 {
+			columns = nil
+		}
+		name, err := b.chooseConstraintName(definition.Conname, columns, "check")
+		if err != nil {
+			return err
+		}
+		t.Checks = append(t.Checks, catalog.Check{Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '(')})
+	}
+	slices.SortFunc(t.Checks, func(x, y catalog.Check) int { return cmp.Compare(x.Name, y.Name) })
+	if err := plan.ValidateTable(b.Catalog, t); err != nil {
+		return err
+	}
+	for _, name := range usedColumns {
+		if t.Columns[t.FindColumn(name)].Type.IsPersonal {
+			return sqlerr.NewUnsupported(`a CHECK constraint on the personal column "%s"`, name).
+				WithDetail("It could block an erasure, and updates of the row from other regions.")
+		}
+	}
+	return nil
+}
+
+// listUsedColumns returns the distinct columns that expression refers to, in table order.
+func (b *tableBuilder) listUsedColumns(expression *pg_query.Node) []string {
+	var ordinals []int
+	parser.Walk(expression, func(message proto.Message) bool {
+		if reference, isColumn := message.(*pg_query.ColumnRef); isColumn {
+			names := getStrings(reference.Fields)
+			if ordinal := b.table.FindColumn(names[len(names)-1]); ordinal >= 0 {
+				ordinals = append(ordinals, ordinal)
+			}
+		}
+		return true
+	})
+	slices.Sort(ordinals)
+	return b.table.GetColumnNames(slices.Compact(ordinals))
+}

@@ -1,0 +1,303 @@
+package ddl
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// maxColumnCount is PostgreSQL's limit.
+const maxColumnCount = 1600
+
+// tableBuilder turns one CREATE TABLE into a definition.
+type tableBuilder struct {
+	*execution
+	table  *catalog.Table
+	tokens []parser.Token
+	// constraints holds the column and table constraints, by type, in the order of the statement.
+	constraints map[pg_query.ConstrType][]constraint
+}
+
+// constraint is a table constraint, or a column constraint in the same form.
+type constraint struct {
+	*pg_query.Constraint
+	columns []string
+}
+
+func (e *execution) createTable(statement *pg_query.CreateStmt) error {
+	relation := statement.Relation
+	if relation.Catalogname != "" {
+		return newDatabaseNameError()
+	}
+	err := refuseClauses(
+		clause{relation.Relpersistence == "t", "a temporary table"},
+		clause{relation.Relpersistence == "u", "an unlogged table"},
+		clause{statement.Partspec != nil || statement.Partbound != nil, "table partitioning"},
+		clause{len(statement.InhRelations) > 0, "table inheritance"},
+		clause{statement.OfTypename != nil, "a typed table"},
+		clause{len(statement.Options) > 0, "a storage parameter"},
+		clause{statement.Oncommit != pg_query.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT"},
+		clause{statement.Tablespacename != "", "TABLESPACE"},
+		clause{statement.AccessMethod != "", "a table access method"},
+	)
+	if err != nil {
+		return err
+	}
+	schema, err := resolveSchema(relation.Schemaname)
+	if err != nil {
+		return err
+	}
+	if e.Catalog.FindRelationOwner(schema, relation.Relname) != nil {
+		return e.reportDuplicate(relation.Relname, statement.IfNotExists)
+	}
+	b := &tableBuilder{
+		execution:   e,
+		table:       &catalog.Table{ID: e.change.AllocateID(), Schema: schema, Name: relation.Relname},
+		constraints: map[pg_query.ConstrType][]constraint{},
+	}
+	if b.tokens, err = parser.ScanTokens(e.Text); err != nil {
+		return err
+	}
+	for _, element := range statement.TableElts {
+		if err := b.addElement(element); err != nil {
+			return err
+		}
+	}
+	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addUniqueConstraints, b.addForeignKeys, b.assignSubject} {
+		if err := step(); err != nil {
+			return err
+		}
+	}
+	e.change.PutTable(b.table)
+	return nil
+}
+
+func (b *tableBuilder) addElement(element *pg_query.Node) error {
+	if definition := element.GetColumnDef(); definition != nil {
+		return b.addColumn(definition)
+	}
+	definition := element.GetConstraint()
+	if definition == nil {
+		return sqlerr.NewUnsupported("CREATE TABLE with LIKE")
+	}
+	return b.queueConstraint(definition, getStrings(slices.Concat(definition.Keys, definition.FkAttrs)))
+}
+
+func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
+	t := b.table
+	if t.FindColumn(definition.Colname) >= 0 {
+		return sqlerr.New(sqlerr.DuplicateColumn, `column "%s" specified more than once`, definition.Colname)
+	}
+	if len(t.Columns) == maxColumnCount {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "tables can have at most %d columns", maxColumnCount)
+	}
+	err := refuseClauses(
+		clause{definition.CollClause != nil, "COLLATE in a column definition"},
+		clause{definition.Compression != "", "COMPRESSION"},
+		clause{definition.StorageName != "", "STORAGE"},
+		clause{len(definition.Fdwoptions) > 0, "OPTIONS in a column definition"},
+	)
+	if err != nil {
+		return err
+	}
+	column := catalog.Column{Name: definition.Colname, Field: t.FieldCount}
+	if column.Type, err = value.LookupTypeName(definition.TypeName); err != nil {
+		return err
+	}
+	switch kind := column.Type.Kind; {
+	case definition.TypeName.Setof:
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" cannot be declared SETOF`, column.Name)
+	case kind == value.Unknown || kind == value.Void || kind == value.Record:
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" has pseudo-type %s`, column.Name, column.Type)
+	case column.Type.IsPersonal && t.Schema == catalog.GlobalSchema:
+		return sqlerr.New(sqlerr.InsufficientPrivilege, `global table "%s" cannot have the personal column "%s"`, t.Name, column.Name).
+			WithDetail("Every region stores a global table.")
+	}
+	if err := b.applyColumnConstraints(&column, definition.Constraints); err != nil {
+		return err
+	}
+	t.Columns = append(t.Columns, column)
+	t.FieldCount++
+	return nil
+}
+
+func (b *tableBuilder) applyColumnConstraints(column *catalog.Column, nodes []*pg_query.Node) error {
+	isNullable := false
+	for i, node := range nodes {
+		switch definition := node.GetConstraint(); definition.Contype {
+		case pg_query.ConstrType_CONSTR_NULL:
+			isNullable = true
+		case pg_query.ConstrType_CONSTR_NOTNULL:
+			column.IsNotNull = true
+		case pg_query.ConstrType_CONSTR_DEFAULT:
+			if column.Default != "" {
+				return sqlerr.New(sqlerr.SyntaxError, `multiple default values specified for column "%s" of table "%s"`, column.Name, b.table.Name)
+			}
+			end := int32(len(b.Text))
+			if i+1 < len(nodes) {
+				end = nodes[i+1].GetConstraint().Location
+			}
+			column.Default = b.extractExpression(definition.Location, end, pg_query.Token_DEFAULT)
+		default:
+			if err := b.queueConstraint(definition, []string{column.Name}); err != nil {
+				return err
+			}
+		}
+	}
+	if isNullable && column.IsNotNull {
+		return sqlerr.New(sqlerr.SyntaxError, `conflicting NULL/NOT NULL declarations for column "%s" of table "%s"`, column.Name, b.table.Name)
+	}
+	return nil
+}
+
+// queueConstraint keeps a constraint until all columns are known.
+func (b *tableBuilder) queueConstraint(definition *pg_query.Constraint, columns []string) error {
+	kind := definition.Contype
+	b.constraints[kind] = append(b.constraints[kind], constraint{definition, columns})
+	return refuseClauses(
+		clause{kind == pg_query.ConstrType_CONSTR_IDENTITY, "an identity column"},
+		clause{kind == pg_query.ConstrType_CONSTR_GENERATED, "a generated column"},
+		clause{kind == pg_query.ConstrType_CONSTR_EXCLUSION, "an exclusion constraint"},
+		clause{kind == pg_query.ConstrType_CONSTR_ATTR_DEFERRABLE || kind == pg_query.ConstrType_CONSTR_ATTR_DEFERRED ||
+			definition.Deferrable || definition.Initdeferred, "a deferrable constraint"},
+		clause{definition.NullsNotDistinct, "NULLS NOT DISTINCT"},
+		clause{len(definition.Including) > 0, "INCLUDE"},
+		clause{len(definition.Options) > 0, "a storage parameter"},
+		clause{definition.Indexname != "" || definition.Indexspace != "", "USING INDEX"},
+	)
+}
+
+// extractExpression returns the text after the first token of kind opener at or after offset start.
+// The text ends at offset end, or at a comma or closing parenthesis outside all brackets. Copying the
+// text, unlike deparsing the tree, cannot change its meaning.
+func (b *tableBuilder) extractExpression(start, end int32, opener pg_query.Token) string {
+	first := 1 + slices.IndexFunc(b.tokens, func(token parser.Token) bool { return token.Start >= start && token.Kind == opener })
+	last, depth := first, 0
+	for i := first; i < len(b.tokens) && b.tokens[i].Start < end; i++ {
+		kind := b.tokens[i].Kind
+		if depth == 0 && (kind == ',' || kind == ')') {
+			break
+		}
+		switch kind {
+		case '(', '[':
+			depth++
+		case ')', ']':
+			depth--
+		}
+		last = i
+	}
+	return b.Text[b.tokens[first].Start:b.tokens[last].End]
+}
+
+// resolveKeyColumns returns the ordinals of a PRIMARY KEY or UNIQUE constraint.
+func (b *tableBuilder) resolveKeyColumns(names []string, constraintNoun string) ([]int, error) {
+	var ordinals []int
+	for _, name := range names {
+		ordinal := b.table.FindColumn(name)
+		if ordinal < 0 {
+			return nil, sqlerr.New(sqlerr.UndefinedColumn, `column "%s" named in key does not exist`, name)
+		}
+		if slices.Contains(ordinals, ordinal) {
+			return nil, sqlerr.New(sqlerr.DuplicateColumn, `column "%s" appears twice in %s constraint`, name, constraintNoun)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	return ordinals, nil
+}
+
+func (b *tableBuilder) addPrimaryKey() error {
+	t, keys := b.table, b.constraints[pg_query.ConstrType_CONSTR_PRIMARY]
+	if len(keys) == 0 {
+		return sqlerr.NewUnsupported("a table without a primary key")
+	}
+	if len(keys) > 1 {
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, t.Name)
+	}
+	var err error
+	if t.PrimaryKey, err = b.resolveKeyColumns(keys[0].columns, "primary key"); err != nil {
+		return err
+	}
+	for _, ordinal := range t.PrimaryKey {
+		if t.Columns[ordinal].Type.IsPersonal {
+			return newPersonalKeyError(t.Columns[ordinal].Name, "a primary key")
+		}
+		t.Columns[ordinal].IsNotNull = true
+	}
+	if err := checkIndexable(t, t.PrimaryKey); err != nil {
+		return err
+	}
+	switch position := slices.IndexFunc(t.PrimaryKey, func(ordinal int) bool { return t.Columns[ordinal].Type.Kind == value.Region }); {
+	case t.Schema == catalog.GlobalSchema:
+		t.Kind, t.Home = catalog.Global, txn.Global
+	case position == 0:
+		t.Kind = catalog.HomedByColumn
+	case position < 0:
+		t.Kind, t.Home = catalog.HomedInRegion, b.ctx.Home
+	default:
+		return sqlerr.New(sqlerr.InvalidTableDefinition, `region column "%s" must be first in the primary key`, t.Columns[t.PrimaryKey[position]].Name)
+	}
+	t.PrimaryKeyName, err = b.chooseIndexName(keys[0].Conname, nil, "pkey")
+	return err
+}
+
+func (b *tableBuilder) addUniqueConstraints() error {
+	t := b.table
+	for _, unique := range b.constraints[pg_query.ConstrType_CONSTR_UNIQUE] {
+		ordinals, err := b.resolveKeyColumns(unique.columns, "unique")
+		if err != nil {
+			return err
+		}
+		isRedundant := slices.Equal(ordinals, t.PrimaryKey) ||
+			slices.ContainsFunc(t.Indexes, func(index *catalog.Index) bool { return slices.Equal(ordinals, index.Columns) })
+		if isRedundant && unique.Conname == "" {
+			continue
+		}
+		index := &catalog.Index{Columns: ordinals, IsUnique: true, IsConstraint: true}
+		if index.Name, err = b.chooseIndexName(unique.Conname, unique.columns, "key"); err != nil {
+			return err
+		}
+		if err := b.addIndex(t, index); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// chooseIndexName returns the name of a constraint that has an index. given may be "".
+func (b *tableBuilder) chooseIndexName(given string, columns []string, label string) (string, error) {
+	isUsed := func(name string) bool {
+		return name == b.table.Name || b.hasConstraint(name) || b.Catalog.FindRelationOwner(b.table.Schema, name) != nil
+	}
+	if given == "" {
+		return chooseName(b.table.Name, columns, label, isUsed), nil
+	}
+	if isUsed(given) {
+		return "", b.reportDuplicate(given, false)
+	}
+	return given, nil
+}
+
+// chooseConstraintName returns the name of a CHECK or FOREIGN KEY constraint. given may be "".
+func (b *tableBuilder) chooseConstraintName(given string, columns []string, label string) (string, error) {
+	if given == "" {
+		return chooseName(b.table.Name, columns, label, b.hasConstraint), nil
+	}
+	if b.hasConstraint(given) {
+		return "", sqlerr.New(sqlerr.DuplicateObject, `constraint "%s" for relation "%s" already exists`, given, b.table.Name)
+	}
+	return given, nil
+}
+
+func (b *tableBuilder) hasConstraint(name string) bool {
+	t := b.table
+	return name == t.PrimaryKeyName ||
+		slices.ContainsFunc(t.Indexes, func(index *catalog.Index) bool { return index.Name == name }) ||
+		slices.ContainsFunc(t.Checks, func(check catalog.Check) bool { return check.Name == name }) ||
+		slices.ContainsFunc(t.ForeignKeys, func(key catalog.ForeignKey) bool { return key.Name == name })
+}

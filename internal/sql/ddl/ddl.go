@@ -1,0 +1,190 @@
+// Package ddl executes the statements that change the catalog. It runs inside a global transaction on
+// every node, so it is deterministic and touches no homed row. After an error the caller must abort
+// the transaction.
+package ddl
+
+import (
+	"cmp"
+	"strings"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Request is one DDL statement.
+type Request struct {
+	// Text is the canonical text of the statement. The catalog stores parts of it.
+	Text string
+	// Catalog is the current catalog, and Committed the one that the transaction started with.
+	Catalog, Committed *catalog.Catalog
+	// ValidateRoutine compiles a new routine against a catalog that holds it, and may refuse it.
+	ValidateRoutine func(*catalog.Catalog, *catalog.Routine) error
+}
+
+// Result is the outcome of a statement. Its notices are in the Context.
+type Result struct {
+	Catalog *catalog.Catalog
+	Tag     string
+	// PendingIndexes lists the indexes that the statement left building. After the commit, the
+	// gateway runs table.BackfillIndex in each of their homes, and then FinishIndex.
+	PendingIndexes []PendingIndex
+}
+
+// PendingIndex is an index that awaits its backfill.
+type PendingIndex struct {
+	ID    txn.RelationID
+	Homes []txn.Home
+}
+
+// execution is the state of one statement.
+type execution struct {
+	Request
+	ctx    *eval.Context
+	change *catalog.Change
+	result Result
+}
+
+// Execute runs a statement on ctx.Store. ctx.Home is the region that a table without a home column
+// is created in.
+func Execute(ctx *eval.Context, request Request) (*Result, error) {
+	node, err := parser.ParseTree(request.Text)
+	if err != nil {
+		return nil, err
+	}
+	e := &execution{Request: request, ctx: ctx, change: request.Catalog.NewChange()}
+	switch statement := node.Node.(type) {
+	case *pg_query.Node_CreateStmt:
+		e.result.Tag, err = "CREATE TABLE", e.createTable(statement.CreateStmt)
+	case *pg_query.Node_IndexStmt:
+		e.result.Tag, err = "CREATE INDEX", e.createIndex(statement.IndexStmt)
+	case *pg_query.Node_CreateFunctionStmt:
+		e.result.Tag = "CREATE " + strings.ToUpper(getRoutineNoun(statement.CreateFunctionStmt.IsProcedure))
+		err = e.createRoutine(statement.CreateFunctionStmt)
+	case *pg_query.Node_DropStmt:
+		e.result.Tag, err = "DROP "+formatObjectType(statement.DropStmt.RemoveType), e.dropObjects(statement.DropStmt)
+	default:
+		err = sqlerr.NewUnsupported("%s", describeStatement(request.Text))
+	}
+	if err == nil {
+		err = e.saveChange()
+	}
+	if err != nil {
+		return nil, err
+	}
+	e.result.Catalog = e.Catalog
+	return &e.result, nil
+}
+
+// saveChange makes the edits so far part of e.Catalog.
+func (e *execution) saveChange() error {
+	next, err := e.change.Save(e.ctx.Store)
+	if err != nil {
+		return err
+	}
+	e.Catalog, e.change = next, next.NewChange()
+	return nil
+}
+
+func (e *execution) addNotice(format string, arguments ...any) {
+	e.ctx.AddNotice(sqlerr.New(sqlerr.SuccessfulCompletion, format, arguments...))
+}
+
+// reportDuplicate returns PostgreSQL's error for a relation name in use, or notes it for IF NOT EXISTS.
+func (e *execution) reportDuplicate(name string, ifNotExists bool) error {
+	err := sqlerr.New(sqlerr.DuplicateTable, `relation "%s" already exists`, name)
+	if !ifNotExists {
+		return err
+	}
+	err.Message += ", skipping"
+	e.ctx.AddNotice(err)
+	return nil
+}
+
+// describeStatement returns the keywords that name the statement in text, such as "CREATE VIEW".
+func describeStatement(text string) string {
+	words := strings.Fields(strings.ToUpper(text))
+	length := 1
+	if words[0] == "CREATE" || words[0] == "ALTER" || words[0] == "DROP" {
+		for length < len(words) && isStatementModifier(words[length]) {
+			length++
+		}
+		length = min(length+1, len(words))
+	}
+	description := strings.Join(words[:length], " ")
+	if description == "CREATE TABLE" {
+		return "CREATE TABLE AS"
+	}
+	return description
+}
+
+func isStatementModifier(word string) bool {
+	switch word {
+	case "OR", "REPLACE", "MATERIALIZED", "TEMP", "TEMPORARY", "UNLOGGED", "FOREIGN", "DEFAULT":
+		return true
+	}
+	return false
+}
+
+func formatObjectType(objectType pg_query.ObjectType) string {
+	return strings.ReplaceAll(strings.TrimPrefix(objectType.String(), "OBJECT_"), "_", " ")
+}
+
+// clause is a feature that a statement may use.
+type clause struct {
+	isPresent bool
+	name      string
+}
+
+// refuseClauses returns 0A000 for the first clause that is present.
+func refuseClauses(clauses ...clause) error {
+	for _, c := range clauses {
+		if c.isPresent {
+			return sqlerr.NewUnsupported("%s", c.name)
+		}
+	}
+	return nil
+}
+
+// resolveSchema returns the schema in which an object is created.
+func resolveSchema(name string) (string, error) {
+	switch name {
+	case "", catalog.PublicSchema, catalog.GlobalSchema:
+		return cmp.Or(name, catalog.PublicSchema), nil
+	case "domicile", "personal", "pg_catalog", "information_schema":
+		return "", sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for schema %s", name)
+	}
+	return "", sqlerr.New(sqlerr.InvalidSchemaName, `schema "%s" does not exist`, name)
+}
+
+func getStrings(nodes []*pg_query.Node) []string {
+	texts := make([]string, len(nodes))
+	for i, node := range nodes {
+		texts[i] = node.GetString_().GetSval()
+	}
+	return texts
+}
+
+// splitName returns the parts of a possibly qualified name. schema is "" if it has none.
+func splitName(nodes []*pg_query.Node) (schema, name string, err error) {
+	switch names := getStrings(nodes); len(names) {
+	case 1:
+		return "", names[0], nil
+	case 2:
+		return names[0], names[1], nil
+	}
+	return "", "", newDatabaseNameError()
+}
+
+func newDatabaseNameError() error { return sqlerr.NewUnsupported("a name qualified by a database") }
+
+func (e *execution) resolveTable(relation *pg_query.RangeVar) (*catalog.Table, error) {
+	if relation.Catalogname != "" {
+		return nil, newDatabaseNameError()
+	}
+	return e.Catalog.ResolveTable(relation.Schemaname, relation.Relname)
+}

@@ -1,0 +1,143 @@
+package ddl
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// The parser's codes for referential actions and match types.
+const (
+	noActionCode  = "a"
+	restrictCode  = "r"
+	cascadeCode   = "c"
+	matchFullCode = "f"
+)
+
+var deleteActions = map[string]catalog.DeleteAction{noActionCode: catalog.NoAction, restrictCode: catalog.Restrict, cascadeCode: catalog.Cascade}
+
+func (b *tableBuilder) addForeignKeys() error {
+	for _, definition := range b.constraints[pg_query.ConstrType_CONSTR_FOREIGN] {
+		if err := b.addForeignKey(definition); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (b *tableBuilder) addForeignKey(definition constraint) error {
+	t := b.table
+	parent, err := b.resolveParent(definition.Pktable)
+	if err != nil {
+		return err
+	}
+	onDelete, isSupported := deleteActions[definition.FkDelAction]
+	err = refuseClauses(
+		clause{parent.Kind == catalog.Global, "a foreign key to a global table"},
+		clause{t.Kind == catalog.Global, "a foreign key from a global table"},
+		clause{!isSupported, "ON DELETE SET NULL or SET DEFAULT"},
+		clause{definition.FkUpdAction != noActionCode && definition.FkUpdAction != restrictCode, "ON UPDATE CASCADE, SET NULL or SET DEFAULT"},
+		clause{definition.FkMatchtype == matchFullCode, "MATCH FULL"},
+	)
+	if err != nil {
+		return err
+	}
+	key := catalog.ForeignKey{
+		Parent: parent.ID, ParentColumns: parent.PrimaryKey,
+		OnDelete: onDelete, IsUpdateRestricted: definition.FkUpdAction == restrictCode,
+	}
+	if key.Name, err = b.chooseConstraintName(definition.Conname, definition.columns, "fkey"); err != nil {
+		return err
+	}
+	if key.Columns, err = resolveForeignKeyColumns(t, definition.columns); err != nil {
+		return err
+	}
+	if len(definition.PkAttrs) > 0 {
+		if key.ParentColumns, err = resolveForeignKeyColumns(parent, getStrings(definition.PkAttrs)); err != nil {
+			return err
+		}
+		if key.ParentIndex, err = findParentIndex(parent, key.ParentColumns); err != nil {
+			return err
+		}
+	}
+	if err := checkForeignKeyTypes(t, parent, &key); err != nil {
+		return err
+	}
+	if key.IsSubjectLink, err = isSubjectLink(t, parent, &key); err != nil {
+		return err
+	}
+	t.ForeignKeys = append(t.ForeignKeys, key)
+	return nil
+}
+
+// resolveParent returns the referenced table, which may be the new table itself.
+func (b *tableBuilder) resolveParent(relation *pg_query.RangeVar) (*catalog.Table, error) {
+	if schema, _ := resolveSchema(relation.Schemaname); schema == b.table.Schema && relation.Relname == b.table.Name {
+		return b.table, nil
+	}
+	return b.resolveTable(relation)
+}
+
+func resolveForeignKeyColumns(t *catalog.Table, names []string) ([]int, error) {
+	var ordinals []int
+	for _, name := range names {
+		ordinal := t.FindColumn(name)
+		switch {
+		case ordinal < 0:
+			return nil, sqlerr.New(sqlerr.UndefinedColumn, `column "%s" referenced in foreign key constraint does not exist`, name)
+		case t.Columns[ordinal].Type.IsPersonal:
+			return nil, newPersonalKeyError(name, "a foreign key")
+		case slices.Contains(ordinals, ordinal):
+			return nil, sqlerr.New(sqlerr.InvalidForeignKey, `column "%s" appears twice in foreign key constraint`, name)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	return ordinals, nil
+}
+
+// findParentIndex returns the published unique index on ordinals, or 0 if they are the primary key.
+func findParentIndex(parent *catalog.Table, ordinals []int) (txn.RelationID, error) {
+	sorted := slices.Sorted(slices.Values(ordinals))
+	matches := func(columns []int) bool { return slices.Equal(slices.Sorted(slices.Values(columns)), sorted) }
+	if matches(parent.PrimaryKey) {
+		return 0, nil
+	}
+	for _, index := range parent.Indexes {
+		if index.IsUnique && !index.IsBuilding && matches(index.Columns) {
+			return index.ID, nil
+		}
+	}
+	return 0, sqlerr.New(sqlerr.InvalidForeignKey, `there is no unique constraint matching given keys for referenced table "%s"`, parent.Name)
+}
+
+// checkForeignKeyTypes requires that each pair of columns has one key encoding, because the values
+// of either side are looked up in the other without a cast.
+func checkForeignKeyTypes(child, parent *catalog.Table, key *catalog.ForeignKey) error {
+	if len(key.Columns) != len(key.ParentColumns) {
+		return sqlerr.New(sqlerr.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
+	}
+	for i, ordinal := range key.Columns {
+		source, target := child.Columns[ordinal], parent.Columns[key.ParentColumns[i]]
+		if getKeyEncoding(source.Type.Kind) != getKeyEncoding(target.Type.Kind) {
+			return sqlerr.New(sqlerr.DatatypeMismatch, `foreign key constraint "%s" cannot be implemented`, key.Name).
+				WithDetail(`Key columns "%s" and "%s" are of incompatible types: %s and %s.`, source.Name, target.Name, source.Type.Kind, target.Type.Kind)
+		}
+	}
+	return nil
+}
+
+// getKeyEncoding returns one representative of the kinds whose values have kind's representation.
+func getKeyEncoding(kind value.Kind) value.Kind {
+	switch {
+	case kind.IsInteger():
+		return value.Int8
+	case kind.IsText() && kind != value.Char:
+		return value.Text
+	}
+	return kind
+}

@@ -1,0 +1,197 @@
+package ddl
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// maxIndexColumnCount is PostgreSQL's limit.
+const maxIndexColumnCount = 32
+
+// createIndex accepts CONCURRENTLY, because no build blocks writers.
+func (e *execution) createIndex(statement *pg_query.IndexStmt) error {
+	err := refuseClauses(
+		clause{statement.AccessMethod != "btree", "index access method " + statement.AccessMethod},
+		clause{statement.WhereClause != nil, "a partial index"},
+		clause{len(statement.IndexIncludingParams) > 0, "INCLUDE"},
+		clause{statement.NullsNotDistinct, "NULLS NOT DISTINCT"},
+		clause{len(statement.Options) > 0, "a storage parameter"},
+		clause{statement.TableSpace != "", "TABLESPACE"},
+	)
+	if err != nil {
+		return err
+	}
+	t, err := e.resolveTable(statement.Relation)
+	if err != nil {
+		return err
+	}
+	// A global transaction writes no homed row, so a homed table that it created is still empty.
+	isEmpty := t.Kind != catalog.Global && e.Committed.GetTable(t.ID) == nil
+	index := &catalog.Index{Name: statement.Idxname, IsUnique: statement.Unique, IsBuilding: !isEmpty}
+	if index.Columns, err = resolveIndexColumns(t, statement.IndexParams); err != nil {
+		return err
+	}
+	isUsed := func(name string) bool { return e.Catalog.FindRelationOwner(t.Schema, name) != nil }
+	if index.Name == "" {
+		index.Name = chooseName(t.Name, t.GetColumnNames(index.Columns), "idx", isUsed)
+	} else if isUsed(index.Name) {
+		// IF NOT EXISTS resumes a build whose gateway failed.
+		if existing := findIndexByName(t, index.Name); existing != nil && existing.IsBuilding {
+			e.reportPending(t, existing)
+		}
+		return e.reportDuplicate(index.Name, statement.IfNotExists)
+	}
+	t = t.Clone()
+	if err := e.addIndex(t, index); err != nil {
+		return err
+	}
+	e.change.PutTable(t)
+	if t.Kind == catalog.Global {
+		return e.buildGlobalIndex(index.ID)
+	}
+	if index.IsBuilding {
+		e.reportPending(t, index)
+	}
+	return nil
+}
+
+// resolveIndexColumns ignores ASC, DESC and NULLS FIRST, which affect no result: every index is
+// ascending and can be scanned in both directions.
+func resolveIndexColumns(t *catalog.Table, elements []*pg_query.Node) ([]int, error) {
+	var ordinals []int
+	for _, node := range elements {
+		element := node.GetIndexElem()
+		ordinal := t.FindColumn(element.Name)
+		err := refuseClauses(
+			clause{element.Expr != nil, "an index on an expression"},
+			clause{len(element.Collation) > 0, "COLLATE in an index"},
+			clause{len(element.Opclass) > 0, "an operator class"},
+			clause{slices.Contains(ordinals, ordinal), "a repeated index column"},
+		)
+		if err != nil {
+			return nil, err
+		}
+		if ordinal < 0 {
+			return nil, sqlerr.New(sqlerr.UndefinedColumn, `column "%s" does not exist`, element.Name)
+		}
+		ordinals = append(ordinals, ordinal)
+	}
+	return ordinals, nil
+}
+
+// addIndex validates index, completes it and adds it to t, which the change owns.
+func (e *execution) addIndex(t *catalog.Table, index *catalog.Index) error {
+	for _, ordinal := range index.Columns {
+		if column := t.Columns[ordinal]; column.Type.IsPersonal {
+			if !index.IsUnique {
+				return newPersonalKeyError(column.Name, "a non-unique index")
+			}
+			index.IsPersonal = true
+		}
+	}
+	if err := checkIndexable(t, index.Columns); err != nil {
+		return err
+	}
+	if home := t.GetHomeColumn(); index.IsUnique && home >= 0 && index.Columns[0] != home {
+		return sqlerr.New(sqlerr.FeatureNotSupported, `unique index "%s" must start with the home column "%s"`, index.Name, t.Columns[home].Name).
+			WithDetail("Each home enforces uniqueness among its own rows.")
+	}
+	if index.IsPersonal {
+		index.BucketField = t.FieldCount
+		t.FieldCount++
+	}
+	index.ID = e.change.AllocateID()
+	t.Indexes = append(t.Indexes, index)
+	return nil
+}
+
+func checkIndexable(t *catalog.Table, ordinals []int) error {
+	if len(ordinals) > maxIndexColumnCount {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "cannot use more than %d columns in an index", maxIndexColumnCount)
+	}
+	for _, ordinal := range ordinals {
+		if column := t.Columns[ordinal]; !column.Type.Kind.IsIndexable() {
+			return sqlerr.NewUnsupported(`a key or index on column "%s" of type %s`, column.Name, column.Type)
+		}
+	}
+	return nil
+}
+
+func newPersonalKeyError(column, keyNoun string) error {
+	return sqlerr.New(sqlerr.InsufficientPrivilege, `personal column "%s" cannot be part of %s`, column, keyNoun).
+		WithDetail("Every region stores keys and index entries.")
+}
+
+func findIndexByName(t *catalog.Table, name string) *catalog.Index {
+	for _, index := range t.Indexes {
+		if index.Name == name {
+			return index
+		}
+	}
+	return nil
+}
+
+func (e *execution) reportPending(t *catalog.Table, index *catalog.Index) {
+	homes := []txn.Home{t.Home}
+	if t.Kind == catalog.HomedByColumn {
+		homes = e.ctx.ListHomesByName()
+	}
+	e.result.PendingIndexes = append(e.result.PendingIndexes, PendingIndex{ID: index.ID, Homes: homes})
+}
+
+// buildGlobalIndex backfills and publishes an index of a global table, whose rows every node holds.
+func (e *execution) buildGlobalIndex(id txn.RelationID) error {
+	if err := e.saveChange(); err != nil {
+		return err
+	}
+	var cursor []byte
+	for isDone := false; !isDone; isDone = cursor == nil {
+		var err error
+		if cursor, err = table.BackfillIndex(e.ctx, e.Catalog, id, txn.Global, cursor); err != nil {
+			return err
+		}
+	}
+	owner, index := e.Catalog.GetIndex(id)
+	e.change.PutTable(publishIndex(owner, index))
+	return nil
+}
+
+// publishIndex returns a copy of t in which index is no longer building.
+func publishIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
+	published := *index
+	published.IsBuilding = false
+	t = t.Clone()
+	t.Indexes[slices.Index(t.Indexes, index)] = &published
+	return t
+}
+
+// removeIndex returns a copy of t without index.
+func removeIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
+	t = t.Clone()
+	t.Indexes = slices.DeleteFunc(t.Indexes, func(candidate *catalog.Index) bool { return candidate == index })
+	return t
+}
+
+// FinishIndex publishes a building index whose backfill has completed in every home, or drops it if
+// publishes is false, and returns the new catalog. Repeating a call changes nothing, and a
+// published index is never dropped.
+func FinishIndex(ctx *eval.Context, c *catalog.Catalog, id txn.RelationID, publishes bool) (*catalog.Catalog, error) {
+	change := c.NewChange()
+	switch owner, index := c.GetIndex(id); {
+	case index == nil && (publishes || !c.IsDropped(id)):
+		return nil, sqlerr.New(sqlerr.UndefinedObject, "index with ID %d does not exist", id)
+	case index == nil || !index.IsBuilding:
+	case publishes:
+		change.PutTable(publishIndex(owner, index))
+	default:
+		change.PutTable(removeIndex(owner, index))
+	}
+	return change.Save(ctx.Store)
+}
