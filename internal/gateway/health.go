@@ -24,15 +24,18 @@ func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
 	return health
 }
 
-// IsHomeCurrent reports whether records can be sent to a region's home now.
+// IsHomeCurrent reports whether records can be sent to home now.
 func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
+	if home == txn.Global {
+		return g.isGlobalLogReachable()
+	}
 	health := g.getHomeHealth(home)
 	return health.IsKnown && health.Silence < maxSilence && (home == g.region || health.Lag < maxLag)
 }
 
-// IsGlobalLogReachable reports whether the global log has had a leader, and this node hears a
+// isGlobalLogReachable reports whether the global log has had a leader, and this node hears a
 // majority of the regions.
-func (g *Gateway) IsGlobalLogReachable() bool {
+func (g *Gateway) isGlobalLogReachable() bool {
 	var hasLeader bool
 	g.Runner.View(func(x *executor.Executor) { hasLeader = x.HasGlobalLeader() })
 	heardCount := 0
@@ -83,7 +86,7 @@ func (g *Gateway) checkReachable(home txn.Home) error {
 func (s *session) awaitHomes(homes txn.HomeSet) error {
 	g := s.gateway
 	if homes.Contains(txn.Global) {
-		return s.poll(g.IsGlobalLogReachable, g.failGlobalWait)
+		return s.poll(g.isGlobalLogReachable, g.failGlobalWait)
 	}
 	for home := range homes.All() {
 		err := s.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {

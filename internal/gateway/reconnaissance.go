@@ -59,12 +59,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode) (guess, error) {
 			continue
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
-		var guessed *sql.Result
-		guessed, failure = t.sql.Run(t.getCatalog(era), result.recorder, t.bound[i], mode)
-		if failure == nil && prepared.ReturnsPersonal && !t.isInteractive {
-			// A result that cannot be shown here must be refused before the transaction commits.
-			failure = t.sql.Reveal(guessed, result.recorder.Resolve)
-		}
+		_, failure = t.sql.Run(t.getCatalog(era), result.recorder, t.bound[i], mode)
 		if t.isGlobal && result.recorder.GetAccesses().CollectHomes() != 0 {
 			return guess{}, globallog.NewHomedAccessError()
 		}

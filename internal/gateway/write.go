@@ -40,7 +40,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
-		request.Section, request.Record.PersonalSlots = guess.recorder.BuildPersonalSection()
+		request.Section, request.Record.PersonalSlots = personal.BuildSection(guess.recorder.StoredValues)
 		homes := txn.NewHomeSet(txn.Global)
 		if t.isGlobal {
 			request.Record.Homes = homes
@@ -64,7 +64,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			s.observe(txn.Position{Era: outcome.Position.Era})
 		default:
 			s.observe(outcome.Position)
-			return s.finishWrite(t, outcome)
+			return s.finishWrite(t, outcome, guess.recorder)
 		}
 	}
 }
@@ -145,7 +145,7 @@ func newUnknownOutcomeError(id txn.ID, message string) error {
 }
 
 // finishWrite returns the client's results for a final outcome.
-func (s *session) finishWrite(t *transaction, outcome shard.Outcome) ([]*sql.Result, error) {
+func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
 	if outcome.Status == shard.StatusTooLarge {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a transaction that writes may scan at most %d rows", shard.MaxSpanRowCount)
 	}
@@ -158,8 +158,14 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome) ([]*sql.Res
 		return nil, newConflictError()
 	}
 	values := personal.NewIndex([]personal.Values{outcome.Values})
+	resolve := func(reference txn.Reference) ([]byte, bool) {
+		if value, isFound := values.Find(reference); isFound {
+			return value, true
+		}
+		return recorder.Resolve(reference)
+	}
 	for i := 0; i < len(results) && !t.isInteractive; i++ {
-		if revealErr := t.sql.Reveal(results[i], values.Find); revealErr != nil && err != nil {
+		if revealErr := t.sql.Reveal(results[i], resolve); revealErr != nil && err != nil {
 			return nil, err
 		} else if revealErr != nil {
 			return nil, newUnknownOutcomeError(outcome.ID, "the transaction committed, but a personal value in its results is unavailable here")

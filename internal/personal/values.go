@@ -21,6 +21,14 @@ func (v Values) Append(reference txn.Reference, value []byte) Values {
 	return Values(w)
 }
 
+// BuildSection returns the personal section of a record that stores values, and their slots.
+func BuildSection(values iter.Seq2[txn.Reference, []byte]) (section Values, slots []uint32) {
+	for reference, value := range values {
+		section, slots = section.Append(reference, value), append(slots, reference.Slot)
+	}
+	return section, slots
+}
+
 // All yields each reference and its value. It stops at malformed input.
 func (v Values) All() iter.Seq2[txn.Reference, []byte] {
 	return func(yield func(txn.Reference, []byte) bool) {

@@ -43,7 +43,7 @@ func (e *Engine) execute(t *transaction, now txn.Time) error {
 		}
 	}
 	if isResponder {
-		if t.record.ReturnsPersonal && outcome.Status == StatusCommitted {
+		if t.record.ReturnsPersonal {
 			outcome.Values = t.collectValues()
 		}
 		e.reportOutcome(outcome)

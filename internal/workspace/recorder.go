@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -127,16 +126,13 @@ func (r *Recorder) Erase(span txn.Span) error {
 	return nil
 }
 
-// BuildPersonalSection returns the values that were stored, and their slots in ascending order.
-// Values that were only compared or returned never reach a log.
-func (r *Recorder) BuildPersonalSection() (personal.Values, []uint32) {
-	var section personal.Values
-	var slots []uint32
+// StoredValues yields the transaction's own values that it stored, in slot order. Only these enter a
+// log: a value that was merely compared or returned stays at the gateway.
+func (r *Recorder) StoredValues(yield func(txn.Reference, []byte) bool) {
 	bySlot := func(a, b txn.Reference) int { return cmp.Compare(a.Slot, b.Slot) }
 	for _, reference := range slices.SortedFunc(maps.Keys(r.stored), bySlot) {
-		if value, isDefined := r.defined[reference]; isDefined {
-			section, slots = section.Append(reference, value), append(slots, reference.Slot)
+		if value, isDefined := r.defined[reference]; isDefined && !yield(reference, value) {
+			return
 		}
 	}
-	return section, slots
 }

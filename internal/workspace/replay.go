@@ -238,13 +238,14 @@ func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error 
 			writes = append(writes, Write{Key: keys[index].Key, Row: d.effects[index].Row})
 		}
 	}
-	return scanWithWrites(sortedRows(d.inputs.SpanRows[first:end]).scan, writes, span, flags, visit)
+	return scanWithWrites(SortedRows(d.inputs.SpanRows[first:end]).Scan, writes, span, flags, visit)
 }
 
-// sortedRows is present rows in key order.
-type sortedRows []Write
+// SortedRows is present rows in key order.
+type SortedRows []Write
 
-func (rows sortedRows) scan(_ txn.Span, flags kv.Flags, visit Visitor) error {
+// Scan visits all of rows in the direction that flags give.
+func (rows SortedRows) Scan(_ txn.Span, flags kv.Flags, visit Visitor) error {
 	for index := range rows {
 		if flags&kv.Reverse != 0 {
 			index = len(rows) - 1 - index

@@ -1,0 +1,53 @@
+// Package storagetest provides an in-memory checkpoint store for tests and the simulation.
+package storagetest
+
+import (
+	"github.com/tidwall/btree"
+
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Memory is a storage.Reader whose checkpoints are atomic. The zero value is empty.
+type Memory struct {
+	rows btree.Map[string, storage.Version]
+	// State and PersonalState are those of the newest checkpoint.
+	State, PersonalState []byte
+}
+
+// WriteCheckpoint stores checkpoint.
+func (m *Memory) WriteCheckpoint(checkpoint storage.Checkpoint) {
+	for _, written := range checkpoint.Rows {
+		if written.Row == nil {
+			m.rows.Delete(string(written.Key))
+		} else {
+			m.rows.Set(string(written.Key), written.Version)
+		}
+	}
+	m.State, m.PersonalState = checkpoint.State, checkpoint.PersonalState
+}
+
+// Get implements storage.Reader.
+func (m *Memory) Get(key txn.Key) (storage.Version, error) {
+	version, _ := m.rows.Get(string(key))
+	return version, nil
+}
+
+// Scan implements storage.Reader.
+func (m *Memory) Scan(span txn.Span, reverse, withPersonal bool, visit func(storage.KeyVersion) bool) error {
+	step := func(key string, version storage.Version) bool {
+		if !span.Contains(txn.Key(key)) {
+			return reverse && key == string(span.End)
+		}
+		if !withPersonal {
+			version.Personal = nil
+		}
+		return visit(storage.KeyVersion{Key: txn.Key(key), Version: version})
+	}
+	if reverse {
+		m.rows.Descend(string(span.End), step)
+	} else {
+		m.rows.Ascend(string(span.Start), step)
+	}
+	return nil
+}
