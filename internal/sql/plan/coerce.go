@@ -20,6 +20,10 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 		return e
 	}
 	if e.op == opParameter && e.typ.Kind == value.Unknown {
+		if target.Kind == value.Interval && e.slot >= len(b.scope.Parameters)-b.scope.LiteralCount {
+			// The modifier gives an interval literal its unit, as in INTERVAL '2' DAY.
+			b.scope.Parameters[e.slot].Modifier = target.Modifier
+		}
 		e = b.inferParameter(e.slot, target.Kind)
 	}
 	target = target.Base()

@@ -25,6 +25,8 @@ type Scope struct {
 	// parameter that flows into or meets a personal value. The slot of such a parameter must hold a
 	// reference (eval.Oracle.Bind).
 	Parameters []value.Type
+	// LiteralCount is the number of trailing Parameters that stand for literals of the client's text.
+	LiteralCount int
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are
 	// public, so one that meets a personal value is refused.
 	IsDefinition bool
