@@ -49,7 +49,7 @@ func (c *code) setColumns(columns []plan.Column) {
 // compileStatement compiles the text of source, whatever its fingerprint.
 func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStatement, err error) {
 	defer recoverAsError(&err)
-	declaredTypes, text, err := source.decodeSource()
+	declaredTypes, literalCount, text, err := source.decodeSource()
 	if err != nil {
 		return nil, newCorruptError("statement")
 	}
@@ -60,7 +60,7 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 	s = &compiledStatement{}
 	linker, err := plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
 		scope := l.NewScope()
-		scope.Parameters = slices.Clone(declaredTypes)
+		scope.Parameters, scope.LiteralCount = slices.Clone(declaredTypes), literalCount
 		s.code, err = compileNode(l, scope, node, text)
 		s.parameterTypes = scope.Parameters
 		return err

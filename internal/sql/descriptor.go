@@ -11,13 +11,15 @@ import (
 // descriptor identifies a compiled statement, both in a program and in the cache:
 //
 //	fixed64  fingerprint of the dependencies; 0 in the cache key of the newest compilation
+//	varint   the number of trailing parameters that are lifted literals
 //	bytes    the declared value.Kind of each parameter
 //	rest     the canonical text
 type descriptor []byte
 
-func newDescriptor(kinds []value.Kind, text string) descriptor {
-	w := make(codec.Writer, 0, 12+len(kinds)+len(text))
+func newDescriptor(kinds []value.Kind, literalCount int, text string) descriptor {
+	w := make(codec.Writer, 0, 16+len(kinds)+len(text))
 	w.PutFixed64(0)
+	w.PutCount(literalCount)
 	codec.PutList(&w, kinds, func(kind value.Kind, w *codec.Writer) { w.PutByte(byte(kind)) })
 	return append(descriptor(w), text...)
 }
@@ -28,17 +30,18 @@ func (d descriptor) withFingerprint(fingerprint uint64) descriptor {
 	return clone
 }
 
-// decodeSource returns the declared parameter types and the text.
-func (d descriptor) decodeSource() ([]value.Type, string, error) {
+// decodeSource returns the arguments of newDescriptor, with the kinds as types.
+func (d descriptor) decodeSource() (types []value.Type, literalCount int, text string, err error) {
 	r := codec.NewReader(d)
 	r.GetFixed64()
+	literalCount = r.GetCount()
 	kinds := r.GetBytes()
 	// The list is never nil, which in a plan.Scope would mean that $n names a variable.
-	types := make([]value.Type, len(kinds))
+	types = make([]value.Type, len(kinds))
 	for i, kind := range kinds {
 		if types[i].Kind = value.Kind(kind); kind >= value.KindCount {
 			r.Fail()
 		}
 	}
-	return types, string(r.Remaining()), r.Err()
+	return types, literalCount, string(r.Remaining()), r.Err()
 }

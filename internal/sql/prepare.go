@@ -59,7 +59,7 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 	for _, literal := range s.Literals {
 		kinds = append(kinds, literalKinds[literal.Type])
 	}
-	compiled, err := e.findOrCompile(c, newDescriptor(kinds, s.Text))
+	compiled, err := e.findOrCompile(c, newDescriptor(kinds, len(s.Literals), s.Text))
 	if err != nil {
 		// A position would be one in the canonical text, which the client has not seen.
 		failure := *sqlerr.Convert(err)

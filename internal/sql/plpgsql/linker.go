@@ -158,7 +158,8 @@ func (r *routine) matchArguments(arguments []plan.Column) ([]int, bool) {
 		if index < 0 || argument.Name == "" && i > 0 && arguments[i-1].Name != "" {
 			return nil, false
 		}
-		slots[i], open = open[index], slices.Delete(open, index, index+1)
+		slots[i] = open[index]
+		open = slices.Delete(open, index, index+1)
 		if expected := parameters[slots[i]].Type; expected.Kind != value.Unknown && !builtin.CanCast(argument.Type, expected, builtin.Implicit) {
 			return nil, false
 		}
