@@ -55,6 +55,7 @@ func listFloatFunctions() []*Function {
 		defineExact("floor", value.Float8, math.Floor),
 		defineExact("round", value.Float8, math.RoundToEven),
 		defineExact("trunc", value.Float8, math.Trunc),
+		declare("trunc", missingKind, missingKind),
 		defineExact("sign", value.Float8, func(v float64) float64 {
 			if math.IsNaN(v) {
 				return 0

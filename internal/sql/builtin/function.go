@@ -99,8 +99,14 @@ func (e *Environment) getTimeZone() *time.Location {
 	return e.TimeZone
 }
 
-// anyKind in a declared parameter list accepts an argument of every type.
-const anyKind value.Kind = value.KindCount
+// Kinds that occur only in declared parameter lists.
+const (
+	// anyKind accepts an argument of every type.
+	anyKind value.Kind = value.KindCount + iota
+	// missingKind stands for a type that only PostgreSQL has, such as json or a range. Its overloads
+	// make a call with an Unknown argument ambiguous, as it is there, and are never selected.
+	missingKind
+)
 
 func newTypes(kinds []value.Kind) []value.Type {
 	types := make([]value.Type, len(kinds))

@@ -22,6 +22,10 @@ func listJSONBFunctions() []*Function {
 		listJSONBAccessors(value.Int4, func(node jsonb.Node, index value.Value) (jsonb.Node, bool) { return node.GetElement(index.Int()) }),
 		[]*Function{
 			contains, isContained,
+			// The overloads of json, of ranges and of multiranges.
+			declare("-> ->>", missingKind, missingKind, value.Text), declare("-> ->>", missingKind, missingKind, value.Int4),
+			declare("@>", value.Bool, missingKind, anyKind), declare("@>", value.Bool, missingKind, anyKind),
+			declare("<@", value.Bool, anyKind, missingKind), declare("<@", value.Bool, anyKind, missingKind),
 			declare("-", document, document, value.Text),
 			declare("-", document, document, value.Int4),
 			defineBinary("?", document, value.Text, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {

@@ -16,7 +16,10 @@ func newMatchLimitError() error {
 }
 
 func listPatternFunctions() []*Function {
-	functions := []*Function{defineBinary("like_escape", value.Text, value.Text, value.Text, rewriteLikeEscape)}
+	functions := []*Function{
+		defineBinary("like_escape", value.Text, value.Text, value.Text, rewriteLikeEscape),
+		declare("like_escape", value.Bytea, value.Bytea, value.Bytea),
+	}
 	addMatcher := func(name string, left, right value.Kind, match func(text, pattern string) (bool, error)) {
 		for index, prefix := range [...]string{"", "!"} {
 			isNegated := index == 1

@@ -133,6 +133,8 @@ func translateRegexpToken(token string, isCaseInsensitive bool) (string, error) 
 			return "", newInvalidRegexpError("quantifier operand invalid")
 		}
 		return "", sqlerr.NewUnsupported(`"%s" in a regular expression`, token)
+	case token == "[":
+		return "", newInvalidRegexpError("brackets [] not balanced")
 	case token[0] == '[':
 		if strings.Contains(token[1:], "[.") || strings.Contains(token[1:], "[=") || isCaseInsensitive && !isASCII {
 			return "", sqlerr.NewUnsupported(`the bracket expression "%s"`, token)

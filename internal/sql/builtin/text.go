@@ -80,7 +80,8 @@ func listTextFunctions() []*Function {
 			if b.Int() == 0 {
 				return value.NewText(""), nil
 			}
-			return value.NewText(a.Text()[findOffset(a.Text(), -b.Int()):]), nil
+			// As in PostgreSQL, negating the least integer wraps.
+			return value.NewText(a.Text()[findOffset(a.Text(), int64(-int32(b.Int()))):]), nil
 		}),
 		defineBinary("repeat", text, integer, text, repeatText),
 		declare("replace", text, text, text, text).withVariadic(replaceText),

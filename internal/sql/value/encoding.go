@@ -26,9 +26,9 @@ func getLayout(kind Kind) layout {
 		return layoutEmpty
 	case Bool, Int8, Float4, Float8, Date, Timestamp, Timestamptz:
 		return layoutNumber
-	case Text, Char, Bytea, UUID, JSONB, Record:
+	case Text, Char, Bytea, UUID, JSONB:
 		return layoutData
-	case Numeric, Interval, kindReference:
+	case Numeric, Interval, Record, kindReference:
 		return layoutAll
 	}
 	return layoutInvalid

@@ -8,6 +8,7 @@ package value
 
 import (
 	"math"
+	"strings"
 	"unsafe"
 
 	"github.com/domicile-db/domicile/internal/codec"
@@ -76,11 +77,27 @@ func NewUUID(v [16]byte) Value { return Value{kind: UUID, data: string(v[:])} }
 // NewVoid returns the value of kind Void, which prints as an empty string.
 func NewVoid() Value { return Value{kind: Void} }
 
-// NewRecord returns an anonymous composite value.
+// NewRecord returns an anonymous composite value. The caller passes its Size to CheckSize.
 func NewRecord(fields []Value) Value {
 	var w codec.Writer
 	codec.PutList(&w, fields, Value.Encode)
-	return Value{kind: Record, data: viewString(w)}
+	record := Value{kind: Record, data: viewString(w)}
+	for _, field := range fields {
+		record.number = min(record.number+2*field.countTextExpansion()+2, MaxSize)
+	}
+	return record
+}
+
+// countTextExpansion estimates the characters in the text format of v that its data does not
+// account for. Quotes and backslashes double with each level of nested records.
+func (v Value) countTextExpansion() int64 {
+	switch v.kind {
+	case Record:
+		return v.number
+	case Numeric:
+		return int64(max(v.extra, 0))
+	}
+	return int64(strings.Count(v.data, `"`) + strings.Count(v.data, `\`))
 }
 
 // IsNull reports whether v is NULL.
@@ -117,8 +134,15 @@ func (v Value) Fields() []Value {
 	return codec.GetList(&r, Decode)
 }
 
-// Size returns the approximate memory size of v in bytes, for budgets.
-func (v Value) Size() int { return int(unsafe.Sizeof(v)) + len(v.data) }
+// Size returns the approximate memory size of v in bytes, for budgets. That of a record includes
+// the expansion of its text format, which is exponential in the nesting depth.
+func (v Value) Size() int {
+	size := int(unsafe.Sizeof(v)) + len(v.data)
+	if v.kind == Record {
+		size += int(v.number)
+	}
+	return size
+}
 
 // Reference is a personal value as public data holds it.
 type Reference struct {

@@ -134,7 +134,7 @@ func (p *literalParser) consumeDate() bool {
 	var month, day string
 	if separator := p.consumeByte("-/."); separator != 0 {
 		month = p.consumeRun(digitSet)
-		if p.consumeByte("-/.") != separator {
+		if len(month) > 2 || p.consumeByte("-/.") != separator {
 			return false
 		}
 		if day = p.consumeRun(digitSet); len(year) <= 2 {
@@ -144,7 +144,7 @@ func (p *literalParser) consumeDate() bool {
 		year, month, day = year[:end-4], year[end-4:end-2], year[end-2:]
 	}
 	p.year, p.month, p.day, p.hasShortYear = parseDigits(year), parseDigits(month), parseDigits(day), len(year) <= 2
-	return year != "" && month != "" && day != ""
+	return year != "" && month != "" && day != "" && len(day) <= 2 && !p.startsWith("-")
 }
 
 func (p *literalParser) consumeTime() bool {
@@ -174,7 +174,7 @@ func (p *literalParser) consumeSuffix() error {
 		p.meridiem = word
 	case (word == "ad" || word == "bc") && p.era == "":
 		p.era = word
-	case p.zone != nil:
+	case p.zone != nil || isMalformedZone(word):
 		return newSyntaxError(p.text, p.typeName)
 	default:
 		var err error
@@ -184,6 +184,12 @@ func (p *literalParser) consumeSuffix() error {
 		return err
 	}
 	return nil
+}
+
+// isMalformedZone keeps a typing error such as "12:00 x9" from being read as a POSIX zone.
+func isMalformedZone(word string) bool {
+	return strings.ContainsAny(word, digitSet) && !strings.Contains(word, "/") &&
+		!strings.HasPrefix(word, "utc") && !strings.HasPrefix(word, "gmt")
 }
 
 func (p *literalParser) consumeOffset() error {

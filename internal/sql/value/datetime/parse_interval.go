@@ -42,20 +42,26 @@ func ParseInterval(text string, fields Fields) (Interval, error) {
 	return newInterval(builder.years*monthsPerYear+builder.months, builder.days, builder.microseconds, true)
 }
 
-// splitIntervalTokens returns words and signed numbers, or nil if s has any other character.
+// splitIntervalTokens returns words and signed numbers, or nil if s has any other character. As in
+// PostgreSQL, only a few short units may be followed by a number without a space: "1d2h".
 func splitIntervalTokens(s scanner) []string {
+	const separators = whiteSpace + "@,"
 	var tokens []string
-	for s.consumeRun(whiteSpace + "@,"); s != ""; s.consumeRun(whiteSpace + "@,") {
+	for s.consumeRun(separators); s != ""; s.consumeRun(separators) {
 		token := s.consumeRun(letterSet)
-		if token == "" {
-			if sign := s.consumeByte("+-"); sign != 0 {
-				token = string(sign)
-				s.consumeRun(whiteSpace)
-			}
-			if !s.startsWith(digitSet + ".") {
-				return nil
-			}
+		var isValid bool
+		if token != "" {
+			isValid = s == "" || s.startsWith(separators) ||
+				s.startsWith(digitSet) && slices.Contains([]string{"y", "mon", "d", "h", "m", "s"}, token)
+		} else {
+			token = s.consumeRun("+-")
+			s.consumeRun(whiteSpace)
+			isValid = len(token) <= 1 && s.startsWith(digitSet) || token == "" && s.startsWith(".")
 			token += s.consumeRun(digitSet + ".:-")
+			isValid = isValid && (!s.startsWith(letterSet) || strings.TrimRight(token, ".-") == token)
+		}
+		if !isValid {
+			return nil
 		}
 		tokens = append(tokens, token)
 	}
@@ -66,7 +72,7 @@ func splitIntervalTokens(s scanner) []string {
 func (b *intervalBuilder) parseTokens(tokens []string, fields Fields) bool {
 	u := fields.getSmallestUnit()
 	isAgo := false
-	for _, token := range slices.Backward(tokens) {
+	for index, token := range slices.Backward(tokens) {
 		s := scanner(token)
 		isValid := true
 		switch {
@@ -80,13 +86,14 @@ func (b *intervalBuilder) parseTokens(tokens []string, fields Fields) bool {
 		case strings.Contains(token[1:], "-"):
 			isValid, u = b.parseYearsAndMonths(s), unitMonth
 		default:
-			whole, fraction, hasDigits := b.consumeQuantity(&s)
+			whole, fraction := b.consumeQuantity(&s)
+			lacksUnit := index+1 < len(tokens) && tokens[index+1] == "ago"
 			units := uint32(1) << u
 			if u == unitSecond && fraction != 0 {
 				units = secondUnits
 			}
 			b.addQuantity(whole, fraction, u)
-			if isValid = hasDigits && s == "" && b.markUnits(units); u == unitHour {
+			if isValid = !lacksUnit && s == "" && b.markUnits(units); u == unitHour {
 				u = unitDay
 			}
 		}
@@ -138,9 +145,10 @@ func (b *intervalBuilder) parseDesignators(s scanner) bool {
 			designators, units = "HMS", []unit{unitHour, unitMinute, unitSecond}
 			continue
 		}
-		whole, fraction, hasDigits := b.consumeQuantity(&s)
+		digits := scanner(strings.TrimPrefix(strings.TrimPrefix(string(s), "-"), "."))
+		whole, fraction := b.consumeQuantity(&s)
 		index := strings.IndexByte(designators, s.consumeByte(designators))
-		if !hasDigits || index < 0 {
+		if !digits.startsWith(digitSet) || index < 0 {
 			return false
 		}
 		b.addQuantity(whole, fraction, units[index])
@@ -149,12 +157,11 @@ func (b *intervalBuilder) parseDesignators(s scanner) bool {
 }
 
 // consumeQuantity consumes a signed decimal number. Both results have its sign.
-func (b *intervalBuilder) consumeQuantity(s *scanner) (whole int64, fraction float64, hasDigits bool) {
+func (b *intervalBuilder) consumeQuantity(s *scanner) (whole int64, fraction float64) {
 	sign := s.consumeSign()
-	hasDigits = s.startsWith(digitSet + ".")
 	whole, err := strconv.ParseInt("0"+s.consumeRun(digitSet), 10, 64)
 	b.isOverflow = b.isOverflow || err != nil
-	return sign * whole, float64(sign) * s.consumeFraction(), hasDigits
+	return sign * whole, float64(sign) * s.consumeFraction()
 }
 
 // markUnits returns false if the input has set one of units before.

@@ -67,7 +67,7 @@ type clock struct {
 // consumeClock consumes a clock. As in PostgreSQL, two fields with a fraction are mm:ss.f.
 func (s *scanner) consumeClock() (c clock, isValid bool) {
 	hours := s.consumeRun(digitSet)
-	if hours == "" || s.consumeByte(":") == 0 {
+	if hours == "" || s.consumeByte(":") == 0 || !s.startsWith(digitSet) {
 		return c, false
 	}
 	c.hours, c.minutes = parseDigits(hours), parseDigits(s.consumeRun(digitSet))

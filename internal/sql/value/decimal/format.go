@@ -39,7 +39,7 @@ func Parse(text string) (Decimal, error) {
 	var exponent int64
 	var err error
 	if index := strings.IndexAny(mantissa, "eE"); index >= 0 {
-		exponent, err = strconv.ParseInt(mantissa[index+1:], 10, 31)
+		exponent, err = strconv.ParseInt(strings.TrimLeft(mantissa[index+1:], " "), 10, 31)
 		mantissa = mantissa[:index]
 	}
 	integer, fraction, _ := strings.Cut(mantissa, ".")

@@ -1,0 +1,39 @@
+# Built-in functions that give the same bits on every replica
+
+## Problem
+
+Every replica evaluates every expression, so a result that depends on the processor or the operating system
+makes replicas diverge. Results must also equal PostgreSQL 15's.
+
+| Source of variation | Options | Choice |
+|---|---|---|
+| Time zone rules | Import `time/tzdata`; embed the archive | Embed `zoneinfo.zip` (408 KB). The first plan was `time/tzdata`, but `time.LoadLocation` uses it only as a fallback after the system's database, which was release 2025b on the development machine against Go's 2025c. The archive also gives case-insensitive names. |
+| `exp`, `ln`, `power` on floats | Package `math`; `math/big` | `math/big` at 128 bits, rounded once. `math.Exp` has per-architecture assembly. `1.5::float8 ^ 1.5` costs 25 us, against 7 ns for a bigint addition. The C library is not always correctly rounded, so the comparison with PostgreSQL allows one unit in the last place for these three. |
+| Fused multiply-add | | An explicit `float64(...)` around each product that feeds a sum. |
+| NaN payloads, out-of-range float to integer | | `NewFloat` has one NaN; conversions check the range first. |
+
+`numeric` uses only `apd.BigInt`, not `apd.Decimal`: apd limits exponents to 100,000 while PostgreSQL allows 131,072
+integer digits, and PostgreSQL rounds to a scale where apd rounds to a precision.
+
+## Value representation
+
+A `Value` is four words: a string, an int64, an int32 and a kind. It knows enough to print, compare and encode
+itself, so only the binary wire format needs the static type. A numeric whose coefficient fits an int64 needs no
+allocation. A jsonb is its normalized text, so reading and returning one is free and each operator parses it; a
+binary tree format would reverse that trade and was not built.
+
+`BenchmarkOperator`, one run on a shared 32-core machine: bigint comparison 3.6 ns, bigint addition 6.8 ns, text
+equality 12 ns, numeric addition 114 ns (all without allocation), numeric division 923 ns.
+
+## What the comparison with PostgreSQL found
+
+`TestAgainstPostgreSQL` applies every operator to every pair of types, and every overload to random and boundary values.
+
+- Overload resolution depends on types that Domicile lacks: `NULL -> 'a'` is ambiguous only because `json` exists.
+  Such overloads are declared with a placeholder kind.
+- The first date parser accepted any POSIX zone, so the typing error `'12:00 x9'` parsed as a time nine hours west of
+  UTC. The test for damaged date and interval input therefore allows a rejection but never a different value.
+- PostgreSQL's `right(text, -2147483648)` returns the whole text because the negation wraps. Domicile does the same.
+
+The text of nested records doubles its quotes at each level, so 40 nested `ROW(...)` would print a terabyte.
+`Value.Size` includes that expansion, which lets the 64 MiB limit refuse the record when it is built.
