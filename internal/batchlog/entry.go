@@ -1,0 +1,59 @@
+package batchlog
+
+import (
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// batchesEntry is the first byte of an entry that continues with the seal of its last batch and a
+// list of batches. Other formats, and entries that are not part of the stream, take other values.
+const batchesEntry = 1
+
+func encodeEntry(batches []feed.EncodedBatch) (public, personal []byte, err error) {
+	byteCount := 32
+	for _, batch := range batches {
+		if len(batch.Personal) > 0 && len(batches) > 1 {
+			return nil, nil, fmt.Errorf("an entry with a personal section has %d batches, expected 1", len(batches))
+		}
+		byteCount += 4 + len(batch.Public)
+	}
+	last := batches[len(batches)-1]
+	lastBatch, err := txn.DecodeBatch(last.Public)
+	if err != nil {
+		return nil, nil, err
+	}
+	w := make(codec.Writer, 0, byteCount)
+	w.PutByte(batchesEntry)
+	lastBatch.Seal.Encode(&w)
+	codec.PutList(&w, batches, func(batch feed.EncodedBatch, w *codec.Writer) { w.PutBytes(batch.Public) })
+	return w, last.Personal, nil
+}
+
+func decodeEntryPrefix(r *codec.Reader) (lastSeal txn.Seal) {
+	if r.GetByte() != batchesEntry {
+		r.Fail()
+	}
+	return txn.DecodeSeal(r)
+}
+
+func peekLastSeal(entry raftlog.Entry) (txn.Seal, error) {
+	r := codec.NewReader(entry.Public)
+	seal := decodeEntryPrefix(&r)
+	return seal, r.Err()
+}
+
+// decodeEntry returns at least one batch.
+func decodeEntry(entry raftlog.Entry) ([]feed.EncodedBatch, error) {
+	r := codec.NewReader(entry.Public)
+	decodeEntryPrefix(&r)
+	batches := codec.GetList(&r, func(r *codec.Reader) feed.EncodedBatch { return feed.EncodedBatch{Public: r.GetBytes()} })
+	if r.Finish() != nil || len(batches) == 0 {
+		return nil, fmt.Errorf("entry %d: %w", entry.Index, codec.ErrCorrupt)
+	}
+	batches[0].Personal = entry.Personal
+	return batches, nil
+}

@@ -1,0 +1,196 @@
+package logserver
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+func (s *Server) findReplica(id raftlog.GroupID) *replica {
+	for _, r := range s.replicas {
+		if r.id == id {
+			return r
+		}
+	}
+	return nil
+}
+
+// findSequencer returns the replica of the group that sequences stream.
+func (s *Server) findSequencer(stream txn.Stream) (*replica, error) {
+	if r := s.findReplica(newGroupID(stream, stream.Home == txn.Global)); r != nil && r.sequencer != nil {
+		return r, nil
+	}
+	return nil, fmt.Errorf("node %d is not a sequencer of stream %v", s.config.Self, stream)
+}
+
+func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
+	switch m.Kind {
+	case message.Raft:
+		return s.handleRaft(now, m)
+	case message.Submit:
+		return s.handleSubmit(m)
+	case message.Certify:
+		return s.handleCertify(m)
+	case message.Subscribe:
+		return s.handleSubscribe(now, m)
+	case message.MirrorBatches:
+		return s.handleMirrorBatches(now, m)
+	case message.Progress:
+		return s.handleProgress(m)
+	case message.ReadIndexRequest:
+		return s.handleReadIndexRequest(m)
+	case message.ClockProbe:
+		return s.handleClockProbe(now, m)
+	case message.EraSchedule:
+		return s.handleEraSchedule(m)
+	default:
+		return errors.New("the log server does not handle this kind")
+	}
+}
+
+func (s *Server) handleRaft(now txn.Time, m message.Message) error {
+	id, err := raftlog.PeekGroup(m)
+	if err != nil {
+		return err
+	}
+	r := s.findReplica(id)
+	if r == nil {
+		return fmt.Errorf("node %d is not a replica of group %#x", s.config.Self, id)
+	}
+	if len(m.Personal) > 0 && !s.config.Topology.MayHoldPersonal(s.config.Self, r.stream.Home) {
+		return fmt.Errorf("node %d may not hold personal sections of stream %v", s.config.Self, r.stream)
+	}
+	return r.log.Step(now, m)
+}
+
+func (s *Server) handleSubmit(m message.Message) error {
+	stream, record, err := decodeSubmit(m)
+	if err != nil {
+		return err
+	}
+	r, err := s.findSequencer(stream)
+	if err != nil {
+		return err
+	}
+	return r.sequencer.Submit(m.From, record, m.Personal)
+}
+
+func (s *Server) handleCertify(m message.Message) error {
+	stream, certificate, err := decodeCertify(m)
+	if err != nil {
+		return err
+	}
+	r, err := s.findSequencer(stream)
+	if err != nil {
+		return err
+	}
+	return r.sequencer.Certify(m.From, certificate)
+}
+
+// handleSubscribe serves slices from the region's own group. Whole batches of the global stream come
+// from the cross-region group, since the region's group is one of its mirrors.
+func (s *Server) handleSubscribe(now txn.Time, m message.Message) error {
+	request, err := feed.DecodeRequest(m)
+	if err != nil {
+		return err
+	}
+	r := s.findReplica(newGroupID(request.Stream, request.Stream.Home == txn.Global && !request.IsSliced))
+	if r == nil {
+		return fmt.Errorf("node %d does not store stream %v", s.config.Self, request.Stream)
+	}
+	r.publisher.Receive(now, request)
+	return nil
+}
+
+func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
+	stream, err := feed.PeekStream(m)
+	if err != nil {
+		return err
+	}
+	r := s.findReplica(newGroupID(stream, false))
+	if r == nil || r.mirror == nil {
+		return fmt.Errorf("node %d does not mirror stream %v", s.config.Self, stream)
+	}
+	return r.mirror.Receive(now, m)
+}
+
+func (s *Server) handleProgress(m message.Message) error {
+	isFromMirror, reports, err := decodeProgress(m)
+	if err != nil {
+		return err
+	}
+	if !isFromMirror {
+		return s.recordCheckpoints(m.From, reports)
+	}
+	for _, report := range reports {
+		r, err := s.findSequencer(report.Stream)
+		if err != nil {
+			return err
+		}
+		r.sequencer.ReportMirrored(s.config.Topology.GetLocation(m.From).Region, report.Sequence)
+	}
+	return nil
+}
+
+func (s *Server) recordCheckpoints(executor txn.NodeID, reports []StreamSequence) error {
+	if err := s.checkSameRegion(executor); err != nil {
+		return err
+	}
+	for _, report := range reports {
+		if r := s.findReplica(newGroupID(report.Stream, false)); r != nil {
+			r.checkpoints[executor] = max(r.checkpoints[executor], report.Sequence)
+		}
+	}
+	return nil
+}
+
+func (s *Server) handleReadIndexRequest(m message.Message) error {
+	round, homes, err := decodeReadIndexRequest(m)
+	if err != nil {
+		return err
+	}
+	var seals []StreamSeal
+	for _, r := range s.replicas {
+		if !r.isCrossRegion && homes.Contains(r.stream.Home) {
+			seals = append(seals, StreamSeal{Stream: r.stream, Seal: r.log.GetHighestAppendedSeal()})
+		}
+	}
+	s.config.Send(newReadIndexReply(m.From, round, seals))
+	return nil
+}
+
+func (s *Server) handleClockProbe(now txn.Time, m message.Message) error {
+	sentAt, err := decodeClockProbe(m)
+	if err == nil {
+		s.config.Send(newClockReply(m.From, sentAt, now))
+	}
+	return err
+}
+
+func (s *Server) handleEraSchedule(m message.Message) error {
+	starts, err := decodeEraSchedule(m)
+	if err != nil {
+		return err
+	}
+	// Another region's schedule could name an era that this region has not mirrored and cannot execute.
+	if err := s.checkSameRegion(m.From); err != nil {
+		return err
+	}
+	for _, r := range s.replicas {
+		if r.stream.Home == s.region {
+			r.sequencer.ScheduleEras(starts)
+		}
+	}
+	return nil
+}
+
+func (s *Server) checkSameRegion(node txn.NodeID) error {
+	if region := s.config.Topology.GetLocation(node).Region; region != s.region {
+		return fmt.Errorf("the sender is in region %d, expected region %d", region, s.region)
+	}
+	return nil
+}

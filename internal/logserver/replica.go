@@ -1,0 +1,144 @@
+package logserver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/batchlog"
+	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/mirror"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/sequencer"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+var (
+	regionalTiming = raftlog.Timing{
+		HeartbeatInterval:  50 * time.Millisecond,
+		MinElectionTimeout: 300 * time.Millisecond, MaxElectionTimeout: 500 * time.Millisecond,
+	}
+	crossRegionTiming = raftlog.Timing{
+		HeartbeatInterval:  200 * time.Millisecond,
+		MinElectionTimeout: 2 * time.Second, MaxElectionTimeout: 3 * time.Second,
+	}
+)
+
+// newGroupID returns the ID of a stream's group. The groups of one stream in different regions share
+// an ID, since they share no node. IDs are stored on disk.
+func newGroupID(stream txn.Stream, isCrossRegion bool) raftlog.GroupID {
+	id := raftlog.GroupID(stream.Partition)<<9 | raftlog.GroupID(stream.Home)<<1
+	if isCrossRegion {
+		id |= 1
+	}
+	return id
+}
+
+// replica is this node's part of one group.
+type replica struct {
+	id     raftlog.GroupID
+	stream txn.Stream
+	// isCrossRegion is set for the group that sequences the global stream.
+	isCrossRegion   bool
+	voters          []txn.NodeID
+	preferredLeader txn.NodeID
+
+	log       *batchlog.Log
+	publisher *feed.Publisher
+	// Exactly one of sequencer and mirror is set.
+	sequencer *sequencer.Sequencer
+	mirror    *mirror.Mirror
+	// checkpoints has the last batch that each executor of the region has reported durable since this
+	// node started, or 0. It is empty for the cross-region group, which no executor reads.
+	checkpoints map[txn.NodeID]uint64
+}
+
+// listReplicas returns the replicas that the topology places on node self, not yet started.
+func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
+	region := topology.GetLocation(self).Region
+	var replicas []*replica
+	for streamIndex, stream := range topology.ListStreams() {
+		voters := topology.ListReplicas(region, stream)
+		if !slices.Contains(voters, self) {
+			continue
+		}
+		r := &replica{
+			id: newGroupID(stream, false), stream: stream, voters: voters,
+			preferredLeader: voters[streamIndex%len(voters)], checkpoints: map[txn.NodeID]uint64{},
+		}
+		for _, executor := range topology.ListRegionNodes(region) {
+			r.checkpoints[executor] = 0
+		}
+		replicas = append(replicas, r)
+	}
+	if voters := topology.ListSequencers(txn.GlobalStream); slices.Contains(voters, self) {
+		replicas = append(replicas, &replica{
+			id: newGroupID(txn.GlobalStream, true), stream: txn.GlobalStream, isCrossRegion: true,
+			voters: voters, preferredLeader: voters[0],
+		})
+	}
+	return replicas
+}
+
+func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
+	group := raftlog.GroupConfig{
+		Timing: regionalTiming, ID: r.id, Voters: r.voters, PreferredLeader: r.preferredLeader,
+		Rand: config.Rand, Send: config.Send,
+	}
+	if r.isCrossRegion {
+		group.Timing = crossRegionTiming
+	}
+	log, err := batchlog.Start(now, store, group, r.createWriter(config))
+	if err != nil {
+		return err
+	}
+	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, config.Send)
+	return nil
+}
+
+func (r *replica) createWriter(config Config) batchlog.Writer {
+	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
+		r.sequencer = sequencer.New(sequencer.Config{
+			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
+		})
+		return r.sequencer
+	}
+	r.mirror = mirror.New(mirror.Config{
+		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send,
+		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
+			config.Send(newCertify(to, r.stream, certificate))
+		},
+		SendProgress: func(to txn.NodeID, sequence uint64) {
+			config.Send(encodeProgress(to, true, []StreamSequence{{Stream: r.stream, Sequence: sequence}}))
+		},
+	})
+	return r.mirror
+}
+
+func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
+	if err := r.log.Tick(now); err != nil {
+		return err
+	}
+	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
+		return err
+	}
+	return r.truncateLog()
+}
+
+// truncateLog drops the batches that every region has mirrored, that every executor of this region
+// has checkpointed, and that a sequencer does not need to recognize duplicates. Nobody needs those
+// from any replica, so a replica that lacks them can take a snapshot, and each truncates on its own.
+func (r *replica) truncateLog() error {
+	sequence, sealTime := r.log.GetTail().MirroredSequence, txn.NoDeadline
+	if r.isCrossRegion {
+		// An idle global log has no new batch to carry the mirrors' reports.
+		sequence = r.sequencer.GetMirroredSequence()
+	}
+	for _, checkpoint := range r.checkpoints {
+		sequence = min(sequence, checkpoint)
+	}
+	if r.sequencer != nil {
+		sealTime = r.sequencer.GetRetentionTime()
+	}
+	return r.log.Truncate(sequence, sealTime)
+}

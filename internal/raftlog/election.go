@@ -1,0 +1,95 @@
+package raftlog
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Timing holds the timers of a group.
+type Timing struct {
+	HeartbeatInterval time.Duration
+	// A follower stops supporting a silent leader after MinElectionTimeout, and campaigns after a
+	// random time between the two timeouts. A leader steps down when it has not heard a quorum during
+	// a period of twice MaxElectionTimeout.
+	MinElectionTimeout, MaxElectionTimeout time.Duration
+}
+
+// electionTimer replaces the election timer of etcd Raft, whose jitter cannot be seeded. Only a
+// leader calls RawNode.Tick, which then only sends heartbeats and checks the quorum. For a follower,
+// ForgetLeader ends the lease that makes it ignore vote requests, and Campaign starts a pre-vote.
+type electionTimer struct {
+	tickedAt, heartbeatAt txn.Time
+	// silence is the time without a leader. Time during which this process was stalled does not
+	// count, since the leader's messages may still be in the socket buffers.
+	silence, timeout time.Duration
+	// isEager is set on the preferred leader from its start until it learns of a leader.
+	isEager bool
+}
+
+func (g *Group) startElectionTimer(now txn.Time) {
+	g.timer.tickedAt = now
+	g.resetElectionTimer()
+	if g.timer.isEager = g.config.PreferredLeader == g.self; g.timer.isEager {
+		g.timer.timeout = 0
+	} else {
+		g.timer.timeout += g.config.MinElectionTimeout
+	}
+}
+
+func (g *Group) resetElectionTimer() {
+	jitter := g.config.Rand.Int64N(int64(g.config.MaxElectionTimeout-g.config.MinElectionTimeout) + 1)
+	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+time.Duration(jitter)
+}
+
+func (g *Group) tickElectionTimer(now txn.Time) error {
+	timer, interval := &g.timer, g.config.HeartbeatInterval
+	elapsed := min(max(now.Sub(timer.tickedAt), 0), 2*interval)
+	timer.tickedAt = now
+	if g.role == raft.StateLeader {
+		if now.HasElapsed(timer.heartbeatAt, interval) {
+			timer.heartbeatAt, g.hasWork = now, true
+			g.node.Tick()
+		}
+		return nil
+	}
+	timer.silence += elapsed
+	switch {
+	case timer.silence >= timer.timeout:
+		g.resetElectionTimer()
+		if timer.isEager {
+			// A pre-vote disturbs nobody. A real vote changes the role, which resets the timeout.
+			timer.timeout = interval
+		}
+		g.hasWork = true
+		return g.node.Campaign()
+	case timer.silence >= g.config.MinElectionTimeout && g.leader != 0:
+		g.hasWork = true
+		return g.node.ForgetLeader()
+	}
+	return nil
+}
+
+func (g *Group) getElectionDeadline() txn.Time {
+	timer := &g.timer
+	if g.role == raft.StateLeader {
+		return timer.heartbeatAt.Add(g.config.HeartbeatInterval)
+	}
+	limit := timer.timeout
+	if g.leader != 0 {
+		limit = g.config.MinElectionTimeout
+	}
+	// The extra microsecond rounds the remaining time up to the clock's resolution.
+	return timer.tickedAt.Add(min(limit-timer.silence+time.Microsecond, g.config.HeartbeatInterval))
+}
+
+// observeRole records a change of role or leader.
+func (g *Group) observeRole(state *raft.SoftState) {
+	if state.RaftState == raft.StateCandidate || g.role == raft.StateLeader {
+		g.resetElectionTimer()
+	}
+	g.role, g.leader = state.RaftState, txn.NodeID(state.Lead)
+	g.timer.isEager = g.timer.isEager && g.leader == 0
+}
