@@ -4,6 +4,7 @@ package kvtest
 import (
 	"bytes"
 	"errors"
+	"iter"
 	"maps"
 	"slices"
 
@@ -110,7 +111,7 @@ func (s *Store) HasValue(reference txn.Reference) bool {
 }
 
 // All returns an iterator over every row in key order, untracked.
-func (s *Store) All() func(yield func(txn.Key, row.Row) bool) {
+func (s *Store) All() iter.Seq2[txn.Key, row.Row] {
 	return func(yield func(txn.Key, row.Row) bool) {
 		s.rows.Scan(func(_ string, stored entry) bool { return yield(stored.key, stored.row) })
 	}

@@ -18,8 +18,8 @@ const (
 	bucketField = -2
 )
 
-// scratchSize is the size of the stack buffer in which a row is built before its exact allocation.
-const scratchSize = 256
+// typicalFieldLength is the tag and a number or length. It sizes buffers, which grow if it is too low.
+const typicalFieldLength = 6
 
 var encodedNull = row.Row(nil).AppendNull()
 
@@ -72,8 +72,11 @@ func (t *Table) decodeAll(ctx *eval.Context, stored Stored) []value.Value {
 // encodeRow returns the stored form of values, and the columns in which it differs from old. It
 // copies the hidden fields from old, which is nil for a new row.
 func (t *Table) encodeRow(values []value.Value, old row.Row) (row.Row, columnSet) {
-	var scratch [scratchSize]byte
-	encoded := row.Row(scratch[:0])
+	capacity := len(old) + typicalFieldLength
+	if old == nil {
+		capacity = estimateLength(values, t.fieldColumns)
+	}
+	encoded := make(row.Row, 0, capacity)
 	var changed columnSet
 	for _, ordinal := range t.fieldColumns {
 		var oldField row.Row
@@ -89,7 +92,7 @@ func (t *Table) encodeRow(values []value.Value, old row.Row) (row.Row, columnSet
 			}
 		}
 	}
-	return copyRow(encoded), changed
+	return slices.Clip(encoded), changed
 }
 
 // encodeColumns returns a row whose fields are the given columns of values.
@@ -97,19 +100,22 @@ func encodeColumns(values []value.Value, ordinals []int) row.Row {
 	if len(ordinals) == 0 {
 		return encodedNull
 	}
-	var scratch [scratchSize]byte
-	encoded := row.Row(scratch[:0])
+	encoded := make(row.Row, 0, estimateLength(values, ordinals))
 	for _, ordinal := range ordinals {
 		encoded = values[ordinal].AppendField(encoded)
 	}
-	return copyRow(encoded)
+	return slices.Clip(encoded)
 }
 
-// copyRow is slices.Clone in a form that lets encoded stay on the stack.
-func copyRow(encoded row.Row) row.Row {
-	result := make(row.Row, len(encoded))
-	copy(result, encoded)
-	return result
+// estimateLength returns about the length of a row whose fields hold fieldColumns.
+func estimateLength(values []value.Value, fieldColumns []int) int {
+	length := typicalFieldLength * len(fieldColumns)
+	for _, ordinal := range fieldColumns {
+		if ordinal >= 0 {
+			length += values[ordinal].Size() - value.Null.Size()
+		}
+	}
+	return length
 }
 
 // splitField returns the encoding of the first field of stored, and the rest.

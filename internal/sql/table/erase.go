@@ -46,7 +46,8 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 	return nil
 }
 
-// eraseSpan erases the rows in span. No foreign key or CHECK can fail, because none has a personal column.
+// eraseSpan erases the rows in span. No foreign key or CHECK can fail, because DDL refuses those on
+// personal columns. A NOT NULL personal column fails, as it does in PostgreSQL.
 func (t *Table) eraseSpan(ctx *eval.Context, span txn.Span) error {
 	if err := ctx.Store.Erase(span); err != nil {
 		return err

@@ -149,7 +149,7 @@ func (w *Writer) Finish() error {
 	return nil
 }
 
-func (c *pendingCheck) requireParent(ctx *eval.Context) error {
+func (c pendingCheck) requireParent(ctx *eval.Context) error {
 	f := c.key
 	if exists, err := f.hasParent(ctx, c.keyValues); exists || err != nil {
 		return err
@@ -162,7 +162,7 @@ func (c *pendingCheck) requireParent(ctx *eval.Context) error {
 	return f.newMissingParentError(ctx, c.keyValues)
 }
 
-func (c *pendingCheck) requireNoChildren(ctx *eval.Context) error {
+func (c pendingCheck) requireNoChildren(ctx *eval.Context) error {
 	if c.action == catalog.NoAction {
 		if exists, err := c.key.hasParent(ctx, c.keyValues); exists || err != nil {
 			return err

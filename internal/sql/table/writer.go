@@ -195,7 +195,9 @@ func (t *Table) checkSubjects(key txn.Key, values []value.Value) error {
 func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stored, error) {
 	if changed&t.constrainedSet != 0 && len(t.indexes)+len(t.parentKeys)+len(t.childKeys) > 0 {
 		if old.Exists() {
-			old.values = t.decodeAll(w.ctx, old.Stored)
+			old.values = w.ctx.PushValues(len(t.Definition.Columns))
+			defer w.ctx.PopValues(old.values)
+			t.allColumns.decode(w.ctx, old.Key, old.Row, old.values)
 		}
 		if err := t.updateIndexes(w.ctx, old, &next, changed); err != nil {
 			return Stored{}, err
