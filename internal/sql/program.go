@@ -169,7 +169,7 @@ func (e *Engine) decodeStatement(x *execution, r *codec.Reader, index uint64) (*
 	if !isCached {
 		// The gateway compiled this text, so a failure here means that the catalog has changed.
 		var err error
-		if s, err = compileStatement(c, source); err != nil || !bytes.Equal(s.descriptor, source) {
+		if s, err = e.findOrCompile(c, source.withFingerprint(0)); err != nil || !bytes.Equal(s.descriptor, source) {
 			return nil, kv.ErrStaleGuess
 		}
 		e.cacheStatement(source, s)

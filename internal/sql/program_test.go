@@ -3,6 +3,7 @@ package sql
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"strings"
 	"sync"
 	"testing"
@@ -226,6 +227,18 @@ func TestRepeatedStatementIsEncodedOnce(t *testing.T) {
 	_, _, err := d.replayRun(run)
 	require.NoError(t, err)
 	require.Contains(t, d.mustExecute("SELECT balance FROM accounts WHERE id = 2"), "> 3\n")
+}
+
+func TestLongValuesList(t *testing.T) {
+	const rowCount = 10_000
+	rows := make([]string, rowCount)
+	for i := range rows {
+		rows[i] = fmt.Sprintf("('eu', %d, 'canary-%d', 1)", i+2, i)
+	}
+	d := newRidesDatabase(t)
+	run := d.startTransaction("INSERT INTO riders (home, id, name, account_id) VALUES "+strings.Join(rows, ","), Reconnaissance)
+	_, results, err := d.replayRun(run)
+	require.Equal(t, fmt.Sprint("INSERT 0 ", rowCount), formatOutcome(run, results, err))
 }
 
 func TestTruncatedInputIsRefused(t *testing.T) {
