@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"os"
+	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -256,7 +258,11 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 	var histories []*workload.History
 	if b.hasPhase(phaseRun) {
 		var history *workload.History
-		if report.Measurements, history, err = workload.Run(ctx, b.target, b.options); err != nil {
+		previousProcessorCount := runtime.GOMAXPROCS(0)
+		b.options.OnStart = b.limitProcessors
+		report.Measurements, history, err = workload.Run(ctx, b.target, b.options)
+		runtime.GOMAXPROCS(previousProcessorCount)
+		if err != nil {
 			return fmt.Errorf("run: %w", err)
 		}
 		histories = append(histories, history)
@@ -279,4 +285,13 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 		}
 	}
 	return nil
+}
+
+// limitProcessors sizes GOMAXPROCS for the offered rate, unless the environment sets it. Idle processors spin and
+// wake each other for every reply, which takes CPU time from servers on the same machine.
+func (b *benchFlags) limitProcessors() {
+	const minProcessorCount, ratePerProcessor = 2, 1250
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), minProcessorCount+int(b.options.Rate/ratePerProcessor)))
+	}
 }
