@@ -33,6 +33,7 @@ type Runner struct {
 	failure         error
 	inbox           chan message.Message
 	checkpointCount atomic.Uint64
+	maxRoundTrip    atomic.Int64
 }
 
 // NewRunner returns a Runner of executor.
@@ -65,6 +66,9 @@ func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
 // GetCheckpointCount returns the number of checkpoints written since the node started.
 func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
 
+// GetMaxRoundTrip is Executor.GetMaxRoundTrip as of the last tick. It never waits for the Executor.
+func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRoundTrip.Load()) }
+
 // Run processes messages, and passes a checkpoint to write every checkpointInterval, until ctx ends
 // or the Executor fails.
 func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, write func(storage.Checkpoint) error) error {
@@ -82,7 +86,10 @@ func (r *Runner) processMessages(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			r.Update(func(x *Executor, now txn.Time) { r.failure = x.Tick(now) })
+			r.Update(func(x *Executor, now txn.Time) {
+				r.failure = x.Tick(now)
+				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
+			})
 		case m := <-r.inbox:
 			r.Update(func(x *Executor, now txn.Time) {
 				r.failure = x.Step(now, m)

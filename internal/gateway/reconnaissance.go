@@ -4,6 +4,7 @@ import (
 	"errors"
 
 	"github.com/domicile-db/domicile/internal/globallog"
+	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/workspace"
@@ -78,6 +79,10 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode) (guess, error) {
 func (s *session) classifyFailure(t *transaction, failure error) error {
 	if failure == nil {
 		return nil
+	}
+	if errors.Is(failure, kv.ErrStaleGuess) {
+		// Guesses are not one snapshot, and two of them contradicted each other.
+		return errRestart
 	}
 	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
 	if !isSQLError {

@@ -1,0 +1,77 @@
+package node
+
+import (
+	"io/fs"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/shard"
+)
+
+type metrics struct {
+	registry *prometheus.Registry
+	attempts *prometheus.CounterVec
+}
+
+// newMetrics registers the node's metrics. They read n only when scraped.
+func newMetrics(n *node) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	addCounter := func(name, help string, read func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
+	}
+	getStatistics := func() (statistics shard.Statistics) {
+		n.executor.View(func(x *executor.Executor) { statistics = x.GetStatistics() })
+		return statistics
+	}
+
+	for home := range n.topology.Regions().All() {
+		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", prometheus.Labels{"home": n.topology.GetHomeName(home)},
+			func() float64 {
+				var health executor.HomeHealth
+				n.executor.View(func(x *executor.Executor) { health = x.GetHomeHealth(executor.ReadClock(), home) })
+				return max(health.Lag, health.Silence).Seconds()
+			})
+	}
+	addCounter("domicile_wan_sent_bytes_total", "Bytes sent to other regions.",
+		func() uint64 { return n.transport.GetCounters().WideAreaSentBytes })
+	addCounter("domicile_dropped_messages_total", "Messages that the transport could not send.",
+		func() uint64 { return n.transport.GetCounters().DroppedMessages })
+	addCounter("domicile_checkpoints_total", "Checkpoints written.", func() uint64 { return n.executor.GetCheckpointCount() })
+	addCounter("domicile_executed_commits_total", "Transactions that this node executed and that committed.",
+		func() uint64 { return getStatistics().CommittedCount })
+	addCounter("domicile_ambiguous_adds_total", "Executions repeated because a bounded add needed the exact row.",
+		func() uint64 { return getStatistics().AmbiguousAddCount })
+	addCounter("domicile_missing_personal_values_total", "References stored at home without their value. Any is a bug.",
+		func() uint64 { return getStatistics().MissingValueCount })
+	addGauge("domicile_pending_transactions", "Sequenced transactions that have not finished on this node.", nil,
+		func() float64 { return float64(getStatistics().PendingCount) })
+	addGauge("domicile_version_chains", "Keys with versions in memory.", nil, func() float64 { return float64(getStatistics().ChainCount) })
+	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
+		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })
+
+	return &metrics{registry: registry, attempts: factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "domicile_attempts_total", Help: "Records that this gateway submitted, by path and outcome.",
+	}, []string{"path", "outcome"})}
+}
+
+// measureDirectory sums the sizes of the files below directory. It skips those that vanish meanwhile.
+func measureDirectory(directory string) (size int64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return nil
+	})
+	return size
+}

@@ -1,0 +1,162 @@
+// Package node assembles one Domicile process: transport, log server, executor, gateway, and the SQL
+// and HTTP listeners. No lower package imports it.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"os"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/gateway"
+	"github.com/domicile-db/domicile/internal/logserver"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/pgwire"
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/sequencer"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/transport"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	defaultCheckpointIntervalMS = 10_000
+	defaultCacheMiB             = 256
+)
+
+// node holds the parts of a running node.
+type node struct {
+	cluster  *config.Cluster
+	self     txn.NodeID
+	topology *placement.Topology
+	logger   *slog.Logger
+
+	store     *storage.Store
+	transport *transport.Transport
+	logs      *logserver.Runner
+	executor  *executor.Runner
+	gateway   *gateway.Gateway
+	// isAssembled is set once the fields above are, and messages can be delivered.
+	isAssembled atomic.Bool
+}
+
+// Run runs the node with the given name until ctx ends or the node fails.
+func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) {
+	n := &node{cluster: cluster, logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	if n.topology, err = cluster.BuildTopology(); err != nil {
+		return err
+	}
+	if n.self, err = cluster.FindNode(name); err != nil {
+		return err
+	}
+	own := cluster.Nodes[n.self-1]
+	var listeners [3]net.Listener
+	for i, address := range [...]string{own.GetPeerListenAddress(), own.SQLAddress, own.HTTPAddress} {
+		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
+			return err
+		}
+		defer listeners[i].Close() //nolint:errcheck // its server may have closed it already
+	}
+	// The store's lock keeps a second process out of the data directory, so it is opened first.
+	n.store, err = storage.Open(storage.Options{
+		Directory: own.DataDirectory, DisableCompression: cluster.DisableCompression,
+		CacheBytes: int64(cmp.Or(cluster.CacheMiB, defaultCacheMiB)) << 20, Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	if n.transport, err = n.startTransport(listeners[0]); err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.transport.Close()) }()
+
+	group, ctx := errgroup.WithContext(ctx)
+	metrics := newMetrics(n)
+	if err := n.assemble(own.DataDirectory, ctx.Done(), metrics); err != nil {
+		return err
+	}
+	sqlServer := pgwire.NewServer(n.gateway, n.logger)
+	httpServer := &http.Server{Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second}
+	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
+	group.Go(func() error { return n.logs.Run(ctx) })
+	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store.WriteCheckpoint) })
+	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
+	group.Go(func() error {
+		if err := httpServer.Serve(listeners[2]); !errors.Is(err, http.ErrServerClosed) {
+			return err
+		}
+		return nil
+	})
+	group.Go(func() error {
+		<-ctx.Done()
+		return errors.Join(sqlServer.Close(), httpServer.Close())
+	})
+	n.logger.Info("node started", "name", name, "sql_address", own.SQLAddress, "http_address", own.HTTPAddress)
+	return group.Wait()
+}
+
+func (n *node) startTransport(listener net.Listener) (*transport.Transport, error) {
+	addresses := map[txn.NodeID]string{}
+	for i, peer := range n.cluster.Nodes {
+		addresses[txn.NodeID(i+1)] = peer.PeerAddress
+	}
+	return transport.New(transport.Config{
+		Self: n.self, Topology: n.topology, Addresses: addresses, Listener: listener, Deliver: n.deliver, Logger: n.logger,
+	})
+}
+
+func (n *node) deliver(m message.Message) {
+	switch {
+	case !n.isAssembled.Load():
+	case m.Kind.IsForLogServer():
+		n.logs.Deliver(m)
+	default:
+		n.executor.Deliver(m)
+	}
+}
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// assemble recovers the executor and the logs from the data directory, and creates the gateway.
+func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metrics) error {
+	state, personalState, err := n.store.LoadState()
+	if err != nil {
+		return err
+	}
+	engine := sql.NewEngine(n.topology.RegionNames())
+	x, err := executor.New(executor.ReadClock(), executor.Config{
+		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
+		Evaluate: executor.NewSQLEvaluator(engine), Send: n.transport.Send, Random: newRandom(), Logger: n.logger,
+		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() },
+	})
+	if err != nil {
+		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)
+	}
+	n.executor = executor.NewRunner(x)
+	n.gateway = gateway.New(gateway.Config{
+		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Stopped: stopped, Attempts: metrics.attempts,
+	})
+	n.logs, err = logserver.NewRunner(logserver.Config{
+		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.transport.Send,
+		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+	}, n.logger)
+	if err != nil {
+		return fmt.Errorf("open the logs in %s: %w", directory, err)
+	}
+	n.isAssembled.Store(true)
+	return nil
+}
