@@ -19,7 +19,6 @@ import (
 
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
-	"golang.org/x/sys/unix"
 
 	"github.com/domicile-db/domicile/internal/transport"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -104,18 +103,16 @@ func receiveTransitTimes(receiver net.Conn) (transitTimes []time.Duration, err e
 	if err != nil {
 		return nil, err
 	}
-	message, control := make([]byte, messageSize), make([]byte, 64)
+	message, control := make([]byte, messageSize), make([]byte, controlBufferSize)
 	waitErr := raw.Read(func(descriptor uintptr) (isDone bool) {
-		err = unix.SetsockoptInt(int(descriptor), unix.SOL_SOCKET, unix.SO_TIMESTAMPNS, 1)
+		err = enableTimestamps(int(descriptor))
 		for err == nil {
-			count, controlSize, _, _, readErr := unix.Recvmsg(int(descriptor), message, control, 0)
+			count, arrival, readErr := readWithTimestamp(int(descriptor), message, control)
 			if count != messageSize {
 				return !isRetryable(readErr)
 			}
-			if controlSize > 0 {
-				var arrival unix.Timespec
-				_, err = binary.Decode(control[unix.CmsgLen(0):], binary.NativeEndian, &arrival)
-				transitTimes = append(transitTimes, time.Duration(arrival.Nano()-int64(binary.NativeEndian.Uint64(message))))
+			if !arrival.IsZero() {
+				transitTimes = append(transitTimes, arrival.Sub(time.Unix(0, int64(binary.NativeEndian.Uint64(message)))))
 			}
 		}
 		return true

@@ -16,6 +16,8 @@ const (
 	// deliveryTolerance is how early a chunk may be delivered. It lets one wakeup serve the chunks that
 	// are due at nearly the same time, and offsets the latency of the wakeup itself.
 	deliveryTolerance = 50 * time.Microsecond
+	// maxArrivalAge bounds the effect of a step in the wall clock, which the kernel's timestamps use.
+	maxArrivalAge     = 50 * time.Millisecond
 	readBufferSize    = 256 << 10
 	maxChunksPerWrite = 64
 	maxEventsPerWait  = 256
@@ -40,15 +42,16 @@ type eventLoop struct {
 	epoll, timer     int
 	totalQueuedBytes *atomic.Int64 // shared by all loops
 
-	mutex      sync.Mutex
-	streams    map[int32]*stream
-	lastID     int32
-	scheduled  streamHeap
-	timerDue   time.Duration
-	isStopped  bool
-	err        error // the first failure, which ends run
-	readBuffer []byte
-	vectors    [][]byte
+	mutex         sync.Mutex
+	streams       map[int32]*stream
+	lastID        int32
+	scheduled     streamHeap
+	timerDue      time.Duration
+	isStopped     bool
+	err           error // the first failure, which ends run
+	readBuffer    []byte
+	controlBuffer [controlBufferSize]byte
+	vectors       [][]byte
 }
 
 func newEventLoop(totalQueuedBytes *atomic.Int64) (*eventLoop, error) {
@@ -115,10 +118,15 @@ func (l *eventLoop) handleEvents(events []unix.EpollEvent) (isDone bool, err err
 }
 
 func (l *eventLoop) readSourceLocked(s *stream, now time.Duration) {
-	count, err := unix.Read(s.source.descriptor, l.readBuffer)
+	count, arrival, err := readWithTimestamp(s.source.descriptor, l.readBuffer, l.controlBuffer[:])
 	previousBytes := s.queuedBytes
 	if count > 0 {
-		l.recordErrorLocked(s.enqueue(l.readBuffer[:count], now))
+		// The delay starts at the arrival, so that it includes the time that this loop took to wake up.
+		arrivedAt := readClock()
+		if !arrival.IsZero() {
+			arrivedAt -= min(max(time.Since(arrival), 0), maxArrivalAge)
+		}
+		l.recordErrorLocked(s.enqueue(l.readBuffer[:count], arrivedAt))
 	} else if !isRetryable(err) {
 		s.isSourceClosed = true
 	}

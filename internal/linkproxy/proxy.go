@@ -172,8 +172,8 @@ func (p *Proxy) openStream(ctx context.Context, source net.Conn, destination txn
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	// All links of a destination share a loop, so that one wakeup serves a burst of replies to it.
-	p.loops[int(destination)%len(p.loops)].addStream(s, p.getConditionsLocked(preamble))
+	// All links of a source share a loop, so that one wakeup serves a broadcast.
+	p.loops[int(preamble.Source)%len(p.loops)].addStream(s, p.getConditionsLocked(preamble))
 	return nil
 }
 

@@ -27,8 +27,8 @@ const (
 // chunk is the result of one read. Its due time is computed from the link's current delay, so that a
 // heal also releases the bytes that are already queued.
 type chunk struct {
-	data   []byte
-	readAt time.Duration
+	data      []byte
+	arrivedAt time.Duration
 }
 
 // socket is a non-blocking descriptor that the Go runtime does not poll.
@@ -61,7 +61,7 @@ func newStream(l link, source, destination net.Conn, capture *os.File) (*stream,
 	var sourceErr, destinationErr error
 	s.source.descriptor, sourceErr = detachDescriptor(source)
 	s.destination.descriptor, destinationErr = detachDescriptor(destination)
-	if err := errors.Join(sourceErr, destinationErr); err != nil {
+	if err := errors.Join(sourceErr, destinationErr, enableTimestamps(s.source.descriptor)); err != nil {
 		s.closeSockets()
 		return nil, err
 	}
@@ -90,7 +90,7 @@ func (s *stream) closeSockets() {
 }
 
 // getDueTime returns when the oldest chunk is to be delivered. The queue must not be empty.
-func (s *stream) getDueTime() time.Duration { return s.queue[0].readAt + s.delay }
+func (s *stream) getDueTime() time.Duration { return s.queue[0].arrivedAt + s.delay }
 
 func (s *stream) canRead(now time.Duration, totalQueuedBytes int64) bool {
 	switch {
@@ -105,13 +105,13 @@ func (s *stream) canRead(now time.Duration, totalQueuedBytes int64) bool {
 }
 
 // enqueue captures data and queues a copy. It fails only if the capture file cannot be written.
-func (s *stream) enqueue(data []byte, now time.Duration) error {
+func (s *stream) enqueue(data []byte, arrivedAt time.Duration) error {
 	if s.capture != nil {
 		if _, err := s.capture.Write(data); err != nil {
 			return fmt.Errorf("capture: %w", err)
 		}
 	}
-	s.queue = append(s.queue, chunk{data: bytes.Clone(data), readAt: now})
+	s.queue = append(s.queue, chunk{data: bytes.Clone(data), arrivedAt: arrivedAt})
 	s.queuedBytes += int64(len(data)) + chunkOverheadBytes
 	return nil
 }
@@ -120,7 +120,7 @@ func (s *stream) enqueue(data []byte, now time.Duration) error {
 func (s *stream) writeDueChunks(deadline time.Duration, vectors [][]byte) error {
 	dueBytes := 0
 	for _, c := range s.queue {
-		if c.readAt+s.delay > deadline || len(vectors) == cap(vectors) {
+		if c.arrivedAt+s.delay > deadline || len(vectors) == cap(vectors) {
 			break
 		}
 		vectors = append(vectors, c.data)
