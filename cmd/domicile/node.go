@@ -1,0 +1,32 @@
+package main
+
+import (
+	"errors"
+
+	"github.com/spf13/cobra"
+
+	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/node"
+)
+
+func newNodeCommand() *cobra.Command {
+	var configPath, name string
+	command := &cobra.Command{
+		Use:   "node --config FILE --name NAME",
+		Short: "Run one node until SIGINT or SIGTERM",
+		Args:  requireArguments(0, 0),
+		RunE: func(command *cobra.Command, _ []string) error {
+			if configPath == "" || name == "" {
+				return addUsageHint(command, errors.New("--config and --name are required"))
+			}
+			cluster, err := config.Load(configPath)
+			if err != nil {
+				return err
+			}
+			return node.Run(command.Context(), cluster, name)
+		},
+	}
+	command.Flags().StringVar(&configPath, "config", "", "the cluster's JSON configuration `FILE`")
+	command.Flags().StringVar(&name, "name", "", "the `NAME` of this node in the configuration")
+	return command
+}
