@@ -70,7 +70,7 @@ type Subscriber struct {
 	requestedAt        txn.Time
 	unacknowledgedCost int
 	probedAt           txn.Time
-	// probedSequence is nextSequence at the oldest unanswered probe, or 0 if there is none.
+	// probedSequence is nextSequence at the last probe, or 0 if that has been answered.
 	probedSequence uint64
 }
 
@@ -193,10 +193,7 @@ func (s *Subscriber) Tick(now txn.Time) {
 		s.sendSubscribe(now)
 	}
 	if s.source != s.preferred && now.HasElapsed(s.probedAt, probeInterval) {
-		s.probedAt = now
-		if s.probedSequence == 0 {
-			s.probedSequence = s.nextSequence
-		}
+		s.probedAt, s.probedSequence = now, s.nextSequence
 		s.sendRequest(s.preferred, actionProbe)
 	}
 }
