@@ -191,7 +191,7 @@ func (r *runner) createPools(token string, mixShares []float64) {
 		classCrossBorder: 3 * classCrossBorder.getLatencyLimit(longestRoundTrip),
 		classGlobalWrite: 4 * time.Second,
 		classErasure:     time.Second,
-		classLocalRead:   classLocalRead.getLatencyLimit(0),
+		classLocalRead:   3 * classLocalRead.getLatencyLimit(0),
 		classForeignRead: classForeignRead.getLatencyLimit(longestRoundTrip),
 	}
 	shares := r.target.computeShares()
