@@ -7,14 +7,16 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 )
 
 func main() {
 	ctx, stopSignals := signal.NotifyContext(context.Background(), os.Interrupt, syscall.SIGTERM)
-	// The first signal starts an orderly shutdown. A second one ends the process.
-	context.AfterFunc(ctx, stopSignals)
+	// The first signal starts an orderly shutdown, and a later one ends the process. The delay absorbs
+	// the duplicate from tools such as timeout(1), which signal both the process and its group.
+	context.AfterFunc(ctx, func() { time.AfterFunc(time.Second, stopSignals) })
 	if err := newRootCommand().ExecuteContext(ctx); err != nil {
 		fmt.Fprintln(os.Stderr, "domicile:", err)
 		os.Exit(1)
