@@ -96,3 +96,10 @@ func (e *Engine) findOrCompile(c *catalog.Catalog, key descriptor) (*compiledSta
 
 // IsCurrent reports whether p's dependencies have the same versions in c.
 func (p *Prepared) IsCurrent(c *catalog.Catalog) bool { return p.compiled.dependencies.areCurrent(c) }
+
+// HasDependencies reports whether p's plan depends on any table or routine of the catalog. If it does
+// not, IsCurrent holds for every catalog.
+func (p *Prepared) HasDependencies() bool {
+	d := &p.compiled.dependencies
+	return len(d.tables) > 0 || len(d.routines) > 0 || d.isWholeCatalog
+}
