@@ -69,7 +69,7 @@ func extractConstraint(conjunct *expr, r *relation, unavailable []*relation) *co
 	tryOperands := func(tested *expr, comparison string, operands ...*expr) *constraint {
 		k := &constraint{conjunct: conjunct, comparison: comparison, operands: operands}
 		kind := tested.typ.Kind
-		if tested.isCall(castName) && tested.typ == value.NewType(value.Numeric) && tested.args[0].typ.Kind.IsInteger() {
+		if tested.isCall(castName) && tested.function.Result == value.NewType(value.Numeric) && tested.args[0].typ.Kind.IsInteger() {
 			tested, k.isRounded = tested.args[0], true
 		}
 		if tested.op != opColumn || tested.column.relation != r || tested.isPersonal() != conjunct.isPersonal() ||

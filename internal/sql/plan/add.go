@@ -71,8 +71,8 @@ func (b *compiler) generateBoundedAdd(m *modification, path *accessPath, scan *t
 	a := &boundedAdd{table: m.target.table, scan: scan, low: m.target.row, high: m.update.row, ordinary: ordinary}
 	for i, ordinal := range m.update.ordinals {
 		column, e := a.table.Definition.Columns[ordinal], m.update.exprs[i]
-		if e.isCall(castName) {
-			e = e.args[0] // narrows to the column's type
+		if e.isCall(castName) && e.function.Result.Kind == column.Type.Kind {
+			e = e.args[0]
 		}
 		sum := columnSum{ordinal: ordinal, field: column.Field, kind: column.Type.Kind}
 		if !a.table.IsAddable(ordinal) || e.isVolatile || !b.collectTerms(a, &sum, e) {
@@ -145,14 +145,12 @@ func (b *compiler) collectThresholds(a *boundedAdd, list []threshold, conjuncts 
 }
 
 func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
-	budget := c.Budget
 	deltas, err := a.evaluateDeltas(c)
 	if err != nil && !isDataError(err) {
 		return 0, err
 	}
 	if deltas == nil {
 		// Whether the failure or the NULL matters depends on the row.
-		c.Budget = budget
 		return a.ordinary(c, emit)
 	}
 	key, err := a.evaluateKey(c)

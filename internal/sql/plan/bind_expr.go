@@ -162,11 +162,7 @@ var booleanTests = map[pg_query.BoolTestType]struct {
 }
 
 func (b *compiler) bindBooleanTest(node *pg_query.BooleanTest) *expr {
-	return b.newBooleanTest(node.Booltesttype, b.bindExpr(node.Arg))
-}
-
-func (b *compiler) newBooleanTest(kind pg_query.BoolTestType, operand *expr) *expr {
-	test := booleanTests[kind]
+	test, operand := booleanTests[node.Booltesttype], b.bindExpr(node.Arg)
 	function := &builtin.Function{Result: boolType, Unary: func(_ *builtin.Environment, v value.Value) (value.Value, error) {
 		return value.NewBool((v == test.expected) != test.isNegated), nil
 	}}

@@ -262,7 +262,7 @@ func (b *compiler) mergeColumns(item *fromItem, kind pg_query.JoinType, merged [
 	return columns
 }
 
-// bindValuesRow binds one list of VALUES. Unless allowsDefault is false, DEFAULT gives a nil element.
+// bindValuesRow binds one list of VALUES. If allowsDefault is set, DEFAULT gives a nil element.
 func (b *compiler) bindValuesRow(elements []*pg_query.Node, allowsDefault bool) []*expr {
 	var row []*expr
 	for _, element := range elements {

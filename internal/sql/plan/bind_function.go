@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -162,7 +163,7 @@ func (b *compiler) newRoutineCall(name string, args []*expr, routine *Routine) *
 func (b *compiler) addTargetSet(item *fromItem) *expr {
 	level := b.names.level
 	if !level.allowsSet {
-		abort(sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", level.clause)
+		abort(sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", cmp.Or(level.clause, "this clause"))
 	}
 	if level.query.targetSet != nil {
 		abortUnsupported("more than one set-returning function in a target list")

@@ -176,8 +176,12 @@ func (b *compiler) bindDistinct(leftNode, rightNode *pg_query.Node) *expr {
 }
 
 func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
-	equality, args := b.resolveOperator("=", b.bindExpr(node.Lexpr), b.bindExpr(node.Rexpr))
-	isEqual := getBinary(equality)
+	tested := b.bindExpr(node.Lexpr)
+	equality, args := b.resolveOperator("=", tested, b.bindExpr(node.Rexpr))
+	isEqual, typ := getBinary(equality), args[0].typ.Base()
+	if typ.Kind == tested.typ.Kind {
+		typ.Modifier = tested.typ.Modifier
+	}
 	nullIf := func(env *builtin.Environment, x, y value.Value) (value.Value, error) {
 		if x.IsNull() || y.IsNull() {
 			return x, nil
@@ -188,7 +192,7 @@ func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
 		}
 		return x, err
 	}
-	return b.newCall("NULLIF", &builtin.Function{Result: args[0].typ.Base(), Volatility: equality.Volatility, Binary: nullIf}, args...)
+	return b.newCall("NULLIF", &builtin.Function{Result: typ, Volatility: equality.Volatility, Binary: nullIf}, args...)
 }
 
 // getBinary returns the implementation of a binary operator, for operands that are not NULL.

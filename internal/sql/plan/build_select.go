@@ -68,7 +68,7 @@ func (q *query) isKeyTarget(target int) bool {
 
 // describeOrder returns the ORDER BY of q if the order of a table's key could satisfy it, or nil.
 func (q *query) describeOrder() *ordering {
-	if q.isGrouped || len(q.order) == 0 {
+	if q.isGrouped || q.targetSet != nil || len(q.order) == 0 {
 		return nil
 	}
 	order := &ordering{keys: q.order, isLimited: q.limit != nil}
@@ -215,12 +215,4 @@ func (r *rowBuffer) sort(c *eval.Context, keys []sortKey, retainedCount int) err
 	r.values, r.rowCount = sorted, len(indexes)
 	r.release(c)
 	return r.reserve(c, byteCount)
-}
-
-func measureRow(row []value.Value) int {
-	byteCount := rowOverheadBytes
-	for _, v := range row {
-		byteCount += v.Size()
-	}
-	return byteCount
 }

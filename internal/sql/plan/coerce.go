@@ -6,11 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
-// SQLSTATE codes that only this package raises.
-const (
-	tooManyColumns sqlerr.Code = "54011"
-)
-
 // castName is the expr.name of a conversion.
 const castName = "::"
 

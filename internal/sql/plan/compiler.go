@@ -20,6 +20,9 @@ const (
 	maxColumnCount = 1664
 )
 
+// tooManyColumns is the SQLSTATE for exceeding maxColumnCount.
+const tooManyColumns sqlerr.Code = "54011"
+
 // compileError unwinds a compilation. It never leaves the package.
 type compileError struct{ err error }
 

@@ -83,8 +83,7 @@ type checkSet struct {
 }
 
 // bindChecks binds the constraints that read one of the assigned ordinals, or all if assigned is nil.
-// The others held before the write, so a foreign gateway can update a row that has a CHECK on a
-// personal column.
+// The others held before the write. No stored constraint reads a personal column: ddl refuses that.
 func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkSet {
 	if len(definition.Checks) == 0 {
 		return &checkSet{}
@@ -106,20 +105,13 @@ func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkS
 	return checks
 }
 
-// needsPersonalValues reports whether testing the constraints computes on a personal column.
-func (s *checkSet) needsPersonalValues() bool {
-	return slices.ContainsFunc(s.conditions, func(condition *expr) bool {
-		return condition != nil && condition.contains(func(e *expr) bool { return e.isComputation() || e.op == opBranch || e.op == opDisclose })
-	})
-}
-
 // generateChecks returns the function that gives a table.Writer its table.Check.
 func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Check {
 	conditions, row := make([]eval.Expr, len(checks.conditions)), checks.row
 	hasCondition := false
 	for i, condition := range checks.conditions {
 		if condition != nil {
-			conditions[i], hasCondition = b.generate(b.newBranch(b.newBooleanTest(pg_query.BoolTestType_IS_NOT_FALSE, condition))), true
+			conditions[i], hasCondition = b.generate(condition), true
 		}
 	}
 	if !hasCondition {
@@ -132,7 +124,7 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 			}
 			copy(row.getValues(c), values)
 			result, err := conditions[index](c)
-			return result.Bool(), err
+			return result.IsNull() || result.Bool(), err
 		}
 	}
 }

@@ -51,10 +51,7 @@ func (b *compiler) getLayout() frameLayout {
 	for _, definition := range b.scanned {
 		layout.snapshotRelations = append(layout.snapshotRelations, definition.ID)
 		for _, index := range definition.Indexes {
-			// Only a gateway reads a personal index, so its keys cannot enter the footprint.
-			if !index.IsPersonal {
-				layout.snapshotRelations = append(layout.snapshotRelations, index.ID)
-			}
+			layout.snapshotRelations = append(layout.snapshotRelations, index.ID)
 		}
 	}
 	if b.summary.UsesPersonal {

@@ -226,8 +226,6 @@ type upsert struct {
 func (b *compiler) generateUpsert(n *insertion) *upsert {
 	u := &upsert{checksPrimaryKey: n.conflict.checksPrimaryKey, indexes: n.conflict.indexes, proposed: n.proposed}
 	if update := n.conflict.update; update != nil {
-		// The writer tests the constraints of an insertion on the updated row too.
-		b.keepPersonalValues(n.target, update, n.checks)
 		u.reader, u.flags = n.target.table.NewReader(nil, n.target.table.ListAllColumns()), b.getReadFlags(n.target.row)
 		u.existing, u.updated = n.target.row, update.row
 		u.where, u.projection = b.generateFilter(n.conflict.where), b.generateUpdate(update)

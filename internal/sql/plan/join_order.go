@@ -208,15 +208,16 @@ func (p *joinPlanner) buildJoin(kind joinKind, left *operator, leftRelations []*
 }
 
 // deriveEqualities adds `b = x` to conjuncts for each `a = b` between columns, if conjuncts or facts
-// has `a = x` for an x that is constant here. A join on the home column then reads one home.
+// has `a = x` for an x that reads no row. A join on the home column then reads one home.
 func (p *joinPlanner) deriveEqualities(conjuncts, facts []*expr) []*expr {
 	isEquality := func(e *expr) bool {
 		return e.isCall("=") && !e.isPersonal() && !e.isVolatile && haveSameEncoding(e.args[0].typ.Kind, e.args[1].typ.Kind)
 	}
+	readsRow := func(e *expr) bool { return e.op == opColumn || e.op == opSubquery }
 	constants := map[*column]*expr{}
 	for _, fact := range slices.Concat(conjuncts, facts) {
 		for side := 0; side < 2 && isEquality(fact); side++ {
-			if tested, other := fact.args[side], fact.args[1-side]; tested.op == opColumn && other.op < opColumn {
+			if tested, other := fact.args[side], fact.args[1-side]; tested.op == opColumn && !other.contains(readsRow) {
 				constants[tested.column] = other
 			}
 		}

@@ -136,13 +136,19 @@ type rowBuffer struct {
 
 // saveRow appends the current contents of the registers.
 func (r *rowBuffer) saveRow(c *eval.Context) error {
-	byteCount := rowOverheadBytes
 	for _, register := range r.registers {
 		r.values = append(r.values, c.Row[register])
-		byteCount += c.Row[register].Size()
 	}
 	r.rowCount++
-	return r.reserve(c, byteCount)
+	return r.reserve(c, measureRow(r.getRow(r.rowCount-1)))
+}
+
+func measureRow(row []value.Value) int {
+	byteCount := rowOverheadBytes
+	for _, v := range row {
+		byteCount += v.Size()
+	}
+	return byteCount
 }
 
 func (r *rowBuffer) getRow(index int) []value.Value {
@@ -183,6 +189,7 @@ func buildCache(input *operator, registers []int, cacheIndex int) *operator {
 	return newOperator("Materialize", func(c *eval.Context, next consumer) error {
 		cached := getCache(c, cacheIndex)
 		if !cached.isFilled {
+			cached.clear(c) // an earlier run may have failed
 			cached.rows.registers = registers
 			if err := input.run(c, cached.rows.saveRow); err != nil {
 				return err

@@ -33,7 +33,7 @@ type Plan struct {
 // Store: a caller that writes for each row uses Plan.Collect. It may return ErrStop.
 type Emit func(row []value.Value) error
 
-// ErrStop, from an Emit, asks for no more rows. A write still completes, and Run returns no error.
+// ErrStop is returned by an Emit that needs no more rows. A write still completes, and Run returns no error.
 var ErrStop = errors.New("no more rows are needed")
 
 // Run executes p with the parameters or variables in c.Slots. It returns the number of rows that a

@@ -121,4 +121,3 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		return newPersonalOutcome(value.NewText(plain.FormatText(c.TimeZone))), nil
 	})
 }
-

@@ -31,7 +31,7 @@ func (s *snapshot) saveOriginal(key txn.Key) error {
 	if _, isSaved := s.originals.Get(string(key)); isSaved {
 		return nil
 	}
-	original, err := s.Store.Get(key, s.flags|kv.ForWrite)
+	original, err := s.Get(key, s.flags|kv.ForWrite)
 	if err == nil {
 		s.originals.Set(string(key), original)
 	}

@@ -68,7 +68,6 @@ func (b *compiler) bindUpdate(statement *pg_query.UpdateStmt, into []Column) fun
 		abortUnsupported(`updating the home column "%s"`, definition.Columns[home].Name)
 	}
 	m.checks = b.bindChecks(definition, m.update.ordinals)
-	b.keepPersonalValues(m.target, m.update, m.checks)
 	m.target.row.markAllUsed()
 	return func() *Plan { return b.buildModification(m) }
 }
@@ -100,6 +99,7 @@ func (b *compiler) bindRowUpdate(target *writeTarget, nodes []*pg_query.Node) *r
 		}
 		update.ordinals, update.exprs = append(update.ordinals, ordinal), append(update.exprs, e)
 	}
+	keepPersonalValues(target, update)
 	return update
 }
 
@@ -137,14 +137,14 @@ func (b *compiler) bindRowSubquery(node *pg_query.Node) []*expr {
 }
 
 // keepPersonalValues makes the personal values of the old row available if the update needs them to
-// test a constraint or to move an entry of a personal index.
-func (b *compiler) keepPersonalValues(target *writeTarget, update *rowUpdate, checks *checkSet) {
+// move an entry of a personal index.
+func keepPersonalValues(target *writeTarget, update *rowUpdate) {
 	definition := target.table.Definition
 	isAssigned := func(ordinal int) bool { return slices.Contains(update.ordinals, ordinal) }
 	movesEntry := slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool {
 		return index.IsPersonal && slices.ContainsFunc(slices.Concat(index.Columns, definition.PrimaryKey), isAssigned)
 	})
-	if movesEntry || checks.needsPersonalValues() {
+	if movesEntry {
 		for _, register := range target.row.columns {
 			register.valueUseCount++
 		}

@@ -72,7 +72,7 @@ func (b *compiler) bindAfterWrites(bind func()) {
 	b.needsSnapshot = b.needsSnapshot || len(b.scanned) > scannedCount || b.commonTableUseCount > commonTableUseCount
 }
 
-// writeResult generates the result of a write.
+// writeResult is a generated RETURNING clause.
 type writeResult struct {
 	// reader decodes a written row into target. It is nil without RETURNING.
 	reader     *table.Reader
