@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -38,6 +39,10 @@ func (s *session) read(calls []Call) ([]*sql.Result, error) {
 		}
 		src := &source{session: s, era: era, snapshot: &p}
 		results, err := s.runReads(src, calls)
+		if p.covered == 0 && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
+			// No row was read, but the definitions that were used must be current too.
+			err = cmp.Or(src.coverHome(txn.Global), err)
+		}
 		switch {
 		case errors.Is(err, errRestart):
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):

@@ -1,0 +1,178 @@
+package sim
+
+import (
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/globallog"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/logserver"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/sequencer"
+	"github.com/domicile-db/domicile/internal/storage/storagetest"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// maxClockOffset bounds how far a node's clock is from simulated time.
+const maxClockOffset = 20 * time.Millisecond
+
+// node is one simulated process and its disk.
+type node struct {
+	simulation  *simulation
+	id          txn.NodeID
+	region      txn.Home
+	clockOffset time.Duration
+	// logFiles loses unsynced writes in a crash. A checkpoint in flight is lost whole.
+	logFiles *vfs.MemFS
+	storage  storagetest.Memory
+	// token is the session token of the node's client.
+	token txn.Position
+
+	// logs and executor are nil while the node is down.
+	logs     *logserver.Server
+	executor *executor.Executor
+	// bootCount invalidates the events of earlier boots.
+	bootCount  int
+	logsWakeAt txn.Time
+}
+
+func newNode(s *simulation, id txn.NodeID) *node {
+	return &node{
+		simulation: s, id: id, region: s.topology.GetLocation(id).Region,
+		clockOffset: s.drawDuration(2*maxClockOffset) - maxClockOffset, logFiles: vfs.NewCrashableMem(),
+	}
+}
+
+func (n *node) readClock(now txn.Time) txn.Time { return now.Add(n.clockOffset) }
+
+func (n *node) check(err error) {
+	if err != nil {
+		n.simulation.check(fmt.Errorf("node %d: %w", n.id, err))
+	}
+}
+
+// schedule runs an event with the node's clock, unless the node has crashed by then.
+func (n *node) schedule(delay time.Duration, run func(now txn.Time)) {
+	bootCount := n.bootCount
+	n.simulation.schedule(delay, func() {
+		if n.bootCount == bootCount {
+			run(n.readClock(n.simulation.now))
+		}
+	})
+}
+
+func (n *node) send(m message.Message) {
+	m.From = n.id
+	n.simulation.network.send(m)
+}
+
+func (n *node) start() {
+	if n.executor != nil {
+		return
+	}
+	s, now := n.simulation, n.readClock(n.simulation.now)
+	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
+	x, err := executor.New(now, executor.Config{
+		Self: n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
+		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
+		FindOldestSnapshot: func() txn.Time { return 0 },
+	})
+	n.check(err)
+	n.logs, err = logserver.New(now, logserver.Config{
+		Self: n.id, Topology: s.topology, FS: n.logFiles, Directory: "data", Rand: newRandom(), Send: n.send,
+		Storage:    raftlog.Options{SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10},
+		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
+	})
+	if n.check(err); s.failure != nil {
+		return
+	}
+	n.executor, n.logsWakeAt = x, 0
+	n.schedule(0, n.driveLogs)
+	n.schedule(0, n.tickExecutor)
+	n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
+}
+
+func (n *node) crash() {
+	s := n.simulation
+	if n.executor == nil {
+		return
+	}
+	s.summary.CrashCount++
+	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
+	n.logs, n.executor, n.logFiles = nil, nil, n.logFiles.CrashClone(vfs.CrashCloneCfg{})
+	n.bootCount++
+}
+
+func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
+	results, isCommit, err := evaluate(global, store, encoded, encodeResults)
+	isCorrupt := n.simulation.options.Defect == CorruptExecution && n.region == 1 && xxhash.Sum64(encoded)%100 == 0
+	return results, isCommit && !isCorrupt, err
+}
+
+func (n *node) receive(m message.Message) {
+	now := n.readClock(n.simulation.now)
+	switch {
+	case n.executor == nil:
+	case m.Kind.IsForLogServer():
+		n.check(n.logs.Step(now, m))
+		n.driveLogs(now)
+	default:
+		n.check(n.executor.Step(now, m))
+		n.check(n.executor.Run(now))
+	}
+}
+
+// driveLogs is one turn of the log server's event loop.
+func (n *node) driveLogs(now txn.Time) {
+	s := n.simulation
+	if n.check(n.logs.Tick(now)); s.failure != nil {
+		return
+	}
+	if job := n.logs.TakeJob(now); job != nil {
+		// A crash may come before either file is synced, between them, or before the server learns of it.
+		writes := []func() error{job.WritePublic, job.WritePersonal}
+		s.random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })
+		var delay time.Duration
+		for _, write := range writes {
+			delay += s.drawDelay()
+			n.schedule(delay, func(txn.Time) { n.check(write()) })
+		}
+		n.schedule(delay+s.drawDelay(), func(now txn.Time) {
+			n.logs.FinishJob(job)
+			n.check(job.RemoveObsoleteFiles())
+			n.driveLogs(now)
+		})
+	}
+	if wakeAt := max(n.logs.NextDeadline(), now.Add(100*time.Microsecond)); n.logsWakeAt <= now || wakeAt < n.logsWakeAt {
+		n.logsWakeAt = wakeAt
+		n.schedule(wakeAt.Sub(now), func(now txn.Time) {
+			if now == n.logsWakeAt {
+				n.driveLogs(now)
+			}
+		})
+	}
+}
+
+func (n *node) tickExecutor(now txn.Time) {
+	n.check(n.executor.Tick(now))
+	n.schedule(executor.TickInterval, n.tickExecutor)
+}
+
+func (n *node) startCheckpoint(txn.Time) {
+	s := n.simulation
+	checkpoint := n.executor.TakeCheckpoint()
+	n.schedule(s.drawDuration(300*time.Millisecond), func(txn.Time) {
+		n.storage.WriteCheckpoint(checkpoint.Build())
+		n.schedule(s.drawDelay(), func(txn.Time) {
+			n.executor.FinishCheckpoint(checkpoint)
+			n.schedule(s.drawDuration(2*time.Second), n.startCheckpoint)
+		})
+	})
+}

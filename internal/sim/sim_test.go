@@ -1,0 +1,65 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sim"
+)
+
+var (
+	firstSeed = flag.Uint64("first-seed", 0, "the first seed that TestClusterMatchesSerialExecution runs")
+	// Twelve consecutive seeds cover every cluster shape.
+	seedCount = flag.Uint64("seeds", 12, "the number of seeds that TestClusterMatchesSerialExecution runs")
+)
+
+func TestClusterMatchesSerialExecution(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			summary, err := sim.Run(sim.DeriveOptions(seed))
+			t.Logf("%+v", summary)
+			require.NoError(t, err)
+			require.Positive(t, summary.OutcomeCounts[shard.StatusCommitted])
+		})
+	}
+}
+
+func TestSeedReplaysExactlyAndReachesTheRarePaths(t *testing.T) {
+	t.Parallel()
+	options := sim.Options{Seed: 1, RegionCount: 3, NodesPerZone: 2, PartitionCount: 2, LoadDuration: 10 * time.Second}
+	first, err := sim.Run(options)
+	require.NoError(t, err)
+	second, err := sim.Run(options)
+	require.NoError(t, err)
+	require.Equal(t, first, second)
+
+	for name, count := range map[string]int{
+		"failed guards": first.OutcomeCounts[shard.StatusFailed], "stale guesses": first.OutcomeCounts[shard.StatusStaleGuess],
+		"late records": first.OutcomeCounts[shard.StatusNotSequenced], "cross-border commits": first.CrossBorderCount,
+		"records in only some logs": first.PartialCount, "snapshot reads": first.ReadCount,
+		"crashes": first.CrashCount, "ambiguous adds": first.AmbiguousAddCount,
+	} {
+		require.Positive(t, count, name)
+	}
+}
+
+func TestPlantedDefectsAreCaught(t *testing.T) {
+	for defect, expected := range map[sim.Defect]string{
+		sim.LoseSyncedWrites:    "acknowledged",
+		sim.CorruptExecution:    "serial execution",
+		sim.LeakPersonalSection: "personal value abroad",
+	} {
+		t.Run(expected, func(t *testing.T) {
+			t.Parallel()
+			_, err := sim.Run(sim.Options{Seed: 2, RegionCount: 2, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 8 * time.Second, Defect: defect})
+			require.Error(t, err)
+			require.Regexp(t, expected, err.Error())
+		})
+	}
+}

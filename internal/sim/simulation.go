@@ -1,0 +1,250 @@
+// Package sim runs a whole cluster on one goroutine with simulated time, links and disks. The log
+// servers (Raft, sequencers, mirrors) and executors (commit rule, shards, eras, checkpoints) are the
+// production code; a small key-value language stands in for SQL. Everything that clients see is then
+// compared with serial execution in position order. A run is a function of its Options.
+package sim
+
+import (
+	"cmp"
+	"container/heap"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	startTime = txn.Time(1_800_000_000_000_000)
+	// recoveryTimeout is how long a healed cluster may take to finish everything that was sequenced.
+	recoveryTimeout = 60 * time.Second
+	clientInterval  = 4 * time.Millisecond
+)
+
+// Defect is a fault outside the promises, planted to show that the checks can fail.
+type Defect uint8
+
+// The defects.
+const (
+	NoDefect Defect = iota
+	// LoseSyncedWrites makes a crash of all nodes also lose the last second of synced data.
+	LoseSyncedWrites
+	// CorruptExecution makes the nodes of one region skip the writes of some transactions.
+	CorruptExecution
+	// LeakPersonalSection copies personal sections into a message to another region.
+	LeakPersonalSection
+)
+
+// Options determines a run.
+type Options struct {
+	Seed                                      uint64
+	RegionCount, NodesPerZone, PartitionCount int
+	// LoadDuration is how long clients and faults run.
+	LoadDuration time.Duration
+	Defect       Defect
+}
+
+// DeriveOptions returns the cluster shape and duration that a seed is run on.
+func DeriveOptions(seed uint64) Options {
+	options := Options{
+		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed/2%3), PartitionCount: 1 + int(seed/6%2),
+		LoadDuration: 8 * time.Second,
+	}
+	if seed%5 == 2 {
+		// Long enough for nodes to restart on truncated logs.
+		options.LoadDuration = 3 * txn.MaxRecordLifetime
+	}
+	return options
+}
+
+// Summary says what a run exercised.
+type Summary struct {
+	// Trace is a hash of every delivered message and its time.
+	Trace         uint64
+	OutcomeCounts map[shard.Status]int
+	// CrossBorderCount is the number of cross-border records that every home accepted, and
+	// PartialCount the number that only some did.
+	CrossBorderCount, PartialCount           int
+	ReadCount, CrashCount, AmbiguousAddCount int
+}
+
+type event struct {
+	time txn.Time
+	// number orders the events of one time.
+	number uint64
+	run    func()
+}
+
+type eventQueue []event
+
+func (q eventQueue) Len() int      { return len(q) }
+func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
+func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
+
+func (q eventQueue) Less(i, j int) bool {
+	return cmp.Or(cmp.Compare(q[i].time, q[j].time), cmp.Compare(q[i].number, q[j].number)) < 0
+}
+
+func (q *eventQueue) Pop() any {
+	last := (*q)[len(*q)-1]
+	*q = (*q)[:len(*q)-1]
+	return last
+}
+
+type simulation struct {
+	options    Options
+	random     *rand.Rand
+	topology   *placement.Topology
+	now        txn.Time
+	events     eventQueue
+	eventCount uint64
+	failure    error
+
+	nodes    []*node
+	network  network
+	observer *logObserver
+	trace    *xxhash.Digest
+	summary  Summary
+
+	nextReferenceSerial uint64
+	attempts            []attempt
+	reads               []observedRead
+	// acknowledged holds, by region and home, the highest position that the region has acknowledged.
+	acknowledged [][]txn.Position
+	isDraining   bool
+	// finalSeal lies above every record, and every node has executed through it.
+	finalSeal txn.Seal
+}
+
+// Run simulates a cluster under load and faults, heals it, and returns the first broken promise.
+func Run(options Options) (Summary, error) {
+	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, trace: xxhash.New()}
+	s.topology = placement.NewUniformTopology([]string{"eu", "us", "br"}[:options.RegionCount], options.PartitionCount, options.NodesPerZone)
+	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
+	for range options.RegionCount {
+		s.acknowledged = append(s.acknowledged, make([]txn.Position, options.RegionCount))
+	}
+	for id := range s.topology.NodeCount() {
+		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
+	}
+	s.startAllNodes()
+	s.schedule(time.Second, s.runClient)
+	s.schedule(2*time.Second, s.injectFault)
+	s.runFor(options.LoadDuration)
+
+	s.isDraining = true
+	s.network.heal()
+	s.startAllNodes()
+	s.awaitQuiescence()
+	if s.failure == nil {
+		s.check(s.checkHistory())
+	}
+	return s.summarize(), s.failure
+}
+
+// check ends the run if err is the first failure.
+func (s *simulation) check(err error) {
+	if err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("%+v, at %v: %w", s.options, s.now.Sub(startTime), err)
+	}
+}
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.eventCount++
+	heap.Push(&s.events, event{time: s.now.Add(delay), number: s.eventCount, run: run})
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	end := s.now.Add(duration)
+	for s.failure == nil && len(s.events) > 0 && s.events[0].time <= end {
+		next := heap.Pop(&s.events).(event)
+		s.now = next.time
+		next.run()
+	}
+	if s.failure == nil {
+		s.now = end
+	}
+}
+
+// drawDuration returns a uniform duration below limit.
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+// drawDelay returns a delay that is usually short and now and then long.
+func (s *simulation) drawDelay() time.Duration {
+	if s.random.IntN(50) == 0 {
+		return s.drawDuration(30 * time.Millisecond)
+	}
+	return s.drawDuration(500 * time.Microsecond)
+}
+
+func (s *simulation) pickNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
+
+func (s *simulation) runClient() {
+	if s.isDraining {
+		return
+	}
+	if n := s.pickNode(); n.executor != nil && s.random.IntN(3) == 0 {
+		s.startRead(n)
+	} else if n.executor != nil {
+		s.startTransaction(n)
+	}
+	s.schedule(s.drawDuration(2*clientInterval), s.runClient)
+}
+
+// awaitQuiescence runs the healed cluster until every node has executed everything.
+func (s *simulation) awaitQuiescence() {
+	// After this no record is in flight, since each has reached its log or expired.
+	s.runFor(10 * time.Second)
+	for deadline := s.now.Add(recoveryTimeout); s.failure == nil; {
+		s.finalSeal = s.nodes[0].executor.GetFrontier(0)
+		s.runFor(time.Second)
+		if s.failure != nil || s.isQuiescent() {
+			return
+		}
+		if s.now > deadline {
+			s.check(errors.New("the healed cluster did not finish its transactions"))
+		}
+	}
+}
+
+func (s *simulation) isQuiescent() bool {
+	for _, n := range s.nodes {
+		if n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era {
+			return false
+		}
+		for home := range s.topology.Regions().All() {
+			if n.executor.GetFrontier(home).Less(s.finalSeal) {
+				return false
+			}
+		}
+	}
+	return s.now.Sub(s.finalSeal.Time) < 2*time.Second
+}
+
+func (s *simulation) summarize() Summary {
+	summary := s.summary
+	summary.Trace, summary.ReadCount, summary.OutcomeCounts = s.trace.Sum64(), len(s.reads), map[shard.Status]int{}
+	for _, a := range s.attempts {
+		summary.OutcomeCounts[a.outcome.Status]++
+	}
+	for _, logged := range s.observer.records {
+		if logged.homes != logged.record.Homes {
+			summary.PartialCount++
+		} else if logged.record.IsCrossBorder() {
+			summary.CrossBorderCount++
+		}
+	}
+	for _, n := range s.nodes {
+		if n.executor != nil {
+			summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
+		}
+	}
+	return summary
+}
