@@ -170,6 +170,19 @@ func TestStoreMatchesModel(t *testing.T) {
 	}
 }
 
+// lockedLinkFS holds mutex during Link. MemFS.Link read-locks twice, so it deadlocks if CrashClone
+// starts in between.
+type lockedLinkFS struct {
+	vfs.FS
+	mutex *sync.Mutex
+}
+
+func (fs lockedLinkFS) Link(oldPath, newPath string) error {
+	fs.mutex.Lock()
+	defer fs.mutex.Unlock()
+	return fs.FS.Link(oldPath, newPath)
+}
+
 // The file system is cloned before each sync, link, rename and removal, those of Open and of
 // compactions included, with none or half of the unsynced data. Every clone must recover to the last
 // acknowledged checkpoint or the one in progress.
@@ -191,15 +204,20 @@ func TestCrashAtEveryStep(t *testing.T) {
 			crashes = append(crashes, crash{memory.CrashClone(vfs.CrashCloneCfg{UnsyncedDataPercent: percent, RNG: crashRandom}), acknowledged})
 		}
 	}
-	store := openTestStore(t, errorfs.Wrap(memory, errorfs.InjectorFunc(func(operation errorfs.Op) error {
+	fs := errorfs.Wrap(lockedLinkFS{memory, &mutex}, errorfs.InjectorFunc(func(operation errorfs.Op) error {
 		switch operation.Kind {
 		case errorfs.OpFileSync, errorfs.OpFileSyncData, errorfs.OpLink, errorfs.OpRename, errorfs.OpRemove:
 			recordCrash()
 		}
 		return nil
-	})))
+	}))
+	store := openTestStore(t, fs)
 	models, random := []model{{}}, rand.New(rand.NewPCG(3, 3))
-	for range 5 {
+	for index := range 5 {
+		if index == 3 {
+			require.NoError(t, store.Close())
+			store = openTestStore(t, fs)
+		}
 		checkpoint, next := models[len(models)-1].generateCheckpoint(random)
 		models = append(models, next)
 		require.NoError(t, store.WriteCheckpoint(checkpoint))

@@ -67,7 +67,7 @@ func Open(options Options, formatVersion int) (*Store, error) {
 
 func newPebbleOptions(options Options) *pebble.Options {
 	result := &pebble.Options{
-		FS: options.FS, Cache: options.BlockCache, Logger: pebbleLogger{options.Logger},
+		FS: markerOrderingFS{options.FS}, Cache: options.BlockCache, Logger: pebbleLogger{options.Logger},
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       256 << 10,
@@ -83,6 +83,8 @@ func newPebbleOptions(options Options) *pebble.Options {
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)
 	result.Levels[0].IndexBlockSize = 256 << 10
+	// Row-oriented blocks make short scans and reads of absent keys cheaper: journal/checkpoint-storage.md.
+	result.Experimental.EnableColumnarBlocks = func() bool { return false }
 	// Compactions triggered by reads would make the cost of a read-heavy load unpredictable.
 	result.Experimental.ReadSamplingMultiplier = -1
 	compression := pebble.DBCompressionFastest
@@ -131,15 +133,17 @@ func (s *Store) Get(key []byte) ([]byte, error) {
 		return nil, err
 	}
 	defer s.endOperation()
-	value, closer, err := s.database.Get(key)
-	if errors.Is(err, pebble.ErrNotFound) {
-		return nil, nil
-	}
+	// Unlike DB.Get, an iterator can use the last level's bloom filters, which most absent keys reach.
+	iterator, err := s.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
 	if err != nil {
 		return nil, err
 	}
-	value = bytes.Clone(value)
-	return value, closer.Close()
+	var value []byte
+	if iterator.SeekPrefixGE(key) {
+		value, err = iterator.ValueAndErr()
+		value = bytes.Clone(value)
+	}
+	return value, errors.Join(err, iterator.Close())
 }
 
 // GetRecord returns the value of a named record, or nil if there is none.
