@@ -124,6 +124,10 @@ func (c *connection) runProtocol() error {
 	if err := c.negotiateStartup(); err != nil {
 		return err
 	}
+	return c.handleMessages()
+}
+
+func (c *connection) handleMessages() error {
 	for {
 		message, err := c.receiveMessage()
 		if err == nil {

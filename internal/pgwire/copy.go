@@ -52,11 +52,13 @@ func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
 // formatCopyQuery returns a query whose columns are those that node copies.
 func formatCopyQuery(node *pg_query.CopyStmt) (string, error) {
 	if node.Query != nil {
-		text, err := pg_query.Deparse(&pg_query.ParseResult{Stmts: []*pg_query.RawStmt{{Stmt: node.Query}}})
+		// Deparse requires the parser's version number, which only a parse result provides.
+		tree, err := pg_query.Parse("")
 		if err != nil {
-			return "", sqlerr.NewUnsupported("COPY of this query")
+			return "", err
 		}
-		return text, nil
+		tree.Stmts = []*pg_query.RawStmt{{Stmt: node.Query}}
+		return pg_query.Deparse(tree)
 	}
 	var names []string
 	for _, column := range node.Attlist {

@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"fmt"
+	"strings"
 	"time"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -176,10 +178,7 @@ func decodeArgument(data []byte, format int16, t value.Type, zone *time.Location
 // addErrorDetail returns a copy of err with a sentence before its Detail.
 func addErrorDetail(err error, format string, arguments ...any) error {
 	annotated := *sqlerr.Convert(err)
-	previous := annotated.Detail
-	if annotated.WithDetail(format, arguments...); previous != "" {
-		annotated.Detail += " " + previous
-	}
+	annotated.Detail = strings.TrimSpace(fmt.Sprintf(format, arguments...) + " " + annotated.Detail)
 	return &annotated
 }
 
