@@ -181,12 +181,23 @@ func TestSubscriberFailsOverAndReturnsOnceThePreferredSourceHasCaughtUp(t *testi
 	for range 100 {
 		n.appendBatch(0)
 	}
-	n.advance(time.Second)
+	n.advance(probeInterval)
 	n.sources[1].isDown, n.sources[1].lag = false, 100
-	n.requireSource(2*time.Second, 5)
+	for range 4 {
+		n.requireSource(probeInterval, 5)
+	}
 	n.sources[1].lag = 0
 	n.requireSource(time.Second, 1)
 	require.Empty(t, n.sources[5].publisher.subscriptions)
+}
+
+func TestSubscriberLeavesASourceThatHasALeaderButDoesNotAdvance(t *testing.T) {
+	n := newTestNetwork(t, 2, true)
+	for range 100 {
+		n.appendBatch(0)
+	}
+	n.sources[1].lag = 100
+	n.requireSource(stallTimeout+slicedTimeout, 3)
 }
 
 func TestWholeSubscriptionFollowsTheLeader(t *testing.T) {

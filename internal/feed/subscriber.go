@@ -22,6 +22,9 @@ const (
 	slicedTimeout   = 200 * time.Millisecond
 	wholeTimeout    = 500 * time.Millisecond
 	maxBackoffShift = 3
+	// stallTimeout is how long a leader vouches for a source without new batches. Home logs never
+	// idle, and a replica whose own messages are lost keeps hearing its leader without advancing.
+	stallTimeout = time.Second
 	// maxReturnLag is how many batches the preferred source may lag for a subscriber to return to it.
 	maxReturnLag = 16
 )
@@ -64,7 +67,9 @@ type Subscriber struct {
 	session    uint64
 	isAnswered bool
 	// healthyAt is when source was selected, or last showed that it has a leader or new batches.
-	healthyAt    txn.Time
+	healthyAt txn.Time
+	// advancedAt is when source was selected, or last sent new batches.
+	advancedAt   txn.Time
 	backoffShift int
 
 	requestedAt        txn.Time
@@ -89,7 +94,7 @@ func (s *Subscriber) GetNextSequence() uint64 { return s.nextSequence }
 // (8 MiB plus one message) arrives. Receive still delivers it.
 func (s *Subscriber) SetPaused(now txn.Time, isPaused bool) {
 	if s.isPaused && !isPaused {
-		s.healthyAt, s.requestedAt = now, 0
+		s.healthyAt, s.advancedAt, s.requestedAt = now, now, 0
 	}
 	s.isPaused = isPaused
 }
@@ -146,7 +151,11 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 
 func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatches bool) {
 	s.backoffShift = 0
-	if hasNewBatches || p.source.Leader != 0 {
+	if hasNewBatches {
+		s.advancedAt = now
+	}
+	isStalled := p.stream != txn.GlobalStream && now.HasElapsed(s.advancedAt, stallTimeout)
+	if hasNewBatches || (p.source.Leader != 0 && !isStalled) {
 		s.healthyAt = now
 	}
 	if leader := p.source.Leader; !s.config.IsSliced && leader != s.preferred && slices.Contains(s.config.Sources, leader) {
@@ -183,7 +192,7 @@ func (s *Subscriber) Tick(now txn.Time) {
 	case s.isPaused:
 		return
 	case s.session == 0:
-		s.healthyAt = now
+		s.healthyAt, s.advancedAt = now, now
 		s.startSession(now)
 	case now.HasElapsed(s.healthyAt, s.getTimeout()):
 		sources := s.config.Sources
@@ -229,7 +238,8 @@ func (s *Subscriber) getRequestInterval() time.Duration {
 
 func (s *Subscriber) selectSource(now txn.Time, source txn.NodeID) {
 	s.sendRequest(s.source, actionCancel)
-	s.source, s.healthyAt, s.probedAt, s.probedSequence = source, now, now, 0
+	s.source, s.healthyAt, s.advancedAt = source, now, now
+	s.probedAt, s.probedSequence = now, 0
 	s.startSession(now)
 }
 

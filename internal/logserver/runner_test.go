@@ -95,14 +95,18 @@ func (c *runnerCluster) waitForSection(expected string, submit func()) {
 	}
 }
 
+func (c *runnerCluster) submitToAllReplicas(record *txn.Record, section string) {
+	for m := NewSubmit(1, txn.Stream{}, record.Encode(), []byte(section)); m.To <= 3; m.To++ {
+		c.send(1, m)
+	}
+}
+
 func (c *runnerCluster) commitRecord(serial uint64) {
 	record := txn.Record{Header: txn.Header{ID: txn.ID{Origin: 1, Serial: serial}, Homes: txn.NewHomeSet(0)}}
 	section := strconv.FormatUint(serial, 10)
 	c.waitForSection(section, func() {
 		record.Expiry = readClock().Add(5 * time.Second)
-		for to := txn.NodeID(1); to <= 3; to++ {
-			c.send(1, NewSubmit(to, txn.Stream{}, record.Encode(), []byte(section)))
-		}
+		c.submitToAllReplicas(&record, section)
 	})
 }
 
@@ -116,6 +120,20 @@ func TestRunnerCommitsAndRecoversOnRealFiles(t *testing.T) {
 	c = startRunnerCluster(t, directory, "eu")
 	defer c.stop()
 	c.waitForSection("42", func() {})
+}
+
+func TestLargestRecordCommits(t *testing.T) {
+	c := startRunnerCluster(t, t.TempDir(), "eu")
+	defer c.stop()
+	record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0)}, Program: make([]byte, 64<<20)}
+	var submittedAt txn.Time
+	c.commitRecord(1)
+	c.waitForSection("large", func() {
+		if now := readClock(); now.HasElapsed(submittedAt, 3*time.Second) {
+			submittedAt, record.Expiry = now, now.Add(5*time.Second)
+			c.submitToAllReplicas(&record, "large")
+		}
+	})
 }
 
 func TestFullInboxDropsSubmissionsFirst(t *testing.T) {

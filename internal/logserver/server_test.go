@@ -157,6 +157,26 @@ func TestTruncationWaitsForExecutorsAndMirrorsAndThenDeletesFiles(t *testing.T) 
 	c.requireCaughtUp()
 }
 
+func TestReplicaBehindTheTruncationPointCatchesUpFromASnapshot(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	us, lagging := txn.Stream{Home: 1}, c.nodes[2]
+	c.advance(time.Second)
+	lagging.dropsRaftMessages = true
+	c.advance(5 * time.Second)
+	require.Greater(t, c.getReplicaStatus(2, us).FirstIndex, c.getReplicaStatus(lagging.id, us).LastIndex+1)
+	lagging.dropsRaftMessages = false
+	c.advance(300 * time.Millisecond)
+
+	// The region can advance only if the restored replica survives a restart and acknowledges entries.
+	c.crashNode(lagging)
+	c.startAllNodes()
+	c.crashNode(c.nodes[1])
+	sequence := c.history.getTail(us).Sequence
+	c.advance(2 * time.Second)
+	require.Greater(t, c.getReplicaStatus(lagging.id, us).LastSequence, sequence)
+}
+
 // The delays are simulated, so this counts network hops and syncs rather than measuring speed.
 func TestCommitPathsHaveNoAvoidableWaits(t *testing.T) {
 	t.Parallel()

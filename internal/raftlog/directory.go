@@ -14,8 +14,8 @@ import (
 type directory struct {
 	fs   vfs.FS
 	path string
-	// zeros is the unit in which files grow. Writing it ahead of the data lets most syncs skip the
-	// file system's journal, which fallocate does not (journal/write-ahead-log.md).
+	// zeros is the unit in which files grow. Writing it ahead of the data means that most syncs change
+	// neither the size nor the extents of the file (journal/write-ahead-log.md).
 	zeros []byte
 
 	// The running Job owns writer and allocatedBytes.
@@ -162,13 +162,13 @@ func (d *directory) readSegment(segment uint32) ([]byte, error) {
 
 // readFrame returns the verified payload of the frame at offset.
 func (d *directory) readFrame(segment uint32, offset int) ([]byte, error) {
-	frame := make([]byte, frameHeaderBytes)
-	if err := d.readAt(segment, offset, frame); err != nil {
+	header := make([]byte, frameHeaderBytes)
+	if err := d.readAt(segment, offset, header); err != nil {
 		return nil, err
 	}
-	if payloadBytes, isValid := parseFrameHeader(frame, segment, offset); isValid {
-		frame = append(frame, make([]byte, payloadBytes)...)
-		if err := d.readAt(segment, offset+frameHeaderBytes, frame[frameHeaderBytes:]); err != nil {
+	if payloadBytes, isValid := parseFrameHeader(header, segment, offset); isValid {
+		frame := make([]byte, frameHeaderBytes+payloadBytes)
+		if err := d.readAt(segment, offset, frame); err != nil {
 			return nil, err
 		}
 		if payload, isValid := parseFrame(frame, segment, offset); isValid {
