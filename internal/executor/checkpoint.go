@@ -57,7 +57,7 @@ func (x *Executor) describeLayout() string {
 		topology.ListZoneNodes(x.location.Region, x.location.Zone), x.location.Zone, x.location.Region)
 }
 
-// TakeCheckpoint captures the state after a call of Run or Tick. The caller stores the result of
+// TakeCheckpoint captures the state. The caller stores the result of
 // Build and then calls FinishCheckpoint, before it takes another.
 func (x *Executor) TakeCheckpoint() *Checkpoint {
 	c := &Checkpoint{sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: x.shards.TakeSnapshot()}

@@ -1,5 +1,5 @@
 // Package executor is the half of a node that follows the logs. It feeds committed batches to the
-// shards and to the era history, and gives the gateway submission, read indexes and reads.
+// shards and to the era history, and gives the gateway submission and reads.
 //
 // Executor is a state machine with no goroutines, clock or I/O of its own. Runner drives one in real
 // time.
@@ -51,8 +51,6 @@ type Executor struct {
 	followers   followerSet
 	delays      delayEstimator
 	submissions submitter
-	readIndexes readIndexer
-	remoteReads remoteReader
 	status      statusExchange
 	checkpoints checkpointState
 }
@@ -70,8 +68,6 @@ func New(now txn.Time, config Config) (*Executor, error) {
 	x.followers = newFollowerSet(now, config.Topology)
 	x.delays = newDelayEstimator(config.Topology)
 	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
-	x.readIndexes = readIndexer{round: config.Random.Uint64(), partnerZone: (x.location.Zone + 1) % placement.ZonesPerRegion}
-	x.remoteReads = remoteReader{nextID: config.Random.Uint64(), waiting: map[uint64]func(shard.ReadResult){}}
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
 	if config.State != nil {
 		if err := x.restore(now); err != nil {
@@ -99,11 +95,7 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	case message.SliceBatches:
 		return x.receiveBatches(now, m)
 	case message.ReadRequest:
-		err = x.serveRemoteRead(now, m)
-	case message.ReadReply:
-		err = x.receiveRemoteRead(m)
-	case message.ReadIndexReply:
-		err = x.receiveReadIndex(now, m)
+		err = x.shards.ServeRead(now, m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
 	case message.ShardStatus:
@@ -131,14 +123,22 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.tickFollowers(now)
 	x.probeClocks(now)
 	x.tickSubmissions(now)
-	x.tickReadIndex(now)
-	x.expireRemoteReads(now)
 	x.reportProgress(now)
 	if err := x.exchangeStatus(now); err != nil {
 		return err
 	}
 	x.shards.Tick(now, x.status.oldestSnapshot)
 	return x.Run(now)
+}
+
+// TryRead answers a read of this node's buckets, and reports whether the answer is final.
+func (x *Executor) TryRead(request *shard.ReadRequest) (result shard.ReadResult, isFinal bool) {
+	return x.shards.TryRead(request)
+}
+
+// AwaitRead calls wake once, when TryRead is worth calling again with request.
+func (x *Executor) AwaitRead(now txn.Time, request shard.ReadRequest, wake func()) {
+	x.shards.AwaitRead(now, request, wake)
 }
 
 // GetFrontier returns the seal through which this node has installed the records of home.
@@ -163,7 +163,7 @@ type periodicTimer struct{ firedAt txn.Time }
 
 // fire reports whether interval has passed, in either direction, since it last returned true.
 func (t *periodicTimer) fire(now txn.Time, interval time.Duration) bool {
-	if t.firedAt != 0 && now.Sub(t.firedAt).Abs() < interval {
+	if t.firedAt != 0 && !now.HasElapsed(t.firedAt, interval) {
 		return false
 	}
 	t.firedAt = now

@@ -20,6 +20,8 @@ const (
 	inboxCapacity = 1 << 16
 	// maxStepCount bounds the messages handled under one hold of the lock.
 	maxStepCount = 256
+	// prefetchChunkSize is the number of keys that one goroutine fetches from storage.
+	prefetchChunkSize = 128
 )
 
 // ReadClock returns the current time.
@@ -41,8 +43,14 @@ func NewRunner(executor *Executor) *Runner {
 	return &Runner{executor: executor, inbox: make(chan message.Message, inboxCapacity)}
 }
 
-// Deliver queues a message without blocking.
+// Deliver queues a message without waiting for the Executor. It serves a read at once if it can.
 func (r *Runner) Deliver(m message.Message) {
+	if m.Kind == message.ReadRequest && r.mutex.TryRLock() {
+		isServed := r.executor.shards.TryServeRead(m)
+		if r.mutex.RUnlock(); isServed {
+			return
+		}
+	}
 	select {
 	case r.inbox <- m:
 	default:
@@ -91,18 +99,41 @@ func (r *Runner) processMessages(ctx context.Context) error {
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 			})
 		case m := <-r.inbox:
-			r.Update(func(x *Executor, now txn.Time) {
-				r.failure = x.Step(now, m)
-				for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
-					r.failure = x.Step(now, <-r.inbox)
-				}
-				if r.failure == nil {
-					r.failure = x.Run(now)
-				}
-			})
+			r.processInbox(m)
 		}
 	}
 	return r.failure
+}
+
+// processInbox handles first and the messages behind it, and executes what they make possible.
+func (r *Runner) processInbox(first message.Message) {
+	var storedKeys []txn.Key
+	r.Update(func(x *Executor, now txn.Time) {
+		r.failure = x.Step(now, first)
+		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
+			r.failure = x.Step(now, <-r.inbox)
+		}
+		if storedKeys = x.shards.TakeStoredKeys(); storedKeys == nil && r.failure == nil {
+			r.failure = x.Run(now)
+		}
+	})
+	if storedKeys == nil || r.failure != nil {
+		return
+	}
+	// Reads are served meanwhile. Run reads these keys again, and reports any error.
+	var fetchers sync.WaitGroup
+	fetch := func(keys []txn.Key) {
+		for _, key := range keys {
+			_, _ = r.executor.config.Storage.Get(key)
+		}
+	}
+	for ; len(storedKeys) > prefetchChunkSize; storedKeys = storedKeys[prefetchChunkSize:] {
+		chunk := storedKeys[:prefetchChunkSize]
+		fetchers.Go(func() { fetch(chunk) })
+	}
+	fetch(storedKeys)
+	fetchers.Wait()
+	r.Update(func(x *Executor, now txn.Time) { r.failure = x.Run(now) })
 }
 
 func (r *Runner) writeCheckpoints(ctx context.Context, interval time.Duration, write func(storage.Checkpoint) error) error {

@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -19,6 +20,7 @@ type Config struct {
 	Topology *placement.Topology
 	Engine   *sql.Engine
 	Runner   *executor.Runner
+	Reads    *readclient.Client
 	// Stopped is closed when Runner stops.
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -115,10 +116,10 @@ func (s *session) awaitEra(era txn.Era) error {
 }
 
 // fetchReadIndex returns the read index of homes.
-func (s *session) fetchReadIndex(homes txn.HomeSet) (executor.ReadIndex, error) {
+func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
 	g := s.gateway
 	for start := time.Now(); ; {
-		g.Runner.Update(func(x *executor.Executor, now txn.Time) { x.RequestReadIndex(now, homes, s.onReadIndex) })
+		g.Reads.RequestIndex(executor.ReadClock(), homes, s.onReadIndex)
 		index, err := receive(s, s.readIndexes)
 		if index != nil || err != nil {
 			return index, err

@@ -46,13 +46,13 @@ func (s *session) backfillIndex(index txn.RelationID, home string) error {
 
 // runInternal sequences one statement of the gateway's own, without a timeout.
 func (s *session) runInternal(text string, arguments ...value.Value) (*sql.Result, error) {
-	parsed, err := parser.Parse(text)
+	parsed, err := parser.ParseInternal(text)
 	if err != nil {
 		return nil, err
 	}
 	s.deadline = time.Time{}
 	t := s.newTransaction()
-	t.calls, t.bound = []Call{{Statement: &Statement{Parsed: parsed[0]}, Arguments: arguments}}, make([]*sql.Call, 1)
+	t.calls, t.bound = []Call{{Statement: &Statement{Parsed: parsed}, Arguments: arguments}}, make([]*sql.Call, 1)
 	results, err := s.write(&t)
 	if err != nil {
 		return nil, err

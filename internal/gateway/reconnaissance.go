@@ -88,13 +88,15 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 	if !isSQLError {
 		return failure
 	}
-	switch sqlError.Code {
-	case sqlerr.SerializationFailure:
-		// A value was erased between two reads.
-		return errRestart
-	case sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded,
-		sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
-		return failure
+	if !sqlError.IsRaised {
+		switch sqlError.Code {
+		case sqlerr.SerializationFailure:
+			// A value was erased between two reads.
+			return errRestart
+		case sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded,
+			sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
+			return failure
+		}
 	}
 	if t.isGlobal && t.isInteractive {
 		return newConflictError()

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -31,9 +32,9 @@ type session struct {
 	isCanceled atomic.Bool
 	canceled   chan struct{}
 
-	// These channels and functions carry the Executor's callbacks, one request at a time.
-	readIndexes    chan executor.ReadIndex
-	onReadIndex    func(executor.ReadIndex)
+	// These channels and functions carry callbacks, one request at a time.
+	readIndexes    chan readclient.ReadIndex
+	onReadIndex    func(readclient.ReadIndex)
 	readResults    chan shard.ReadResult
 	onReadResult   func(shard.ReadResult)
 	checkInterrupt func() error
@@ -42,9 +43,9 @@ type session struct {
 func newSession(g *Gateway, settings *Settings) *session {
 	s := &session{
 		gateway: g, settings: settings, canceled: make(chan struct{}, 1),
-		readIndexes: make(chan executor.ReadIndex, 1), readResults: make(chan shard.ReadResult, 1),
+		readIndexes: make(chan readclient.ReadIndex, 1), readResults: make(chan shard.ReadResult, 1),
 	}
-	s.onReadIndex = func(index executor.ReadIndex) { s.readIndexes <- index }
+	s.onReadIndex = func(index readclient.ReadIndex) { s.readIndexes <- index }
 	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
 	s.checkInterrupt = s.checkDeadline
 	return s
@@ -78,7 +79,7 @@ func newShutdownError() error {
 	return sqlerr.New(sqlerr.AdminShutdown, "terminating connection because the node is stopping")
 }
 
-// receive waits for a callback of the Executor, which comes within a second unless the node stops.
+// receive waits for a callback, which comes within a second unless the node stops.
 func receive[T any](s *session, results <-chan T) (result T, err error) {
 	select {
 	case result = <-results:

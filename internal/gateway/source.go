@@ -206,16 +206,24 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 	}
 }
 
+// sendRead returns owner's answer to request, after a bounded wait for a final one.
 func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
-	runner := s.gateway.Runner
-	if owner == s.gateway.Self {
-		var isFinal bool
-		if runner.View(func(x *executor.Executor) { page, isFinal = x.TryRead(request) }); isFinal {
-			return page, nil
+	g := s.gateway
+	if owner != g.Self {
+		g.Reads.Read(executor.ReadClock(), owner, request, s.onReadResult)
+		return receive(s, s.readResults)
+	}
+	var isFinal bool
+	tryRead := func(x *executor.Executor) { page, isFinal = x.TryRead(request) }
+	if g.Runner.View(tryRead); !isFinal {
+		g.Runner.Update(func(x *executor.Executor, now txn.Time) {
+			x.AwaitRead(now, *request, func() { s.onReadResult(shard.ReadResult{}) })
+		})
+		if _, err = receive(s, s.readResults); err == nil {
+			g.Runner.View(tryRead)
 		}
 	}
-	runner.Update(func(x *executor.Executor, now txn.Time) { x.Read(now, owner, *request, s.onReadResult) })
-	return receive(s, s.readResults)
+	return page, err
 }
 
 func (g *Gateway) isAnyHomeUnreachable() bool {

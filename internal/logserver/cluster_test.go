@@ -68,7 +68,7 @@ type testNode struct {
 	checkpoint         []StreamSequence
 	isCheckpointFrozen bool
 	eraStarts          []txn.Seal
-	readIndexSeals     []StreamSeal
+	readIndexReplies   []ReplicaProgress
 }
 
 // testCluster is a discrete-event simulation of three regions with one node a zone.
@@ -264,7 +264,7 @@ func (c *testCluster) deliver(node *testNode, m message.Message) {
 		err = node.server.Step(c.getClock(node), m)
 		c.scheduleWakeup(node, c.now)
 	case m.Kind == message.ReadIndexReply:
-		_, node.readIndexSeals, err = DecodeReadIndexReply(m)
+		_, node.readIndexReplies, err = DecodeReadIndexReply(m)
 	default:
 		c.receiveBatches(node, m)
 	}

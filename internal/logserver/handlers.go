@@ -153,13 +153,17 @@ func (s *Server) handleReadIndexRequest(m message.Message) error {
 	if err != nil {
 		return err
 	}
-	var seals []StreamSeal
+	var replicas []ReplicaProgress
 	for _, r := range s.replicas {
 		if !r.isCrossRegion && homes.Contains(r.stream.Home) {
-			seals = append(seals, StreamSeal{Stream: r.stream, Seal: r.log.GetHighestAppendedSeal()})
+			status := r.log.GetGroupStatus()
+			replicas = append(replicas, ReplicaProgress{
+				Stream: r.stream, Term: status.Term, Leader: status.Leader,
+				Appended: r.log.GetHighestAppendedSeal(), Committed: r.log.GetTail().Seal, IsCommitKnown: status.HasAppliedCommits,
+			})
 		}
 	}
-	s.config.Send(newReadIndexReply(m.From, round, seals))
+	s.config.Send(newReadIndexReply(m.From, round, replicas))
 	return nil
 }
 

@@ -54,15 +54,22 @@ func decodeProgress(m message.Message) (isFromMirror bool, reports []StreamSeque
 	return isFromMirror, reports, r.Finish()
 }
 
-// StreamSeal is a seal of a stream.
-type StreamSeal struct {
+// ReplicaProgress is how far one replica's log of a stream reaches.
+type ReplicaProgress struct {
 	Stream txn.Stream
-	Seal   txn.Seal
+	Term   uint64
+	// Leader is 0 if the replica knows of none.
+	Leader txn.NodeID
+	// Appended is at or above every batch in the log, committed or not.
+	Appended txn.Seal
+	// Committed is the seal of the last applied batch. If IsCommitKnown is set, the replica leads Term
+	// and no batch above Committed has been committed in that term or an earlier one.
+	Committed     txn.Seal
+	IsCommitKnown bool
 }
 
-// NewReadIndexRequest returns the message that asks for the highest seal that node to has appended,
-// committed or not, to each of its regional groups whose home is in homes. The maximum over the
-// replicas of two zones covers every batch that the region had committed before the request.
+// NewReadIndexRequest returns the message that asks for the ReplicaProgress of each regional group on
+// node to whose home is in homes.
 func NewReadIndexRequest(to txn.NodeID, round uint64, homes txn.HomeSet) message.Message {
 	var w codec.Writer
 	w.PutUint(round)
@@ -76,24 +83,31 @@ func decodeReadIndexRequest(m message.Message) (round uint64, homes txn.HomeSet,
 	return round, homes, r.Finish()
 }
 
-func newReadIndexReply(to txn.NodeID, round uint64, seals []StreamSeal) message.Message {
-	var w codec.Writer
+func newReadIndexReply(to txn.NodeID, round uint64, replicas []ReplicaProgress) message.Message {
+	w := make(codec.Writer, 0, 16+32*len(replicas))
 	w.PutUint(round)
-	codec.PutList(&w, seals, func(seal StreamSeal, w *codec.Writer) {
-		seal.Stream.Encode(w)
-		seal.Seal.Encode(w)
+	codec.PutList(&w, replicas, func(progress ReplicaProgress, w *codec.Writer) {
+		progress.Stream.Encode(w)
+		w.PutUint(progress.Term)
+		w.PutUint(uint64(progress.Leader))
+		progress.Appended.Encode(w)
+		progress.Committed.Encode(w)
+		w.PutBool(progress.IsCommitKnown)
 	})
 	return message.Message{To: to, Kind: message.ReadIndexReply, Public: w}
 }
 
 // DecodeReadIndexReply decodes the reply to NewReadIndexRequest.
-func DecodeReadIndexReply(m message.Message) (round uint64, seals []StreamSeal, err error) {
+func DecodeReadIndexReply(m message.Message) (round uint64, replicas []ReplicaProgress, err error) {
 	r := codec.NewReader(m.Public)
 	round = r.GetUint()
-	seals = codec.GetList(&r, func(r *codec.Reader) StreamSeal {
-		return StreamSeal{Stream: txn.DecodeStream(r), Seal: txn.DecodeSeal(r)}
+	replicas = codec.GetList(&r, func(r *codec.Reader) ReplicaProgress {
+		return ReplicaProgress{
+			Stream: txn.DecodeStream(r), Term: r.GetUint(), Leader: txn.NodeID(r.GetUint()),
+			Appended: txn.DecodeSeal(r), Committed: txn.DecodeSeal(r), IsCommitKnown: r.GetBool(),
+		}
 	})
-	return round, seals, r.Finish()
+	return round, replicas, r.Finish()
 }
 
 // NewClockProbe returns the message that asks for the clock of node to. sentAt is echoed.

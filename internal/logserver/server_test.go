@@ -74,8 +74,8 @@ func (c *testCluster) requireReadIndexesCoverDeliveries() {
 			request.From = id
 			c.check(c.nodes[id-1].server.Step(c.now, request))
 			c.advance(0)
-			for _, reply := range c.nodes[id-1].readIndexSeals {
-				highest[reply.Stream] = txn.MaxSeal(highest[reply.Stream], reply.Seal)
+			for _, reply := range c.nodes[id-1].readIndexReplies {
+				highest[reply.Stream] = txn.MaxSeal(highest[reply.Stream], reply.Appended)
 			}
 		}
 		for stream, delivered := range c.history.regionSeals[region] {

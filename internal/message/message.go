@@ -28,14 +28,21 @@ const (
 	Outcome          Kind = 67
 	ShardStatus      Kind = 68
 	ReadRequest      Kind = 69
-	ReadReply        Kind = 70
-	ReadIndexReply   Kind = 71
-	ClockReply       Kind = 72
-	CheckpointNotice Kind = 73
+	ClockReply       Kind = 70
+	CheckpointNotice Kind = 71
 )
 
-// IsForLogServer reports whether the log server, rather than the executor, handles k.
+// Kinds that a node's read client handles.
+const (
+	ReadReply      Kind = 128
+	ReadIndexReply Kind = 129
+)
+
+// IsForLogServer reports whether the log server handles k.
 func (k Kind) IsForLogServer() bool { return k < SliceBatches }
+
+// IsForReadClient reports whether the read client handles k. The executor handles the other kinds.
+func (k Kind) IsForReadClient() bool { return k >= ReadReply }
 
 // Message is one datagram. Its slices are immutable once sent, and the receiver may retain them.
 type Message struct {

@@ -25,6 +25,7 @@ import (
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/pgwire"
 	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -48,6 +49,7 @@ type node struct {
 	transport *transport.Transport
 	logs      *logserver.Runner
 	executor  *executor.Runner
+	reads     *readclient.Client
 	gateway   *gateway.Gateway
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled atomic.Bool
@@ -94,6 +96,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store.WriteCheckpoint) })
+	group.Go(func() error { return n.tickReadClient(ctx) })
 	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
 	group.Go(func() error {
 		if err := httpServer.Serve(listeners[2]); !errors.Is(err, http.ErrServerClosed) {
@@ -124,9 +127,20 @@ func (n *node) deliver(m message.Message) {
 	case !n.isAssembled.Load():
 	case m.Kind.IsForLogServer():
 		n.logs.Deliver(m)
+	case m.Kind.IsForReadClient():
+		if err := n.reads.Step(executor.ReadClock(), m); err != nil {
+			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+		}
 	default:
 		n.executor.Deliver(m)
 	}
+}
+
+func (n *node) tickReadClient(ctx context.Context) error {
+	for ticks := time.Tick(readclient.TickInterval); ctx.Err() == nil; <-ticks {
+		n.reads.Tick(executor.ReadClock())
+	}
+	return nil
 }
 
 func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
@@ -146,9 +160,10 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	if err != nil {
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)
 	}
-	n.executor = executor.NewRunner(x)
+	n.executor, n.reads = executor.NewRunner(x), readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	n.gateway = gateway.New(gateway.Config{
-		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Stopped: stopped, Attempts: metrics.attempts,
+		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads,
+		Stopped: stopped, Attempts: metrics.attempts,
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.transport.Send,

@@ -344,6 +344,9 @@ type GroupStatus struct {
 	Leader                                           txn.NodeID
 	Term                                             uint64
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
+	// HasAppliedCommits is set on a leader that has applied everything that it knows to be committed,
+	// which includes all earlier terms.
+	HasAppliedCommits bool
 }
 
 // GetStatus returns the replica's status.
@@ -351,5 +354,6 @@ func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
 		Leader: g.leader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
 		CommitIndex: g.log.state.commit, AppliedIndex: g.appliedIndex,
+		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.appliedIndex == g.log.state.commit,
 	}
 }

@@ -13,7 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// Snapshot is the state of an Engine between two calls of Run. It does not wait for pending
+// Snapshot is the state of an Engine between two calls of its methods. It does not wait for pending
 // transactions: it holds them, with the versions that they may still read.
 type Snapshot struct {
 	// Rows is the newest resolved version of each key that changed since the previous Snapshot.

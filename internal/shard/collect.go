@@ -62,8 +62,7 @@ func (e *Engine) findPins() (pins map[*chain]int, order []*chain) {
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 	rows := e.rows
 	isDue := func() bool {
-		// The absolute value keeps a clock that stepped back from stopping collection.
-		return len(rows.collectionQueue) > 0 && now.Sub(rows.collectionQueue[0].queuedAt).Abs() >= minVersionRetention
+		return len(rows.collectionQueue) > 0 && now.HasElapsed(rows.collectionQueue[0].queuedAt, minVersionRetention)
 	}
 	if !isDue() {
 		return

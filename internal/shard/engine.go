@@ -56,6 +56,9 @@ type Config struct {
 // maxHeldCount is the number of held records in a home above which its leading streams are paused.
 const maxHeldCount = 200_000
 
+// maxStoredKeyCount bounds the keys that wait for TakeStoredKeys.
+const maxStoredKeyCount = 1 << 16
+
 // homeState is the progress of one home's shard.
 type homeState struct {
 	// frontier is the seal through which every record of the home is installed.
@@ -70,7 +73,7 @@ type homeState struct {
 	digest      digestHistory
 }
 
-// Engine is the shards of one node. Only TryRead and the Get methods may run concurrently, and only
+// Engine is the shards of one node. Only the Try and Get methods may run concurrently, and only
 // with each other. After a method returns an error the node must stop.
 type Engine struct {
 	Config
@@ -88,6 +91,7 @@ type Engine struct {
 
 	exchanger
 	parkedReads []parkedRead
+	storedKeys  []txn.Key
 	statistics  Statistics
 }
 
@@ -194,8 +198,27 @@ func (e *Engine) admit(position txn.Position, record *txn.Record, encoded []byte
 	if t != nil {
 		e.track(t)
 		e.claimEarlyInputs(t)
+		e.noteStoredKeys(t)
 	}
 	return t
+}
+
+// noteStoredKeys lists the keys that t will need from storage.
+func (e *Engine) noteStoredKeys(t *transaction) {
+	for i, access := range t.record.Footprint.Keys {
+		if t.keys[i].owner == e.Self && len(e.storedKeys) < maxStoredKeyCount && e.rows.chains[string(access.Key)] == nil {
+			e.storedKeys = append(e.storedKeys, access.Key)
+		}
+	}
+}
+
+// TakeStoredKeys returns the keys that the records appended since the last call will read from
+// storage. The caller may fetch them into the storage's cache before Run, so that Run does not wait
+// for the disk.
+func (e *Engine) TakeStoredKeys() []txn.Key {
+	keys := e.storedKeys
+	e.storedKeys = nil
+	return keys
 }
 
 // track adds t to the pending set, and holds it in each home that has not installed it.

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/storage"
@@ -65,33 +64,72 @@ type ReadResult struct {
 	Resume txn.Key
 	// Position is the newest version examined, absent rows included, if Status is ReadServed.
 	Position txn.Position
-	// canWait is set if waiting may change Status.
-	canWait bool
+	// blocker is the transaction at Position, if Status is ReadBlocked.
+	blocker *transaction
 }
 
+// parkedRead is a read whose answer is not final.
 type parkedRead struct {
 	request  ReadRequest
 	deadline txn.Time
-	reply    func(ReadResult)
+	// blocker is the transaction that it waits for, or nil if it waits for the frontier.
+	blocker *transaction
+	// Either reply gets the answer, or wake tells the reader to ask again.
+	reply func(ReadResult)
+	wake  func()
 }
 
 // Read calls reply exactly once, now or from a later Run.
 func (e *Engine) Read(now txn.Time, request ReadRequest, reply func(ReadResult)) {
-	if result, isFinal := e.TryRead(&request); isFinal {
-		reply(result)
-	} else {
-		e.parkedReads = append(e.parkedReads, parkedRead{request: request, deadline: now.Add(maxParkedTime), reply: reply})
+	e.park(now, parkedRead{request: request, reply: reply})
+}
+
+// AwaitRead calls wake exactly once: when TryRead may have a final answer, or after maxParkedTime. It
+// lets a reader on this node do the reading on its own goroutine.
+func (e *Engine) AwaitRead(now txn.Time, request ReadRequest, wake func()) {
+	e.park(now, parkedRead{request: request, wake: wake})
+}
+
+func (e *Engine) park(now txn.Time, read parkedRead) {
+	if read.deadline = now.Add(maxParkedTime); !e.tryFinishRead(&read, false) {
+		e.parkedReads = append(e.parkedReads, read)
 	}
 }
 
+// tryFinishRead calls back and returns true, or notes what read waits for.
+func (e *Engine) tryFinishRead(read *parkedRead, isExpired bool) bool {
+	result, isFinal := e.TryRead(&read.request)
+	switch read.blocker = result.blocker; {
+	case !isFinal && !isExpired:
+		return false
+	case read.wake != nil:
+		read.wake()
+	default:
+		read.reply(result)
+	}
+	return true
+}
+
 func (e *Engine) retryParkedReads(now txn.Time) {
-	e.parkedReads = slices.DeleteFunc(e.parkedReads, func(parked parkedRead) bool {
-		result, isFinal := e.TryRead(&parked.request)
-		if isFinal = isFinal || now >= parked.deadline; isFinal {
-			parked.reply(result)
+	remaining := e.parkedReads[:0]
+	for _, read := range e.parkedReads {
+		isExpired := now >= read.deadline
+		switch {
+		case !isExpired && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished):
+			remaining = append(remaining, read)
+		case read.wake != nil:
+			read.wake()
+		case !e.tryFinishRead(&read, isExpired):
+			remaining = append(remaining, read)
 		}
-		return isFinal
-	})
+	}
+	clear(e.parkedReads[len(remaining):])
+	e.parkedReads = remaining
+}
+
+func (e *Engine) isBehind(request *ReadRequest) bool {
+	frontier := e.homes[request.Span.Start.Home()].frontier
+	return !frontier.Covers(request.Position) || frontier.Less(request.Barrier)
 }
 
 // TryRead answers request from the current state, and reports whether that answer is final. If it
@@ -99,14 +137,13 @@ func (e *Engine) retryParkedReads(now txn.Time) {
 func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	page := pageBuilder{request: request}
 	if request.Mode != ReadGuessing {
-		frontier := e.homes[request.Span.Start.Home()].frontier
-		if !frontier.Covers(request.Position) || frontier.Less(request.Barrier) {
+		if e.isBehind(request) {
 			return ReadResult{Status: ReadBehind}, false
 		}
 		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.LastPosition())); writer != nil {
 			page.block(writer)
 			// Going below a writer that lies above Position would not get past the barrier.
-			return page.result, !page.result.canWait && !request.Position.Less(writer.position)
+			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position)
 		}
 	}
 	tombstone := e.rows.tombstones[relationKey(request.Span.Start)]
@@ -126,7 +163,7 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	if err != nil {
 		return ReadResult{Status: ReadFailed}, true
 	}
-	return page.result, !page.result.canWait
+	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting
 }
 
 // pageBuilder accumulates the result of one request.
@@ -137,7 +174,7 @@ type pageBuilder struct {
 }
 
 func (p *pageBuilder) block(writer *transaction) {
-	p.result = ReadResult{Status: ReadBlocked, Position: writer.position, canWait: p.request.Mode == ReadWaiting}
+	p.result = ReadResult{Status: ReadBlocked, Position: writer.position, blocker: writer}
 }
 
 // examine notes that the result depends on the version at position. It fails if that is above the

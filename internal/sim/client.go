@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/globallog"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -156,8 +157,8 @@ func (s *simulation) startRead(n *node) {
 	if s.random.IntN(2) == 0 {
 		span = txn.NewPrefixSpan(buildItemPrefix(account))
 	}
-	acknowledged, x := s.acknowledged[n.region][home], n.executor
-	x.RequestReadIndex(n.readClock(s.now), txn.NewHomeSet(home), func(index executor.ReadIndex) {
+	acknowledged := s.acknowledged[n.region][home]
+	n.reads.RequestIndex(n.readClock(s.now), txn.NewHomeSet(home), func(index readclient.ReadIndex) {
 		if index == nil {
 			return
 		}
@@ -165,11 +166,8 @@ func (s *simulation) startRead(n *node) {
 			s.check(fmt.Errorf("read index %v of home %d at node %d is below the acknowledged position %v", index[home], home, n.id, acknowledged))
 		}
 		request := shard.ReadRequest{Span: span, Position: index[home].LastPosition(), WithPersonal: true, Limit: 1000}
-		s.schedule(s.drawDelay(), func() {
-			if n.executor != x {
-				return
-			}
-			x.Read(n.readClock(s.now), s.topology.GetBucketOwner(n.id, account.Bucket()), request, func(result shard.ReadResult) {
+		n.schedule(s.drawDelay(), func(now txn.Time) {
+			n.reads.Read(now, s.topology.GetBucketOwner(n.id, account.Bucket()), &request, func(result shard.ReadResult) {
 				if result.Status != shard.ReadServed {
 					return
 				}

@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/logserver"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sequencer"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -38,6 +39,7 @@ type node struct {
 	// logs and executor are nil while the node is down.
 	logs     *logserver.Server
 	executor *executor.Executor
+	reads    *readclient.Client
 	// bootCount invalidates the events of earlier boots.
 	bootCount  int
 	logsWakeAt txn.Time
@@ -93,7 +95,7 @@ func (n *node) start() {
 	if n.check(err); s.failure != nil {
 		return
 	}
-	n.executor, n.logsWakeAt = x, 0
+	n.executor, n.reads, n.logsWakeAt = x, readclient.New(n.id, s.topology, n.send, newRandom()), 0
 	n.schedule(0, n.driveLogs)
 	n.schedule(0, n.tickExecutor)
 	n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
@@ -123,6 +125,8 @@ func (n *node) receive(m message.Message) {
 	case m.Kind.IsForLogServer():
 		n.check(n.logs.Step(now, m))
 		n.driveLogs(now)
+	case m.Kind.IsForReadClient():
+		n.check(n.reads.Step(now, m))
 	default:
 		n.check(n.executor.Step(now, m))
 		n.check(n.executor.Run(now))
@@ -162,6 +166,7 @@ func (n *node) driveLogs(now txn.Time) {
 
 func (n *node) tickExecutor(now txn.Time) {
 	n.check(n.executor.Tick(now))
+	n.reads.Tick(now)
 	n.schedule(executor.TickInterval, n.tickExecutor)
 }
 
