@@ -48,6 +48,7 @@ func TestTransactions(t *testing.T) {
 		"a personal unique index admits one of many":  testPersonalUniqueness,
 		"an index is built under concurrent writes":   testIndexBuild,
 		"a prepared statement follows schema changes": testSchemaChange,
+		"a raised error is an ordinary result":        testRaisedErrors,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, open) })
 	}

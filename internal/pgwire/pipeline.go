@@ -6,6 +6,7 @@ import (
 	"github.com/domicile-db/domicile/internal/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // A pipeline that reaches one of these bounds continues as an interactive transaction.
@@ -126,6 +127,11 @@ func (c *connection) runPipeline() error {
 		c.sendResult(entry, results[index])
 	}
 	c.output.buffer = append(c.output.buffer, staged[copied:stagedEnd]...)
+	if err != nil {
+		for _, notice := range sqlerr.Convert(err).Notices {
+			c.sendNotice(notice)
+		}
+	}
 
 	const maxRetainedEntryCount = 64
 	if cap(entries) <= maxRetainedEntryCount {

@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"sync/atomic"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -19,6 +20,12 @@ type compiledStatement struct {
 	dependencies dependencies
 	// parameterTypes covers the client's parameters and then the lifted literals.
 	parameterTypes []value.Type
+	// convertedKinds is plan.Scope.ConvertedKinds.
+	convertedKinds []value.Kind
+	// public caches the result of Engine.findPublicForm.
+	public atomic.Pointer[compiledStatement]
+	// internalCallError refuses the statement to a client, or is nil. Replay ignores it.
+	internalCallError error
 	code
 }
 
@@ -34,8 +41,6 @@ type code struct {
 	columns         []Column
 	returnsRows     bool
 	returnsPersonal bool
-	// erasure is set for CALL domicile.erase.
-	erasure *plpgsql.ProcedureCall
 }
 
 func (c *code) setColumns(columns []plan.Column) {
@@ -62,7 +67,7 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 		scope := l.NewScope()
 		scope.Parameters, scope.LiteralCount = slices.Clone(declaredTypes), literalCount
 		s.code, err = compileNode(l, scope, node, text)
-		s.parameterTypes = scope.Parameters
+		s.parameterTypes, s.convertedKinds = scope.Parameters, scope.ConvertedKinds
 		return err
 	})
 	if err != nil {
@@ -73,7 +78,9 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 			s.parameterTypes[i].Kind = value.Text
 		}
 	}
+	s.internalCallError = linker.InternalCallError
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
+	s.dependencies.missingRoutines = linker.MissingRoutines
 	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version
 	s.dependencies.verifiedVersion.Store(uint64(c.Version))
 	s.descriptor = source.withFingerprint(s.dependencies.computeFingerprint())
@@ -148,9 +155,6 @@ func wrapCall(command string, call *plpgsql.ProcedureCall) code {
 	wrapped := code{command: command, effects: call.Effects}
 	if len(call.Columns) > 0 {
 		wrapped.setColumns(call.Columns)
-	}
-	if call.Definition == eraseDefinition {
-		wrapped.erasure = call
 	}
 	wrapped.run = func(x *execution) (int64, error) {
 		outputs := x.PushValues(len(call.Columns))

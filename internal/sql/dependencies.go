@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 )
 
 // dependencies is the part of the catalog that a compiled statement depends on. Compiling its text
@@ -14,6 +15,9 @@ import (
 type dependencies struct {
 	tables   []*catalog.Table
 	routines []*catalog.Routine
+	// missingRoutines must stay undefined. They are not in the fingerprint, because a compilation
+	// that finds one of them has it in routines.
+	missingRoutines []plpgsql.RoutineName
 	// isWholeCatalog means that any change to the catalog of compiledVersion outdates the statement.
 	isWholeCatalog  bool
 	compiledVersion catalog.Version
@@ -35,6 +39,11 @@ func (d *dependencies) areCurrent(c *catalog.Catalog) bool {
 	}
 	for _, routine := range d.routines {
 		if current := c.FindRoutine(routine.Schema, routine.Name); current == nil || current.Version != routine.Version {
+			return false
+		}
+	}
+	for _, missing := range d.missingRoutines {
+		if c.FindRoutine(missing.Schema, missing.Name) != nil {
 			return false
 		}
 	}

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"errors"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/domicile-db/domicile/internal/codec"
@@ -90,7 +92,13 @@ func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount i
 	if err := x.ChargeStep(); err != nil {
 		return 0, err
 	}
-	return s.run(x)
+	tagCount, err = s.run(x)
+	if failure, isSQL := errors.AsType[*sqlerr.Error](err); isSQL && len(x.Notices) > 0 {
+		withNotices := *failure // the original may be shared between executions
+		withNotices.Notices = x.Notices
+		return tagCount, &withNotices
+	}
+	return tagCount, err
 }
 
 func (x *execution) receiveRow(row []value.Value) error {

@@ -32,6 +32,8 @@ type testDatabase struct {
 	store            *kvtest.Store
 	home             txn.Home
 	serial           uint64
+	// isInternal makes statements the gateway's own.
+	isInternal bool
 }
 
 func newTestDatabase(t testing.TB) *testDatabase {
@@ -88,6 +90,10 @@ func (d *testDatabase) startTransaction(script string, mode RunMode, arguments .
 }
 
 func (d *testDatabase) bindStatement(t *Transaction, c *catalog.Catalog, s *parser.Statement, texts []string) (*Call, error) {
+	if d.isInternal {
+		internal := *s
+		internal.IsInternal, s = true, &internal
+	}
 	prepared, err := d.gateway.Prepare(c, s, nil)
 	if err != nil {
 		return nil, err
@@ -190,6 +196,9 @@ func formatOutcome(run *dryRun, results []*Result, err error) string {
 		lines = append(lines, formatResult(result)...)
 	}
 	if err != nil {
+		for _, notice := range sqlerr.Convert(err).Notices {
+			lines = append(lines, formatReport("NOTICE", notice))
+		}
 		lines = append(lines, formatReport("ERROR", sqlerr.Convert(err)))
 	}
 	return strings.Join(lines, "\n")

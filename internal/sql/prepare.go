@@ -31,7 +31,10 @@ type Prepared struct {
 	// Erases means that the statement may call domicile.erase. It implies WritesHomed.
 	Erases bool
 
-	compiled *compiledStatement
+	// argumentTypes has the types of the client's parameters and literals as written. Bind casts each
+	// to the type that compiled declares.
+	argumentTypes []value.Type
+	compiled      *compiledStatement
 }
 
 var literalKinds = [...]value.Kind{
@@ -60,6 +63,9 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 		kinds = append(kinds, literalKinds[literal.Type])
 	}
 	compiled, err := e.findOrCompile(c, newDescriptor(kinds, len(s.Literals), s.Text))
+	if err == nil && !s.IsInternal {
+		err = compiled.internalCallError
+	}
 	if err != nil {
 		// A position would be one in the canonical text, which the client has not seen.
 		failure := *sqlerr.Convert(err)
@@ -78,7 +84,7 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
 		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases,
 		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal,
-		compiled: compiled,
+		argumentTypes: compiled.parameterTypes, compiled: e.findPublicForm(c, compiled),
 	}, nil
 }
 
@@ -101,5 +107,5 @@ func (p *Prepared) IsCurrent(c *catalog.Catalog) bool { return p.compiled.depend
 // not, IsCurrent holds for every catalog.
 func (p *Prepared) HasDependencies() bool {
 	d := &p.compiled.dependencies
-	return len(d.tables) > 0 || len(d.routines) > 0 || d.isWholeCatalog
+	return len(d.tables) > 0 || len(d.routines) > 0 || len(d.missingRoutines) > 0 || d.isWholeCatalog
 }

@@ -83,6 +83,7 @@ func (e *Engine) Replay(c *catalog.Catalog, store kv.Store, program []byte, enco
 		}
 		x.encodedResults.PutByte(entryError)
 		failure.Encode(&x.encodedResults)
+		codec.PutList(&x.encodedResults, failure.Notices, (*sqlerr.Error).Encode)
 	}
 	if encodeResults {
 		results = slices.Clone(x.encodedResults)

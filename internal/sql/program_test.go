@@ -50,17 +50,17 @@ func TestPreparedFlags(t *testing.T) {
 	d.mustExecute(`CREATE FUNCTION get_second() RETURNS int LANGUAGE plpgsql AS 'BEGIN RETURN get_first(); END';
 		CREATE FUNCTION get_first() RETURNS int LANGUAGE plpgsql AS 'BEGIN PERFORM get_second(); DELETE FROM cities; RETURN 1; END'`)
 	for text, expected := range map[string]string{
-		"SELECT id FROM riders WHERE name IS NULL":            "rows",
-		"SELECT name FROM riders":                             "rows uses returns",
-		"SELECT id FROM riders WHERE name = $1":               "rows uses",
-		"SELECT start_trip('eu', 1, 1)":                       "rows homed",
-		"SELECT get_second()":                                 "rows homed",
-		"SELECT get_first()":                                  "rows homed",
-		"DELETE FROM global.fare_rules":                       "global",
-		"DROP TABLE missing":                                  "global",
-		"EXPLAIN DELETE FROM cities":                          "rows",
-		"CALL domicile.erase('riders', 'eu', 1)":              "homed erases",
-		"DO 'BEGIN CALL domicile.finish_index(1, true); END'": "global",
+		"SELECT id FROM riders WHERE name IS NULL":      "rows",
+		"SELECT name FROM riders":                       "rows uses returns",
+		"SELECT id FROM riders WHERE name = $1":         "rows uses",
+		"SELECT start_trip('eu', 1, 1)":                 "rows homed",
+		"SELECT get_second()":                           "rows homed",
+		"SELECT get_first()":                            "rows homed",
+		"DELETE FROM global.fare_rules":                 "global",
+		"DROP TABLE missing":                            "global",
+		"EXPLAIN DELETE FROM cities":                    "rows",
+		"CALL domicile.erase('riders', 'eu', 1)":        "homed erases",
+		"DO 'BEGIN DELETE FROM global.fare_rules; END'": "global",
 	} {
 		p, err := d.prepareText(text)
 		require.NoError(t, err, text)
@@ -86,17 +86,6 @@ func TestParameterTypes(t *testing.T) {
 	require.True(t, sqlerr.HasCode(err, sqlerr.UndefinedParameter), err)
 	_, err = d.prepareText("SELECT $1", pointOID)
 	require.True(t, sqlerr.HasCode(err, sqlerr.FeatureNotSupported), err)
-}
-
-func TestEraseHome(t *testing.T) {
-	d := newRidesDatabase(t)
-	home, isKnown := d.startTransaction("CALL domicile.erase(subject_id => 1, subject_home => lower($1), subject_table => 'riders')", Reconnaissance, "BR").calls[0].EraseHome()
-	require.True(t, isKnown)
-	require.Equal(t, "br", testRegions[home])
-	for _, text := range []string{"SELECT 1", "CALL domicile.erase('riders', 'mars', 1)", "CALL domicile.erase('riders', (SELECT home FROM riders), 1)"} {
-		_, isKnown = d.startTransaction(text, Reconnaissance).calls[0].EraseHome()
-		require.False(t, isKnown, text)
-	}
 }
 
 func TestCatalogChangeOutdatesOnlyDependents(t *testing.T) {
@@ -315,5 +304,44 @@ func TestConcurrentReplaysAgree(t *testing.T) {
 	group.Wait()
 	for _, store := range stores {
 		require.True(t, store.HasEqualRows(run.store))
+	}
+}
+
+func TestHasDependencies(t *testing.T) {
+	d := newRidesDatabase(t)
+	d.mustExecute("CREATE FUNCTION get_one() RETURNS int LANGUAGE sql AS 'SELECT 1'")
+	for text, expected := range map[string]bool{
+		"SELECT abs(1), now()": false, "SELECT 1 FROM cities": true, "SELECT get_one()": true,
+		"SELECT date(now())": true, "DO 'BEGIN DELETE FROM missing; END'": true,
+	} {
+		p, err := d.prepareText(text)
+		require.NoError(t, err, text)
+		assert.Equal(t, expected, p.HasDependencies(), text)
+	}
+}
+
+// date(x) is a cast until a routine has that name. Replicas must agree whatever their caches hold.
+func TestNewRoutineOutdatesCastOfSameName(t *testing.T) {
+	for _, isCached := range []bool{false, true} {
+		d := newRidesDatabase(t)
+		const query = "UPDATE trips SET state = date(now())::text"
+		if isCached {
+			d.mustExecute(query)
+		}
+		run := d.startTransaction(query, Reconnaissance)
+		d.mustExecute("CREATE FUNCTION date(timestamptz) RETURNS int LANGUAGE sql AS 'SELECT 1'")
+		_, _, err := d.replayRun(run)
+		require.ErrorIs(t, err, kv.ErrStaleGuess, "isCached=%t", isCached)
+	}
+}
+
+func TestRaisedErrorIsNoSignal(t *testing.T) {
+	d := newRidesDatabase(t)
+	run := d.startTransaction("DO $$ BEGIN DELETE FROM trips; RAISE SQLSTATE '40001'; END $$", Reconnaissance)
+	_, _, replayErr := d.replayRun(run)
+	for _, err := range []error{run.err, replayErr} {
+		require.Equal(t, sqlerr.SerializationFailure, sqlerr.Convert(err).Code)
+		require.True(t, sqlerr.Convert(err).IsRaised)
+		require.False(t, sqlerr.HasCode(err, sqlerr.SerializationFailure))
 	}
 }

@@ -47,7 +47,7 @@ func (s *compiledStatement) newResult(tagCount int64, definition *definitionResu
 // The results of a replay are resultsVersion and then one entry for each statement that ran:
 //
 //	entryResult, tag count, notices, [DDL: tag, indexes, their homes], row count, values
-//	entryError, the error that ended the transaction
+//	entryError, the error that ended the transaction, the notices of its statement
 const (
 	resultsVersion = 1
 
@@ -114,7 +114,9 @@ func (t *Transaction) DecodeResults(calls []*Call, data []byte) ([]*Result, erro
 	for failure == nil && len(r.Remaining()) > 0 {
 		switch entry := r.GetByte(); {
 		case entry == entryError:
-			failure = sqlerr.DecodeError(&r)
+			decoded := sqlerr.DecodeError(&r)
+			decoded.Notices = codec.GetList(&r, sqlerr.DecodeError)
+			failure = decoded
 		case entry == entryResult && len(results) < len(calls):
 			results = append(results, decodeResult(&r, calls[len(results)].Prepared.compiled))
 		default:

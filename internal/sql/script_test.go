@@ -23,6 +23,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //	\gateway REGION   use a gateway of REGION from now on
 //	\arguments A|B    the values of $1, $2 and so on
 //	\sequenced        dry-run and replay the transaction although it does not write
+//	\internal         run the statements as the gateway's own
 //	\rides            load the reference workload's schema first
 func TestScripts(t *testing.T) {
 	paths, err := filepath.Glob("testdata/*.txt")
@@ -51,6 +52,7 @@ func TestScripts(t *testing.T) {
 func runCase(d *testDatabase, input string) string {
 	var arguments []string
 	execute := d.executeScript
+	d.isInternal = false
 	for strings.HasPrefix(input, `\`) {
 		var line string
 		line, input, _ = strings.Cut(input, "\n")
@@ -62,6 +64,8 @@ func runCase(d *testDatabase, input string) string {
 			arguments = strings.Split(operand, "|")
 		case `\sequenced`:
 			execute = d.sequenceScript
+		case `\internal`:
+			d.isInternal = true
 		case `\rides`:
 			d.mustExecute(workload.RidesSQL)
 		default:

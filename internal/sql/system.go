@@ -24,11 +24,11 @@ var systemRoutines = []plpgsql.SystemRoutine{
 	{
 		Definition: defineSystemRoutine("backfill_index", value.Bytea,
 			defineInput("index_id", value.Int8), defineInput("home", value.Text), defineInput("after", value.Bytea)),
-		Effects: plan.Effects{WritesHomed: true, UsesPersonal: true}, Run: backfillIndex,
+		Effects: plan.Effects{WritesHomed: true, UsesPersonal: true}, Run: backfillIndex, IsInternal: true,
 	},
 	{
 		Definition: defineSystemRoutine("finish_index", value.Void, defineInput("index_id", value.Int8), defineInput("publish", value.Bool)),
-		Effects:    plan.Effects{WritesGlobal: true}, Run: finishIndex,
+		Effects:    plan.Effects{WritesGlobal: true}, Run: finishIndex, IsInternal: true,
 	},
 }
 
@@ -68,22 +68,6 @@ func splitTableName(text string) (schema, name string) {
 	}
 	relation := node.GetSelectStmt().FromClause[0].GetRangeVar()
 	return relation.GetSchemaname(), relation.GetRelname()
-}
-
-// EraseHome returns the subject's home if call is CALL domicile.erase with a valid home. It returns
-// false if the arguments read rows, or if a routine erases: then only the footprint shows the home.
-func (call *Call) EraseHome() (txn.Home, bool) {
-	s := call.Prepared.compiled
-	if s.erasure == nil || len(s.dependencies.tables) > 0 || s.erasure.Arguments.Effects != (plan.Effects{}) {
-		return 0, false
-	}
-	x := call.transaction.acquireExecution(nil, nil, call, eval.ReadOnly)
-	defer call.transaction.engine.releaseExecution(x)
-	rows, _, err := s.erasure.Arguments.Collect(&x.Context)
-	if err != nil {
-		return 0, false
-	}
-	return x.LookupHome(rows[0][1].Text())
 }
 
 func convertIndexID(id value.Value) (txn.RelationID, error) {

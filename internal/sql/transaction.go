@@ -81,7 +81,7 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 	if len(arguments) != len(p.ParameterTypes) {
 		return nil, sqlerr.New(sqlerr.UndefinedParameter, "statement has %d parameters, but %d values were supplied", len(p.ParameterTypes), len(arguments))
 	}
-	types, clientCount := p.compiled.parameterTypes, p.Statement.ParameterCount
+	types, clientCount := p.argumentTypes, p.Statement.ParameterCount
 	call := &Call{Prepared: p, transaction: t, arguments: make([]value.Value, len(types))}
 	copy(call.arguments, arguments[:clientCount])
 	for i, literal := range p.Statement.Literals {
@@ -95,7 +95,11 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 	}
 	for i := range types {
 		if types[i].IsPersonal {
-			call.arguments[i] = t.oracle.Bind(call.arguments[i])
+			plain, err := castArgument(call.arguments[i], types[i].Kind, p.compiled.parameterTypes[i].Kind)
+			if err != nil {
+				return nil, eval.RedactError(err)
+			}
+			call.arguments[i] = t.oracle.Bind(plain)
 		}
 	}
 	return call, nil

@@ -23,6 +23,11 @@ type Error struct {
 	Constraint string
 	// Position is the 1-based character offset in the client's statement, or 0.
 	Position int32
+	// IsRaised marks an error of RAISE or ASSERT. Its Code is the routine's choice, and so says
+	// nothing about the state of the server.
+	IsRaised bool
+	// Notices holds the notices of the failed statement, which the client receives before the error.
+	Notices []*Error
 }
 
 // New returns an Error with a formatted message.
@@ -57,23 +62,25 @@ func Convert(err error) *Error {
 	return New(InternalError, "%v", err)
 }
 
-// HasCode reports whether err's chain holds an Error with the given code.
+// HasCode reports whether err's chain holds an Error with the given code that the server composed.
+// It is false for a raised error, so that a routine cannot imitate a signal such as 40001.
 func HasCode(err error, code Code) bool {
 	sqlError, ok := errors.AsType[*Error](err)
-	return ok && sqlError.Code == code
+	return ok && sqlError.Code == code && !sqlError.IsRaised
 }
 
-// Encode appends every field except Position.
+// Encode appends every field except Position and Notices.
 func (e *Error) Encode(w *codec.Writer) {
 	for _, field := range [...]string{string(e.Code), e.Message, e.Detail, e.Hint, e.Table, e.Column, e.Constraint} {
 		w.PutString(field)
 	}
+	w.PutBool(e.IsRaised)
 }
 
 // DecodeError consumes what Encode appended.
 func DecodeError(r *codec.Reader) *Error {
 	return &Error{
 		Code: Code(r.GetString()), Message: r.GetString(), Detail: r.GetString(), Hint: r.GetString(),
-		Table: r.GetString(), Column: r.GetString(), Constraint: r.GetString(),
+		Table: r.GetString(), Column: r.GetString(), Constraint: r.GetString(), IsRaised: r.GetBool(),
 	}
 }

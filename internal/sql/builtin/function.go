@@ -26,6 +26,11 @@ type Environment struct {
 	Role string
 	// Random is the state of random() and gen_random_uuid(). Set it with SetSeed.
 	Random rand.PCG
+	// HasPersonalArguments is set during a personal computation. A function must then retain nothing
+	// outside the Environment.
+	HasPersonalArguments bool
+
+	personalRegexps *regexpCache
 }
 
 // SetSeed resets the random state to the sequence of seed.
@@ -71,6 +76,13 @@ type Function struct {
 	Variadic VariadicFunc
 
 	repeatsLastParameter bool
+	// declaredParameters is Parameters before anyKind was replaced.
+	declaredParameters []value.Type
+}
+
+// AcceptsAnyType reports whether the argument at index may have any type, like those of concat.
+func (f *Function) AcceptsAnyType(index int) bool {
+	return index < len(f.declaredParameters) && f.declaredParameters[index].Kind == anyKind
 }
 
 // Call applies f under any calling convention, and handles the NULL arguments of a strict function.

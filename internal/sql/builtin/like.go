@@ -20,25 +20,33 @@ func listPatternFunctions() []*Function {
 		defineBinary("like_escape", value.Text, value.Text, value.Text, rewriteLikeEscape),
 		declare("like_escape", value.Bytea, value.Bytea, value.Bytea),
 	}
-	addMatcher := func(name string, left, right value.Kind, match func(text, pattern string) (bool, error)) {
+	addMatcher := func(name string, left, right value.Kind, match func(env *Environment, text, pattern string) (bool, error)) {
 		for index, prefix := range [...]string{"", "!"} {
 			isNegated := index == 1
 			functions = append(functions, defineBinary(prefix+name, left, right, value.Bool,
-				func(_ *Environment, a, b value.Value) (value.Value, error) {
-					matches, err := match(a.Text(), b.Text())
+				func(env *Environment, a, b value.Value) (value.Value, error) {
+					matches, err := match(env, a.Text(), b.Text())
 					return value.NewBool(matches != isNegated), err
 				}))
 		}
 	}
-	addMatcher("~~", value.Bytea, value.Bytea, func(text, pattern string) (bool, error) { return matchLike(text, pattern, false) })
+	addMatcher("~~", value.Bytea, value.Bytea, func(_ *Environment, text, pattern string) (bool, error) {
+		return matchLike(text, pattern, false)
+	})
 	// The padding of a Char takes part in matching.
 	for _, kind := range [...]value.Kind{value.Text, value.Char} {
-		addMatcher("~~", kind, value.Text, func(text, pattern string) (bool, error) { return matchLike(text, pattern, true) })
-		addMatcher("~~*", kind, value.Text, func(text, pattern string) (bool, error) {
+		addMatcher("~~", kind, value.Text, func(_ *Environment, text, pattern string) (bool, error) {
+			return matchLike(text, pattern, true)
+		})
+		addMatcher("~~*", kind, value.Text, func(_ *Environment, text, pattern string) (bool, error) {
 			return matchLike(lowercaseASCII(text), lowercaseASCII(pattern), true)
 		})
-		addMatcher("~", kind, value.Text, func(text, pattern string) (bool, error) { return matchRegexp(text, pattern, false) })
-		addMatcher("~*", kind, value.Text, func(text, pattern string) (bool, error) { return matchRegexp(text, pattern, true) })
+		addMatcher("~", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
+			return matchRegexp(env, text, pattern, false)
+		})
+		addMatcher("~*", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
+			return matchRegexp(env, text, pattern, true)
+		})
 	}
 	return functions
 }

@@ -32,26 +32,48 @@ type compiledRegexp struct {
 }
 
 // regexpCache is emptied when it is full.
-var regexpCache = struct {
-	sync.Mutex
+type regexpCache struct {
+	mutex   sync.Mutex
 	entries map[regexpKey]compiledRegexp
-}{entries: map[regexpKey]compiledRegexp{}}
+}
 
-func matchRegexp(text, pattern string, isCaseInsensitive bool) (bool, error) {
-	regexpCache.Lock()
-	compiled, isCached := regexpCache.entries[regexpKey{pattern, isCaseInsensitive}]
-	regexpCache.Unlock()
-	if !isCached {
-		var err error
-		if compiled, err = compileRegexp(pattern, isCaseInsensitive); err != nil {
-			return false, err
-		}
-		regexpCache.Lock()
-		if len(regexpCache.entries) >= regexpCacheCapacity {
-			clear(regexpCache.entries)
-		}
-		regexpCache.entries[regexpKey{strings.Clone(pattern), isCaseInsensitive}] = compiled
-		regexpCache.Unlock()
+// sharedRegexps holds no personal pattern, since that would outlive an erasure.
+var sharedRegexps regexpCache
+
+func (c *regexpCache) findOrCompile(pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
+	c.mutex.Lock()
+	compiled, isCached := c.entries[regexpKey{pattern, isCaseInsensitive}]
+	c.mutex.Unlock()
+	if isCached {
+		return compiled, nil
+	}
+	compiled, err := compileRegexp(pattern, isCaseInsensitive)
+	if err != nil {
+		return compiledRegexp{}, err
+	}
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.entries == nil || len(c.entries) >= regexpCacheCapacity {
+		c.entries = map[regexpKey]compiledRegexp{}
+	}
+	c.entries[regexpKey{strings.Clone(pattern), isCaseInsensitive}] = compiled
+	return compiled, nil
+}
+
+func (e *Environment) selectRegexpCache() *regexpCache {
+	if e == nil || !e.HasPersonalArguments {
+		return &sharedRegexps
+	}
+	if e.personalRegexps == nil {
+		e.personalRegexps = &regexpCache{}
+	}
+	return e.personalRegexps
+}
+
+func matchRegexp(env *Environment, text, pattern string, isCaseInsensitive bool) (bool, error) {
+	compiled, err := env.selectRegexpCache().findOrCompile(pattern, isCaseInsensitive)
+	if err != nil {
+		return false, err
 	}
 	if int64(len(text))*int64(compiled.instructionCount) > maxMatchSteps {
 		return false, newMatchLimitError()

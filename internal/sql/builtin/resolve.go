@@ -64,7 +64,7 @@ func selectOperator(name string, operands []value.Type) (*Function, error) {
 	if index >= 0 {
 		return instantiate(overloadsByName[name][index], operands)
 	}
-	if slices.Contains(unsupportedNames, name) {
+	if IsUnsupported(name) {
 		return nil, sqlerr.NewUnsupported("operator %s", name)
 	}
 	expression := name + " " + operands[len(operands)-1].Kind.String()
@@ -82,12 +82,15 @@ func IsFunction(name string) bool {
 	return overloadsByName[name] != nil && unicode.IsLetter(rune(name[0]))
 }
 
+// IsUnsupported reports whether name is a function or operator of PostgreSQL that resolution refuses with 0A000.
+func IsUnsupported(name string) bool { return slices.Contains(unsupportedNames, name) }
+
 // ResolveFunction resolves a scalar function by its name without a schema. The SQL value functions
 // are functions without arguments: current_date, current_timestamp, localtimestamp, current_user,
 // current_role, session_user, user, current_catalog, current_schema. A type name with one argument is
 // a cast. Errors are 42883, 42725 and 0A000.
 func ResolveFunction(name string, arguments []value.Type) (*Function, error) {
-	if slices.Contains(unsupportedNames, name) {
+	if IsUnsupported(name) {
 		return nil, sqlerr.NewUnsupported("function %s", name)
 	}
 	if target, err := value.LookupType([]string{name}, nil); err == nil && len(arguments) == 1 {
@@ -130,7 +133,8 @@ func instantiate(f *Function, arguments []value.Type) (*Function, error) {
 		return nil, sqlerr.NewUnsupported(`"%s" with parameter types %v`, f.Name, f.Parameters)
 	}
 	instance := *f
-	instance.Parameters = bindParameters(f.expandParameters(len(arguments)), arguments)
+	instance.declaredParameters = f.expandParameters(len(arguments))
+	instance.Parameters = bindParameters(instance.declaredParameters, arguments)
 	return &instance, nil
 }
 

@@ -53,12 +53,13 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 	if err != nil {
 		return err
 	}
-	if e.Catalog.FindRelationOwner(schema, relation.Relname) != nil {
-		return e.reportDuplicate(relation.Relname, statement.IfNotExists)
+	isDuplicate := e.Catalog.FindRelationOwner(schema, relation.Relname) != nil
+	if isDuplicate && !statement.IfNotExists {
+		return e.reportDuplicate(relation.Relname, false)
 	}
 	b := &tableBuilder{
 		execution:   e,
-		table:       &catalog.Table{ID: e.change.AllocateID(), Schema: schema, Name: relation.Relname},
+		table:       &catalog.Table{Schema: schema, Name: relation.Relname},
 		constraints: map[pg_query.ConstrType][]constraint{},
 	}
 	if b.tokens, err = parser.ScanTokens(e.Text); err != nil {
@@ -69,6 +70,14 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 			return err
 		}
 	}
+	if isDuplicate {
+		// A skipped statement is logged too, so its defaults and checks must pass the personal type check.
+		if err := b.addChecks(); err != nil {
+			return err
+		}
+		return e.reportDuplicate(relation.Relname, true)
+	}
+	b.table.ID = e.change.AllocateID()
 	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addUniqueConstraints, b.addForeignKeys, b.assignSubject} {
 		if err := step(); err != nil {
 			return err

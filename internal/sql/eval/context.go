@@ -71,7 +71,10 @@ type Context struct {
 
 // Reset returns c to its zero value, but retains its memory for reuse.
 func (c *Context) Reset() {
-	clear(c.stack)
+	if len(c.stack) > 0 {
+		// After a panic, deferred calls of PopValues may have left values beyond the length.
+		clear(c.stack[:cap(c.stack)])
+	}
 	*c = Context{stack: c.stack[:0]}
 }
 

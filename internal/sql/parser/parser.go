@@ -39,6 +39,8 @@ type Statement struct {
 	ParameterCount int
 	// Literals[i] is the value of parameter ParameterCount+i+1 in Text.
 	Literals []Literal
+	// IsInternal marks a statement of the server's own, which may call internal system routines.
+	IsInternal bool
 }
 
 func (s *Statement) mayHoldPersonalLiteral() bool {
@@ -74,6 +76,24 @@ func Parse(text string) ([]*Statement, error) {
 	return statements, nil
 }
 
+// ParseInternal returns the one statement of text with IsInternal set. text must not come from a client.
+func ParseInternal(text string) (*Statement, error) {
+	statements, err := Parse(text)
+	if err != nil {
+		return nil, err
+	}
+	if len(statements) != 1 {
+		return nil, newStatementCountError(len(statements))
+	}
+	internal := *statements[0] // the original is shared with clients through the cache
+	internal.IsInternal = true
+	return &internal, nil
+}
+
+func newStatementCountError(count int) error {
+	return sqlerr.New(sqlerr.SyntaxError, "expected one statement, found %d", count)
+}
+
 // ParseTrees returns a new tree for each statement of text, with Parse's bounds but without lifting
 // literals. It is for text that is already public: canonical texts and the contents of the catalog.
 func ParseTrees(text string) ([]*pg_query.Node, error) {
@@ -95,7 +115,7 @@ func ParseTree(text string) (*pg_query.Node, error) {
 		return nil, err
 	}
 	if len(nodes) != 1 {
-		return nil, sqlerr.New(sqlerr.SyntaxError, "expected one statement, found %d", len(nodes))
+		return nil, newStatementCountError(len(nodes))
 	}
 	return nodes[0], nil
 }

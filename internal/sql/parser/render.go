@@ -24,8 +24,11 @@ func renderTokens(text string, tokens []Token, replacements []string) string {
 		if spelling == omittedToken {
 			continue
 		}
-		if len(rendered) > 0 && (needsSpace ||
-			(isReplaced || followsReplacement) && isWordByte(rendered[len(rendered)-1]) && isWordByte(spelling[0])) {
+		if isReplaced {
+			// Drivers that interpolate values put a space before a negative number, which reveals its sign.
+			needsSpace = len(rendered) > 0 && rendered[len(rendered)-1] != '('
+		}
+		if len(rendered) > 0 && (needsSpace || followsReplacement && isWordByte(spelling[0])) {
 			rendered = append(rendered, ' ')
 		}
 		rendered = append(rendered, spelling...)

@@ -16,6 +16,16 @@ type Token struct {
 	IsKeyword  bool
 }
 
+// IsLiteral reports whether t is a string, bit string or numeric literal.
+func (t Token) IsLiteral() bool {
+	switch t.Kind {
+	case pg_query.Token_SCONST, pg_query.Token_USCONST, pg_query.Token_BCONST, pg_query.Token_XCONST,
+		pg_query.Token_ICONST, pg_query.Token_FCONST:
+		return true
+	}
+	return false
+}
+
 // ScanTokens returns the tokens of text, without its comments.
 func ScanTokens(text string) ([]Token, error) {
 	if len(text) > MaxTextLength {

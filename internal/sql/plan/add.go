@@ -173,11 +173,12 @@ func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
 
 // isDataError reports whether err comes from evaluating an expression, and not from the Store.
 func isDataError(err error) bool {
-	switch sqlerr.Convert(err).Code[:2] {
+	failure := sqlerr.Convert(err)
+	switch failure.Code[:2] {
 	case "21", "22", "42", "P0":
 		return true
 	}
-	return false
+	return failure.IsRaised
 }
 
 // evaluateDeltas returns nil if an operand fails or is NULL, or if a delta overflows.

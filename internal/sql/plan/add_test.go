@@ -112,3 +112,13 @@ func TestBoundedAddMatchesOrdinaryUpdate(t *testing.T) {
 		assert.Positive(t, outcomeCounts[name], name)
 	}
 }
+
+// Both ends of the interval fail, in opposite directions, but the row between them does not.
+func TestBoundedAddIsAmbiguousIfEndsOverflowInOppositeDirections(t *testing.T) {
+	d := newDatabase(t, addSchema)
+	store := intervalStore{Store: d.beginStore(homeEU), below: []row.Delta{{Field: 1, Amount: -32760}}, above: []row.Delta{{Field: 1, Amount: 32760}}}
+	s, c := d.mustCompile("UPDATE t SET x = x + 100::smallint - 200::smallint WHERE id = 1"), d.newContext(store, eval.Replay, nil)
+	c.Slots = s.arguments
+	_, err := s.Run(c, nil)
+	require.ErrorIs(t, err, errAmbiguous)
+}

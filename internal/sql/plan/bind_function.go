@@ -83,7 +83,7 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 		if e := b.bindDomicileFunction(call.name, call.args); e != nil {
 			return e, nil
 		}
-	case !isBuiltinSchema(call.schema) || !builtin.IsFunction(call.name):
+	case !isBuiltinSchema(call.schema) || !builtin.IsFunction(call.name) && !builtin.IsUnsupported(call.name):
 	case call.hasNamedArgument():
 		builtinError = sqlerr.NewUnsupported("named notation for the built-in function %s", call.name)
 	default:
@@ -201,7 +201,7 @@ func (b *compiler) generateRoutineCall(e *expr) eval.Expr {
 		case len(routine.Columns) == 1:
 			return rows[0][0], nil
 		}
-		return value.NewRecord(rows[0]), nil
+		return recordFunction.Variadic(&c.Environment, rows[0])
 	}
 }
 

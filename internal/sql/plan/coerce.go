@@ -21,6 +21,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 		}
 		e = b.inferParameter(e.slot, target.Kind)
 	}
+	b.recordConversion(e, target.Kind)
 	target = target.Base()
 	if e.typ.Base() == target {
 		return e
@@ -119,6 +120,7 @@ func (b *compiler) newCall(name string, function *builtin.Function, args ...*exp
 	if function.Volatility == builtin.Volatile {
 		b.volatileCount++
 	}
+	b.recordWidenings(name, function, args)
 	if !hasPersonal(args) {
 		return foldConstants(e)
 	}

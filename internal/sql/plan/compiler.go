@@ -48,6 +48,7 @@ type compiler struct {
 	scope *Scope
 	// hasChangedParameters means that nodes bound earlier may have outdated types.
 	hasChangedParameters bool
+	parameterUses        []parameterUse
 	names                *namespace
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
@@ -82,7 +83,10 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 		}
 	}()
 	for range maxPassCount {
-		b := &compiler{scope: scope, names: &namespace{level: &queryLevel{clause: "this expression"}}}
+		b := &compiler{
+			scope: scope, names: &namespace{level: &queryLevel{clause: "this expression"}},
+			parameterUses: make([]parameterUse, len(scope.Parameters)),
+		}
 		build := bind(b)
 		for i := range scope.Parameters {
 			if scope.Parameters[i].Kind == value.Unknown {
@@ -90,6 +94,7 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 			}
 		}
 		if !b.hasChangedParameters {
+			scope.ConvertedKinds = b.listConvertedKinds()
 			return build(), nil
 		}
 	}

@@ -254,6 +254,7 @@ func (b *compiler) readVariable(variable *Variable) *expr {
 
 func (b *compiler) bindParameter(number int) *expr {
 	if number >= 1 && number <= len(b.scope.Parameters) {
+		b.parameterUses[number-1].readCount++
 		return newNode(expr{op: opParameter, typ: b.scope.Parameters[number-1], slot: number - 1})
 	}
 	var variable *Variable

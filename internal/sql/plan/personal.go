@@ -179,8 +179,8 @@ func evaluateResolved(c *eval.Context, body eval.Expr, arguments []value.Value) 
 		}
 	}
 	slots := c.Slots
-	c.Slots = plain
+	c.Slots, c.HasPersonalArguments = plain, true
 	result, err := body(c)
-	c.Slots = slots
+	c.Slots, c.HasPersonalArguments = slots, false
 	return result, eval.RedactError(err)
 }

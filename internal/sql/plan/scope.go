@@ -25,6 +25,9 @@ type Scope struct {
 	// parameter that flows into or meets a personal value. The slot of such a parameter must hold a
 	// reference (eval.Oracle.Bind).
 	Parameters []value.Type
+	// ConvertedKinds is an output, parallel to Parameters. The statement has the same meaning if the
+	// caller casts a parameter to this kind and declares it so.
+	ConvertedKinds []value.Kind
 	// LiteralCount is the number of trailing Parameters that stand for literals of the client's text.
 	LiteralCount int
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are

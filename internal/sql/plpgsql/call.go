@@ -12,16 +12,14 @@ import (
 
 // ProcedureCall is a compiled CALL or DO.
 type ProcedureCall struct {
-	// Definition is the procedure.
-	Definition *catalog.Routine
 	// Effects covers the arguments and the procedure.
 	Effects plan.Effects
 	// Columns describes the output parameters.
 	Columns []plan.Column
-	// Arguments gives one row: the input arguments, in the order of the parameters.
-	Arguments *plan.Plan
 
-	site callSite
+	// arguments gives one row: the input arguments, in the order of the parameters.
+	arguments *plan.Plan
+	site      callSite
 	// outputs holds the argument of each output parameter.
 	outputs []*pg_query.Node
 }
@@ -72,12 +70,15 @@ func (l *Linker) CompileBlock(body string) (*ProcedureCall, error) {
 	if r.effects, err = compileBody(l, r); err != nil {
 		return nil, err
 	}
+	if err := r.refuseUncheckedLiterals(); err != nil {
+		return nil, err
+	}
 	return l.linkCall(l.NewScope(), r, nil)
 }
 
 // linkCall compiles a call of r with one argument for each parameter, in their order.
 func (l *Linker) linkCall(scope *plan.Scope, r *routine, arguments []*pg_query.Node) (*ProcedureCall, error) {
-	call := &ProcedureCall{Definition: r.definition, Effects: r.effects, Columns: r.columns, site: callSite{routine: r}}
+	call := &ProcedureCall{Effects: r.effects, Columns: r.columns, site: callSite{routine: r}}
 	var inputs []*pg_query.Node
 	for slot, parameter := range r.definition.Parameters {
 		if parameter.Mode.IsInput() {
@@ -88,11 +89,11 @@ func (l *Linker) linkCall(scope *plan.Scope, r *routine, arguments []*pg_query.N
 		}
 	}
 	var err error
-	if call.Arguments, err = plan.CompileArguments(scope, inputs, call.site.listParameters()); err != nil {
+	if call.arguments, err = plan.CompileArguments(scope, inputs, call.site.listParameters()); err != nil {
 		return nil, err
 	}
-	call.Effects.Merge(call.Arguments.Effects)
-	l.AddTables(call.Arguments.Tables...)
+	call.Effects.Merge(call.arguments.Effects)
+	l.AddTables(call.arguments.Tables...)
 	return call, nil
 }
 
@@ -100,7 +101,7 @@ func (l *Linker) linkCall(scope *plan.Scope, r *routine, arguments []*pg_query.N
 func (p *ProcedureCall) Run(c *eval.Context, outputs []value.Value) error {
 	scratch := c.PushValues(len(p.site.argumentSlots) + p.site.slotCount)
 	arguments, slots := scratch[:len(p.site.argumentSlots)], scratch[len(p.site.argumentSlots):]
-	_, err := fetchFirstRow(c, p.Arguments, 1, arguments)
+	_, err := fetchFirstRow(c, p.arguments, 1, arguments)
 	if err == nil {
 		err = p.site.runBody(c, arguments, slots)
 	}

@@ -119,6 +119,9 @@ func (b *bodyCompiler) deferError(err error) eval.Expr {
 	case sqlerr.SyntaxError, sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded, sqlerr.InternalError:
 		b.fail(err)
 	}
+	if b.routine.deferredError == nil {
+		b.routine.deferredError = err
+	}
 	b.linker.HasDeferredError, b.guards = true, nil
 	return func(*eval.Context) (value.Value, error) { return value.Null, dropPosition(err) }
 }

@@ -7,6 +7,7 @@
 package plpgsql
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -23,7 +24,12 @@ type SystemRoutine struct {
 	Definition *catalog.Routine
 	Effects    plan.Effects
 	Run        SystemFunc
+	// IsInternal reserves the routine for the server's own statements.
+	IsInternal bool
 }
+
+// RoutineName is the name in a call. Schema is "" if the name is not qualified.
+type RoutineName struct{ Schema, Name string }
 
 // Linker resolves the routine calls of one statement. It compiles each routine once, and records what
 // the code depends on.
@@ -31,6 +37,11 @@ type Linker struct {
 	// Tables and Routines list the definitions that the compiled code depends on.
 	Tables   []*catalog.Table
 	Routines []*catalog.Routine
+	// MissingRoutines lists the calls that named no routine. A call such as date(x) is then a cast,
+	// until a routine of that name is created.
+	MissingRoutines []RoutineName
+	// InternalCallError is 42501 if the code calls an internal system routine, and else nil.
+	InternalCallError error
 	// HasDeferredError means that a body holds a statement that did not compile, and fails when it is
 	// reached. Any change of the catalog may repair it.
 	HasDeferredError bool
@@ -57,11 +68,15 @@ func Link(c *catalog.Catalog, system []SystemRoutine, compile func(*Linker) erro
 }
 
 // Validate compiles definition, a routine of c, as CREATE FUNCTION does. It reports syntax errors,
-// unsupported features and personal type errors, but not names that do not exist yet.
+// unsupported features and personal type errors. A name that does not exist yet is an error only if
+// the body has a literal.
 func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine) error {
 	_, err := Link(c, system, func(l *Linker) error {
-		_, err := l.compileRoutine(definition)
-		return err
+		r, err := l.compileRoutine(definition)
+		if err != nil {
+			return err
+		}
+		return cmp.Or(l.InternalCallError, r.refuseUncheckedLiterals())
 	})
 	return err
 }
@@ -106,11 +121,17 @@ func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
 func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 	for _, system := range l.system {
 		if system.Definition.Schema == schema && system.Definition.Name == name {
+			if system.IsInternal {
+				l.InternalCallError = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s.%s", schema, name)
+			}
 			return newSystemRoutine(system), nil
 		}
 	}
 	definition := l.catalog.FindRoutine(schema, name)
 	if definition == nil {
+		if missing := (RoutineName{schema, name}); !slices.Contains(l.MissingRoutines, missing) {
+			l.MissingRoutines = append(l.MissingRoutines, missing)
+		}
 		return nil, nil
 	}
 	return l.compileRoutine(definition)

@@ -14,7 +14,7 @@ import (
 
 const everyStatementBody = `<<top>> DECLARE a CONSTANT int NOT NULL := 1; b a%TYPE; c ALIAS FOR b; r record; BEGIN
 	top.b := 1; SELECT 1 AS x INTO STRICT r; PERFORM r.x; GET DIAGNOSTICS b = ROW_COUNT;
-	IF a = 1 THEN NULL; ELSIF a = 2 THEN RETURN; ELSE CALL p(b); END IF;
+	IF a = 1 THEN NULL; ELSIF a = 2 THEN RETURN; ELSE CALL p(); END IF;
 	CASE a WHEN 1, 2 THEN ASSERT true, 'm'; END CASE;
 	<<l>> FOR i IN REVERSE 3..1 BY 2 LOOP CONTINUE l WHEN i = 1; END LOOP l;
 	FOR r IN SELECT 1 LOOP EXIT; END LOOP; WHILE false LOOP RAISE SQLSTATE '22012'; END LOOP;
@@ -22,7 +22,8 @@ const everyStatementBody = `<<top>> DECLARE a CONSTANT int NOT NULL := 1; b a%TY
 END top`
 
 func compileBlockText(body string) error {
-	_, err := Link(catalog.NewEmpty(), nil, func(l *Linker) error {
+	system := []SystemRoutine{{Definition: &catalog.Routine{Name: "p", IsProcedure: true}}}
+	_, err := Link(catalog.NewEmpty(), system, func(l *Linker) error {
 		_, err := l.CompileBlock(body)
 		return err
 	})

@@ -184,6 +184,7 @@ func (r *raise) run(c *eval.Context) (flow, error) {
 	case err != nil:
 		return flowNext, err
 	case r.level == levelException:
+		report.IsRaised = true
 		return flowNext, report
 	case defaultCodes[r.level] == "":
 		return flowNext, nil // DEBUG and LOG
@@ -207,7 +208,7 @@ func (b *bodyCompiler) compileAssert(syntax *assertSyntax) statement {
 		if isTrue, err := condition(c); err != nil || isTrue.Bool() {
 			return flowNext, err
 		}
-		failure := sqlerr.New(sqlerr.AssertFailure, "assertion failed")
+		failure := &sqlerr.Error{Code: sqlerr.AssertFailure, Message: "assertion failed", IsRaised: true}
 		if message != nil {
 			v, err := message(c)
 			if err != nil {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -39,6 +40,23 @@ type routine struct {
 	body        statement
 	isRecursive bool
 	failure     error
+	// deferredError is the first error of the body that was deferred to run time, or nil.
+	deferredError error
+}
+
+// refuseUncheckedLiterals must accept a body before its text enters a log. The personal type check
+// has not seen a statement that did not compile, and any literal of the body may reach that statement
+// through a variable.
+func (r *routine) refuseUncheckedLiterals() error {
+	if r.deferredError == nil {
+		return nil
+	}
+	tokens, err := parser.ScanTokens(r.definition.Body)
+	if err != nil || !slices.ContainsFunc(tokens, parser.Token.IsLiteral) {
+		return err
+	}
+	return dropPosition(r.deferredError).WithHint("A body with a string or numeric literal must compile completely, " +
+		"to check that no literal is personal. Create the tables and routines that it uses first.")
 }
 
 func newRoutine(definition *catalog.Routine) *routine {

@@ -1,0 +1,74 @@
+package sql
+
+import (
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+func newNumbersDatabase(t *testing.T) *testDatabase {
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE p (id int PRIMARY KEY, i personal.int8, f personal.float8, n personal.numeric,
+			s personal.text, j personal.jsonb, d personal.date);
+		CREATE PROCEDURE set_f(v personal.float8) LANGUAGE sql AS 'UPDATE p SET f = v';
+		INSERT INTO p VALUES (1, 7, 7, 7, 'canary', NULL, '2020-01-01')`)
+	return d
+}
+
+func TestProgramIsIndependentOfPersonalNumber(t *testing.T) {
+	integers := []string{"5", " -5", "5000000000", "-5000000000"}
+	quotedIntegers := append([]string{"'5'"}, integers...)
+	numbers := append([]string{"1.5", "-1e3"}, integers...)
+	quotedNumbers := append([]string{"'5'"}, numbers...)
+	d := newNumbersDatabase(t)
+	for template, literals := range map[string][]string{
+		"INSERT INTO p (id, i, f, n, s) VALUES (2, #,#, #, #), (3, #, #, #, #)": quotedNumbers,
+		"UPDATE p SET i= #, f = f * #, n = n + #":                               quotedNumbers,
+		"UPDATE p SET f = coalesce(f, #) WHERE n IN (#, 1.25) OR f = #":         quotedNumbers,
+		"CALL set_f(#)": quotedNumbers,
+		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":   numbers,
+		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":  quotedIntegers,
+		"DELETE FROM p WHERE length(s) = # OR i IN (#, 1)":          quotedIntegers,
+		"INSERT INTO p (id, i) SELECT 2, CASE WHEN true THEN # END": integers,
+	} {
+		var expected []byte
+		for _, literal := range literals {
+			d.serial = 100
+			run := d.startTransaction(strings.ReplaceAll(template, "#", literal), Reconnaissance)
+			require.NoError(t, run.err, "%s with %s", template, literal)
+			program := run.EncodeProgram(run.calls)
+			if expected == nil {
+				expected = program
+			}
+			assert.Equal(t, string(expected), string(program), "%s with %s", template, literal)
+		}
+	}
+}
+
+func TestDescriptorIsIndependentOfDeclaredTypeOfPersonalParameter(t *testing.T) {
+	const int2OID, int4OID, int8OID, numericOID = 21, 23, 20, 1700
+	d := newNumbersDatabase(t)
+	inferred, err := d.prepareText("UPDATE p SET i = $1")
+	require.NoError(t, err)
+	for _, oid := range []uint32{int2OID, int4OID, int8OID, numericOID} {
+		declared, err := d.prepareText("UPDATE p SET i = $1", oid)
+		require.NoError(t, err)
+		require.Equal(t, oid, declared.ParameterTypes[0].OID())
+		require.Equal(t, inferred.compiled.descriptor, declared.compiled.descriptor)
+	}
+}
+
+func TestPublicFormKeepsResults(t *testing.T) {
+	d := newNumbersDatabase(t)
+	require.Equal(t, "a:int8 | b:numeric | c:bool | e:int4 | g:date | h:text | k:jsonb\n"+
+		`> 3 | 10.5 | t | 7 | 2020-01-02 | an5 | ["canary", 5]`+"\nSELECT 1",
+		d.sequenceScript(`SELECT i / 2 a, i * 1.5 b, i > 6.5 c, length(s) + 1 e, d + 1 g, substring(s, 2, 2) || 5 h,
+			jsonb_build_array(s, 5) k FROM p`))
+	require.Contains(t, d.mustExecute("UPDATE p SET i = 2.5, f = 0.1, n = 1.50, s = 1e3 RETURNING i, f, n, s"), "> 3 | 0.1 | 1.50 | 1000\n")
+	run := d.startTransaction("UPDATE p SET i = 1e30", Reconnaissance)
+	require.True(t, sqlerr.HasCode(run.err, sqlerr.NumericValueOutOfRange), run.err)
+}
