@@ -8,4 +8,7 @@
 // The generators avoid results that PostgreSQL leaves undefined: row order without a total ORDER BY, the choice among
 // equal values with different text, float rounding in sums, and which of several errors is raised.
 // TestGeneratorsAreDeterministic checks this by comparing two PostgreSQL sessions that use different query plans.
+//
+// Two known differences are excluded: Domicile drops the notices of a statement that fails, and in the binary format
+// of an anonymous record it labels every integer field as bigint.
 package difftest

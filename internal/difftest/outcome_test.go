@@ -2,13 +2,16 @@ package difftest
 
 import (
 	"context"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 	"strconv"
 	"strings"
 
 	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/jackc/pgx/v5/pgtype"
 )
 
 // statement is SQL text with its parameters in the text format. A nil parameter is NULL.
@@ -103,7 +106,10 @@ func (c *client) send(ctx context.Context, r request) (outcome, error) {
 	c.notices = nil
 	var result outcome
 	err := c.readResults(ctx, r, &result)
-	result.lines = append(result.lines, c.notices...)
+	if err == nil {
+		// Domicile does not deliver the notices of a statement that fails.
+		result.lines = append(result.lines, c.notices...)
+	}
 	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 		result.errorCode, result.errorMessage = serverError.Code, serverError.Message
 		line := "error " + serverError.Code
@@ -159,8 +165,8 @@ func (o *outcome) addResult(reader *pgconn.ResultReader, isOrdered bool) error {
 	}
 	for reader.NextRow() {
 		row := "row"
-		for _, field := range reader.Values() {
-			row += " " + formatField(field)
+		for i, field := range reader.Values() {
+			row += " " + formatField(normalizeNaN(field, reader.FieldDescriptions()[i]))
 		}
 		rows = append(rows, row)
 	}
@@ -174,6 +180,18 @@ func (o *outcome) addResult(reader *pgconn.ResultReader, isOrdered bool) error {
 	o.rowCount += len(rows)
 	o.lines = slices.Concat(o.lines, []string{"columns " + strings.Join(columns, " ")}, rows, []string{"tag " + tag.String()})
 	return nil
+}
+
+// normalizeNaN removes the sign and payload of a binary NaN, which in PostgreSQL depend on the processor.
+func normalizeNaN(field []byte, description pgconn.FieldDescription) []byte {
+	if description.Format != pgtype.BinaryFormatCode || field == nil {
+		return field
+	}
+	if description.DataTypeOID == pgtype.Float8OID && len(field) == 8 && math.IsNaN(math.Float64frombits(binary.BigEndian.Uint64(field))) ||
+		description.DataTypeOID == pgtype.Float4OID && len(field) == 4 && math.IsNaN(float64(math.Float32frombits(binary.BigEndian.Uint32(field)))) {
+		return []byte("NaN")
+	}
+	return field
 }
 
 // describeDifference returns the first line on which the outcomes differ, or "" if they are equal.

@@ -26,7 +26,7 @@ func (b *builder) generateWrite(t *table) statement {
 		s := b.addSource(t)
 		sql = fmt.Sprintf("DELETE FROM %v WHERE %s", s, strings.Join(b.generateKeyPredicate(s, max(1, len(t.key)-b.IntN(2))), " AND "))
 		if b.sampleChance(30) {
-			sql += " AND " + b.generatePredicate(s, true)
+			sql += " AND " + b.generatePredicate(s, t.allowsSubqueryInWrite())
 		}
 	}
 	if b.sampleChance(50) {
@@ -99,7 +99,7 @@ func (b *builder) generateInsert(t *table) string {
 func (b *builder) generateUpdate(t *table) string {
 	s := b.addSource(t)
 	if b.sampleChance(40) {
-		return fmt.Sprintf("UPDATE %v SET %s WHERE %s", s, b.generateAssignments(s, false), b.generatePredicate(s, true))
+		return fmt.Sprintf("UPDATE %v SET %s WHERE %s", s, b.generateAssignments(s, false), b.generatePredicate(s, t.allowsSubqueryInWrite()))
 	}
 	var assignments, guard string
 	counter := map[*table]string{itemsTable: "quantity", partsTable: "quantity", settingsTable: "amount"}[t]
@@ -144,3 +144,6 @@ func (b *builder) generateAssignments(s source, isSingleRow bool) string {
 	}
 	return joinList(assignments)
 }
+
+// allowsSubqueryInWrite is false for the global table, since a write to it may touch no homed table.
+func (t *table) allowsSubqueryInWrite() bool { return t != kindsTable }

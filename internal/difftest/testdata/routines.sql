@@ -109,7 +109,7 @@ BEGIN
     remainder := a % b;
 END $$;
 
-CREATE FUNCTION scale_number(INOUT n numeric, factor integer DEFAULT 2) STRICT LANGUAGE plpgsql AS $$
+CREATE FUNCTION scale_number(INOUT n numeric, factor integer) STRICT LANGUAGE plpgsql AS $$
 BEGIN
     n := n * factor;
 END $$;
@@ -196,7 +196,7 @@ BEGIN
 END $$;
 
 -- A failure of the second move or of the final check must undo the first move.
-CREATE PROCEDURE ship_stock(p_from region, p_to region, p_id bigint, p_count integer, INOUT p_remaining integer DEFAULT NULL)
+CREATE PROCEDURE ship_stock(p_from region, p_to region, p_id bigint, p_count integer, INOUT p_remaining integer)
 LANGUAGE plpgsql AS $$
 BEGIN
     PERFORM move_stock(p_to, p_id, p_count);
