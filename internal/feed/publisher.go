@@ -17,6 +17,9 @@ const (
 	// readBytes bounds what one Tick reads for one subscription, so that a subscriber that is
 	// catching up delays the publisher's event loop only briefly.
 	readBytes = 256 << 10
+	// mirrorSendInterval spaces the messages to a mirror that has caught up. A busy log seals several
+	// times as often, and each message costs a system call and a wakeup in every other region.
+	mirrorSendInterval = 5 * time.Millisecond
 )
 
 // Source is the replica whose committed batches a Publisher sends.
@@ -40,6 +43,8 @@ type subscription struct {
 	nextSequence uint64
 	heardAt      txn.Time
 	sentAt       txn.Time
+	// caughtUpAt is when a message last took a whole subscription to the end of the log, or 0.
+	caughtUpAt   txn.Time
 	inFlight     []sentMessage
 	inFlightCost int
 }
@@ -47,6 +52,14 @@ type subscription struct {
 // canSend reports whether the source has the subscription's next batch and the window has room.
 func (s *subscription) canSend(state SourceState) bool {
 	return state.FirstSequence <= s.nextSequence && s.nextSequence <= state.LastSequence && s.inFlightCost < windowBytes
+}
+
+// getSendTime returns the earliest time at which the next batches may be sent.
+func (s *subscription) getSendTime() txn.Time {
+	if s.caughtUpAt == 0 {
+		return 0
+	}
+	return s.caughtUpAt.NextMultiple(mirrorSendInterval)
 }
 
 // Publisher serves the subscribers of one replica. It holds at most two subscriptions for each node.
@@ -104,9 +117,12 @@ func (p *Publisher) Tick(now txn.Time) error {
 	var run batchRun
 	for _, s := range p.subscriptions {
 		reply := response{stream: p.stream, session: s.session, source: state, startSequence: s.nextSequence}
-		if s.canSend(state) {
+		if s.canSend(state) && (now >= s.getSendTime() || now < s.caughtUpAt) {
 			if err := p.addBatches(&reply, s, &run); err != nil {
 				return err
+			}
+			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence {
+				s.caughtUpAt = now
 			}
 		} else if !now.HasElapsed(s.sentAt, heartbeatInterval) {
 			continue
@@ -123,7 +139,7 @@ func (p *Publisher) NextDeadline() txn.Time {
 	deadline := txn.NoDeadline
 	for _, s := range p.subscriptions {
 		if s.canSend(state) {
-			return 0
+			deadline = min(deadline, s.getSendTime())
 		}
 		deadline = min(deadline, s.sentAt.Add(heartbeatInterval))
 	}

@@ -57,14 +57,19 @@ type replica struct {
 func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 	region := topology.GetLocation(self).Region
 	var replicas []*replica
-	for streamIndex, stream := range topology.ListStreams() {
+	for _, stream := range topology.ListStreams() {
 		voters := topology.ListReplicas(region, stream)
 		if !slices.Contains(voters, self) {
 			continue
 		}
+		// A region's mirrors are led from one zone, so that their messages travel together.
+		leaderZone := int(region) + int(stream.Partition)
+		if stream.Home != region {
+			leaderZone++
+		}
 		r := &replica{
 			id: newGroupID(stream, false), stream: stream, voters: voters,
-			preferredLeader: voters[streamIndex%len(voters)], checkpoints: map[txn.NodeID]uint64{},
+			preferredLeader: voters[leaderZone%len(voters)], checkpoints: map[txn.NodeID]uint64{},
 		}
 		for _, executor := range topology.ListRegionNodes(region) {
 			r.checkpoints[executor] = 0

@@ -183,7 +183,7 @@ func TestCommitPathsHaveNoAvoidableWaits(t *testing.T) {
 	c := newTestCluster(t, 1, 1)
 	c.advance(100 * time.Millisecond)
 	for i, stream := range c.streams {
-		require.EqualValues(t, 1+i%3, c.getReplicaStatus(1, stream).Leader)
+		require.EqualValues(t, 1+min(i, 1), c.getReplicaStatus(1, stream).Leader)
 	}
 	c.advance(3*time.Second + 3*time.Millisecond)
 

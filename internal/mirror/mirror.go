@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Appends are at least appendInterval apart. After idleDelay without a record, nothing waits for
+	// Appends happen at multiples of appendInterval. After idleDelay without a record, nothing waits for
 	// the stream's seals or certificates, and idleAppendInterval applies until the next record.
 	appendInterval     = 5 * time.Millisecond
 	idleAppendInterval = 40 * time.Millisecond
@@ -57,6 +57,7 @@ type leaderState struct {
 	tail         batchlog.Tail
 	pending      []feed.EncodedBatch
 	pendingBytes int
+	pendingSince txn.Time
 
 	appendedAt, recordSeenAt, reportedAt txn.Time
 	committedSequence                    uint64
@@ -136,6 +137,9 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 			leader.subscriber, leader.refusedAt = nil, now
 			return fmt.Errorf("stream %v from node %d: %w", m.config.Stream, received.From, err)
 		}
+		if len(leader.pending) == 0 {
+			leader.pendingSince = now
+		}
 		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
 		if len(delivery.Batch.Entries) > 0 || m.config.Stream.Home == txn.Global {
@@ -149,7 +153,7 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 // Tick implements batchlog.Writer.
 func (m *Mirror) Tick(now txn.Time) error {
 	leader := m.leader
-	if leader.canAppend() && now.HasElapsed(leader.appendedAt, leader.getAppendInterval()) {
+	if leader.canAppend() && (now >= leader.getAppendTime() || now < max(leader.appendedAt, leader.pendingSince)) {
 		if err := leader.appendPending(now); err != nil {
 			return err
 		}
@@ -176,7 +180,7 @@ func (m *Mirror) NextDeadline() txn.Time {
 	leader := m.leader
 	deadline := min(leader.reportedAt.Add(progressInterval), leader.certifier.getDeadline())
 	if leader.canAppend() {
-		deadline = min(deadline, leader.appendedAt.Add(leader.getAppendInterval()))
+		deadline = min(deadline, leader.getAppendTime())
 	}
 	if leader.subscriber == nil {
 		return min(deadline, leader.refusedAt.Add(forkRetryInterval))
@@ -188,11 +192,13 @@ func (leader *leaderState) canAppend() bool {
 	return len(leader.pending) > 0 && leader.log.CanAppend(maxInFlight)
 }
 
-func (leader *leaderState) getAppendInterval() time.Duration {
+// getAppendTime returns when the pending batches are due. All mirrors of a node use the same times.
+func (leader *leaderState) getAppendTime() txn.Time {
+	interval := appendInterval
 	if leader.appendedAt.Sub(leader.recordSeenAt) >= idleDelay && leader.pendingBytes < maxEntryBytes {
-		return idleAppendInterval
+		interval = idleAppendInterval
 	}
-	return appendInterval
+	return max(leader.appendedAt, leader.pendingSince).NextMultiple(interval)
 }
 
 func (leader *leaderState) appendPending(now txn.Time) error {

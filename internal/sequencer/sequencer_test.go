@@ -129,7 +129,7 @@ func TestSealsAreEarlyForRecordsAndRegularWhenIdle(t *testing.T) {
 	l.advance(0)
 	l.submit(l.newRecord(2))
 	l.advance(12 * time.Millisecond)
-	require.Equal(t, []int{0, 10_000, 12_000, 13_000, 23_000}, l.listSealOffsets())
+	require.Equal(t, []int{0, 10_000, 12_000, 14_000, 24_000}, l.listSealOffsets())
 }
 
 func TestPartitionsSealOnTheGrid(t *testing.T) {
@@ -205,7 +205,7 @@ func TestFragmentGetsASealAtItsPositionAndAtItsCertificate(t *testing.T) {
 	covering := txn.Certificate{View: 1, Seal: txn.Seal{Time: startTime + 4000}}
 	require.NoError(t, l.Certify(foreignNode, covering))
 	l.advance(5 * time.Millisecond)
-	require.Equal(t, []int{0, 1000, 4000, 8000}, l.listSealOffsets())
+	require.Equal(t, []int{0, 2000, 4000, 8000}, l.listSealOffsets())
 	require.Equal(t, []txn.Certificate{covering}, l.tail.Certificates)
 }
 
@@ -275,7 +275,7 @@ func TestQueueAndBatchesAreBounded(t *testing.T) {
 		require.NoError(t, l.Submit(localNode, l.newRecord(serial).Encode(), section))
 	}
 	require.Less(t, l.leader.queueBytes, maxQueueBytes+maxBatchBytes)
-	l.advance(time.Millisecond)
+	l.advance(minSealInterval)
 	require.Len(t, l.committed[1].Entries, 1)
 }
 

@@ -8,6 +8,13 @@ import (
 // NoDeadline is the deadline of a state machine that has no timer running.
 const NoDeadline Time = math.MaxInt64
 
+// NextMultiple returns the first multiple of interval above t. Timers that use it fire together, so
+// their messages share a write and their entries share a sync.
+func (t Time) NextMultiple(interval time.Duration) Time {
+	step := Time(interval.Microseconds())
+	return t - t%step + step
+}
+
 // HasElapsed reports whether duration has passed between start and t. It is also true if the clock
 // has stepped back to before start, so that a clock step cannot suspend a timer.
 func (t Time) HasElapsed(start Time, duration time.Duration) bool {
