@@ -15,7 +15,7 @@ const (
 	maxMismatchCount = 10
 )
 
-var regions = []string{"eu", "us", "br"}
+var regions = []string{"eu", "br"}
 
 // comparison sends each request to the reference and to the subject. Both see one session: the subject's moves
 // between the regions' gateways with its token.

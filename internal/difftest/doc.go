@@ -9,6 +9,6 @@
 // equal values with different text, float rounding in sums, and which of several errors is raised.
 // TestGeneratorsAreDeterministic checks this by comparing two PostgreSQL sessions that use different query plans.
 //
-// Two known differences are excluded: Domicile drops the notices of a statement that fails, and in the binary format
-// of an anonymous record it labels every integer field as bigint.
+// Two known differences are excluded. If a later statement of a multi-statement query does not compile, Domicile
+// returns no results of the earlier ones. In the binary format of a record it labels every integer field as bigint.
 package difftest

@@ -106,10 +106,7 @@ func (c *client) send(ctx context.Context, r request) (outcome, error) {
 	c.notices = nil
 	var result outcome
 	err := c.readResults(ctx, r, &result)
-	if err == nil {
-		// Domicile does not deliver the notices of a statement that fails.
-		result.lines = append(result.lines, c.notices...)
-	}
+	result.lines = append(result.lines, c.notices...)
 	if serverError, isServerError := errors.AsType[*pgconn.PgError](err); isServerError {
 		result.errorCode, result.errorMessage = serverError.Code, serverError.Message
 		line := "error " + serverError.Code

@@ -32,9 +32,7 @@ var routineCallTemplates = []string{
 	"SELECT ship_and_compact({=region}, {=region}, {=int2})",
 	"SELECT relabel_stock({=region}, {int4}, {=text})",
 	"UPDATE stock SET label = left(classify_number(quantity), 8) WHERE home = {=region} RETURNING id, label",
-	"SELECT classify_number({text})",
-	"CALL classify_number(1)",
-	"DO $$ BEGIN PERFORM move_stock('us', 1, 2); RAISE NOTICE 'raised %', run_loops(3); END $$",
+	"DO $$ BEGIN PERFORM move_stock('br', 1, 2); RAISE NOTICE 'raised %', run_loops(3); END $$",
 }
 
 func compareRoutines(c *comparison) {
@@ -51,5 +49,8 @@ func compareRoutines(c *comparison) {
 		c.compare(b.buildRequest(b.newTemplateGenerator("SELECT move_stock({=region}, 2, 1)"), b.newTemplateGenerator(selectOne(b, routineCallTemplates...))))
 		c.compare(newSimpleRequest("SELECT * FROM stock; SELECT * FROM stock_moves"))
 	}
+	// These do not compile, so each is sent alone.
+	c.compare(b.buildRequest(b.newTemplateGenerator("SELECT classify_number({text})")))
+	c.compare(b.buildRequest(b.newTemplateGenerator("CALL classify_number(1)")))
 	c.requireCoverage("2F005", "23514", "42809", "42883")
 }
