@@ -9,6 +9,36 @@ import (
 	"golang.org/x/sync/errgroup"
 )
 
+// completeSplitTrips completes the unfinished trips whose rider and driver belong to different drivers of the load,
+// which a run with another driver count leaves. Every driver does so for all of them before it reads its opening state,
+// so none is completed after any driver has read that state.
+func completeSplitTrips(ctx context.Context, target *Target, data dataset, token string) error {
+	group, groupContext := errgroup.WithContext(ctx)
+	for _, home := range data {
+		group.Go(func() error {
+			reader := newStateReader(home)
+			if err := runTasks(groupContext, target, home.index, scanSessionsPerRegion, token, reader.listTasks(newTripScan(math.MaxInt64))); err != nil {
+				return err
+			}
+			var tasks []sessionTask
+			for id, trip := range reader.state.trips {
+				if (trip.riderID-trip.driverID)%int64(target.DriverCount) == 0 {
+					continue
+				}
+				tasks = append(tasks, func(ctx context.Context, s *session) error {
+					_, err := s.query(ctx, startTripStatement.sql, home.name, trip.riderID, id)
+					if err == nil {
+						_, err = s.query(ctx, completeTripStatement.sql, home.name, trip.riderID, id)
+					}
+					return err
+				})
+			}
+			return runTasks(groupContext, target, home.index, scanSessionsPerRegion, token, tasks)
+		})
+	}
+	return group.Wait()
+}
+
 // openHistory starts a History from the state of the database, so that a run can follow any earlier run.
 func openHistory(ctx context.Context, target *Target, data dataset, token string) (*History, error) {
 	history := &History{
@@ -71,15 +101,10 @@ func newHomeHistory(target *Target, data dataset, state, shared *homeState) (*ho
 		history.OpeningEarnings = append(history.OpeningEarnings, driver.earningsCents)
 	}
 	for id, trip := range state.trips {
-		isRiderOwned := isOwnedBy(trip.riderID, target.DriverIndex, target.DriverCount)
 		if trip.state == tripAbsent || !data.hasParticipants(trip) {
 			return nil, fmt.Errorf("trip %s/%d/%d has a state, driver or city that the workload never writes", state.name, trip.riderID, id)
 		}
-		if isRiderOwned != isOwnedBy(trip.driverID, target.DriverIndex, target.DriverCount) {
-			return nil, fmt.Errorf("unfinished trip %s/%d/%d comes from a run with another driver count than %d",
-				state.name, trip.riderID, id, target.DriverCount)
-		}
-		if isRiderOwned {
+		if isOwnedBy(trip.riderID, target.DriverIndex, target.DriverCount) {
 			history.Trips[id] = &tripRecord{RiderID: trip.riderID, DriverID: trip.driverID, CityID: trip.cityID,
 				DriverHome: trip.driverHome, Acknowledged: trip.state, Possible: trip.state, FareCents: trip.fareCents}
 		}

@@ -133,6 +133,11 @@ func (r *runner) prepare(ctx context.Context) error {
 	}
 	r.target.printProgress("run: reading the opening state of %d riders", data.countRiders())
 	token, err := waitForReplay(ctx, r.target)
+	if err == nil && r.target.DriverCount > 1 {
+		if err = completeSplitTrips(ctx, r.target, data, token); err == nil {
+			token, err = waitForReplay(ctx, r.target)
+		}
+	}
 	if err != nil {
 		return err
 	}

@@ -244,10 +244,21 @@ func TestLoadResumes(t *testing.T) {
 	require.EqualValues(t, 6000, queryCount(t, url, "SELECT count(DISTINCT dropoff) FROM trips"))
 }
 
+// The second run has another driver count, so some unfinished trips have their rider and driver in different drivers.
 func TestSeveralDrivers(t *testing.T) {
 	t.Parallel()
-	const driverCount = 3
-	url, directory := pgtest.Start(t).CreateEmptyDatabase(), t.TempDir()
+	url := pgtest.Start(t).CreateEmptyDatabase()
+	runDrivers(t, url, 2)
+	require.Positive(t, queryCount(t, url, "SELECT count(*) FROM trips WHERE state <> 'completed' AND (rider_id - driver_id) % 3 <> 0"))
+	histories := runDrivers(t, url, 3)
+	_, err := workload.Verify(t.Context(), newTarget(url, "jp", "us"), histories[:2]...)
+	require.ErrorContains(t, err, "3 drivers, but 2 histories")
+}
+
+// runDrivers loads, runs and verifies with concurrent drivers, whose histories pass through files.
+func runDrivers(t *testing.T, url string, driverCount int) []*workload.History {
+	t.Helper()
+	directory := t.TempDir()
 	group, ctx := errgroup.WithContext(t.Context())
 	for i := range driverCount {
 		group.Go(func() error {
@@ -273,6 +284,5 @@ func TestSeveralDrivers(t *testing.T) {
 		require.NoError(t, err)
 	}
 	requireInvariants(t, newTarget(url, "jp", "us"), histories...)
-	_, err := workload.Verify(t.Context(), newTarget(url, "jp", "us"), histories[:2]...)
-	require.ErrorContains(t, err, "3 drivers, but 2 histories")
+	return histories
 }
