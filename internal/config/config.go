@@ -13,6 +13,8 @@ type Cluster struct {
 	PartitionsPerHome int `json:"partitions_per_home,omitempty"`
 	// DisableCompression makes nodes write their files uncompressed, so that grep can search them.
 	DisableCompression bool `json:"disable_compression,omitempty"`
+	// IdempotencyKeyLifetimeS is how long an idempotency key stays claimed, in seconds. 0 means 24 hours.
+	IdempotencyKeyLifetimeS int32 `json:"idempotency_key_lifetime_s,omitempty"`
 	// CheckpointIntervalMS is the time between checkpoints. 0 means the default.
 	CheckpointIntervalMS int `json:"checkpoint_interval_ms,omitempty"`
 	// CacheMiB is the size of each node's row and block caches together. 0 means the default.

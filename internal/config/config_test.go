@@ -77,6 +77,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		`regions: invalid name "e:u"`:          func(c *Cluster) { c.Regions[0] = "e:u" },
 		"partitions_per_home is -1":            func(c *Cluster) { c.PartitionsPerHome = -1 },
 		"partitions_per_home is 65":            func(c *Cluster) { c.PartitionsPerHome = MaxPartitionsPerHome + 1 },
+		"idempotency_key_lifetime_s is -1":     func(c *Cluster) { c.IdempotencyKeyLifetimeS = -1 },
 		"checkpoint_interval_ms is -1":         func(c *Cluster) { c.CheckpointIntervalMS = -1 },
 		"cache_mib is -1":                      func(c *Cluster) { c.CacheMiB = -1 },
 		"nodes has 65536 entries":              func(c *Cluster) { c.Nodes = make([]Node, MaxNodeCount+1) },

@@ -39,6 +39,8 @@ type Settings struct {
 	Capture bool `json:"capture"`
 	// Partitions is the number of log partitions of each home.
 	Partitions int `json:"partitions"`
+	// IdempotencyKeyLifetimeS is config.Cluster.IdempotencyKeyLifetimeS.
+	IdempotencyKeyLifetimeS int32 `json:"idempotency_key_lifetime_s,omitempty"`
 	// CheckpointInterval is the time between checkpoints. 0 means the nodes' default.
 	CheckpointInterval time.Duration `json:"checkpoint_interval_ns"`
 }
@@ -117,6 +119,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 	cluster := &config.Cluster{
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
 		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
+		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}
 	for _, region := range s.Regions {
 		for zoneIndex := range placement.ZonesPerRegion {

@@ -30,6 +30,8 @@ type Settings struct {
 	Role             string
 	// IsReadOnly makes statements that may write fail with 25006.
 	IsReadOnly bool
+	// IdempotencyKey is the key of the next write transaction, or "".
+	IdempotencyKey string
 }
 
 // Statement is a parsed statement of kind Query, DDL or Explain, for use by one session.
@@ -63,6 +65,9 @@ type Session interface {
 	Commit() error
 	// Rollback discards the interactive transaction, if there is one.
 	Rollback()
+	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
+	// The caller then clears the key when the transaction ends, whatever its outcome.
+	TakeIdempotencyKeyUse() bool
 	// GetToken returns the session token.
 	GetToken() txn.Position
 	// AdvanceToken raises the session token to at least token. It refuses one from the future.

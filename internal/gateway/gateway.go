@@ -1,9 +1,11 @@
 package gateway
 
 import (
+	"log/slog"
 	"math/rand/v2"
 	"sync"
 	"sync/atomic"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,6 +27,10 @@ type Config struct {
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".
 	Attempts *prometheus.CounterVec
+	// ExpiredRows counts the expired system rows that this node has deleted.
+	ExpiredRows            prometheus.Counter
+	IdempotencyKeyLifetime time.Duration
+	Logger                 *slog.Logger
 }
 
 // Gateway runs the transactions of one node's clients.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -46,14 +45,12 @@ func (s *session) backfillIndex(index txn.RelationID, home string) error {
 
 // runInternal sequences one statement of the gateway's own, without a timeout.
 func (s *session) runInternal(text string, arguments ...value.Value) (*sql.Result, error) {
-	parsed, err := parser.ParseInternal(text)
+	t, err := s.newInternalTransaction(sql.InternalCall{Text: text, Arguments: arguments})
 	if err != nil {
 		return nil, err
 	}
 	s.deadline = time.Time{}
-	t := s.newTransaction()
-	t.calls, t.bound = []Call{{Statement: &Statement{Parsed: parsed}, Arguments: arguments}}, make([]*sql.Call, 1)
-	results, err := s.write(&t)
+	results, err := s.write(t)
 	if err != nil {
 		return nil, err
 	}

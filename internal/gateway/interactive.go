@@ -50,7 +50,7 @@ func (s *session) Commit() error {
 	if t.hasDDL {
 		s.deadline = time.Time{}
 	}
-	_, err := s.write(&t.transaction)
+	_, err := s.writeOnce(&t.transaction)
 	return err
 }
 
@@ -119,6 +119,11 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	writes := mayWrite(prepared)
 	if writes && s.settings.IsReadOnly {
 		return nil, newReadOnlyError()
+	}
+	if writes {
+		if err := s.checkInteractiveKey(&t.transaction); err != nil {
+			return nil, err
+		}
 	}
 	bound, err := t.sql.Bind(prepared, call.Arguments)
 	if err != nil {

@@ -25,7 +25,8 @@ type session struct {
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
 	// snapshotTime is the time of the open snapshot, or 0.
-	snapshotTime atomic.Int64
+	snapshotTime          atomic.Int64
+	hasUsedIdempotencyKey bool
 
 	// deadline bounds the call in progress. It is zero if the call has no timeout.
 	deadline   time.Time
@@ -166,7 +167,7 @@ func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 	}
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
-	return s.write(&t)
+	return s.writeOnce(&t)
 }
 
 func mayWrite(prepared *sql.Prepared) bool { return prepared.WritesHomed || prepared.WritesGlobal }
@@ -179,6 +180,7 @@ func newReadOnlyError() error {
 type transaction struct {
 	sql            *sql.Transaction
 	referenceOwner txn.ID
+	idempotencyKey string
 	calls          []Call
 	// bound is parallel to calls. An element is nil until its call first runs.
 	bound []*sql.Call

@@ -49,7 +49,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			homes = request.Record.Footprint.CollectHomes()
 		}
 		if guess.erases && homes.Count() > 1 {
-			return nil, sqlerr.NewUnsupported("domicile.erase in a transaction with rows of another home")
+			return nil, newErasureScopeError(t)
 		}
 		outcome, err := s.submit(request, homes)
 		if err != nil {
@@ -153,7 +153,7 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 	if err != nil && outcome.Status == shard.StatusCommitted {
 		return nil, newUnknownOutcomeError(outcome.ID, "the transaction committed, but its results cannot be decoded")
 	}
-	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) {
+	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsDuplicateTransaction(err) {
 		// The client saw the statement succeed.
 		return nil, newConflictError()
 	}

@@ -13,8 +13,9 @@ import (
 )
 
 type metrics struct {
-	registry *prometheus.Registry
-	attempts *prometheus.CounterVec
+	registry    *prometheus.Registry
+	attempts    *prometheus.CounterVec
+	expiredRows prometheus.Counter
 }
 
 // newMetrics registers the node's metrics. They read n only when scraped.
@@ -58,7 +59,8 @@ func newMetrics(n *node) *metrics {
 	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
 		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })
 
-	return &metrics{registry: registry, attempts: factory.NewCounterVec(prometheus.CounterOpts{
+	expiredRows := factory.NewCounter(prometheus.CounterOpts{Name: "domicile_expired_rows_total", Help: "Expired system rows that this gateway deleted."})
+	return &metrics{registry: registry, expiredRows: expiredRows, attempts: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "domicile_attempts_total", Help: "Records that this gateway submitted, by path and outcome.",
 	}, []string{"path", "outcome"})}
 }

@@ -97,6 +97,10 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store.WriteCheckpoint) })
 	group.Go(func() error { return n.tickReadClient(ctx) })
+	group.Go(func() error {
+		n.gateway.RunBackgroundWork(ctx)
+		return nil
+	})
 	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
 	group.Go(func() error {
 		if err := httpServer.Serve(listeners[2]); !errors.Is(err, http.ErrServerClosed) {
@@ -163,7 +167,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.executor, n.reads = executor.NewRunner(x), readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads,
-		Stopped: stopped, Attempts: metrics.attempts,
+		Stopped: stopped, Attempts: metrics.attempts, ExpiredRows: metrics.expiredRows, Logger: n.logger,
+		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.transport.Send,

@@ -202,6 +202,8 @@ func (s *fakeSession) Rollback() {
 	s.pendingRows, s.isInteractive = nil, false
 }
 
+func (s *fakeSession) TakeIdempotencyKeyUse() bool { return false }
+
 func (s *fakeSession) GetToken() txn.Position { return s.token }
 
 func (s *fakeSession) AdvanceToken(token txn.Position) error {

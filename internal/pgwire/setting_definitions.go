@@ -45,7 +45,7 @@ var settingDefinitions = []settingDefinition{
 	{name: "default_transaction_deferrable", defaultValue: "off", normalize: normalizeBool},
 	{name: "default_transaction_isolation", defaultValue: "serializable", normalize: normalizeIsolation},
 	{name: "default_transaction_read_only", defaultValue: "off", normalize: normalizeBool, isReported: true},
-	{name: "domicile.idempotency_key", normalize: refuseValue},
+	{name: "domicile.idempotency_key", normalize: keepValue},
 	{name: "domicile.read_mode", defaultValue: "fresh", normalize: normalizeKeyword("fresh", "session", "stale")},
 	{name: "domicile.session_token", normalize: normalizeToken},
 	// Every positive value selects the shortest exact output.
@@ -84,6 +84,7 @@ var settingDefinitions = []settingDefinition{
 var (
 	clientMinMessagesIndex    = getSettingIndex("client_min_messages")
 	defaultReadOnlyIndex      = getSettingIndex("default_transaction_read_only")
+	idempotencyKeyIndex       = getSettingIndex("domicile.idempotency_key")
 	readModeIndex             = getSettingIndex("domicile.read_mode")
 	readOnlyIndex             = getSettingIndex("transaction_read_only")
 	sessionAuthorizationIndex = getSettingIndex("session_authorization")

@@ -92,6 +92,13 @@ func (s *settingStore) discardChanges() {
 	}
 }
 
+// clearIdempotencyKey runs between transactions. It also clears a key that was a startup parameter, so
+// that RESET cannot apply it to a second transaction.
+func (s *settingStore) clearIdempotencyKey() {
+	s.initial = s.initial.replaceValue(idempotencyKeyIndex, "")
+	s.replaceAllValues(s.current.replaceValue(idempotencyKeyIndex, ""))
+}
+
 func (s *settingStore) replaceAllValues(values settingValues) {
 	s.current, s.onCommit, s.onRollback = values, values, values
 	s.isChangedInTransaction = false
@@ -108,6 +115,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 		TimeZone:         zone,
 		Role:             s.current[sessionAuthorizationIndex],
 		IsReadOnly:       s.getValue(readOnlyIndex) == "on",
+		IdempotencyKey:   s.current[idempotencyKeyIndex],
 	}
 	s.isChangedSinceReport = true
 }

@@ -62,6 +62,9 @@ func (c *connection) rollBackTransaction() {
 }
 
 func (c *connection) resetTransaction() {
+	if c.session.TakeIdempotencyKeyUse() {
+		c.settings.clearIdempotencyKey()
+	}
 	c.transaction = transaction{}
 	clear(c.portals)
 }

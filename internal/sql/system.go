@@ -2,6 +2,7 @@ package sql
 
 import (
 	"math"
+	"slices"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -19,7 +20,8 @@ import (
 // The routines of schema domicile find their table when they run, in the catalog of the transaction's
 // era, so a statement that calls one has no dependency on it. If a child table was added after the
 // reconnaissance, the replay leaves its footprint and the gateway retries.
-var systemRoutines = []plpgsql.SystemRoutine{
+var systemRoutines = slices.Concat(idempotencyRoutines, []plpgsql.SystemRoutine{
+	deleteExpiredRoutine,
 	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject},
 	{
 		Definition: defineSystemRoutine("backfill_index", value.Bytea,
@@ -30,7 +32,7 @@ var systemRoutines = []plpgsql.SystemRoutine{
 		Definition: defineSystemRoutine("finish_index", value.Void, defineInput("index_id", value.Int8), defineInput("publish", value.Bool)),
 		Effects:    plan.Effects{WritesGlobal: true}, Run: finishIndex, IsInternal: true,
 	},
-}
+})
 
 var eraseDefinition = defineSystemRoutine("erase", value.Void,
 	defineInput("subject_table", value.Text), defineInput("subject_home", value.Text), defineInput("subject_id", value.Unknown))

@@ -44,7 +44,8 @@ type Statement struct {
 }
 
 func (s *Statement) mayHoldPersonalLiteral() bool {
-	return len(s.Literals) > 0 || s.Kind == DDL || s.Kind == Copy || s.Kind == Other || s.Node.GetDoStmt() != nil
+	return len(s.Literals) > 0 || s.Kind == DDL || s.Kind == Copy || s.Kind == Other || s.Node.GetDoStmt() != nil ||
+		strings.EqualFold(s.Node.GetVariableSetStmt().GetName(), "domicile.idempotency_key")
 }
 
 // statementCache holds no literal that may be personal, since that would outlive an erasure.

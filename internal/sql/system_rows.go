@@ -1,0 +1,70 @@
+package sql
+
+import (
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// System relations hold ordinary rows that system routines write, so they are ordered, replicated and
+// checkpointed like any table. Their IDs lie between catalog.RelationID and catalog.FirstRelationID.
+const (
+	idempotencyKeyRelation txn.RelationID = 2
+)
+
+// ListExpiringSpans returns the relations of home whose rows start with an expiry time.
+func ListExpiringSpans(home txn.Home) []txn.Span {
+	return []txn.Span{txn.NewPrefixSpan(txn.NewKey(home, idempotencyKeyRelation))}
+}
+
+// IsExpired reports whether a row of an expiring relation may be deleted at now.
+func IsExpired(stored row.Row, now txn.Time) bool {
+	var expiry row.Field
+	stored.DecodeNext(&expiry)
+	return txn.Time(expiry.Int) < now
+}
+
+// InternalCall is a statement for parser.ParseInternal, with its arguments.
+type InternalCall struct {
+	Text      string
+	Arguments []value.Value
+}
+
+// NewExpiredRowDeletion returns the call that deletes those of keys whose rows have expired at now.
+func NewExpiredRowDeletion(keys []txn.Key, now txn.Time) InternalCall {
+	var w codec.Writer
+	codec.PutList(&w, keys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
+	return InternalCall{"CALL domicile.delete_expired($1, $2)", []value.Value{value.NewBytea(w), value.NewInt(int64(now))}}
+}
+
+var deleteExpiredRoutine = plpgsql.SystemRoutine{
+	Definition: defineSystemRoutine("delete_expired", value.Void, defineInput("keys", value.Bytea), defineInput("now", value.Int8)),
+	Effects:    plan.Effects{WritesHomed: true}, Run: deleteExpiredRows, IsInternal: true,
+}
+
+// deleteExpiredRows checks each expiry again, because a row may have been replaced since it was listed.
+func deleteExpiredRows(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	r := codec.NewReader(arguments[0].Bytes())
+	for _, key := range codec.GetList(&r, txn.DecodeKey) {
+		stored, err := c.Store.Get(key, kv.ForWrite)
+		if err == nil && stored != nil && IsExpired(stored, txn.Time(arguments[1].Int())) {
+			err = putSystemRow(c, key, nil)
+		}
+		if err != nil {
+			return value.Null, err
+		}
+	}
+	return value.Null, nil
+}
+
+func putSystemRow(c *eval.Context, key txn.Key, stored row.Row) error {
+	if err := c.ChargeWrite(len(key) + len(stored)); err != nil {
+		return err
+	}
+	return c.Store.Put(key, stored)
+}
