@@ -12,8 +12,10 @@ const (
 	minVersionRetention = 3 * time.Second
 	// MaxSnapshotAge is how long an open snapshot holds back the collection of versions.
 	MaxSnapshotAge = 60 * time.Second
-	// maxCollectedPerTick bounds the chains that one Tick visits, and so the pause that it causes.
-	maxCollectedPerTick = 20_000
+	// A Tick visits minCollectedPerTick chains plus one in collectionTickCount of all chains. That
+	// spreads the chains of one checkpoint over many short pauses.
+	collectionTickCount = 400
+	minCollectedPerTick = 300
 )
 
 // Tick does the work that depends on time. oldestSnapshot is the time of the oldest snapshot open
@@ -62,13 +64,14 @@ func (e *Engine) findPins() (pins map[*chain]int, order []*chain) {
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 	rows := e.rows
 	isDue := func() bool {
-		return len(rows.collectionQueue) > 0 && now.HasElapsed(rows.collectionQueue[0].queuedAt, minVersionRetention)
+		return len(rows.collectionQueue) > 0 && rows.collectionQueue[0].epoch <= rows.durableEpoch &&
+			now.HasElapsed(rows.collectionQueue[0].queuedAt, minVersionRetention)
 	}
 	if !isDue() {
 		return
 	}
 	pins, _ := e.findPins()
-	for count := 0; count < maxCollectedPerTick && isDue(); count++ {
+	for count := minCollectedPerTick + len(rows.chains)/collectionTickCount; count > 0 && isDue(); count-- {
 		c := rows.collectionQueue[0].chain
 		rows.collectionQueue[0], rows.collectionQueue = queuedChain{}, rows.collectionQueue[1:]
 
@@ -88,11 +91,10 @@ func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 		c.dropOldest(obsoleteCount)
 
 		if len(c.versions) > 1 || c.dirtyEpoch > rows.durableEpoch {
-			rows.collectionQueue = append(rows.collectionQueue, queuedChain{chain: c, queuedAt: now})
+			rows.queueChain(c, now)
 			continue
 		}
-		delete(rows.chains, viewString(c.key))
-		rows.ordered.Delete(viewString(c.key))
+		rows.removeChain(c)
 		if c.versions[0].Row == nil {
 			relation := relationKey(c.key)
 			rows.tombstones[relation] = txn.MaxPosition(rows.tombstones[relation], c.validFrom)

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"encoding/binary"
 	"unsafe"
 
 	"github.com/tidwall/btree"
@@ -17,7 +18,7 @@ type relationKey [txn.KeyPrefixLength]byte
 type versionStore struct {
 	storage storage.Reader
 	chains  map[string]*chain
-	ordered btree.Map[string, *chain]
+	ordered *btree.BTreeG[orderedChain]
 	// tombstones holds, by relation, the newest deletion whose chain has been evicted. It stands in
 	// for the position of any absent row.
 	tombstones map[relationKey]txn.Position
@@ -34,11 +35,14 @@ type versionStore struct {
 type queuedChain struct {
 	chain    *chain
 	queuedAt txn.Time
+	// epoch is the checkpoint that was next at queuedAt. Until it is durable the chain cannot be evicted.
+	epoch uint64
 }
 
 func newVersionStore(reader storage.Reader) *versionStore {
 	return &versionStore{
 		storage: reader, chains: map[string]*chain{}, epoch: 1,
+		ordered:    btree.NewBTreeGOptions(isOrderedChainLess, btree.Options{NoLocks: true}),
 		tombstones: map[relationKey]txn.Position{}, deletions: map[relationKey]txn.Position{},
 	}
 }
@@ -55,9 +59,13 @@ func (s *versionStore) addChain(key txn.Key, base storage.Version, now txn.Time)
 		c.validFrom = txn.MaxPosition(c.validFrom, s.tombstones[relationKey(key)])
 	}
 	s.chains[viewString(c.key)] = c
-	s.ordered.Set(viewString(c.key), c)
-	s.collectionQueue = append(s.collectionQueue, queuedChain{chain: c, queuedAt: now})
+	s.ordered.Set(newOrderedChain(c))
+	s.queueChain(c, now)
 	return c
+}
+
+func (s *versionStore) queueChain(c *chain, now txn.Time) {
+	s.collectionQueue = append(s.collectionQueue, queuedChain{chain: c, queuedAt: now, epoch: s.epoch})
 }
 
 // loadChain returns the chain of key, creating it from storage if there is none.
@@ -88,6 +96,36 @@ func (s *versionStore) resolveChain(c *chain) {
 	}
 }
 
+// removeChain forgets c, whose row is in storage.
+func (s *versionStore) removeChain(c *chain) {
+	delete(s.chains, viewString(c.key))
+	s.ordered.Delete(newOrderedChain(c))
+}
+
+// orderedChain is an element of the index by key. It holds the start of the key, so that most
+// comparisons touch no memory outside the tree's node.
+type orderedChain struct {
+	high, low uint64
+	chain     *chain
+}
+
+func newOrderedChain(c *chain) orderedChain {
+	var start [16]byte
+	copy(start[:], c.key)
+	return orderedChain{high: binary.BigEndian.Uint64(start[:]), low: binary.BigEndian.Uint64(start[8:]), chain: c}
+}
+
+func isOrderedChainLess(a, b orderedChain) bool {
+	switch {
+	case a.high != b.high:
+		return a.high < b.high
+	case a.low != b.low:
+		return a.low < b.low
+	default:
+		return bytes.Compare(a.chain.key, b.chain.key) < 0
+	}
+}
+
 // visitChains calls visit for each chain in span, in key order.
 func (s *versionStore) visitChains(span txn.Span, visit func(*chain)) {
 	cursor := s.openCursor(span, false)
@@ -98,7 +136,7 @@ func (s *versionStore) visitChains(span txn.Span, visit func(*chain)) {
 
 // chainCursor iterates over the chains in a span. current is nil at the end.
 type chainCursor struct {
-	iterator  btree.MapIter[string, *chain]
+	iterator  btree.IterG[orderedChain]
 	span      txn.Span
 	isReverse bool
 	current   *chain
@@ -108,8 +146,8 @@ func (s *versionStore) openCursor(span txn.Span, isReverse bool) chainCursor {
 	cursor := chainCursor{iterator: s.ordered.Iter(), span: span, isReverse: isReverse}
 	switch {
 	case !isReverse:
-		cursor.settle(cursor.iterator.Seek(viewString(span.Start)))
-	case cursor.iterator.Seek(viewString(span.End)):
+		cursor.settle(cursor.iterator.Seek(newOrderedChain(&chain{key: span.Start})))
+	case cursor.iterator.Seek(newOrderedChain(&chain{key: span.End})):
 		cursor.settle(cursor.iterator.Prev())
 	default:
 		cursor.settle(cursor.iterator.Last())
@@ -119,8 +157,8 @@ func (s *versionStore) openCursor(span txn.Span, isReverse bool) chainCursor {
 
 func (c *chainCursor) settle(isValid bool) {
 	c.current = nil
-	if isValid && c.span.Contains(c.iterator.Value().key) {
-		c.current = c.iterator.Value()
+	if isValid && c.span.Contains(c.iterator.Item().chain.key) {
+		c.current = c.iterator.Item().chain
 	}
 }
 
