@@ -45,6 +45,7 @@ func TestTransactions(t *testing.T) {
 		"a key from a hot counter does not starve":    testHotCounter,
 		"a global write is visible with its token":    testGlobalWrites,
 		"no read returns an erased value":             testErasure,
+		"an open transaction keeps no erased value":   testErasureDuringTransaction,
 		"a personal unique index admits one of many":  testPersonalUniqueness,
 		"an index is built under concurrent writes":   testIndexBuild,
 		"a prepared statement follows schema changes": testSchemaChange,

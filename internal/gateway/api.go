@@ -68,6 +68,9 @@ type Session interface {
 	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
 	// The caller then clears the key when the transaction ends, whatever its outcome.
 	TakeIdempotencyKeyUse() bool
+	// CheckErasures fails with 40001 if a personal value with one of origins, which are from a result of
+	// the open transaction, has been erased since. Rows that were held back must pass it to be sent.
+	CheckErasures(origins []sql.PersonalOrigin) error
 	// GetToken returns the session token.
 	GetToken() txn.Position
 	// AdvanceToken raises the session token to at least token. It refuses one from the future.

@@ -4,7 +4,6 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/globallog"
-	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -59,7 +58,7 @@ func (s *session) Commit() error {
 func (s *session) openSnapshot(t *interactiveTransaction) error {
 	g := s.gateway
 	p := &snapshot{covered: g.Topology.Regions().With(txn.Global)}
-	src := &source{session: s, snapshot: p}
+	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
 	homes := txn.NewHomeSet(g.region)
 	if s.settings.ReadMode == ReadFresh {
 		homes = g.Topology.Regions()
@@ -89,8 +88,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 			return nil, err
 		}
 	} else {
-		// The values read so far may have been erased since.
-		t.source.values, t.source.snapshot.hasBarrier = personal.Index{}, false
+		t.source.expireValues()
 	}
 	if time.Since(t.startedAt) > shard.MaxSnapshotAge {
 		return nil, newSnapshotTooOldError()
@@ -99,6 +97,11 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	results := make([]*sql.Result, 0, len(calls))
 	for _, call := range calls {
 		result, err := s.runInteractiveCall(t, call)
+		if err == nil {
+			// A value that an earlier statement computed is in no row that this one has read.
+			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
+			err = t.source.checkErasures(result.PersonalOrigins)
+		}
 		if err == nil {
 			err = t.sql.Reveal(result, t.recorder.Resolve)
 		}

@@ -36,6 +36,8 @@ type source struct {
 	// set while a statement writes, because a later read may get such a reference from the write buffer.
 	origins       map[txn.Reference]txn.Key
 	recordOrigins bool
+	// samples is nil outside an interactive transaction.
+	samples *valueSamples
 }
 
 // newRequest returns the request for span, once the snapshot is valid for its home.
@@ -235,6 +237,9 @@ func (g *Gateway) isAnyHomeUnreachable() bool {
 func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {
 	if flags&kv.WithPersonal != 0 {
 		src.values.Add(found.Personal)
+		if src.samples != nil {
+			src.samples.addRow(found)
+		}
 	}
 	if src.recordOrigins {
 		for reference := range found.Personal.All() {

@@ -204,6 +204,8 @@ func (s *fakeSession) Rollback() {
 
 func (s *fakeSession) TakeIdempotencyKeyUse() bool { return false }
 
+func (s *fakeSession) CheckErasures([]sql.PersonalOrigin) error { return nil }
+
 func (s *fakeSession) GetToken() txn.Position { return s.token }
 
 func (s *fakeSession) AdvanceToken(token txn.Position) error {

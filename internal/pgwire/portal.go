@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"sort"
 	"strconv"
 	"strings"
 	"time"
@@ -66,8 +67,25 @@ func (c *connection) resumePortal(p *portal, rowLimit uint32) error {
 	if err := c.drainPipeline(); err != nil {
 		return err
 	}
+	if origins := p.listNextOrigins(rowLimit); len(origins) > 0 {
+		if err := c.session.CheckErasures(origins); err != nil {
+			return err
+		}
+	}
 	c.sendPortalRows(p, rowLimit)
 	return nil
+}
+
+// listNextOrigins returns the origins of the personal values in the rows that the next Execute sends.
+func (p *portal) listNextOrigins(rowLimit uint32) []sql.PersonalOrigin {
+	origins := p.result.PersonalOrigins
+	findRow := func(rowIndex int) int {
+		return sort.Search(len(origins), func(i int) bool { return origins[i].RowIndex >= rowIndex })
+	}
+	if rowLimit > 0 {
+		origins = origins[:findRow(p.sentRowCount+int(rowLimit))]
+	}
+	return origins[findRow(p.sentRowCount):]
 }
 
 func (c *connection) startPortalResult(p *portal, result *sql.Result, rowLimit uint32) {

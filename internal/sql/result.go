@@ -4,6 +4,7 @@ import (
 	"strconv"
 
 	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -20,6 +21,34 @@ type Result struct {
 	// in which PendingIndexes[i] must be backfilled.
 	PendingIndexes    []txn.RelationID
 	PendingIndexHomes [][]string
+	// PersonalOrigins is for the gateway to set, from ListPersonalOrigins, if rows may be sent later.
+	PersonalOrigins []PersonalOrigin
+}
+
+// PersonalOrigin says that a row of a Result has a personal value that derives from stored data.
+type PersonalOrigin struct {
+	RowIndex int
+	// Key is a row of the value's data subject. It is nil if the value derives from several subjects.
+	Key txn.Key
+}
+
+// ListPersonalOrigins returns the origins of the values of home, in row order. It must precede Reveal.
+func (r *Result) ListPersonalOrigins(home txn.Home) (origins []PersonalOrigin) {
+	for i, row := range r.Rows {
+		for _, v := range row {
+			if !v.IsReference() {
+				continue
+			}
+			switch reference := v.Reference(); {
+			case reference.Key == nil || reference.Key.Home() != home:
+			case reference.Subject == eval.SeveralSubjects:
+				origins = append(origins, PersonalOrigin{RowIndex: i})
+			default:
+				origins = append(origins, PersonalOrigin{RowIndex: i, Key: reference.Key})
+			}
+		}
+	}
+	return origins
 }
 
 // singleRowTags spares the most frequent tags an allocation.

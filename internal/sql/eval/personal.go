@@ -11,9 +11,9 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// severalSubjects is the Subject of a value that derives from more than one data subject. No table
+// SeveralSubjects is the Subject of a value that derives from more than one data subject. No table
 // has this ID, so the value can be stored nowhere.
-const severalSubjects txn.RelationID = math.MaxUint32
+const SeveralSubjects txn.RelationID = math.MaxUint32
 
 // EncodePersonal returns the bytes that a kv.Store holds for a plain personal value.
 func EncodePersonal(plain value.Value) []byte {
@@ -80,7 +80,7 @@ func DeriveReference(reference txn.Reference, inputs []value.Value) value.Value 
 		case derived.Key == nil:
 			derived.Key, derived.Subject = source.Key, source.Subject
 		case !belongsToSubject(source, derived.Key, derived.Subject):
-			derived.Subject = severalSubjects
+			derived.Subject = SeveralSubjects
 		}
 	}
 	return value.NewReference(derived)
