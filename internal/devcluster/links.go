@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,6 +28,12 @@ func (c *Cluster) Cut(ctx context.Context, a, b string) error {
 	return c.addFault(ctx, a, b, linkproxy.Fault{Description: description, IsCut: true})
 }
 
+// CutOneWay is Cut for only what the nodes of from send to those of to. Either may be empty.
+func (c *Cluster) CutOneWay(ctx context.Context, from, to string) error {
+	description := fmt.Sprintf("cut what %s sends to %s", cmp.Or(from, "any node"), cmp.Or(to, "any node"))
+	return c.addFault(ctx, from, to, linkproxy.Fault{Description: description, IsCut: true, IsOneWay: true})
+}
+
 // Delay adds a one-way delay to both directions of the links between the nodes of selector and every
 // other node, until Heal. Delays accumulate.
 func (c *Cluster) Delay(ctx context.Context, selector string, delay time.Duration) error {
@@ -48,24 +55,31 @@ func (c *Cluster) listFaults(ctx context.Context) (faults []linkproxy.Fault, err
 
 func (c *Cluster) addFault(ctx context.Context, a, b string, fault linkproxy.Fault) error {
 	var err error
-	if fault.SideA, err = c.selectNodeIDs(a); err != nil {
+	if fault.SideA, err = c.selectSide(a); err != nil {
 		return err
 	}
-	if b == "" {
-		for i := range c.config.Nodes {
-			fault.SideB = append(fault.SideB, txn.NodeID(i+1))
-		}
-	} else if fault.SideB, err = c.selectNodeIDs(b); err != nil {
+	if fault.SideB, err = c.selectSide(b); err != nil {
 		return err
 	}
-	if len(fault.SideA) > len(fault.SideB) {
-		fault.SideA, fault.SideB = fault.SideB, fault.SideA
+	smaller, larger := &fault.SideA, &fault.SideB
+	if len(*smaller) > len(*larger) {
+		smaller, larger = larger, smaller
 	}
-	fault.SideB = slices.DeleteFunc(fault.SideB, func(id txn.NodeID) bool { return slices.Contains(fault.SideA, id) })
-	if len(fault.SideB) == 0 {
+	if *larger = slices.DeleteFunc(*larger, func(id txn.NodeID) bool { return slices.Contains(*smaller, id) }); len(*larger) == 0 {
 		return fmt.Errorf("cannot %s: no node is on the other side", fault.Description)
 	}
 	return c.callProxy(ctx, func(client linkproxy.Client) error { return client.AddFault(ctx, fault) })
+}
+
+// selectSide returns the nodes of selector, or all nodes if it is empty.
+func (c *Cluster) selectSide(selector string) (ids []txn.NodeID, err error) {
+	if selector != "" {
+		return c.selectNodeIDs(selector)
+	}
+	for i := range c.config.Nodes {
+		ids = append(ids, txn.NodeID(i+1))
+	}
+	return ids, nil
 }
 
 func (c *Cluster) selectNodeIDs(selector string) ([]txn.NodeID, error) {

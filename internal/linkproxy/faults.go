@@ -14,7 +14,8 @@ const (
 	maxFaultCount = 1024
 )
 
-// Fault changes every link between a node of SideA and a node of SideB, in both directions.
+// Fault changes every link between a node of SideA and a node of SideB, in both directions
+// unless IsOneWay is set.
 type Fault struct {
 	// Description is shown to users.
 	Description string       `json:"description"`
@@ -22,13 +23,15 @@ type Fault struct {
 	SideB       []txn.NodeID `json:"side_b"`
 	// IsCut stops delivery without closing any connection, so that nodes notice only by timeout.
 	IsCut bool `json:"cut,omitempty"`
+	// IsOneWay limits the fault to what SideA sends to SideB.
+	IsOneWay bool `json:"one_way,omitempty"`
 	// Delay is added to the one-way delay, on top of other faults.
 	Delay time.Duration `json:"delay_ns,omitempty"`
 }
 
 func (f *Fault) appliesTo(l link) bool {
 	return slices.Contains(f.SideA, l.Source) && slices.Contains(f.SideB, l.Destination) ||
-		slices.Contains(f.SideB, l.Source) && slices.Contains(f.SideA, l.Destination)
+		!f.IsOneWay && slices.Contains(f.SideB, l.Source) && slices.Contains(f.SideA, l.Destination)
 }
 
 // conditions is the combined effect of the base delay and all faults on one link.

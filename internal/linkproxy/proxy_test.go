@@ -115,6 +115,19 @@ func TestCutIsSilentAndHealClosesOnlyCutConnections(t *testing.T) {
 	requireText(t, receiver, "again")
 }
 
+func TestOneWayCutKeepsTheReverseLink(t *testing.T) {
+	n := startNetwork(t, 0, "", "eu", "us")
+	sender, receiver := n.openLink(1, 2)
+	reverseSender, reverseReceiver := n.openLink(2, 1)
+	cut := newCut(1, 2)
+	cut.IsOneWay = true
+	require.NoError(t, n.proxy.AddFault(cut))
+	writeText(t, sender, "lost")
+	requireSilence(t, receiver)
+	writeText(t, reverseSender, "delivered")
+	requireText(t, reverseReceiver, "delivered")
+}
+
 func TestCutDropsBytesInFlight(t *testing.T) {
 	n := startNetwork(t, 0, "", "eu", "us")
 	sender, receiver := n.openLink(1, 2)
