@@ -1,4 +1,4 @@
-// Command domicile runs a Domicile node, a local cluster, the demo or the benchmark.
+// Command domicile runs a Domicile node, a local cluster, the demo, the benchmark or the fault test.
 package main
 
 import (
@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(addUsageHint)
-	root.AddCommand(newDemoCommand(), newNodeCommand(), newDevCommand(), newBenchCommand())
+	root.AddCommand(newDemoCommand(), newNodeCommand(), newDevCommand(), newBenchCommand(), newCheckCommand())
 	return root
 }
 

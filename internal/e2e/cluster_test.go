@@ -1,41 +1,21 @@
 package e2e
 
 import (
-	"encoding/json"
-	"io"
-	"net/http"
-	"regexp"
-	"strconv"
+	"context"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/check"
 	"github.com/domicile-db/domicile/internal/devcluster"
 	"github.com/domicile-db/domicile/internal/devcluster/devtest"
-	"github.com/domicile-db/domicile/internal/executor"
-	"github.com/domicile-db/domicile/internal/shard"
-	"github.com/domicile-db/domicile/internal/txn"
 )
-
-func fetch(t *testing.T, node devcluster.Node, path string) []byte {
-	t.Helper()
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+path, nil)
-	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	require.NoError(t, err)
-	body, err := io.ReadAll(response.Body)
-	require.NoError(t, err)
-	require.NoError(t, response.Body.Close())
-	return body
-}
 
 // readMetric returns the value of a metric that has no labels.
 func readMetric(t *testing.T, node devcluster.Node, name string) float64 {
 	t.Helper()
-	match := regexp.MustCompile(`(?m)^` + name + ` (\S+)$`).FindSubmatch(fetch(t, node, "/metrics"))
-	require.NotNil(t, match, name)
-	number, err := strconv.ParseFloat(string(match[1]), 64)
+	number, err := check.ReadMetric(t.Context(), node, name)
 	require.NoError(t, err)
 	return number
 }
@@ -56,37 +36,9 @@ func waitForCheckpoints(t *testing.T, cluster *devtest.Cluster, count float64) {
 // requireEqualDigests checks that every zone has made the same writes, up to now, to every home.
 func requireEqualDigests(t *testing.T, cluster *devtest.Cluster) {
 	t.Helper()
-	nodes := cluster.ReadManifest().Nodes
-	fetchDigests := func(node devcluster.Node) (digests map[string]shard.Digest) {
-		require.NoError(t, json.Unmarshal(fetch(t, node, "/digests"), &digests))
-		return digests
-	}
-	var limit txn.Seal
-	end := executor.ReadClock()
-	waitUntil(t, "a digest window has closed", func() bool {
-		limit = fetchDigests(nodes[0])[nodes[0].Region].FinalBelow
-		return limit.Time > end
-	})
-	sumsByZone := map[string]map[string]uint64{}
-	for _, node := range nodes {
-		require.Zero(t, readMetric(t, node, "domicile_missing_personal_values_total"), node.Name)
-		if sumsByZone[node.Zone] == nil {
-			sumsByZone[node.Zone] = map[string]uint64{}
-		}
-		for _, home := range cluster.Settings().Regions {
-			var sum uint64
-			waitUntil(t, node.Name+" has executed the log of "+home, func() (isFinal bool) {
-				digest := fetchDigests(node)[home]
-				sum, isFinal = digest.SumBelow(limit)
-				return isFinal
-			})
-			sumsByZone[node.Zone][home] += sum
-		}
-	}
-	for zone, sums := range sumsByZone {
-		require.Equal(t, sumsByZone[nodes[0].Zone], sums, zone)
-		require.NotZero(t, sums[nodes[0].Region], "the digests must cover some writes")
-	}
+	ctx, cancel := context.WithTimeout(t.Context(), progressTimeout)
+	defer cancel()
+	require.NoError(t, check.CompareDigests(ctx, cluster.ReadManifest()))
 }
 
 // restartAllNodes kills every node with SIGKILL and starts it again.

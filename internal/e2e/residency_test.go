@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"bytes"
-	"io/fs"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -12,6 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/check"
 	"github.com/domicile-db/domicile/internal/devcluster"
 	"github.com/domicile-db/domicile/internal/devcluster/devtest"
 	"github.com/domicile-db/domicile/internal/workload"
@@ -33,18 +32,10 @@ func runPsql(t *testing.T, cluster *devtest.Cluster, region, token, script strin
 }
 
 // listFilesWith returns the files at or below path that contain text.
-func listFilesWith(t *testing.T, path, text string) (matches []string) {
+func listFilesWith(t *testing.T, path, text string) []string {
 	t.Helper()
-	require.NoError(t, filepath.WalkDir(path, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
-		}
-		data, err := os.ReadFile(path)
-		if bytes.Contains(data, []byte(text)) {
-			matches = append(matches, path)
-		}
-		return err
-	}))
+	matches, err := check.ListFilesWith(path, text)
+	require.NoError(t, err)
 	return matches
 }
 

@@ -1,0 +1,152 @@
+// Package check is the fault test. It runs clients against a real cluster under a seeded schedule of
+// faults, and checks what they saw against the database's promises. docs/fault-testing.md describes it.
+package check
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/check/client"
+	"github.com/domicile-db/domicile/internal/check/fault"
+	"github.com/domicile-db/domicile/internal/check/history"
+	"github.com/domicile-db/domicile/internal/check/verify"
+	"github.com/domicile-db/domicile/internal/devcluster"
+)
+
+const (
+	// HistoryFileName is the file in the cluster's directory that holds the history.
+	HistoryFileName = "history.jsonl"
+	// progressTimeout bounds each wait for something that must happen. It is far above any promised
+	// latency, so that a starved machine causes no violation.
+	progressTimeout = 90 * time.Second
+	// healedLoadDuration is how long the clients run on after the last fault.
+	healedLoadDuration = 2 * time.Second
+)
+
+// Options configure a run.
+type Options struct {
+	Seed uint64
+	// Duration is the planned length of the schedule. Waits for progress extend it.
+	Duration time.Duration
+	// Faults names the kinds of fault. If it is empty, the clients run for Duration without any.
+	Faults []string
+	// Log gets a line for each fault and phase, and the counts of outcomes.
+	Log io.Writer
+}
+
+// run is the state of one call of Run.
+type run struct {
+	Options
+	cluster  *devcluster.Cluster
+	manifest *devcluster.Manifest
+	workload *client.Workload
+	report   verify.Report
+}
+
+// Run tests cluster, which must be ready, empty, of two regions or more, and capture its links. It
+// stops the cluster, and saves the history in its directory. An error means that there is no verdict.
+func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (verify.Report, error) {
+	manifest, err := devcluster.ReadManifest(cluster.Directory())
+	if err != nil {
+		return nil, err
+	}
+	config := client.Config{Seed: options.Seed}
+	for _, node := range manifest.Nodes {
+		config.Gateways = append(config.Gateways, newGateway(node))
+	}
+	r := &run{Options: options, cluster: cluster, manifest: manifest, workload: client.New(config), report: verify.Report{}}
+	if err := callWithTimeout(ctx, r.workload.Setup); err != nil {
+		return nil, fmt.Errorf("create the schema: %w", err)
+	}
+
+	clientContext, cancelClients := context.WithCancel(ctx)
+	defer cancelClients()
+	r.workload.Start(clientContext)
+	err = r.runSchedule(ctx)
+	isRecovered := err == nil && r.checkRecovery(ctx)
+	if isRecovered {
+		sleepUnlessDone(ctx, healedLoadDuration)
+	} else {
+		cancelClients()
+	}
+	h := r.workload.Stop()
+	if isRecovered {
+		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, manifest) }))
+		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
+		err = r.restartCrashedNodes(ctx, nil)
+	}
+	if err := errors.Join(err, ctx.Err(), cluster.Down(), h.Save(filepath.Join(cluster.Directory(), HistoryFileName))); err != nil {
+		return nil, err
+	}
+	r.logOutcomes(h)
+	r.report.CheckHistory(h)
+	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
+	return r.report, nil
+}
+
+func newGateway(node devcluster.Node) client.Gateway {
+	return client.Gateway{Name: node.Name, Region: node.Region, URL: node.SQLURL}
+}
+
+func callWithTimeout(ctx context.Context, call func(context.Context) error) error {
+	ctx, cancel := context.WithTimeout(ctx, progressTimeout)
+	defer cancel()
+	return call(ctx)
+}
+
+func sleepUnlessDone(ctx context.Context, duration time.Duration) {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+}
+
+func (r *run) logEvent(text string) {
+	fmt.Fprintf(r.Log, "%7.3fs  %s\n", r.workload.ReadClock().Seconds(), text)
+}
+
+// runSchedule applies each fault in turn. It ends early once the cluster has failed to make progress.
+func (r *run) runSchedule(ctx context.Context) error {
+	if len(r.Faults) == 0 {
+		sleepUnlessDone(ctx, r.Duration)
+	}
+	for _, f := range fault.BuildSchedule(r.Seed, r.Faults, r.manifest.Nodes, r.Duration) {
+		sleepUnlessDone(ctx, f.Gap)
+		if err := errors.Join(ctx.Err(), r.restartCrashedNodes(ctx, nil)); err != nil {
+			return err
+		}
+		r.logEvent(f.Description)
+		if err := f.Inject(ctx, r.cluster); err != nil {
+			return fmt.Errorf("%s: %w", f.Description, err)
+		}
+		sleepUnlessDone(ctx, f.Duration)
+		isAvailable := r.checkAvailability(ctx, f)
+		if err := errors.Join(r.restartCrashedNodes(ctx, f.Impaired), f.Repair(ctx, r.cluster)); err != nil {
+			return fmt.Errorf("repair after %s: %w", f.Description, err)
+		}
+		r.logEvent("  repaired")
+		if !isAvailable || f.DamagesDisk && !r.checkRecovery(ctx) {
+			break
+		}
+	}
+	return r.restartCrashedNodes(ctx, nil)
+}
+
+func (r *run) logOutcomes(h *history.History) {
+	counts := map[string]int{}
+	for _, o := range h.Operations {
+		counts[o.Code]++
+	}
+	fmt.Fprintf(r.Log, "%d operations: %d committed", len(h.Operations), counts[""])
+	delete(counts, "")
+	for _, code := range slices.Sorted(maps.Keys(counts)) {
+		fmt.Fprintf(r.Log, ", %d %s", counts[code], code)
+	}
+	fmt.Fprintln(r.Log)
+}
