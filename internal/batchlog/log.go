@@ -82,7 +82,7 @@ func Start(now txn.Time, store *raftlog.Store, config raftlog.GroupConfig, write
 	return l, nil
 }
 
-// Step handles a message of Kind Raft. An error means that the message was invalid and is ignored.
+// Step handles a message for the Raft group. An error means that the message was invalid and is ignored.
 func (l *Log) Step(now txn.Time, m message.Message) error { return l.group.Step(now, m) }
 
 // Tick advances the group and the writer. After an error the node must stop.
@@ -141,6 +141,12 @@ func (l *Log) GetHighestAppendedSeal() txn.Seal { return l.highestAppendedSeal }
 
 // GetGroupStatus returns the status of the Raft replica.
 func (l *Log) GetGroupStatus() raftlog.GroupStatus { return l.group.GetStatus() }
+
+// GetPromise is raftlog.Group.GetPromise.
+func (l *Log) GetPromise() raftlog.Promise { return l.group.GetPromise() }
+
+// CheckPromise is raftlog.Group.CheckPromise.
+func (l *Log) CheckPromise(promise raftlog.Promise) { l.group.CheckPromise(promise) }
 
 // GetSourceState implements feed.Source.
 func (l *Log) GetSourceState() feed.SourceState {

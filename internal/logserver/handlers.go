@@ -29,8 +29,12 @@ func (s *Server) findSequencer(stream txn.Stream) (*replica, error) {
 
 func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 	switch m.Kind {
-	case message.Raft:
+	case message.Raft, message.ReplicaQuery, message.ReplicaReply:
 		return s.handleRaft(now, m)
+	case message.PromiseReport:
+		return s.handlePromiseReport(m)
+	case message.PromiseReply:
+		return s.handlePromiseReply(m)
 	case message.Submit:
 		return s.handleSubmit(m)
 	case message.Certify:
@@ -155,8 +159,11 @@ func (s *Server) handleReadIndexRequest(m message.Message) error {
 	}
 	var replicas []ReplicaProgress
 	for _, r := range s.replicas {
-		if !r.isCrossRegion && homes.Contains(r.stream.Home) {
-			status := r.log.GetGroupStatus()
+		if r.isCrossRegion || !homes.Contains(r.stream.Home) {
+			continue
+		}
+		// A reader relies on one of any two replies covering each committed batch.
+		if status := r.log.GetGroupStatus(); status.Phase == raftlog.PhaseActive {
 			replicas = append(replicas, ReplicaProgress{
 				Stream: r.stream, Term: status.Term, Leader: status.Leader,
 				Appended: r.log.GetHighestAppendedSeal(), Committed: r.log.GetTail().Seal, IsCommitKnown: status.HasAppliedCommits,

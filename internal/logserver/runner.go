@@ -46,8 +46,9 @@ type Runner struct {
 }
 
 // NewRunner recovers the node's logs. The caller must then call Run, which closes them at its end.
-// logger receives a sample of the refused messages.
+// logger replaces config.Logger, and also receives a sample of the refused messages.
 func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
+	config.Logger = logger
 	server, err := New(readClock(), config)
 	if err != nil {
 		return nil, err

@@ -14,6 +14,7 @@ package logserver
 import (
 	"errors"
 	"fmt"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 
@@ -41,6 +42,8 @@ type Config struct {
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region. A
 	// Runner calls it, like Send, on its own goroutine.
 	GetEraLead func() time.Duration
+	// Logger receives reports of lost data. It may be nil.
+	Logger *slog.Logger
 }
 
 // Server is the log server of one node.
@@ -50,18 +53,21 @@ type Server struct {
 	store       *raftlog.Store
 	replicas    []*replica
 	truncatedAt txn.Time
+
+	witnesses          []txn.NodeID
+	promisesReportedAt txn.Time
 }
 
-// New recovers the node's logs from config.Directory, or creates them.
+// New recovers the node's logs from config.Directory, or creates them. It sets corrupt files aside.
 func New(now txn.Time, config Config) (*Server, error) {
 	s := &Server{config: config, region: config.Topology.GetLocation(config.Self).Region, truncatedAt: now}
-	s.replicas = listReplicas(config.Topology, config.Self)
+	s.replicas, s.witnesses = listReplicas(config.Topology, config.Self), listWitnesses(config.Topology, config.Self)
 	groups := make([]raftlog.GroupID, len(s.replicas))
 	for i, r := range s.replicas {
 		groups[i] = r.id
 	}
-	store, err := raftlog.Open(now, raftlog.Config{
-		Options: config.Storage, Self: config.Self, FS: config.FS, Directory: config.Directory, Groups: groups,
+	store, err := raftlog.OpenOrSetAside(now, raftlog.Config{
+		Options: config.Storage, Self: config.Self, FS: config.FS, Directory: config.Directory, Groups: groups, Logger: config.Logger,
 	})
 	if err != nil {
 		return nil, err
@@ -92,6 +98,7 @@ func (s *Server) Step(now txn.Time, m message.Message) error {
 
 // Tick runs timers, seals and sends batches, and truncates. After an error the node must stop.
 func (s *Server) Tick(now txn.Time) error {
+	s.reportPromises(now)
 	shouldTruncate := now.HasElapsed(s.truncatedAt, truncationInterval)
 	if shouldTruncate {
 		s.truncatedAt = now
@@ -106,7 +113,7 @@ func (s *Server) Tick(now txn.Time) error {
 
 // NextDeadline returns the time at which Tick next has work. It may be in the past.
 func (s *Server) NextDeadline() txn.Time {
-	deadline := s.truncatedAt.Add(truncationInterval)
+	deadline := min(s.truncatedAt.Add(truncationInterval), s.promisesReportedAt.Add(promiseReportInterval))
 	for _, r := range s.replicas {
 		deadline = min(deadline, r.log.NextDeadline(), r.publisher.NextDeadline())
 	}
@@ -135,6 +142,19 @@ type ReplicaStatus struct {
 type Status struct {
 	raftlog.StoreStatus
 	Replicas []ReplicaStatus
+}
+
+// CountRejoiningReplicas returns the replicas that do not vote yet. It counts the one of the
+// cross-region group only if includesCrossRegion is set.
+func (s Status) CountRejoiningReplicas(includesCrossRegion bool) int {
+	count := 0
+	for _, replica := range s.Replicas {
+		isCrossRegion := replica.Stream == txn.GlobalStream && !replica.IsMirror
+		if replica.Phase != raftlog.PhaseActive && (includesCrossRegion || !isCrossRegion) {
+			count++
+		}
+	}
+	return count
 }
 
 // GetStatus returns the server's status.

@@ -5,6 +5,7 @@ import (
 	"flag"
 	"fmt"
 	"io"
+	"maps"
 	"testing"
 	"time"
 
@@ -64,23 +65,36 @@ func (c *testCluster) getReplicaStatus(node txn.NodeID, stream txn.Stream) Repli
 	return ReplicaStatus{}
 }
 
-// requireReadIndexesCoverDeliveries asks two zones of each region, without letting any time pass.
+// fetchReadIndex returns the replies of node's replicas, without letting any time pass.
+func (c *testCluster) fetchReadIndex(node *testNode) []ReplicaProgress {
+	request := NewReadIndexRequest(node.id, 1, c.topology.Regions().With(txn.Global))
+	request.From = node.id
+	c.check(node.server.Step(c.getClock(node), request))
+	c.advance(0)
+	return node.readIndexReplies
+}
+
+// requireReadIndexesCoverDeliveries checks every pair of zones that replies, each millisecond, until
+// all replicas reply.
 func (c *testCluster) requireReadIndexesCoverDeliveries() {
-	for region := range c.topology.Regions().All() {
-		highest := map[txn.Stream]txn.Seal{}
-		nodes, skippedZone := c.topology.ListRegionNodes(region), c.random.IntN(3)
-		for _, id := range []txn.NodeID{nodes[(skippedZone+1)%3], nodes[(skippedZone+2)%3]} {
-			request := NewReadIndexRequest(id, 1, c.topology.Regions().With(txn.Global))
-			request.From = id
-			c.check(c.nodes[id-1].server.Step(c.now, request))
-			c.advance(0)
-			for _, reply := range c.nodes[id-1].readIndexReplies {
-				highest[reply.Stream] = txn.MaxSeal(highest[reply.Stream], reply.Appended)
+	for deadline := c.now.Add(10 * time.Second); ; c.advance(time.Millisecond) {
+		replyCount := 0
+		for region := range c.topology.Regions().All() {
+			staleCounts := map[txn.Stream]int{}
+			for _, id := range c.topology.ListRegionNodes(region) {
+				delivered := maps.Clone(c.history.regionSeals[region])
+				for _, reply := range c.fetchReadIndex(c.nodes[id-1]) {
+					if replyCount++; reply.Appended.Less(delivered[reply.Stream]) {
+						staleCounts[reply.Stream]++
+					}
+					require.Less(c.t, staleCounts[reply.Stream], 2, "stream %v in region %d", reply.Stream, region)
+				}
 			}
 		}
-		for stream, delivered := range c.history.regionSeals[region] {
-			require.False(c.t, highest[stream].Less(delivered), "stream %v in region %d", stream, region)
+		if replyCount == len(c.nodes)*len(c.streams) {
+			return
 		}
+		require.Less(c.t, c.now, deadline, "a replica does not answer read index requests")
 	}
 }
 
@@ -226,7 +240,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		m.From = from
 		require.Error(t, server.Step(c.now, m), "from node %d", from)
 	}
-	for kind := message.Raft; kind <= message.EraSchedule; kind++ {
+	for kind := message.Raft; kind.IsForLogServer(); kind++ {
 		for _, payload := range [][]byte{nil, bytes.Repeat([]byte{0xff}, 40), make([]byte, 40)} {
 			require.Error(t, server.Step(c.now, message.Message{From: 2, Kind: kind, Public: payload}), "kind %d", kind)
 		}

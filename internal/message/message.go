@@ -18,6 +18,10 @@ const (
 	ReadIndexRequest Kind = 7
 	ClockProbe       Kind = 8
 	EraSchedule      Kind = 9
+	ReplicaQuery     Kind = 20
+	ReplicaReply     Kind = 21
+	PromiseReport    Kind = 22
+	PromiseReply     Kind = 23
 )
 
 // Kinds that a node's executor handles.

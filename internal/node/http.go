@@ -36,6 +36,11 @@ func (n *node) newHealthHandler(homes txn.HomeSet) http.HandlerFunc {
 				return
 			}
 		}
+		// An operator waits for this before taking another zone down.
+		if count := n.logs.GetStatus().CountRejoiningReplicas(homes.Contains(txn.Global)); count > 0 {
+			http.Error(w, fmt.Sprintf("%d log replicas are rejoining", count), http.StatusServiceUnavailable)
+			return
+		}
 		_, _ = fmt.Fprintln(w, "ok")
 	}
 }

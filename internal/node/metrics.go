@@ -55,6 +55,8 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return getStatistics().MissingValueCount })
 	addGauge("domicile_pending_transactions", "Sequenced transactions that have not finished on this node.", nil,
 		func() float64 { return float64(getStatistics().PendingCount) })
+	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
+		func() float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) })
 	addGauge("domicile_version_chains", "Keys with versions in memory.", nil, func() float64 { return float64(getStatistics().ChainCount) })
 	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
 		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })

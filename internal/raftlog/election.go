@@ -25,7 +25,8 @@ type electionTimer struct {
 	// silence is the time without a leader. Time during which this process was stalled does not
 	// count, since the leader's messages may still be in the socket buffers.
 	silence, timeout time.Duration
-	// isEager is set on the preferred leader from its start until it learns of a leader.
+	// isEager is set on the preferred leader from its start, and on a leader from the end of its term,
+	// until it learns of a leader.
 	isEager bool
 }
 
@@ -44,9 +45,14 @@ func (g *Group) resetElectionTimer() {
 	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+time.Duration(jitter)
 }
 
+// measureElapsed returns the time since then, of which a stall counts as two heartbeat intervals.
+func (g *Group) measureElapsed(now, then txn.Time) time.Duration {
+	return min(max(now.Sub(then), 0), 2*g.config.HeartbeatInterval)
+}
+
 func (g *Group) tickElectionTimer(now txn.Time) error {
 	timer, interval := &g.timer, g.config.HeartbeatInterval
-	elapsed := min(max(now.Sub(timer.tickedAt), 0), 2*interval)
+	elapsed := g.measureElapsed(now, timer.tickedAt)
 	timer.tickedAt = now
 	if g.role == raft.StateLeader {
 		if now.HasElapsed(timer.heartbeatAt, interval) {
@@ -64,6 +70,9 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 			timer.timeout = interval
 		}
 		g.hasWork = true
+		if g.rejoin.phase != PhaseActive {
+			return g.node.ForgetLeader()
+		}
 		return g.node.Campaign()
 	case timer.silence >= g.config.MinElectionTimeout && g.leader != 0:
 		g.hasWork = true
@@ -89,6 +98,10 @@ func (g *Group) getElectionDeadline() txn.Time {
 func (g *Group) observeRole(state *raft.SoftState) {
 	if state.RaftState == raft.StateCandidate || g.role == raft.StateLeader {
 		g.resetElectionTimer()
+	}
+	// A rejoining replica ends the term, and the group is best served by the same leader at once.
+	if g.role == raft.StateLeader && state.Lead == 0 {
+		g.timer.isEager, g.timer.timeout = true, 0
 	}
 	g.role, g.leader = state.RaftState, txn.NodeID(state.Lead)
 	g.timer.isEager = g.timer.isEager && g.leader == 0

@@ -35,7 +35,7 @@ const (
 
 const (
 	fileMagic       = "DMCLLOG"
-	formatVersion   = 1
+	formatVersion   = 2
 	fileHeaderBytes = 8
 	// A frame header is the payload's length, the payload's checksum and the header's checksum.
 	frameHeaderBytes = 12
@@ -103,7 +103,11 @@ func parseFrame(data []byte, segment uint32, offset int) (payload []byte, isVali
 }
 
 // hardState is the part of a group's Raft state that is not in its entries.
-type hardState struct{ term, vote, commit uint64 }
+type hardState struct {
+	term, vote, commit uint64
+	// hasLostData is set from the evidence of a loss until the replica has caught up.
+	hasLostData bool
+}
 
 // Snapshot stands for a group's entries through Index. Data must be small and public.
 type Snapshot struct {
@@ -176,6 +180,7 @@ type groupUpdate struct {
 type publicFrame struct {
 	// checkpoint is set only in the first frame.
 	checkpoint checkpoint
+	promises   []promiseRecord
 	updates    []groupUpdate
 	// offset and endOffset delimit the frame in its file.
 	offset, endOffset int
@@ -187,10 +192,11 @@ func decodePublicFrame(payload []byte, segment uint32, offset int) (publicFrame,
 	if offset == fileHeaderBytes {
 		frame.checkpoint = decodeCheckpoint(&r)
 	}
+	frame.promises = codec.GetList(&r, decodePromiseRecord)
 	for len(r.Remaining()) > 0 {
 		frame.updates = append(frame.updates, groupUpdate{
 			group:      GroupID(r.GetUint()),
-			state:      hardState{term: r.GetUint(), vote: r.GetUint(), commit: r.GetUint()},
+			state:      hardState{term: r.GetUint(), vote: r.GetUint(), commit: r.GetUint(), hasLostData: r.GetBool()},
 			firstIndex: r.GetUint(),
 			records: codec.GetList(&r, func(r *codec.Reader) entryRecord {
 				record := entryRecord{segment: segment, term: r.GetUint(), personalOffset: uint32(r.GetUint())}

@@ -1,10 +1,12 @@
 package raftlog
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io"
 	"log"
+	"log/slog"
 	"math/rand/v2"
 	"slices"
 
@@ -69,6 +71,12 @@ type Group struct {
 	node         *raft.RawNode
 	stateMachine StateMachine
 	timer        electionTimer
+	logger       *slog.Logger
+
+	rejoin         rejoinState
+	promise        Promise
+	pendingReplies []pendingReply
+	tickedAt       txn.Time
 
 	role                      raft.StateType
 	leader                    txn.NodeID
@@ -87,6 +95,7 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 		return nil, fmt.Errorf("node %d is not a replica of group %#x", s.config.Self, config.ID)
 	}
 	g := &Group{config: config, self: s.config.Self, store: s, log: s.logs[logIndex], stateMachine: stateMachine, hasWork: true}
+	g.logger, g.tickedAt = s.config.getLogger().With("group", fmt.Sprintf("%#x", config.ID)), now
 	for _, voter := range config.Voters {
 		g.log.voters = append(g.log.voters, uint64(voter))
 	}
@@ -108,17 +117,31 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 	}
 	g.node = node
 	g.startElectionTimer(now)
+	g.startRejoin()
 	return g, nil
 }
 
-// Step handles a message of Kind Raft. An error means that the message was invalid and is ignored.
+// Step handles a message of Kind Raft, ReplicaQuery or ReplicaReply. An error means that the message
+// was invalid and is ignored.
 func (g *Group) Step(now txn.Time, m message.Message) error {
 	if m.From == g.self || !slices.Contains(g.config.Voters, m.From) {
 		return fmt.Errorf("node %d is not a peer in group %#x", m.From, g.config.ID)
 	}
-	decoded, err := g.log.decodeMessage(m)
+	switch {
+	case g.failure != nil:
+		return nil
+	case m.Kind == message.ReplicaQuery:
+		return g.receiveQuery(m)
+	case m.Kind == message.ReplicaReply:
+		return g.receiveReply(m)
+	}
+	decoded, promise, err := g.log.decodeMessage(m)
 	if err != nil {
 		return err
+	}
+	g.store.RecordPromise(m.From, g.config.ID, promise)
+	if !g.admitMessage(decoded) {
+		return nil
 	}
 	kind := decoded.GetType()
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
@@ -127,19 +150,28 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		g.resetElectionTimer()
 	}
 	if kind == raftpb.MsgHeartbeat {
-		// A heartbeat's commit index is at most what this replica has acknowledged.
-		if commit := decoded.GetCommit(); commit > g.log.getLastIndex() {
-			g.failure = fmt.Errorf("this node acknowledged entry %d, but its log ends at entry %d: %w",
-				commit, g.log.getLastIndex(), ErrCorrupt)
-			return nil
-		}
 		g.lastAcknowledgement = acknowledgement{}
 	}
-	if len(decoded.GetEntries()) > 0 && g.store.isBacklogged() {
-		return nil
+	if len(decoded.GetEntries()) == 0 || !g.store.isBacklogged() {
+		g.stepNode(decoded)
 	}
+	return nil
+}
+
+// stepNode passes a message to Raft. The next Tick reports a failure.
+func (g *Group) stepNode(m *raftpb.Message) {
+	defer g.recoverReadFailure()
 	g.hasWork = true
-	return g.node.Step(decoded)
+	g.failure = cmp.Or(g.failure, g.node.Step(m))
+}
+
+// recoverReadFailure is deferred around calls of Raft, which panics when its storage returns an error.
+// Other panics propagate.
+func (g *Group) recoverReadFailure() {
+	if g.log.readFailure != nil {
+		_ = recover()
+		g.failure = g.log.readFailure
+	}
 }
 
 // Tick runs the timers, sends messages and applies a bounded volume of committed entries. The owner
@@ -147,7 +179,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 // stop.
 func (g *Group) Tick(now txn.Time) error {
 	if g.failure == nil {
-		g.failure = errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
+		g.advance(now)
 	}
 	if g.failure != nil {
 		return fmt.Errorf("group %#x: %w", g.config.ID, g.failure)
@@ -155,12 +187,22 @@ func (g *Group) Tick(now txn.Time) error {
 	return nil
 }
 
+func (g *Group) advance(now txn.Time) {
+	defer g.recoverReadFailure()
+	g.tickRejoin(now, g.measureElapsed(now, g.tickedAt))
+	g.tickedAt = now
+	err := errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
+	if g.failure = cmp.Or(g.failure, err); g.failure == nil {
+		g.sendReplies()
+	}
+}
+
 // NextDeadline returns the time at which Tick next has work. It may be in the past.
 func (g *Group) NextDeadline() txn.Time {
-	if g.hasWork || g.failure != nil || g.canReleaseMessage() {
+	if g.hasWork || g.failure != nil || g.canReleaseMessage() || g.canSendReply() {
 		return 0
 	}
-	return g.getElectionDeadline()
+	return min(g.getElectionDeadline(), g.getRejoinDeadline())
 }
 
 func (g *Group) processReady() error {
@@ -194,7 +236,9 @@ func (g *Group) storeChanges(ready *raft.Ready) error {
 		if state.GetVote() != 0 && (state.GetVote() != g.log.state.vote || state.GetTerm() != g.log.state.term) {
 			g.resetElectionTimer()
 		}
-		g.log.setHardState(hardState{term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit()})
+		g.log.setHardState(hardState{
+			term: state.GetTerm(), vote: state.GetVote(), commit: state.GetCommit(), hasLostData: g.log.state.hasLostData,
+		})
 	}
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		g.log.installSnapshot(convertRaftSnapshot(ready.Snapshot))
@@ -272,6 +316,7 @@ func (g *Group) releaseHeldMessages() error {
 }
 
 func (g *Group) deliverMessage(m *raftpb.Message) error {
+	g.notePromise(m)
 	if m.GetTo() == uint64(g.self) {
 		g.hasWork = true
 		return g.node.Step(m)
@@ -285,7 +330,7 @@ func (g *Group) deliverMessage(m *raftpb.Message) error {
 		}
 		g.lastAcknowledgement = current
 	}
-	g.config.Send(encodeMessage(g.config.ID, m))
+	g.config.Send(encodeMessage(g.config.ID, g.promise, m))
 	if m.GetType() == raftpb.MsgSnap {
 		// The leader resumes probing, and sends the snapshot again if this one turns out to be lost.
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)
@@ -310,6 +355,7 @@ func (g *Group) Propose(public, personal []byte) error {
 	if len(public) == 0 {
 		return fmt.Errorf("proposal to group %#x has an empty public section", g.config.ID)
 	}
+	defer g.recoverReadFailure()
 	g.hasWork = true
 	return g.node.Propose(joinSections(public, personal))
 }
@@ -347,13 +393,15 @@ type GroupStatus struct {
 	// HasAppliedCommits is set on a leader that has applied everything that it knows to be committed,
 	// which includes all earlier terms.
 	HasAppliedCommits bool
+	// Phase is PhaseActive if the log holds everything that the replica has ever acknowledged.
+	Phase Phase
 }
 
 // GetStatus returns the replica's status.
 func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
 		Leader: g.leader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
-		CommitIndex: g.log.state.commit, AppliedIndex: g.appliedIndex,
+		CommitIndex: g.log.state.commit, AppliedIndex: g.appliedIndex, Phase: g.rejoin.phase,
 		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.appliedIndex == g.log.state.commit,
 	}
 }

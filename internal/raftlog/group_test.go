@@ -14,6 +14,7 @@ import (
 )
 
 type testReplica struct {
+	fs                      *vfs.MemFS
 	store                   *Store
 	group                   *Group
 	applied                 []string
@@ -36,39 +37,55 @@ func (r *testReplica) Restore(snapshot Snapshot) error {
 	return nil
 }
 
-// testCluster is three replicas with 1 ms of network delay. replicas[0] is the preferred leader.
+// testCluster is replicas with 1 ms of network delay. replicas[0] is the preferred leader.
 type testCluster struct {
 	t        *testing.T
 	now      txn.Time
-	replicas [3]*testReplica
+	options  Options
+	random   *rand.Rand
+	voters   []txn.NodeID
+	replicas []*testReplica
 	inFlight []message.Message
+	// holdMessage may be nil. A message for which it returns true stays in flight.
+	holdMessage func(message.Message) bool
 }
 
-func newTestCluster(t *testing.T) *testCluster {
-	c := &testCluster{t: t, now: startTime}
+func newTestCluster(t *testing.T) *testCluster { return newSizedTestCluster(t, 3, 0, Options{}) }
+
+func newSizedTestCluster(t *testing.T, voterCount int, seed uint64, options Options) *testCluster {
+	c := &testCluster{
+		t: t, now: startTime, options: options, random: rand.New(rand.NewPCG(seed, 0)), replicas: make([]*testReplica, voterCount),
+	}
 	for i := range c.replicas {
-		c.startWithEmptyDisk(i)
+		c.voters = append(c.voters, txn.NodeID(i+1))
+	}
+	for i := range c.replicas {
+		c.startReplica(i, vfs.NewCrashableMem())
 	}
 	return c
 }
 
-func (c *testCluster) startWithEmptyDisk(i int) {
-	config := newStoreConfig(vfs.NewMem())
-	config.Self = txn.NodeID(i + 1)
-	store, err := Open(c.now, config)
+// startReplica replaces replica i with one that starts on fs.
+func (c *testCluster) startReplica(i int, fs *vfs.MemFS) *testReplica {
+	config := newStoreConfig(fs)
+	config.Self, config.Groups, config.UnsafeTrustDisk = txn.NodeID(i+1), []GroupID{7}, c.options.UnsafeTrustDisk
+	store, err := OpenOrSetAside(c.now, config)
 	require.NoError(c.t, err)
-	r := &testReplica{store: store}
+	r := &testReplica{fs: fs, store: store}
 	r.group, err = store.StartGroup(c.now, GroupConfig{
 		Timing: Timing{50 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond},
-		ID:     7, Voters: []txn.NodeID{1, 2, 3}, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(uint64(i), 0)),
+		ID:     7, Voters: c.voters, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Send: func(m message.Message) {
-			require.False(c.t, bytes.Contains(m.Public, []byte("alice")), "a personal section is in Message.Public")
+			if bytes.Contains(m.Public, []byte("alice")) {
+				c.t.Fatal("a personal section is in Message.Public")
+			}
 			m.From = config.Self
 			c.inFlight = append(c.inFlight, m)
 		},
 	}, r)
 	require.NoError(c.t, err)
 	c.replicas[i] = r
+	return r
 }
 
 func (c *testCluster) advanceWithError(duration time.Duration) error {
@@ -76,7 +93,9 @@ func (c *testCluster) advanceWithError(duration time.Duration) error {
 		messages := c.inFlight
 		c.inFlight = nil
 		for _, m := range messages {
-			if to := c.replicas[m.To-1]; !to.isCutOff && !to.isPaused && !c.replicas[m.From-1].isCutOff {
+			if c.holdMessage != nil && c.holdMessage(m) {
+				c.inFlight = append(c.inFlight, m)
+			} else if to := c.replicas[m.To-1]; !to.isCutOff && !to.isPaused && !c.replicas[m.From-1].isCutOff {
 				require.NoError(c.t, to.group.Step(c.now, m))
 			}
 		}
@@ -101,7 +120,7 @@ func (c *testCluster) advance(duration time.Duration) {
 
 func (c *testCluster) electPreferredLeader() *testReplica {
 	c.advance(20 * time.Millisecond)
-	require.EqualValues(c.t, 1, c.replicas[0].group.GetLeadershipTerm())
+	require.EqualValues(c.t, initialTerm+1, c.replicas[0].group.GetLeadershipTerm())
 	return c.replicas[0]
 }
 
@@ -138,9 +157,13 @@ func TestCommitIndexAloneNeedsNoJob(t *testing.T) {
 func TestElectionWaitsForDurableVotes(t *testing.T) {
 	for _, stalled := range [][]int{{0}, {1, 2}} {
 		c := newTestCluster(t)
+		c.holdMessage = func(m message.Message) bool { return m.Kind == message.Raft }
+		c.advance(20 * time.Millisecond)
 		for _, i := range stalled {
+			require.Equal(t, PhaseActive, c.replicas[i].group.GetStatus().Phase)
 			c.replicas[i].isDiskStalled = true
 		}
+		c.holdMessage = nil
 		c.advance(200 * time.Millisecond)
 		require.Zero(t, c.replicas[0].group.GetStatus().Leader)
 		c.replicas[stalled[0]].isDiskStalled = false
@@ -163,7 +186,7 @@ func TestLeaderSurvivesAFollowersReturnAndAStallOfAllNodes(t *testing.T) {
 	c.advance(time.Second)
 	for _, r := range c.replicas {
 		require.EqualValues(t, 1, r.group.GetStatus().Leader)
-		require.EqualValues(t, 1, r.group.GetStatus().Term)
+		require.EqualValues(t, initialTerm+1, r.group.GetStatus().Term)
 	}
 }
 
@@ -174,7 +197,7 @@ func TestIsolatedLeaderIsReplacedAndStepsDown(t *testing.T) {
 	require.NoError(t, oldLeader.group.Propose([]byte("lost"), nil))
 	c.advance(550 * time.Millisecond)
 	newLeader := c.replicas[c.replicas[1].group.GetStatus().Leader-1]
-	require.EqualValues(t, 2, newLeader.group.GetLeadershipTerm())
+	require.EqualValues(t, initialTerm+2, newLeader.group.GetLeadershipTerm())
 	require.NoError(t, newLeader.group.Propose([]byte("kept"), nil))
 	c.advance(2 * time.Second)
 	require.Zero(t, oldLeader.group.GetLeadershipTerm())
@@ -196,13 +219,6 @@ func TestLaggingReplicaTakesASnapshot(t *testing.T) {
 	require.True(t, leader.group.Truncate(3, []byte("a, b")))
 	lagging.isCutOff = false
 	c.advance(200 * time.Millisecond)
-	require.Equal(t, Snapshot{Index: 3, Term: 1, Data: []byte("a, b")}, lagging.restored)
+	require.Equal(t, Snapshot{Index: 3, Term: initialTerm + 1, Data: []byte("a, b")}, lagging.restored)
 	require.Equal(t, []string{"c/"}, lagging.applied)
-}
-
-func TestReplicaStopsWhenItHasLostAcknowledgedEntries(t *testing.T) {
-	c := newTestCluster(t)
-	c.electPreferredLeader()
-	c.startWithEmptyDisk(2)
-	require.ErrorIs(t, c.advanceWithError(time.Second), ErrCorrupt)
 }

@@ -78,6 +78,8 @@ type groupLog struct {
 	isChanged bool
 	// requiredJob is the number of the Job that makes the term, vote, snapshot and entries durable.
 	requiredJob uint64
+	// readFailure is the error of a read for Raft, which then panics.
+	readFailure error
 }
 
 func (l *groupLog) getLastIndex() uint64 { return l.snapshot.Index + uint64(len(l.records)) }
@@ -96,6 +98,11 @@ func (l *groupLog) setHardState(state hardState) {
 		l.requireSync()
 	}
 	l.state, l.isChanged = state, true
+}
+
+func (l *groupLog) setLossMark(hasLostData bool) {
+	l.state.hasLostData = hasLostData
+	l.requireSync()
 }
 
 // appendEntries replaces the entries from the index of entries[0] on.
@@ -192,7 +199,8 @@ func (l *groupLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 	for index, cost := low, uint64(0); index < high; index++ {
 		entry, err := l.readEntry(index)
 		if err != nil {
-			return nil, fmt.Errorf("entry %d of group %#x: %w", index, l.id, err)
+			l.readFailure = fmt.Errorf("read entry %d: %w", index, err)
+			return nil, l.readFailure
 		}
 		if cost += uint64(computeEntryCost(entry)); cost > maxBytes && len(entries) > 0 {
 			break

@@ -20,6 +20,7 @@ type Job struct {
 	publicOffset, personalOffset int
 
 	obsoletePublic, obsoletePersonal []uint32
+	obsoleteDirectories              []string
 }
 
 // Run performs the whole job on the calling goroutine.
@@ -50,17 +51,19 @@ func (job *Job) WritePersonal() error {
 }
 
 // HasObsoleteFiles reports whether RemoveObsoleteFiles has anything to do.
-func (job *Job) HasObsoleteFiles() bool { return len(job.obsoletePublic)+len(job.obsoletePersonal) > 0 }
+func (job *Job) HasObsoleteFiles() bool {
+	return len(job.obsoletePublic)+len(job.obsoletePersonal)+len(job.obsoleteDirectories) > 0
+}
 
 // RemoveObsoleteFiles deletes the files that the job's checkpoint no longer needs. It may overlap
 // with later jobs.
 func (job *Job) RemoveObsoleteFiles() error {
-	return errors.Join(
+	return errors.Join(job.removeObsoleteDirectories(),
 		job.store.personal.removeSegments(job.obsoletePersonal), job.store.public.removeSegments(job.obsoletePublic))
 }
 
 // encode takes the changes of all groups. first is the checkpoint if the job starts a segment.
-func (job *Job) encode(first *checkpoint) {
+func (job *Job) encode(first *checkpoint, promises []promiseRecord) {
 	store := job.store
 	active := store.segments[len(store.segments)-1]
 	job.segment, job.publicOffset, job.personalOffset = active.number, active.public.length, active.personal.length
@@ -73,6 +76,7 @@ func (job *Job) encode(first *checkpoint) {
 	if first != nil {
 		first.encode(&job.public)
 	}
+	codec.PutList(&job.public, promises, promiseRecord.encode)
 	for logIndex, log := range store.logs {
 		if log.isChanged {
 			job.appendUpdate(active, logIndex, log)
@@ -90,6 +94,7 @@ func (job *Job) appendUpdate(active *segment, logIndex int, log *groupLog) {
 	w.PutUint(log.state.term)
 	w.PutUint(log.state.vote)
 	w.PutUint(log.state.commit)
+	w.PutBool(log.state.hasLostData)
 	w.PutUint(log.unwrittenIndex)
 	unwritten := log.cache[log.unwrittenIndex-log.getFirstCachedIndex():]
 	w.PutCount(len(unwritten))

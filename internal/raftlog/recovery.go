@@ -134,6 +134,9 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 func (s *Store) replaySegment(number uint32, frames []publicFrame) error {
 	replayed := s.addSegment(number)
 	for _, frame := range frames {
+		for _, record := range frame.promises {
+			s.RecordPromise(record.node, record.group, record.promise)
+		}
 		for _, update := range frame.updates {
 			logIndex := s.findLog(update.group)
 			if logIndex < 0 || update.firstIndex > s.logs[logIndex].getLastIndex()+1 {

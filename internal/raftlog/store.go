@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -28,6 +29,9 @@ type Options struct {
 	PreallocationBytes int
 	// CacheBytes bounds the durable entries that each group keeps in memory. The default is 4 MiB.
 	CacheBytes int
+	// UnsafeTrustDisk lets replicas vote with whatever the disk holds, which loses committed entries. It
+	// exists so that fault tests can show that they detect this (journal/log-rejoin.md).
+	UnsafeTrustDisk bool
 }
 
 // Config configures a Store.
@@ -39,7 +43,11 @@ type Config struct {
 	Directory string
 	// Groups lists the node's groups. The list must be the same at every start.
 	Groups []GroupID
+	// Logger receives reports of lost data. It may be nil.
+	Logger *slog.Logger
 }
+
+func (c *Config) getLogger() *slog.Logger { return cmp.Or(c.Logger, slog.New(slog.DiscardHandler)) }
 
 // segmentFile describes the public or personal file of a segment.
 type segmentFile struct {
@@ -64,6 +72,9 @@ type Store struct {
 	// segments is in ascending order. Jobs write to the last one.
 	segments         []*segment
 	segmentStartedAt txn.Time
+	promises         promiseTable
+	// setAsidePaths lists the personal directories of earlier, corrupt stores.
+	setAsidePaths []string
 
 	// Jobs are numbered from 1. One is running if takenJob > finishedJob.
 	takenJob, finishedJob uint64
@@ -109,6 +120,9 @@ func (s *Store) initialize(now txn.Time) error {
 	if err := s.recoverSegments(); err != nil {
 		return err
 	}
+	if err := s.findSetAsideDirectories(); err != nil {
+		return err
+	}
 	// A new segment records where the valid data of the last one ends, so nothing follows a torn tail.
 	s.needsJob, s.needsCheckpoint = true, true
 	job := s.TakeJob(now)
@@ -142,7 +156,7 @@ func (s *Store) TakeJob(now txn.Time) *Job {
 	if s.needsCheckpoint || isExpired || s.isSegmentFull() {
 		first = s.startSegment(now, job)
 	}
-	job.encode(first)
+	job.encode(first, s.promises.takeRecords(now, first != nil))
 	s.needsJob, s.pendingBytes, s.runningBytes = false, 0, s.pendingBytes
 	return job
 }
@@ -181,6 +195,7 @@ func (s *Store) addSegment(number uint32) *segment {
 // obsolete. They need not be a prefix: an idle group retains only the segments that hold its entries.
 func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 	job.closeError = errors.Join(s.public.closeFiles(), s.personal.closeFiles())
+	job.obsoleteDirectories = s.takeObsoleteDirectories()
 	first := &checkpoint{node: s.config.Self}
 	number := uint32(1)
 	var retained []*segment

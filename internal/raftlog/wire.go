@@ -10,7 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// PeekGroup returns the group of a message of Kind Raft.
+// PeekGroup returns the group of a message of Kind Raft, ReplicaQuery or ReplicaReply.
 func PeekGroup(m message.Message) (GroupID, error) {
 	r := codec.NewReader(m.Public)
 	id := GroupID(r.GetUint())
@@ -19,8 +19,8 @@ func PeekGroup(m message.Message) (GroupID, error) {
 
 // encodeMessage keeps the entries' personal sections in Message.Personal, where the transport
 // enforces their residency. That part is empty if no entry has a personal section.
-func encodeMessage(group GroupID, m *raftpb.Message) message.Message {
-	publicBytes, personalBytes := 48, 0
+func encodeMessage(group GroupID, promise Promise, m *raftpb.Message) message.Message {
+	publicBytes, personalBytes := 64, 0
 	for _, raftEntry := range m.GetEntries() {
 		entry := splitEntry(raftEntry)
 		publicBytes, personalBytes = publicBytes+8+len(entry.Public), personalBytes+len(entry.Personal)
@@ -28,6 +28,7 @@ func encodeMessage(group GroupID, m *raftpb.Message) message.Message {
 	w := make(codec.Writer, 0, publicBytes)
 	var personal codec.Writer
 	w.PutUint(uint64(group))
+	promise.Encode(&w)
 	w.PutByte(byte(m.GetType()))
 	w.PutUint(m.GetTerm())
 	w.PutUint(m.GetLogTerm())
@@ -49,9 +50,10 @@ func encodeMessage(group GroupID, m *raftpb.Message) message.Message {
 	return message.Message{To: txn.NodeID(m.GetTo()), Kind: message.Raft, Public: w, Personal: personal}
 }
 
-func (l *groupLog) decodeMessage(m message.Message) (*raftpb.Message, error) {
+// decodeMessage also returns the newest promise of the sender.
+func (l *groupLog) decodeMessage(m message.Message) (*raftpb.Message, Promise, error) {
 	r, personalReader := codec.NewReader(m.Public), codec.NewReader(m.Personal)
-	group := GroupID(r.GetUint())
+	group, promise := GroupID(r.GetUint()), DecodePromise(&r)
 	// The fields are pointers in raftpb.Message, and this gives them one allocation.
 	fields := &struct {
 		kind                                   raftpb.MessageType
@@ -79,9 +81,9 @@ func (l *groupLog) decodeMessage(m message.Message) (*raftpb.Message, error) {
 		decoded.Snapshot = l.newRaftSnapshot(decodeSnapshot(&r))
 	}
 	if r.Finish() != nil || personalReader.Finish() != nil || group != l.id || fields.term == 0 || !isPeerMessage(fields.kind) {
-		return nil, fmt.Errorf("message of type %d for group %#x: %w", fields.kind, group, codec.ErrCorrupt)
+		return nil, Promise{}, fmt.Errorf("message of type %d for group %#x: %w", fields.kind, group, codec.ErrCorrupt)
 	}
-	return decoded, nil
+	return decoded, promise, nil
 }
 
 // isPeerMessage reports whether replicas send each other messages of that type.

@@ -18,6 +18,9 @@ func (s *simulation) injectFault() {
 		s.rollBackAllDisks()
 		return
 	}
+	if s.injectLogLoss() {
+		return
+	}
 	location := s.topology.GetLocation(s.pickNode().id)
 	scopes := [][]txn.NodeID{
 		{s.pickNode().id},

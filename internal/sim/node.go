@@ -89,7 +89,10 @@ func (n *node) start() {
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
 		Self: n.id, Topology: s.topology, FS: n.logFiles, Directory: "data", Rand: newRandom(), Send: n.send,
-		Storage:    raftlog.Options{SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10},
+		Storage: raftlog.Options{
+			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10,
+			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
+		},
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
 	})
 	if n.check(err); s.failure != nil {

@@ -53,6 +53,7 @@ func TestPlantedDefectsAreCaught(t *testing.T) {
 	for defect, expected := range map[sim.Defect]string{
 		sim.LoseSyncedWrites:    "acknowledged",
 		sim.CorruptExecution:    "serial execution",
+		sim.VoteWithEmptyDisk:   "forked|acknowledged",
 		sim.LeakPersonalSection: "personal value abroad",
 	} {
 		t.Run(expected, func(t *testing.T) {

@@ -38,6 +38,8 @@ const (
 	CorruptExecution
 	// LeakPersonalSection copies personal sections into a message to another region.
 	LeakPersonalSection
+	// VoteWithEmptyDisk lets a replica whose logs were wiped vote at once.
+	VoteWithEmptyDisk
 )
 
 // Options determines a run.
@@ -71,6 +73,8 @@ type Summary struct {
 	// PartialCount the number that only some did.
 	CrossBorderCount, PartialCount           int
 	ReadCount, CrashCount, AmbiguousAddCount int
+	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
+	WipedLogCount, RestoredLogCount int
 }
 
 type event struct {
