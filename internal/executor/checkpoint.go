@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -49,12 +50,13 @@ func (x *Executor) isCheckpointOverdue() bool {
 	return x.shards.GetStatistics().DirtyCount >= maxDirtyRowCount
 }
 
-// describeLayout returns the facts of the topology that this node's stored data depends on.
+// describeLayout returns the facts of the topology that this node's stored data depends on. They are
+// the same on every replica of its buckets, so a checkpoint can be copied between them.
 func (x *Executor) describeLayout() string {
 	topology := x.config.Topology
-	return fmt.Sprintf("regions %s, %d partitions a home, node %d of %v in zone %d of region %d",
-		strings.Join(topology.RegionNames(), ","), topology.GetPartitionCount(0), x.config.Self,
-		topology.ListZoneNodes(x.location.Region, x.location.Zone), x.location.Zone, x.location.Region)
+	return fmt.Sprintf("regions %s, %d partitions a home, node %d of %d in a zone of region %d",
+		strings.Join(topology.RegionNames(), ","), topology.GetPartitionCount(0), x.location.Index+1,
+		len(topology.ListZoneNodes(x.location.Region, x.location.Zone)), x.location.Region)
 }
 
 // TakeCheckpoint captures the state. The caller stores the result of
@@ -89,8 +91,10 @@ func (c *Checkpoint) Build() storage.Checkpoint {
 
 // FinishCheckpoint records that c is durable, which lets logs and versions before it be dropped.
 func (x *Executor) FinishCheckpoint(c *Checkpoint) {
-	x.shards.FinishCheckpoint(c.snapshot)
-	x.checkpoints.durable = c.sequences
+	if !x.isAwaitingSnapshot() {
+		x.shards.FinishCheckpoint(c.snapshot)
+		x.checkpoints.durable = c.sequences
+	}
 }
 
 func (x *Executor) restore(now txn.Time) error {
@@ -106,7 +110,9 @@ func (x *Executor) restore(now txn.Time) error {
 	}
 	x.checkpoints.durable = x.listSequences()
 	x.history = globallog.DecodeHistory(&r)
-	if err := x.shards.Restore(now, &r, x.config.PersonalState); err != nil {
+	if err := x.shards.Restore(now, &r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
+		return x.RequireSnapshot(err)
+	} else if err != nil {
 		return err
 	}
 	return r.Finish()
@@ -114,7 +120,7 @@ func (x *Executor) restore(now txn.Time) error {
 
 // reportProgress tells every log replica in the region what the durable checkpoint covers.
 func (x *Executor) reportProgress(now txn.Time) {
-	if x.checkpoints.durable == nil || !x.checkpoints.progressTimer.fire(now, progressInterval) {
+	if !x.checkpoints.progressTimer.fire(now, progressInterval) {
 		return
 	}
 	var replicas []txn.NodeID

@@ -6,6 +6,7 @@
 package executor
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -15,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -37,6 +39,10 @@ type Config struct {
 	Logger               *slog.Logger
 	// FindOldestSnapshot returns the time of the oldest snapshot open at this node's gateway, or 0.
 	FindOldestSnapshot func() txn.Time
+	// Reads supplies the read indexes that show when the node has caught up.
+	Reads *readclient.Client
+	// OutboxBytes is shard.Config.OutboxBytes.
+	OutboxBytes int
 }
 
 // Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
@@ -53,14 +59,23 @@ type Executor struct {
 	submissions submitter
 	status      statusExchange
 	checkpoints checkpointState
+	recovery    recoveryState
 }
 
 // New returns an Executor that continues from the checkpoint in config.
 func New(now txn.Time, config Config) (*Executor, error) {
-	x := &Executor{config: config, location: config.Topology.GetLocation(config.Self), history: globallog.NewHistory()}
+	x := &Executor{}
+	if err := x.initialize(now, config); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+func (x *Executor) initialize(now txn.Time, config Config) error {
+	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), history: globallog.NewHistory()}
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
-		OnOutcome: x.completeSubmission,
+		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes,
 		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
 		},
@@ -69,14 +84,19 @@ func New(now txn.Time, config Config) (*Executor, error) {
 	x.delays = newDelayEstimator(config.Topology)
 	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
+	x.checkpoints.durable = x.listSequences()
+	x.shards.SetReadable(false)
+	if string(config.State) == storage.IncompleteState {
+		return x.RequireSnapshot(errIncompleteCheckpoint)
+	}
 	if config.State != nil {
 		if err := x.restore(now); err != nil {
-			return nil, err
+			return err
 		}
 		x.config.State, x.config.PersonalState = nil, nil
 	}
 	x.subscribe()
-	return x, nil
+	return nil
 }
 
 // eraSource presents the era history to the shards.
@@ -90,6 +110,9 @@ func (s eraSource) GetSource(era txn.Era) workspace.Source {
 
 // Step handles one message. The caller calls Run after one or more of them.
 func (x *Executor) Step(now txn.Time, m message.Message) error {
+	if x.isAwaitingSnapshot() && m.Kind != message.ReadRequest {
+		return nil
+	}
 	var err error
 	switch m.Kind {
 	case message.SliceBatches:
@@ -111,7 +134,12 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 
 // Run executes what the messages so far have made possible.
 func (x *Executor) Run(now txn.Time) error {
-	if err := x.shards.Run(now); err != nil {
+	if x.isAwaitingSnapshot() {
+		return nil
+	}
+	if err := x.shards.Run(now); errors.Is(err, storage.ErrCorrupt) {
+		return x.RequireSnapshot(err)
+	} else if err != nil {
 		return fmt.Errorf("shard: %w", err)
 	}
 	x.releaseGlobalOutcomes()
@@ -120,6 +148,14 @@ func (x *Executor) Run(now txn.Time) error {
 
 // Tick does the work that depends on time, and then calls Run.
 func (x *Executor) Tick(now txn.Time) error {
+	if err := x.tickRecovery(now); err != nil {
+		return err
+	}
+	if x.isAwaitingSnapshot() {
+		x.reportProgress(now)
+		x.shards.RetractCheckpoint(now)
+		return nil
+	}
 	x.tickFollowers(now)
 	x.probeClocks(now)
 	x.tickSubmissions(now)

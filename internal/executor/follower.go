@@ -2,7 +2,6 @@ package executor
 
 import (
 	"errors"
-	"fmt"
 	"slices"
 	"time"
 
@@ -74,7 +73,7 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 	}
 	deliveries, err := f.subscriber.Receive(now, m)
 	if errors.Is(err, feed.ErrTruncated) {
-		return fmt.Errorf("batch %d of stream %v, which follows this node's checkpoint: %w", f.sequence+1, stream, err)
+		return x.RequireSnapshot(err)
 	} else if err != nil {
 		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
 	}
@@ -116,7 +115,7 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 
 func (x *Executor) tickFollowers(now txn.Time) {
 	for _, f := range x.followers.all {
-		isPaused := f.stream.Home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsBacklogged(f.stream))
+		isPaused := f.stream.Home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream))
 		if isPaused != f.isPaused {
 			f.isPaused = isPaused
 			f.subscriber.SetPaused(now, isPaused)
@@ -131,7 +130,8 @@ func (x *Executor) tickFollowers(now txn.Time) {
 
 // HomeHealth describes how current this node's copy of a home's log is.
 type HomeHealth struct {
-	// IsKnown is false until the node has heard from every partition and measured the delay to the home.
+	// IsKnown is false until the node has caught up, heard from every partition and measured the delay to
+	// the home.
 	IsKnown bool
 	// Silence is the longest time since a partition delivered a batch.
 	Silence time.Duration
@@ -144,7 +144,7 @@ type HomeHealth struct {
 // GetHomeHealth returns the health of a region's home.
 func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
 	estimate := &x.delays.homes[home]
-	health := HomeHealth{IsKnown: estimate.sampleCount > 0}
+	health := HomeHealth{IsKnown: estimate.sampleCount > 0 && x.IsCaughtUp()}
 	for _, f := range x.followers.byHome[home] {
 		health.IsKnown = health.IsKnown && f.isHeard
 		health.IsPaused = health.IsPaused || f.isPaused

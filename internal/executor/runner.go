@@ -2,8 +2,6 @@ package executor
 
 import (
 	"context"
-	"fmt"
-	"math/rand/v2"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -11,6 +9,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/snapshot"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -18,6 +17,8 @@ import (
 const (
 	// inboxCapacity bounds the messages that wait for the Executor. Further ones are dropped.
 	inboxCapacity = 1 << 16
+	// snapshotInboxCapacity does the same for snapshot transfers, each of which has one chunk in flight.
+	snapshotInboxCapacity = 16
 	// maxStepCount bounds the messages handled under one hold of the lock.
 	maxStepCount = 256
 	// prefetchChunkSize is the number of keys that one goroutine fetches from storage.
@@ -31,16 +32,24 @@ func ReadClock() txn.Time { return txn.ConvertTime(time.Now()) }
 type Runner struct {
 	mutex    sync.RWMutex
 	executor *Executor
+	// storage is the Executor's, for use without mutex.
+	storage storage.Reader
 	// failure is the Executor's error, guarded by mutex.
 	failure         error
 	inbox           chan message.Message
+	snapshotInbox   chan message.Message
 	checkpointCount atomic.Uint64
+	snapshotCount   atomic.Uint64
+	isCaughtUp      atomic.Bool
 	maxRoundTrip    atomic.Int64
 }
 
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
-	return &Runner{executor: executor, inbox: make(chan message.Message, inboxCapacity)}
+	return &Runner{
+		executor: executor, storage: executor.config.Storage,
+		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
+	}
 }
 
 // Deliver queues a message without waiting for the Executor. It serves a read at once if it can.
@@ -51,8 +60,12 @@ func (r *Runner) Deliver(m message.Message) {
 			return
 		}
 	}
+	inbox := r.inbox
+	if m.Kind.IsForSnapshotTransfer() {
+		inbox = r.snapshotInbox
+	}
 	select {
-	case r.inbox <- m:
+	case inbox <- m:
 	default:
 	}
 }
@@ -69,7 +82,14 @@ func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	change(r.executor, ReadClock())
+	r.isCaughtUp.Store(r.executor.IsCaughtUp())
 }
+
+// IsCaughtUp is Executor.IsCaughtUp. It never waits for the Executor.
+func (r *Runner) IsCaughtUp() bool { return r.isCaughtUp.Load() }
+
+// GetSnapshotCount returns the number of snapshots installed since the node started.
+func (r *Runner) GetSnapshotCount() uint64 { return r.snapshotCount.Load() }
 
 // GetCheckpointCount returns the number of checkpoints written since the node started.
 func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
@@ -77,12 +97,13 @@ func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
 // GetMaxRoundTrip is Executor.GetMaxRoundTrip as of the last tick. It never waits for the Executor.
 func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRoundTrip.Load()) }
 
-// Run processes messages, and passes a checkpoint to write every checkpointInterval, until ctx ends
-// or the Executor fails.
-func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, write func(storage.Checkpoint) error) error {
+// Run processes messages, writes a checkpoint to store every checkpointInterval, and transfers snapshots,
+// until ctx ends or the Executor fails. store is the Executor's storage.
+func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, store snapshot.Store) error {
 	group, ctx := errgroup.WithContext(ctx)
+	checkpointer := r.newCheckpointer(checkpointInterval, store)
 	group.Go(func() error { return r.processMessages(ctx) })
-	group.Go(func() error { return r.writeCheckpoints(ctx, checkpointInterval, write) })
+	group.Go(func() error { return checkpointer.run(ctx) })
 	return group.Wait()
 }
 
@@ -124,7 +145,7 @@ func (r *Runner) processInbox(first message.Message) {
 	var fetchers sync.WaitGroup
 	fetch := func(keys []txn.Key) {
 		for _, key := range keys {
-			_, _ = r.executor.config.Storage.Get(key)
+			_, _ = r.storage.Get(key)
 		}
 	}
 	for ; len(storedKeys) > prefetchChunkSize; storedKeys = storedKeys[prefetchChunkSize:] {
@@ -134,34 +155,4 @@ func (r *Runner) processInbox(first message.Message) {
 	fetch(storedKeys)
 	fetchers.Wait()
 	r.Update(func(x *Executor, now txn.Time) { r.failure = x.Run(now) })
-}
-
-func (r *Runner) writeCheckpoints(ctx context.Context, interval time.Duration, write func(storage.Checkpoint) error) error {
-	ticker := time.NewTicker(min(interval, 200*time.Millisecond))
-	defer ticker.Stop()
-	// Nodes that start together take their checkpoints at different times.
-	dueAt := time.Now().Add(interval/2 + rand.N(interval))
-	for {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-ticker.C:
-		}
-		var checkpoint *Checkpoint
-		r.Update(func(x *Executor, _ txn.Time) {
-			// A failed Executor may have stopped in the middle of a transaction.
-			if r.failure == nil && (time.Now().After(dueAt) || x.IsCheckpointUrgent()) {
-				checkpoint = x.TakeCheckpoint()
-			}
-		})
-		if checkpoint == nil {
-			continue
-		}
-		dueAt = time.Now().Add(interval)
-		if err := write(checkpoint.Build()); err != nil {
-			return fmt.Errorf("write checkpoint: %w", err)
-		}
-		r.Update(func(x *Executor, _ txn.Time) { x.FinishCheckpoint(checkpoint) })
-		r.checkpointCount.Add(1)
-	}
 }

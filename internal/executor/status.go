@@ -34,12 +34,12 @@ type peerStatus struct {
 	differing txn.HomeSet
 }
 
-// statusExchange tells the nodes of this zone which versions this gateway's snapshots need, and lets
+// statusExchange tells the nodes of this region which versions this gateway's snapshots need, and lets
 // the replicas of the same buckets compare digests.
 type statusExchange struct {
 	timer periodicTimer
 	peers map[txn.NodeID]*peerStatus
-	// oldestSnapshot is the time of the oldest snapshot open in this zone, or 0.
+	// oldestSnapshot is the time of the oldest snapshot open in this region, or 0.
 	oldestSnapshot txn.Time
 }
 
@@ -56,11 +56,12 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 	}
 
 	x.status.oldestSnapshot = ownSnapshot
-	for _, node := range x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone) {
-		if node == x.config.Self {
-			continue
+	replicaPeers := x.config.Topology.ListBucketReplicas(x.config.Self)
+	// A gateway reads from another zone while a node of its own is down.
+	for _, node := range x.config.Topology.ListRegionNodes(x.location.Region) {
+		if node != x.config.Self && !slices.Contains(replicaPeers, node) {
+			send(node, nil)
 		}
-		send(node, nil)
 		if peer := x.status.peers[node]; peer != nil && peer.oldestSnapshot != 0 && now.Sub(peer.receivedAt) < statusLifetime &&
 			(x.status.oldestSnapshot == 0 || peer.oldestSnapshot < x.status.oldestSnapshot) {
 			x.status.oldestSnapshot = peer.oldestSnapshot
@@ -73,7 +74,6 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 		sums[home].Start = digests[home].FinalBelow
 		sums[home].Sum, _ = digests[home].SumBelow(sums[home].Start)
 	}
-	replicaPeers := x.config.Topology.ListBucketReplicas(x.config.Self)
 	differing := x.config.Topology.Regions()
 	for _, node := range replicaPeers {
 		send(node, sums)

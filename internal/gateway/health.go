@@ -25,6 +25,14 @@ func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
 	return health
 }
 
+// CheckCaughtUp returns 57P03 while this node recovers, and so must answer no client.
+func (g *Gateway) CheckCaughtUp() error {
+	if g.Runner.IsCaughtUp() {
+		return nil
+	}
+	return sqlerr.New(sqlerr.CannotConnectNow, "this node is catching up with its region").WithHint("Connect to another node, or retry later.")
+}
+
 // IsHomeCurrent reports whether records can be sent to home now.
 func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 	if home == txn.Global {

@@ -124,6 +124,9 @@ func (s *session) AdvanceToken(token txn.Position) error {
 // Describe implements Session.
 func (s *session) Describe(statement *Statement) error {
 	s.startCall()
+	if err := s.gateway.CheckCaughtUp(); err != nil {
+		return err
+	}
 	if s.interactive != nil && s.interactive.recorder != nil {
 		_, err := s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
 		return err
@@ -135,6 +138,9 @@ func (s *session) Describe(statement *Statement) error {
 // Execute implements Session.
 func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 	s.startCall()
+	if err := s.gateway.CheckCaughtUp(); err != nil {
+		return nil, err
+	}
 	if s.interactive != nil {
 		return s.executeInteractive(calls)
 	}

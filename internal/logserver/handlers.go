@@ -146,7 +146,8 @@ func (s *Server) recordCheckpoints(executor txn.NodeID, reports []StreamSequence
 	}
 	for _, report := range reports {
 		if r := s.findReplica(newGroupID(report.Stream, false)); r != nil {
-			r.checkpoints[executor] = max(r.checkpoints[executor], report.Sequence)
+			// A node that has lost its checkpoint reports less than it did before.
+			r.checkpoints[executor] = report.Sequence
 		}
 	}
 	return nil

@@ -34,6 +34,12 @@ const (
 	ReadRequest      Kind = 69
 	ClockReply       Kind = 70
 	CheckpointNotice Kind = 71
+
+	InputsSubscription Kind = 80
+	InputsDiscarded    Kind = 81
+	SnapshotRequest    Kind = 82
+	SnapshotChunk      Kind = 83
+	SnapshotRefusal    Kind = 84
 )
 
 // Kinds that a node's read client handles.
@@ -44,6 +50,9 @@ const (
 
 // IsForLogServer reports whether the log server handles k.
 func (k Kind) IsForLogServer() bool { return k < SliceBatches }
+
+// IsForSnapshotTransfer reports whether k, a kind of the executor, is for its snapshot.Endpoint.
+func (k Kind) IsForSnapshotTransfer() bool { return k >= SnapshotRequest && k <= SnapshotRefusal }
 
 // IsForReadClient reports whether the read client handles k. The executor handles the other kinds.
 func (k Kind) IsForReadClient() bool { return k >= ReadReply }

@@ -30,6 +30,10 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 // newHealthHandler answers 200 if this node is current with the logs of homes, and otherwise 503.
 func (n *node) newHealthHandler(homes txn.HomeSet) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
+		if err := n.gateway.CheckCaughtUp(); err != nil {
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+			return
+		}
 		for home := range homes.All() {
 			if !n.gateway.IsHomeCurrent(home) {
 				http.Error(w, fmt.Sprintf("the log of %s is not current", n.topology.GetHomeName(home)), http.StatusServiceUnavailable)

@@ -47,6 +47,9 @@ func newMetrics(n *node) *metrics {
 	addCounter("domicile_dropped_messages_total", "Messages that the transport could not send.",
 		func() uint64 { return n.transport.GetCounters().DroppedMessages })
 	addCounter("domicile_checkpoints_total", "Checkpoints written.", func() uint64 { return n.executor.GetCheckpointCount() })
+	addCounter("domicile_installed_snapshots_total", "Snapshots taken from another zone.", func() uint64 { return n.executor.GetSnapshotCount() })
+	addGauge("domicile_outbox_entries", "Finished transactions whose inputs are retained for other nodes.", nil,
+		func() float64 { return float64(getStatistics().OutboxCount) })
 	addCounter("domicile_executed_commits_total", "Transactions that this node executed and that committed.",
 		func() uint64 { return getStatistics().CommittedCount })
 	addCounter("domicile_ambiguous_adds_total", "Executions repeated because a bounded add needed the exact row.",

@@ -45,7 +45,7 @@ type node struct {
 	topology *placement.Topology
 	logger   *slog.Logger
 
-	store     *storage.Store
+	store     *storage.ReplaceableStore
 	transport *transport.Transport
 	logs      *logserver.Runner
 	executor  *executor.Runner
@@ -73,7 +73,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		defer listeners[i].Close() //nolint:errcheck // its server may have closed it already
 	}
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
-	n.store, err = storage.Open(storage.Options{
+	n.store, err = storage.OpenReplaceable(storage.Options{
 		Directory: own.DataDirectory, DisableCompression: cluster.DisableCompression,
 		CacheBytes: int64(cmp.Or(cluster.CacheMiB, defaultCacheMiB)) << 20, Logger: n.logger,
 	})
@@ -92,10 +92,11 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		return err
 	}
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
+	sqlServer.CheckReady = n.gateway.CheckCaughtUp
 	httpServer := &http.Server{Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second}
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	group.Go(func() error { return n.logs.Run(ctx) })
-	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store.WriteCheckpoint) })
+	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
 	group.Go(func() error { return n.tickReadClient(ctx) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
@@ -156,15 +157,16 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		return err
 	}
 	engine := sql.NewEngine(n.topology.RegionNames())
+	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: executor.NewSQLEvaluator(engine), Send: n.transport.Send, Random: newRandom(), Logger: n.logger,
-		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() },
+		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
 	})
 	if err != nil {
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)
 	}
-	n.executor, n.reads = executor.NewRunner(x), readclient.New(n.self, n.topology, n.transport.Send, newRandom())
+	n.executor = executor.NewRunner(x)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads,
 		Stopped: stopped, Attempts: metrics.attempts, ExpiredRows: metrics.expiredRows, Logger: n.logger,

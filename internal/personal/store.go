@@ -20,6 +20,8 @@ const storeFormatVersion = 1
 const (
 	// numberRecord is the number of the newest checkpoint that was prepared and not abandoned.
 	numberRecord = "number"
+	// finishedRecord is the number of the newest checkpoint whose removals were committed.
+	finishedRecord = "finished"
 	// pendingRecord lists the rows whose entries were changed by a Prepare without a Finish.
 	pendingRecord = "pending"
 	// relationsRecord lists the key prefixes of the relations that have ever had an entry.
@@ -169,6 +171,7 @@ func (u *Update) Finish() error { return u.store.commitRemovals(&u.removals, u.n
 // commitRemovals commits removals together with the records that make number the only checkpoint.
 func (s *Store) commitRemovals(removals *lsm.Batch, number uint64) error {
 	removals.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
+	removals.SetRecord(finishedRecord, binary.BigEndian.AppendUint64(nil, number))
 	removals.SetRecord(pendingRecord, nil)
 	removals.SetRecord(formatStateRecord(number-1), nil)
 	removals.SetRecord(formatStateRecord(number+1), nil)
@@ -178,12 +181,12 @@ func (s *Store) commitRemovals(removals *lsm.Batch, number uint64) error {
 // Recover makes the Store match the committed rows, which are those of checkpoint number (0 if there
 // has been none) and which getRow reads. It fails if the Store does not belong with them.
 func (s *Store) Recover(number uint64, getRow func(txn.Key) (row.Row, error)) error {
-	encodedNumber, err := s.entries.GetRecord(numberRecord)
-	if err != nil {
+	prepared, preparedError := s.readNumber(numberRecord)
+	finished, finishedError := s.readNumber(finishedRecord)
+	if err := errors.Join(preparedError, finishedError); err != nil {
 		return err
 	}
-	numberReader := codec.NewReader(encodedNumber)
-	if prepared := numberReader.GetFixed64(); prepared != number && prepared != number+1 {
+	if number != prepared && number != finished {
 		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", prepared, number)
 	}
 	pendingKeys, err := s.entries.GetRecord(pendingRecord)
@@ -207,6 +210,13 @@ func (s *Store) Recover(number uint64, getRow func(txn.Key) (row.Row, error)) er
 		removals.Set(encodeSubjectKey(key), referenced)
 	}
 	return s.commitRemovals(&removals, number)
+}
+
+// readNumber returns the checkpoint number in a record, or 0 if there is none.
+func (s *Store) readNumber(name string) (uint64, error) {
+	encoded, err := s.entries.GetRecord(name)
+	reader := codec.NewReader(encoded)
+	return reader.GetFixed64(), err
 }
 
 // LoadState returns the state that was prepared with checkpoint number, or nil if it was empty.

@@ -39,6 +39,8 @@ const (
 type Server struct {
 	// MaxSessionCount bounds the open sessions; further clients get 53300. Set it before Serve.
 	MaxSessionCount int
+	// CheckReady, if it is set before Serve, returns the error with which a new connection is refused.
+	CheckReady func() error
 
 	gateway  gateway.SessionOpener
 	logger   *slog.Logger

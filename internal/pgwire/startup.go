@@ -55,6 +55,11 @@ func (c *connection) openSession(startup *pgproto3.StartupMessage) error {
 	if user == "" {
 		return sqlerr.New(sqlerr.ProtocolViolation, "the startup message has no user name")
 	}
+	if c.server.CheckReady != nil {
+		if err := c.server.CheckReady(); err != nil {
+			return err
+		}
+	}
 	assignments, err := parseOptions(startup.Parameters["options"])
 	if err != nil {
 		return err

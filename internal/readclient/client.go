@@ -32,9 +32,15 @@ type Client struct {
 	indexes indexRounds
 	// reads holds the unanswered reads by ID. readsSentAt holds the send times of the IDs up to
 	// lastReadID that have not expired, oldest first.
-	reads       map[uint64]func(shard.ReadResult)
+	reads       map[uint64]pendingRead
 	readsSentAt []txn.Time
 	lastReadID  uint64
+	failures    failureDetector
+}
+
+type pendingRead struct {
+	node txn.NodeID
+	done func(shard.ReadResult)
 }
 
 // New returns the client of node self. Request numbers start at values from random, so that no reply
@@ -42,26 +48,31 @@ type Client struct {
 func New(self txn.NodeID, topology *placement.Topology, send message.Sender, random *rand.Rand) *Client {
 	c := &Client{
 		topology: topology, location: topology.GetLocation(self), send: send,
-		reads: map[uint64]func(shard.ReadResult){}, lastReadID: random.Uint64(),
+		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(),
 	}
 	c.indexes = newIndexRounds(topology, c.location, random.Uint64())
 	return c
 }
 
-// Read reads the buckets of owner, a node of this region, and calls done exactly once. The
-// status is shard.ReadFailed if owner does not answer.
+// Read reads the buckets of owner, a node of this region, and calls done exactly once. It asks a replica
+// if owner is known to be down. The status is shard.ReadFailed if that node does not answer.
 func (c *Client) Read(now txn.Time, owner txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	c.sendReadLocked(now, c.selectReplicaLocked(owner), request, done)
+}
+
+func (c *Client) sendReadLocked(now txn.Time, node txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
 	c.lastReadID++
-	c.reads[c.lastReadID], c.readsSentAt = done, append(c.readsSentAt, now)
-	c.send(shard.EncodeReadRequest(owner, c.lastReadID, request))
+	c.reads[c.lastReadID], c.readsSentAt = pendingRead{node: node, done: done}, append(c.readsSentAt, now)
+	c.send(shard.EncodeReadRequest(node, c.lastReadID, request))
 }
 
 func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
-	if done := c.reads[id]; done != nil {
+	if read, isPending := c.reads[id]; isPending {
 		delete(c.reads, id)
-		done(result)
+		c.failures.recordResult(read.node, result.Status)
+		read.done(result)
 	}
 }
 
@@ -88,6 +99,7 @@ func (c *Client) Tick(now txn.Time) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.tickIndexLocked(now)
+	c.probeFailedNodesLocked(now)
 	for ; len(c.readsSentAt) > 0 && now.HasElapsed(c.readsSentAt[0], readTimeout); c.readsSentAt = c.readsSentAt[1:] {
 		c.completeReadLocked(c.lastReadID-uint64(len(c.readsSentAt)-1), shard.ReadResult{Status: shard.ReadFailed})
 	}

@@ -90,7 +90,7 @@ func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 	*w = append(*w, s.public...)
 	codec.PutList(w, s.outbox, func(entry *outboxEntry, w *codec.Writer) {
 		entry.inputs.encode(w)
-		codec.PutList(w, entry.writers, func(writer txn.NodeID, w *codec.Writer) { w.PutUint(uint64(writer)) })
+		codec.PutList(w, entry.writers, func(index int, w *codec.Writer) { w.PutCount(index) })
 	})
 	return s.private
 }
@@ -98,7 +98,7 @@ func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 // FinishCheckpoint records that snapshot is durable.
 func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
 	e.rows.durableEpoch = snapshot.epoch
-	*e.getNotice(e.Self) = snapshot.notice
+	e.getPeer(e.Self).notice = snapshot.notice
 }
 
 // Restore consumes what Snapshot.Encode appended. e is new, and its Storage holds that checkpoint.
@@ -124,13 +124,13 @@ func (e *Engine) Restore(now txn.Time, r *codec.Reader, personalState []byte) er
 	}
 	for range r.GetCount() {
 		entry := &outboxEntry{inputs: decodeSharedInputs(r, e.Self)}
-		entry.writers = codec.GetList(r, func(r *codec.Reader) txn.NodeID { return txn.NodeID(r.GetUint()) })
+		entry.writers = codec.GetList(r, func(r *codec.Reader) int { return int(r.GetUint()) })
 		e.addOutboxEntry(entry)
 	}
 	if err := errors.Join(r.Err(), private.Finish()); err != nil {
 		return fmt.Errorf("shard checkpoint: %w", err)
 	}
-	*e.getNotice(e.Self) = e.buildNotice()
+	e.getPeer(e.Self).notice = e.buildNotice()
 	// Deciding comes last, because an abort resolves the versions above its placeholders.
 	for _, t := range slices.Collect(e.iteratePending) {
 		e.decide(t)

@@ -19,7 +19,7 @@ const (
 )
 
 // Tick does the work that depends on time. oldestSnapshot is the time of the oldest snapshot open
-// in this zone, or 0. The caller then calls Run.
+// in this region, or 0. The caller then calls Run.
 func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	e.requestMissingInputs(now)
 	e.maintainOutbox(now)

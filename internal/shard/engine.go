@@ -51,6 +51,9 @@ type Config struct {
 	Send     message.Sender
 	// OnOutcome receives the outcomes of records that Self submitted.
 	OnOutcome func(Outcome)
+	// OutboxBytes is the size above which inputs are no longer retained for a node that is down, which
+	// then needs a snapshot. 0 means DefaultOutboxBytes.
+	OutboxBytes int
 }
 
 // maxHeldCount is the number of held records in a home above which its leading streams are paused.
@@ -90,9 +93,10 @@ type Engine struct {
 	replay       workspace.Replay
 
 	exchanger
-	parkedReads []parkedRead
-	storedKeys  []txn.Key
-	statistics  Statistics
+	parkedReads  []parkedRead
+	isUnreadable bool
+	storedKeys   []txn.Key
+	statistics   Statistics
 }
 
 // Statistics counts what an Engine has done since it started, and what it holds now.
@@ -119,7 +123,7 @@ func NewEngine(config Config) *Engine {
 	for home := range e.homes {
 		e.homes[home].seals = make([]txn.Seal, config.Topology.GetPartitionCount(txn.Home(home)))
 	}
-	e.exchanger = newExchanger(len(e.peers))
+	e.exchanger = newExchanger(config.Topology, config.Self)
 	return e
 }
 
@@ -154,7 +158,10 @@ func (e *Engine) FindOldestEra() txn.Era {
 }
 
 func (e *Engine) iteratePending(yield func(*transaction) bool) {
-	for element := e.pending.Front(); element != nil && yield(element.Value.(*transaction)); element = element.Next() {
+	for element := e.pending.Front(); element != nil; element = element.Next() {
+		if !yield(element.Value.(*transaction)) {
+			return
+		}
 	}
 }
 

@@ -5,18 +5,16 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
 const (
-	// inputsRequestInterval is how long a writer waits for a peer's inputs before it asks for them.
-	inputsRequestInterval = 100 * time.Millisecond
 	// maxEarlyInputsCount bounds the inputs kept for records that have not arrived. The rest are
 	// requested later.
 	maxEarlyInputsCount = 100_000
@@ -36,10 +34,15 @@ type exchange struct {
 	received []*sharedInputs
 	// wasWaiting is set by one request round and acted on by the next.
 	wasWaiting bool
+	// discardedBy is a reader that reported that it no longer has its inputs, or 0. discardedRoundCount
+	// counts the request rounds since then in which no other replica supplied them.
+	discardedBy         txn.NodeID
+	discardedRoundCount int
 }
 
 // sharedInputs is one node's part of a transaction's inputs.
 type sharedInputs struct {
+	// from is the reader in this zone, even if one of its replicas sent the inputs.
 	from     txn.NodeID
 	position txn.Position
 	homes    txn.HomeSet
@@ -51,27 +54,76 @@ type sharedInputs struct {
 // itemBatch accumulates one message. Each item has one length-prefixed field in personal.
 type itemBatch struct{ public, personal codec.Writer }
 
-type outgoingMessages struct {
-	inputs, outcomes, requests itemBatch
+// addPosition appends an item that names a transaction.
+func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
+	position.Encode(&b.public)
+	b.public.PutUint(uint64(homes))
+	b.personal.PutBytes(nil)
 }
 
-// exchanger is the part of an Engine that talks to the other nodes of its zone.
+// peerState is what an Engine keeps about one node that it exchanges inputs with.
+type peerState struct {
+	node                                 txn.NodeID
+	inputs, outcomes, requests, discards itemBatch
+	// replicas is the nodes in other zones that store the same buckets.
+	replicas []txn.NodeID
+	// isBypassed is set for a node of this zone while its replicas deliver its inputs before it does.
+	isBypassed bool
+	// subscribedRoundCount is the number of request rounds for which a node of another zone still gets
+	// this node's inputs without asking.
+	subscribedRoundCount int
+	notice               checkpointNotice
+	// silentSweepCount counts the outbox sweeps since its last notice.
+	silentSweepCount int
+}
+
+// exchanger is the part of an Engine that talks to the other nodes of its zone, and to their replicas.
 type exchanger struct {
-	outgoing      []outgoingMessages // by index in the zone
-	earlyInputs   map[txn.Position][]*sharedInputs
-	nextRequestAt txn.Time
+	// peerStates is indexed by zone, then by index in the zone. A zone with another number of nodes
+	// divides the buckets differently, and is empty.
+	peerStates  [placement.ZonesPerRegion][]peerState
+	earlyInputs map[txn.Position][]*sharedInputs
+	requestedAt txn.Time
+	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
+	hasLostInputs bool
 	outboxState
 }
 
-func newExchanger(peerCount int) exchanger {
-	return exchanger{
-		outgoing: make([]outgoingMessages, peerCount), earlyInputs: map[txn.Position][]*sharedInputs{},
-		outboxState: outboxState{outbox: map[txn.Position]*outboxEntry{}, notices: make([]checkpointNotice, peerCount)},
+func newExchanger(topology *placement.Topology, self txn.NodeID) exchanger {
+	x := exchanger{earlyInputs: map[txn.Position][]*sharedInputs{}, outboxState: outboxState{outbox: map[txn.Position]*outboxEntry{}}}
+	for _, replica := range append(topology.ListBucketReplicas(self), self) {
+		location := topology.GetLocation(replica)
+		for _, node := range topology.ListZoneNodes(location.Region, location.Zone) {
+			x.peerStates[location.Zone] = append(x.peerStates[location.Zone], peerState{node: node, replicas: topology.ListBucketReplicas(node)})
+		}
+	}
+	return x
+}
+
+func (x *exchanger) iteratePeers(yield func(*peerState) bool) {
+	for _, zone := range x.peerStates {
+		for index := range zone {
+			if !yield(&zone[index]) {
+				return
+			}
+		}
 	}
 }
 
-func (e *Engine) getOutgoing(peer txn.NodeID) *outgoingMessages {
-	return &e.outgoing[e.Topology.GetLocation(peer).Index]
+// getPeer returns the state of node, for which findLocalReplica is not 0.
+func (e *Engine) getPeer(node txn.NodeID) *peerState {
+	location := e.Topology.GetLocation(node)
+	return &e.peerStates[location.Zone][location.Index]
+}
+
+// findLocalReplica returns the node of this zone that stores the same buckets as node, or 0 if there
+// is none or node is in another region.
+func (e *Engine) findLocalReplica(node txn.NodeID) txn.NodeID {
+	location := e.Topology.GetLocation(node)
+	if location.Region != e.region || e.peerStates[location.Zone] == nil {
+		return 0
+	}
+	return e.peers[location.Index]
 }
 
 // planExchange assigns the roles of t. Every node of the zone computes the same ones.
@@ -96,8 +148,8 @@ func (e *Engine) planExchange(t *transaction) *exchange {
 	if len(plan.writers) == 0 {
 		plan.writers = plan.readers[:min(1, len(plan.readers))]
 	}
-	if slices.Contains(plan.writers, t.record.ID.Origin) {
-		plan.responder = t.record.ID.Origin
+	if origin := e.findLocalReplica(t.record.ID.Origin); slices.Contains(plan.writers, origin) {
+		plan.responder = origin
 	} else if len(plan.writers) > 0 {
 		plan.responder = plan.writers[0]
 	}
@@ -125,14 +177,20 @@ func (e *Engine) shareInputs(t *transaction) {
 		t.exchange.sent.values = slices.Concat(t.values...)
 	}
 	for _, writer := range t.exchange.writers {
-		if writer != e.Self {
-			e.sendInputs(writer, t.exchange.sent)
+		if writer == e.Self {
+			continue
+		}
+		e.sendInputs(writer, t.exchange.sent)
+		for _, replica := range e.getPeer(writer).replicas {
+			if e.getPeer(replica).subscribedRoundCount > 0 {
+				e.sendInputs(replica, t.exchange.sent)
+			}
 		}
 	}
 }
 
 func (e *Engine) sendInputs(to txn.NodeID, inputs *sharedInputs) {
-	pending := &e.getOutgoing(to).inputs
+	pending := &e.getPeer(to).inputs
 	inputs.encode(&pending.public)
 	pending.personal.PutBytes(inputs.values)
 	if len(pending.public) >= messageFlushBytes {
@@ -177,28 +235,46 @@ func (t *transaction) assembleInputs() bool {
 	return true
 }
 
+func findInputs(list []*sharedInputs, from txn.NodeID) int {
+	return slices.IndexFunc(list, func(inputs *sharedInputs) bool { return inputs.from == from })
+}
+
+// replaceInputs puts inputs in list, and reports whether it had none from that reader.
+func replaceInputs(list []*sharedInputs, inputs *sharedInputs) (_ []*sharedInputs, isFirst bool) {
+	index := findInputs(list, inputs.from)
+	if index < 0 {
+		return append(list, inputs), true
+	}
+	list[index] = inputs
+	return list, false
+}
+
 func (x *exchange) forgetInputs(from txn.NodeID) {
 	x.received = slices.DeleteFunc(x.received, func(inputs *sharedInputs) bool { return inputs.from == from })
 }
 
-// Step handles a message of kind Inputs, InputsRequest, Outcome or CheckpointNotice from a node of
-// this zone. Run then executes what has become possible.
+// Step handles a message from the Engine of another node of this region. Run then executes what has
+// become possible.
 func (e *Engine) Step(m message.Message) error {
-	if !slices.Contains(e.peers, m.From) {
-		return fmt.Errorf("message of kind %d from node %d, which is in another zone", m.Kind, m.From)
+	reader := e.findLocalReplica(m.From)
+	if reader == 0 || reader == e.Self {
+		return fmt.Errorf("message of kind %d from node %d, which exchanges no inputs with this node", m.Kind, m.From)
 	}
 	switch m.Kind {
 	case message.Inputs:
 		return decodeItems(m, func(public *codec.Reader, values personal.Values) {
-			inputs := decodeSharedInputs(public, m.From)
-			if inputs.values = values; public.Err() == nil {
-				e.receiveInputs(inputs)
+			inputs := decodeSharedInputs(public, reader)
+			if inputs.values = values; public.Err() == nil && e.receiveInputs(inputs) {
+				e.getPeer(reader).isBypassed = m.From != reader
 			}
 		})
 	case message.InputsRequest:
-		return decodeItems(m, func(public *codec.Reader, _ personal.Values) {
-			e.answerInputsRequest(m.From, txn.DecodePosition(public))
-		})
+		return decodePositions(m, func(position txn.Position, homes txn.HomeSet) { e.answerInputsRequest(m.From, position, homes) })
+	case message.InputsDiscarded:
+		return decodePositions(m, func(position txn.Position, _ txn.HomeSet) { e.noteDiscardedInputs(reader, position) })
+	case message.InputsSubscription:
+		e.getPeer(m.From).subscribedRoundCount = subscriptionRoundCount
+		return nil
 	case message.Outcome:
 		return e.receiveOutcomes(m)
 	case message.CheckpointNotice:
@@ -217,24 +293,34 @@ func decodeItems(m message.Message, decode func(public *codec.Reader, values per
 	return errors.Join(public.Err(), private.Finish())
 }
 
-func (e *Engine) receiveInputs(inputs *sharedInputs) {
+// decodePositions calls visit for each item that itemBatch.addPosition appended.
+func decodePositions(m message.Message, visit func(txn.Position, txn.HomeSet)) error {
+	return decodeItems(m, func(public *codec.Reader, _ personal.Values) {
+		if position, homes := txn.DecodePosition(public), txn.HomeSet(public.GetUint()); public.Err() == nil {
+			visit(position, homes)
+		}
+	})
+}
+
+// receiveInputs keeps inputs if they may be needed, and reports whether they were missing.
+func (e *Engine) receiveInputs(inputs *sharedInputs) (isFirst bool) {
 	if t := e.transactions[inputs.position]; t != nil {
-		t.exchange.forgetInputs(inputs.from)
-		t.exchange.received = append(t.exchange.received, inputs)
+		t.exchange.received, isFirst = replaceInputs(t.exchange.received, inputs)
 		// A transaction that is still gathering is scheduled by its blocker.
 		if t.exchange.sent != nil {
 			e.schedule(t)
 		}
-		return
+		return isFirst
 	}
 	for home := range inputs.homes.All() {
 		if e.homes[home].frontier.Covers(inputs.position) {
-			return // already finished here
+			return false // already finished here
 		}
 	}
 	if len(e.earlyInputs) < maxEarlyInputsCount {
-		e.earlyInputs[inputs.position] = append(e.earlyInputs[inputs.position], inputs)
+		e.earlyInputs[inputs.position], isFirst = replaceInputs(e.earlyInputs[inputs.position], inputs)
 	}
+	return isFirst
 }
 
 func (e *Engine) claimEarlyInputs(t *transaction) {
@@ -247,42 +333,12 @@ func (e *Engine) claimEarlyInputs(t *transaction) {
 	delete(e.earlyInputs, t.position)
 }
 
-// requestMissingInputs asks again for inputs that were lost, or sent before this node restarted.
-func (e *Engine) requestMissingInputs(now txn.Time) {
-	if now < e.nextRequestAt || len(e.peers) == 1 {
-		return
-	}
-	e.nextRequestAt = now.Add(inputsRequestInterval)
-	for t := range e.iteratePending {
-		if t.exchange == nil || !t.isCommitted || !slices.Contains(t.exchange.writers, e.Self) {
-			continue
-		}
-		for _, reader := range t.exchange.readers {
-			isFromReader := func(inputs *sharedInputs) bool { return inputs.from == reader }
-			if t.exchange.wasWaiting && reader != e.Self && !slices.ContainsFunc(t.exchange.received, isFromReader) {
-				pending := &e.getOutgoing(reader).requests
-				t.position.Encode(&pending.public)
-				pending.personal.PutBytes(nil)
-			}
-		}
-		t.exchange.wasWaiting = true
-	}
-}
-
-func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position) {
-	if t := e.transactions[position]; t != nil && t.exchange != nil && t.exchange.sent != nil {
-		e.sendInputs(from, t.exchange.sent)
-	} else if entry := e.outbox[position]; entry != nil {
-		e.sendInputs(from, entry.inputs)
-	}
-}
-
 func (e *Engine) flushMessages() {
-	for index, peer := range e.peers {
-		pending := &e.outgoing[index]
-		e.flushBatch(peer, message.Inputs, &pending.inputs)
-		e.flushBatch(peer, message.Outcome, &pending.outcomes)
-		e.flushBatch(peer, message.InputsRequest, &pending.requests)
+	for peer := range e.iteratePeers {
+		e.flushBatch(peer.node, message.Inputs, &peer.inputs)
+		e.flushBatch(peer.node, message.Outcome, &peer.outcomes)
+		e.flushBatch(peer.node, message.InputsRequest, &peer.requests)
+		e.flushBatch(peer.node, message.InputsDiscarded, &peer.discards)
 	}
 }
 

@@ -15,8 +15,7 @@ import (
 
 // execute runs t, whose inputs are complete, and keeps the writes to this node's buckets.
 func (e *Engine) execute(t *transaction, now txn.Time) error {
-	// One node in the gateway's zone reports the outcome.
-	isResponder := slices.Contains(e.peers, t.record.ID.Origin) && (t.exchange == nil || t.exchange.responder == e.Self)
+	isResponder := e.isResponder(t)
 	outcome := Outcome{ID: t.record.ID, Position: t.position, Status: StatusTooLarge}
 	if len(t.inputs.SpanRows) <= MaxSpanRowCount {
 		e.replay.Reset(&t.record, &t.inputs, e.Eras.GetSource(t.position.Era))
@@ -53,7 +52,8 @@ func (e *Engine) execute(t *transaction, now txn.Time) error {
 }
 
 // demandExactRow makes t wait for the exact row of a key. The key's owner also executes t, on the
-// same interval, so it reaches this point too and sends its inputs again.
+// same interval, so it reaches this point too and sends its inputs again. That holds for an owner in
+// any zone, because the adds that were not ambiguous are decided alike on every interval.
 func (e *Engine) demandExactRow(t *transaction, index int) {
 	e.statistics.AmbiguousAddCount++
 	if t.keys[index].owner != e.Self {

@@ -35,12 +35,24 @@ type Outcome struct {
 	Values personal.Values
 }
 
+// isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone
+// does. Unless that is the gateway's own node, so does its replica in the next zone: results are not
+// retained, so they could not be requested once that writer has turned out to be down.
+func (e *Engine) isResponder(t *transaction) bool {
+	origin := t.record.ID.Origin
+	localOrigin := e.findLocalReplica(origin)
+	if localOrigin == 0 || t.exchange != nil && t.exchange.responder != e.Self {
+		return false
+	}
+	return localOrigin == origin || localOrigin != e.Self && e.getPeer(origin).replicas[0] == localOrigin
+}
+
 func (e *Engine) reportOutcome(outcome Outcome) {
 	if outcome.ID.Origin == e.Self {
 		e.OnOutcome(outcome)
 		return
 	}
-	pending := &e.getOutgoing(outcome.ID.Origin).outcomes
+	pending := &e.getPeer(outcome.ID.Origin).outcomes
 	outcome.ID.Encode(&pending.public)
 	outcome.Position.Encode(&pending.public)
 	pending.public.PutByte(byte(outcome.Status))

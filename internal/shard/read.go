@@ -52,7 +52,7 @@ const (
 	ReadBlocked
 	// ReadTooOld means that a version that the position needs has been collected.
 	ReadTooOld
-	// ReadFailed means that this node could not read its storage.
+	// ReadFailed means that this node could not read its storage, or has not caught up.
 	ReadFailed
 )
 
@@ -135,6 +135,9 @@ func (e *Engine) isBehind(request *ReadRequest) bool {
 // TryRead answers request from the current state, and reports whether that answer is final. If it
 // is not, Read would wait. It changes nothing.
 func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
+	if e.isUnreadable {
+		return ReadResult{Status: ReadFailed}, true
+	}
 	page := pageBuilder{request: request}
 	if request.Mode != ReadGuessing {
 		if e.isBehind(request) {

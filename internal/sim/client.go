@@ -105,7 +105,7 @@ func (s *simulation) startTransaction(n *node) {
 
 func (s *simulation) submit(t *clientTransaction) {
 	n := t.node
-	if n.executor == nil {
+	if n.executor == nil || !n.executor.IsCaughtUp() {
 		return
 	}
 	recorder := workspace.NewRecorder(guessSource{s, n, n.executor.GetGlobalSnapshot(n.executor.GetNewestEra())}, n.region, t.program.Reference.Owner)
@@ -132,7 +132,11 @@ func (s *simulation) submit(t *clientTransaction) {
 			return
 		}
 	}
+	submittedAt := s.now
 	request.Done = func(outcome shard.Outcome) {
+		if !request.Record.Homes.Contains(txn.Global) {
+			s.summary.MaxHomedLatency = max(s.summary.MaxHomedLatency, s.now.Sub(submittedAt))
+		}
 		s.attempts = append(s.attempts, attempt{token: request.Token, outcome: outcome})
 		switch outcome.Status {
 		case shard.StatusStaleGuess:
@@ -187,6 +191,9 @@ func (s *simulation) readZone(n *node, request shard.ReadRequest) ([]storage.Key
 	var rows []storage.KeyVersion
 	request.Limit = 1 << 20
 	for _, owner := range s.topology.ListSpanOwners(n.id, request.Span) {
+		if request.Mode == shard.ReadGuessing {
+			owner = s.selectGuessReplica(owner)
+		}
 		x := s.nodes[owner-1].executor
 		if x == nil {
 			return nil, fmt.Errorf("node %d is down", owner)

@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sequencer"
+	"github.com/domicile-db/domicile/internal/snapshot"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -33,6 +34,9 @@ type node struct {
 	// logFiles loses unsynced writes in a crash. A checkpoint in flight is lost whole.
 	logFiles *vfs.MemFS
 	storage  storagetest.Memory
+	// hasLostCheckpoint is set from the loss until the node has caught up and checkpointed.
+	hasLostCheckpoint bool
+	transfers         transferState
 	// token is the session token of the node's client.
 	token txn.Position
 
@@ -81,10 +85,12 @@ func (n *node) start() {
 	}
 	s, now := n.simulation, n.readClock(n.simulation.now)
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
+	n.reads = readclient.New(n.id, s.topology, n.send, newRandom())
+	n.startTransfers(newRandom())
 	x, err := executor.New(now, executor.Config{
 		Self: n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
-		FindOldestSnapshot: func() txn.Time { return 0 },
+		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
@@ -98,7 +104,7 @@ func (n *node) start() {
 	if n.check(err); s.failure != nil {
 		return
 	}
-	n.executor, n.reads, n.logsWakeAt = x, readclient.New(n.id, s.topology, n.send, newRandom()), 0
+	n.executor, n.logsWakeAt = x, 0
 	n.schedule(0, n.driveLogs)
 	n.schedule(0, n.tickExecutor)
 	n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
@@ -130,6 +136,8 @@ func (n *node) receive(m message.Message) {
 		n.driveLogs(now)
 	case m.Kind.IsForReadClient():
 		n.check(n.reads.Step(now, m))
+	case m.Kind.IsForSnapshotTransfer():
+		n.receiveTransferMessage(m)
 	default:
 		n.check(n.executor.Step(now, m))
 		n.check(n.executor.Run(now))
@@ -170,16 +178,23 @@ func (n *node) driveLogs(now txn.Time) {
 func (n *node) tickExecutor(now txn.Time) {
 	n.check(n.executor.Tick(now))
 	n.reads.Tick(now)
+	n.transfers.endpoint.Tick(now, n.executor.GetSnapshotRole())
 	n.schedule(executor.TickInterval, n.tickExecutor)
 }
 
 func (n *node) startCheckpoint(txn.Time) {
 	s := n.simulation
-	checkpoint := n.executor.TakeCheckpoint()
+	if n.executor.GetSnapshotRole() == snapshot.Receiver {
+		n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
+		return
+	}
+	checkpoint, isCaughtUp := n.executor.TakeCheckpoint(), n.executor.IsCaughtUp()
+	n.transfers.isCheckpointing = true
 	n.schedule(s.drawDuration(300*time.Millisecond), func(txn.Time) {
-		n.storage.WriteCheckpoint(checkpoint.Build())
+		n.check(n.transfers.endpoint.WriteCheckpoint(checkpoint.Build()))
 		n.schedule(s.drawDelay(), func(txn.Time) {
 			n.executor.FinishCheckpoint(checkpoint)
+			n.transfers.isCheckpointing, n.hasLostCheckpoint = false, n.hasLostCheckpoint && !isCaughtUp
 			n.schedule(s.drawDuration(2*time.Second), n.startCheckpoint)
 		})
 	})

@@ -40,6 +40,8 @@ const (
 	LeakPersonalSection
 	// VoteWithEmptyDisk lets a replica whose logs were wiped vote at once.
 	VoteWithEmptyDisk
+	// DropSnapshotRows makes the receiver of a snapshot store only the rows of its last chunk.
+	DropSnapshotRows
 )
 
 // Options determines a run.
@@ -49,6 +51,9 @@ type Options struct {
 	// LoadDuration is how long clients and faults run.
 	LoadDuration time.Duration
 	Defect       Defect
+	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
+	// node fails.
+	OutageNode txn.NodeID
 }
 
 // DeriveOptions returns the cluster shape and duration that a seed is run on.
@@ -75,6 +80,10 @@ type Summary struct {
 	ReadCount, CrashCount, AmbiguousAddCount int
 	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
 	WipedLogCount, RestoredLogCount int
+	// SnapshotCount is the number of snapshots that nodes installed.
+	SnapshotCount int
+	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
+	MaxHomedLatency time.Duration
 }
 
 type event struct {
@@ -138,7 +147,7 @@ func Run(options Options) (Summary, error) {
 	}
 	s.startAllNodes()
 	s.schedule(time.Second, s.runClient)
-	s.schedule(2*time.Second, s.injectFault)
+	s.schedule(2*time.Second, s.injectFaults)
 	s.runFor(options.LoadDuration)
 
 	s.isDraining = true
@@ -220,7 +229,7 @@ func (s *simulation) awaitQuiescence() {
 
 func (s *simulation) isQuiescent() bool {
 	for _, n := range s.nodes {
-		if n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era {
+		if !n.executor.IsCaughtUp() || n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era {
 			return false
 		}
 		for home := range s.topology.Regions().All() {

@@ -26,6 +26,9 @@ const (
 	// numberRecord counts the committed checkpoints, and stateRecord is the newest one's State.
 	numberRecord = "number"
 	stateRecord  = "state"
+
+	rowsDirectory     = "rows"
+	personalDirectory = "personal"
 )
 
 // Options holds the parameters of a Store.
@@ -41,6 +44,13 @@ type Options struct {
 	CacheBytes int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
+}
+
+func (o *Options) validate() error {
+	if o.Directory == "" || o.CacheBytes < 0 {
+		return fmt.Errorf("storage: invalid Directory %q or CacheBytes %d", o.Directory, o.CacheBytes)
+	}
+	return nil
 }
 
 // Store is a node's durable checkpoint. Its methods are goroutine-safe.
@@ -59,8 +69,8 @@ var _ Reader = (*Store)(nil)
 
 // Open opens or creates the store in options.Directory, at its newest complete checkpoint.
 func Open(options Options) (*Store, error) {
-	if options.Directory == "" || options.CacheBytes < 0 {
-		return nil, fmt.Errorf("storage: invalid Directory %q or CacheBytes %d", options.Directory, options.CacheBytes)
+	if err := options.validate(); err != nil {
+		return nil, err
 	}
 	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
 	blockCache := pebble.NewCache(cacheBytes * 3 / 8)
@@ -75,10 +85,10 @@ func Open(options Options) (*Store, error) {
 	// The remaining eighth of the budget is for the row cache's index.
 	s := &Store{cache: newRowCache(cacheBytes / 2)}
 	var err error
-	if s.rows, err = lsm.Open(getOptions("rows"), rowsFormatVersion); err != nil {
+	if s.rows, err = lsm.Open(getOptions(rowsDirectory), rowsFormatVersion); err != nil {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
-	if s.personal, err = personal.OpenStore(getOptions("personal")); err != nil {
+	if s.personal, err = personal.OpenStore(getOptions(personalDirectory)); err != nil {
 		return nil, fmt.Errorf("storage: %w", errors.Join(err, s.rows.Close()))
 	}
 	if err = s.recoverCheckpoint(); err != nil {

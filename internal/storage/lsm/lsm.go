@@ -22,6 +22,9 @@ import (
 // ErrClosed is returned by operations that start after Close.
 var ErrClosed = errors.New("store is closed")
 
+// ErrFormatVersion is returned by Open for a store that another release has written.
+var ErrFormatVersion = errors.New("unsupported format version")
+
 const (
 	recordPrefix = "\xff"
 	formatRecord = "format"
@@ -108,8 +111,11 @@ func (s *Store) checkFormatVersion(expected string) error {
 	if err != nil || string(actual) == expected {
 		return err
 	}
-	if actual != nil || s.database.Metrics().Total().TablesCount > 0 {
-		return fmt.Errorf("format version is %q, expected %q", actual, expected)
+	if actual != nil {
+		return fmt.Errorf("%w: format version is %q, expected %q", ErrFormatVersion, actual, expected)
+	}
+	if s.database.Metrics().Total().TablesCount > 0 {
+		return fmt.Errorf("the store has data but no format version, expected %q", expected)
 	}
 	var batch Batch
 	batch.SetRecord(formatRecord, []byte(expected))

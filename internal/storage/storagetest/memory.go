@@ -27,6 +27,11 @@ func (m *Memory) WriteCheckpoint(checkpoint storage.Checkpoint) {
 	m.State, m.PersonalState = checkpoint.State, checkpoint.PersonalState
 }
 
+// Clone returns an independent copy.
+func (m *Memory) Clone() Memory {
+	return Memory{rows: *m.rows.Copy(), State: m.State, PersonalState: m.PersonalState}
+}
+
 // Get implements storage.Reader.
 func (m *Memory) Get(key txn.Key) (storage.Version, error) {
 	version, _ := m.rows.Get(string(key))

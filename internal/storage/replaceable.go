@@ -1,0 +1,177 @@
+package storage
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"sync/atomic"
+	"syscall"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/storage/lsm"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// ErrCorrupt marks the errors of a ReplaceableStore whose files are corrupt or missing.
+var ErrCorrupt = errors.New("the stored checkpoint is corrupt")
+
+// IncompleteState is the State of a store whose rows do not form a checkpoint, because they are corrupt
+// or are part of a snapshot. No executor writes it.
+const IncompleteState = "\x00"
+
+// resetMarkerName is the file that exists while Reset removes the subdirectories.
+const resetMarkerName = "resetting"
+
+// ReplaceableStore is a Store that can be emptied to take a replica's snapshot, even if it is corrupt.
+// Get and Scan may run concurrently with any method; the others need one goroutine.
+type ReplaceableStore struct {
+	options Options
+	// store is nil if it could not be opened, and then corruption is set.
+	store atomic.Pointer[Store]
+	// corruption is the first such error. It fails every checkpoint until Reset, so corruption that
+	// only a client's read has met is repaired too.
+	corruption atomic.Pointer[error]
+}
+
+// OpenReplaceable opens or creates the store in options.Directory. Corrupt files are not an error, and
+// are left as they are until Reset: LoadState then returns IncompleteState.
+func OpenReplaceable(options Options) (*ReplaceableStore, error) {
+	options.FS, options.Logger = cmp.Or(options.FS, vfs.Default), cmp.Or(options.Logger, slog.New(slog.DiscardHandler))
+	s := &ReplaceableStore{options: options}
+	if err := options.validate(); err != nil {
+		return nil, err
+	}
+	if _, err := options.FS.Stat(s.getPath(resetMarkerName)); err == nil {
+		if err := s.removeSubdirectories(); err != nil {
+			return nil, fmt.Errorf("storage: finish an interrupted reset: %w", err)
+		}
+	}
+	store, err := Open(options)
+	if err == nil {
+		s.store.Store(store)
+		return s, nil
+	}
+	// Pebble does not mark every parse error as corruption, so the other causes are excluded instead.
+	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !isCorruption(err) || errors.Is(err, lsm.ErrFormatVersion) {
+		return nil, err
+	}
+	_ = s.recordCorruption(err)
+	return s, nil
+}
+
+func (s *ReplaceableStore) getPath(name string) string {
+	return s.options.FS.PathJoin(s.options.Directory, name)
+}
+
+func isCorruption(err error) bool {
+	return pebble.IsCorruptionError(err) || errors.Is(err, codec.ErrCorrupt) || errors.Is(err, fs.ErrNotExist)
+}
+
+func (s *ReplaceableStore) recordCorruption(cause error) error {
+	err := fmt.Errorf("%w: %w", ErrCorrupt, cause)
+	if s.corruption.CompareAndSwap(nil, &err) {
+		s.options.Logger.Error("the stored checkpoint is corrupt", "directory", s.options.Directory, "error", cause)
+	}
+	return err
+}
+
+// classifyError returns err, marked with ErrCorrupt if it reports corruption.
+func (s *ReplaceableStore) classifyError(err error) error {
+	if err != nil && isCorruption(err) {
+		return s.recordCorruption(err)
+	}
+	return err
+}
+
+// Get implements Reader.
+func (s *ReplaceableStore) Get(key txn.Key) (Version, error) {
+	store := s.store.Load()
+	if store == nil {
+		return Version{}, ErrCorrupt
+	}
+	version, err := store.Get(key)
+	return version, s.classifyError(err)
+}
+
+// Scan implements Reader.
+func (s *ReplaceableStore) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error {
+	store := s.store.Load()
+	if store == nil {
+		return ErrCorrupt
+	}
+	return s.classifyError(store.Scan(span, reverse, withPersonal, visit))
+}
+
+// WriteCheckpoint is Store.WriteCheckpoint.
+func (s *ReplaceableStore) WriteCheckpoint(checkpoint Checkpoint) error {
+	if err := s.corruption.Load(); err != nil {
+		return *err
+	}
+	return s.classifyError(s.store.Load().WriteCheckpoint(checkpoint))
+}
+
+// LoadState is Store.LoadState, except that it returns IncompleteState if the store is corrupt.
+func (s *ReplaceableStore) LoadState() (state, personalState []byte, err error) {
+	if s.corruption.Load() == nil {
+		state, personalState, err = s.store.Load().LoadState()
+		if err = s.classifyError(err); !errors.Is(err, ErrCorrupt) {
+			return state, personalState, err
+		}
+	}
+	return []byte(IncompleteState), nil, nil
+}
+
+// Reset deletes all files and leaves an empty store. After a crash the store is unchanged or empty.
+// After an error only Close may be called.
+func (s *ReplaceableStore) Reset() error {
+	if err := s.Close(); err != nil {
+		s.options.Logger.Warn("failed to close the store that is being deleted", "error", err)
+	}
+	marker, err := s.options.FS.Create(s.getPath(resetMarkerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(marker.Sync(), marker.Close(), s.syncDirectory())
+	}
+	if err == nil {
+		err = s.removeSubdirectories()
+	}
+	if err != nil {
+		return fmt.Errorf("storage: reset: %w", err)
+	}
+	store, err := Open(s.options)
+	if err == nil {
+		s.store.Store(store)
+		s.corruption.Store(nil)
+	}
+	return err
+}
+
+// removeSubdirectories removes the store's files, and then the reset marker.
+func (s *ReplaceableStore) removeSubdirectories() error {
+	for _, name := range [...]string{rowsDirectory, personalDirectory, resetMarkerName} {
+		if err := errors.Join(s.options.FS.RemoveAll(s.getPath(name)), s.syncDirectory()); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (s *ReplaceableStore) syncDirectory() error {
+	directory, err := s.options.FS.OpenDir(s.options.Directory)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// Close is Store.Close.
+func (s *ReplaceableStore) Close() error {
+	if store := s.store.Load(); store != nil {
+		return store.Close()
+	}
+	return nil
+}
