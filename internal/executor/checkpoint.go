@@ -35,10 +35,11 @@ type checkpointState struct {
 
 // Checkpoint is the state of an Executor on its way to storage.
 type Checkpoint struct {
-	header        codec.Writer
-	sequences     []logserver.StreamSequence
-	encodeHistory func(*codec.Writer)
-	snapshot      *shard.Snapshot
+	header         codec.Writer
+	sequences      []logserver.StreamSequence
+	encodeHistory  func(*codec.Writer)
+	encodeOutcomes func(*codec.Writer)
+	snapshot       *shard.Snapshot
 }
 
 // IsCheckpointUrgent reports whether so many rows have changed that a checkpoint should start now.
@@ -63,6 +64,7 @@ func (x *Executor) describeLayout() string {
 // Build and then calls FinishCheckpoint, before it takes another.
 func (x *Executor) TakeCheckpoint() *Checkpoint {
 	c := &Checkpoint{sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: x.shards.TakeSnapshot()}
+	c.encodeOutcomes = x.captureOutcomes()
 	c.header.PutByte(stateVersion)
 	c.header.PutString(x.describeLayout())
 	for _, f := range x.followers.all {
@@ -84,6 +86,7 @@ func (x *Executor) listSequences() []logserver.StreamSequence {
 // Build encodes the checkpoint. It does not touch the Executor, so it may run on another goroutine.
 func (c *Checkpoint) Build() storage.Checkpoint {
 	state := slices.Clone(c.header)
+	c.encodeOutcomes(&state)
 	c.encodeHistory(&state)
 	personalState := c.snapshot.Encode(&state)
 	return storage.Checkpoint{Rows: c.snapshot.Rows, State: state, PersonalState: personalState}
@@ -109,6 +112,7 @@ func (x *Executor) restore(now txn.Time) error {
 		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(&r), txn.NodeID(r.GetUint())
 	}
 	x.checkpoints.durable = x.listSequences()
+	x.restoreOutcomes(&r)
 	x.history = globallog.DecodeHistory(&r)
 	if err := x.shards.Restore(now, &r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
 		return x.RequireSnapshot(err)

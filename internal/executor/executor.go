@@ -57,6 +57,7 @@ type Executor struct {
 	followers   followerSet
 	delays      delayEstimator
 	submissions submitter
+	outcomes    outcomeState
 	status      statusExchange
 	checkpoints checkpointState
 	recovery    recoveryState
@@ -75,7 +76,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), history: globallog.NewHistory()}
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
-		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes,
+		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes, OnExecuted: x.recordOutcome,
 		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
 		},
@@ -83,6 +84,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.followers = newFollowerSet(now, config.Topology)
 	x.delays = newDelayEstimator(config.Topology)
 	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
+	x.outcomes = newOutcomeState(x.submissions.nextSerial + 1)
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
 	x.checkpoints.durable = x.listSequences()
 	x.shards.SetReadable(false)
@@ -119,6 +121,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		return x.receiveBatches(now, m)
 	case message.ReadRequest:
 		err = x.shards.ServeRead(now, m)
+	case message.TransactionStatusRequest:
+		err = x.serveStatusRequest(m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
 	case message.ShardStatus:
@@ -159,6 +163,7 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.tickFollowers(now)
 	x.probeClocks(now)
 	x.tickSubmissions(now)
+	x.forgetOldOutcomes()
 	x.reportProgress(now)
 	if err := x.exchangeStatus(now); err != nil {
 		return err

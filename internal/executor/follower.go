@@ -96,7 +96,10 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 	results, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
 	for _, result := range results {
-		outcome := shard.Outcome{ID: result.ID, Position: result.Position, Status: shard.StatusFailed, Results: result.Results}
+		if x.recordOutcome(result.Record, result.Position, result.IsCommitted); result.Record.ID.Origin != x.config.Self {
+			continue
+		}
+		outcome := shard.Outcome{ID: result.Record.ID, Position: result.Position, Status: shard.StatusFailed, Results: result.Results}
 		if result.IsStale {
 			outcome.Status = shard.StatusStaleGuess
 		} else if result.IsCommitted {

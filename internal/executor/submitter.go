@@ -74,6 +74,7 @@ func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 	x.submissions.nextSerial++
 	record.ID = txn.ID{Origin: x.config.Self, Serial: x.submissions.nextSerial}
 	record.Position, record.PersonalHome = request.Token, x.location.Region
+	record.Reported = x.advanceReportedRange(record.ID.Serial)
 	if record.Homes.Contains(txn.Global) {
 		record.Expiry = now.Add(globalLifetime)
 	} else {
@@ -173,7 +174,9 @@ func (x *Executor) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Batc
 
 func (x *Executor) completeSubmission(outcome shard.Outcome) {
 	if s := x.submissions.byID[outcome.ID]; s != nil {
-		delete(x.submissions.byID, outcome.ID)
+		if delete(x.submissions.byID, outcome.ID); outcome.Status == StatusUnknown {
+			x.outcomes.unknownSerials[outcome.ID.Serial] = struct{}{}
+		}
 		s.done(outcome)
 		s.done = nil
 	}

@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -34,7 +35,10 @@ func (s *session) buildIndexes(results []*sql.Result) error {
 func (s *session) backfillIndex(index txn.RelationID, home string) error {
 	for cursor := value.Null; ; {
 		result, err := s.runInternal("SELECT domicile.backfill_index($1, $2, $3)", value.NewInt(int64(index)), value.NewText(home), cursor)
-		if err != nil {
+		if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
+			// The index is dropped whatever the outcome of this step, whose ID would mislead the client.
+			return sqlerr.New(sqlerr.HomeUnavailable, "home %q did not confirm a step of the index build", home)
+		} else if err != nil {
 			return err
 		}
 		if cursor = result.Rows[0][0]; cursor.IsNull() {

@@ -39,6 +39,9 @@ type session struct {
 	readResults    chan shard.ReadResult
 	onReadResult   func(shard.ReadResult)
 	checkInterrupt func() error
+
+	// onTransactionStatus is fetchTransactionStatus, bound once.
+	onTransactionStatus func(id string) (string, error)
 }
 
 func newSession(g *Gateway, settings *Settings) *session {
@@ -48,7 +51,7 @@ func newSession(g *Gateway, settings *Settings) *session {
 	}
 	s.onReadIndex = func(index readclient.ReadIndex) { s.readIndexes <- index }
 	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
-	s.checkInterrupt = s.checkDeadline
+	s.checkInterrupt, s.onTransactionStatus = s.checkDeadline, s.fetchTransactionStatus
 	return s
 }
 
@@ -110,6 +113,10 @@ func (s *session) observe(position txn.Position) { s.token = txn.MaxPosition(s.t
 // AdvanceToken implements Session.
 func (s *session) AdvanceToken(token txn.Position) error {
 	s.startCall()
+	return s.raiseToken(token)
+}
+
+func (s *session) raiseToken(token txn.Position) error {
 	if lead := token.Time.Sub(executor.ReadClock()); token.Time > executor.ReadClock().Add(maxTokenLead) {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "session token is %v ahead of this node's clock; the limit is %v",
 			lead.Round(time.Millisecond), maxTokenLead)
@@ -199,6 +206,6 @@ func (s *session) newTransaction() transaction {
 	owner := txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
 	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
 		Now: executor.ReadClock(), Seed: rand.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
-		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt,
+		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
 	})}
 }

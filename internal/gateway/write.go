@@ -98,8 +98,8 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	}
 	outcomes := make(chan shard.Outcome, 1)
 	request.Done = func(outcome shard.Outcome) { outcomes <- outcome }
-	outcome := shard.Outcome{Status: executor.StatusUnknown}
-	g.Runner.Update(func(x *executor.Executor, now txn.Time) { outcome.ID = x.Submit(now, request) })
+	var outcome shard.Outcome
+	g.Runner.Update(func(x *executor.Executor, now txn.Time) { x.Submit(now, request) })
 
 	var timeout <-chan time.Time
 	if !s.deadline.IsZero() {
@@ -107,19 +107,27 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 		defer timer.Stop()
 		timeout = timer.C
 	}
+	isWaiting := true
 	select {
 	case outcome = <-outcomes:
+		isWaiting = false
 	case <-timeout:
 	case <-g.Stopped:
 	case <-s.canceled:
 		select {
 		case outcome = <-outcomes:
+			isWaiting = false
 		case <-time.After(cancelGrace):
 		}
 	}
+	if isWaiting {
+		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
+		g.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.AbandonSubmission(request.Record.ID) })
+		outcome = <-outcomes
+	}
 	g.Attempts.WithLabelValues(g.getPathName(homes), statusNames[outcome.Status]).Inc()
 	if outcome.Status == executor.StatusUnknown {
-		return outcome, newUnknownOutcomeError(outcome.ID, "the outcome of the transaction is not known yet")
+		return outcome, newUnknownOutcomeError(executor.NewTicket(&request.Record), "the outcome of the transaction is not known yet")
 	}
 	return outcome, nil
 }
@@ -140,10 +148,6 @@ func (g *Gateway) getPathName(homes txn.HomeSet) string {
 	}
 }
 
-func newUnknownOutcomeError(id txn.ID, message string) error {
-	return sqlerr.New(sqlerr.StatementCompletionUnknown, "%s", message).WithDetail("%s", id)
-}
-
 // finishWrite returns the client's results for a final outcome.
 func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
 	if outcome.Status == shard.StatusTooLarge {
@@ -151,7 +155,7 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 	}
 	results, err := t.sql.DecodeResults(t.bound, outcome.Results)
 	if err != nil && outcome.Status == shard.StatusCommitted {
-		return nil, newUnknownOutcomeError(outcome.ID, "the transaction committed, but its results cannot be decoded")
+		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")
 	}
 	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsDuplicateTransaction(err) {
 		// The client saw the statement succeed.
@@ -168,7 +172,7 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 		if revealErr := t.sql.Reveal(results[i], resolve); revealErr != nil && err != nil {
 			return nil, err
 		} else if revealErr != nil {
-			return nil, newUnknownOutcomeError(outcome.ID, "the transaction committed, but a personal value in its results is unavailable here")
+			return nil, newLostResultsError(outcome, "the transaction committed, but a personal value in its results is unavailable here")
 		}
 	}
 	if err == nil {

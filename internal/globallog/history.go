@@ -68,15 +68,15 @@ func (h *History) ListStarts(time txn.Time) []txn.Seal {
 
 // Result is the outcome of a global transaction.
 type Result struct {
-	ID       txn.ID
+	Record   *txn.Record
 	Position txn.Position
 	// IsStale is set after kv.ErrStaleGuess. Otherwise Results holds the results or the SQL error.
 	IsCommitted, IsStale bool
 	Results              []byte
 }
 
-// Append executes the next batch of the global log, and returns the results of the records that
-// origin submitted. The records of an era precede everything else in it.
+// Append executes the next batch of the global log, and returns the result of each record. Only those
+// that origin submitted have Results. The records of an era precede everything else in it.
 func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) ([]Result, error) {
 	if expected := h.GetNewestEra() + 1; batch.Seal.Era != expected {
 		return nil, fmt.Errorf("global batch %d opens era %d, expected %d", batch.Sequence, batch.Seal.Era, expected)
@@ -88,7 +88,7 @@ func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID
 		if err != nil {
 			return nil, fmt.Errorf("record %d of global batch %d: %w", entry.Index, batch.Sequence, err)
 		}
-		result := Result{ID: record.ID, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
+		result := Result{Record: &record, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
 		store := workspace.NewBuffer(opened.snapshot)
 		result.Results, result.IsCommitted, err = evaluate(opened.snapshot, store, record.Program, record.ID.Origin == origin)
 		if result.IsStale = errors.Is(err, kv.ErrStaleGuess); err != nil && !result.IsStale {
@@ -101,9 +101,7 @@ func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID
 			})
 			opened.snapshot = h.builder.apply(opened.changes[first:])
 		}
-		if record.ID.Origin == origin {
-			results = append(results, result)
-		}
+		results = append(results, result)
 	}
 	h.eras = append(h.eras, opened)
 	return results, nil

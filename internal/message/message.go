@@ -48,6 +48,12 @@ const (
 	ReadIndexReply Kind = 129
 )
 
+// Kinds of domicile.transaction_status. The executor handles the request, and the read client the reply.
+const (
+	TransactionStatusRequest Kind = 100
+	TransactionStatusReply   Kind = 130
+)
+
 // IsForLogServer reports whether the log server handles k.
 func (k Kind) IsForLogServer() bool { return k < SliceBatches }
 

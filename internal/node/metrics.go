@@ -60,6 +60,10 @@ func newMetrics(n *node) *metrics {
 		func() float64 { return float64(getStatistics().PendingCount) })
 	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
 		func() float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) })
+	addGauge("domicile_kept_outcomes", "Outcomes that this node keeps for domicile.transaction_status.", nil, func() (count float64) {
+		n.executor.View(func(x *executor.Executor) { count = float64(x.GetOutcomeCount()) })
+		return count
+	})
 	addGauge("domicile_version_chains", "Keys with versions in memory.", nil, func() float64 { return float64(getStatistics().ChainCount) })
 	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
 		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })

@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/txnstatus"
 )
 
 // TickInterval is how often Tick must be called.
@@ -36,6 +37,10 @@ type Client struct {
 	readsSentAt []txn.Time
 	lastReadID  uint64
 	failures    failureDetector
+
+	// statusRequests holds the receivers of RequestStatus by request ID.
+	statusRequests map[uint64]func(txnstatus.Answer)
+	lastStatusID   uint64
 }
 
 type pendingRead struct {
@@ -50,6 +55,7 @@ func New(self txn.NodeID, topology *placement.Topology, send message.Sender, ran
 		topology: topology, location: topology.GetLocation(self), send: send,
 		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(),
 	}
+	c.statusRequests, c.lastStatusID = map[uint64]func(txnstatus.Answer){}, c.lastReadID
 	c.indexes = newIndexRounds(topology, c.location, random.Uint64())
 	return c
 }
@@ -83,6 +89,8 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 	switch m.Kind {
 	case message.ReadIndexReply:
 		return c.receiveIndexLocked(now, m)
+	case message.TransactionStatusReply:
+		return c.receiveStatusLocked(m)
 	case message.ReadReply:
 		id, result, err := shard.DecodeReadReply(m)
 		if err == nil {

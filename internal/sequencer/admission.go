@@ -8,9 +8,9 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// globalExpirySlack is how far the global log's expiry horizon trails its seals. It exceeds
+// GlobalExpirySlack is how far the global log's expiry horizon trails its seals. It exceeds
 // maxEraLead by the clock skew that is tolerated between successive leaders.
-const globalExpirySlack = time.Minute
+const GlobalExpirySlack = time.Minute
 
 // maxHeldCount bounds the records that wait for their token.
 const maxHeldCount = 1 << 14
@@ -19,7 +19,7 @@ const maxHeldCount = 1 << 14
 // depends on the log alone, so forgetting the IDs below it is safe whatever the clocks do.
 func (s *Sequencer) getExpiryHorizon(seal txn.Seal) txn.Time {
 	if s.isGlobal() {
-		return seal.Time.Add(-globalExpirySlack)
+		return seal.Time.Add(-GlobalExpirySlack)
 	}
 	return seal.Time
 }

@@ -54,6 +54,8 @@ type Config struct {
 	// OutboxBytes is the size above which inputs are no longer retained for a node that is down, which
 	// then needs a snapshot. 0 means DefaultOutboxBytes.
 	OutboxBytes int
+	// OnExecuted, if set, learns of every record that this node executes. It must not retain record.
+	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)
 }
 
 // maxHeldCount is the number of held records in a home above which its leading streams are paused.

@@ -41,6 +41,9 @@ func (e *Engine) execute(t *transaction, now txn.Time) error {
 			e.statistics.FailedCount++
 		}
 	}
+	if e.OnExecuted != nil {
+		e.OnExecuted(&t.record, t.position, outcome.Status == StatusCommitted)
+	}
 	if isResponder {
 		if t.record.ReturnsPersonal {
 			outcome.Values = t.collectValues()

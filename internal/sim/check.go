@@ -23,6 +23,9 @@ func (s *simulation) checkHistory() error {
 			return err
 		}
 	}
+	if err := s.checkTickets(serial); err != nil {
+		return err
+	}
 	for _, read := range s.reads {
 		if err := compareRows(serial, read); err != nil {
 			return fmt.Errorf("snapshot read: %w", err)

@@ -139,6 +139,8 @@ func (s *simulation) submit(t *clientTransaction) {
 		}
 		s.attempts = append(s.attempts, attempt{token: request.Token, outcome: outcome})
 		switch outcome.Status {
+		case executor.StatusUnknown:
+			s.followTicket(&request.Record)
 		case shard.StatusStaleGuess:
 			if t.staleCount++; t.staleCount < 5 && !s.isDraining {
 				s.schedule(0, func() { s.submit(t) })
@@ -151,7 +153,7 @@ func (s *simulation) submit(t *clientTransaction) {
 			}
 		}
 	}
-	n.executor.Submit(n.readClock(s.now), request)
+	s.scheduleTimeout(n, n.executor.Submit(n.readClock(s.now), request))
 }
 
 // startRead reads one account's items, or the account, through n as read mode fresh does.

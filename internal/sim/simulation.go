@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/txnstatus"
 )
 
 const (
@@ -54,6 +55,8 @@ type Options struct {
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
 	OutageNode txn.NodeID
+	// HasClientTimeouts makes clients abandon some records, and then ask for their status.
+	HasClientTimeouts bool
 }
 
 // DeriveOptions returns the cluster shape and duration that a seed is run on.
@@ -74,6 +77,8 @@ type Summary struct {
 	// Trace is a hash of every delivered message and its time.
 	Trace         uint64
 	OutcomeCounts map[shard.Status]int
+	// TicketCounts counts the records with an unknown outcome by their last status.
+	TicketCounts [txnstatus.Committed + 1]int
 	// CrossBorderCount is the number of cross-border records that every home accepted, and
 	// PartialCount the number that only some did.
 	CrossBorderCount, PartialCount           int
@@ -127,6 +132,7 @@ type simulation struct {
 	nextReferenceSerial uint64
 	attempts            []attempt
 	reads               []observedRead
+	tickets             []*ticketHistory
 	// acknowledged holds, by region and home, the highest position that the region has acknowledged.
 	acknowledged [][]txn.Position
 	isDraining   bool

@@ -21,7 +21,7 @@ import (
 // era, so a statement that calls one has no dependency on it. If a child table was added after the
 // reconnaissance, the replay leaves its footprint and the gateway retries.
 var systemRoutines = slices.Concat(idempotencyRoutines, []plpgsql.SystemRoutine{
-	deleteExpiredRoutine,
+	deleteExpiredRoutine, transactionStatusRoutine,
 	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject},
 	{
 		Definition: defineSystemRoutine("backfill_index", value.Bytea,

@@ -28,6 +28,8 @@ type Environment struct {
 	// Interrupt, if set, is polled during Run, which its error ends. Once it has returned an error it
 	// must keep doing so.
 	Interrupt func() error
+	// FetchTransactionStatus implements domicile.transaction_status.
+	FetchTransactionStatus func(id string) (string, error)
 }
 
 // RunMode says why a gateway runs a call.
@@ -110,6 +112,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	x, environment := t.engine.acquireExecution(c, store, mode), &t.environment
 	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, environment.TimeZone, environment.Role, environment.Home
 	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
+	x.FetchTransactionStatus = environment.FetchTransactionStatus
 	x.Random, x.Budget, x.resultBytes = t.attempt.random, t.attempt.budget, t.attempt.resultBytes
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)

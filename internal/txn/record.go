@@ -52,6 +52,9 @@ type Header struct {
 // IsCrossBorder reports whether the record has a reserved position and follows the commit rule.
 func (h *Header) IsCrossBorder() bool { return h.View != 0 }
 
+// SerialRange is the serials of one origin from Start up to but excluding End.
+type SerialRange struct{ Start, End uint64 }
+
 // Record is the public section of one transaction attempt.
 type Record struct {
 	Header
@@ -65,6 +68,8 @@ type Record struct {
 	PersonalHome Home
 	// ReturnsPersonal asks that the result carry the personal values that the transaction read.
 	ReturnsPersonal bool
+	// Reported is earlier records of ID.Origin whose outcomes it has learned, so no client will ask for them.
+	Reported SerialRange
 	// Program is the statements and their arguments, in the SQL engine's encoding.
 	Program []byte
 }
@@ -84,6 +89,8 @@ func (record *Record) Encode() []byte {
 	record.ReferenceOwner.Encode(&w)
 	w.PutBool(record.ReturnsPersonal)
 	w.PutBytes(record.Program)
+	w.PutUint(record.ID.Serial - record.Reported.End)
+	w.PutUint(record.Reported.End - record.Reported.Start)
 	return w
 }
 
@@ -110,5 +117,7 @@ func DecodeRecord(data []byte) (Record, error) {
 		PersonalSlots: codec.GetList(&r, func(r *codec.Reader) uint32 { return uint32(r.GetUint()) }),
 		PersonalHome:  Home(r.GetByte()), ReferenceOwner: DecodeID(&r), ReturnsPersonal: r.GetBool(), Program: r.GetBytes(),
 	}
+	record.Reported.End = record.ID.Serial - r.GetUint()
+	record.Reported.Start = record.Reported.End - r.GetUint()
 	return record, r.Finish()
 }

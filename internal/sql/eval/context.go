@@ -62,6 +62,8 @@ type Context struct {
 	// Interrupt, if set, is polled during long executions, and its error ends them. A replay has none.
 	Interrupt func() error
 	Notices   []*sqlerr.Error
+	// FetchTransactionStatus implements domicile.transaction_status. A replay has none.
+	FetchTransactionStatus func(id string) (string, error)
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 

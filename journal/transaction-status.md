@@ -1,0 +1,51 @@
+# Evidence for `domicile.transaction_status`
+
+## Problem
+
+A client that got 40003 must later learn the outcome, after any restart, and never a wrong one. Logs
+are truncated within seconds, and a logged record may still have failed, so the log is no evidence.
+When the gateway gives up, the home may have no quorum, so nothing can be logged at that moment.
+
+## Options
+
+Only the last was built. The sizes of the others are arithmetic, not measurements.
+
+| Option | Why not |
+|---|---|
+| A row for each transaction | 18 more row writes for every transaction, and as many deletions |
+| A row for each session, overwritten with its last serial | Still a write and often one more shard in every transaction |
+| A bitmap of serials for each origin | One bit a transaction, but every node needs the whole bitmap of its region: 30 MB an hour at 67,000 transactions a second, in every checkpoint |
+| A journal that the origin trims with messages | Replay after a restart adds entries again that the lost messages had removed |
+| **A journal that later records trim** | Chosen |
+
+Each record carries the newest run of its origin's serials whose outcomes are all known
+(`txn.Record.Reported`, two varints). A node of the origin's region records each record that it executes
+and deletes the run. A serial that ended with 40003 is never inside a run, so its entry stays. The journal
+is a function of the logs and is part of the checkpoint, so restarts need nothing more.
+
+Absence means `aborted` only once a seal proves that the record cannot arrive, it is not pending, and its
+expiry lies above everything that the journal has dropped. No clock is involved.
+
+## Cost
+
+`BenchmarkRecord` (16 origins, 64 records in flight each): 710 to 807 ns a record, on a shared and noisy
+machine. Only the 3 copies in the origin's region pay that; the other 15 pay one comparison. Sorted slices
+for each origin would be faster, but a boot whose random serials sort before retained entries would
+move those on every record.
+
+Entries next to an unknown one can stay too, if no record that names their run reaches the node. They
+expire with the rest.
+
+## Wrong guesses
+
+- The home's frontier looked like the proof of absence. It is a minimum by era first, so its time can lie
+  above that of a partition in a later era. The proof uses the seal of the record's own partition.
+- The timeout looked like the gateway's own business. But an outcome that arrives just after it would count
+  as reported and be deleted, so the executor decides between the two (`AbandonSubmission`).
+- A step of an index build returned its own 40003, whose status could be `committed` although the index
+  was then dropped. It is now 55R01.
+- An idle global log never proves that a record is absent. The status call sequences an empty global
+  transaction once that would settle it.
+
+The simulation compares every answer with serial execution. It caught each of three planted bugs: a run
+that includes unknown serials, ignoring pending records, and a restore that drops the entries.
