@@ -20,17 +20,18 @@ type guess struct {
 // computations. A first local attempt declares only the branches that it took, which keeps the cost
 // of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
 func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
+	rows := &guessedRows{mayAssumeAbsence: !isRetry}
 	if !isRetry {
-		first, err := s.dryRun(t, sql.Reconnaissance)
+		first, err := s.dryRun(t, sql.Reconnaissance, rows)
 		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
 			return first, err
 		}
 	}
-	return s.dryRun(t, sql.ReconnaissanceAllBranches)
+	return s.dryRun(t, sql.ReconnaissanceAllBranches, rows)
 }
 
 // dryRun returns errRestart if it should be repeated.
-func (s *session) dryRun(t *transaction, mode sql.RunMode) (guess, error) {
+func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
 	g := s.gateway
 	number := max(g.getFrontier(g.region).Era, s.token.Era)
 	if t.isGlobal {
@@ -41,7 +42,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode) (guess, error) {
 	if err != nil {
 		return guess{}, err
 	}
-	src := &source{session: s, era: era}
+	src := &source{session: s, era: era, guesses: rows}
 	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner)}
 	t.sql.Restart()
 	var failure error

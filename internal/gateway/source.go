@@ -28,6 +28,8 @@ type source struct {
 	era     *eraState
 	// snapshot is nil in reconnaissance, which guesses from the newest executed versions.
 	snapshot *snapshot
+	// guesses is nil unless snapshot is.
+	guesses *guessedRows
 	// newest is the newest version examined.
 	newest txn.Position
 	// values holds the personal values of the rows read by the current statement.
@@ -82,13 +84,22 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	g := src.session.gateway
-	page, err := src.readPage(g.Topology.GetBucketOwner(g.Self, key.Bucket()), &request)
-	if err != nil || len(page.Rows) == 0 {
-		return nil, err
+	found, isKnown := src.guesses.find(&request, flags)
+	if !isKnown {
+		g := src.session.gateway
+		page, err := src.readPage(g.Topology.GetBucketOwner(g.Self, key.Bucket()), &request)
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Rows) > 0 {
+			found = page.Rows[0]
+		}
+		src.guesses.add(&request, found)
 	}
-	src.retainValues(&page.Rows[0], flags)
-	return page.Rows[0].Row, nil
+	if found.Row != nil {
+		src.retainValues(&found, flags)
+	}
+	return found.Row, nil
 }
 
 // scanCursor is one node's part of a scan.

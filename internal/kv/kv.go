@@ -28,6 +28,9 @@ const (
 	// Untracked leaves the read out of the footprint. It is for reads that only a gateway makes,
 	// inside a personal computation.
 	Untracked
+	// ExpectAbsent says that the transaction fails if the row exists. Reconnaissance may then guess that
+	// it does not, without reading it. It applies to Get only.
+	ExpectAbsent
 )
 
 // Store is one transaction's view of the data, its own writes included. Keys and rows are immutable

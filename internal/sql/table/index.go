@@ -88,7 +88,7 @@ func (x *index) addEntry(ctx *eval.Context, e entry, values []value.Value) error
 		return err
 	}
 	if e.isExclusive {
-		existing, err := ctx.Store.Get(e.key, kv.ForWrite)
+		existing, err := ctx.Store.Get(e.key, kv.ForWrite|kv.ExpectAbsent)
 		if err != nil || bytes.Equal(existing, e.row) {
 			return err
 		}

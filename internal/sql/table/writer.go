@@ -166,7 +166,7 @@ func (w *Writer) checkUnmodified(old Stored, verb string) error {
 
 // claimKey fails if a row exists at key.
 func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) error {
-	existing, err := ctx.Store.Get(key, kv.ForWrite)
+	existing, err := ctx.Store.Get(key, kv.ForWrite|kv.ExpectAbsent)
 	if existing != nil && err == nil {
 		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
 	}
