@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/sql"
@@ -11,8 +12,8 @@ import (
 
 // buildIndexes completes the indexes that committed DDL left building. Writers maintain such an index
 // from its era on, so indexing the existing rows in later transactions makes it whole. An index that
-// cannot be completed is dropped.
-func (s *session) buildIndexes(results []*sql.Result) error {
+// cannot be completed is dropped. id is that of the DDL.
+func (s *session) buildIndexes(id txn.ID, results []*sql.Result) error {
 	var failure error
 	for _, result := range results {
 		for i, index := range result.PendingIndexes {
@@ -21,16 +22,36 @@ func (s *session) buildIndexes(results []*sql.Result) error {
 					failure = s.backfillIndex(index, home)
 				}
 			}
-			// The index must be dropped after a cancel too.
-			s.startCall()
-			_, err := s.runInternal("CALL domicile.finish_index($1, $2)", value.NewInt(int64(index)), value.NewBool(failure == nil))
-			if failure == nil {
+			if err := s.finishIndex(index, failure == nil); sqlerr.HasCode(err, sqlerr.QueryCanceled) || sqlerr.HasCode(err, sqlerr.AdminShutdown) {
+				return newUnknownOutcomeError(id, "the index is defined but incomplete: resume it with CREATE INDEX IF NOT EXISTS, or drop it")
+			} else if failure == nil {
 				failure = err
 			}
 		}
 	}
 	return failure
 }
+
+// finishIndex publishes or drops a building index. It outlasts any outage of the global log, because
+// an error that means "not applied" would be false while the definition exists.
+func (s *session) finishIndex(index txn.RelationID, publishes bool) error {
+	// The index must be dropped after a cancel too. A second cancel ends the wait.
+	s.startCall()
+	for {
+		_, err := s.runInternal("CALL domicile.finish_index($1, $2)", value.NewInt(int64(index)), value.NewBool(publishes))
+		if !slices.ContainsFunc(transientCodes, func(code sqlerr.Code) bool { return sqlerr.HasCode(err, code) }) {
+			return err
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-s.gateway.Stopped:
+			return newShutdownError()
+		}
+	}
+}
+
+// transientCodes are the errors of a global write that a later attempt may not meet.
+var transientCodes = []sqlerr.Code{sqlerr.HomeUnavailable, sqlerr.StatementCompletionUnknown, sqlerr.InsufficientResources}
 
 func (s *session) backfillIndex(index txn.RelationID, home string) error {
 	for cursor := value.Null; ; {

@@ -57,7 +57,7 @@ func (s *session) Commit() error {
 // fresh it is at or above the read index of every home.
 func (s *session) openSnapshot(t *interactiveTransaction) error {
 	g := s.gateway
-	p := &snapshot{covered: g.Topology.Regions().With(txn.Global)}
+	p := &snapshot{covered: g.Topology.Regions().With(txn.Global), isFixed: true}
 	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
 	homes := txn.NewHomeSet(g.region)
 	if s.settings.ReadMode == ReadFresh {

@@ -16,10 +16,10 @@ import (
 func (s *session) read(calls []Call) ([]*sql.Result, error) {
 	defer s.snapshotTime.Store(0)
 	var p snapshot
+	if s.settings.ReadMode == ReadStale {
+		p.mode = shard.ReadWithoutWaiting
+	}
 	for {
-		if s.settings.ReadMode == ReadStale {
-			p.mode = shard.ReadWithoutWaiting
-		}
 		era, err := s.loadSnapshotEra(&p)
 		if err != nil {
 			return nil, err
@@ -46,7 +46,8 @@ func (s *session) read(calls []Call) ([]*sql.Result, error) {
 		switch {
 		case errors.Is(err, errRestart):
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
-			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there.
+			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there. In mode
+			// stale a lagging home could hold every snapshot below the erasure, so this one waits.
 			p = snapshot{}
 		default:
 			s.observe(src.newest)

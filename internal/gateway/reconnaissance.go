@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
@@ -37,6 +38,14 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	if t.isGlobal {
 		// A global record follows every era that has been opened, started or not.
 		number = max(number, g.getNewestEra())
+		if s.settings.ReadMode == ReadFresh {
+			// The error of this run is final, so it must see what other gateways have acknowledged.
+			index, err := s.fetchReadIndex(txn.NewHomeSet(g.region))
+			if err != nil {
+				return guess{}, err
+			}
+			number = max(number, index[g.region].Era)
+		}
 	}
 	era, err := s.loadEra(number)
 	if err != nil {

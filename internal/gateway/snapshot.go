@@ -18,7 +18,8 @@ var errRestart = errors.New("read needs another snapshot")
 // log. So the first home touched sets the position, and a later one may force a restart.
 type snapshot struct {
 	position txn.Position
-	mode     shard.ReadMode
+	// mode is shard.ReadWithoutWaiting while the position is chosen so that nothing waits.
+	mode shard.ReadMode
 	// covered is the homes for which position is valid. It is empty until position is chosen.
 	covered txn.HomeSet
 	// floor and ceiling are what earlier executions have learned. A zero ceiling is no bound.
@@ -29,12 +30,25 @@ type snapshot struct {
 	// barrier is the read index of this region's home, once the current statement has needed it.
 	barrier    txn.Seal
 	hasBarrier bool
+	// isFixed is set if a client has seen results, so that no restart is possible.
+	isFixed bool
 	// plans is the statements that are running.
 	plans []*sql.Prepared
 }
 
 func (p *snapshot) restartBelow(position txn.Position) error {
 	p.ceiling = position.Previous()
+	return errRestart
+}
+
+// replaceTooOld is for a snapshot whose versions are gone from a node that has reached frontier. That
+// need not mean that it is old: a node that restarts keeps only the newest versions. The next snapshot
+// then waits for every home to reach frontier, in mode stale too, since no lower one can be served.
+func (p *snapshot) replaceTooOld(frontier txn.Position) error {
+	if p.isFixed || p.mode == shard.ReadWithoutWaiting && frontier.Time.Sub(p.position.Time) > shard.MaxSnapshotAge {
+		return newSnapshotTooOldError()
+	}
+	p.mode, p.floor, p.ceiling = shard.ReadWaiting, txn.MaxPosition(p.floor, frontier), txn.Position{}
 	return errRestart
 }
 
@@ -103,7 +117,7 @@ func (src *source) coverHome(home txn.Home) error {
 		required = p.seals[region].LastPosition()
 	}
 	var err error
-	if s.settings.ReadMode == ReadStale {
+	if p.mode == shard.ReadWithoutWaiting {
 		err = src.lowerSnapshot(home, required)
 	} else {
 		err = src.raiseSnapshot(required)

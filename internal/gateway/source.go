@@ -189,7 +189,7 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 			src.newest = txn.MaxPosition(src.newest, page.Position)
 			return page, nil
 		case shard.ReadTooOld:
-			return page, newSnapshotTooOldError()
+			return page, src.snapshot.replaceTooOld(page.Position)
 		case shard.ReadBehind:
 			err = g.checkReachable(home)
 		case shard.ReadBlocked:

@@ -59,6 +59,18 @@ func (e *Engine) findPins() (pins map[*chain]int, order []*chain) {
 	return pins, order
 }
 
+// findStaleSnapshotTime returns the oldest time at which a read in mode stale may still need a home
+// that has reached frontier. It reads all its homes at the lowest of their frontiers.
+func (e *Engine) findStaleSnapshotTime(frontier txn.Time) txn.Time {
+	oldest := frontier
+	for home := range e.homes {
+		if other := e.homes[home].frontier.Time; frontier.Sub(other) <= MaxSnapshotAge {
+			oldest = min(oldest, other)
+		}
+	}
+	return oldest
+}
+
 // collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and
 // evicts the chains whose one remaining version is in a durable checkpoint.
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
@@ -76,7 +88,7 @@ func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 		rows.collectionQueue[0], rows.collectionQueue = queuedChain{}, rows.collectionQueue[1:]
 
 		frontier := e.homes[c.key.Home()].frontier.Time
-		horizon := frontier.Add(-minVersionRetention)
+		horizon := e.findStaleSnapshotTime(frontier).Add(-minVersionRetention)
 		if oldestSnapshot != 0 {
 			horizon = min(horizon, max(oldestSnapshot-1, frontier.Add(-MaxSnapshotAge)))
 		}

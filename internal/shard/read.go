@@ -51,6 +51,7 @@ const (
 	// ReadBlocked means that the transaction at ReadResult.Position is pending on the next row.
 	ReadBlocked
 	// ReadTooOld means that a version that the position needs has been collected.
+	// ReadResult.Position is then the home's frontier on this node.
 	ReadTooOld
 	// ReadFailed means that this node could not read its storage, or has not caught up.
 	ReadFailed
@@ -165,6 +166,9 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	}
 	if err != nil {
 		return ReadResult{Status: ReadFailed}, true
+	}
+	if page.result.Status == ReadTooOld {
+		page.result.Position = e.homes[request.Span.Start.Home()].frontier.LastPosition()
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting
 }
