@@ -44,6 +44,7 @@ func newCheckCommand() *cobra.Command {
 	flags := command.Flags()
 	flags.Uint64Var(&f.options.Seed, "seed", 1, "seed of the fault schedule and of the clients' choices")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "planned length of the fault schedule")
+	flags.DurationVar(&f.options.MaxFaultDuration, "max-fault-duration", fault.DefaultMaxDuration, "upper bound on the planned length of one fault")
 	flags.StringSliceVar(&f.options.Faults, "faults", fault.ListKinds(true), "kinds of fault, or none")
 	flags.StringSliceVar(&f.settings.Regions, "regions", []string{"eu", "us", "br"}, "region names, at least two")
 	flags.IntVar(&f.settings.NodesPerZone, "nodes-per-zone", 1, "nodes in each zone")
@@ -61,6 +62,8 @@ func (f *checkFlags) resolveOptions() error {
 	switch {
 	case f.options.Duration <= 0:
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
+	case f.options.MaxFaultDuration <= fault.MinDuration:
+		return fmt.Errorf("--max-fault-duration is %v, expected more than %v", f.options.MaxFaultDuration, fault.MinDuration)
 	case len(f.settings.Regions) < 2:
 		return fmt.Errorf("--regions has %d regions, expected at least 2", len(f.settings.Regions))
 	}

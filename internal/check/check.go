@@ -3,6 +3,7 @@
 package check
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -34,6 +35,8 @@ type Options struct {
 	Seed uint64
 	// Duration is the planned length of the schedule. Waits for progress extend it.
 	Duration time.Duration
+	// MaxFaultDuration bounds the planned length of one fault. 0 means fault.DefaultMaxDuration.
+	MaxFaultDuration time.Duration
 	// Faults names the kinds of fault. If it is empty, the clients run for Duration without any.
 	Faults []string
 	// Log gets a line for each fault and phase, and the counts of outcomes.
@@ -43,10 +46,11 @@ type Options struct {
 // run is the state of one call of Run.
 type run struct {
 	Options
-	cluster  *devcluster.Cluster
-	manifest *devcluster.Manifest
-	workload *client.Workload
-	report   verify.Report
+	cluster      *devcluster.Cluster
+	manifest     *devcluster.Manifest
+	workload     *client.Workload
+	report       verify.Report
+	longestFault time.Duration
 }
 
 // Run tests cluster, which must be ready, empty, of two regions or more, and capture its links. It
@@ -56,7 +60,8 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	if err != nil {
 		return nil, err
 	}
-	config := client.Config{Seed: options.Seed}
+	options.MaxFaultDuration = cmp.Or(options.MaxFaultDuration, fault.DefaultMaxDuration)
+	config := client.Config{Seed: options.Seed, MaxFaultDuration: options.MaxFaultDuration}
 	for _, node := range manifest.Nodes {
 		config.Gateways = append(config.Gateways, newGateway(node))
 	}
@@ -76,6 +81,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 		cancelClients()
 	}
 	h := r.workload.Stop()
+	h.LongestFault = r.longestFault
 	if isRecovered {
 		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, manifest) }))
 		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
@@ -116,12 +122,13 @@ func (r *run) runSchedule(ctx context.Context) error {
 	if len(r.Faults) == 0 {
 		sleepUnlessDone(ctx, r.Duration)
 	}
-	for _, f := range fault.BuildSchedule(r.Seed, r.Faults, r.manifest.Nodes, r.Duration) {
+	for _, f := range fault.BuildSchedule(r.Seed, r.Faults, r.manifest.Nodes, r.Duration, r.MaxFaultDuration) {
 		sleepUnlessDone(ctx, f.Gap)
 		if err := errors.Join(ctx.Err(), r.restartCrashedNodes(ctx, nil)); err != nil {
 			return err
 		}
 		r.logEvent(f.Description)
+		startedAt := time.Now()
 		if err := f.Inject(ctx, r.cluster); err != nil {
 			return fmt.Errorf("%s: %w", f.Description, err)
 		}
@@ -131,6 +138,7 @@ func (r *run) runSchedule(ctx context.Context) error {
 			return fmt.Errorf("repair after %s: %w", f.Description, err)
 		}
 		r.logEvent("  repaired")
+		r.longestFault = max(r.longestFault, time.Since(startedAt))
 		if !isAvailable || f.DamagesDisk && !r.checkRecovery(ctx) {
 			break
 		}

@@ -57,7 +57,7 @@ func buildManifest(regions ...string) *devcluster.Manifest {
 
 func TestScheduleDependsOnlyOnItsSeed(t *testing.T) {
 	describeSchedule := func(seed uint64) (lines []string) {
-		for _, f := range fault.BuildSchedule(seed, fault.ListKinds(false), buildManifest("eu", "us").Nodes, 3*time.Minute) {
+		for _, f := range fault.BuildSchedule(seed, fault.ListKinds(false), buildManifest("eu", "us").Nodes, 3*time.Minute, fault.DefaultMaxDuration) {
 			lines = append(lines, fmt.Sprint(f.Description, f.Gap, f.Duration))
 		}
 		return lines
@@ -69,10 +69,10 @@ func TestScheduleDependsOnlyOnItsSeed(t *testing.T) {
 
 func TestProbesCoverWhatAFaultMustNotAffect(t *testing.T) {
 	for expected, f := range map[string]fault.Fault{
-		"eu-b-1[eu] us-a-1[us] br-a-1[br] br-a-1[eu us br] ": {Impaired: []string{"eu-a-1"}},
-		"us-a-1[us] br-a-1[br] br-a-1[us br] ":               {Impaired: []string{"eu-a", "eu-c"}},
-		"eu-a-1[eu] us-a-1[us] br-a-1[br] us-a-1[eu us] ":    {Isolated: []string{"br"}},
-		"eu-a-1[eu] br-a-1[br] ":                             {Isolated: []string{"br"}, Impaired: []string{"us"}},
+		"eu-b-1[eu] us-a-1[us] br-a-1[br] br-a-1[eu us br] br-a-1[global] ": {Impaired: []string{"eu-a-1"}},
+		"us-a-1[us] br-a-1[br] br-a-1[us br] br-a-1[global] ":               {Impaired: []string{"eu-a", "eu-c"}},
+		"eu-a-1[eu] us-a-1[us] br-a-1[br] us-a-1[eu us] us-a-1[global] ":    {Isolated: []string{"br"}},
+		"eu-a-1[eu] br-a-1[br] ": {Isolated: []string{"br"}, Impaired: []string{"us"}},
 	} {
 		var actual strings.Builder
 		for _, p := range listProbes(buildManifest("eu", "us", "br"), f) {

@@ -7,6 +7,7 @@ import (
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/check/fault"
+	"github.com/domicile-db/domicile/internal/check/history"
 	"github.com/domicile-db/domicile/internal/check/verify"
 	"github.com/domicile-db/domicile/internal/devcluster"
 )
@@ -22,7 +23,7 @@ func isSelected(node devcluster.Node, selectors []string) bool {
 }
 
 // listProbes returns what must commit during f: a local transaction in each region that has two intact
-// zones, and a transaction over all such regions that can reach each other.
+// zones, and if a majority of such regions reach each other, one over them all and a global write.
 func listProbes(manifest *devcluster.Manifest, f fault.Fault) (probes []probe) {
 	impairedZones := map[string]bool{}
 	for _, node := range manifest.Nodes {
@@ -42,7 +43,7 @@ func listProbes(manifest *devcluster.Manifest, f fault.Fault) (probes []probe) {
 		}
 	}
 	if len(crossBorder.homes) > 1 && 2*len(crossBorder.homes) > len(manifest.ListRegions()) {
-		probes = append(probes, crossBorder)
+		probes = append(probes, crossBorder, probe{crossBorder.node, []string{history.GlobalHome}})
 	}
 	return probes
 }
@@ -53,7 +54,12 @@ func (r *run) runProbes(ctx context.Context, promise verify.Promise, circumstanc
 	var group sync.WaitGroup
 	for i, p := range probes {
 		group.Go(func() {
-			errs[i] = callWithTimeout(ctx, func(ctx context.Context) error { return r.workload.Probe(ctx, newGateway(p.node), p.homes...) })
+			errs[i] = callWithTimeout(ctx, func(ctx context.Context) error {
+				if p.homes[0] == history.GlobalHome {
+					return r.workload.ProbeGlobal(ctx, newGateway(p.node))
+				}
+				return r.workload.Probe(ctx, newGateway(p.node), p.homes...)
+			})
 		})
 	}
 	group.Wait()

@@ -9,8 +9,8 @@ import (
 )
 
 const (
-	// answerTimeout bounds a whole operation. It exceeds statementTimeout by more than any pause of a
-	// gateway, so only a statement that ignores its timeout reaches it.
+	// answerTimeout bounds an operation, apart from a fault's duration. Only a statement that ignores
+	// its timeout, or DDL that never ends, reaches it.
 	answerTimeout  = 2 * time.Minute
 	maxThinkTime   = 40 * time.Millisecond
 	reconnectDelay = 50 * time.Millisecond
@@ -76,7 +76,7 @@ func (c *client) run(ctx context.Context, runOnce func(*client, context.Context)
 func (c *client) startSession() { c.session, c.token = c.allocateID(), c.setupToken }
 
 func (c *client) reconnect(ctx context.Context) bool {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.config.MaxFaultDuration+answerTimeout)
 	defer cancel()
 	if c.changesRegion {
 		c.region = choose(c.random, c.regions...)
@@ -99,7 +99,7 @@ func (c *client) runOperation(ctx context.Context, o *history.Operation, stateme
 
 // recordOperation records o with the outcome of send. It does nothing without a working connection.
 func (c *client) recordOperation(ctx context.Context, o *history.Operation, send func(context.Context) error) bool {
-	ctx, cancel := context.WithTimeout(ctx, answerTimeout)
+	ctx, cancel := context.WithTimeout(ctx, c.config.MaxFaultDuration+answerTimeout)
 	defer cancel()
 	if o.ReadMode == "" || c.isPostgres() {
 		o.ReadMode = history.ModeFresh

@@ -230,3 +230,42 @@ func (c *client) runGlobalListTransaction(ctx context.Context) {
 	c.sleepUpTo(maxGlobalWriteDelay)
 	c.disconnect()
 }
+
+// runIdempotentAppend resends an append with its idempotency key, through any gateway of the region,
+// for as long as its outcome is unknown. Some are also resent after their acknowledgement.
+func (c *client) runIdempotentAppend(ctx context.Context) {
+	t := c.newListTransaction(history.FormPipeline)
+	t.addAppend(c.chooseHome())
+	t.addAppend(c.chooseHome())
+	t.operation.Steps = slices.Concat(t.steps...)
+	setKey := fmt.Sprintf("SET domicile.idempotency_key = 'key-%d'", c.allocateID())
+	send := func(ctx context.Context, via *connection) error {
+		if err := via.runText(ctx, setKey); err != nil {
+			return err
+		}
+		return via.runPipeline(ctx, t.statements...)
+	}
+	c.recordOperation(ctx, t.operation, func(ctx context.Context) error {
+		err := send(ctx, c.connection)
+		var first history.Operation
+		if recordOutcome(&first, err); first.Outcome == history.Refused || err == nil && !c.drawPercent(20) {
+			return err
+		}
+		// The token of a resent write is not its position, so closing the connection starts a new session.
+		c.connection.close()
+		resendErr := c.retryAfterAnyError(ctx, choose(c.random, c.gateways[c.region]...), func(via *connection) error {
+			if err := send(ctx, via); !hasCode(err, "23505") {
+				return err
+			}
+			return nil
+		})
+		if resendErr == nil {
+			return nil
+		}
+		return err
+	})
+	// A statement that does not compile leaves the key set.
+	if t.operation.Outcome != history.Committed {
+		c.disconnect()
+	}
+}

@@ -16,3 +16,4 @@ CREATE TABLE copies (
 );
 
 CREATE TABLE probes (home region, id bigint, marker text, PRIMARY KEY (home, id));
+CREATE TABLE global.global_probes (id bigint PRIMARY KEY);

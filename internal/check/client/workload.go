@@ -33,6 +33,8 @@ type Gateway struct{ Name, Region, URL string }
 type Config struct {
 	Gateways []Gateway
 	Seed     uint64
+	// MaxFaultDuration is the longest time for which a gateway may be paused or cut off.
+	MaxFaultDuration time.Duration
 	// PostgresIsolation, if set, says that the gateways are one stock PostgreSQL database, and names the
 	// isolation level. Only the list workload then runs, without tokens and read modes.
 	PostgresIsolation string
@@ -112,6 +114,7 @@ func (w *Workload) Start(ctx context.Context) {
 			continue
 		}
 		start(mixed, (*client).runListRead)
+		start(mixed, (*client).runIdempotentAppend)
 		for _, c := range []client{local, mixed, roaming} {
 			start(c, (*client).runBankOperation)
 		}

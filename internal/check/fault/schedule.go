@@ -13,8 +13,11 @@ import (
 )
 
 const (
-	minDuration, maxDuration = 500 * time.Millisecond, 6 * time.Second
-	minGap, maxGap           = 200 * time.Millisecond, 3 * time.Second
+	// MinDuration is the shortest time that a fault lasts.
+	MinDuration = 500 * time.Millisecond
+	// DefaultMaxDuration exceeds every failure detector's timeout, and the statement timeout.
+	DefaultMaxDuration = 6 * time.Second
+	minGap, maxGap     = 200 * time.Millisecond, 3 * time.Second
 )
 
 // Fault is one entry of a schedule.
@@ -57,9 +60,10 @@ func ValidateKinds(names []string) error {
 	return nil
 }
 
-// BuildSchedule returns faults that last at least duration in all. It takes kindNames in a random order
+// BuildSchedule returns faults that last at least duration in all, and each less than maxDuration.
+// It takes kindNames in a random order
 // and then starts again, so that even a short schedule has many kinds. nodes span two regions or more.
-func BuildSchedule(seed uint64, kindNames []string, nodes []devcluster.Node, duration time.Duration) []Fault {
+func BuildSchedule(seed uint64, kindNames []string, nodes []devcluster.Node, duration, maxDuration time.Duration) []Fault {
 	random := rand.New(rand.NewPCG(seed, 0))
 	selected := slices.DeleteFunc(slices.Clone(kinds), func(k kind) bool { return !slices.Contains(kindNames, k.name) })
 	var schedule []Fault
@@ -69,7 +73,7 @@ func BuildSchedule(seed uint64, kindNames []string, nodes []devcluster.Node, dur
 			random.Shuffle(len(selected), func(i, j int) { selected[i], selected[j] = selected[j], selected[i] })
 		}
 		f := selected[index].build(newTargets(random, nodes))
-		f.Gap, f.Duration = drawDuration(random, minGap, maxGap), drawDuration(random, minDuration, maxDuration)
+		f.Gap, f.Duration = drawDuration(random, minGap, maxGap), drawDuration(random, MinDuration, maxDuration)
 		schedule, duration = append(schedule, f), duration-f.Gap-f.Duration
 	}
 	return schedule

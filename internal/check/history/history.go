@@ -170,6 +170,7 @@ type FinalState struct {
 // History is a whole run. The operations of one session are in their order.
 type History struct {
 	OpeningBalances map[string]int64 `json:"opening_balances"`
+	LongestFault    time.Duration    `json:"longest_fault_ns"`
 	// Final is nil if the cluster did not recover.
 	Final      *FinalState  `json:"final"`
 	Operations []*Operation `json:"-"`

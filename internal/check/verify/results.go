@@ -2,18 +2,22 @@ package verify
 
 import (
 	"strings"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/check/history"
 )
 
+// longFaultDuration is the length from which a fault and the recovery from it may leave a log 60 s behind.
+const longFaultDuration = 30 * time.Second
+
 // isExpectedError reports whether a correct database may answer o with its code while nodes fail.
-func isExpectedError(o *history.Operation) bool {
+func isExpectedError(h *history.History, o *history.Operation) bool {
 	switch o.Code {
 	case "55R01", "55P03", "53000", "57014", history.CodeDisconnected:
 		return true
 	case "72000":
-		// Any other statement chooses a current snapshot itself.
-		return o.Form == history.FormInteractive || o.ReadMode == history.ModeStale
+		// An open transaction also loses its snapshot when a node that it reads from restarts.
+		return o.Form == history.FormInteractive || o.ReadMode == history.ModeStale && h.LongestFault >= longFaultDuration
 	case "40003":
 		isReadOnly := o.Kind == history.KindBalances || o.Kind == history.KindCompare || o.Kind == history.KindLists && !hasAppends(o)
 		return o.Detail != "" && !isReadOnly
@@ -29,7 +33,7 @@ func isExpectedError(o *history.Operation) bool {
 func (r Report) checkErrors(h *history.History) {
 	for _, o := range h.Operations {
 		if o.Outcome != history.Committed {
-			r.Check(Errors, isExpectedError(o), "%v failed with %s: %s", o, o.Code, o.Message)
+			r.Check(Errors, isExpectedError(h, o), "%v failed with %s: %s", o, o.Code, o.Message)
 			r.Check(Residency, !strings.Contains(o.Message+o.Detail, history.CanaryPrefix), "the error of %v holds a personal value", o)
 		}
 	}

@@ -147,6 +147,7 @@ func TestEachCheckFailsOnAFalsifiedHistory(t *testing.T) {
 
 		{"an internal error", Errors, "XX000", func(f fixture) { f.setFailure("compare", history.Refused, "XX000") }},
 		{"a conflict outside BEGIN", Errors, "40001", func(f fixture) { f.setFailure("compare", history.Refused, "40001") }},
+		{"a young snapshot that is too old", Errors, "72000", func(f fixture) { f.setFailure("compare", history.Refused, "72000") }},
 		{"no answer", Errors, "no-answer", func(f fixture) { f.setFailure("compare", history.Unknown, history.CodeNoAnswer) }},
 	} {
 		t.Run(test.name, func(t *testing.T) {
