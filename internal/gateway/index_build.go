@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -12,8 +13,8 @@ import (
 
 // buildIndexes completes the indexes that committed DDL left building. Writers maintain such an index
 // from its era on, so indexing the existing rows in later transactions makes it whole. An index that
-// cannot be completed is dropped. id is that of the DDL.
-func (s *session) buildIndexes(id txn.ID, results []*sql.Result) error {
+// cannot be completed is dropped. outcome is that of the DDL.
+func (s *session) buildIndexes(outcome shard.Outcome, results []*sql.Result) error {
 	var failure error
 	for _, result := range results {
 		for i, index := range result.PendingIndexes {
@@ -23,7 +24,7 @@ func (s *session) buildIndexes(id txn.ID, results []*sql.Result) error {
 				}
 			}
 			if err := s.finishIndex(index, failure == nil); sqlerr.HasCode(err, sqlerr.QueryCanceled) || sqlerr.HasCode(err, sqlerr.AdminShutdown) {
-				return newUnknownOutcomeError(id, "the index is defined but incomplete: resume it with CREATE INDEX IF NOT EXISTS, or drop it")
+				return newLostResultsError(outcome, "the index is defined but incomplete: resume it with CREATE INDEX IF NOT EXISTS, or drop it")
 			} else if failure == nil {
 				failure = err
 			}

@@ -176,7 +176,7 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 		}
 	}
 	if err == nil {
-		err = s.buildIndexes(outcome.ID, results)
+		err = s.buildIndexes(outcome, results)
 	}
 	return results, err
 }
