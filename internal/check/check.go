@@ -83,6 +83,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	h := r.workload.Stop()
 	h.LongestFault = r.longestFault
 	if isRecovered {
+		r.report.CheckNoError(verify.Recovery, "resolve unknown outcomes", callWithTimeout(ctx, r.workload.ResolveUnknownOutcomes))
 		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, manifest) }))
 		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
 		err = r.restartCrashedNodes(ctx, nil)

@@ -117,6 +117,10 @@ func (c *client) recordOperation(ctx context.Context, o *history.Operation, send
 	err := send(ctx)
 	o.End = c.ReadClock()
 	recordOutcome(o, err)
+	if o.Code == "40003" {
+		// During a fault no node may be able to answer.
+		_, _ = c.connection.recordStatus(ctx, o)
+	}
 	if !c.isPostgres() {
 		if o.Token, err = c.connection.fetchToken(ctx); err == nil {
 			c.token = o.Token

@@ -122,6 +122,14 @@ func (c *connection) fetchToken(ctx context.Context) (string, error) {
 	return string(results[0].Rows[0][0]), nil
 }
 
+// recordStatus adds the status of o, which failed with 40003, to its statuses.
+func (c *connection) recordStatus(ctx context.Context, o *history.Operation) (status string, err error) {
+	if err = c.runStatements(ctx, newStatement("SELECT domicile.transaction_status($1)", o.Detail).withValue(&status)); err == nil {
+		o.Statuses = append(o.Statuses, status)
+	}
+	return status, err
+}
+
 func (c *connection) runStatements(ctx context.Context, statements ...*statement) error {
 	for _, s := range statements {
 		for arguments := s.arguments; ; {

@@ -48,7 +48,7 @@ func (c *client) runDDL(ctx context.Context) {
 
 // runDefinition runs DDL, and reports whether it committed in a session that can be continued.
 func (c *client) runDefinition(ctx context.Context, kind history.Kind, name, text string) bool {
-	o := &history.Operation{Kind: kind, Form: history.FormStatement, Key: name}
+	o := &history.Operation{Kind: kind, Form: history.FormStatement, Key: name, IsGlobal: true}
 	return c.recordOperation(ctx, o, func(ctx context.Context) error { return c.connection.runText(ctx, text) }) && o.Token != ""
 }
 

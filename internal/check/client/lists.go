@@ -223,6 +223,7 @@ func (c *client) runListSteps(ctx context.Context, form history.Form, appendPerc
 // runGlobalListTransaction appends to a global list. Each such write opens an era, so they are rare.
 func (c *client) runGlobalListTransaction(ctx context.Context) {
 	t := c.newListTransaction(choose(c.random, history.FormPipeline, history.FormInteractive))
+	t.operation.IsGlobal = true
 	t.addRead(history.GlobalHome)
 	t.addAppend(history.GlobalHome)
 	t.run(ctx)

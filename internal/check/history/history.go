@@ -68,6 +68,13 @@ const (
 	Unknown   Outcome = "unknown"
 )
 
+// The results of domicile.transaction_status.
+const (
+	StatusCommitted = "committed"
+	StatusAborted   = "aborted"
+	StatusPending   = "pending"
+)
+
 // The values of Operation.Code that are not SQLSTATEs.
 const (
 	// CodeDisconnected means that the connection broke.
@@ -128,6 +135,8 @@ type Operation struct {
 	Index int  `json:"index"`
 	Kind  Kind `json:"kind"`
 	Form  Form `json:"form"`
+	// IsGlobal is set for DDL and for a write to a global table.
+	IsGlobal bool `json:"global,omitempty"`
 	// Session is shared by operations on one connection, or on connections that passed the token on.
 	Session  int64  `json:"session"`
 	Node     string `json:"node"`
@@ -140,6 +149,8 @@ type Operation struct {
 	Code    string        `json:"code,omitempty"`
 	Message string        `json:"message,omitempty"`
 	Detail  string        `json:"detail,omitempty"`
+	// Statuses holds the answers of domicile.transaction_status after a 40003, oldest first.
+	Statuses []string `json:"statuses,omitempty"`
 	// TokenBefore and Token are the session token before and after. They are empty if unknown.
 	TokenBefore string `json:"token_before,omitempty"`
 	Token       string `json:"token,omitempty"`

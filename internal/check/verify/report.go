@@ -5,6 +5,7 @@ package verify
 import (
 	"fmt"
 	"io"
+	"slices"
 	"text/tabwriter"
 
 	"github.com/domicile-db/domicile/internal/check/history"
@@ -121,6 +122,13 @@ func (r Report) checkOutcome(o *history.Operation, presentCount, writeCount int)
 		r.Check(Atomicity, presentCount == 0, "%v was refused with %s, but %d of its writes took effect", o, o.Code, presentCount)
 	case history.Unknown:
 		r.Check(Atomicity, presentCount == 0 || presentCount == writeCount, "%d of the %d writes of %v took effect", presentCount, writeCount, o)
+		// A declined transfer commits without a write, and an unknown one may have been declined.
+		if slices.Contains(o.Statuses, history.StatusCommitted) && o.Kind != history.KindTransfer {
+			r.Check(Atomicity, presentCount > 0, "the status of %v is committed, but none of its writes took effect", o)
+		}
+		if slices.Contains(o.Statuses, history.StatusAborted) {
+			r.Check(Atomicity, presentCount == 0, "the status of %v is aborted, but it took effect", o)
+		}
 	}
 }
 

@@ -34,6 +34,10 @@ func (r Report) checkErrors(h *history.History) {
 	for _, o := range h.Operations {
 		if o.Outcome != history.Committed {
 			r.Check(Errors, isExpectedError(h, o), "%v failed with %s: %s", o, o.Code, o.Message)
+			for i := 1; i < len(o.Statuses); i++ {
+				previous := o.Statuses[i-1]
+				r.Check(Atomicity, previous == history.StatusPending || previous == o.Statuses[i], "the status of %v changed: %v", o, o.Statuses)
+			}
 			r.Check(Residency, !strings.Contains(o.Message+o.Detail, history.CanaryPrefix), "the error of %v holds a personal value", o)
 		}
 	}

@@ -127,6 +127,18 @@ func TestEachCheckFailsOnAFalsifiedHistory(t *testing.T) {
 			f.setFailure("append w twice", history.Unknown, "40003")
 			f.Final.Lists["w"] = []int64{7}
 		}},
+		{"a wrong status of aborted", Atomicity, "is aborted", func(f fixture) {
+			f.setFailure("append w twice", history.Unknown, "40003")
+			f.named["append w twice"].Statuses = []string{history.StatusPending, history.StatusAborted}
+		}},
+		{"a wrong status of committed", Atomicity, "is committed", func(f fixture) {
+			f.setFailure("append w twice", history.Unknown, "40003")
+			f.named["append w twice"].Statuses, f.Final.Lists["w"] = []string{history.StatusCommitted}, nil
+		}},
+		{"a status that changes", Atomicity, "changed", func(f fixture) {
+			f.setFailure("transfer", history.Unknown, "40003")
+			f.named["transfer"].Statuses = []string{history.StatusCommitted, history.StatusPending}
+		}},
 		{"a write that ran twice", Atomicity, "twice", func(f fixture) { f.Final.Lists["z"] = []int64{5, 6, 6} }},
 
 		{"a wrong total", Bank, "total 11", func(f fixture) { f.named["balances"].Balances["eu/0"]++ }},
