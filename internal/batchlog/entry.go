@@ -9,11 +9,11 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// batchesEntry is the first byte of an entry that continues with the seal of its last batch and a
-// list of batches. Other formats, and entries that are not part of the stream, take other values.
+// batchesEntry is the first byte of an entry that continues with the seal of its last batch, the
+// log's freeze and a list of batches. Other formats, and entries that are not part of the stream, take other values.
 const batchesEntry = 1
 
-func encodeEntry(batches []feed.EncodedBatch) (public, personal []byte, err error) {
+func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (public, personal []byte, err error) {
 	byteCount := 32
 	for _, batch := range batches {
 		if len(batch.Personal) > 0 && len(batches) > 1 {
@@ -29,6 +29,7 @@ func encodeEntry(batches []feed.EncodedBatch) (public, personal []byte, err erro
 	w := make(codec.Writer, 0, byteCount)
 	w.PutByte(batchesEntry)
 	lastBatch.Seal.Encode(&w)
+	w.PutUint(uint64(frozenBelow))
 	codec.PutList(&w, batches, func(batch feed.EncodedBatch, w *codec.Writer) { w.PutBytes(batch.Public) })
 	return w, last.Personal, nil
 }
@@ -50,7 +51,10 @@ func peekLastSeal(entry raftlog.Entry) (txn.Seal, error) {
 func decodeEntry(entry raftlog.Entry) ([]feed.EncodedBatch, error) {
 	r := codec.NewReader(entry.Public)
 	decodeEntryPrefix(&r)
-	batches := codec.GetList(&r, func(r *codec.Reader) feed.EncodedBatch { return feed.EncodedBatch{Public: r.GetBytes()} })
+	frozenBelow := txn.ViewNumber(r.GetUint())
+	batches := codec.GetList(&r, func(r *codec.Reader) feed.EncodedBatch {
+		return feed.EncodedBatch{Public: r.GetBytes(), FrozenBelow: frozenBelow}
+	})
 	if r.Finish() != nil || len(batches) == 0 {
 		return nil, fmt.Errorf("entry %d: %w", entry.Index, codec.ErrCorrupt)
 	}

@@ -52,6 +52,8 @@ type Log struct {
 	// leadershipTerm is the term for which the writer is leading, or 0.
 	leadershipTerm uint64
 	inFlightCount  int
+	// appendedFreeze is the freeze at the end of a leader's log, committed or not.
+	requestedFreeze, appendedFreeze txn.ViewNumber
 
 	// tail is the last committed batch.
 	tail Tail
@@ -75,7 +77,7 @@ func Start(now txn.Time, store *raftlog.Store, config raftlog.GroupConfig, write
 		if err != nil {
 			return nil, err
 		}
-		if len(entry.Public) > 0 {
+		if len(entry.Public) > 0 && !isFreezeEntry(entry) {
 			return l, (*stateMachine)(l).ObserveAppend(entry)
 		}
 	}
@@ -94,13 +96,16 @@ func (l *Log) Tick(now txn.Time) error {
 		if l.leadershipTerm != 0 {
 			l.writer.StopLeading()
 		}
-		l.leadershipTerm, l.inFlightCount = term, 0
+		l.leadershipTerm, l.inFlightCount, l.appendedFreeze = term, 0, l.tail.FrozenBelow
 		if term != 0 {
 			l.writer.StartLeading(now, l, l.tail)
 		}
 	}
 	if l.leadershipTerm == 0 {
 		return nil
+	}
+	if err := l.appendFreeze(); err != nil {
+		return err
 	}
 	inFlightCount := l.inFlightCount
 	if err := l.writer.Tick(now); err != nil || l.inFlightCount == inFlightCount {
@@ -124,7 +129,7 @@ func (l *Log) CanAppend(maxInFlight int) bool {
 
 // Append implements Appender.
 func (l *Log) Append(batches []feed.EncodedBatch) error {
-	public, personal, err := encodeEntry(batches)
+	public, personal, err := encodeEntry(batches, l.appendedFreeze)
 	if err != nil {
 		return err
 	}
@@ -206,6 +211,7 @@ func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
 	if err != nil {
 		return err
 	}
+	batch.FrozenBelow = batches[0].FrozenBelow
 	if l.group.Truncate(last.index, NewTail(&batch, encoded).encode()) {
 		l.positions, l.truncatedSequence = l.positions[count:], last.lastSequence
 	}
@@ -216,7 +222,7 @@ func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
 type stateMachine Log
 
 func (l *stateMachine) ObserveAppend(entry raftlog.Entry) error {
-	if len(entry.Public) == 0 {
+	if len(entry.Public) == 0 || isFreezeEntry(entry) {
 		return nil
 	}
 	seal, err := peekLastSeal(entry)
@@ -228,6 +234,9 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 	if len(entry.Public) == 0 {
 		return nil
 	}
+	if isFreezeEntry(entry) {
+		return l.applyFreeze(entry)
+	}
 	batches, err := decodeEntry(entry)
 	if err != nil {
 		return err
@@ -237,6 +246,7 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 		if err != nil {
 			return err
 		}
+		batch.FrozenBelow = encoded.FrozenBelow
 		if err := l.tail.Extend(&batch, encoded.Public); err != nil {
 			return err
 		}

@@ -42,13 +42,15 @@ func (t *Tail) Extend(batch *txn.Batch, encoded []byte) error {
 func (t Tail) encode() []byte {
 	var w codec.Writer
 	w.PutFixed64(t.Hash)
+	w.PutUint(uint64(t.FrozenBelow))
 	t.Encode(&w)
 	return w
 }
 
 func decodeTail(data []byte) (Tail, error) {
 	r := codec.NewReader(data)
-	hash := r.GetFixed64()
+	hash, frozenBelow := r.GetFixed64(), txn.ViewNumber(r.GetUint())
 	batch, err := txn.DecodeBatch(r.Remaining())
+	batch.FrozenBelow = frozenBelow
 	return Tail{Batch: batch, Hash: hash}, err
 }

@@ -1,5 +1,6 @@
 // Package commit decides cross-border records. A decision is a function of the logs alone, so every
-// region reaches the same one without exchanging votes.
+// region reaches the same one without exchanging votes. models/commit_rule checks the rule exhaustively,
+// and small changes to it make regions disagree, so change the model first.
 package commit
 
 import (
@@ -22,25 +23,30 @@ const (
 
 // partition is what one region has learned from one stream.
 type partition struct {
-	seal         txn.Seal
+	seal txn.Seal
+	// certificates holds the highest one of each witness. When that is for later views than the one
+	// that it replaced, the witness has frozen, and its report certifies at least as much.
 	certificates []txn.Certificate
 }
 
-// Evidence is what one region has learned from the logs that it stores. It only grows.
+// Evidence is what one region has learned from the logs that it stores.
 type Evidence struct {
 	region     txn.Home
-	views      map[txn.ViewNumber]txn.HomeSet
+	views      *Views
 	partitions [][]partition // by home
 }
 
 // NewEvidence returns the evidence that a node in region has before any batch.
 func NewEvidence(topology *placement.Topology, region txn.Home) *Evidence {
-	evidence := &Evidence{region: region, views: map[txn.ViewNumber]txn.HomeSet{txn.InitialView: topology.Regions()}}
+	evidence := &Evidence{region: region, views: NewViews(topology)}
 	for home := range topology.Regions().All() {
 		evidence.partitions = append(evidence.partitions, make([]partition, topology.GetPartitionCount(home)))
 	}
 	return evidence
 }
+
+// SetViews replaces the views with those of a longer prefix of the global log.
+func (e *Evidence) SetViews(views *Views) { e.views = views }
 
 // Observe records a batch that this region's home log or mirror has committed.
 func (e *Evidence) Observe(stream txn.Stream, batch *txn.Batch) {
@@ -50,20 +56,17 @@ func (e *Evidence) Observe(stream txn.Stream, batch *txn.Batch) {
 		state.addCertificate(certificate)
 	}
 	// A batch of another home comes from this region's mirror, which is itself a witness.
-	if stream.Home != e.region && e.views[txn.InitialView].Contains(e.region) {
-		state.addCertificate(txn.Certificate{View: txn.InitialView, Seal: batch.Seal})
+	if stream.Home != e.region {
+		state.addCertificate(batch.BuildCertificate(e.region))
 	}
 }
 
-func (p *partition) findCertificate(view txn.ViewNumber) int {
-	return slices.IndexFunc(p.certificates, func(certificate txn.Certificate) bool { return certificate.View == view })
-}
-
 func (p *partition) addCertificate(certificate txn.Certificate) {
-	if index := p.findCertificate(certificate.View); index >= 0 {
-		p.certificates[index].Seal = txn.MaxSeal(p.certificates[index].Seal, certificate.Seal)
-	} else {
+	index := slices.IndexFunc(p.certificates, func(known txn.Certificate) bool { return known.Witness == certificate.Witness })
+	if index < 0 {
 		p.certificates = append(p.certificates, certificate)
+	} else if p.certificates[index].Seal.Less(certificate.Seal) {
+		p.certificates[index] = certificate
 	}
 }
 
@@ -77,11 +80,21 @@ func (e *Evidence) GetFrontier(home txn.Home) txn.Seal {
 }
 
 // IsCertified reports whether, for each partition of home, another member of the record's view has
-// durably mirrored it through the record's position.
+// durably mirrored it through the record's position before freezing that view, or whether the reports
+// for the view's fence reach that position.
 func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
+	view := e.views.findView(header.View)
+	if view == nil {
+		return false
+	}
+	if f := view.findFence(home); f != nil && f.getLimit().Covers(header.Position) {
+		return true
+	}
+	isProof := func(c txn.Certificate) bool {
+		return view.Members.Contains(c.Witness) && c.FrozenBelow <= view.Number && c.Seal.Covers(header.Position)
+	}
 	for i := range e.partitions[home] {
-		state := &e.partitions[home][i]
-		if index := state.findCertificate(header.View); index < 0 || !state.certificates[index].Seal.Covers(header.Position) {
+		if !slices.ContainsFunc(e.partitions[home][i].certificates, isProof) {
 			return false
 		}
 	}
@@ -89,9 +102,12 @@ func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
 }
 
 // Decide applies the commit rule to a record whose fragments were found in the logs of accepted.
-// It aborts if a home's seal passed its position without it, and commits once every home has
-// accepted it and is certified.
+// It aborts if a home's seal passed its position without it or a fence lies below it, and commits
+// once every home has accepted it and is certified.
 func (e *Evidence) Decide(header *txn.Header, accepted txn.HomeSet) Decision {
+	if e.views.IsFencedOff(header) {
+		return Abort
+	}
 	decision := Commit
 	for home := range header.Homes.All() {
 		partitions := e.partitions[home]
@@ -109,7 +125,7 @@ func (e *Evidence) Decide(header *txn.Header, accepted txn.HomeSet) Decision {
 	return decision
 }
 
-// Encode appends the evidence, for a checkpoint.
+// Encode appends the evidence other than the views, for a checkpoint.
 func (e *Evidence) Encode(w *codec.Writer) {
 	for _, partitions := range e.partitions {
 		for _, state := range partitions {

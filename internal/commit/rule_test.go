@@ -34,12 +34,12 @@ func TestOwnHomeNeedsACertificateForEveryPartition(t *testing.T) {
 	}
 	require.Equal(t, commit.Pending, evidence.Decide(&header, both))
 
-	observe(evidence, eu, 1, 110, txn.Certificate{View: txn.InitialView, Seal: txn.Seal{Time: 100}})
-	observe(evidence, eu, 0, 110, txn.Certificate{View: txn.InitialView, Seal: txn.Seal{Time: 99}})
-	observe(evidence, eu, 0, 120, txn.Certificate{View: txn.InitialView + 1, Seal: txn.Seal{Time: 110}})
+	observe(evidence, eu, 1, 110, txn.Certificate{Witness: br, Seal: txn.Seal{Time: 100}})
+	observe(evidence, eu, 0, 110, txn.Certificate{Witness: br, Seal: txn.Seal{Time: 99}})
+	observe(evidence, eu, 0, 120, txn.Certificate{Witness: 2, FrozenBelow: txn.InitialView + 1, Seal: txn.Seal{Time: 110}})
 	require.Equal(t, commit.Pending, evidence.Decide(&header, both))
 
-	observe(evidence, eu, 0, 130, txn.Certificate{View: txn.InitialView, Seal: txn.Seal{Time: 100}})
+	observe(evidence, eu, 0, 130, txn.Certificate{Witness: br, Seal: txn.Seal{Time: 100}})
 	require.Equal(t, commit.Commit, evidence.Decide(&header, both))
 
 	var w codec.Writer

@@ -12,6 +12,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/globallog"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/message"
@@ -61,6 +62,7 @@ type Executor struct {
 	status      statusExchange
 	checkpoints checkpointState
 	recovery    recoveryState
+	views       viewState
 }
 
 // New returns an Executor that continues from the checkpoint in config.
@@ -73,7 +75,8 @@ func New(now txn.Time, config Config) (*Executor, error) {
 }
 
 func (x *Executor) initialize(now txn.Time, config Config) error {
-	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), history: globallog.NewHistory()}
+	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self)}
+	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
 		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes, OnExecuted: x.recordOutcome,
@@ -123,6 +126,10 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.shards.ServeRead(now, m)
 	case message.TransactionStatusRequest:
 		err = x.serveStatusRequest(m)
+	case message.FreezeReply:
+		err = x.receiveFreezeReply(now, m)
+	case message.RegionObservation:
+		err = x.receiveObservation(now, m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
 	case message.ShardStatus:
@@ -141,6 +148,7 @@ func (x *Executor) Run(now txn.Time) error {
 	if x.isAwaitingSnapshot() {
 		return nil
 	}
+	x.applyViews()
 	if err := x.shards.Run(now); errors.Is(err, storage.ErrCorrupt) {
 		return x.RequireSnapshot(err)
 	} else if err != nil {
@@ -162,6 +170,8 @@ func (x *Executor) Tick(now txn.Time) error {
 	}
 	x.tickFollowers(now)
 	x.probeClocks(now)
+	x.monitorRegions(now)
+	x.requestFreezes(now)
 	x.tickSubmissions(now)
 	x.forgetOldOutcomes()
 	x.reportProgress(now)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/logserver"
 	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/shard"
@@ -71,8 +72,7 @@ type submitter struct {
 func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 	record := &request.Record
 	transferTime := transferTimePerMiB * time.Duration(len(record.Program)+len(request.Section)) >> 20
-	x.submissions.nextSerial++
-	record.ID = txn.ID{Origin: x.config.Self, Serial: x.submissions.nextSerial}
+	record.ID = x.allocateID()
 	record.Position, record.PersonalHome = request.Token, x.location.Region
 	record.Reported = x.advanceReportedRange(record.ID.Serial)
 	if record.Homes.Contains(txn.Global) {
@@ -83,7 +83,12 @@ func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 		record.Expiry = arrival.Add(localLifetime)
 		if !request.IsHomeSequenced && record.Homes != txn.NewHomeSet(x.location.Region) {
 			seal := x.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), request.Token)
-			record.View, record.Position = txn.InitialView, txn.NewCrossBorderPosition(seal, record.ID)
+			view, admitted := x.history.GetViews().SelectTag(seal.Era)
+			if record.Homes&^admitted != 0 {
+				request.Done(shard.Outcome{ID: record.ID, Status: shard.StatusNotSequenced})
+				return record.ID
+			}
+			record.View, record.Position = view, txn.NewCrossBorderPosition(seal, record.ID)
 			record.Expiry = max(record.Expiry, seal.Time)
 		}
 	}
@@ -95,6 +100,11 @@ func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 	x.submissions.unaccepted = append(x.submissions.unaccepted, s)
 	x.sendSubmission(now, s)
 	return record.ID
+}
+
+func (x *Executor) allocateID() txn.ID {
+	x.submissions.nextSerial++
+	return txn.ID{Origin: x.config.Self, Serial: x.submissions.nextSerial}
 }
 
 // estimateArrival returns the highest clock that a leader of homes will show when a message sent now
@@ -179,6 +189,16 @@ func (x *Executor) completeSubmission(outcome shard.Outcome) {
 		}
 		s.done(outcome)
 		s.done = nil
+	}
+}
+
+// abortFencedSubmissions completes the submissions that a fence aborts, whether or not their homes'
+// logs have shown them.
+func (x *Executor) abortFencedSubmissions(views *commit.Views) {
+	for _, s := range slices.Concat(x.submissions.unaccepted, x.submissions.awaiting) {
+		if s.header.IsCrossBorder() && views.IsFencedOff(&s.header) {
+			x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
+		}
 	}
 }
 

@@ -227,5 +227,5 @@ func EncodeBatch(batch *txn.Batch, sections [][]byte) EncodedBatch {
 	}
 	w := make(codec.Writer, 0, byteCount)
 	batch.Encode(&w)
-	return EncodedBatch{Public: w, Personal: EncodePersonal(sections)}
+	return EncodedBatch{Public: w, Personal: EncodePersonal(sections), FrozenBelow: batch.FrozenBelow}
 }

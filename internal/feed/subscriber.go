@@ -48,6 +48,9 @@ type SubscriberConfig struct {
 	// Sources lists replicas of the stream in order of preference. It must not be empty. A whole
 	// subscription prefers whichever of them leads the group.
 	Sources []txn.NodeID
+	// Relays lists replicas of other regions' mirrors. A whole subscription uses one only while no
+	// source answers with the next batch.
+	Relays []txn.NodeID
 	// IsSliced asks for Self's slice of each batch, with personal sections at home, in messages of
 	// Kind SliceBatches. Otherwise whole public sections arrive in messages of Kind MirrorBatches.
 	IsSliced bool
@@ -77,6 +80,7 @@ type Subscriber struct {
 	probedAt           txn.Time
 	// probedSequence is nextSequence at the last probe, or 0 if that has been answered.
 	probedSequence uint64
+	search         search
 }
 
 // NewSubscriber returns a subscriber that subscribes at its first Tick.
@@ -94,7 +98,7 @@ func (s *Subscriber) GetNextSequence() uint64 { return s.nextSequence }
 // (8 MiB plus one message) arrives. Receive still delivers it.
 func (s *Subscriber) SetPaused(now txn.Time, isPaused bool) {
 	if s.isPaused && !isPaused {
-		s.healthyAt, s.advancedAt, s.requestedAt = now, now, 0
+		s.healthyAt, s.advancedAt, s.search.progressAt, s.requestedAt = now, now, now, 0
 	}
 	s.isPaused = isPaused
 }
@@ -107,7 +111,7 @@ func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error
 		return nil, fmt.Errorf("feed message from node %d: %w", m.From, err)
 	}
 	if p.stream != s.config.Stream || (m.Kind == message.SliceBatches) != s.config.IsSliced ||
-		!slices.Contains(s.config.Sources, m.From) {
+		!slices.Contains(s.config.Sources, m.From) && !slices.Contains(s.config.Relays, m.From) {
 		return nil, fmt.Errorf("feed message of kind %d and stream %v from node %d does not match the subscription to stream %v",
 			m.Kind, p.stream, m.From, s.config.Stream)
 	}
@@ -124,6 +128,9 @@ func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error
 		return nil, fmt.Errorf("stream %v from node %d: %w", p.stream, m.From, err)
 	}
 	s.nextSequence += uint64(len(deliveries))
+	if len(deliveries) > 0 || p.stream == txn.GlobalStream && m.From == s.source && p.source.Leader != 0 {
+		s.search.progressAt = now
+	}
 	if m.From == s.source {
 		s.handleSourceResponse(now, &p, len(deliveries) > 0)
 	}
@@ -175,9 +182,13 @@ func (s *Subscriber) handleSourceResponse(now txn.Time, p *response, hasNewBatch
 	}
 }
 
-// handleProbeResponse returns to the preferred source if it has a leader and has caught up.
+// handleProbeResponse returns to the preferred source, or from a relay to any source, if that has a
+// leader and has caught up.
 func (s *Subscriber) handleProbeResponse(now txn.Time, from txn.NodeID, state SourceState) {
-	if from != s.preferred || from == s.source || s.probedSequence == 0 || s.isPaused {
+	if from == s.source || s.isPaused || s.trySwitch(now, from, state) {
+		return
+	}
+	if s.probedSequence == 0 || !slices.Contains(s.listBetterSources(), from) {
 		return
 	}
 	if state.Leader != 0 && state.LastSequence+maxReturnLag >= s.probedSequence {
@@ -186,13 +197,21 @@ func (s *Subscriber) handleProbeResponse(now txn.Time, from txn.NodeID, state So
 	s.probedSequence = 0
 }
 
+// listBetterSources returns the sources to probe while the current one is not the preferred one.
+func (s *Subscriber) listBetterSources() []txn.NodeID {
+	if s.isUsingRelay() {
+		return s.config.Sources
+	}
+	return []txn.NodeID{s.preferred}
+}
+
 // Tick subscribes, acknowledges, fails over to the next source and probes the preferred one.
 func (s *Subscriber) Tick(now txn.Time) {
 	switch {
 	case s.isPaused:
 		return
 	case s.session == 0:
-		s.healthyAt, s.advancedAt = now, now
+		s.healthyAt, s.advancedAt, s.search.progressAt = now, now, now
 		s.startSession(now)
 	case now.HasElapsed(s.healthyAt, s.getTimeout()):
 		sources := s.config.Sources
@@ -203,8 +222,11 @@ func (s *Subscriber) Tick(now txn.Time) {
 	}
 	if s.source != s.preferred && now.HasElapsed(s.probedAt, probeInterval) {
 		s.probedAt, s.probedSequence = now, s.nextSequence
-		s.sendRequest(s.preferred, actionProbe)
+		for _, source := range s.listBetterSources() {
+			s.sendRequest(source, actionProbe)
+		}
 	}
+	s.tickSearch(now)
 }
 
 // NextDeadline returns the time at which Tick next has work. It may be in the past.
@@ -212,7 +234,7 @@ func (s *Subscriber) NextDeadline() txn.Time {
 	if s.isPaused {
 		return txn.NoDeadline
 	}
-	deadline := min(s.healthyAt.Add(s.getTimeout()), s.requestedAt.Add(s.getRequestInterval()))
+	deadline := min(s.healthyAt.Add(s.getTimeout()), s.requestedAt.Add(s.getRequestInterval()), s.getSearchDeadline())
 	if s.source != s.preferred {
 		deadline = min(deadline, s.probedAt.Add(probeInterval))
 	}

@@ -72,6 +72,8 @@ type EncodedBatch struct {
 	Public []byte
 	// Personal is the result of EncodePersonal for the batch's entries.
 	Personal []byte
+	// FrozenBelow is txn.Batch.FrozenBelow in the log that the batch was read from.
+	FrozenBelow txn.ViewNumber
 }
 
 // EncodePersonal joins the personal sections of a batch's entries. It returns nil if all are empty.
@@ -93,6 +95,7 @@ func EncodePersonal(sections [][]byte) []byte {
 // decode returns the batch and, if withPersonal is set, one personal section for each entry.
 func (encoded EncodedBatch) decode(withPersonal bool) (Delivery, error) {
 	batch, err := txn.DecodeBatch(encoded.Public)
+	batch.FrozenBelow = encoded.FrozenBelow
 	delivery := Delivery{Batch: batch, Encoded: encoded.Public}
 	if err != nil || !withPersonal {
 		return delivery, err
@@ -143,7 +146,7 @@ func (p *response) computeCost() int {
 func (p *response) encode(to txn.NodeID, isSliced bool) message.Message {
 	publicBytes, personalBytes := 48, 0
 	for _, batch := range p.batches {
-		publicBytes += 4 + len(batch.Public)
+		publicBytes += 6 + len(batch.Public)
 		personalBytes += len(batch.Personal)
 	}
 	w := make(codec.Writer, 0, publicBytes)
@@ -154,7 +157,10 @@ func (p *response) encode(to txn.NodeID, isSliced bool) message.Message {
 	w.PutUint(uint64(p.source.Leader))
 	w.PutUint(p.startSequence)
 	w.PutBool(p.withPersonal)
-	codec.PutList(&w, p.batches, func(batch EncodedBatch, w *codec.Writer) { w.PutBytes(batch.Public) })
+	codec.PutList(&w, p.batches, func(batch EncodedBatch, w *codec.Writer) {
+		w.PutBytes(batch.Public)
+		w.PutUint(uint64(batch.FrozenBelow))
+	})
 	m := message.Message{To: to, Kind: message.MirrorBatches, Public: w}
 	if isSliced {
 		m.Kind = message.SliceBatches
@@ -175,7 +181,9 @@ func decodeResponse(m message.Message) (response, error) {
 		stream: txn.DecodeStream(&r), session: r.GetUint(),
 		source:        SourceState{FirstSequence: r.GetUint(), LastSequence: r.GetUint(), Leader: txn.NodeID(r.GetUint())},
 		startSequence: r.GetUint(), withPersonal: r.GetBool(),
-		batches: codec.GetList(&r, func(r *codec.Reader) EncodedBatch { return EncodedBatch{Public: r.GetBytes()} }),
+		batches: codec.GetList(&r, func(r *codec.Reader) EncodedBatch {
+			return EncodedBatch{Public: r.GetBytes(), FrozenBelow: txn.ViewNumber(r.GetUint())}
+		}),
 	}
 	if err := r.Finish(); err != nil || len(m.Personal) == 0 {
 		return p, err

@@ -39,7 +39,34 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 		return g.isGlobalLogReachable()
 	}
 	health := g.getHomeHealth(home)
-	return health.IsKnown && health.Silence < maxSilence && (home == g.region || health.Lag < maxLag)
+	return health.IsKnown && health.Silence < maxSilence &&
+		(home == g.region || health.Lag < maxLag && g.areHomesAdmitted(txn.NewHomeSet(home)))
+}
+
+// areHomesAdmitted reports whether a cross-border record may name all of homes now.
+func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) (areAdmitted bool) {
+	g.Runner.View(func(x *executor.Executor) { areAdmitted = homes&^x.GetAdmittedHomes(executor.ReadClock()) == 0 })
+	return areAdmitted
+}
+
+// checkView returns 55R01 if one of homes is outside the newest view.
+func (g *Gateway) checkView(homes txn.HomeSet) error {
+	var members txn.HomeSet
+	g.Runner.View(func(x *executor.Executor) { members = x.GetNewestView().Members })
+	for home := range (homes &^ members).All() {
+		return g.newUnavailableError(home)
+	}
+	return nil
+}
+
+// awaitAdmission returns once a cross-border record may name all of homes. It waits only for the era
+// of a view that is already installed.
+func (s *session) awaitAdmission(homes txn.HomeSet) error {
+	g := s.gateway
+	if err := g.checkView(homes); err != nil {
+		return err
+	}
+	return s.poll(func() bool { return g.areHomesAdmitted(homes) }, func(time.Duration) error { return g.checkView(homes) })
 }
 
 // isGlobalLogReachable reports whether the global log has had a leader, and this node hears a
@@ -96,6 +123,11 @@ func (s *session) awaitHomes(homes txn.HomeSet) error {
 	g := s.gateway
 	if homes.Contains(txn.Global) {
 		return s.poll(g.isGlobalLogReachable, g.failGlobalWait)
+	}
+	if homes != txn.NewHomeSet(g.region) {
+		if err := s.awaitAdmission(homes); err != nil {
+			return err
+		}
 	}
 	for home := range homes.All() {
 		err := s.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {

@@ -10,6 +10,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -34,17 +35,21 @@ type History struct {
 	// eras is consecutive and never empty. Elements are never overwritten, so copies can share them.
 	eras    []era
 	builder snapshotBuilder
+	views   *commit.Views
 }
 
 // NewHistory returns the history of an empty database, which is era 0.
-func NewHistory() *History {
-	h := &History{}
+func NewHistory(views *commit.Views) *History {
+	h := &History{views: views}
 	h.eras = []era{{snapshot: h.builder.apply(nil)}}
 	return h
 }
 
 // GetNewestEra returns the highest era that has been opened, though its start may lie in the future.
 func (h *History) GetNewestEra() txn.Era { return h.eras[len(h.eras)-1].start.Era }
+
+// GetViews returns the views and fences as of the newest era.
+func (h *History) GetViews() *commit.Views { return h.views }
 
 // GetSnapshot returns the Global home in an era, or nil if the era is unknown or has been dropped.
 func (h *History) GetSnapshot(number txn.Era) *Snapshot {
@@ -88,6 +93,13 @@ func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID
 		if err != nil {
 			return nil, fmt.Errorf("record %d of global batch %d: %w", entry.Index, batch.Sequence, err)
 		}
+		if commit.IsProposal(&record.Header) {
+			// A malformed proposal is void on every node alike.
+			if proposal, err := commit.DecodeProposal(&record); err == nil {
+				h.views = h.views.Apply(batch.Seal.Era, proposal)
+			}
+			continue
+		}
 		result := Result{Record: &record, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
 		store := workspace.NewBuffer(opened.snapshot)
 		result.Results, result.IsCommitted, err = evaluate(opened.snapshot, store, record.Program, record.ID.Origin == origin)
@@ -107,17 +119,20 @@ func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID
 	return results, nil
 }
 
-// DropEras forgets the eras that are below oldestNeeded and that ended before the time endedBefore.
+// DropEras forgets the eras that are below oldestNeeded and that ended before the time endedBefore,
+// and the views that only they needed.
 func (h *History) DropEras(oldestNeeded txn.Era, endedBefore txn.Time) {
 	for len(h.eras) > 1 && h.eras[0].start.Era < oldestNeeded && h.eras[1].start.Time < endedBefore {
 		h.eras = h.eras[1:]
 	}
+	h.views = h.views.DropBefore(h.eras[0].start.Era)
 }
 
 // Capture returns a function that appends the current history, and may run on another goroutine.
 func (h *History) Capture() func(*codec.Writer) {
-	eras := h.eras
+	eras, views := h.eras, h.views
 	return func(w *codec.Writer) {
+		views.Encode(w)
 		// The oldest era is stored as the changes that lead to it from nothing.
 		oldest := era{start: eras[0].start}
 		modifiedAt := eras[0].snapshot.modifiedAt
@@ -144,7 +159,7 @@ func (h *History) Capture() func(*codec.Writer) {
 
 // DecodeHistory consumes what Capture's function appended.
 func DecodeHistory(r *codec.Reader) *History {
-	h := &History{}
+	h := &History{views: commit.DecodeViews(r)}
 	h.eras = codec.GetList(r, func(r *codec.Reader) era {
 		e := era{start: txn.DecodeSeal(r), changes: codec.GetList(r, func(r *codec.Reader) change {
 			write := workspace.Write{Key: slices.Clone(txn.DecodeKey(r)), Row: slices.Clone(r.GetBytes())}
@@ -155,7 +170,7 @@ func DecodeHistory(r *codec.Reader) *History {
 	})
 	if h.eras == nil {
 		r.Fail()
-		return NewHistory()
+		return NewHistory(h.views)
 	}
 	return h
 }

@@ -27,6 +27,14 @@ func (s *Server) findSequencer(stream txn.Stream) (*replica, error) {
 	return nil, fmt.Errorf("node %d is not a sequencer of stream %v", s.config.Self, stream)
 }
 
+// findMirror returns the replica of this region's mirror of stream.
+func (s *Server) findMirror(stream txn.Stream) (*replica, error) {
+	if r := s.findReplica(newGroupID(stream, false)); r != nil && r.mirror != nil {
+		return r, nil
+	}
+	return nil, fmt.Errorf("node %d does not mirror stream %v", s.config.Self, stream)
+}
+
 func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 	switch m.Kind {
 	case message.Raft, message.ReplicaQuery, message.ReplicaReply:
@@ -49,6 +57,8 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleReadIndexRequest(m)
 	case message.ClockProbe:
 		return s.handleClockProbe(now, m)
+	case message.Freeze:
+		return s.handleFreeze(m)
 	case message.EraSchedule:
 		return s.handleEraSchedule(m)
 	default:
@@ -115,9 +125,9 @@ func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
-	r := s.findReplica(newGroupID(stream, false))
-	if r == nil || r.mirror == nil {
-		return fmt.Errorf("node %d does not mirror stream %v", s.config.Self, stream)
+	r, err := s.findMirror(stream)
+	if err != nil {
+		return err
 	}
 	return r.mirror.Receive(now, m)
 }

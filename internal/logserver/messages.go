@@ -152,7 +152,8 @@ func decodeEraSchedule(m message.Message) ([]txn.Seal, error) {
 	return starts, r.Finish()
 }
 
-func newCertify(to txn.NodeID, stream txn.Stream, certificate txn.Certificate) message.Message {
+// NewCertify returns the message that gives a certificate to node to, the leader of stream.
+func NewCertify(to txn.NodeID, stream txn.Stream, certificate txn.Certificate) message.Message {
 	w := make(codec.Writer, 0, 24)
 	stream.Encode(&w)
 	certificate.Encode(&w)

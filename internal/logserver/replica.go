@@ -20,9 +20,13 @@ var (
 	}
 	crossRegionTiming = raftlog.Timing{
 		HeartbeatInterval:  200 * time.Millisecond,
-		MinElectionTimeout: 2 * time.Second, MaxElectionTimeout: 3 * time.Second,
+		MinElectionTimeout: time.Second, MaxElectionTimeout: 1200 * time.Millisecond,
 	}
 )
+
+// regionCampaignStagger separates the regions' campaigns for the global log by more than the jitter
+// plus a one-way delay. A fence waits for that election, and a split vote would double the wait.
+const regionCampaignStagger = 400 * time.Millisecond
 
 // newGroupID returns the ID of a stream's group. The groups of one stream in different regions share
 // an ID, since they share no node. IDs are stored on disk.
@@ -92,6 +96,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	}
 	if r.isCrossRegion {
 		group.Timing = crossRegionTiming
+		group.CampaignDelay = regionCampaignStagger * time.Duration(config.Topology.GetLocation(config.Self).Region)
 	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))
 	if err != nil {
@@ -111,7 +116,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	r.mirror = mirror.New(mirror.Config{
 		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send,
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
-			config.Send(newCertify(to, r.stream, certificate))
+			config.Send(NewCertify(to, r.stream, certificate))
 		},
 		SendProgress: func(to txn.NodeID, sequence uint64) {
 			config.Send(encodeProgress(to, true, []StreamSequence{{Stream: r.stream, Sequence: sequence}}))

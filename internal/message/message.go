@@ -18,10 +18,18 @@ const (
 	ReadIndexRequest Kind = 7
 	ClockProbe       Kind = 8
 	EraSchedule      Kind = 9
+	Freeze           Kind = 10
 	ReplicaQuery     Kind = 20
 	ReplicaReply     Kind = 21
 	PromiseReport    Kind = 22
 	PromiseReply     Kind = 23
+)
+
+// Kinds that a node's router takes out before the log server sees them.
+const (
+	LinkPing Kind = 17
+	LinkPong Kind = 18
+	Detour   Kind = 19
 )
 
 // Kinds that a node's executor handles.
@@ -34,6 +42,9 @@ const (
 	ReadRequest      Kind = 69
 	ClockReply       Kind = 70
 	CheckpointNotice Kind = 71
+
+	FreezeReply       Kind = 72
+	RegionObservation Kind = 73
 
 	InputsSubscription Kind = 80
 	InputsDiscarded    Kind = 81

@@ -69,6 +69,8 @@ type Mirror struct {
 	config Config
 	// sequencers is ordered by zone, so that failover in the global log moves to another region.
 	sequencers []txn.NodeID
+	// relays is the replicas of the stream's mirrors in the other regions.
+	relays []txn.NodeID
 	// leader is nil unless the replica leads.
 	leader *leaderState
 }
@@ -79,7 +81,18 @@ func New(config Config) *Mirror {
 	slices.SortStableFunc(sequencers, func(a, b txn.NodeID) int {
 		return cmp.Compare(config.Topology.GetLocation(a).Zone, config.Topology.GetLocation(b).Zone)
 	})
-	return &Mirror{config: config, sequencers: sequencers}
+	m := &Mirror{config: config, sequencers: sequencers}
+	// The global log has sequencers in every region.
+	if config.Stream.Home != txn.Global {
+		for region := range config.Topology.Regions().Without(config.Stream.Home).Without(m.getRegion()).All() {
+			m.relays = append(m.relays, config.Topology.ListReplicas(region, config.Stream)...)
+		}
+	}
+	return m
+}
+
+func (m *Mirror) getRegion() txn.Home {
+	return m.config.Topology.GetLocation(m.config.Self).Region
 }
 
 // ObserveCommit implements batchlog.Writer.
@@ -96,7 +109,7 @@ func (m *Mirror) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog
 	m.leader = &leaderState{log: log, tail: tail, recordSeenAt: now, committedSequence: tail.Sequence}
 	// What the global log has committed is durable in several regions already.
 	if m.config.Stream.Home != txn.Global {
-		m.leader.certifier.send = m.config.SendCertificate
+		m.leader.certifier = certifier{send: m.config.SendCertificate, region: m.getRegion()}
 	}
 	m.leader.certifier.observeCommit(&tail.Batch)
 	m.subscribe()
@@ -115,7 +128,7 @@ func (m *Mirror) subscribe() {
 	first := max(slices.Index(m.sequencers, m.leader.tail.Leader), 0)
 	m.leader.subscriber = feed.NewSubscriber(feed.SubscriberConfig{
 		Self: m.config.Self, Stream: m.config.Stream, Sources: slices.Concat(m.sequencers[first:], m.sequencers[:first]),
-		NextSequence: m.leader.tail.Sequence + 1, Send: m.config.Send,
+		Relays: m.relays, NextSequence: m.leader.tail.Sequence + 1, Send: m.config.Send,
 	})
 }
 

@@ -54,7 +54,7 @@ func newTestLink(t *testing.T, stream txn.Stream) *testLink {
 		},
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
 			require.Equal(t, homeLeader, to)
-			require.Equal(t, txn.Certificate{View: txn.InitialView, Seal: l.committed.Seal}, certificate)
+			require.Equal(t, txn.Certificate{Witness: 1, Seal: l.committed.Seal}, certificate)
 			l.certificates = append(l.certificates, certificate)
 		},
 		SendProgress: func(to txn.NodeID, sequence uint64) { l.progress[to] = sequence },
@@ -123,7 +123,7 @@ func TestCertificatesAndProgressDescribeOnlyCommittedBatches(t *testing.T) {
 
 	l.isStalled = false
 	l.advance(time.Millisecond)
-	require.Equal(t, []txn.Certificate{{View: txn.InitialView, Seal: l.homeTail.Seal}}, l.certificates)
+	require.Equal(t, []txn.Certificate{{Witness: 1, Seal: l.homeTail.Seal}}, l.certificates)
 	l.advance(progressInterval)
 	require.Len(t, l.certificates, 1+int(progressInterval/certificateRepeatInterval))
 	require.Equal(t, map[txn.NodeID]uint64{1: 3, 2: 3, 3: 3}, l.progress)

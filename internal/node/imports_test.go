@@ -21,7 +21,7 @@ func TestImportGraph(t *testing.T) {
 		packages          []string
 		forbidden, reason string
 	}{
-		{[]string{"mirror", "commit", "globallog"}, "personal", "they handle other regions' logs, which hold no personal value"},
+		{[]string{"mirror", "commit", "globallog", "relay"}, "personal", "they handle other regions' logs, which hold no personal value"},
 		{[]string{"sequencer", "mirror", "commit", "shard"}, "transport", "they are state machines that the simulation runs"},
 		{[]string{"shard", "logserver"}, "sql", "logs and the scheduler treat programs as opaque"},
 	} {

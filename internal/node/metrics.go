@@ -64,6 +64,11 @@ func newMetrics(n *node) *metrics {
 		n.executor.View(func(x *executor.Executor) { count = float64(x.GetOutcomeCount()) })
 		return count
 	})
+	addGauge("domicile_view_number", "Number of the newest view that this node knows. It grows with each removal and readmission of a region.", nil,
+		func() (number float64) {
+			n.executor.View(func(x *executor.Executor) { number = float64(x.GetNewestView().Number) })
+			return number
+		})
 	addGauge("domicile_version_chains", "Keys with versions in memory.", nil, func() float64 { return float64(getStatistics().ChainCount) })
 	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
 		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })

@@ -26,6 +26,7 @@ import (
 	"github.com/domicile-db/domicile/internal/pgwire"
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/readclient"
+	"github.com/domicile-db/domicile/internal/relay"
 	"github.com/domicile-db/domicile/internal/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -47,6 +48,7 @@ type node struct {
 
 	store     *storage.ReplaceableStore
 	transport *transport.Transport
+	router    *relay.Router
 	logs      *logserver.Runner
 	executor  *executor.Runner
 	reads     *readclient.Client
@@ -97,11 +99,12 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
-	group.Go(func() error { return n.tickReadClient(ctx) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
 		return nil
 	})
+	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
+	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
 	group.Go(func() error {
 		if err := httpServer.Serve(listeners[2]); !errors.Is(err, http.ErrServerClosed) {
@@ -130,6 +133,10 @@ func (n *node) startTransport(listener net.Listener) (*transport.Transport, erro
 func (n *node) deliver(m message.Message) {
 	switch {
 	case !n.isAssembled.Load():
+	case relay.IsRouterKind(m.Kind):
+		if err := n.router.Receive(executor.ReadClock(), m, n.deliver); err != nil {
+			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+		}
 	case m.Kind.IsForLogServer():
 		n.logs.Deliver(m)
 	case m.Kind.IsForReadClient():
@@ -141,9 +148,9 @@ func (n *node) deliver(m message.Message) {
 	}
 }
 
-func (n *node) tickReadClient(ctx context.Context) error {
-	for ticks := time.Tick(readclient.TickInterval); ctx.Err() == nil; <-ticks {
-		n.reads.Tick(executor.ReadClock())
+func tickUntilDone(ctx context.Context, interval time.Duration, tick func(now txn.Time)) error {
+	for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
+		tick(executor.ReadClock())
 	}
 	return nil
 }
@@ -156,11 +163,12 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	if err != nil {
 		return err
 	}
+	n.router = relay.NewRouter(n.self, n.topology, n.transport.Send)
 	engine := sql.NewEngine(n.topology.RegionNames())
 	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
-		Evaluate: executor.NewSQLEvaluator(engine), Send: n.transport.Send, Random: newRandom(), Logger: n.logger,
+		Evaluate: executor.NewSQLEvaluator(engine), Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
 	})
 	if err != nil {
@@ -173,7 +181,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{
-		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.transport.Send,
+		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.router.Send,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 	}, n.logger)
 	if err != nil {

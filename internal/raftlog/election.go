@@ -42,7 +42,7 @@ func (g *Group) startElectionTimer(now txn.Time) {
 
 func (g *Group) resetElectionTimer() {
 	jitter := g.config.Rand.Int64N(int64(g.config.MaxElectionTimeout-g.config.MinElectionTimeout) + 1)
-	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+time.Duration(jitter)
+	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+g.config.CampaignDelay+time.Duration(jitter)
 }
 
 // measureElapsed returns the time since then, of which a stall counts as two heartbeat intervals.

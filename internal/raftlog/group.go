@@ -9,6 +9,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -44,8 +45,10 @@ type GroupConfig struct {
 	Voters []txn.NodeID
 	// PreferredLeader campaigns as soon as it starts. The others wait longer than usual at their start.
 	PreferredLeader txn.NodeID
-	Rand            *rand.Rand
-	Send            message.Sender
+	// CampaignDelay postpones this replica's campaigns, but not its votes for others.
+	CampaignDelay time.Duration
+	Rand          *rand.Rand
+	Send          message.Sender
 }
 
 // heldMessage waits until Job number job has finished.

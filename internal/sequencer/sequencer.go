@@ -23,8 +23,6 @@ const (
 	maxQueueBytes = 96 << 20
 	// recordOverheadBytes is the cost of a waiting record beyond its sections.
 	recordOverheadBytes = 256
-	// maxCertificateCount bounds the views that a batch has certificates for. The oldest are dropped.
-	maxCertificateCount = 16
 )
 
 // Config configures a Sequencer.
@@ -62,7 +60,7 @@ type leaderState struct {
 	// uncommittedIDs has the records that are waiting or in an uncommitted batch.
 	uncommittedIDs map[txn.ID]struct{}
 
-	// certificates is ordered by view. It is replaced on change, because batches share it.
+	// certificates is ordered by witness. It is replaced on change, because batches share it.
 	certificates []txn.Certificate
 	fragments    fragmentTracker
 }
@@ -155,16 +153,16 @@ func (s *Sequencer) checkSubmission(from txn.NodeID, item *submission) error {
 
 // Certify passes on a certificate from node from in the following batches.
 func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error {
-	if s.isGlobal() || certificate.View == 0 || s.config.Topology.GetLocation(from).Region == s.config.Stream.Home {
-		return fmt.Errorf("node %d cannot certify stream %v for view %d", from, s.config.Stream, certificate.View)
+	if s.isGlobal() || certificate.Witness == s.config.Stream.Home || certificate.Witness != s.config.Topology.GetLocation(from).Region {
+		return fmt.Errorf("node %d cannot certify stream %v for region %d", from, s.config.Stream, certificate.Witness)
 	}
 	leader := s.leader
 	// A certificate beyond the tail describes batches of a newer leader, so this one cannot commit.
 	if leader == nil || leader.tail.Seal.Less(certificate.Seal) {
 		return nil
 	}
-	index, isKnown := slices.BinarySearchFunc(leader.certificates, certificate.View,
-		func(known txn.Certificate, view txn.ViewNumber) int { return cmp.Compare(known.View, view) })
+	index, isKnown := slices.BinarySearchFunc(leader.certificates, certificate.Witness,
+		func(known txn.Certificate, witness txn.Home) int { return cmp.Compare(known.Witness, witness) })
 	if isKnown && !leader.certificates[index].Seal.Less(certificate.Seal) {
 		return nil
 	}
@@ -174,7 +172,7 @@ func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error 
 	} else {
 		certificates = slices.Insert(certificates, index, certificate)
 	}
-	leader.certificates = certificates[max(len(certificates)-maxCertificateCount, 0):]
+	leader.certificates = certificates
 	leader.fragments.observeCertificate(certificate.Seal)
 	return nil
 }

@@ -200,9 +200,9 @@ func TestFragmentGetsASealAtItsPositionAndAtItsCertificate(t *testing.T) {
 	l := newTestLog(t, 0, 1)
 	l.submit(l.newFragment(1, startTime+4000))
 	l.advance(6 * time.Millisecond)
-	require.NoError(t, l.Certify(foreignNode, txn.Certificate{View: 1, Seal: txn.Seal{Time: startTime + 1000}}))
+	require.NoError(t, l.Certify(foreignNode, txn.Certificate{Witness: 1, Seal: txn.Seal{Time: startTime + 1000}}))
 	l.advance(2 * time.Millisecond)
-	covering := txn.Certificate{View: 1, Seal: txn.Seal{Time: startTime + 4000}}
+	covering := txn.Certificate{Witness: 1, Seal: txn.Seal{Time: startTime + 4000}}
 	require.NoError(t, l.Certify(foreignNode, covering))
 	l.advance(5 * time.Millisecond)
 	require.Equal(t, []int{0, 2000, 4000, 8000}, l.listSealOffsets())
@@ -212,9 +212,9 @@ func TestFragmentGetsASealAtItsPositionAndAtItsCertificate(t *testing.T) {
 func TestCertificatesAndMirroredSequenceNeverDecrease(t *testing.T) {
 	l := newTestLog(t, 0, 1)
 	l.advance(50 * time.Millisecond)
-	certificate := txn.Certificate{View: 1, Seal: l.committed[3].Seal}
+	certificate := txn.Certificate{Witness: 1, Seal: l.committed[3].Seal}
 	require.NoError(t, l.Certify(foreignNode, certificate))
-	require.Error(t, l.Certify(localNode, txn.Certificate{View: 1, Seal: l.tail.Seal}))
+	require.Error(t, l.Certify(localNode, txn.Certificate{Witness: 1, Seal: l.tail.Seal}))
 	l.ReportMirrored(1, 4)
 	l.advance(10 * time.Millisecond)
 	require.Zero(t, l.tail.MirroredSequence, "region 2 has not reported")
@@ -222,7 +222,7 @@ func TestCertificatesAndMirroredSequenceNeverDecrease(t *testing.T) {
 	l.advance(10 * time.Millisecond)
 
 	l.replaceLeader()
-	require.NoError(t, l.Certify(foreignNode, txn.Certificate{View: 1, Seal: l.committed[1].Seal}))
+	require.NoError(t, l.Certify(foreignNode, txn.Certificate{Witness: 1, Seal: l.committed[1].Seal}))
 	l.advance(10 * time.Millisecond)
 	require.Equal(t, []txn.Certificate{certificate}, l.tail.Certificates)
 	require.EqualValues(t, 3, l.tail.MirroredSequence)

@@ -120,7 +120,7 @@ func (h *harness) newRecord(s step) *txn.Record {
 
 // seal appends a batch to the log of home. Every eu batch certifies the previous one.
 func (h *harness) seal(home txn.Home, record *txn.Record, section personal.Values) {
-	batch := txn.Batch{Certificates: []txn.Certificate{{View: txn.InitialView, Seal: txn.Seal{Time: h.now}}}}
+	batch := txn.Batch{Certificates: []txn.Certificate{{Witness: br, Seal: txn.Seal{Time: h.now}}}}
 	h.now += 10
 	batch.Seal = txn.Seal{Time: h.now}
 	if record != nil {

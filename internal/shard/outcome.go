@@ -19,8 +19,8 @@ const (
 	StatusStaleGuess
 	// StatusTooLarge means that the spans held more than MaxSpanRowCount rows.
 	StatusTooLarge
-	// StatusNotSequenced means that a home's seal passed the record's position or expiry without it.
-	// The submitter infers it; no shard reports it.
+	// StatusNotSequenced means that a home's seal passed the record's position or expiry without it,
+	// or that a view or a fence excludes the record. The submitter infers it; no shard reports it.
 	StatusNotSequenced
 )
 

@@ -14,6 +14,9 @@ import (
 
 // checkHistory compares everything that clients saw, and what every zone holds, with serial execution.
 func (s *simulation) checkHistory() error {
+	if err := s.checkFencedOutcomes(); err != nil {
+		return err
+	}
 	serial, err := executeSerially(s.observer)
 	if err != nil {
 		return err
@@ -49,7 +52,7 @@ func checkAttempt(serial *serialState, a attempt) error {
 		return nil
 	case actual.Status == shard.StatusNotSequenced:
 		if wasExecuted {
-			return fmt.Errorf("record %v was reported as not sequenced, but every home logged it", actual.ID)
+			return fmt.Errorf("record %v was reported as not sequenced, but every home logged it and no fence aborts it", actual.ID)
 		}
 		return nil
 	case !wasExecuted:

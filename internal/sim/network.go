@@ -20,6 +20,8 @@ type network struct {
 	disorderRate float64
 	// isolated holds the nodes on the far side of a cut.
 	isolated map[txn.NodeID]bool
+	// isBlocked, unless nil, selects further messages to drop.
+	isBlocked func(message.Message) bool
 	// arrivals holds the time of the last in-order arrival on each link.
 	arrivals map[[2]txn.NodeID]txn.Time
 }
@@ -31,7 +33,7 @@ func newNetwork(s *simulation) network {
 	}
 }
 
-func (w *network) heal() { w.isolated, w.disorderRate = nil, 0 }
+func (w *network) heal() { w.isolated, w.isBlocked, w.disorderRate = nil, nil, 0 }
 
 func (w *network) send(m message.Message) {
 	s := w.simulation
@@ -51,7 +53,7 @@ func (w *network) send(m message.Message) {
 		w.send(message.Message{From: m.From, To: abroad, Kind: message.ClockProbe, Public: slices.Concat(m.Public, m.Personal)})
 	}
 	if m.From != m.To {
-		if w.isolated[m.From] != w.isolated[m.To] || s.random.Float64() < w.disorderRate {
+		if w.isolated[m.From] != w.isolated[m.To] || w.isBlocked != nil && w.isBlocked(m) || s.random.Float64() < w.disorderRate {
 			return
 		}
 		if s.random.Float64() < w.disorderRate {

@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/readclient"
+	"github.com/domicile-db/domicile/internal/relay"
 	"github.com/domicile-db/domicile/internal/sequencer"
 	"github.com/domicile-db/domicile/internal/snapshot"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
@@ -44,6 +45,7 @@ type node struct {
 	logs     *logserver.Server
 	executor *executor.Executor
 	reads    *readclient.Client
+	router   *relay.Router
 	// bootCount invalidates the events of earlier boots.
 	bootCount  int
 	logsWakeAt txn.Time
@@ -74,7 +76,9 @@ func (n *node) schedule(delay time.Duration, run func(now txn.Time)) {
 	})
 }
 
-func (n *node) send(m message.Message) {
+func (n *node) send(m message.Message) { n.router.Send(m) }
+
+func (n *node) sendDirectly(m message.Message) {
 	m.From = n.id
 	n.simulation.network.send(m)
 }
@@ -85,6 +89,7 @@ func (n *node) start() {
 	}
 	s, now := n.simulation, n.readClock(n.simulation.now)
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
+	n.router = relay.NewRouter(n.id, s.topology, n.sendDirectly)
 	n.reads = readclient.New(n.id, s.topology, n.send, newRandom())
 	n.startTransfers(newRandom())
 	x, err := executor.New(now, executor.Config{
@@ -107,6 +112,7 @@ func (n *node) start() {
 	n.executor, n.logsWakeAt = x, 0
 	n.schedule(0, n.driveLogs)
 	n.schedule(0, n.tickExecutor)
+	n.schedule(0, n.tickRouter)
 	n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
 }
 
@@ -129,8 +135,13 @@ func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []by
 
 func (n *node) receive(m message.Message) {
 	now := n.readClock(n.simulation.now)
-	switch {
+	switch defect := n.simulation.options.Defect; {
 	case n.executor == nil:
+	case m.Kind == message.Detour && defect == DropDetours, m.Kind == message.FreezeReply && defect == DropReports:
+	case m.Kind == message.Freeze && defect == SkipFreeze:
+		n.forgeFreezeReply(m)
+	case relay.IsRouterKind(m.Kind):
+		n.check(n.router.Receive(now, m, n.receive))
 	case m.Kind.IsForLogServer():
 		n.check(n.logs.Step(now, m))
 		n.driveLogs(now)
@@ -180,6 +191,14 @@ func (n *node) tickExecutor(now txn.Time) {
 	n.reads.Tick(now)
 	n.transfers.endpoint.Tick(now, n.executor.GetSnapshotRole())
 	n.schedule(executor.TickInterval, n.tickExecutor)
+	if n.simulation.options.Defect == SkipCertification {
+		n.forgeCertificates()
+	}
+}
+
+func (n *node) tickRouter(now txn.Time) {
+	n.router.Tick(now)
+	n.schedule(relay.TickInterval, n.tickRouter)
 }
 
 func (n *node) startCheckpoint(txn.Time) {

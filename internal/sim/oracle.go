@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/feed"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/message"
@@ -28,10 +29,12 @@ type loggedRecord struct {
 type logObserver struct {
 	subscribers map[txn.Stream]*feed.Subscriber
 	records     map[txn.ID]*loggedRecord
+	fences      fenceOracle
 }
 
 func newLogObserver(topology *placement.Topology) *logObserver {
 	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}}
+	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.Regions()}}
 	for _, stream := range topology.ListStreams() {
 		observer.subscribers[stream] = feed.NewSubscriber(feed.SubscriberConfig{
 			Self: 1, Stream: stream, Sources: topology.ListSequencers(stream), Send: func(message.Message) {},
@@ -42,7 +45,8 @@ func newLogObserver(topology *placement.Topology) *logObserver {
 
 func (o *logObserver) observe(now txn.Time, m message.Message) error {
 	stream, err := feed.PeekStream(m)
-	if err != nil {
+	// A relay only repeats what a sequencer has sent.
+	if err != nil || !slices.Contains(o.fences.topology.ListSequencers(stream), m.From) {
 		return err
 	}
 	deliveries, err := o.subscribers[stream].Receive(now, m)
@@ -51,6 +55,16 @@ func (o *logObserver) observe(now txn.Time, m message.Message) error {
 			record, err := txn.DecodeRecord(entry.Record)
 			if err != nil {
 				return err
+			}
+			if commit.IsProposal(&record.Header) {
+				err = o.fences.observe(&record)
+			} else if record.IsCrossBorder() {
+				err = o.fences.checkTag(&record.Header)
+			}
+			if err != nil {
+				return err
+			} else if commit.IsProposal(&record.Header) {
+				continue
 			}
 			logged := o.records[record.ID]
 			if logged == nil {
@@ -71,6 +85,11 @@ func (o *logObserver) observe(now txn.Time, m message.Message) error {
 	return err
 }
 
+// listRecords returns the records in position order.
+func (o *logObserver) listRecords() []*loggedRecord {
+	return slices.SortedFunc(maps.Values(o.records), func(a, b *loggedRecord) int { return a.position.Compare(b.position) })
+}
+
 // serialVersion is a row as of a position.
 type serialVersion struct {
 	position txn.Position
@@ -85,12 +104,11 @@ type serialState struct {
 	position txn.Position
 }
 
-// executeSerially runs every record that all of its homes logged.
+// executeSerially runs every record that all of its homes logged and that no fence aborts.
 func executeSerially(observer *logObserver) (*serialState, error) {
 	state := &serialState{versions: map[string][]serialVersion{}, outcomes: map[txn.ID]shard.Outcome{}}
-	byPosition := func(a, b *loggedRecord) int { return a.position.Compare(b.position) }
-	for _, logged := range slices.SortedFunc(maps.Values(observer.records), byPosition) {
-		if logged.homes != logged.record.Homes {
+	for _, logged := range observer.listRecords() {
+		if logged.homes != logged.record.Homes || observer.fences.isFencedOff(&logged.record.Header) {
 			continue
 		}
 		state.position = logged.position

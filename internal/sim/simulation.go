@@ -43,6 +43,14 @@ const (
 	VoteWithEmptyDisk
 	// DropSnapshotRows makes the receiver of a snapshot store only the rows of its last chunk.
 	DropSnapshotRows
+	// SkipCertification makes each home take its own log as certified.
+	SkipCertification
+	// SkipFreeze makes mirrors report their frontiers without freezing.
+	SkipFreeze
+	// DropReports keeps every fence open.
+	DropReports
+	// DropDetours loses every message that takes a detour.
+	DropDetours
 )
 
 // Options determines a run.
@@ -51,6 +59,7 @@ type Options struct {
 	RegionCount, NodesPerZone, PartitionCount int
 	// LoadDuration is how long clients and faults run.
 	LoadDuration time.Duration
+	Scenario     Scenario
 	Defect       Defect
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
@@ -79,8 +88,8 @@ type Summary struct {
 	OutcomeCounts map[shard.Status]int
 	// TicketCounts counts the records with an unknown outcome by their last status.
 	TicketCounts [txnstatus.Committed + 1]int
-	// CrossBorderCount is the number of cross-border records that every home accepted, and
-	// PartialCount the number that only some did.
+	// CrossBorderCount is the number of cross-border records that the commit rule commits, and
+	// PartialCount the number that only some homes accepted.
 	CrossBorderCount, PartialCount           int
 	ReadCount, CrashCount, AmbiguousAddCount int
 	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
@@ -89,6 +98,13 @@ type Summary struct {
 	SnapshotCount int
 	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
 	MaxHomedLatency time.Duration
+	// FencedCount is the number of records that a fence aborted, and FencedAcceptedCount the number of
+	// those that every home had accepted.
+	ViewChangeCount, FencedCount, FencedAcceptedCount int
+	// CheckedCutCount is the number of cuts during which progress was required, and MaxSettleTime the
+	// longest time that a transaction was in doubt on the connected side of one.
+	CheckedCutCount int
+	MaxSettleTime   time.Duration
 }
 
 type event struct {
@@ -143,7 +159,7 @@ type simulation struct {
 // Run simulates a cluster under load and faults, heals it, and returns the first broken promise.
 func Run(options Options) (Summary, error) {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, trace: xxhash.New()}
-	s.topology = placement.NewUniformTopology([]string{"eu", "us", "br"}[:options.RegionCount], options.PartitionCount, options.NodesPerZone)
+	s.topology = placement.NewUniformTopology([]string{"eu", "us", "br", "in", "jp", "au"}[:options.RegionCount], options.PartitionCount, options.NodesPerZone)
 	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
 	for range options.RegionCount {
 		s.acknowledged = append(s.acknowledged, make([]txn.Position, options.RegionCount))
@@ -153,7 +169,13 @@ func Run(options Options) (Summary, error) {
 	}
 	s.startAllNodes()
 	s.schedule(time.Second, s.runClient)
-	s.schedule(2*time.Second, s.injectFaults)
+	if options.Scenario == MixedFaults {
+		s.schedule(2*time.Second, s.injectFaults)
+	} else {
+		// Round trips of up to 300 ms, as between the farthest real regions.
+		s.network.wideAreaDelay *= 2
+		s.schedule(2*time.Second, s.injectCut)
+	}
 	s.runFor(options.LoadDuration)
 
 	s.isDraining = true
@@ -235,7 +257,8 @@ func (s *simulation) awaitQuiescence() {
 
 func (s *simulation) isQuiescent() bool {
 	for _, n := range s.nodes {
-		if !n.executor.IsCaughtUp() || n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era {
+		if !n.executor.IsCaughtUp() || n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era ||
+			n.executor.GetNewestView().Members != s.topology.Regions() {
 			return false
 		}
 		for home := range s.topology.Regions().All() {
@@ -253,9 +276,16 @@ func (s *simulation) summarize() Summary {
 	for _, a := range s.attempts {
 		summary.OutcomeCounts[a.outcome.Status]++
 	}
+	summary.ViewChangeCount = len(s.observer.fences.members) - 1
 	for _, logged := range s.observer.records {
+		isFencedOff := s.observer.fences.isFencedOff(&logged.record.Header)
+		if isFencedOff {
+			summary.FencedCount++
+		}
 		if logged.homes != logged.record.Homes {
 			summary.PartialCount++
+		} else if isFencedOff {
+			summary.FencedAcceptedCount++
 		} else if logged.record.IsCrossBorder() {
 			summary.CrossBorderCount++
 		}

@@ -9,22 +9,24 @@ import (
 // batchVersion is the format version of batches and of the records in them.
 const batchVersion = 1
 
-// Certificate states that a member of View other than the home has durably mirrored a stream
-// through Seal.
+// Certificate states that region Witness durably mirrored a stream through Seal before it froze any
+// view from FrozenBelow on. It counts for each of those views that Witness is a member of.
 type Certificate struct {
-	View ViewNumber
-	Seal Seal
+	Witness     Home
+	FrozenBelow ViewNumber
+	Seal        Seal
 }
 
 // Encode appends c.
 func (c Certificate) Encode(w *codec.Writer) {
-	w.PutUint(uint64(c.View))
+	w.PutByte(byte(c.Witness))
+	w.PutUint(uint64(c.FrozenBelow))
 	c.Seal.Encode(w)
 }
 
 // DecodeCertificate consumes a Certificate.
 func DecodeCertificate(r *codec.Reader) Certificate {
-	return Certificate{View: ViewNumber(r.GetUint()), Seal: DecodeSeal(r)}
+	return Certificate{Witness: Home(r.GetByte()), FrozenBelow: ViewNumber(r.GetUint()), Seal: DecodeSeal(r)}
 }
 
 // Entry is an encoded record and its index in the whole batch.
@@ -47,9 +49,17 @@ type Batch struct {
 	Leader NodeID
 	// MirroredSequence is the highest batch that every region is known to store durably.
 	MirroredSequence uint64
-	// Certificates holds the highest certificate of each view that the leader has received.
+	// Certificates holds the highest certificate of each witness that the leader has received.
 	Certificates []Certificate
 	Entries      []Entry
+	// FrozenBelow is the view below which a mirror had stopped certifying when it appended the batch. It
+	// differs between regions, so logs and feeds carry it beside the encoding.
+	FrozenBelow ViewNumber
+}
+
+// BuildCertificate returns what b certifies once the mirror in region witness has committed it.
+func (b *Batch) BuildCertificate(witness Home) Certificate {
+	return Certificate{Witness: witness, FrozenBelow: b.FrozenBelow, Seal: b.Seal}
 }
 
 // Encode appends b.

@@ -40,7 +40,7 @@ type Header struct {
 	Expiry Time
 	// Homes is the homes of the footprint, or only Global for a global transaction.
 	Homes HomeSet
-	// View is 0 unless the record is cross-border.
+	// View is 0 unless the record is cross-border or a view proposal in the global log.
 	View ViewNumber
 	// Position is the reserved position of a cross-border record. For any other record it is the
 	// session token, which the assigned position must exceed.

@@ -91,7 +91,7 @@ func TestRecordsAndBatchesRoundTripAndRejectTruncation(t *testing.T) {
 
 	batch := txn.Batch{
 		Sequence: 1, Seal: txn.Seal{Era: 2, Time: 3}, PreviousHash: 4, Leader: 5, MirroredSequence: 6,
-		Certificates: []txn.Certificate{{View: 1, Seal: txn.Seal{Time: 1}}}, Entries: []txn.Entry{{Index: 3, Record: encoded}},
+		Certificates: []txn.Certificate{{Witness: 2, FrozenBelow: 3, Seal: txn.Seal{Time: 1}}}, Entries: []txn.Entry{{Index: 3, Record: encoded}},
 	}
 	var w codec.Writer
 	batch.Encode(&w)

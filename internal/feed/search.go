@@ -1,0 +1,60 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+const (
+	// searchDelay is how long a whole subscription is stalled before it probes every other source and
+	// relay, and searchInterval is the time between such rounds.
+	searchDelay    = 250 * time.Millisecond
+	searchInterval = 200 * time.Millisecond
+)
+
+// search finds a node that has the next batch in one round trip, where trying the sources in turn would
+// spend a timeout on each one that lies across a cut.
+type search struct {
+	// progressAt is when a batch last arrived or, in the global log, which idles, when the source last
+	// had a leader.
+	progressAt           txn.Time
+	probedAt, switchedAt txn.Time
+}
+
+func (s *Subscriber) isUsingRelay() bool { return slices.Contains(s.config.Relays, s.source) }
+
+func (s *Subscriber) isStalled(now txn.Time) bool {
+	return !s.config.IsSliced && now.HasElapsed(s.search.progressAt, searchDelay)
+}
+
+func (s *Subscriber) getSearchDeadline() txn.Time {
+	if s.config.IsSliced {
+		return txn.NoDeadline
+	}
+	return max(s.search.progressAt.Add(searchDelay), s.search.probedAt.Add(searchInterval))
+}
+
+func (s *Subscriber) tickSearch(now txn.Time) {
+	if !s.isStalled(now) || !now.HasElapsed(s.search.probedAt, searchInterval) {
+		return
+	}
+	s.search.probedAt = now
+	for _, node := range slices.Concat(s.config.Sources, s.config.Relays) {
+		if node != s.source {
+			s.sendRequest(node, actionProbe)
+		}
+	}
+}
+
+// trySwitch makes from the source if the subscription is stalled and from has its next batch. The
+// previous choice first gets time to answer.
+func (s *Subscriber) trySwitch(now txn.Time, from txn.NodeID, state SourceState) bool {
+	if !s.isStalled(now) || state.LastSequence < s.nextSequence || !now.HasElapsed(s.search.switchedAt, wholeTimeout) {
+		return false
+	}
+	s.search.switchedAt = now
+	s.selectSource(now, from)
+	return true
+}

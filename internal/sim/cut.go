@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Scenario selects the faults of a run.
+type Scenario uint8
+
+// The scenarios. Those with cuts need three regions or more.
+const (
+	// MixedFaults is short, overlapping crashes and cuts of nodes, zones and regions.
+	MixedFaults Scenario = iota
+	// RegionCuts cuts off one region at a time, for long enough to fence it.
+	RegionCuts
+	// LinkCuts cuts the link between one pair of regions at a time.
+	LinkCuts
+)
+
+const (
+	// settleTimeout is how long a transaction may stay in doubt on the majority side of one cut.
+	settleTimeout = 5 * time.Second
+	// oneWayCutDuration also outlasts the subscriptions that a region keeps serving without hearing them.
+	twoWayCutDuration = 7 * time.Second
+	oneWayCutDuration = 10 * time.Second
+	linkCutDuration   = 6 * time.Second
+	cutCheckInterval  = 100 * time.Millisecond
+)
+
+// cutLinks drops the messages from the regions in sources to those in destinations, and if isTwoWay is
+// set, those in the other direction too. It replaces the previous cut.
+func (s *simulation) cutLinks(sources, destinations txn.HomeSet, isTwoWay bool) {
+	s.network.isBlocked = func(m message.Message) bool {
+		from, to := s.topology.GetLocation(m.From).Region, s.topology.GetLocation(m.To).Region
+		return sources.Contains(from) && destinations.Contains(to) || isTwoWay && sources.Contains(to) && destinations.Contains(from)
+	}
+}
+
+func (s *simulation) cutRegion(region txn.Home) {
+	s.cutLinks(txn.NewHomeSet(region), s.topology.Regions().Without(region), true)
+}
+
+func (s *simulation) pickRegion(regions txn.HomeSet) txn.Home {
+	return slices.Collect(regions.All())[s.random.IntN(regions.Count())]
+}
+
+// scheduleUnlessDraining schedules a step of a scenario, which the end of the load cancels.
+func (s *simulation) scheduleUnlessDraining(delay time.Duration, run func()) {
+	s.schedule(delay, func() {
+		if !s.isDraining {
+			run()
+		}
+	})
+}
+
+// isRecovered reports whether every node is current with every log, in a view of all regions.
+func (s *simulation) isRecovered() bool {
+	return !slices.ContainsFunc(s.nodes, func(n *node) bool {
+		now := n.readClock(s.now)
+		if n.executor == nil || !n.executor.HasGlobalLeader() || n.executor.GetAdmittedHomes(now) != s.topology.Regions() ||
+			n.executor.FindOldestUnsettled() < now.Add(-time.Second) {
+			return true
+		}
+		return slices.ContainsFunc(slices.Collect(s.topology.Regions().All()), func(home txn.Home) bool {
+			health := n.executor.GetHomeHealth(now, home)
+			return !health.IsKnown || health.Lag > time.Second
+		})
+	})
+}
+
+// injectCut starts the next cut once the cluster has recovered from the previous one. The final checks
+// catch a cluster that never does.
+func (s *simulation) injectCut() {
+	switch {
+	case !s.isRecovered():
+		s.scheduleUnlessDraining(cutCheckInterval, s.injectCut)
+	case s.options.Scenario == LinkCuts:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectLinkCut)
+	default:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectRegionCut)
+	}
+}
+
+func (s *simulation) injectRegionCut() {
+	region := s.pickRegion(s.topology.Regions())
+	alone, majority := txn.NewHomeSet(region), s.topology.Regions().Without(region)
+	s.cutRegion(region)
+	// The remaining cases strike between the detection of the cut and the closing of its fence.
+	duration, fenceDelay := twoWayCutDuration, time.Second+s.drawDuration(2*time.Second)
+	switch s.random.IntN(8) {
+	case 0, 1:
+		s.checkCut(majority, duration)
+	case 2:
+		duration = oneWayCutDuration
+		s.cutLinks(alone, majority, false)
+		s.checkCut(majority, duration)
+	case 3:
+		duration = oneWayCutDuration
+		s.cutLinks(majority, alone, false)
+		s.checkCut(majority, duration)
+	case 4:
+		duration = fenceDelay
+	case 5:
+		s.scheduleUnlessDraining(fenceDelay, func() { s.cutRegion(s.pickRegion(majority)) })
+	default:
+		for range 1 + s.random.IntN(4) {
+			nodes := s.topology.ListRegionNodes(s.pickRegion(s.topology.Regions()))
+			if s.random.IntN(2) == 0 {
+				nodes = nodes[s.random.IntN(len(nodes)):][:1]
+			}
+			s.scheduleUnlessDraining(time.Second+s.drawDuration(fenceDelay), func() {
+				for _, id := range nodes {
+					s.nodes[id-1].crash()
+					s.schedule(s.drawDuration(time.Second), s.nodes[id-1].start)
+				}
+			})
+		}
+	}
+	s.scheduleUnlessDraining(duration, func() { s.healRegion(region) })
+}
+
+// healRegion ends a cut, but delays the global log on its way to region. That region then hears from
+// the others' mirrors before it knows of its fence, which is when a missing freeze does harm.
+func (s *simulation) healRegion(region txn.Home) {
+	s.network.isBlocked = func(m message.Message) bool {
+		if m.Kind != message.MirrorBatches || s.topology.GetLocation(m.To).Region != region {
+			return false
+		}
+		stream, err := feed.PeekStream(m)
+		return err == nil && stream == txn.GlobalStream
+	}
+	s.scheduleUnlessDraining(s.drawDuration(3*time.Second), s.endCut)
+}
+
+func (s *simulation) endCut() {
+	s.network.isBlocked = nil
+	s.injectCut()
+}
+
+func (s *simulation) injectLinkCut() {
+	source := s.pickRegion(s.topology.Regions())
+	destination := s.pickRegion(s.topology.Regions().Without(source))
+	s.cutLinks(txn.NewHomeSet(source), txn.NewHomeSet(destination), s.random.IntN(3) > 0)
+	s.checkSettling(s.topology.Regions(), s.now.Add(linkCutDuration))
+	detouredAt, view := s.now.Add(linkCutDuration/2), s.nodes[0].executor.GetNewestView().Number
+	s.scheduleUnlessDraining(linkCutDuration, func() {
+		s.checkCommitsSince(detouredAt, source, txn.NewHomeSet(destination))
+		s.checkCommitsSince(detouredAt, destination, txn.NewHomeSet(source))
+		for _, n := range s.nodes {
+			if actual := n.executor.GetNewestView().Number; actual != view {
+				n.check(fmt.Errorf("cutting the link from region %d to region %d changed view %d to %d", source, destination, view, actual))
+			}
+		}
+		s.summary.CheckedCutCount++
+		s.endCut()
+	})
+}
+
+// checkCut requires the majority to settle every transaction in time while a cut lasts, and to commit
+// cross-border transactions after that.
+func (s *simulation) checkCut(majority txn.HomeSet, duration time.Duration) {
+	settledAt := s.now.Add(settleTimeout)
+	s.checkSettling(majority, s.now.Add(duration))
+	s.scheduleUnlessDraining(duration, func() {
+		for region := range majority.All() {
+			s.checkCommitsSince(settledAt, region, majority.Without(region))
+		}
+		s.summary.CheckedCutCount++
+	})
+}
+
+// checkSettling requires, until the time end, that no node of regions is in doubt for settleTimeout.
+func (s *simulation) checkSettling(regions txn.HomeSet, end txn.Time) {
+	for _, n := range s.nodes {
+		if oldest := n.executor.FindOldestUnsettled(); regions.Contains(n.region) && oldest < s.now {
+			age := s.now.Sub(oldest)
+			if s.summary.MaxSettleTime = max(s.summary.MaxSettleTime, age); age > settleTimeout {
+				n.check(fmt.Errorf("a transaction is not settled after %v of a cut", age))
+			}
+		}
+	}
+	if s.now.Add(cutCheckInterval) < end {
+		s.scheduleUnlessDraining(cutCheckInterval, func() { s.checkSettling(regions, end) })
+	}
+}
+
+// checkCommitsSince requires that a gateway of region has committed a cross-border record that names
+// one of homes, at a position after the time since.
+func (s *simulation) checkCommitsSince(since txn.Time, region txn.Home, homes txn.HomeSet) {
+	if !slices.ContainsFunc(s.attempts, func(a attempt) bool {
+		logged := s.observer.records[a.outcome.ID]
+		return a.outcome.Status == shard.StatusCommitted && a.outcome.Position.Time > since && logged != nil &&
+			logged.record.IsCrossBorder() && logged.record.Homes&homes != 0 && s.topology.GetLocation(a.outcome.ID.Origin).Region == region
+	}) {
+		s.check(fmt.Errorf("region %d committed nothing with homes %b in the last %v of a cut", region, homes, s.now.Sub(since)))
+	}
+}
