@@ -1,0 +1,96 @@
+package main
+
+import (
+	"fmt"
+	"math/bits"
+	"slices"
+	"strings"
+)
+
+// exploration is a breadth-first search of a model's states.
+type exploration struct {
+	*model
+	states  []state
+	parents []int32
+	// violations maps each kind of violation to the index of the first state that shows it.
+	violations map[string]int
+}
+
+// explore visits every reachable state, or stops at the first violation if stopsEarly is set.
+func (m *model) explore(stopsEarly bool) *exploration {
+	allRegions := uint8(1<<m.regionCount - 1)
+	x := &exploration{model: m, states: []state{{view: allRegions}}, parents: []int32{-1}, violations: map[string]int{}}
+	visited := map[state]struct{}{}
+	for i := 0; i < len(x.states) && (!stopsEarly || len(x.violations) == 0); i++ {
+		s, isTerminal := x.states[i], true
+		var canCommit, canAbort bool
+		for r := range m.regionCount {
+			commit, abort := m.decide(&s, r, allRegions)
+			canCommit, canAbort = canCommit || commit, canAbort || abort
+		}
+		if canCommit && canAbort {
+			x.recordViolation("DISAGREE", i)
+		}
+		m.emitSuccessors(s, func(next state, label string, _, log int) {
+			isTerminal = false
+			if label == "accepts" && s.log[log] == 2 && canAbort {
+				x.recordViolation("DISAGREE(reversed abort)", i)
+			}
+			if _, isVisited := visited[next]; !isVisited {
+				visited[next] = struct{}{}
+				x.states, x.parents = append(x.states, next), append(x.parents, int32(i))
+			}
+		})
+		if isTerminal && s.cut != 0 {
+			x.checkDecided(i)
+		}
+	}
+	return x
+}
+
+func (x *exploration) recordViolation(kind string, index int) {
+	if _, isKnown := x.violations[kind]; !isKnown {
+		x.violations[kind] = index
+	}
+}
+
+// checkDecided requires every live region to have decided in a terminal state.
+func (x *exploration) checkDecided(index int) {
+	s := &x.states[index]
+	live := x.getLiveRegions(s)
+	for r := range x.regionCount {
+		if commit, abort := x.decide(s, r, live); commit || abort || live&getBit(r) == 0 {
+			continue
+		}
+		if bits.OnesCount8(s.tag) == 2 && s.tag&^live != 0 {
+			x.recordViolation(stuckWithoutWitness, index)
+		} else {
+			x.recordViolation("STUCK", index)
+		}
+	}
+}
+
+// stuckWithoutWitness is the one violation that the design accepts.
+const stuckWithoutWitness = "STUCK(two-region view, no witness left)"
+
+// formatTrace returns the steps that lead to a state.
+func (x *exploration) formatTrace(index int) string {
+	var steps []string
+	for ; x.parents[index] >= 0; index = int(x.parents[index]) {
+		var step string
+		x.emitSuccessors(x.states[x.parents[index]], func(next state, label string, region, log int) {
+			if next != x.states[index] {
+				return
+			}
+			if step = label; region >= 0 {
+				step += fmt.Sprintf(" %c", 'A'+region)
+			}
+			if log >= 0 {
+				step += fmt.Sprintf(" [log %c%d]", 'A'+x.homeOf[log], log)
+			}
+		})
+		steps = append(steps, step)
+	}
+	slices.Reverse(steps)
+	return strings.Join(steps, "; ")
+}

@@ -1,0 +1,43 @@
+package main
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func newModel(homeCount, partitionCount int) *model {
+	return &model{
+		regionCount: 3, homeCount: homeCount, viewChangeCount: 2, homeOf: listHomes(homeCount, partitionCount),
+		rule: "fix", areCertificatesShared: true,
+	}
+}
+
+func TestRuleIsStuckOnlyInATwoRegionView(t *testing.T) {
+	for _, m := range []*model{newModel(2, 1), newModel(1, 2)} {
+		x := m.explore(false)
+		delete(x.violations, stuckWithoutWitness)
+		for kind, index := range x.violations {
+			t.Errorf("%s: %s", kind, x.formatTrace(index))
+		}
+	}
+}
+
+func TestMutantsFail(t *testing.T) {
+	for mutation, expected := range map[string]string{
+		"nocert": "DISAGREE", "nofreeze": "DISAGREE", "late": "DISAGREE(reversed abort)", "outsider": "DISAGREE", "allbutone": "DISAGREE",
+		"minreport": "DISAGREE", "maxofmin": "DISAGREE", "onepartition": "DISAGREE", "norelay": "STUCK",
+	} {
+		m := newModel(1, 2)
+		m.mutation = mutation
+		require.Contains(t, m.explore(false).violations, expected, mutation)
+	}
+}
+
+func TestOtherRulesFail(t *testing.T) {
+	for rule, expected := range map[string]string{"le": "DISAGREE", "eq": "STUCK", "per-view": "STUCK"} {
+		m := newModel(2, 1)
+		m.rule = rule
+		require.Contains(t, m.explore(false).violations, expected, rule)
+	}
+}
