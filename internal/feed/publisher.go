@@ -12,8 +12,10 @@ import (
 
 const (
 	heartbeatInterval = 50 * time.Millisecond
-	// subscriptionTimeout is how long a publisher keeps a subscription without a request.
-	subscriptionTimeout = 3 * time.Second
+	// subscriptionTimeout is how long a publisher keeps a subscription without a request. A region that
+	// sends but does not receive falls silent, and can be fenced, only after wholeSubscriptionTimeout.
+	subscriptionTimeout      = 3 * time.Second
+	wholeSubscriptionTimeout = time.Second
 	// readBytes bounds what one Tick reads for one subscription, so that a subscriber that is
 	// catching up delays the publisher's event loop only briefly.
 	readBytes = 256 << 10
@@ -111,7 +113,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 // error means that the source is unreadable.
 func (p *Publisher) Tick(now txn.Time) error {
 	p.subscriptions = slices.DeleteFunc(p.subscriptions, func(s *subscription) bool {
-		return now.HasElapsed(s.heardAt, subscriptionTimeout)
+		return now.HasElapsed(s.heardAt, subscriptionTimeout) || !s.isSliced && now.HasElapsed(s.heardAt, wholeSubscriptionTimeout)
 	})
 	state := p.source.GetSourceState()
 	var run batchRun

@@ -20,13 +20,9 @@ var (
 	}
 	crossRegionTiming = raftlog.Timing{
 		HeartbeatInterval:  200 * time.Millisecond,
-		MinElectionTimeout: time.Second, MaxElectionTimeout: 1200 * time.Millisecond,
+		MinElectionTimeout: 2 * time.Second, MaxElectionTimeout: 3 * time.Second,
 	}
 )
-
-// regionCampaignStagger separates the regions' campaigns for the global log by more than the jitter
-// plus a one-way delay. A fence waits for that election, and a split vote would double the wait.
-const regionCampaignStagger = 400 * time.Millisecond
 
 // newGroupID returns the ID of a stream's group. The groups of one stream in different regions share
 // an ID, since they share no node. IDs are stored on disk.
@@ -95,8 +91,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		Rand: config.Rand, Send: config.Send,
 	}
 	if r.isCrossRegion {
-		group.Timing = crossRegionTiming
-		group.CampaignDelay = regionCampaignStagger * time.Duration(config.Topology.GetLocation(config.Self).Region)
+		setCrossRegionTiming(&group, config.Topology, config.Topology.GetLocation(config.Self).Region)
 	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))
 	if err != nil {

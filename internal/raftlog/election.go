@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"cmp"
 	"time"
 
 	"go.etcd.io/raft/v3"
@@ -27,7 +28,8 @@ type electionTimer struct {
 	silence, timeout time.Duration
 	// isEager is set on the preferred leader from its start, and on a leader from the end of its term,
 	// until it learns of a leader.
-	isEager bool
+	isEager    bool
+	lastLeader txn.NodeID
 }
 
 func (g *Group) startElectionTimer(now txn.Time) {
@@ -42,7 +44,10 @@ func (g *Group) startElectionTimer(now txn.Time) {
 
 func (g *Group) resetElectionTimer() {
 	jitter := g.config.Rand.Int64N(int64(g.config.MaxElectionTimeout-g.config.MinElectionTimeout) + 1)
-	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+g.config.CampaignDelay+time.Duration(jitter)
+	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+time.Duration(jitter)
+	if g.config.GetCampaignDelay != nil {
+		g.timer.timeout += g.config.GetCampaignDelay(cmp.Or(g.timer.lastLeader, g.config.PreferredLeader))
+	}
 }
 
 // measureElapsed returns the time since then, of which a stall counts as two heartbeat intervals.
@@ -54,6 +59,7 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 	timer, interval := &g.timer, g.config.HeartbeatInterval
 	elapsed := g.measureElapsed(now, timer.tickedAt)
 	timer.tickedAt = now
+	g.tickQuorumTimer(elapsed)
 	if g.role == raft.StateLeader {
 		if now.HasElapsed(timer.heartbeatAt, interval) {
 			timer.heartbeatAt, g.hasWork = now, true
@@ -104,5 +110,6 @@ func (g *Group) observeRole(state *raft.SoftState) {
 		g.timer.isEager, g.timer.timeout = true, 0
 	}
 	g.role, g.leader = state.RaftState, txn.NodeID(state.Lead)
+	g.timer.lastLeader = cmp.Or(g.leader, g.timer.lastLeader)
 	g.timer.isEager = g.timer.isEager && g.leader == 0
 }

@@ -45,8 +45,11 @@ type GroupConfig struct {
 	Voters []txn.NodeID
 	// PreferredLeader campaigns as soon as it starts. The others wait longer than usual at their start.
 	PreferredLeader txn.NodeID
-	// CampaignDelay postpones this replica's campaigns, but not its votes for others.
-	CampaignDelay time.Duration
+	// GetCampaignDelay, unless nil, postpones this replica's campaigns, but not its votes for others.
+	// lastLeader is the preferred leader until the replica has known another.
+	GetCampaignDelay func(lastLeader txn.NodeID) time.Duration
+	// QuorumTimeout, unless 0, is how long a leader keeps sending without hearing a quorum.
+	QuorumTimeout time.Duration
 	Rand          *rand.Rand
 	Send          message.Sender
 }
@@ -74,6 +77,7 @@ type Group struct {
 	node         *raft.RawNode
 	stateMachine StateMachine
 	timer        electionTimer
+	quorumTimer  quorumTimer
 	logger       *slog.Logger
 
 	rejoin         rejoinState
@@ -147,6 +151,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		return nil
 	}
 	kind := decoded.GetType()
+	g.observeResponse(m.From, kind)
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if isFromLeader && decoded.GetTerm() >= g.log.state.term {
 		g.timer.tickedAt = now
@@ -333,7 +338,9 @@ func (g *Group) deliverMessage(m *raftpb.Message) error {
 		}
 		g.lastAcknowledgement = current
 	}
-	g.config.Send(encodeMessage(g.config.ID, g.promise, m))
+	if !g.isSendingSuspended() {
+		g.config.Send(encodeMessage(g.config.ID, g.promise, m))
+	}
 	if m.GetType() == raftpb.MsgSnap {
 		// The leader resumes probing, and sends the snapshot again if this one turns out to be lost.
 		g.node.ReportSnapshot(m.GetTo(), raft.SnapshotFinish)

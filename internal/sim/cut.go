@@ -26,10 +26,8 @@ const (
 
 const (
 	// settleTimeout is how long a transaction may stay in doubt on the majority side of one cut.
-	settleTimeout = 5 * time.Second
-	// oneWayCutDuration also outlasts the subscriptions that a region keeps serving without hearing them.
-	twoWayCutDuration = 7 * time.Second
-	oneWayCutDuration = 10 * time.Second
+	settleTimeout     = 5 * time.Second
+	regionCutDuration = 7 * time.Second
 	linkCutDuration   = 6 * time.Second
 	cutCheckInterval  = 100 * time.Millisecond
 )
@@ -92,17 +90,15 @@ func (s *simulation) injectRegionCut() {
 	region := s.pickRegion(s.topology.Regions())
 	alone, majority := txn.NewHomeSet(region), s.topology.Regions().Without(region)
 	s.cutRegion(region)
-	// The remaining cases strike between the detection of the cut and the closing of its fence.
-	duration, fenceDelay := twoWayCutDuration, time.Second+s.drawDuration(2*time.Second)
+	// Cases 4 and up strike between the detection of the cut and the closing of its fence.
+	duration, fenceDelay := regionCutDuration, time.Second+s.drawDuration(2*time.Second)
 	switch s.random.IntN(8) {
 	case 0, 1:
 		s.checkCut(majority, duration)
 	case 2:
-		duration = oneWayCutDuration
 		s.cutLinks(alone, majority, false)
 		s.checkCut(majority, duration)
 	case 3:
-		duration = oneWayCutDuration
 		s.cutLinks(majority, alone, false)
 		s.checkCut(majority, duration)
 	case 4:
