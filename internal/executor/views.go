@@ -66,16 +66,21 @@ func (x *Executor) GetAdmittedHomes(now txn.Time) txn.HomeSet {
 // FindOldestUnsettled is shard.Engine.FindOldestUnsettled.
 func (x *Executor) FindOldestUnsettled() txn.Time { return x.shards.FindOldestUnsettled() }
 
-// requestFreezes asks the mirrors on this node to freeze, for as long as a fence may need their reports.
+// requestFreezes asks this region's mirrors to freeze, for as long as a fence may need their reports.
+// The executor on each replica's node does so, because the one beside the leader may await a snapshot.
 func (x *Executor) requestFreezes(now txn.Time) {
 	if !x.views.freezeTimer.fire(now, freezeInterval) {
 		return
 	}
 	views, region := x.history.GetViews(), x.location.Region
 	for _, f := range x.followers.all {
-		if f.stream.Home != txn.Global && views.NeedsReport(region, f.stream, txn.Seal{Era: math.MaxUint32}) &&
-			slices.Contains(x.config.Topology.ListReplicas(region, f.stream), x.config.Self) {
-			x.config.Send(logserver.NewFreeze(x.config.Self, f.stream, views.GetFreeze(f.stream.Home)))
+		if f.stream.Home == txn.Global || !views.NeedsReport(region, f.stream, txn.Seal{Era: math.MaxUint32}) {
+			continue
+		}
+		if replicas := x.config.Topology.ListReplicas(region, f.stream); slices.Contains(replicas, x.config.Self) {
+			for _, replica := range replicas {
+				x.config.Send(logserver.NewFreeze(replica, f.stream, views.GetFreeze(f.stream.Home)))
+			}
 		}
 	}
 }
@@ -86,7 +91,7 @@ func (x *Executor) receiveFreezeReply(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
-	if m.From != x.config.Self || stream.Home == txn.Global || x.followers.find(stream) == nil {
+	if x.config.Topology.GetLocation(m.From).Region != x.location.Region || stream.Home == txn.Global || x.followers.find(stream) == nil {
 		return fmt.Errorf("no freeze of stream %v was requested from this sender", stream)
 	}
 	if x.history.GetViews().NeedsReport(x.location.Region, stream, tail.Seal) {

@@ -29,6 +29,6 @@ func (n *node) forgeFreezeReply(request message.Message) {
 	replicas := n.logs.GetStatus().Replicas
 	replica := replicas[slices.IndexFunc(replicas, func(replica logserver.ReplicaStatus) bool { return replica.Stream == stream })]
 	if replica.Leader == n.id {
-		n.send(logserver.NewFreezeReply(n.id, stream, txn.Certificate{Witness: n.region, FrozenBelow: view, Seal: replica.Seal}))
+		n.send(logserver.NewFreezeReply(request.From, stream, txn.Certificate{Witness: n.region, FrozenBelow: view, Seal: replica.Seal}))
 	}
 }
