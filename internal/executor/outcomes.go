@@ -82,6 +82,9 @@ func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Ans
 // mayExecute reports whether a record may yet arrive, or has arrived and is unfinished. It uses seals
 // and no clock.
 func (x *Executor) mayExecute(header *txn.Header) bool {
+	if header.IsCrossBorder() && x.history.GetViews().IsFencedOff(header) {
+		return false
+	}
 	for home := range header.Homes.All() {
 		seal := x.findFollower(home, header.ID).seal
 		switch {

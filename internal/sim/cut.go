@@ -29,6 +29,7 @@ const (
 	settleTimeout     = 5 * time.Second
 	regionCutDuration = 7 * time.Second
 	linkCutDuration   = 6 * time.Second
+	inFlightCount     = 30
 	cutCheckInterval  = 100 * time.Millisecond
 )
 
@@ -82,17 +83,34 @@ func (s *simulation) injectCut() {
 	case s.options.Scenario == LinkCuts:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectLinkCut)
 	default:
-		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectRegionCut)
+		region, delay := s.pickRegion(s.topology.Regions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
+		// The records that a fence decides are those submitted within a round trip of the cut.
+		for range inFlightCount {
+			s.scheduleUnlessDraining(delay-s.drawDuration(2*s.network.wideAreaDelay), func() { s.startWrite(s.pickNode(), region) })
+		}
+		s.scheduleUnlessDraining(delay, func() { s.injectRegionCut(region) })
 	}
 }
 
-func (s *simulation) injectRegionCut() {
-	region := s.pickRegion(s.topology.Regions())
+// startWrite submits through n a write to an account of home, and now and then to one of n's own.
+func (s *simulation) startWrite(n *node, home txn.Home) {
+	t := &clientTransaction{node: n}
+	for _, home := range []txn.Home{home, n.region}[:1+s.random.IntN(2)] {
+		t.program.Operations = append(t.program.Operations, operation{Kind: writeValue, Key: s.pickAccount(home), Amount: s.random.Int64N(30)})
+	}
+	s.submit(t)
+}
+
+func (s *simulation) injectRegionCut(region txn.Home) {
 	alone, majority := txn.NewHomeSet(region), s.topology.Regions().Without(region)
 	s.cutRegion(region)
 	// Cases 4 and up strike between the detection of the cut and the closing of its fence.
 	duration, fenceDelay := regionCutDuration, time.Second+s.drawDuration(2*time.Second)
-	switch s.random.IntN(8) {
+	choice := s.random.IntN(8)
+	if s.options.Defect != NoDefect {
+		choice = 0
+	}
+	switch choice {
 	case 0, 1:
 		s.checkCut(majority, duration)
 	case 2:
@@ -132,7 +150,7 @@ func (s *simulation) healRegion(region txn.Home) {
 		stream, err := feed.PeekStream(m)
 		return err == nil && stream == txn.GlobalStream
 	}
-	s.scheduleUnlessDraining(s.drawDuration(3*time.Second), s.endCut)
+	s.scheduleUnlessDraining(min(s.drawDuration(4*time.Second), 2*time.Second), s.endCut)
 }
 
 func (s *simulation) endCut() {
