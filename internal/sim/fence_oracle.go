@@ -84,7 +84,7 @@ func (o *fenceOracle) isFencedOffAt(home txn.Home, header *txn.Header) bool {
 }
 
 // checkFencedOutcomes requires that no fenced record was acknowledged, and that every gateway that
-// stayed up has learned of its fenced records.
+// stayed up has learned of its fenced records, unless it had abandoned them.
 func (s *simulation) checkFencedOutcomes() error {
 	statuses := map[txn.ID]shard.Status{}
 	for _, a := range s.attempts {
@@ -92,11 +92,11 @@ func (s *simulation) checkFencedOutcomes() error {
 	}
 	for _, logged := range s.observer.listRecords() {
 		id := logged.record.ID
-		switch status := statuses[id]; {
+		switch status, isComplete := statuses[id]; {
 		case status == shard.StatusNotSequenced || !s.observer.fences.isFencedOff(&logged.record.Header):
 		case status != executor.StatusUnknown:
 			return fmt.Errorf("record %v was acknowledged with status %d, but a fence aborts it", id, status)
-		case s.nodes[id.Origin-1].bootCount == 0:
+		case !isComplete && s.nodes[id.Origin-1].bootCount == 0:
 			return fmt.Errorf("the gateway of record %v did not learn of its fence", id)
 		}
 	}
