@@ -99,15 +99,9 @@ func TestExpiredIdempotencyKeysAreCollected(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, IdempotencyKeyLifetimeS: 2}})
 	c := connect(t, cluster, "eu")
 	c.query(schema)
-	countDeleted := func() (count float64) {
-		for _, node := range cluster.ReadManifest().Nodes {
-			count += readMetric(t, node, "domicile_expired_rows_total")
-		}
-		return count
-	}
 	claimedAt := time.Now()
 	require.Equal(t, "<nil>", c.tryWithKey("key", "INSERT INTO tickets VALUES ('eu', 1)"))
-	waitUntil(t, "the key is deleted", func() bool { return countDeleted() > 0 })
+	waitUntil(t, "the key is deleted", func() bool { return sumMetric(t, cluster, "domicile_expired_rows_total") > 0 })
 	require.Greater(t, time.Since(claimedAt), 2*time.Second)
 	require.Equal(t, "<nil>", c.tryWithKey("key", "INSERT INTO tickets VALUES ('eu', 2)"))
 }

@@ -21,8 +21,15 @@ const (
 
 // RunBackgroundWork runs the transactions that no client waits for, until ctx ends.
 func (g *Gateway) RunBackgroundWork(ctx context.Context) {
+	for _, step := range deferredSteps {
+		// This makes the counter appear with the value 0.
+		g.DeferredSteps.WithLabelValues(string(step))
+	}
 	var workers sync.WaitGroup
 	workers.Go(func() { g.collectExpiredRows(ctx) })
+	for home := range g.Topology.Regions().All() {
+		workers.Go(func() { g.runCallQueue(ctx, home) })
+	}
 	workers.Wait()
 }
 

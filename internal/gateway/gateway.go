@@ -27,6 +27,8 @@ type Config struct {
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".
 	Attempts *prometheus.CounterVec
+	// DeferredSteps counts this node's attempts on deferred calls. Its label is "outcome".
+	DeferredSteps *prometheus.CounterVec
 	// ExpiredRows counts the expired system rows that this node has deleted.
 	ExpiredRows            prometheus.Counter
 	IdempotencyKeyLifetime time.Duration

@@ -13,9 +13,10 @@ import (
 )
 
 type metrics struct {
-	registry    *prometheus.Registry
-	attempts    *prometheus.CounterVec
-	expiredRows prometheus.Counter
+	registry      *prometheus.Registry
+	attempts      *prometheus.CounterVec
+	deferredSteps *prometheus.CounterVec
+	expiredRows   prometheus.Counter
 }
 
 // newMetrics registers the node's metrics. They read n only when scraped.
@@ -74,7 +75,10 @@ func newMetrics(n *node) *metrics {
 		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })
 
 	expiredRows := factory.NewCounter(prometheus.CounterOpts{Name: "domicile_expired_rows_total", Help: "Expired system rows that this gateway deleted."})
-	return &metrics{registry: registry, expiredRows: expiredRows, attempts: factory.NewCounterVec(prometheus.CounterOpts{
+	deferredSteps := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "domicile_deferred_steps_total", Help: "This gateway's attempts on deferred calls, by outcome.",
+	}, []string{"outcome"})
+	return &metrics{registry: registry, deferredSteps: deferredSteps, expiredRows: expiredRows, attempts: factory.NewCounterVec(prometheus.CounterOpts{
 		Name: "domicile_attempts_total", Help: "Records that this gateway submitted, by path and outcome.",
 	}, []string{"path", "outcome"})}
 }

@@ -177,7 +177,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.executor = executor.NewRunner(x)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads,
-		Stopped: stopped, Attempts: metrics.attempts, ExpiredRows: metrics.expiredRows, Logger: n.logger,
+		Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{

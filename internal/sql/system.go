@@ -17,11 +17,19 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// The routines of schema domicile find their table when they run, in the catalog of the transaction's
+// systemRoutines holds the routines and views of schema domicile. It has no initializer, because
+// disclosuresView refers to it.
+var systemRoutines []plpgsql.SystemRoutine
+
+func init() {
+	systemRoutines = slices.Concat(tableRoutines, idempotencyRoutines, deferralRoutines,
+		[]plpgsql.SystemRoutine{deleteExpiredRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
+}
+
+// These routines find their table when they run, in the catalog of the transaction's
 // era, so a statement that calls one has no dependency on it. If a child table was added after the
 // reconnaissance, the replay leaves its footprint and the gateway retries.
-var systemRoutines = slices.Concat(idempotencyRoutines, []plpgsql.SystemRoutine{
-	deleteExpiredRoutine, transactionStatusRoutine,
+var tableRoutines = []plpgsql.SystemRoutine{
 	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject},
 	{
 		Definition: defineSystemRoutine("backfill_index", value.Bytea,
@@ -32,7 +40,7 @@ var systemRoutines = slices.Concat(idempotencyRoutines, []plpgsql.SystemRoutine{
 		Definition: defineSystemRoutine("finish_index", value.Void, defineInput("index_id", value.Int8), defineInput("publish", value.Bool)),
 		Effects:    plan.Effects{WritesGlobal: true}, Run: finishIndex, IsInternal: true,
 	},
-})
+}
 
 var eraseDefinition = defineSystemRoutine("erase", value.Void,
 	defineInput("subject_table", value.Text), defineInput("subject_home", value.Text), defineInput("subject_id", value.Unknown))
@@ -52,15 +60,15 @@ func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error)
 	if arguments[0].IsNull() {
 		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
 	}
-	subject, err := c.Catalog.ResolveTable(splitTableName(arguments[0].Text()))
+	subject, err := c.Catalog.ResolveTable(splitQualifiedName(arguments[0].Text()))
 	if err != nil {
 		return value.Null, err
 	}
 	return value.Null, table.Erase(c, c.Catalog, subject, arguments[1], arguments[2])
 }
 
-// splitTableName splits text into a schema, or "", and a name, by the rules of SQL identifiers.
-func splitTableName(text string) (schema, name string) {
+// splitQualifiedName splits text into a schema, or "", and a name, by the rules of SQL identifiers.
+func splitQualifiedName(text string) (schema, name string) {
 	if strings.Trim(text, "abcdefghijklmnopqrstuvwxyz0123456789_") == "" {
 		return "", text
 	}

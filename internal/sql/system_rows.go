@@ -15,11 +15,14 @@ import (
 // checkpointed like any table. Their IDs lie between catalog.RelationID and catalog.FirstRelationID.
 const (
 	idempotencyKeyRelation txn.RelationID = 2
+	failedCallRelation     txn.RelationID = 3
+	// firstCallQueueRelation plus a home is the queue of the deferred calls that await that home.
+	firstCallQueueRelation txn.RelationID = 64
 )
 
 // ListExpiringSpans returns the relations of home whose rows start with an expiry time.
 func ListExpiringSpans(home txn.Home) []txn.Span {
-	return []txn.Span{txn.NewPrefixSpan(txn.NewKey(home, idempotencyKeyRelation))}
+	return []txn.Span{txn.NewPrefixSpan(txn.NewKey(home, idempotencyKeyRelation)), txn.NewPrefixSpan(txn.NewKey(home, failedCallRelation))}
 }
 
 // IsExpired reports whether a row of an expiring relation may be deleted at now.

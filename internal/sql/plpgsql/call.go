@@ -43,6 +43,7 @@ func (l *Linker) CompileCall(scope *plan.Scope, node *pg_query.CallStmt) (*Proce
 	var slots []int
 	isMatch := false
 	if r != nil {
+		r = r.expandVariadic(len(call.Arguments))
 		slots, isMatch = r.matchArguments(call.Arguments)
 	}
 	if !isMatch {

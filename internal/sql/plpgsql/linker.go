@@ -18,7 +18,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
-// SystemRoutine is a function or procedure that Go code implements.
+// SystemRoutine is a function, procedure or view that Go code implements.
 type SystemRoutine struct {
 	// Definition gives the signature. A parameter of kind Unknown takes any shared value.
 	Definition *catalog.Routine
@@ -26,6 +26,10 @@ type SystemRoutine struct {
 	Run        SystemFunc
 	// IsInternal reserves the routine for the server's own statements.
 	IsInternal bool
+	// IsVariadic lets a CALL pass any number of further shared values.
+	IsVariadic bool
+	// ScanView is set instead of Run for a view, whose columns are the output parameters.
+	ScanView ViewFunc
 }
 
 // RoutineName is the name in a call. Schema is "" if the name is not qualified.
@@ -83,7 +87,7 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 
 // NewScope returns a scope whose function calls l resolves.
 func (l *Linker) NewScope() *plan.Scope {
-	return &plan.Scope{Catalog: l.catalog, ResolveRoutine: l.resolveFunction}
+	return &plan.Scope{Catalog: l.catalog, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView}
 }
 
 // AddTables records tables as dependencies.
@@ -120,7 +124,7 @@ func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
 // findRoutine returns the named routine, compiled, or nil.
 func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 	for _, system := range l.system {
-		if system.Definition.Schema == schema && system.Definition.Name == name {
+		if system.Run != nil && system.Definition.Schema == schema && system.Definition.Name == name {
 			if system.IsInternal {
 				l.InternalCallError = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s.%s", schema, name)
 			}

@@ -28,6 +28,8 @@ type SystemFunc func(c *eval.Context, arguments []value.Value) (value.Value, err
 // routine is a compiled routine. Its frame starts with one slot for each parameter.
 type routine struct {
 	definition *catalog.Routine
+	// system is nil for a routine of the catalog.
+	system *SystemRoutine
 	// columns describes a result row, which is in outputSlots when the body returns. A procedure
 	// without output parameters has no column.
 	columns     []plan.Column
@@ -77,7 +79,7 @@ func newRoutine(definition *catalog.Routine) *routine {
 
 func newSystemRoutine(system SystemRoutine) *routine {
 	r := newRoutine(system.Definition)
-	r.effects = system.Effects
+	r.system, r.effects = &system, system.Effects
 	r.body = func(c *eval.Context) (flow, error) {
 		result, err := system.Run(c, c.Slots[:len(system.Definition.Parameters)])
 		if r.resultSlot >= 0 {

@@ -1,0 +1,64 @@
+package plpgsql
+
+import (
+	"slices"
+	"strconv"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// ViewFunc implements a system view. It passes each row to emit, which retains it.
+type ViewFunc func(c *eval.Context, emit func(...value.Value) error) error
+
+// expandVariadic returns r with one parameter for each of argumentCount arguments, if it is variadic.
+func (r *routine) expandVariadic(argumentCount int) *routine {
+	if r.system == nil || !r.system.IsVariadic {
+		return r
+	}
+	system, definition := *r.system, *r.definition
+	system.Definition, definition.Parameters = &definition, slices.Clone(definition.Parameters)
+	for len(definition.Parameters) < argumentCount {
+		name := "$" + strconv.Itoa(len(definition.Parameters)+1)
+		definition.Parameters = append(definition.Parameters, catalog.Parameter{Name: name, Mode: catalog.In})
+	}
+	return newSystemRoutine(system)
+}
+
+func (l *Linker) resolveView(schema, name string) (*plan.Routine, error) {
+	for _, system := range l.system {
+		if system.ScanView != nil && system.Definition.Schema == schema && system.Definition.Name == name {
+			return &plan.Routine{Columns: newRoutine(system.Definition).columns, ReturnsSet: true, Rows: system.ScanView.collectRows}, nil
+		}
+	}
+	return nil, nil
+}
+
+func (scan ViewFunc) collectRows(c *eval.Context, _ []value.Value) (rows [][]value.Value, err error) {
+	callerMemoryBytes := c.MemoryBytes
+	err = scan(c, func(row ...value.Value) error {
+		rows = append(rows, row)
+		for _, v := range row {
+			if err := c.ReserveMemory(v.Size()); err != nil {
+				return err
+			}
+		}
+		return c.ChargeRow()
+	})
+	c.MemoryBytes = callerMemoryBytes
+	return rows, err
+}
+
+// InferEffects returns what definition, a routine of c, may do, in the routines that it calls too.
+func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine) (effects plan.Effects, err error) {
+	_, err = Link(c, system, func(l *Linker) error {
+		r, err := l.compileRoutine(definition)
+		if err == nil {
+			effects = r.effects
+		}
+		return err
+	})
+	return effects, err
+}
