@@ -124,7 +124,7 @@ func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
 // findRoutine returns the named routine, compiled, or nil.
 func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 	for _, system := range l.system {
-		if system.Run != nil && system.Definition.Schema == schema && system.Definition.Name == name {
+		if system.ScanView == nil && system.Definition.Schema == schema && system.Definition.Name == name {
 			if system.IsInternal {
 				l.InternalCallError = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s.%s", schema, name)
 			}
