@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/snapshot"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -25,8 +26,8 @@ const (
 	prefetchChunkSize = 128
 )
 
-// ReadClock returns the current time.
-func ReadClock() txn.Time { return txn.ConvertTime(time.Now()) }
+// ReadClock returns the current time by the median of the zones' clocks.
+func ReadClock() txn.Time { return clock.ReadProcessClock() }
 
 // Runner drives an Executor with the real clock, and shares it with the gateway's goroutines.
 type Runner struct {

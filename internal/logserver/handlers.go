@@ -187,7 +187,7 @@ func (s *Server) handleReadIndexRequest(m message.Message) error {
 
 func (s *Server) handleClockProbe(now txn.Time, m message.Message) error {
 	sentAt, err := decodeClockProbe(m)
-	if err == nil {
+	if err == nil && s.config.IsClockUsable() {
 		s.config.Send(newClockReply(m.From, sentAt, now))
 	}
 	return err

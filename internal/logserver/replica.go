@@ -105,6 +105,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
 		r.sequencer = sequencer.New(sequencer.Config{
 			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
+			IsClockUsable: config.IsClockUsable,
 		})
 		return r.sequencer
 	}

@@ -10,6 +10,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -21,8 +22,8 @@ const (
 	maxInboxBytes = 256 << 20
 	// messageOverheadBytes is the cost of a waiting message beyond its sections.
 	messageOverheadBytes = 1 << 10
-	// maxSleep bounds the effect of a clock step on a deadline.
-	maxSleep = 50 * time.Millisecond
+	// MaxSleep bounds the effect of a clock step on a deadline.
+	MaxSleep = 50 * time.Millisecond
 	// refusalLogInterval limits the rate of log lines about refused messages.
 	refusalLogInterval = time.Second
 	// maxWaitingRemovals bounds the jobs whose obsolete files are not deleted yet.
@@ -56,7 +57,7 @@ func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 	return &Runner{logger: logger, wakeup: make(chan struct{}, 1), server: server}, nil
 }
 
-func readClock() txn.Time { return txn.ConvertTime(time.Now()) }
+func readClock() txn.Time { return clock.ReadProcessClock() }
 
 // Deliver queues a message without blocking, or drops it if the inbox is full. Config.Send may call it.
 func (r *Runner) Deliver(m message.Message) {
@@ -163,7 +164,7 @@ func (r *Runner) runEventLoop(ctx context.Context, jobs chan<- *raftlog.Job, fin
 		}
 		clear(messages)
 		now := readClock()
-		timer.Reset(min(max(deadline, now), now.Add(maxSleep)).Sub(now))
+		timer.Reset(min(max(deadline, now), now.Add(MaxSleep)).Sub(now))
 	}
 }
 

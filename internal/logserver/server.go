@@ -42,6 +42,9 @@ type Config struct {
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region. A
 	// Runner calls it, like Send, on its own goroutine.
 	GetEraLead func() time.Duration
+	// IsClockUsable reports whether the times passed to the server are those of a clock.Clock that is
+	// usable. Until then the server seals nothing and tells nobody its time. Nil means true.
+	IsClockUsable func() bool
 	// Logger receives reports of lost data. It may be nil.
 	Logger *slog.Logger
 }
@@ -60,6 +63,9 @@ type Server struct {
 
 // New recovers the node's logs from config.Directory, or creates them. It sets corrupt files aside.
 func New(now txn.Time, config Config) (*Server, error) {
+	if config.IsClockUsable == nil {
+		config.IsClockUsable = func() bool { return true }
+	}
 	s := &Server{config: config, region: config.Topology.GetLocation(config.Self).Region, truncatedAt: now}
 	s.replicas, s.witnesses = listReplicas(config.Topology, config.Self), listWitnesses(config.Topology, config.Self)
 	groups := make([]raftlog.GroupID, len(s.replicas))

@@ -240,7 +240,7 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 		m.From = from
 		require.Error(t, server.Step(c.now, m), "from node %d", from)
 	}
-	for kind := message.Raft; kind.IsForLogServer(); kind++ {
+	for kind := message.Raft; kind < message.SliceBatches; kind++ {
 		for _, payload := range [][]byte{nil, bytes.Repeat([]byte{0xff}, 40), make([]byte, 40)} {
 			require.Error(t, server.Step(c.now, message.Message{From: 2, Kind: kind, Public: payload}), "kind %d", kind)
 		}

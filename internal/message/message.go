@@ -32,6 +32,12 @@ const (
 	Detour   Kind = 19
 )
 
+// Kinds that a node's clock handles.
+const (
+	ZoneClockProbe Kind = 24
+	ZoneClockReply Kind = 25
+)
+
 // Kinds that a node's executor handles.
 const (
 	SliceBatches     Kind = 64
@@ -65,8 +71,11 @@ const (
 	TransactionStatusReply   Kind = 130
 )
 
+// IsForClock reports whether the clock handles k.
+func (k Kind) IsForClock() bool { return k == ZoneClockProbe || k == ZoneClockReply }
+
 // IsForLogServer reports whether the log server handles k.
-func (k Kind) IsForLogServer() bool { return k < SliceBatches }
+func (k Kind) IsForLogServer() bool { return k < SliceBatches && !k.IsForClock() }
 
 // IsForSnapshotTransfer reports whether k, a kind of the executor, is for its snapshot.Endpoint.
 func (k Kind) IsForSnapshotTransfer() bool { return k >= SnapshotRequest && k <= SnapshotRefusal }

@@ -59,6 +59,8 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return getStatistics().MissingValueCount })
 	addGauge("domicile_pending_transactions", "Sequenced transactions that have not finished on this node.", nil,
 		func() float64 { return float64(getStatistics().PendingCount) })
+	addGauge("domicile_clock_error_seconds", "How far this machine's clock is ahead of the zones' median.", nil,
+		func() float64 { return n.clock.Load().GetWallClockError().Seconds() })
 	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
 		func() float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) })
 	addGauge("domicile_kept_outcomes", "Outcomes that this node keeps for domicile.transaction_status.", nil, func() (count float64) {

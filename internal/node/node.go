@@ -18,6 +18,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/config"
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/gateway"
@@ -55,6 +56,7 @@ type node struct {
 	gateway   *gateway.Gateway
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled atomic.Bool
+	clock       atomic.Pointer[clock.Clock]
 }
 
 // Run runs the node with the given name until ctx ends or the node fails.
@@ -87,6 +89,9 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		return err
 	}
 	defer func() { err = errors.Join(err, n.transport.Close()) }()
+	if err := n.startClock(ctx, name); err != nil {
+		return err
+	}
 
 	group, ctx := errgroup.WithContext(ctx)
 	metrics := newMetrics(n)
@@ -99,6 +104,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
+	group.Go(func() error { return n.tickClock(ctx) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
 		return nil
@@ -132,6 +138,8 @@ func (n *node) startTransport(listener net.Listener) (*transport.Transport, erro
 
 func (n *node) deliver(m message.Message) {
 	switch {
+	case m.Kind.IsForClock():
+		n.deliverToClock(m)
 	case !n.isAssembled.Load():
 	case relay.IsRouterKind(m.Kind):
 		if err := n.router.Receive(executor.ReadClock(), m, n.deliver); err != nil {
@@ -182,7 +190,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.router.Send,
-		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		IsClockUsable: n.clock.Load().IsUsable,
 	}, n.logger)
 	if err != nil {
 		return fmt.Errorf("open the logs in %s: %w", directory, err)

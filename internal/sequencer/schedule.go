@@ -41,11 +41,14 @@ func (s *Sequencer) usesGrid() bool {
 func roundDownToGrid(t txn.Time) txn.Time { return t - t%txn.Time(gridInterval.Microseconds()) }
 
 // NextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
-// if that waits for a commit or a record.
+// if that waits for a commit, a record or the clock.
 func (s *Sequencer) NextDeadline() txn.Time {
 	leader := s.leader
 	switch {
 	case !leader.log.CanAppend(maxInFlight):
+		return txn.NoDeadline
+	case leader.sealedAt == 0 && s.config.IsClockUsable != nil && !s.config.IsClockUsable():
+		// A seal by a clock that is far ahead could never be taken back.
 		return txn.NoDeadline
 	case leader.sealedAt == 0:
 		// The first batch of a leadership tells gateways where to submit.

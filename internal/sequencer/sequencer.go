@@ -33,6 +33,8 @@ type Config struct {
 	// GetEraLead returns how far ahead the global log schedules an era; see ComputeEraLead. Home logs
 	// do not use it.
 	GetEraLead func() time.Duration
+	// IsClockUsable may be nil. A leader seals its first batch only once it returns true.
+	IsClockUsable func() bool
 }
 
 // submission is a record that waits for a batch.

@@ -16,12 +16,16 @@ const (
 )
 
 // injectLogLoss now and then takes the log files from one zone, and schedules the next fault. It
-// reports whether it did.
+// returns false if it leaves both to the caller.
 func (s *simulation) injectLogLoss() bool {
 	isPlanted := s.options.Defect == VoteWithEmptyDisk
 	location := s.topology.GetLocation(s.pickNode().id)
-	if (s.random.IntN(4) > 0 && !isPlanted) || !s.hasAllLogs(location.Region) {
+	if s.random.IntN(4) > 0 && !isPlanted {
 		return false
+	}
+	if !s.hasAllLogs(location.Region) {
+		s.schedule(s.drawDuration(300*time.Millisecond), s.injectFault)
+		return true
 	}
 	listZone := func(offset int) []txn.NodeID {
 		return s.topology.ListZoneNodes(location.Region, (location.Zone+offset)%3)

@@ -9,6 +9,7 @@ import (
 	"github.com/cespare/xxhash/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/globallog"
 	"github.com/domicile-db/domicile/internal/kv"
@@ -23,15 +24,14 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// maxClockOffset bounds how far a node's clock is from simulated time.
-const maxClockOffset = 20 * time.Millisecond
-
 // node is one simulated process and its disk.
 type node struct {
-	simulation  *simulation
-	id          txn.NodeID
-	region      txn.Home
-	clockOffset time.Duration
+	simulation *simulation
+	id         txn.NodeID
+	region     txn.Home
+	// The wall clock is ahead of simulated time by clockOffset, and during a fault by clockError too.
+	clockOffset, clockError time.Duration
+	clock                   *clock.Clock
 	// logFiles loses unsynced writes in a crash. A checkpoint in flight is lost whole.
 	logFiles *vfs.MemFS
 	storage  storagetest.Memory
@@ -47,7 +47,8 @@ type node struct {
 	reads    *readclient.Client
 	router   *relay.Router
 	// bootCount invalidates the events of earlier boots.
-	bootCount  int
+	bootCount int
+	// logsWakeAt is in simulated time.
 	logsWakeAt txn.Time
 }
 
@@ -57,8 +58,6 @@ func newNode(s *simulation, id txn.NodeID) *node {
 		clockOffset: s.drawDuration(2*maxClockOffset) - maxClockOffset, logFiles: vfs.NewCrashableMem(),
 	}
 }
-
-func (n *node) readClock(now txn.Time) txn.Time { return now.Add(n.clockOffset) }
 
 func (n *node) check(err error) {
 	if err != nil {
@@ -87,6 +86,7 @@ func (n *node) start() {
 	if n.executor != nil {
 		return
 	}
+	n.startClock()
 	s, now := n.simulation, n.readClock(n.simulation.now)
 	newRandom := func() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
 	n.router = relay.NewRouter(n.id, s.topology, n.sendDirectly)
@@ -104,7 +104,8 @@ func (n *node) start() {
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10,
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
 		},
-		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
+		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
+		IsClockUsable: n.clock.IsUsable,
 	})
 	if n.check(err); s.failure != nil {
 		return
@@ -142,6 +143,8 @@ func (n *node) receive(m message.Message) {
 		n.forgeFreezeReply(m)
 	case relay.IsRouterKind(m.Kind):
 		n.check(n.router.Receive(now, m, n.receive))
+	case m.Kind.IsForClock():
+		n.check(n.clock.Step(m))
 	case m.Kind.IsForLogServer():
 		n.check(n.logs.Step(now, m))
 		n.driveLogs(now)
@@ -176,10 +179,11 @@ func (n *node) driveLogs(now txn.Time) {
 			n.driveLogs(now)
 		})
 	}
-	if wakeAt := max(n.logs.NextDeadline(), now.Add(100*time.Microsecond)); n.logsWakeAt <= now || wakeAt < n.logsWakeAt {
+	sleep := max(n.logs.NextDeadline(), now.Add(100*time.Microsecond)).Sub(now)
+	if wakeAt := s.now.Add(min(sleep, logserver.MaxSleep)); n.logsWakeAt <= s.now || wakeAt < n.logsWakeAt {
 		n.logsWakeAt = wakeAt
-		n.schedule(wakeAt.Sub(now), func(now txn.Time) {
-			if now == n.logsWakeAt {
+		n.schedule(wakeAt.Sub(s.now), func(now txn.Time) {
+			if s.now == n.logsWakeAt {
 				n.driveLogs(now)
 			}
 		})

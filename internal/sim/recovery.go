@@ -105,7 +105,7 @@ func (s *simulation) injectFaults() {
 		return
 	}
 	s.injectFault()
-	if s.options.Defect != LoseSyncedWrites {
+	if s.options.Defect != LoseSyncedWrites && s.options.Defect != VoteWithEmptyDisk {
 		s.injectCheckpointLoss()
 	}
 }

@@ -54,6 +54,7 @@ func TestPlantedDefectsAreCaught(t *testing.T) {
 		sim.LoseSyncedWrites:    "acknowledged",
 		sim.CorruptExecution:    "serial execution",
 		sim.VoteWithEmptyDisk:   "forked|acknowledged",
+		sim.TrustOwnClock:       "from the true time",
 		sim.LeakPersonalSection: "personal value abroad",
 	} {
 		t.Run(expected, func(t *testing.T) {

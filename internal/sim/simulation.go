@@ -51,6 +51,8 @@ const (
 	DropReports
 	// DropDetours loses every message that takes a detour.
 	DropDetours
+	// TrustOwnClock makes each node use its wall clock without the correction.
+	TrustOwnClock
 )
 
 // Options determines a run.
@@ -105,6 +107,7 @@ type Summary struct {
 	// longest time that a transaction was in doubt on the connected side of one.
 	CheckedCutCount int
 	MaxSettleTime   time.Duration
+	ClockFaultCount int
 }
 
 type event struct {
@@ -142,6 +145,7 @@ type simulation struct {
 	nodes    []*node
 	network  network
 	observer *logObserver
+	seals    sealChecker
 	trace    *xxhash.Digest
 	summary  Summary
 
@@ -167,6 +171,7 @@ func Run(options Options) (Summary, error) {
 	for id := range s.topology.NodeCount() {
 		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
 	}
+	s.startClockFaults()
 	s.startAllNodes()
 	s.schedule(time.Second, s.runClient)
 	if options.Scenario == MixedFaults {
