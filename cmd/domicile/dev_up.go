@@ -46,6 +46,7 @@ func bindSettingsFlags(command *cobra.Command, s *devcluster.Settings) {
 	flags.StringVar((*string)(&s.RTT), "rtt", string(s.RTT), "round trips between nodes: zalenta or none")
 	flags.BoolVar(&s.Capture, "capture", s.Capture, "append all bytes between regions to D/capture/<from>-<to>.bin, and write node files uncompressed")
 	flags.IntVar(&s.Partitions, "partitions", s.Partitions, "log partitions of each home")
+	flags.DurationVar(&s.LogRetention, "log-retention", s.LogRetention, "how long logs keep batches for a node that is down (default: the node's)")
 	flags.DurationVar(&s.CheckpointInterval, "checkpoint-interval", s.CheckpointInterval, "time between checkpoints (default: the node's)")
 }
 

@@ -61,6 +61,7 @@ type Log struct {
 	positions           []entryPosition
 	truncatedSequence   uint64
 	highestAppendedSeal txn.Seal
+	appliedBytes        uint64
 }
 
 // Start starts the replica of the group that config describes.
@@ -146,6 +147,9 @@ func (l *Log) GetHighestAppendedSeal() txn.Seal { return l.highestAppendedSeal }
 
 // GetGroupStatus returns the status of the Raft replica.
 func (l *Log) GetGroupStatus() raftlog.GroupStatus { return l.group.GetStatus() }
+
+// GetAppliedBytes returns the volume of the entries applied since the start.
+func (l *Log) GetAppliedBytes() uint64 { return l.appliedBytes }
 
 // GetPromise is raftlog.Group.GetPromise.
 func (l *Log) GetPromise() raftlog.Promise { return l.group.GetPromise() }
@@ -237,6 +241,7 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 	if isFreezeEntry(entry) {
 		return l.applyFreeze(entry)
 	}
+	l.appliedBytes += uint64(len(entry.Public) + len(entry.Personal))
 	batches, err := decodeEntry(entry)
 	if err != nil {
 		return err

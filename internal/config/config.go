@@ -17,6 +17,10 @@ type Cluster struct {
 	IdempotencyKeyLifetimeS int32 `json:"idempotency_key_lifetime_s,omitempty"`
 	// CheckpointIntervalMS is the time between checkpoints. 0 means the default.
 	CheckpointIntervalMS int `json:"checkpoint_interval_ms,omitempty"`
+	// LogRetentionS and LogRetentionMiB bound what each log keeps for a node that is down, in seconds and
+	// in size. 0 means the default.
+	LogRetentionS   int32 `json:"log_retention_s,omitempty"`
+	LogRetentionMiB int32 `json:"log_retention_mib,omitempty"`
 	// CacheMiB is the size of each node's row and block caches together. 0 means the default.
 	CacheMiB int    `json:"cache_mib,omitempty"`
 	Nodes    []Node `json:"nodes"`

@@ -79,6 +79,8 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		"partitions_per_home is 65":            func(c *Cluster) { c.PartitionsPerHome = MaxPartitionsPerHome + 1 },
 		"idempotency_key_lifetime_s is -1":     func(c *Cluster) { c.IdempotencyKeyLifetimeS = -1 },
 		"checkpoint_interval_ms is -1":         func(c *Cluster) { c.CheckpointIntervalMS = -1 },
+		"log_retention_s is -1":                func(c *Cluster) { c.LogRetentionS = -1 },
+		"log_retention_mib is -1":              func(c *Cluster) { c.LogRetentionMiB = -1 },
 		"cache_mib is -1":                      func(c *Cluster) { c.CacheMiB = -1 },
 		"nodes has 65536 entries":              func(c *Cluster) { c.Nodes = make([]Node, MaxNodeCount+1) },
 		`nodes[1].name: invalid name ""`:       func(c *Cluster) { c.Nodes[1].Name = "" },

@@ -37,6 +37,10 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("idempotency_key_lifetime_s is %d, expected a positive number", c.IdempotencyKeyLifetimeS)
 	case c.CheckpointIntervalMS < 0:
 		return fmt.Errorf("checkpoint_interval_ms is %d, expected a positive number", c.CheckpointIntervalMS)
+	case c.LogRetentionS < 0:
+		return fmt.Errorf("log_retention_s is %d, expected a positive number", c.LogRetentionS)
+	case c.LogRetentionMiB < 0:
+		return fmt.Errorf("log_retention_mib is %d, expected a positive number", c.LogRetentionMiB)
 	case c.CacheMiB < 0:
 		return fmt.Errorf("cache_mib is %d, expected a positive number", c.CacheMiB)
 	case len(c.Nodes) > MaxNodeCount:

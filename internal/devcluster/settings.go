@@ -43,6 +43,8 @@ type Settings struct {
 	IdempotencyKeyLifetimeS int32 `json:"idempotency_key_lifetime_s,omitempty"`
 	// CheckpointInterval is the time between checkpoints. 0 means the nodes' default.
 	CheckpointInterval time.Duration `json:"checkpoint_interval_ns"`
+	// LogRetention is how long logs keep batches for a node that is down. 0 means the nodes' default.
+	LogRetention time.Duration `json:"log_retention_ns"`
 }
 
 type settingsFile struct {
@@ -94,6 +96,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--base-port is %d, expected 1 to %d", s.BasePort, math.MaxUint16+1-s.CountPorts())
 	case s.Partitions < 1 || s.Partitions > config.MaxPartitionsPerHome:
 		return fmt.Errorf("--partitions is %d, expected 1 to %d", s.Partitions, config.MaxPartitionsPerHome)
+	case s.LogRetention != 0 && s.LogRetention < time.Second:
+		return fmt.Errorf("--log-retention is %s, expected at least 1s", s.LogRetention)
 	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
 		return fmt.Errorf("--checkpoint-interval is %s, expected at least 1ms", s.CheckpointInterval)
 	}
@@ -119,6 +123,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 	cluster := &config.Cluster{
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
 		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
+		LogRetentionS:           int32(s.LogRetention / time.Second),
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}
 	for _, region := range s.Regions {

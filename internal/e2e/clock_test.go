@@ -13,6 +13,7 @@ import (
 // Zone eu-a leads the logs of eu and the global log, and starts an hour ahead. Zone us-b leads the log of
 // us, and steps back an hour while it runs.
 func TestGatewaysAndLeadersWithWrongClocksCommitAtTheTrueTime(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{
 		Settings:    devcluster.Settings{Regions: []string{"eu", "us"}},
 		Environment: []string{clock.OffsetVariable + "=eu-a-1=1h,us-b-1=-1h@2s"},

@@ -16,6 +16,7 @@ import (
 // Each zone in turn loses its log files, which are deleted, corrupt or old. Every later commit needs a
 // replica that has rejoined.
 func TestZonesRejoinAfterLosingTheirLogs(t *testing.T) {
+	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
 	connect(t, cluster, "eu-a").query("CREATE TABLE counters (id bigint PRIMARY KEY)")
 	listLogDirectories := func(zone string) []string {

@@ -157,7 +157,7 @@ func (s *Server) recordCheckpoints(executor txn.NodeID, reports []StreamSequence
 	for _, report := range reports {
 		if r := s.findReplica(newGroupID(report.Stream, false)); r != nil {
 			// A node that has lost its checkpoint reports less than it did before.
-			r.checkpoints[executor] = report.Sequence
+			r.checkpoints.sequences[executor] = report.Sequence
 		}
 	}
 	return nil

@@ -48,9 +48,8 @@ type replica struct {
 	// Exactly one of sequencer and mirror is set.
 	sequencer *sequencer.Sequencer
 	mirror    *mirror.Mirror
-	// checkpoints has the last batch that each executor of the region has reported durable since this
-	// node started, or 0. It is empty for the cross-region group, which no executor reads.
-	checkpoints map[txn.NodeID]uint64
+	// checkpoints is nil for the cross-region group, which no executor reads.
+	checkpoints *checkpointTracker
 }
 
 // listReplicas returns the replicas that the topology places on node self, not yet started.
@@ -67,14 +66,9 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 		if stream.Home != region {
 			leaderZone++
 		}
-		r := &replica{
-			id: newGroupID(stream, false), stream: stream, voters: voters,
-			preferredLeader: voters[leaderZone%len(voters)], checkpoints: map[txn.NodeID]uint64{},
-		}
-		for _, executor := range topology.ListRegionNodes(region) {
-			r.checkpoints[executor] = 0
-		}
-		replicas = append(replicas, r)
+		replicas = append(replicas, &replica{
+			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[leaderZone%len(voters)],
+		})
 	}
 	if voters := topology.ListSequencers(txn.GlobalStream); slices.Contains(voters, self) {
 		replicas = append(replicas, &replica{
@@ -92,6 +86,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	}
 	if r.isCrossRegion {
 		setCrossRegionTiming(&group, config.Topology, config.Topology.GetLocation(config.Self).Region)
+	}
+	if !r.isCrossRegion {
+		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
 	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))
 	if err != nil {
@@ -128,20 +125,19 @@ func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
 	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
 		return err
 	}
-	return r.truncateLog()
+	return r.truncateLog(now)
 }
 
-// truncateLog drops the batches that every region has mirrored, that every executor of this region
-// has checkpointed, and that a sequencer does not need to recognize duplicates. Nobody needs those
+// truncateLog drops the batches that every region has mirrored, that no executor of this region
+// needs, and that a sequencer does not need to recognize duplicates. Nobody needs those
 // from any replica, so a replica that lacks them can take a snapshot, and each truncates on its own.
-func (r *replica) truncateLog() error {
+func (r *replica) truncateLog(now txn.Time) error {
 	sequence, sealTime := r.log.GetTail().MirroredSequence, txn.NoDeadline
 	if r.isCrossRegion {
 		// An idle global log has no new batch to carry the mirrors' reports.
 		sequence = r.sequencer.GetMirroredSequence()
-	}
-	for _, checkpoint := range r.checkpoints {
-		sequence = min(sequence, checkpoint)
+	} else {
+		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes()))
 	}
 	if r.sequencer != nil {
 		sealTime = r.sequencer.GetRetentionTime()

@@ -36,6 +36,7 @@ type Config struct {
 	// Directory is the node's data directory. The server uses its subdirectories log and personal-log.
 	Directory string
 	Storage   raftlog.Options
+	Retention Retention
 	// Rand belongs to the server from New on.
 	Rand *rand.Rand
 	Send message.Sender

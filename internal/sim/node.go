@@ -105,7 +105,7 @@ func (n *node) start() {
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
 		},
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
-		IsClockUsable: n.clock.IsUsable,
+		IsClockUsable: n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention},
 	})
 	if n.check(err); s.failure != nil {
 		return

@@ -62,6 +62,8 @@ type Options struct {
 	// LoadDuration is how long clients and faults run.
 	LoadDuration time.Duration
 	Scenario     Scenario
+	// LogRetention is logserver.Retention.MaxAge.
+	LogRetention time.Duration
 	Defect       Defect
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
@@ -74,7 +76,7 @@ type Options struct {
 func DeriveOptions(seed uint64) Options {
 	options := Options{
 		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed/2%3), PartitionCount: 1 + int(seed/6%2),
-		LoadDuration: 8 * time.Second,
+		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond,
 	}
 	if seed%5 == 2 {
 		// Long enough for nodes to restart on truncated logs.

@@ -1,0 +1,39 @@
+package e2e
+
+import (
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/devcluster"
+	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/raftlog"
+)
+
+func TestLogsDropPersonalSectionsWhileANodeIsDown(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
+		Regions: []string{"eu"}, CheckpointInterval: 500 * time.Millisecond, LogRetention: 2 * time.Second,
+	}})
+	victim, survivor := cluster.GetNode("eu-c"), cluster.GetNode("eu-b")
+	writer := connect(t, cluster, survivor.Name)
+	writer.query("CREATE TABLE people (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	applyFault(t, cluster.Kill, victim.Name)
+	writer.query("INSERT INTO people VALUES ('eu', 1, 'retention-canary')")
+	personalLog := filepath.Join(survivor.DataDirectory, raftlog.PersonalDirectory)
+	countFiles := func() int {
+		paths, err := filepath.Glob(filepath.Join(personalLog, "*.log"))
+		require.NoError(t, err)
+		return len(paths)
+	}
+	require.Positive(t, countFiles())
+	waitUntil(t, "the personal section is deleted", func() bool { return countFiles() == 0 })
+
+	applyFault(t, cluster.Start, victim.Name)
+	waitUntilHealthy(t, victim)
+	require.Positive(t, readMetric(t, victim, snapshotMetric))
+	connect(t, cluster, victim.Name).requireRows("retention-canary", "SELECT name FROM people")
+	requireEqualDigests(t, cluster)
+}
