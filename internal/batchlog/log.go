@@ -6,6 +6,7 @@ package batchlog
 import (
 	"fmt"
 	"sort"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/feed"
 	"github.com/domicile-db/domicile/internal/message"
@@ -150,6 +151,9 @@ func (l *Log) GetGroupStatus() raftlog.GroupStatus { return l.group.GetStatus() 
 
 // GetAppliedBytes returns the volume of the entries applied since the start.
 func (l *Log) GetAppliedBytes() uint64 { return l.appliedBytes }
+
+// AnnounceStall is raftlog.Group.AnnounceStall.
+func (l *Log) AnnounceStall(duration time.Duration) { l.group.AnnounceStall(duration) }
 
 // GetPromise is raftlog.Group.GetPromise.
 func (l *Log) GetPromise() raftlog.Promise { return l.group.GetPromise() }

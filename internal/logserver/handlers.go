@@ -37,7 +37,7 @@ func (s *Server) findMirror(stream txn.Stream) (*replica, error) {
 
 func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 	switch m.Kind {
-	case message.Raft, message.ReplicaQuery, message.ReplicaReply:
+	case message.Raft, message.ReplicaQuery, message.ReplicaReply, message.StallNotice:
 		return s.handleRaft(now, m)
 	case message.PromiseReport:
 		return s.handlePromiseReport(m)

@@ -97,6 +97,7 @@ func (s *Server) Step(now txn.Time, m message.Message) error {
 	if m.From == 0 || int(m.From) > s.config.Topology.NodeCount() {
 		return fmt.Errorf("message of kind %d from unknown node %d", m.Kind, m.From)
 	}
+	s.announceStall(m)
 	if err := s.dispatchMessage(now, m); err != nil {
 		return fmt.Errorf("message of kind %d from node %d: %w", m.Kind, m.From, err)
 	}

@@ -247,3 +247,20 @@ func TestInvalidMessagesAreRefused(t *testing.T) {
 	}
 	c.requireCaughtUp()
 }
+
+// The leader sends nothing for 900 ms after it has received a record.
+func TestLargeRecordDoesNotCauseAnElection(t *testing.T) {
+	t.Parallel()
+	for byteCount, expectsElection := range map[int]bool{32 << 20: false, 1 << 10: true} {
+		c := newTestCluster(t, 1, 1)
+		c.advance(time.Second)
+		leader, term := c.nodes[0], c.getReplicaStatus(2, txn.Stream{}).Term
+		record := txn.Record{Header: txn.Header{Homes: txn.NewHomeSet(0)}, Program: make([]byte, byteCount)}
+		submit := NewSubmit(leader.id, txn.Stream{}, record.Encode(), nil)
+		submit.From = leader.id
+		c.check(leader.server.Step(c.now, submit))
+		leader.isCutOff = true
+		c.advance(900 * time.Millisecond)
+		require.Equal(t, expectsElection, c.getReplicaStatus(2, txn.Stream{}).Term > term)
+	}
+}

@@ -23,6 +23,7 @@ const (
 	ReplicaReply     Kind = 21
 	PromiseReport    Kind = 22
 	PromiseReply     Kind = 23
+	StallNotice      Kind = 26
 )
 
 // Kinds that a node's router takes out before the log server sees them.

@@ -26,6 +26,8 @@ type electionTimer struct {
 	// silence is the time without a leader. Time during which this process was stalled does not
 	// count, since the leader's messages may still be in the socket buffers.
 	silence, timeout time.Duration
+	// announcedStall is what remains of the time that the leader has exempted from silence.
+	announcedStall time.Duration
 	// isEager is set on the preferred leader from its start, and on a leader from the end of its term,
 	// until it learns of a leader.
 	isEager    bool
@@ -55,11 +57,19 @@ func (g *Group) measureElapsed(now, then txn.Time) time.Duration {
 	return min(max(now.Sub(then), 0), 2*g.config.HeartbeatInterval)
 }
 
+// measureSilence returns the time since the last call, and adds it to the silence unless the leader has
+// announced it.
+func (g *Group) measureSilence(now txn.Time) time.Duration {
+	timer := &g.timer
+	elapsed := g.measureElapsed(now, timer.tickedAt)
+	exempt := min(elapsed, timer.announcedStall)
+	timer.tickedAt, timer.announcedStall, timer.silence = now, timer.announcedStall-exempt, timer.silence+elapsed-exempt
+	return elapsed
+}
+
 func (g *Group) tickElectionTimer(now txn.Time) error {
 	timer, interval := &g.timer, g.config.HeartbeatInterval
-	elapsed := g.measureElapsed(now, timer.tickedAt)
-	timer.tickedAt = now
-	g.tickQuorumTimer(elapsed)
+	g.tickQuorumTimer(g.measureSilence(now))
 	if g.role == raft.StateLeader {
 		if now.HasElapsed(timer.heartbeatAt, interval) {
 			timer.heartbeatAt, g.hasWork = now, true
@@ -67,7 +77,6 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 		}
 		return nil
 	}
-	timer.silence += elapsed
 	switch {
 	case timer.silence >= timer.timeout:
 		g.resetElectionTimer()

@@ -128,7 +128,7 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 	return g, nil
 }
 
-// Step handles a message of Kind Raft, ReplicaQuery or ReplicaReply. An error means that the message
+// Step handles a message from another replica of the group. An error means that the message
 // was invalid and is ignored.
 func (g *Group) Step(now txn.Time, m message.Message) error {
 	if m.From == g.self || !slices.Contains(g.config.Voters, m.From) {
@@ -141,6 +141,8 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		return g.receiveQuery(m)
 	case m.Kind == message.ReplicaReply:
 		return g.receiveReply(m)
+	case m.Kind == message.StallNotice:
+		return g.receiveStallNotice(m)
 	}
 	decoded, promise, err := g.log.decodeMessage(m)
 	if err != nil {
@@ -154,7 +156,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 	g.observeResponse(m.From, kind)
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if isFromLeader && decoded.GetTerm() >= g.log.state.term {
-		g.timer.tickedAt = now
+		g.measureSilence(now)
 		g.resetElectionTimer()
 	}
 	if kind == raftpb.MsgHeartbeat {

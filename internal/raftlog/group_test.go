@@ -222,3 +222,14 @@ func TestLaggingReplicaTakesASnapshot(t *testing.T) {
 	require.Equal(t, Snapshot{Index: 3, Term: initialTerm + 1, Data: []byte("a, b")}, lagging.restored)
 	require.Equal(t, []string{"c/"}, lagging.applied)
 }
+
+func TestAnnouncedStallDelaysAnElectionByAtMostMaxStall(t *testing.T) {
+	c := newTestCluster(t)
+	leader, follower := c.electPreferredLeader(), c.replicas[1]
+	leader.group.AnnounceStall(time.Hour)
+	leader.isPaused = true
+	c.advance(MaxStall)
+	require.EqualValues(t, 1, follower.group.GetStatus().Leader)
+	c.advance(time.Second)
+	require.Greater(t, follower.group.GetStatus().Term, uint64(initialTerm+1))
+}

@@ -31,9 +31,13 @@ func (g *Group) sendQueries() {
 	var w codec.Writer
 	w.PutUint(uint64(g.config.ID))
 	w.PutFixed64(g.rejoin.nonce)
+	g.sendToPeers(message.ReplicaQuery, w)
+}
+
+func (g *Group) sendToPeers(kind message.Kind, payload []byte) {
 	for _, peer := range g.config.Voters {
 		if peer != g.self {
-			g.config.Send(message.Message{To: peer, Kind: message.ReplicaQuery, Public: w})
+			g.config.Send(message.Message{To: peer, Kind: kind, Public: payload})
 		}
 	}
 }

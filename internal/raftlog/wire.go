@@ -10,7 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// PeekGroup returns the group of a message of Kind Raft, ReplicaQuery or ReplicaReply.
+// PeekGroup returns the group of a message between replicas.
 func PeekGroup(m message.Message) (GroupID, error) {
 	r := codec.NewReader(m.Public)
 	id := GroupID(r.GetUint())
