@@ -48,11 +48,20 @@ A feed source counted as healthy while it knew a leader. A replica whose outgoin
 keeps hearing its leader and stops advancing, and its subscribers would have stayed with it. They now
 leave a source that sends no new batch for a second, except in the global log, which may be idle.
 
-## Known limit
+## Large records
 
-The leader copies a record seven times on its event loop and sends no heartbeat meanwhile. On the
-loaded VM a 64 MiB record was followed by an election in two of six runs, and committed after it was
-resubmitted. Fewer copies, or splitting a large record over several entries, should prevent that.
+The leader copies a record seven times on its event loop, once more for each subscriber, and sends no
+heartbeat meanwhile. Fewer copies would shorten the stall but not bound it, and heartbeats sent from
+another goroutine would wait behind the record on the same connection. So a leader announces the stall
+before it starts, and followers exempt that time. One 64 MiB record, six runners in one process,
+alternately on a shared 32-core VM with a load average of about 70:
+
+| | Elections, six runs | Seconds until delivery |
+|---|---|---|
+| Without the announcement | 4, 0, 0, 2, 0, 0 | 7.1, 1.8, 1.4, 4.0, 2.1, 1.7 |
+| With it | 0, 0, 0, 0, 0, 0 | 1.4, 1.8, 1.8, 1.2, 1.4, 2.3 |
+
+The copies remain, and the node's other commits wait for them.
 
 ## Checks
 

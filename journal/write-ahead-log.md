@@ -4,7 +4,7 @@
 
 A node of a six-region cluster holds up to eight groups, and the log is the only fsync on the commit
 path. Personal sections must be in files of their own, so that deleting a file purges them. Recovery
-must tell a torn tail, which is normal, from corruption, which must stop the node.
+must tell a torn tail, which is normal, from corruption, which must not go unnoticed.
 
 ## Decisions
 
@@ -38,6 +38,6 @@ The price is that small jobs write each block twice. Jobs of 64 KiB or more skip
 ## Limits
 
 - Corruption inside the very last job looks like a torn tail, and that job is discarded. The replica
-  stops if its leader remembers the acknowledgement.
+  rejoins if another node remembers the acknowledgement (`log-rejoin.md`).
 - The location of every retained entry is in memory (32 bytes, plus 24 in `batchlog`), so memory grows
-  slowly while a node or region that is down prevents truncation.
+  slowly while a region that is down prevents truncation.

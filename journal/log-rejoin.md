@@ -1,0 +1,71 @@
+# Rejoining a log with an empty or old disk
+
+## Problem
+
+Raft assumes that a replica never forgets a vote or an acknowledged entry. A wiped replica could vote
+for a peer that lacked committed entries, stopped with `ErrCorrupt` at the first heartbeat, and could
+make a leader panic. A restored disk is worse, because nothing on it shows that it is old.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| A new Raft ID, added as a learner and promoted (the first design) | Needs membership changes in every group, IDs that differ from node IDs, and membership in snapshots. It is safe because a quorum learns to ignore the old identity. A new term does the same with what Raft already has |
+| Treat every start as a loss | Needs both other zones at each restart, so a region that lost two zones could not resume with one |
+| Boot and write counters that peers remember | A replica that starts twice on the old disk, before a peer answers, counts past the evidence |
+| Take the peers' highest term and longest log as lower bounds | With five or more voters, a candidate that did not reply may still count the lost vote. The leader also keeps its `Match` for the replica, which etcd Raft never lowers within a term |
+| **Record promises, and fence by term** | Chosen |
+
+## Detection
+
+A *promise* is a replica's newest synced term, vote and acknowledged entry. It travels on every Raft
+message, and every 200 ms to one node in each other region. Receivers save it with their next write, at
+most every 200 ms. Within a term a replica never changes its vote or an acknowledged entry, so a log that
+does not cover one of its own promises has lost data. That needs no boot number, catches a disk from
+the same boot, and has no false positives. A starting replica changes nothing until it has asked.
+
+If all nodes crash, the last 200 ms of records are lost. A replica therefore also votes only for a log
+as long as its peers' at its start, for four election timeouts. This covers a corrupt last write too,
+which looks like a torn one. The limit exists because that peer may fail next.
+
+A new group starts in two steps: every voter stores term 1 after seeing that all are at most there, and
+takes part only after seeing that all have stored it. So an empty disk beside a peer above term 1 was
+wiped. A quorum of empty disks would not do: one wiped voter and one that never started are a quorum.
+
+What remains undetectable is an old disk whose later promises no reachable node knows. That state equals
+an ordinary restart, from which a region must resume. The first design has the same limit.
+
+## Why a rejoin is safe
+
+Let B have lost data, in a group of n voters with quorum q. B first marks that on its disk.
+
+1. A term T has a candidate only after a quorum has synced term T-1. Stock pre-vote does not give this,
+   so `admitMessage` adds two rules: a voter adopts T-1 before granting a pre-vote for T, and a delayed
+   grant for the current term is dropped (`stepCandidate` would count it for the next).
+2. B collects the terms of n-q+1 intact peers. They include a member of every quorum besides B, so with M
+   their highest term, B has voted or acknowledged in no term above M+1.
+3. B moves to F = M+2 and never acts below it. So nothing that B does now conflicts with what it forgot,
+   and its delayed old messages are what a replica that forgot nothing might have sent.
+4. B does not vote, so a leader of a term from F on is elected by a quorum without B. That quorum meets
+   every commit quorum in a voter other than B, so the leader has every committed entry.
+5. Once B has synced an entry of such a term, log matching gives it all those entries. It votes again.
+
+B's reply to the next heartbeat carries F and deposes the leader (`Step`, the case of a lower term), and
+`reset` clears `Match`. The deposed leader campaigns at once. Old promises lie below F and are void.
+
+The price is one election for each group at each loss, and that a rejoin needs both other zones. A
+learner would need them too, to commit its addition.
+
+## Wrong guesses
+
+- A follower's acknowledgement beyond the end of the own log looked like evidence on any replica. A
+  leader may send entries before it has synced them, so after a plain crash it is not. It counts only
+  while the replica leads.
+- The planted defect was first left to the random fault schedule, and an unrelated new fault made the seed
+  miss it. It now always runs the scenario with a lagging zone, and was caught in 10 of 10 seeds.
+
+## Checks
+
+`Options.UnsafeTrustDisk` turns the mechanism off, for the tests that must fail without it. With it on,
+the random test in `raftlog` applies different entries at one index, and `sim` returns a read index below
+an acknowledged write. With the mechanism, 600 seeds of the former and 40 of `logserver` passed.

@@ -1,0 +1,40 @@
+# Running on the median of the zones' clocks
+
+## Problem
+
+A leader sealed at its own clock, and seals never decrease. One clock an hour ahead moved its log an hour
+into the future for good, and a gateway with a wrong clock gave its records expiries that no log accepted.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Followers refuse seals far from their clock | A wrong follower then refuses right seals, and gateways stay wrong |
+| Add the measured median offset to the wall clock | After a step the offset is stale until the next probe, and one seal is enough |
+| Correct only the sequencer's time | Executors and gateways use the time for expiries, eras, `now()` and dropping versions |
+| **One corrected clock for the whole node, counted on the monotonic clock** | Chosen |
+
+A step of the own wall clock changes one of the median's three inputs and nothing else, so there is no
+window. The state machines still take one `now`, and needed no change.
+
+## Details that mattered
+
+- **Small corrections are slewed.** `Time.HasElapsed` treats any step back as an expired timer, so a
+  correction of a microsecond would have dropped subscriptions.
+- **A sample that cannot tell the peer's clock from the own counts as the own.** Otherwise a one-way
+  delay of 800 ms, which the fault tests inject, would move a right clock by 400 ms.
+- **The current offset replaces a silent zone.** Keeping its last sample instead would count
+  a clock that was wrong when it stopped for as long as it is down.
+- **A start with two clocks that disagree** asks any verified node, in other regions too, and failing
+  that takes the earlier clock: a log recovers from seals in the past.
+
+## What the simulation found
+
+A node that starts an hour ahead steps back once. Two timers in `shard` stored their next deadline and so
+slept for that hour, and the healed cluster never finished its transactions. They now use `HasElapsed`. A
+real node also waits up to a second for its clock before it starts anything else; the simulation does not,
+to keep finding such timers.
+
+The first check for a log that is held back was wrong: it took batches committed just before a crash of
+the region for new ones. It now compares only with a check at which the commit index was known.
+Nodes that use their own clock were caught in 10 of 10 seeds.
