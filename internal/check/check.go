@@ -124,6 +124,9 @@ func (r *run) runSchedule(ctx context.Context) error {
 		sleepUnlessDone(ctx, r.Duration)
 	}
 	for _, f := range fault.BuildSchedule(r.Seed, r.Faults, r.manifest.Nodes, r.Duration, r.MaxFaultDuration) {
+		if f.MustSettle && !r.checkRecovery(ctx) {
+			break
+		}
 		sleepUnlessDone(ctx, f.Gap)
 		if err := errors.Join(ctx.Err(), r.restartCrashedNodes(ctx, nil)); err != nil {
 			return err

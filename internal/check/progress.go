@@ -16,6 +16,8 @@ import (
 type probe struct {
 	node  devcluster.Node
 	homes []string
+	// touchesAllRows makes it use the rows of the other clients, and not only new ones.
+	touchesAllRows bool
 }
 
 func isSelected(node devcluster.Node, selectors []string) bool {
@@ -37,15 +39,26 @@ func listProbes(manifest *devcluster.Manifest, f fault.Fault) (probes []probe) {
 		if len(intact) == 0 || intact[0].Zone == intact[len(intact)-1].Zone {
 			continue
 		}
-		probes = append(probes, probe{intact[0], []string{region}})
+		probes = append(probes, probe{node: intact[0], homes: []string{region}})
 		if !slices.Contains(f.Isolated, region) {
-			crossBorder = probe{intact[0], append(crossBorder.homes, region)}
+			crossBorder = probe{node: intact[0], homes: append(crossBorder.homes, region), touchesAllRows: f.MustSettle}
 		}
 	}
 	if len(crossBorder.homes) > 1 && 2*len(crossBorder.homes) > len(manifest.ListRegions()) {
-		probes = append(probes, crossBorder, probe{crossBorder.node, []string{history.GlobalHome}})
+		probes = append(probes, crossBorder, probe{node: crossBorder.node, homes: []string{history.GlobalHome}})
 	}
 	return probes
+}
+
+func (r *run) runProbe(ctx context.Context, p probe) error {
+	switch gateway := newGateway(p.node); {
+	case p.homes[0] == history.GlobalHome:
+		return r.workload.ProbeGlobal(ctx, gateway)
+	case p.touchesAllRows:
+		return r.workload.ProbeAllRows(ctx, gateway, p.homes...)
+	default:
+		return r.workload.Probe(ctx, gateway, p.homes...)
+	}
 }
 
 // runProbes runs probes concurrently, and reports whether all committed.
@@ -54,12 +67,7 @@ func (r *run) runProbes(ctx context.Context, promise verify.Promise, circumstanc
 	var group sync.WaitGroup
 	for i, p := range probes {
 		group.Go(func() {
-			errs[i] = callWithTimeout(ctx, func(ctx context.Context) error {
-				if p.homes[0] == history.GlobalHome {
-					return r.workload.ProbeGlobal(ctx, newGateway(p.node))
-				}
-				return r.workload.Probe(ctx, newGateway(p.node), p.homes...)
-			})
+			errs[i] = callWithTimeout(ctx, func(ctx context.Context) error { return r.runProbe(ctx, p) })
 		})
 	}
 	group.Wait()
@@ -82,7 +90,7 @@ func (r *run) checkRecovery(ctx context.Context) bool {
 	}
 	var probes []probe
 	for _, node := range r.manifest.Nodes {
-		probes = append(probes, probe{node, r.manifest.ListRegions()})
+		probes = append(probes, probe{node: node, homes: r.manifest.ListRegions()})
 	}
 	isRecovered := r.runProbes(ctx, verify.Recovery, "after the repair", probes)
 	if isRecovered {

@@ -86,37 +86,6 @@ func (w *Workload) runSetupStep(ctx context.Context, gateway Gateway, text strin
 	})
 }
 
-func (w *Workload) newProbeStatement(home string) *statement {
-	return newStatement("INSERT INTO probes VALUES ($1, $2, $3)", home, w.allocateID(), history.SharedMarker)
-}
-
-// Probe returns once gateway has committed writes to new rows of all of homes, in a pipeline and in an
-// interactive transaction, and has read them and a personal value of its own home.
-func (w *Workload) Probe(ctx context.Context, gateway Gateway, homes ...string) error {
-	return w.retryAfterAnyError(ctx, gateway, func(c *connection) error {
-		for _, form := range []history.Form{history.FormPipeline, history.FormInteractive} {
-			var writes []*statement
-			reads := []*statement{newStatement("SELECT secret FROM subjects WHERE home = $1 AND id = -1", gateway.Region).withValue(new(string))}
-			for _, home := range homes {
-				write := w.newProbeStatement(home)
-				writes = append(writes, write)
-				reads = append(reads, newStatement("SELECT marker FROM probes WHERE home = $1 AND id = $2", write.arguments[:2]...).withValue(new(string)))
-			}
-			if err := errors.Join(c.runTransaction(ctx, form, writes), c.runTransaction(ctx, form, reads)); err != nil {
-				return err
-			}
-		}
-		return nil
-	})
-}
-
-// ProbeGlobal returns once gateway has committed a write to a global table.
-func (w *Workload) ProbeGlobal(ctx context.Context, gateway Gateway) error {
-	return w.retryAfterAnyError(ctx, gateway, func(c *connection) error {
-		return c.runStatements(ctx, newStatement("INSERT INTO global.global_probes VALUES ($1)", w.allocateID()))
-	})
-}
-
 func (w *Workload) retryAfterAnyError(ctx context.Context, gateway Gateway, attempt func(*connection) error) error {
 	return w.retryUntilDone(ctx, gateway, w.setupToken, func(error) bool { return true }, attempt)
 }

@@ -27,6 +27,7 @@ var kinds = []kind{
 	{name: "pause", build: func(t targets) Fault { return newPause(t.chooseScope()) }},
 	{name: "cut-zone", build: func(t targets) Fault { return newCut(t.node.Zone, "", t.node.Zone) }},
 	{name: "cut-region", build: func(t targets) Fault { return newRegionCut(t.node.Region) }},
+	{name: "lose-region", build: buildRegionLoss},
 	{name: "cut-link", build: buildLinkCut},
 	{name: "cut-one-way", build: buildOneWayCut},
 	{name: "cut-two-regions", build: func(t targets) Fault {
@@ -99,6 +100,13 @@ func newCut(a, b string, impaired ...string) Fault {
 func newRegionCut(region string) Fault {
 	f := newCut(region, "")
 	f.Isolated = []string{region}
+	return f
+}
+
+func buildRegionLoss(t targets) Fault {
+	region := t.node.Region
+	f := []Fault{newRegionCut(region), newKill(region), newPause(region)}[t.random.IntN(3)]
+	f.Description, f.MustSettle = f.Description+" until the majority has settled", true
 	return f
 }
 
