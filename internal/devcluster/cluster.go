@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/config"
 )
@@ -93,6 +94,13 @@ func Open(directory string, options Options) (*Cluster, error) {
 		return nil, err
 	}
 	return &Cluster{directory: directory, settings: settings, config: settings.buildConfig(directory), options: options}, nil
+}
+
+// WithEnvironment returns a Cluster for the same directory that also gives launched processes entries.
+func (c *Cluster) WithEnvironment(entries ...string) *Cluster {
+	derived := *c
+	derived.options.Environment = slices.Concat(c.options.Environment, entries)
+	return &derived
 }
 
 // Directory returns the absolute path of the cluster's directory.

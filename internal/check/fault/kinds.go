@@ -7,6 +7,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/devcluster"
 )
 
@@ -38,6 +39,7 @@ var kinds = []kind{
 		return combineFaults(t, newRegionCut(cutRegion), newKill(t.chooseScope()))
 	}},
 	{name: "delay", build: buildDelay},
+	{name: "clock-skew", build: buildClockSkew},
 	{name: "wipe", isOptional: true, build: buildWipe},
 	{name: "restore-disk", isOptional: true, build: buildDiskRestore},
 	{name: "corrupt-file", isOptional: true, build: buildFileCorruption},
@@ -150,6 +152,20 @@ func buildDelay(t targets) Fault {
 	}
 	f.impairLinks(t, selector)
 	return f
+}
+
+// buildClockSkew restarts a node with a wall clock that is wrong from the start, or that steps soon after.
+func buildClockSkew(t targets) Fault {
+	offset := []time.Duration{3 * time.Second, -3 * time.Second, time.Hour, -time.Hour}[t.random.IntN(4)]
+	delay := []time.Duration{0, 2 * time.Second}[t.random.IntN(2)]
+	kill := newKill(t.node.Name)
+	startSkewed := func(ctx context.Context, cluster *devcluster.Cluster) error {
+		return kill.Repair(ctx, cluster.WithEnvironment(fmt.Sprintf("%s=%s=%v@%v", clock.OffsetVariable, t.node.Name, offset, delay)))
+	}
+	return Fault{
+		Description: fmt.Sprintf("skew the clock of %s by %v, %v after a restart", t.node.Name, offset, delay),
+		Inject:      newSequence(kill.Inject, startSkewed, newSleep(delay)), Repair: newSequence(kill.Inject, kill.Repair),
+	}
 }
 
 // combineFaults starts second while the cluster is still reacting to first, and repairs it first.
