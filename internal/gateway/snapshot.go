@@ -110,17 +110,21 @@ func (src *source) coverHome(home txn.Home) error {
 	if err := src.loadSeals(txn.NewHomeSet(region, home).Without(txn.Global)); err != nil {
 		return err
 	}
-	required := eraStart
+	seal := p.seals[region]
 	if home != txn.Global {
-		required = p.seals[home].LastPosition()
-	} else if p.covered == 0 {
-		required = p.seals[region].LastPosition()
+		seal = p.seals[home]
 	}
 	var err error
-	if p.mode == shard.ReadWithoutWaiting {
-		err = src.lowerSnapshot(home, required)
-	} else {
-		err = src.raiseSnapshot(required)
+	switch {
+	case p.mode == shard.ReadWithoutWaiting:
+		err = src.lowerSnapshot(home, seal.LastPosition())
+	case home != txn.Global:
+		err = src.raiseSnapshot(seal.LastPosition())
+	case p.covered == 0:
+		// The seal is from the first execution, and this one may read the global rows of a later era.
+		err = src.raiseSnapshot(txn.MaxPosition(seal.LastPosition(), eraStart))
+	default:
+		err = src.raiseSnapshot(eraStart)
 	}
 	p.covered = p.covered.With(home)
 	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
