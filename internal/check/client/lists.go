@@ -19,6 +19,8 @@ const (
 	listsPerGroup       = 4
 	listPageSize        = 2
 	maxGlobalWriteDelay = 2 * time.Second
+
+	selectGlobalLists = "SELECT id, elements FROM global.global_lists WHERE id BETWEEN $1 AND $2"
 )
 
 func parseList(text string) ([]int64, error) {
@@ -79,7 +81,7 @@ func (t *listTransaction) addRead(home string) {
 	group := id / listsPerGroup
 	switch path := t.random.IntN(8); {
 	case home == history.GlobalHome:
-		t.addRangeRead(home, id, id+2, newStatement("SELECT id, elements FROM global.global_lists WHERE id BETWEEN $1 AND $2", id, id+2))
+		t.addRangeRead(home, id, id+2, newStatement(selectGlobalLists, id, id+2))
 	case path == 0:
 		t.addRangeRead(home, group*listsPerGroup, (group+1)*listsPerGroup-1, newStatement(selectLists+"group_id = $2", home, group))
 	case path == 1:
@@ -216,6 +218,24 @@ func (c *client) runListSteps(ctx context.Context, form history.Form, appendPerc
 		default:
 			t.addRead(c.chooseHome())
 		}
+	}
+	t.run(ctx)
+}
+
+// runEraRead reads the global lists and several homes, in any order, at one snapshot. Each further home
+// can move the snapshot, while global writes move the era.
+func (c *client) runEraRead(ctx context.Context) {
+	t := c.newListTransaction(history.FormPipeline)
+	homes := append([]string{history.GlobalHome}, c.regions...)
+	for _, index := range c.random.Perm(len(homes)) {
+		home := homes[index]
+		first := t.appendCounts[home].Load() / appendsPerList
+		last := first + activeListCount
+		s := newStatement("SELECT id, elements FROM lists WHERE home = $3 AND id BETWEEN $1 AND $2", first, last, home)
+		if home == history.GlobalHome {
+			s = newStatement(selectGlobalLists, first, last)
+		}
+		t.addRangeRead(home, first, last, s)
 	}
 	t.run(ctx)
 }

@@ -114,6 +114,8 @@ func (w *Workload) Start(ctx context.Context) {
 			continue
 		}
 		start(mixed, (*client).runListRead)
+		start(mixed, (*client).runEraRead)
+		start(roaming, (*client).runGlobalListTransaction)
 		start(mixed, (*client).runIdempotentAppend)
 		for _, c := range []client{local, mixed, roaming} {
 			start(c, (*client).runBankOperation)
@@ -124,7 +126,6 @@ func (w *Workload) Start(ctx context.Context) {
 		}
 	}
 	if !w.isPostgres() {
-		start(client{region: w.regions[0], changesRegion: true}, (*client).runGlobalListTransaction)
 		start(client{region: w.regions[0], foreignPercent: 50, changesRegion: true}, (*client).runDDL)
 	}
 }

@@ -104,6 +104,7 @@ func (c *listChecker) checkAppends(o *history.Operation) {
 
 func (c *listChecker) checkReads(o *history.Operation) {
 	ownElements := map[string][]int64{}
+	var bounds snapshotBounds
 	for _, step := range o.Steps {
 		own := ownElements[step.Key]
 		if step.Element != 0 {
@@ -128,6 +129,28 @@ func (c *listChecker) checkReads(o *history.Operation) {
 			c.graph.addEdge(o.Index, missed[0].Index, readWrite, step.Key)
 		}
 		c.checkMissedWrites(o, step.Key, missed)
+		bounds.addRead(o, seen, missed)
+	}
+	if bounds.newestSeen != nil && bounds.oldestMissed != nil {
+		c.Check(Sessions, bounds.newestSeen.Token < bounds.oldestMissed.Token,
+			"%v saw %v but missed %v, whose token is lower", o, bounds.newestSeen, bounds.oldestMissed)
+	}
+}
+
+// snapshotBounds holds the writes between which a transaction must lie in the order of tokens. That
+// order is total, so it exposes a broken snapshot even if no dependency closes a cycle around it.
+type snapshotBounds struct{ newestSeen, oldestMissed *history.Operation }
+
+func (b *snapshotBounds) addRead(reader *history.Operation, seen, missed []*history.Operation) {
+	for _, w := range seen {
+		if hasPosition(w) && (b.newestSeen == nil || w.Token > b.newestSeen.Token) {
+			b.newestSeen = w
+		}
+	}
+	for _, w := range missed {
+		if w != reader && hasPosition(w) && (b.oldestMissed == nil || w.Token < b.oldestMissed.Token) {
+			b.oldestMissed = w
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package verify
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -117,6 +118,9 @@ func TestEachCheckFailsOnAFalsifiedHistory(t *testing.T) {
 		{"a session that misses its write", Sessions, "session order", func(f fixture) { missZ(f).Session = f.named["append z"].Session }},
 		{"an ignored token", Sessions, "had token", func(f fixture) { missZ(f).TokenBefore = f.named["append z"].Token }},
 		{"tokens against the order", Sessions, "their tokens", func(f fixture) { f.named["append z again"].Token = "01" }},
+		{"a snapshot against the order of tokens", Sessions, "token is lower", func(f fixture) {
+			f.named["read z"].Steps = append(f.named["read z"].Steps, newRead("x", 1))
+		}},
 		{"a decreasing token", Sessions, "lowered", func(f fixture) { f.named["compare"].TokenBefore = "99" }},
 		{"an old fresh read", FreshReads, "acknowledged", func(f fixture) { missZ(f).ReadMode = history.ModeFresh }},
 
@@ -170,7 +174,11 @@ func TestEachCheckFailsOnAFalsifiedHistory(t *testing.T) {
 				require.Empty(t, report.ListViolated(), "%v", report)
 				return
 			}
-			require.Equal(t, []Promise{test.promise}, report.ListViolated(), "%v", report)
+			// A broken snapshot also contradicts the order of tokens.
+			violated := report.ListViolated()
+			require.Equal(t, []Promise{test.promise}, slices.DeleteFunc(violated, func(p Promise) bool {
+				return p == Sessions && test.promise == Serializable
+			}), "%v", report)
 			require.Contains(t, report[test.promise].Examples[0], test.text)
 		})
 	}
