@@ -17,7 +17,7 @@ import (
 )
 
 const (
-	// Appends happen at multiples of appendInterval. After idleDelay without a record, nothing waits for
+	// There is at most one append per appendInterval. After idleDelay without a record, nothing waits for
 	// the stream's seals or certificates, and idleAppendInterval applies until the next record.
 	appendInterval     = 5 * time.Millisecond
 	idleAppendInterval = 40 * time.Millisecond
@@ -57,7 +57,6 @@ type leaderState struct {
 	tail         batchlog.Tail
 	pending      []feed.EncodedBatch
 	pendingBytes int
-	pendingSince txn.Time
 
 	appendedAt, recordSeenAt, reportedAt txn.Time
 	committedSequence                    uint64
@@ -150,9 +149,6 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 			leader.subscriber, leader.refusedAt = nil, now
 			return fmt.Errorf("stream %v from node %d: %w", m.config.Stream, received.From, err)
 		}
-		if len(leader.pending) == 0 {
-			leader.pendingSince = now
-		}
 		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
 		if len(delivery.Batch.Entries) > 0 || m.config.Stream.Home == txn.Global {
@@ -166,7 +162,7 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 // Tick implements batchlog.Writer.
 func (m *Mirror) Tick(now txn.Time) error {
 	leader := m.leader
-	if leader.canAppend() && (now >= leader.getAppendTime() || now < max(leader.appendedAt, leader.pendingSince)) {
+	if leader.canAppend() && (now >= leader.getAppendTime() || now < leader.appendedAt) {
 		if err := leader.appendPending(now); err != nil {
 			return err
 		}
@@ -205,13 +201,14 @@ func (leader *leaderState) canAppend() bool {
 	return len(leader.pending) > 0 && leader.log.CanAppend(maxInFlight)
 }
 
-// getAppendTime returns when the pending batches are due. All mirrors of a node use the same times.
+// getAppendTime returns the earliest time of the next append. Sources send once per interval too, so a
+// batch is usually appended when it arrives.
 func (leader *leaderState) getAppendTime() txn.Time {
 	interval := appendInterval
 	if leader.appendedAt.Sub(leader.recordSeenAt) >= idleDelay && leader.pendingBytes < maxEntryBytes {
 		interval = idleAppendInterval
 	}
-	return max(leader.appendedAt, leader.pendingSince).NextMultiple(interval)
+	return leader.appendedAt.NextMultiple(interval)
 }
 
 func (leader *leaderState) appendPending(now txn.Time) error {

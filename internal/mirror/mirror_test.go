@@ -139,7 +139,6 @@ func TestGlobalStreamGetsProgressButNoCertificates(t *testing.T) {
 func TestAppendsAreCoalescedAndMoreSoWhenIdle(t *testing.T) {
 	l := newTestLink(t, txn.Stream{})
 	l.sealBatches(1000, 10, time.Millisecond)
-	l.advance(appendInterval)
 	require.Equal(t, 200, l.appendCount)
 
 	l.sealBatches(300, 0, 10*time.Millisecond)
