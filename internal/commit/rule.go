@@ -61,6 +61,11 @@ func (e *Evidence) Observe(stream txn.Stream, batch *txn.Batch) {
 	}
 }
 
+// AddCertificate records a certificate that has reached this region ahead of its stream.
+func (e *Evidence) AddCertificate(stream txn.Stream, certificate txn.Certificate) {
+	e.partitions[stream.Home][stream.Partition].addCertificate(certificate)
+}
+
 func (p *partition) addCertificate(certificate txn.Certificate) {
 	index := slices.IndexFunc(p.certificates, func(known txn.Certificate) bool { return known.Witness == certificate.Witness })
 	if index < 0 {

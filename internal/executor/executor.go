@@ -130,6 +130,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.receiveFreezeReply(now, m)
 	case message.RegionObservation:
 		err = x.receiveObservation(now, m)
+	case message.CertificateNotice:
+		err = x.receiveCertificate(m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
 	case message.ShardStatus:

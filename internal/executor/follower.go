@@ -93,6 +93,17 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 	return nil
 }
 
+func (x *Executor) receiveCertificate(m message.Message) error {
+	stream, certificate, err := logserver.DecodeCertificate(m)
+	if err == nil && (stream.Home != x.location.Region || x.followers.find(stream) == nil) {
+		err = fmt.Errorf("certificate of stream %v, which is not of this region's home", stream)
+	}
+	if err == nil {
+		x.shards.AddCertificate(stream, certificate)
+	}
+	return err
+}
+
 func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 	results, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
 	for _, result := range results {

@@ -263,6 +263,8 @@ func (c *testCluster) deliver(node *testNode, m message.Message) {
 	case m.Kind.IsForLogServer():
 		err = node.server.Step(c.getClock(node), m)
 		c.scheduleWakeup(node, c.now)
+	case m.Kind == message.CertificateNotice:
+		_, _, err = DecodeCertificate(m)
 	case m.Kind == message.ReadIndexReply:
 		_, node.readIndexReplies, err = DecodeReadIndexReply(m)
 	default:

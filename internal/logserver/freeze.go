@@ -32,7 +32,7 @@ func NewFreezeReply(to txn.NodeID, stream txn.Stream, tail txn.Certificate) mess
 
 // DecodeFreezeReply is the inverse of NewFreezeReply.
 func DecodeFreezeReply(m message.Message) (txn.Stream, txn.Certificate, error) {
-	return decodeCertify(m)
+	return DecodeCertificate(m)
 }
 
 func (s *Server) handleFreeze(m message.Message) error {

@@ -94,7 +94,7 @@ func (s *Server) handleSubmit(m message.Message) error {
 }
 
 func (s *Server) handleCertify(m message.Message) error {
-	stream, certificate, err := decodeCertify(m)
+	stream, certificate, err := DecodeCertificate(m)
 	if err != nil {
 		return err
 	}

@@ -160,7 +160,8 @@ func NewCertify(to txn.NodeID, stream txn.Stream, certificate txn.Certificate) m
 	return message.Message{To: to, Kind: message.Certify, Public: w}
 }
 
-func decodeCertify(m message.Message) (txn.Stream, txn.Certificate, error) {
+// DecodeCertificate decodes a message of Kind Certify or CertificateNotice.
+func DecodeCertificate(m message.Message) (txn.Stream, txn.Certificate, error) {
 	r := codec.NewReader(m.Public)
 	stream, certificate := txn.DecodeStream(&r), txn.DecodeCertificate(&r)
 	return stream, certificate, r.Finish()

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/batchlog"
 	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/mirror"
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/raftlog"
@@ -102,6 +103,13 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
 		r.sequencer = sequencer.New(sequencer.Config{
 			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
+			AnnounceCertificate: func(certificate txn.Certificate) {
+				notice := NewCertify(0, r.stream, certificate)
+				notice.Kind = message.CertificateNotice
+				for _, notice.To = range config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region) {
+					config.Send(notice)
+				}
+			},
 			IsClockUsable: config.IsClockUsable,
 		})
 		return r.sequencer

@@ -52,6 +52,7 @@ const (
 
 	FreezeReply       Kind = 72
 	RegionObservation Kind = 73
+	CertificateNotice Kind = 79
 
 	InputsSubscription Kind = 80
 	InputsDiscarded    Kind = 81

@@ -70,7 +70,7 @@ func (s *Sequencer) NextDeadline() txn.Time {
 // getWorkTime returns the earliest clock reading at which a seal would let a transaction advance.
 func (s *Sequencer) getWorkTime() txn.Time {
 	leader := s.leader
-	if len(leader.ready) > 0 || leader.fragments.hasNewCertificate {
+	if len(leader.ready) > 0 {
 		return 0
 	}
 	workTime := txn.NoDeadline
@@ -128,15 +128,13 @@ func (schedule *eraSchedule) findEra(t txn.Time) txn.Era {
 	return 0
 }
 
-// fragmentTracker finds the moments at which a seal shortens a cross-border commit. It affects only
+// fragmentTracker finds the seals and certificates that shorten a cross-border commit. It affects only
 // latency: a fragment that it does not know of advances with the idle seals.
 type fragmentTracker struct {
 	// uncertified holds the positions of accepted fragments in ascending order. The first sealedCount
 	// are at or below the last seal.
 	uncertified []txn.Seal
 	sealedCount int
-	// hasNewCertificate is set when a certificate that no batch carries yet covers a fragment.
-	hasNewCertificate bool
 }
 
 // add tracks a position above the last seal.
@@ -158,11 +156,12 @@ func (t *fragmentTracker) observeSeal(seal txn.Seal) {
 	for t.sealedCount < len(t.uncertified) && !seal.Less(t.uncertified[t.sealedCount]) {
 		t.sealedCount++
 	}
-	t.hasNewCertificate = false
 }
 
-func (t *fragmentTracker) observeCertificate(seal txn.Seal) {
+// observeCertificate reports whether seal covers a fragment that no earlier certificate did.
+func (t *fragmentTracker) observeCertificate(seal txn.Seal) (coversFragment bool) {
 	for t.sealedCount > 0 && !seal.Less(t.uncertified[0]) {
-		t.uncertified, t.sealedCount, t.hasNewCertificate = t.uncertified[1:], t.sealedCount-1, true
+		t.uncertified, t.sealedCount, coversFragment = t.uncertified[1:], t.sealedCount-1, true
 	}
+	return coversFragment
 }

@@ -27,9 +27,12 @@ const (
 
 // Config configures a Sequencer.
 type Config struct {
-	Self     txn.NodeID
-	Topology *placement.Topology
-	Stream   txn.Stream
+	// AnnounceCertificate tells the region's executors of a certificate ahead of the log. That is safe
+	// because the witness holds it durably, and it saves a cross-border commit one seal and one sync.
+	AnnounceCertificate func(txn.Certificate)
+	Self                txn.NodeID
+	Topology            *placement.Topology
+	Stream              txn.Stream
 	// GetEraLead returns how far ahead the global log schedules an era; see ComputeEraLead. Home logs
 	// do not use it.
 	GetEraLead func() time.Duration
@@ -153,7 +156,8 @@ func (s *Sequencer) checkSubmission(from txn.NodeID, item *submission) error {
 	return nil
 }
 
-// Certify passes on a certificate from node from in the following batches.
+// Certify passes on a certificate from node from in the following batches. If it covers a
+// fragment for the first time, Config.AnnounceCertificate gets it at once.
 func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error {
 	if s.isGlobal() || certificate.Witness == s.config.Stream.Home || certificate.Witness != s.config.Topology.GetLocation(from).Region {
 		return fmt.Errorf("node %d cannot certify stream %v for region %d", from, s.config.Stream, certificate.Witness)
@@ -175,7 +179,9 @@ func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error 
 		certificates = slices.Insert(certificates, index, certificate)
 	}
 	leader.certificates = certificates
-	leader.fragments.observeCertificate(certificate.Seal)
+	if leader.fragments.observeCertificate(certificate.Seal) {
+		s.config.AnnounceCertificate(certificate)
+	}
 	return nil
 }
 

@@ -196,16 +196,19 @@ func TestFragmentIsAcceptedOnlyAboveThePreviousSeal(t *testing.T) {
 	require.Len(t, l.findSeals(inTime), 1)
 }
 
-func TestFragmentGetsASealAtItsPositionAndAtItsCertificate(t *testing.T) {
+func TestFragmentGetsASealAtItsPositionAndItsCertificateIsAnnounced(t *testing.T) {
 	l := newTestLog(t, 0, 1)
+	var announced []txn.Certificate
+	l.config.AnnounceCertificate = func(certificate txn.Certificate) { announced = append(announced, certificate) }
 	l.submit(l.newFragment(1, startTime+4000))
 	l.advance(6 * time.Millisecond)
 	require.NoError(t, l.Certify(foreignNode, txn.Certificate{Witness: 1, Seal: txn.Seal{Time: startTime + 1000}}))
 	l.advance(2 * time.Millisecond)
 	covering := txn.Certificate{Witness: 1, Seal: txn.Seal{Time: startTime + 4000}}
 	require.NoError(t, l.Certify(foreignNode, covering))
-	l.advance(5 * time.Millisecond)
-	require.Equal(t, []int{0, 2000, 4000, 8000}, l.listSealOffsets())
+	require.Equal(t, []txn.Certificate{covering}, announced)
+	l.advance(7 * time.Millisecond)
+	require.Equal(t, []int{0, 2000, 4000, 14_000}, l.listSealOffsets())
 	require.Equal(t, []txn.Certificate{covering}, l.tail.Certificates)
 }
 

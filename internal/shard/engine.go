@@ -195,6 +195,11 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 	return nil
 }
 
+// AddCertificate takes a certificate of a region's stream ahead of the batch that will carry it.
+func (e *Engine) AddCertificate(stream txn.Stream, certificate txn.Certificate) {
+	e.evidence.AddCertificate(stream, certificate)
+}
+
 // admit starts tracking a record. It returns nil if this node has no part in it, or if one of its
 // homes has already passed it, which means that it is aborted.
 func (e *Engine) admit(position txn.Position, record *txn.Record, encoded []byte) *transaction {
