@@ -12,7 +12,7 @@ const (
 	idleSealInterval = 10 * time.Millisecond
 	// A home log seals early for waiting work, but at least minSealInterval after the last seal and
 	// with fewer than maxEarlyInFlight batches uncommitted.
-	minSealInterval  = 2 * time.Millisecond
+	minSealInterval  = 4 * time.Millisecond
 	maxEarlyInFlight = 2
 	// maxInFlight stops all sealing while appends do not commit.
 	maxInFlight = 16

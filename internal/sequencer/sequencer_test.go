@@ -124,12 +124,12 @@ func (l *testLog) listSealOffsets() []int {
 
 func TestSealsAreEarlyForRecordsAndRegularWhenIdle(t *testing.T) {
 	l := newTestLog(t, 0, 1)
-	l.advance(12 * time.Millisecond)
+	l.advance(15 * time.Millisecond)
 	l.submit(l.newRecord(1))
 	l.advance(0)
 	l.submit(l.newRecord(2))
-	l.advance(12 * time.Millisecond)
-	require.Equal(t, []int{0, 10_000, 12_000, 14_000, 24_000}, l.listSealOffsets())
+	l.advance(15 * time.Millisecond)
+	require.Equal(t, []int{0, 10_000, 15_000, 19_000, 29_000}, l.listSealOffsets())
 }
 
 func TestPartitionsSealOnTheGrid(t *testing.T) {
@@ -163,10 +163,10 @@ func TestSealsKeepRisingWhenTheClockStepsBack(t *testing.T) {
 func TestRecordWaitsForItsTokenUntilItExpires(t *testing.T) {
 	l := newTestLog(t, 0, 1)
 	near, far, nextEra := l.newRecord(1), l.newRecord(2), l.newRecord(3)
-	near.Position.Time, far.Position.Time, nextEra.Position.Era = l.now+5000, far.Expiry, 1
+	near.Position.Time, far.Position.Time, nextEra.Position.Era = l.now+9000, far.Expiry, 1
 	l.submit(near, far, nextEra)
 	l.advance(2 * time.Second)
-	require.Equal(t, []txn.Seal{{Time: startTime + 5100}}, l.findSeals(near))
+	require.Equal(t, []txn.Seal{{Time: startTime + 9100}}, l.findSeals(near))
 	require.Empty(t, l.findSeals(far))
 	require.Empty(t, l.findSeals(nextEra))
 	require.Zero(t, l.leader.queueBytes)
@@ -208,7 +208,7 @@ func TestFragmentGetsASealAtItsPositionAndItsCertificateIsAnnounced(t *testing.T
 	require.NoError(t, l.Certify(foreignNode, covering))
 	require.Equal(t, []txn.Certificate{covering}, announced)
 	l.advance(7 * time.Millisecond)
-	require.Equal(t, []int{0, 2000, 4000, 14_000}, l.listSealOffsets())
+	require.Equal(t, []int{0, 4000, 14_000}, l.listSealOffsets())
 	require.Equal(t, []txn.Certificate{covering}, l.tail.Certificates)
 }
 
