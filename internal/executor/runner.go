@@ -42,6 +42,7 @@ type Runner struct {
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
 	isCaughtUp      atomic.Bool
+	homeEra         atomic.Uint32
 	maxRoundTrip    atomic.Int64
 }
 
@@ -84,7 +85,11 @@ func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
 	defer r.mutex.Unlock()
 	change(r.executor, ReadClock())
 	r.isCaughtUp.Store(r.executor.IsCaughtUp())
+	r.homeEra.Store(uint32(r.executor.GetFrontier(r.executor.location.Region).Era))
 }
+
+// GetHomeEra returns the era of the frontier of this region's home. It never waits for the Executor.
+func (r *Runner) GetHomeEra() txn.Era { return txn.Era(r.homeEra.Load()) }
 
 // IsCaughtUp is Executor.IsCaughtUp. It never waits for the Executor.
 func (r *Runner) IsCaughtUp() bool { return r.isCaughtUp.Load() }

@@ -41,7 +41,7 @@ func (s *session) loadEra(number txn.Era) (*eraState, error) {
 	if era.catalog, err = g.Engine.LoadCatalog(workspace.NewBuffer(era.global)); err != nil {
 		return nil, err
 	}
-	if number == g.getFrontier(g.region).Era {
+	if number == g.Runner.GetHomeEra() {
 		g.newestEra.Store(era)
 	}
 	return era, nil
@@ -49,7 +49,7 @@ func (s *session) loadEra(number txn.Era) (*eraState, error) {
 
 // loadCurrentEra returns the era in which this session's next transaction is expected to run.
 func (s *session) loadCurrentEra() (*eraState, error) {
-	number := s.gateway.getFrontier(s.gateway.region).Era
+	number := s.gateway.Runner.GetHomeEra()
 	if s.settings.ReadMode != ReadStale {
 		number = max(number, s.token.Era)
 	}

@@ -34,7 +34,7 @@ func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 // dryRun returns errRestart if it should be repeated.
 func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
 	g := s.gateway
-	number := max(g.getFrontier(g.region).Era, s.token.Era)
+	number := max(g.Runner.GetHomeEra(), s.token.Era)
 	if t.isGlobal {
 		// A global record follows every era that has been opened, started or not.
 		number = max(number, g.getNewestEra())
