@@ -176,7 +176,7 @@ func (c *Cluster) launchNodes(nodes []config.Node) (processTable, error) {
 			command := exec.Command(c.options.Executable, spec.arguments...)
 			// The last entry for a key wins, so the caller's environment overrides the spec's.
 			command.Env = slices.Concat(spec.environment, os.Environ(), c.options.Environment)
-			p, err := launchProcess(command, c.getLogPath(spec.name), c.options.KillOnParentExit)
+			p, err := launchProcess(command, c.getLogPath(spec.name), c.options.KillOnParentExit, spec.name != proxyName)
 			if err != nil {
 				return fmt.Errorf("start %s: %w", spec.name, err)
 			}

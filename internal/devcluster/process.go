@@ -11,6 +11,8 @@ import (
 	"sync"
 	"syscall"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
 const (
@@ -113,7 +115,7 @@ func signalAndWait(processes []process, signal syscall.Signal, expected State, t
 
 // launchProcess starts command in a session of its own, so that a terminal's signals do not reach it,
 // and appends its output to logPath.
-func launchProcess(command *exec.Cmd, logPath string, killOnParentExit bool) (process, error) {
+func launchProcess(command *exec.Cmd, logPath string, killOnParentExit, isNode bool) (process, error) {
 	logFile, err := os.OpenFile(logPath, os.O_WRONLY|os.O_CREATE|os.O_APPEND, 0o644)
 	if err != nil {
 		return process{}, err
@@ -131,7 +133,10 @@ func launchProcess(command *exec.Cmd, logPath string, killOnParentExit bool) (pr
 	go func() {
 		// Pdeathsig fires when the parent thread exits, so that thread must outlive the child.
 		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
+		// The thread keeps the settings that the child inherits, so it ends with this goroutine.
+		if isNode {
+			reduceWakeups()
+		}
 		if err := command.Start(); err != nil {
 			result <- err
 			return
@@ -147,4 +152,19 @@ func launchProcess(command *exec.Cmd, logPath string, killOnParentExit bool) (pr
 	}()
 	err = <-result
 	return launched, err
+}
+
+// nodeTimerSlack is how late the kernel may fire a node's timers.
+const nodeTimerSlack = time.Millisecond
+
+// reduceWakeups sets up the calling thread, and the processes that it starts, to share cores with
+// dozens of other nodes. The slack stops Go's monitor thread from waking every 20 us, and the batch
+// policy stops each wakeup from preempting another node: journal/one-machine-cpu.md. Both only tune,
+// so a kernel that refuses them is no error.
+func reduceWakeups() {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(nodeTimerSlack), 0, 0, 0)
+	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
+		attributes.Policy = unix.SCHED_BATCH
+		_ = unix.SchedSetAttr(0, attributes, 0)
+	}
 }
