@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"slices"
 	"sync"
 	"testing"
 	"time"
@@ -108,15 +109,17 @@ func TestDeferredCalls(t *testing.T) {
 func TestDeferredCallsRunOnceAcrossACutAndKills(t *testing.T) {
 	regions := []string{"eu", "br"}
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
-		Regions: regions, NodesPerZone: 2, RTT: devcluster.RTTZalenta, CheckpointInterval: time.Second,
+		// The third region lets a fence settle the calls that the cut catches in flight.
+		Regions: append(regions, "us"), NodesPerZone: 2, RTT: devcluster.RTTZalenta, CheckpointInterval: time.Second,
 	}})
 	setup := connect(t, cluster, "eu")
 	setup.query(deferredSchema)
 	connect(t, cluster, "br").continueSession(setup)
 	var urls [2][]string
 	for _, node := range cluster.ReadManifest().Nodes {
-		side := map[string]int{"eu": 0, "br": 1}[node.Region]
-		urls[side] = append(urls[side], node.SQLURL)
+		if side := slices.Index(regions, node.Region); side >= 0 {
+			urls[side] = append(urls[side], node.SQLURL)
+		}
 	}
 	var acknowledged sync.Map
 	runClientsDuring(4, func(id int) {
