@@ -69,6 +69,7 @@ type testNode struct {
 	isCheckpointFrozen bool
 	eraStarts          []txn.Seal
 	readIndexReplies   []ReplicaProgress
+	freezeReplies      []txn.Certificate
 }
 
 // testCluster is a discrete-event simulation of three regions with one node a zone.
@@ -265,6 +266,10 @@ func (c *testCluster) deliver(node *testNode, m message.Message) {
 		c.scheduleWakeup(node, c.now)
 	case m.Kind == message.CertificateNotice:
 		_, _, err = DecodeCertificate(m)
+	case m.Kind == message.FreezeReply:
+		var reply txn.Certificate
+		_, reply, err = DecodeFreezeReply(m)
+		node.freezeReplies = append(node.freezeReplies, reply)
 	case m.Kind == message.ReadIndexReply:
 		_, node.readIndexReplies, err = DecodeReadIndexReply(m)
 	default:

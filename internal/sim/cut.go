@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/feed"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -106,7 +107,7 @@ func (s *simulation) injectRegionCut(region txn.Home) {
 	s.cutRegion(region)
 	// Cases 4 and up strike between the detection of the cut and the closing of its fence.
 	duration, fenceDelay := regionCutDuration, time.Second+s.drawDuration(2*time.Second)
-	choice := s.random.IntN(8)
+	choice := s.random.IntN(9)
 	if s.options.Defect != NoDefect {
 		choice = 0
 	}
@@ -123,6 +124,8 @@ func (s *simulation) injectRegionCut(region txn.Home) {
 		duration = fenceDelay
 	case 5:
 		s.scheduleUnlessDraining(fenceDelay, func() { s.cutRegion(s.pickRegion(majority)) })
+	case 6:
+		s.scheduleUnlessDraining(fenceDelay, func() { s.wipeZoneLogs(s.pickRegion(majority)) })
 	default:
 		for range 1 + s.random.IntN(4) {
 			nodes := s.topology.ListRegionNodes(s.pickRegion(s.topology.Regions()))
@@ -138,6 +141,17 @@ func (s *simulation) injectRegionCut(region txn.Home) {
 		}
 	}
 	s.scheduleUnlessDraining(duration, func() { s.healRegion(region) })
+}
+
+// wipeZoneLogs restarts one zone of region without its log files, if the other two have theirs.
+func (s *simulation) wipeZoneLogs(region txn.Home) {
+	if !s.hasAllLogs(region) {
+		return
+	}
+	for _, id := range s.topology.ListZoneNodes(region, s.random.IntN(placement.ZonesPerRegion)) {
+		s.replaceLogFiles(s.nodes[id-1], nil)
+		s.schedule(s.drawDuration(time.Second), s.nodes[id-1].start)
+	}
 }
 
 // healRegion ends a cut, but delays the global log on its way to region. That region then hears from
@@ -164,6 +178,13 @@ func (s *simulation) injectLinkCut() {
 	s.cutLinks(txn.NewHomeSet(source), txn.NewHomeSet(destination), s.random.IntN(3) > 0)
 	s.checkSettling(s.topology.Regions(), s.now.Add(linkCutDuration))
 	detouredAt, view := s.now.Add(linkCutDuration/2), s.nodes[0].executor.GetNewestView().Number
+	// With many regions, the random clients seldom use one given pair.
+	for range inFlightCount / 3 {
+		s.scheduleUnlessDraining(linkCutDuration/2+s.drawDuration(linkCutDuration/4), func() {
+			s.startWrite(s.nodes[s.topology.ListRegionNodes(source)[0]-1], destination)
+			s.startWrite(s.nodes[s.topology.ListRegionNodes(destination)[0]-1], source)
+		})
+	}
 	s.scheduleUnlessDraining(linkCutDuration, func() {
 		s.checkCommitsSince(detouredAt, source, txn.NewHomeSet(destination))
 		s.checkCommitsSince(detouredAt, destination, txn.NewHomeSet(source))

@@ -16,7 +16,7 @@ var cutSeedCount = flag.Uint64("cut-seeds", 4, "the number of seeds with region 
 func deriveCutOptions(seed uint64, scenario sim.Scenario, duration time.Duration) sim.Options {
 	return sim.Options{
 		Seed: seed, RegionCount: 3 + int(seed%4/3), PartitionCount: 1 + int(seed%3/2), NodesPerZone: 1 + int(seed%5/4),
-		LoadDuration: duration, Scenario: scenario,
+		LoadDuration: duration, Scenario: scenario, HasClientTimeouts: seed%2 == 1,
 	}
 }
 
