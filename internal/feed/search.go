@@ -49,12 +49,13 @@ func (s *Subscriber) tickSearch(now txn.Time) {
 }
 
 // trySwitch makes from the source if the subscription is stalled and from has its next batch. The
-// previous choice first gets time to answer.
+// previous choice first gets time to answer, and more after each switch, since a large batch that is still
+// in transit looks like a stall and every new source sends it again.
 func (s *Subscriber) trySwitch(now txn.Time, from txn.NodeID, state SourceState) bool {
-	if !s.isStalled(now) || state.LastSequence < s.nextSequence || !now.HasElapsed(s.search.switchedAt, wholeTimeout) {
+	if !s.isStalled(now) || state.LastSequence < s.nextSequence || !now.HasElapsed(s.search.switchedAt, s.getTimeout()) {
 		return false
 	}
-	s.search.switchedAt = now
+	s.search.switchedAt, s.backoffShift = now, min(s.backoffShift+1, maxBackoffShift)
 	s.selectSource(now, from)
 	return true
 }

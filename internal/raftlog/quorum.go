@@ -15,7 +15,8 @@ import (
 // four times MaxElectionTimeout later. After GroupConfig.QuorumTimeout it stops sending instead, and
 // resumes if responses were only late.
 type quorumTimer struct {
-	silence time.Duration
+	// announcedStall is the time that does not count yet, because responses wait behind a large entry.
+	silence, announcedStall time.Duration
 	// responders is the peers that have responded since silence was reset.
 	responders []txn.NodeID
 }
@@ -33,8 +34,11 @@ func (g *Group) observeResponse(from txn.NodeID, kind raftpb.MessageType) {
 func (t *quorumTimer) reset() { t.silence, t.responders = 0, t.responders[:0] }
 
 func (g *Group) tickQuorumTimer(elapsed time.Duration) {
-	if g.quorumTimer.silence += elapsed; g.role != raft.StateLeader {
-		g.quorumTimer.reset()
+	timer := &g.quorumTimer
+	exempt := min(elapsed, timer.announcedStall)
+	timer.silence, timer.announcedStall = timer.silence+elapsed-exempt, timer.announcedStall-exempt
+	if g.role != raft.StateLeader {
+		timer.reset()
 	}
 }
 

@@ -19,6 +19,7 @@ func (g *Group) AnnounceStall(duration time.Duration) {
 	if g.role != raft.StateLeader || g.isSendingSuspended() {
 		return
 	}
+	g.quorumTimer.announcedStall = max(g.quorumTimer.announcedStall, min(duration, MaxStall))
 	var w codec.Writer
 	w.PutUint(uint64(g.config.ID))
 	w.PutUint(g.log.state.term)

@@ -1,0 +1,53 @@
+# Views, freezes and fences
+
+**Problem.** With only the initial view, a cut left every cross-border transaction in flight in doubt on
+both sides, with its rows, until the heal. The rule was fixed by `models/commit_rule`; what was open was
+how to store it and how to settle within 5 s.
+
+## Decisions
+
+**One number per mirror is the freeze.** A removal fences every unfenced view that contains the home, so
+the frozen views are always those below one number. Each entry of a mirror's log carries it, and an entry
+of its own raises it when the stream is silent. Freezing in the executors instead is wrong: one that lags
+in the global log would certify a batch beyond what another has reported.
+
+**Certificates name a witness, not a view.** One certificate for each view grows with every view change of
+other regions, and the sequencer used to drop all but 16. `(witness, frozen below, seal)` counts for every
+later view that the witness belongs to, so a batch holds at most one per region and a mirror needs no
+member lists.
+
+**A record's tag is the view of its position's era.** A view change is a global batch, so it opens an era.
+Then a fragment of an outdated view is simply late, views are dropped with their eras, and reports stop once
+they pass the view's last era. The alternative was a time limit for each of the three. The price is that a
+readmitted home is usable only when the era starts.
+
+**The duty to report outlives the views.** Nodes drop views at different times. If a region reported only
+for fences that it still held, a slower node could wait forever.
+
+**Removal needs every audible member.** With one region's opinion, a cut link would remove a healthy
+region during the moment that its mirror needs to find a relay.
+
+**Mirrors search instead of rotating.** A fence at the highest report needs the other regions to fetch from
+the reporter, so the relay is part of the commit rule (mutant `norelay`). Trying sources in turn costs
+0.5 + 1 + 2 s for the three nodes of a cut-off home; probing all of them costs one round trip.
+
+## The global log's election is the critical path
+
+If the cut-off region leads the global log, the fence waits for an election and then for about seven round
+trips. The timeout was 2 to 3 s, and with a region gone a candidate needs 5 of the 6 remaining votes, so a
+split vote would miss the limit. The first version used 1 to 1.2 s, staggered by 400 ms per region.
+
+Seed 26 of the first sweep of 60 then exceeded 5 s. The cut was one-way: the leader could send but not
+receive. Its heartbeats kept the followers from campaigning until Raft's quorum check, 2.4 to 4.8 s later, and its
+region kept publishing batches for the 3 s that a subscription lasted. Now a leader stops sending after
+600 ms without a quorum, cross-region subscriptions last 1 s, the timeout is 0.8 to 1 s, and the stagger
+starts at the region after the last leader's. A shorter quorum check was rejected unbuilt: a new leader
+would step down before its first responses arrived on any link slower than the period.
+
+## Wrong guesses in the tests
+
+- A missing freeze was expected to show in any run, and did not in 8 seeds. Few records lie between a fence
+  and the home's seal, and after a heal the fence usually arrives before the wrong certificate. With 30
+  records in flight at the cut and the global log delayed after the heal, 5 of 8 seeds catch it.
+- With six regions the random clients used one given pair so seldom that the check for commits across a
+  cut link failed in one seed. The check now submits its own writes.
