@@ -67,9 +67,11 @@ func OpenStore(options lsm.Options) (*Store, error) {
 
 // encodeSubjectKey reorders key as home, partition value, relation and the other elements, which
 // makes the entries of one data subject adjacent.
-func encodeSubjectKey(key txn.Key) []byte {
+func encodeSubjectKey(key txn.Key) []byte { return appendSubjectKey(nil, key) }
+
+func appendSubjectKey(w codec.Writer, key txn.Key) []byte {
 	partitionValue := key.PartitionValue()
-	w := make(codec.Writer, 0, len(key)+2)
+	w = slices.Grow(w, len(key)+2)
 	w.PutByte(byte(key.Home()))
 	w.PutBytes(partitionValue)
 	w = binary.BigEndian.AppendUint32(w, uint32(key.Relation()))
@@ -86,6 +88,10 @@ func selectReferenced(r row.Row, sources ...Values) Values {
 		}
 		for _, source := range sources {
 			if value, isFound := source.Find(reference); isFound {
+				if selected == nil {
+					// A row normally refers to all values of one source.
+					selected = make(Values, 0, len(source))
+				}
 				selected = selected.Append(reference, value)
 				break
 			}
@@ -107,9 +113,30 @@ func computeUnion(stored, added Values) Values {
 
 // Get returns the values stored for the row at key that r refers to.
 func (s *Store) Get(key txn.Key, r row.Row) (Values, error) {
-	stored, err := s.entries.Get(encodeSubjectKey(key))
-	return selectReferenced(r, stored), err
+	reader := s.NewReader()
+	values, err := reader.Get(key, r)
+	return values, errors.Join(err, reader.Close())
 }
+
+// Reader reads the values of several rows, as of the instant of its first Get. That must follow the
+// instant at which the rows were read, or their values may not have been added yet.
+type Reader struct {
+	cursor     lsm.Cursor
+	subjectKey []byte
+}
+
+// NewReader returns a Reader, which the caller must close.
+func (s *Store) NewReader() Reader { return Reader{cursor: s.entries.NewCursor()} }
+
+// Get is like Store.Get.
+func (r *Reader) Get(key txn.Key, referrer row.Row) (Values, error) {
+	r.subjectKey = appendSubjectKey(r.subjectKey[:0], key)
+	stored, err := r.cursor.Get(r.subjectKey)
+	return selectReferenced(referrer, stored), err
+}
+
+// Close releases r.
+func (r *Reader) Close() error { return r.cursor.Close() }
 
 // Update is the personal part of one checkpoint.
 type Update struct {

@@ -79,6 +79,13 @@ func BenchmarkStore(b *testing.B) {
 	measureReads("Scan10Rows", benchmarkRowCount, func(key txn.Key) error {
 		return store.Scan(txn.NewPrefixSpan(key.PartitionPrefix()), true, false, func(KeyVersion) bool { return true })
 	})
+	measureReads("Scan10PersonalRows", benchmarkRowCount, func(key txn.Key) error {
+		// Only the rows of home 0 have personal values.
+		for key.Home() != 0 {
+			key = newBenchmarkKey(indexes[random.IntN(benchmarkRowCount)])
+		}
+		return store.Scan(txn.NewPrefixSpan(key.PartitionPrefix()), true, true, func(KeyVersion) bool { return true })
+	})
 	b.Run("WriteCheckpoint", func(b *testing.B) {
 		checkpoint := newBenchmarkCheckpoint(random, indexes[:checkpointRowCount])
 		for b.Loop() {

@@ -133,7 +133,11 @@ func (s *Store) readVersion(key txn.Key, withPersonal bool) (Version, error) {
 	if value == nil || err != nil {
 		return Version{}, err
 	}
-	return s.decodeStoredVersion(key, value, withPersonal)
+	version, hasPersonal, err := decodeStoredVersion(key, value)
+	if hasPersonal && withPersonal {
+		version.Personal, err = s.personal.Get(key, version.Row)
+	}
+	return version, err
 }
 
 // Scan implements Reader. It bypasses the row cache. visit may call Get and Scan.
@@ -141,12 +145,16 @@ func (s *Store) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVe
 	if span.IsEmpty() {
 		return nil
 	}
+	personalReader := s.personal.NewReader()
 	err := s.rows.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
 		data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-		version, err := s.decodeStoredVersion(key, data[len(key):], withPersonal)
+		version, hasPersonal, err := decodeStoredVersion(key, data[len(key):])
+		if hasPersonal && withPersonal {
+			version.Personal, err = personalReader.Get(key, version.Row)
+		}
 		return err == nil && visit(KeyVersion{Key: data[:len(key):len(key)], Version: version}), err
 	})
-	if err != nil {
+	if err = errors.Join(err, personalReader.Close()); err != nil {
 		return fmt.Errorf("storage: scan: %w", err)
 	}
 	return nil
@@ -160,19 +168,14 @@ func appendStoredVersion(w codec.Writer, version Version) codec.Writer {
 	return append(w, version.Row...)
 }
 
-// decodeStoredVersion returns a Version that aliases value.
-func (s *Store) decodeStoredVersion(key txn.Key, value []byte, withPersonal bool) (Version, error) {
+// decodeStoredVersion returns a Version without personal values, which aliases value.
+func decodeStoredVersion(key txn.Key, value []byte) (version Version, hasPersonal bool, err error) {
 	reader := codec.NewReader(value)
-	version := Version{Position: txn.DecodePosition(&reader)}
-	hasPersonal := reader.GetBool()
+	version.Position, hasPersonal = txn.DecodePosition(&reader), reader.GetBool()
 	if version.Row = reader.GetRaw(len(reader.Remaining())); version.Row == nil {
-		return Version{}, fmt.Errorf("row of relation %d: %w", key.Relation(), codec.ErrCorrupt)
+		return Version{}, false, fmt.Errorf("row of relation %d: %w", key.Relation(), codec.ErrCorrupt)
 	}
-	var err error
-	if hasPersonal && withPersonal {
-		version.Personal, err = s.personal.Get(key, version.Row)
-	}
-	return version, err
+	return version, hasPersonal, nil
 }
 
 // WriteCheckpoint stores checkpoint atomically, and durably before it returns. Reads continue

@@ -135,21 +135,10 @@ func (s *Store) endOperation() { s.operationCount.Add(-1) }
 
 // Get returns a copy of the value at key, or nil if there is none.
 func (s *Store) Get(key []byte) ([]byte, error) {
-	if err := s.beginOperation(); err != nil {
-		return nil, err
-	}
-	defer s.endOperation()
-	// Unlike DB.Get, an iterator can use the last level's bloom filters, which most absent keys reach.
-	iterator, err := s.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
-	if err != nil {
-		return nil, err
-	}
-	var value []byte
-	if iterator.SeekPrefixGE(key) {
-		value, err = iterator.ValueAndErr()
-		value = bytes.Clone(value)
-	}
-	return value, errors.Join(err, iterator.Close())
+	cursor := s.NewCursor()
+	value, err := cursor.Get(key)
+	value = bytes.Clone(value)
+	return value, errors.Join(err, cursor.Close())
 }
 
 // GetRecord returns the value of a named record, or nil if there is none.
