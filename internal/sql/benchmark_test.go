@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"strconv"
 	"strings"
 	"testing"
 
@@ -63,17 +64,32 @@ func BenchmarkReplay(b *testing.B) {
 	}
 }
 
-func BenchmarkPointRead(b *testing.B) {
+func BenchmarkRead(b *testing.B) {
 	d := newRidesDatabase(b)
-	p, err := d.prepareText("SELECT balance FROM accounts WHERE home = $1 AND id = $2")
-	require.NoError(b, err)
-	c, store, arguments := d.loadCatalog(), newFrozenStore(d), []value.Value{value.NewText("eu"), value.NewInt(1)}
-	b.ReportAllocs()
-	for b.Loop() {
-		transaction := d.gateway.NewTransaction(Environment{})
-		call, _ := transaction.Bind(p, arguments)
-		if result, err := transaction.Run(c, store, call, ReadOnly); err != nil || len(result.Rows) != 1 {
-			b.Fatal("read failed", err)
-		}
+	for id := range 10 {
+		d.mustExecute("INSERT INTO trips VALUES ('eu', 1, $1, 'eu', 1, 1, 'completed', 800, now(), 48.1, 11.5, 'canary-dropoff')", strconv.Itoa(id))
+	}
+	arguments := []value.Value{value.NewText("eu"), value.NewInt(1)}
+	for _, c := range []struct{ name, query string }{
+		{"balance", "SELECT balance FROM accounts WHERE home = $1 AND id = $2"},
+		{"profile", "SELECT name, phone, card_token, account_id, active_trip FROM riders WHERE home = $1 AND id = $2"},
+		{"surge", "SELECT surge_percent, base_cents FROM cities c JOIN global.fare_rules ON product = 'standard' WHERE home = $1 AND c.id = $2"},
+		{"cell", "SELECT id, cell_id, available FROM drivers WHERE home = $1 AND cell_id = $2 AND available = true LIMIT 10"},
+		{"recent_trips", `SELECT id, state, fare_cents, requested_at, pickup_lat, pickup_lng, dropoff
+			FROM trips WHERE home = $1 AND rider_id = $2 ORDER BY id DESC LIMIT 10`},
+	} {
+		p, err := d.prepareText(c.query)
+		require.NoError(b, err)
+		current, store := d.loadCatalog(), newFrozenStore(d)
+		b.Run(c.name, func(b *testing.B) {
+			b.ReportAllocs()
+			for b.Loop() {
+				transaction := d.gateway.NewTransaction(Environment{})
+				call, _ := transaction.Bind(p, arguments)
+				if result, err := transaction.Run(current, store, call, ReadOnly); err != nil || len(result.Rows) == 0 {
+					b.Fatal("read failed", err)
+				}
+			}
+		})
 	}
 }
