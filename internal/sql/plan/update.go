@@ -29,9 +29,10 @@ type modification struct {
 	from  []*fromItem
 	where []*expr
 	// update is nil for DELETE.
-	update    *rowUpdate
-	checks    *checkSet
-	returning *returningClause
+	update     *rowUpdate
+	assignment table.Assignment
+	checks     *checkSet
+	returning  *returningClause
 }
 
 func (b *compiler) bindModification(command string, with *pg_query.WithClause, name *pg_query.RangeVar, from []*pg_query.Node, where *pg_query.Node) *modification {
@@ -68,7 +69,14 @@ func (b *compiler) bindUpdate(statement *pg_query.UpdateStmt, into []Column) fun
 		abortUnsupported(`updating the home column "%s"`, definition.Columns[home].Name)
 	}
 	m.checks = b.bindChecks(definition, m.update.ordinals)
-	m.target.row.markAllUsed()
+	var required []int
+	m.assignment, required = m.target.table.NewAssignment(m.update.ordinals)
+	if m.checks.row != nil {
+		required = append(required, m.checks.row.listUsedOrdinals()...)
+	}
+	for _, ordinal := range required {
+		m.target.row.columns[ordinal].isUsed = true
+	}
 	return func() *Plan { return b.buildModification(m) }
 }
 
@@ -173,11 +181,12 @@ type modifier struct {
 	// updated is nil for DELETE.
 	old, updated *relation
 	projection   projection
+	assignment   table.Assignment
 }
 
 func (b *compiler) buildModification(m *modification) *Plan {
 	p, result := b.newWritePlan(m.command, m.target, m.returning)
-	f := &modifier{table: m.target.table, newCheck: b.generateChecks(m.checks), result: result, old: m.target.row}
+	f := &modifier{table: m.target.table, newCheck: b.generateChecks(m.checks), result: result, old: m.target.row, assignment: m.assignment}
 	label := "Delete on "
 	if m.update != nil {
 		label, f.updated, f.projection = "Update on ", m.update.row, b.generateUpdate(m.update)
@@ -246,7 +255,7 @@ func (f *modifier) writeRow(c *eval.Context, w *rowWriter, old table.Stored) (er
 	if f.updated == nil {
 		err = w.Delete(old)
 	} else {
-		reported, err = w.Update(old, f.updated.getValues(c))
+		reported, err = w.UpdateColumns(old, f.updated.getValues(c), f.assignment)
 	}
 	if err != nil {
 		return err

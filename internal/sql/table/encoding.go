@@ -70,8 +70,8 @@ func (t *Table) decodeAll(ctx *eval.Context, stored Stored) []value.Value {
 }
 
 // encodeRow returns the stored form of values, and the columns in which it differs from old. It
-// copies the hidden fields from old, which is nil for a new row.
-func (t *Table) encodeRow(values []value.Value, old row.Row) (row.Row, columnSet) {
+// copies the hidden fields and the columns outside assigned from old, which is nil for a new row.
+func (t *Table) encodeRow(values []value.Value, old row.Row, assigned columnSet) (row.Row, columnSet) {
 	capacity := len(old) + typicalFieldLength
 	if old == nil {
 		capacity = estimateLength(values, t.fieldColumns)
@@ -81,10 +81,10 @@ func (t *Table) encodeRow(values []value.Value, old row.Row) (row.Row, columnSet
 	for _, ordinal := range t.fieldColumns {
 		var oldField row.Row
 		oldField, old = splitField(old)
-		switch start := len(encoded); ordinal {
-		case nullField:
+		switch start := len(encoded); {
+		case ordinal == nullField:
 			encoded = encoded.AppendNull()
-		case bucketField:
+		case ordinal == bucketField || !assigned.contains(ordinal):
 			encoded = append(encoded, oldField...)
 		default:
 			if encoded = values[ordinal].AppendField(encoded); !bytes.Equal(encoded[start:], oldField) {

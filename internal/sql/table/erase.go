@@ -65,10 +65,10 @@ func (t *Table) eraseSpan(ctx *eval.Context, span txn.Span) error {
 		for _, ordinal := range t.personalColumns {
 			values[ordinal] = value.Null
 		}
-		if err := t.checkNotNull(ctx, values); err != nil {
+		if err := t.checkNotNull(ctx, stored, values, allColumnsSet); err != nil {
 			return err
 		}
-		encoded, changed := t.encodeRow(values, stored.Row)
+		encoded, changed := t.encodeRow(values, stored.Row, allColumnsSet)
 		if _, err := writer.applyChange(t, image{Stored: stored}, image{Stored{stored.Key, encoded}, values}, changed); err != nil {
 			return err
 		}

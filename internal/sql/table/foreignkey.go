@@ -183,7 +183,7 @@ func (w *Writer) deleteChildren(check pendingCheck) error {
 		return err
 	}
 	for _, child := range children {
-		if _, err := w.applyChange(check.key.child, image{Stored: child}, image{}, ^columnSet(0)); err != nil {
+		if _, err := w.applyChange(check.key.child, image{Stored: child}, image{}, allColumnsSet); err != nil {
 			return err
 		}
 	}

@@ -41,8 +41,8 @@ type Table struct {
 	constrainedSet columnSet
 	indexes        []*index
 	// parentKeys are this table's foreign keys, and childKeys are those that reference it.
-	parentKeys, childKeys []*foreignKey
-	allColumns            decoder
+	parentKeys, childKeys          []*foreignKey
+	allColumns, constrainedColumns decoder
 }
 
 // Stored is a row as the Store holds it. The zero Stored means no row.
@@ -57,6 +57,10 @@ func (s Stored) Exists() bool { return s.Key != nil }
 
 // columnSet is a bit set of ordinals. Ordinals from 63 share one bit, so a test can be a false positive.
 type columnSet uint64
+
+const allColumnsSet = ^columnSet(0)
+
+func (s columnSet) contains(ordinal int) bool { return s&(1<<min(ordinal, 63)) != 0 }
 
 func newColumnSet(ordinals ...int) columnSet {
 	var set columnSet
@@ -80,7 +84,6 @@ func openWithChildren(c *catalog.Catalog, definition *catalog.Table, opened map[
 	for i := range definition.ForeignKeys {
 		key := &definition.ForeignKeys[i]
 		t.parentKeys = append(t.parentKeys, newForeignKey(key, t, newTable(c.GetTable(key.Parent))))
-		t.constrainedSet |= newColumnSet(key.Columns...)
 	}
 	for _, child := range c.ListChildren(definition.ID) {
 		for i := range child.ForeignKeys {
@@ -123,6 +126,10 @@ func newTable(definition *catalog.Table) *Table {
 			t.fieldColumns[indexDefinition.BucketField] = bucketField
 		}
 	}
+	for _, key := range definition.ForeignKeys {
+		t.constrainedSet |= newColumnSet(key.Columns...)
+	}
+	t.constrainedColumns = t.newDecoder(t.fieldColumns, t.listColumns(t.constrainedSet))
 	return t
 }
 

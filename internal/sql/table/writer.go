@@ -45,24 +45,29 @@ func (w *Writer) Insert(values []value.Value) (Stored, error) {
 	if err := w.table.claimKey(w.ctx, key, values); err != nil {
 		return Stored{}, err
 	}
-	encoded, _ := w.table.encodeRow(values, nil)
-	return w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, ^columnSet(0))
+	encoded, _ := w.table.encodeRow(values, nil, allColumnsSet)
+	return w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, allColumnsSet)
 }
 
 // Update replaces old, which was read with kv.ForWrite, by values, which hold all columns. It returns
 // the new row.
 func (w *Writer) Update(old Stored, values []value.Value) (Stored, error) {
-	t := w.table
-	if err := w.checkColumns(values); err != nil {
+	return w.UpdateColumns(old, values, Assignment{allColumnsSet})
+}
+
+// UpdateColumns is Update for values that hold only the columns that NewAssignment requires.
+func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assignment) (Stored, error) {
+	t, assigned := w.table, assignment.columns
+	if err := w.checkColumns(old, values, assigned); err != nil {
 		return Stored{}, err
 	}
-	if t.homeColumn >= 0 && values[t.homeColumn].Text() != w.ctx.GetHomeName(old.Key.Home()) {
+	if t.homeColumn >= 0 && assigned.contains(t.homeColumn) && values[t.homeColumn].Text() != w.ctx.GetHomeName(old.Key.Home()) {
 		return Stored{}, sqlerr.NewUnsupported(`changing the home column "%s" of a row`, t.Definition.Columns[t.homeColumn].Name)
 	}
 	if err := w.checkUnmodified(old, "updated"); err != nil {
 		return Stored{}, err
 	}
-	encoded, changed := t.encodeRow(values, old.Row)
+	encoded, changed := t.encodeRow(values, old.Row, assigned)
 	key := old.Key
 	if changed&t.keySet != 0 {
 		var err error
@@ -75,7 +80,7 @@ func (w *Writer) Update(old Stored, values []value.Value) (Stored, error) {
 			}
 		}
 	}
-	if err := t.checkSubjects(key, values); err != nil {
+	if err := t.checkSubjects(key, values, assigned); err != nil {
 		return Stored{}, err
 	}
 	return w.applyChange(t, image{Stored: old}, image{Stored{key, encoded}, values}, changed)
@@ -86,7 +91,7 @@ func (w *Writer) Delete(old Stored) error {
 	if err := w.checkUnmodified(old, "deleted"); err != nil {
 		return err
 	}
-	_, err := w.applyChange(w.table, image{Stored: old}, image{}, ^columnSet(0))
+	_, err := w.applyChange(w.table, image{Stored: old}, image{}, allColumnsSet)
 	return err
 }
 
@@ -117,28 +122,29 @@ func (w *Writer) FindConflict(values []value.Value, checksPrimaryKey bool, index
 
 // validateRow checks the constraints that concern only a new row itself, and returns its key.
 func (w *Writer) validateRow(values []value.Value) (txn.Key, error) {
-	if err := w.checkColumns(values); err != nil {
+	if err := w.checkColumns(Stored{}, values, allColumnsSet); err != nil {
 		return nil, err
 	}
 	key, err := w.table.buildRowKey(w.ctx, values)
 	if err != nil {
 		return nil, err
 	}
-	return key, w.table.checkSubjects(key, values)
+	return key, w.table.checkSubjects(key, values, allColumnsSet)
 }
 
-func (t *Table) checkNotNull(ctx *eval.Context, values []value.Value) error {
+// checkNotNull checks the assigned columns of values. The others are those of old, which passed before.
+func (t *Table) checkNotNull(ctx *eval.Context, old Stored, values []value.Value, assigned columnSet) error {
 	for _, ordinal := range t.notNullColumns {
-		if values[ordinal].IsNull() {
-			return t.newNotNullViolation(ctx, ordinal, values)
+		if assigned.contains(ordinal) && values[ordinal].IsNull() {
+			return t.newNotNullViolation(ctx, ordinal, t.completeRow(ctx, old, values, assigned))
 		}
 	}
 	return nil
 }
 
-func (w *Writer) checkColumns(values []value.Value) error {
+func (w *Writer) checkColumns(old Stored, values []value.Value, assigned columnSet) error {
 	t := w.table
-	if err := t.checkNotNull(w.ctx, values); err != nil {
+	if err := t.checkNotNull(w.ctx, old, values, assigned); err != nil {
 		return err
 	}
 	for i := range t.Definition.Checks {
@@ -147,7 +153,7 @@ func (w *Writer) checkColumns(values []value.Value) error {
 			return err
 		}
 		if !isSatisfied {
-			return t.NewCheckViolation(w.ctx, i, values)
+			return t.NewCheckViolation(w.ctx, i, t.completeRow(w.ctx, old, values, assigned))
 		}
 	}
 	return nil
@@ -174,10 +180,10 @@ func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) e
 }
 
 // checkSubjects keeps each personal value within one data subject, where an erasure finds it.
-func (t *Table) checkSubjects(key txn.Key, values []value.Value) error {
+func (t *Table) checkSubjects(key txn.Key, values []value.Value, assigned columnSet) error {
 	for _, ordinal := range t.personalColumns {
 		v := values[ordinal]
-		if v.IsNull() {
+		if v.IsNull() || !assigned.contains(ordinal) {
 			continue
 		}
 		if !v.IsReference() {
@@ -191,13 +197,13 @@ func (t *Table) checkSubjects(key txn.Key, values []value.Value) error {
 }
 
 // applyChange writes a validated change to a row of t, with its index entries, and queues its foreign
-// key checks. It decodes old.values only if a column in changed is constrained.
+// key checks. If a column in changed is constrained, it decodes the constrained columns of old.
 func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stored, error) {
 	if changed&t.constrainedSet != 0 && len(t.indexes)+len(t.parentKeys)+len(t.childKeys) > 0 {
 		if old.Exists() {
 			old.values = w.ctx.PushValues(len(t.Definition.Columns))
 			defer w.ctx.PopValues(old.values)
-			t.allColumns.decode(w.ctx, old.Key, old.Row, old.values)
+			t.constrainedColumns.decode(w.ctx, old.Key, old.Row, old.values)
 		}
 		if err := t.updateIndexes(w.ctx, old, &next, changed); err != nil {
 			return Stored{}, err

@@ -1,0 +1,44 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// Assignment is the columns that an UPDATE sets. The fields of the others are copied from the old
+// row without being decoded.
+type Assignment struct{ columns columnSet }
+
+// NewAssignment returns the Assignment of ordinals, and the ordinals that the typed row passed to
+// Writer.UpdateColumns must hold, besides those that the Writer's Check reads.
+func (t *Table) NewAssignment(ordinals []int) (Assignment, []int) {
+	assigned := newColumnSet(ordinals...)
+	if assigned&t.keySet != 0 {
+		// The row may move to another data subject, so each personal column is checked again.
+		assigned = allColumnsSet
+	}
+	required := assigned
+	if assigned&t.constrainedSet != 0 {
+		required |= t.constrainedSet
+	}
+	return Assignment{assigned}, t.listColumns(required)
+}
+
+// listColumns returns the ordinals in set.
+func (t *Table) listColumns(set columnSet) []int {
+	return slices.DeleteFunc(t.ListAllColumns(), func(ordinal int) bool { return !set.contains(ordinal) })
+}
+
+// completeRow returns the typed row that has the assigned columns of values and the others of old.
+func (t *Table) completeRow(ctx *eval.Context, old Stored, values []value.Value, assigned columnSet) []value.Value {
+	if assigned == allColumnsSet {
+		return values
+	}
+	complete := t.decodeAll(ctx, old)
+	for _, ordinal := range t.listColumns(assigned) {
+		complete[ordinal] = values[ordinal]
+	}
+	return complete
+}
