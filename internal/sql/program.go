@@ -108,7 +108,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		}
 		arguments := x.PushValues(len(s.parameterTypes))
 		for i := range arguments {
-			arguments[i] = value.Decode(&r)
+			arguments[i] = x.Arena.Decode(&r)
 		}
 		if r.Err() != nil {
 			break

@@ -66,6 +66,8 @@ type Context struct {
 	FetchTransactionStatus func(id string) (string, error)
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
+	// Arena holds the keys and references that the execution builds.
+	Arena value.Arena
 
 	stack      []value.Value
 	probeDepth int
@@ -77,7 +79,7 @@ func (c *Context) Reset() {
 		// After a panic, deferred calls of PopValues may have left values beyond the length.
 		clear(c.stack[:cap(c.stack)])
 	}
-	*c = Context{stack: c.stack[:0]}
+	*c = Context{stack: c.stack[:0], Arena: c.Arena}
 }
 
 // PushValues returns count NULL values of scratch space. PopValues must release them, in last-in

@@ -56,7 +56,7 @@ func BackfillIndex(ctx *eval.Context, c *catalog.Catalog, indexID txn.RelationID
 
 func (x *index) backfillRow(ctx *eval.Context, current image) error {
 	if !x.IsPersonal {
-		return x.addEntry(ctx, x.buildEntry(current.Key.Home(), current.values), current.values)
+		return x.addEntry(ctx, x.buildEntry(ctx, current.Key.Home(), current.values), current.values)
 	}
 	if _, hasEntry := x.getBucket(current.Row); hasEntry {
 		return nil

@@ -51,11 +51,12 @@ func (d *decoder) decode(ctx *eval.Context, key txn.Key, stored row.Row, values 
 	}
 	var field row.Field
 	for _, ordinal := range d.fieldColumns {
+		encoded := stored
 		stored = stored.DecodeNext(&field)
 		switch {
 		case ordinal == nullField:
 		case field.Tag == row.TagReference:
-			values[ordinal] = value.NewReference(value.Reference{Reference: field.Reference, Key: key, Subject: definition.Subject})
+			values[ordinal] = ctx.Arena.NewStoredReference(encoded[:len(encoded)-len(stored)], key, definition.Subject)
 		default:
 			values[ordinal] = value.FromField(definition.Columns[ordinal].Type, &field)
 		}
@@ -148,12 +149,13 @@ func replaceField(stored row.Row, number int, v value.Value) row.Row {
 	return append(v.AppendField(result), stored...)
 }
 
-// appendColumns appends the given columns of values to key.
-func appendColumns(key txn.Key, values []value.Value, ordinals []int) txn.Key {
+// buildColumnsKey returns the key of relation whose elements are the given columns of values.
+func buildColumnsKey(ctx *eval.Context, home txn.Home, relation txn.RelationID, values []value.Value, ordinals []int) txn.Key {
+	key := txn.NewKey(home, relation)
 	for _, ordinal := range ordinals {
 		key = values[ordinal].AppendKey(key)
 	}
-	return key
+	return ctx.Arena.CopyBytes(key)
 }
 
 func selectColumns(values []value.Value, ordinals []int) []value.Value {

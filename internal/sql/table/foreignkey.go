@@ -62,7 +62,12 @@ func (f *foreignKey) hasParent(ctx *eval.Context, keyValues []value.Value) (bool
 	}
 	values := ctx.PushValues(len(f.parent.Definition.Columns))
 	defer ctx.PopValues(values)
-	stored, err := search.reader.Get(ctx, home, selectColumns(keyValues, search.prefixPositions), 0, values)
+	elements := ctx.PushValues(len(search.prefixPositions))
+	defer ctx.PopValues(elements)
+	for i, position := range search.prefixPositions {
+		elements[i] = keyValues[position]
+	}
+	stored, err := search.reader.Get(ctx, home, elements, 0, values)
 	return stored.Exists(), err
 }
 

@@ -51,7 +51,7 @@ type entry struct {
 }
 
 // buildEntry returns the entry of a shared index for values, which is nil for no row.
-func (x *index) buildEntry(home txn.Home, values []value.Value) entry {
+func (x *index) buildEntry(ctx *eval.Context, home txn.Home, values []value.Value) entry {
 	if values == nil {
 		return entry{}
 	}
@@ -60,14 +60,14 @@ func (x *index) buildEntry(home txn.Home, values []value.Value) entry {
 	if e.isExclusive {
 		columns = x.keyColumns
 	}
-	e.key = appendColumns(txn.NewKey(home, x.ID), values, columns)
+	e.key = buildColumnsKey(ctx, home, x.ID, values, columns)
 	return e
 }
 
 // replaceEntry updates a shared index for a row that changes from oldValues to newValues. Either is
 // nil for no row.
 func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newValues []value.Value) error {
-	oldEntry, newEntry := x.buildEntry(home, oldValues), x.buildEntry(home, newValues)
+	oldEntry, newEntry := x.buildEntry(ctx, home, oldValues), x.buildEntry(ctx, home, newValues)
 	if oldValues != nil {
 		if bytes.Equal(oldEntry.row, newEntry.row) {
 			return nil

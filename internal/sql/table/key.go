@@ -60,7 +60,7 @@ func (r *Range) buildSpan(prefix txn.Key) txn.Span {
 }
 
 // buildPrefix returns the key of relation with the given elements, or nil if one of them is NULL.
-func buildPrefix(home txn.Home, relation txn.RelationID, elements []value.Value) txn.Key {
+func buildPrefix(ctx *eval.Context, home txn.Home, relation txn.RelationID, elements []value.Value) txn.Key {
 	key := txn.NewKey(home, relation)
 	for _, element := range elements {
 		if element.IsNull() {
@@ -68,14 +68,14 @@ func buildPrefix(home txn.Home, relation txn.RelationID, elements []value.Value)
 		}
 		key = element.AppendKey(key)
 	}
-	return key
+	return ctx.Arena.CopyBytes(key)
 }
 
 // BuildKey returns the key of the row with the given home name and values of GetKeyColumns(nil), or
 // nil if no row can match them. A table without a home column ignores home.
 func (t *Table) BuildKey(ctx *eval.Context, home value.Value, elements []value.Value) txn.Key {
 	if owner, exists := t.findHome(ctx, home); exists {
-		return buildPrefix(owner, t.Definition.ID, elements)
+		return buildPrefix(ctx, owner, t.Definition.ID, elements)
 	}
 	return nil
 }
@@ -115,7 +115,7 @@ func (t *Table) buildRowKey(ctx *eval.Context, values []value.Value) (txn.Key, e
 			return nil, err
 		}
 	}
-	key := appendColumns(txn.NewKey(home, t.Definition.ID), values, t.keyColumns)
+	key := buildColumnsKey(ctx, home, t.Definition.ID, values, t.keyColumns)
 	return key, checkKeyLength(key, t.Definition.PrimaryKeyName)
 }
 

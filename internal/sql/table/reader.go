@@ -81,7 +81,7 @@ func (r *Reader) getInHome(ctx *eval.Context, home txn.Home, elements []value.Va
 		}
 		return r.fetchIndexedRow(ctx, key, flags, values)
 	}
-	key := buildPrefix(home, r.getRelation(), elements)
+	key := buildPrefix(ctx, home, r.getRelation(), elements)
 	if key == nil {
 		return Stored{}, nil
 	}
@@ -130,7 +130,7 @@ func (r *Reader) scanHome(ctx *eval.Context, home txn.Home, keys *Range, flags k
 	if r.index != nil && r.index.IsPersonal {
 		return false, sqlerr.New(sqlerr.InternalError, `personal index "%s" cannot be scanned`, r.index.Name)
 	}
-	prefix := buildPrefix(home, r.getRelation(), keys.Prefix)
+	prefix := buildPrefix(ctx, home, r.getRelation(), keys.Prefix)
 	if prefix == nil {
 		return true, nil
 	}
@@ -185,7 +185,7 @@ func (r *Reader) fetchIndexedRow(ctx *eval.Context, key txn.Key, flags kv.Flags,
 // followEntry reads the row of an index entry. It also sets the primary key columns of values.
 func (r *Reader) followEntry(ctx *eval.Context, entryKey txn.Key, entry row.Row, flags kv.Flags, values []value.Value) (Stored, error) {
 	r.entryDecoder.decode(ctx, entryKey, entry, values)
-	key := appendColumns(txn.NewKey(entryKey.Home(), r.table.Definition.ID), values, r.table.keyColumns)
+	key := buildColumnsKey(ctx, entryKey.Home(), r.table.Definition.ID, values, r.table.keyColumns)
 	if r.isCovering && flags&kv.ForWrite == 0 {
 		return Stored{Key: key}, nil
 	}

@@ -103,15 +103,18 @@ func (v Value) appendMembers(buffer []byte) []byte {
 }
 
 // Decode consumes what Encode appended. The result does not alias the input.
-func Decode(r *codec.Reader) Value {
+func Decode(r *codec.Reader) Value { return (*Arena)(nil).Decode(r) }
+
+// Decode is the function Decode with the result in a.
+func (a *Arena) Decode(r *codec.Reader) Value {
 	v := Value{kind: Kind(r.GetByte())}
 	switch getLayout(v.kind) {
 	case layoutNumber:
 		v.number = r.GetInt()
 	case layoutData:
-		v.data = r.GetString()
+		v.data = a.getString(r)
 	case layoutAll:
-		v.number, v.extra, v.data = r.GetInt(), int32(r.GetInt()), r.GetString()
+		v.number, v.extra, v.data = r.GetInt(), int32(r.GetInt()), a.getString(r)
 	}
 	if r.Err() != nil || !v.isWellFormed() {
 		r.Fail()
