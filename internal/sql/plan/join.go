@@ -11,7 +11,11 @@ var joinLabels = [...]string{innerJoin: "Join", leftJoin: "Left Join", fullJoin:
 
 // buildNestedLoop runs right for each row of left. right applies the join's conditions itself.
 func buildNestedLoop(kind joinKind, left, right *operator, rightRegisters []int) *operator {
-	return newOperator("Nested Loop "+joinLabels[kind], func(c *eval.Context, next consumer) error {
+	label := "Nested Loop " + joinLabels[kind]
+	if kind == innerJoin && left.fetch != nil && right.fetch != nil {
+		return newLookup(label, chainFetches(left.fetch, right.fetch), left, right)
+	}
+	return newOperator(label, func(c *eval.Context, next consumer) error {
 		if kind == innerJoin {
 			return left.run(c, func(c *eval.Context) error { return right.run(c, next) })
 		}

@@ -15,6 +15,9 @@ type consumer func(*eval.Context) error
 // the statement's caches.
 type operator struct {
 	run func(c *eval.Context, next consumer) error
+	// fetch is set if the operator produces at most one row. It puts that row in the registers and
+	// reports whether there is one, so its caller allocates no consumer.
+	fetch func(*eval.Context) (bool, error)
 	// label and inputs are for EXPLAIN, which omits an operator without a label.
 	label  string
 	inputs []*operator
@@ -22,6 +25,43 @@ type operator struct {
 
 func newOperator(label string, run func(*eval.Context, consumer) error, inputs ...*operator) *operator {
 	return &operator{run: run, label: label, inputs: inputs}
+}
+
+// newLookup returns an operator that produces at most one row.
+func newLookup(label string, fetch func(*eval.Context) (bool, error), inputs ...*operator) *operator {
+	run := func(c *eval.Context, next consumer) error {
+		if hasRow, err := fetch(c); !hasRow || err != nil {
+			return err
+		}
+		return next(c)
+	}
+	return &operator{run: run, fetch: fetch, label: label, inputs: inputs}
+}
+
+// buildRowStep returns an operator that calls step for each row of input, and produces the rows for
+// which it returns true.
+func buildRowStep(label string, input *operator, step func(*eval.Context) (bool, error)) *operator {
+	if input.fetch != nil {
+		return newLookup(label, chainFetches(input.fetch, step), input)
+	}
+	return newOperator(label, func(c *eval.Context, next consumer) error {
+		return input.run(c, func(c *eval.Context) error {
+			if hasRow, err := step(c); !hasRow || err != nil {
+				return err
+			}
+			return next(c)
+		})
+	}, input)
+}
+
+// chainFetches returns a function that calls second if first has a row.
+func chainFetches(first, second func(*eval.Context) (bool, error)) func(*eval.Context) (bool, error) {
+	return func(c *eval.Context) (bool, error) {
+		if hasRow, err := first(c); !hasRow || err != nil {
+			return false, err
+		}
+		return second(c)
+	}
 }
 
 // produceRow charges one step and passes the registers to next.
@@ -33,21 +73,13 @@ func produceRow(c *eval.Context, next consumer) error {
 }
 
 // singleRow is the input of a SELECT without FROM.
-var singleRow = newOperator("Result", func(c *eval.Context, next consumer) error { return next(c) })
+var singleRow = newLookup("Result", func(*eval.Context) (bool, error) { return true, nil })
 
 func (b *compiler) buildFilter(input *operator, conjuncts []*expr) *operator {
 	if len(conjuncts) == 0 {
 		return input
 	}
-	conditions := b.generateFilter(conjuncts)
-	return newOperator("Filter", func(c *eval.Context, next consumer) error {
-		return input.run(c, func(c *eval.Context) error {
-			if isAccepted, err := conditions.accepts(c); !isAccepted {
-				return err
-			}
-			return next(c)
-		})
-	}, input)
+	return buildRowStep("Filter", input, b.generateFilter(conjuncts).accepts)
 }
 
 // assignment stores the value of an expression in a register.
@@ -80,25 +112,10 @@ func (p projection) apply(c *eval.Context) error {
 }
 
 func buildProjection(input *operator, p projection) *operator {
-	switch {
-	case len(p) == 0:
+	if len(p) == 0 {
 		return input
-	case input == singleRow:
-		return newOperator("", func(c *eval.Context, next consumer) error {
-			if err := p.apply(c); err != nil {
-				return err
-			}
-			return next(c)
-		}, input)
 	}
-	return newOperator("", func(c *eval.Context, next consumer) error {
-		return input.run(c, func(c *eval.Context) error {
-			if err := p.apply(c); err != nil {
-				return err
-			}
-			return next(c)
-		})
-	}, input)
+	return buildRowStep("", input, func(c *eval.Context) (bool, error) { return true, p.apply(c) })
 }
 
 func setNull(c *eval.Context, registers []int) {

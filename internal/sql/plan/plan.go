@@ -167,20 +167,35 @@ func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) fun
 func newSelectPlan(source *operator, result *relation) *Plan {
 	p := &Plan{Command: "SELECT", root: source}
 	p.setResult(result)
+	emitRow := func(c *eval.Context, emit Emit) error {
+		if emit == nil {
+			return nil
+		}
+		return emit(result.getValues(c))
+	}
 	p.execute = func(c *eval.Context, emit Emit) (int64, error) {
+		if source.fetch != nil {
+			if hasRow, err := source.fetch(c); !hasRow || err != nil {
+				return 0, err
+			}
+			return 1, ignoreStop(emitRow(c, emit))
+		}
 		var rowCount int64
 		err := source.run(c, func(c *eval.Context) error {
-			if rowCount++; emit == nil {
-				return nil
-			}
-			return emit(result.getValues(c))
+			rowCount++
+			return emitRow(c, emit)
 		})
-		if err != nil && errors.Is(err, ErrStop) {
-			err = nil
-		}
-		return rowCount, err
+		return rowCount, ignoreStop(err)
 	}
 	return p
+}
+
+// ignoreStop returns err, or nil if it is ErrStop.
+func ignoreStop(err error) error {
+	if err != nil && errors.Is(err, ErrStop) {
+		return nil
+	}
+	return err
 }
 
 // CompileExpression compiles an expression with its own type, which may be personal.

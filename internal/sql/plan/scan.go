@@ -143,13 +143,13 @@ func (path *accessPath) describe() string {
 
 func (s *tableScan) buildOperator() *operator {
 	if s.isPoint {
-		return newOperator(s.label, func(c *eval.Context, next consumer) error {
+		return newLookup(s.label, func(c *eval.Context) (bool, error) {
 			stored, err := s.getRow(c)
 			if !stored.Exists() {
-				return err
+				return false, err
 			}
 			s.saveStored(c, stored)
-			return next(c)
+			return true, nil
 		})
 	}
 	if !s.usesSnapshot {
