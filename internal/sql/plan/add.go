@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"math"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/row"
@@ -144,8 +145,39 @@ func (b *compiler) collectThresholds(a *boundedAdd, list []threshold, conjuncts 
 	return list, true
 }
 
+// addCall is the state of one execution of a boundedAdd. It is pooled, because all of it escapes
+// through Store.Add.
+type addCall struct {
+	add      *boundedAdd
+	context  *eval.Context
+	key      txn.Key
+	decision kv.Decision
+	deltas   []row.Delta
+	// decide is recordDecision, bound once.
+	decide func(low, high row.Row) (kv.Decision, error)
+}
+
+var addCalls = sync.Pool{New: func() any {
+	call := &addCall{}
+	call.decide = call.recordDecision
+	return call
+}}
+
+func (call *addCall) recordDecision(low, high row.Row) (_ kv.Decision, err error) {
+	call.decision, err = call.add.decide(call.context, call.key, low, high)
+	return call.decision, err
+}
+
+func (call *addCall) release() {
+	call.add, call.context, call.key = nil, nil, nil
+	addCalls.Put(call)
+}
+
 func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
-	deltas, err := a.evaluateDeltas(c)
+	call := addCalls.Get().(*addCall)
+	defer call.release()
+	call.deltas = slices.Grow(call.deltas[:0], len(a.sums))
+	deltas, err := a.evaluateDeltas(c, call.deltas)
 	if err != nil && !isDataError(err) {
 		return 0, err
 	}
@@ -160,12 +192,8 @@ func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
 	if err := c.ChargeWrite(len(key) + deltaBytes*len(deltas)); err != nil {
 		return 0, err
 	}
-	decision := kv.Skip
-	err = c.Store.Add(key, deltas, func(low, high row.Row) (_ kv.Decision, err error) {
-		decision, err = a.decide(c, key, low, high)
-		return decision, err
-	})
-	if err != nil || decision != kv.Apply {
+	call.add, call.context, call.key, call.decision = a, c, key, kv.Skip
+	if err := c.Store.Add(key, deltas, call.decide); err != nil || call.decision != kv.Apply {
 		return 0, err
 	}
 	return 1, nil
@@ -181,8 +209,9 @@ func isDataError(err error) bool {
 	return failure.IsRaised
 }
 
-// evaluateDeltas returns nil if an operand fails or is NULL, or if a delta overflows.
-func (a *boundedAdd) evaluateDeltas(c *eval.Context) ([]row.Delta, error) {
+// evaluateDeltas appends to the empty list deltas. It returns nil if an operand fails or is NULL, or
+// if a delta overflows.
+func (a *boundedAdd) evaluateDeltas(c *eval.Context, deltas []row.Delta) ([]row.Delta, error) {
 	if err := a.operands.apply(c); err != nil {
 		return nil, err
 	}
@@ -191,9 +220,8 @@ func (a *boundedAdd) evaluateDeltas(c *eval.Context) ([]row.Delta, error) {
 			return nil, nil
 		}
 	}
-	deltas := make([]row.Delta, len(a.sums))
 	for i, sum := range a.sums {
-		deltas[i].Field = sum.field
+		deltas = append(deltas, row.Delta{Field: sum.field})
 		for _, term := range sum.terms {
 			var fits bool
 			if deltas[i].Amount, fits = term.apply(c, deltas[i].Amount); !fits {
