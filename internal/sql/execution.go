@@ -2,6 +2,7 @@ package sql
 
 import (
 	"errors"
+	"slices"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -19,8 +20,9 @@ const (
 	// maxSequencedResultBytes bounds the result rows of a sequenced transaction, which travel to the
 	// gateway in one message.
 	maxSequencedResultBytes = 64 << 20
-	// maxRetainedBytes bounds each buffer of a pooled execution.
-	maxRetainedBytes = 64 << 10
+	// maxRetainedBytes and maxRetainedValues bound each buffer of a pooled execution.
+	maxRetainedBytes  = 64 << 10
+	maxRetainedValues = 2048
 )
 
 // rowSink says what an execution does with result rows. It never affects the outcome.
@@ -47,8 +49,7 @@ type execution struct {
 	statement   *compiledStatement
 	sink        rowSink
 	rowCount    int
-	rows        [][]value.Value
-	rowValues   []value.Value
+	rowValues   []value.Value // the collected rows, concatenated
 	encodedRows codec.Writer
 	definition  definitionResult
 
@@ -73,14 +74,15 @@ func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.
 }
 
 func (e *Engine) releaseExecution(x *execution) {
-	if cap(x.encodedRows) > maxRetainedBytes || cap(x.encodedResults) > maxRetainedBytes {
+	if cap(x.encodedRows) > maxRetainedBytes || cap(x.encodedResults) > maxRetainedBytes || cap(x.rowValues) > maxRetainedValues {
 		return
 	}
 	x.Reset()
 	x.interpreter.Reset()
 	clear(x.programStatements)
 	x.programStatements, x.encodedResults = x.programStatements[:0], x.encodedResults[:0]
-	x.resultBytes, x.committedCatalog, x.statement, x.rows, x.rowValues = 0, nil, nil, nil, nil
+	clear(x.rowValues)
+	x.resultBytes, x.committedCatalog, x.statement, x.rowValues = 0, nil, nil, x.rowValues[:0]
 	e.executions.Put(x)
 }
 
@@ -122,7 +124,7 @@ func (x *execution) receiveRow(row []value.Value) error {
 	x.rowCount++
 	switch x.sink {
 	case collectRows:
-		x.collectRow(row)
+		x.rowValues = append(x.rowValues, row...)
 	case encodeRows:
 		encodeRow(&x.encodedRows, row)
 	}
@@ -132,15 +134,24 @@ func (x *execution) receiveRow(row []value.Value) error {
 // rowOverheadBytes is the size of a slice header.
 const rowOverheadBytes = 24
 
-// collectRow appends a copy of row to x.rows. Rows share arrays, each as large as all earlier ones
-// together, up to a limit.
-func (x *execution) collectRow(row []value.Value) {
-	const maxRowsPerArray = 256
-	if len(x.rowValues) < len(row) {
-		x.rowValues = make([]value.Value, len(row)*min(x.rowCount, maxRowsPerArray))
+// takeRows returns the collected rows, in memory that x does not reuse.
+func (x *execution) takeRows() [][]value.Value {
+	if cap(x.rowValues) > maxRetainedValues {
+		return splitRows(x.rowValues, x.rowCount) // releaseExecution discards x
 	}
-	length := copy(x.rowValues, row)
-	x.rows, x.rowValues = append(x.rows, x.rowValues[:length:length]), x.rowValues[length:]
+	return splitRows(slices.Clone(x.rowValues), x.rowCount)
+}
+
+// splitRows divides values into rowCount rows of equal width. It returns nil for no row.
+func splitRows(values []value.Value, rowCount int) [][]value.Value {
+	if rowCount == 0 {
+		return nil
+	}
+	rows, width := make([][]value.Value, rowCount), len(values)/rowCount
+	for i := range rows {
+		rows[i], values = values[:width:width], values[width:]
+	}
+	return rows
 }
 
 // checkReferences refuses a row that Reveal could not present. Doing so during execution keeps a

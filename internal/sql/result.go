@@ -123,11 +123,7 @@ func decodeResult(r *codec.Reader, s *compiledStatement) *Result {
 	for i := range values {
 		values[i] = value.Decode(r)
 	}
-	var rows [][]value.Value
-	for i := range int(rowCount) {
-		rows = append(rows, values[i*width:(i+1)*width:(i+1)*width])
-	}
-	return s.newResult(tagCount, &definition, rows, notices)
+	return s.newResult(tagCount, &definition, splitRows(values, int(rowCount)), notices)
 }
 
 // DecodeResults decodes what Replay returned for the program of calls: the results of the statements

@@ -147,7 +147,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	if err != nil {
 		return nil, err
 	}
-	return s.newResult(tagCount, &x.definition, x.rows, x.Notices), nil
+	return s.newResult(tagCount, &x.definition, x.takeRows(), x.Notices), nil
 }
 
 // Catalog returns the catalog after the last Run, uncommitted DDL included, or nil if no call has run
