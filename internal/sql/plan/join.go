@@ -66,6 +66,10 @@ type hashJoin struct {
 }
 
 func (b *compiler) buildHashJoin(kind joinKind, left, right *operator, leftRelations, rightRelations []*relation, conditions []*expr) *operator {
+	if kind == innerJoin && len(conditions) == 0 && left.fetch != nil && right.fetch != nil {
+		// right runs at most once, so materializing it saves nothing.
+		return buildNestedLoop(kind, left, right, nil)
+	}
 	usesPersonalKeys := !hasSelectiveKey(conditions, leftRelations, rightRelations)
 	var leftKeys, rightKeys, rest []*expr
 	for _, conjunct := range conditions {

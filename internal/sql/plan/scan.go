@@ -234,12 +234,16 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 	if keys.Upper, err = s.upper.evaluate(c); err != nil {
 		return err
 	}
-	lists := make([][]value.Value, len(s.equalities))
-	values := make([]value.Value, len(s.equalities))
-	for i := range lists {
-		if lists[i], err = s.equalities[i].evaluate(c, values[i:i:i+1], s.flags&kv.Reverse != 0); err != nil {
+	const typicalEqualityCount = 4 // a constant capacity keeps lists off the heap
+	lists := make([][]value.Value, 0, typicalEqualityCount)
+	values := c.PushValues(len(s.equalities))
+	defer c.PopValues(values)
+	for i := range values {
+		list, err := s.equalities[i].evaluate(c, values[i:i:i+1], s.flags&kv.Reverse != 0)
+		if err != nil {
 			return err
 		}
+		lists = append(lists, list)
 	}
 	// The consumer's error bypasses the Store, which then records only the visited part of the range.
 	var consumerErr error
