@@ -40,11 +40,15 @@ type Checkpoint struct {
 	encodeHistory  func(*codec.Writer)
 	encodeOutcomes func(*codec.Writer)
 	snapshot       *shard.Snapshot
+	// droppedSpans is the rows to delete from stored. Build leaves those that did not fit.
+	droppedSpans []txn.Span
+	stored       storage.Reader
 }
 
-// IsCheckpointUrgent reports whether so many rows have changed that a checkpoint should start now.
+// IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
+// should start now.
 func (x *Executor) IsCheckpointUrgent() bool {
-	return x.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount
+	return x.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount || len(x.dropped.spans) > 0
 }
 
 func (x *Executor) isCheckpointOverdue() bool {
@@ -63,8 +67,11 @@ func (x *Executor) describeLayout() string {
 // TakeCheckpoint captures the state. The caller stores the result of
 // Build and then calls FinishCheckpoint, before it takes another.
 func (x *Executor) TakeCheckpoint() *Checkpoint {
-	c := &Checkpoint{sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: x.shards.TakeSnapshot()}
-	c.encodeOutcomes = x.captureOutcomes()
+	x.queueDroppedRelations()
+	c := &Checkpoint{
+		sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: x.shards.TakeSnapshot(),
+		encodeOutcomes: x.captureOutcomes(), droppedSpans: x.dropped.spans, stored: x.config.Storage,
+	}
 	c.header.PutByte(stateVersion)
 	c.header.PutString(x.describeLayout())
 	for _, f := range x.followers.all {
@@ -84,19 +91,21 @@ func (x *Executor) listSequences() []logserver.StreamSequence {
 }
 
 // Build encodes the checkpoint. It does not touch the Executor, so it may run on another goroutine.
-func (c *Checkpoint) Build() storage.Checkpoint {
+func (c *Checkpoint) Build() (built storage.Checkpoint, err error) {
 	state := slices.Clone(c.header)
 	c.encodeOutcomes(&state)
 	c.encodeHistory(&state)
-	personalState := c.snapshot.Encode(&state)
-	return storage.Checkpoint{Rows: c.snapshot.Rows, State: state, PersonalState: personalState}
+	built.PersonalState = c.snapshot.Encode(&state)
+	built.State = state
+	built.Rows, c.droppedSpans, err = deleteDroppedRows(c.stored, c.snapshot.Rows, c.droppedSpans)
+	return built, err
 }
 
 // FinishCheckpoint records that c is durable, which lets logs and versions before it be dropped.
 func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 	if !x.isAwaitingSnapshot() {
 		x.shards.FinishCheckpoint(c.snapshot)
-		x.checkpoints.durable = c.sequences
+		x.checkpoints.durable, x.dropped.spans = c.sequences, c.droppedSpans
 	}
 }
 

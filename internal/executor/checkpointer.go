@@ -74,7 +74,11 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 		return nil
 	}
 	c.dueAt = time.Now().Add(c.interval)
-	if err := c.endpoint.WriteCheckpoint(checkpoint.Build()); err != nil {
+	built, err := checkpoint.Build()
+	if err == nil {
+		err = c.endpoint.WriteCheckpoint(built)
+	}
+	if err != nil {
 		return fmt.Errorf("write checkpoint: %w", err)
 	}
 	r.Update(func(x *Executor, _ txn.Time) { x.FinishCheckpoint(checkpoint) })

@@ -42,6 +42,8 @@ type Config struct {
 	FindOldestSnapshot func() txn.Time
 	// Reads supplies the read indexes that show when the node has caught up.
 	Reads *readclient.Client
+	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
+	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
 	// OutboxBytes is shard.Config.OutboxBytes.
 	OutboxBytes int
 }
@@ -63,6 +65,7 @@ type Executor struct {
 	checkpoints checkpointState
 	recovery    recoveryState
 	views       viewState
+	dropped     droppedRelations
 }
 
 // New returns an Executor that continues from the checkpoint in config.
@@ -89,7 +92,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
 	x.outcomes = newOutcomeState(x.submissions.nextSerial + 1)
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
-	x.checkpoints.durable = x.listSequences()
+	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
 	x.shards.SetReadable(false)
 	if string(config.State) == storage.IncompleteState {
 		return x.RequireSnapshot(errIncompleteCheckpoint)

@@ -65,7 +65,7 @@ func (x *Executor) RequireSnapshot(cause error) error {
 	x.recovery = recoveryState{role: snapshot.Receiver}
 	x.shards.SetReadable(false)
 	x.abandonSubmissions()
-	// Reporting no progress keeps the logs from being truncated past the snapshot.
+	// Reporting no progress makes the logs retain all that their limits allow, which covers the snapshot.
 	x.checkpoints.durable = x.listSequences()
 	for i := range x.checkpoints.durable {
 		x.checkpoints.durable[i].Sequence = 0

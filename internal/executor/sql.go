@@ -5,6 +5,7 @@ import (
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
@@ -22,5 +23,16 @@ func NewSQLEvaluator(engine *sql.Engine) globallog.Evaluator {
 			cachedFor, cached = global, loaded
 		}
 		return engine.Replay(cached, store, program, encodeResults)
+	}
+}
+
+// NewDroppedRelationLister returns Config.ListDroppedRelations for a SQL catalog.
+func NewDroppedRelationLister(engine *sql.Engine) func(*globallog.Snapshot) ([]txn.RelationID, error) {
+	return func(global *globallog.Snapshot) ([]txn.RelationID, error) {
+		loaded, err := engine.LoadCatalog(workspace.NewBuffer(global))
+		if err != nil {
+			return nil, err
+		}
+		return loaded.ListDropped(), nil
 	}
 }

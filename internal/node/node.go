@@ -13,6 +13,7 @@ import (
 	"net/http"
 	"os"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -69,6 +70,11 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		return err
 	}
 	own := cluster.Nodes[n.self-1]
+	defer func() {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+			err = fmt.Errorf("the disk of %s is full; free some space and start the node again: %w", own.DataDirectory, err)
+		}
+	}()
 	var listeners [3]net.Listener
 	for i, address := range [...]string{own.GetPeerListenAddress(), own.SQLAddress, own.HTTPAddress} {
 		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
@@ -178,6 +184,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: executor.NewSQLEvaluator(engine), Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
+		ListDroppedRelations: executor.NewDroppedRelationLister(engine),
 	})
 	if err != nil {
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)

@@ -24,6 +24,7 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	e.requestMissingInputs(now)
 	e.maintainOutbox(now)
 	e.collectVersions(now, oldestSnapshot)
+	e.advanceEraHorizons(oldestSnapshot)
 }
 
 // visitPinnedChains calls visit for each chain that an installed transaction may still read, with
@@ -71,6 +72,16 @@ func (e *Engine) findStaleSnapshotTime(frontier txn.Time) txn.Time {
 	return oldest
 }
 
+// findHorizon returns the time above which snapshots of home are protected.
+func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
+	frontier := e.homes[home].frontier.Time
+	horizon := e.findStaleSnapshotTime(frontier).Add(-minVersionRetention)
+	if oldestSnapshot != 0 {
+		horizon = min(horizon, max(oldestSnapshot-1, frontier.Add(-MaxSnapshotAge)))
+	}
+	return horizon
+}
+
 // collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and
 // evicts the chains whose one remaining version is in a durable checkpoint.
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
@@ -87,11 +98,7 @@ func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 		c := rows.collectionQueue[0].chain
 		rows.collectionQueue[0], rows.collectionQueue = queuedChain{}, rows.collectionQueue[1:]
 
-		frontier := e.homes[c.key.Home()].frontier.Time
-		horizon := e.findStaleSnapshotTime(frontier).Add(-minVersionRetention)
-		if oldestSnapshot != 0 {
-			horizon = min(horizon, max(oldestSnapshot-1, frontier.Add(-MaxSnapshotAge)))
-		}
+		horizon := e.findHorizon(c.key.Home(), oldestSnapshot)
 		limit, isPinned := pins[c]
 		if !isPinned {
 			limit = c.resolvedCount - 1

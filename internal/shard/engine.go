@@ -76,6 +76,7 @@ type homeState struct {
 	spanWriters []*transaction
 	seals       []txn.Seal // by partition
 	digest      digestHistory
+	eraHorizon  eraHorizon
 }
 
 // Engine is the shards of one node. Only the Try and Get methods may run concurrently, and only

@@ -133,8 +133,9 @@ func (s *simulation) submit(t *clientTransaction) {
 		}
 	}
 	submittedAt := s.now
+	n.unansweredCount++
 	request.Done = func(outcome shard.Outcome) {
-		if !request.Record.Homes.Contains(txn.Global) {
+		if n.unansweredCount--; !request.Record.Homes.Contains(txn.Global) {
 			s.summary.MaxHomedLatency = max(s.summary.MaxHomedLatency, s.now.Sub(submittedAt))
 		}
 		s.attempts = append(s.attempts, attempt{token: request.Token, outcome: outcome})

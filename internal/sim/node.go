@@ -50,6 +50,8 @@ type node struct {
 	bootCount int
 	// logsWakeAt is in simulated time.
 	logsWakeAt txn.Time
+	// unansweredCount is the number of this boot's submissions that have no outcome.
+	unansweredCount int
 }
 
 func newNode(s *simulation, id txn.NodeID) *node {
@@ -126,6 +128,7 @@ func (n *node) crash() {
 	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 	n.logs, n.executor, n.logFiles = nil, nil, n.logFiles.CrashClone(vfs.CrashCloneCfg{})
 	n.bootCount++
+	n.unansweredCount = 0
 }
 
 func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
@@ -214,7 +217,9 @@ func (n *node) startCheckpoint(txn.Time) {
 	checkpoint, isCaughtUp := n.executor.TakeCheckpoint(), n.executor.IsCaughtUp()
 	n.transfers.isCheckpointing = true
 	n.schedule(s.drawDuration(300*time.Millisecond), func(txn.Time) {
-		n.check(n.transfers.endpoint.WriteCheckpoint(checkpoint.Build()))
+		built, err := checkpoint.Build()
+		n.check(err)
+		n.check(n.transfers.endpoint.WriteCheckpoint(built))
 		n.schedule(s.drawDelay(), func(txn.Time) {
 			n.executor.FinishCheckpoint(checkpoint)
 			n.transfers.isCheckpointing, n.hasLostCheckpoint = false, n.hasLostCheckpoint && !isCaughtUp

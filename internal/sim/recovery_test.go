@@ -15,15 +15,15 @@ import (
 // One node is down for 18 s of simulated time. A transaction that waited for it would take that long.
 // Its peers discard the inputs that it needs, so it returns through a snapshot.
 func TestOutageOfOneNodeStallsNoOtherGateway(t *testing.T) {
-	for _, node := range []txn.NodeID{1, 5} {
-		t.Run(fmt.Sprint(node), func(t *testing.T) {
+	for nodesPerZone, node := range map[int]txn.NodeID{2: 1, 3: 5} {
+		t.Run(fmt.Sprint(nodesPerZone), func(t *testing.T) {
 			t.Parallel()
 			summary, err := sim.Run(sim.Options{
-				Seed: uint64(node), RegionCount: 2, NodesPerZone: 2 + int(node)/5, PartitionCount: 1, LoadDuration: 20 * time.Second, OutageNode: node,
+				Seed: uint64(node), RegionCount: 2, NodesPerZone: nodesPerZone, PartitionCount: 1, LoadDuration: 20 * time.Second, OutageNode: node,
 			})
 			t.Logf("%+v", summary)
 			require.NoError(t, err)
-			require.Zero(t, summary.OutcomeCounts[executor.StatusUnknown])
+			require.Zero(t, summary.OutcomeCounts[executor.StatusUnknown]+summary.UnansweredCount)
 			require.Less(t, summary.MaxHomedLatency, 5*time.Second)
 			require.Positive(t, summary.AmbiguousAddCount)
 			require.Equal(t, 1, summary.SnapshotCount)

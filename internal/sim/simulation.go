@@ -100,6 +100,8 @@ type Summary struct {
 	WipedLogCount, RestoredLogCount int
 	// SnapshotCount is the number of snapshots that nodes installed.
 	SnapshotCount int
+	// UnansweredCount is the number of records whose node is still waiting for their outcome.
+	UnansweredCount int
 	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
 	MaxHomedLatency time.Duration
 	// FencedCount is the number of records that a fence aborted, and FencedAcceptedCount the number of
@@ -299,6 +301,7 @@ func (s *simulation) summarize() Summary {
 	}
 	for _, n := range s.nodes {
 		if n.executor != nil {
+			summary.UnansweredCount += n.unansweredCount
 			summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 		}
 	}

@@ -144,6 +144,16 @@ func (c *Catalog) IsDropped(id txn.RelationID) bool {
 	return id >= FirstRelationID && id < c.nextID && c.tables[id] == nil && c.indexOwners[id] == nil
 }
 
+// ListDropped returns the IDs for which IsDropped is true, in order.
+func (c *Catalog) ListDropped() (ids []txn.RelationID) {
+	for id := FirstRelationID; id < c.nextID; id++ {
+		if c.IsDropped(id) {
+			ids = append(ids, id)
+		}
+	}
+	return ids
+}
+
 // FindRoutine returns the named function or procedure, or nil.
 func (c *Catalog) FindRoutine(schema, name string) *Routine {
 	return c.routines[qualifyName(schema, name)]

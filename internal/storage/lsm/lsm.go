@@ -44,6 +44,7 @@ type Options struct {
 type Store struct {
 	database *pebble.DB
 	options  *pebble.Options
+	logger   *pebbleLogger
 	// stagingDirectory holds the tables of the Commit in progress.
 	stagingDirectory string
 
@@ -54,23 +55,28 @@ type Store struct {
 // Open opens or creates a store. It fails if the store was created with another formatVersion, which
 // numbers the caller's encoding of keys and values.
 func Open(options Options, formatVersion int) (*Store, error) {
-	s := &Store{options: newPebbleOptions(options), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
-	var err error
-	if s.database, err = pebble.Open(options.Directory, s.options); err != nil {
+	s := &Store{logger: newPebbleLogger(options.Logger), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
+	s.options = newPebbleOptions(options, s.logger)
+	err := s.logger.runUnlessFailed(func() (err error) {
+		s.database, err = pebble.Open(options.Directory, s.options)
+		return err
+	})
+	if err != nil {
+		close(s.logger.released)
 		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
 	if err = s.resetStagingDirectory(); err == nil {
 		err = s.checkFormatVersion(strconv.Itoa(formatVersion))
 	}
 	if err != nil {
-		return nil, fmt.Errorf("open %s: %w", options.Directory, errors.Join(err, s.database.Close()))
+		return nil, fmt.Errorf("open %s: %w", options.Directory, errors.Join(err, s.Close()))
 	}
 	return s, nil
 }
 
-func newPebbleOptions(options Options) *pebble.Options {
+func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 	result := &pebble.Options{
-		FS: markerOrderingFS{options.FS}, Cache: options.BlockCache, Logger: pebbleLogger{options.Logger},
+		FS: markerOrderingFS{options.FS}, Cache: options.BlockCache, Logger: logger,
 		DisableWAL:         true,
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       256 << 10,
@@ -189,20 +195,6 @@ func (s *Store) Close() error {
 	for s.operationCount.Load() > 0 {
 		time.Sleep(time.Millisecond)
 	}
-	return s.database.Close()
-}
-
-type pebbleLogger struct{ logger *slog.Logger }
-
-func (l pebbleLogger) Infof(format string, arguments ...any) {
-	l.logger.Debug("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-func (l pebbleLogger) Errorf(format string, arguments ...any) {
-	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
-}
-
-// Fatalf must not return.
-func (l pebbleLogger) Fatalf(format string, arguments ...any) {
-	panic("pebble: " + fmt.Sprintf(format, arguments...))
+	defer close(s.logger.released)
+	return s.logger.runUnlessFailed(s.database.Close)
 }

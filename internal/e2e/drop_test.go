@@ -1,0 +1,68 @@
+package e2e
+
+import (
+	"log/slog"
+	"path/filepath"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/devcluster"
+	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/storage/lsm"
+)
+
+// countStoredEntries returns the number of live entries in each checkpoint directory of a stopped node.
+func countStoredEntries(t *testing.T, node devcluster.Node) (counts []int) {
+	cache := pebble.NewCache(1 << 20)
+	defer cache.Unref()
+	for _, name := range checkpointDirectories {
+		store, err := lsm.Open(lsm.Options{
+			FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, name), BlockCache: cache, Logger: slog.New(slog.DiscardHandler),
+		}, 1)
+		require.NoError(t, err)
+		count := 0
+		require.NoError(t, store.Scan([]byte{0}, []byte{0xFF}, false, func(_, _ []byte) (bool, error) {
+			count++
+			return true, nil
+		}))
+		require.NoError(t, store.Close())
+		counts = append(counts, count)
+	}
+	return counts
+}
+
+func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
+		Regions: []string{"eu"}, RTT: devcluster.RTTNone, CheckpointInterval: 300 * time.Millisecond,
+	}})
+	writer, reader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+	for _, table := range []string{"kept", "dropped"} {
+		writer.query("CREATE TABLE " + table + " (home region, id bigint, name personal.text, score bigint, PRIMARY KEY (home, id))")
+		writer.query("CREATE INDEX " + table + "_score ON " + table + " (home, score)")
+		writer.query("INSERT INTO " + table + " VALUES ('eu', 1, 'one', 10), ('eu', 2, 'two', 20)")
+	}
+	reader.query("BEGIN")
+	reader.requireRows("one", "SELECT name FROM dropped WHERE home = 'eu' AND id = 1")
+	writer.query("DROP TABLE dropped")
+	writer.query("DROP INDEX kept_score")
+	// Without the open snapshot the rows would be deleted after 3 s.
+	time.Sleep(5 * time.Second)
+	waitForCheckpoints(t, cluster, 2)
+	reader.requireRows("one;two", "SELECT name FROM dropped WHERE home = 'eu' ORDER BY id")
+	reader.query("ROLLBACK")
+
+	node := cluster.GetNode("eu-c")
+	waitUntil(t, "only the rows of the table kept are stored", func() bool {
+		time.Sleep(4 * time.Second)
+		applyFault(t, cluster.Kill, node.Name)
+		counts := countStoredEntries(t, node)
+		require.NoError(t, cluster.Up(t.Context()))
+		return counts[0] == 2 && counts[1] == 2
+	})
+	connect(t, cluster, node.Name).requireRows("one;two", "SELECT name FROM kept WHERE home = 'eu' ORDER BY id")
+	requireEqualDigests(t, cluster)
+}

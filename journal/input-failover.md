@@ -1,0 +1,39 @@
+# Inputs and outcomes from another zone
+
+## Problem
+
+A writer asked only its own zone's reader for inputs. With one node down for 18 s in the simulation, the slowest
+transaction of a surviving gateway took 18.2 s. Reads waited 500 ms each for the dead node, and the outbox grew
+without a bound.
+
+## Choices
+
+- **Any replica's inputs.** A writer asks all three replicas of a reader after 100 ms. Intervals of bounded adds
+  differ between zones, but an owner executes on the interval that it sent, so it replaces every interval that a writer
+  finds ambiguous. The slowest transaction now takes 0.6 to 0.7 s.
+- **Subscriptions, with no failure detector.** If another zone delivered a reader's latest inputs first, the writer
+  subscribes to both replicas. It stops when its own reader is first again. That also covers a node that is paused or
+  replaying, which a heartbeat would call healthy.
+- **A second outcome, always.** Results are encoded only by the responder and are not retained, so they cannot be
+  requested later. The replica in the next zone reports too, unless the gateway's node is a writer. Retaining results
+  would have needed another bounded cache and a timeout. The CPU cost of the second report was not measured.
+- **Retention for all three zones.** A reader keeps inputs until each other writer has checkpointed in every zone. Over
+  the size limit two zones suffice, oldest entries first. A silent node is given up on at a quarter of the size at which a
+  lagging one is, because three replicas that each lag in another home must not all lose their inputs. That remains
+  possible in theory at 256 MiB of lag each.
+
+## Measurements
+
+`TestWipedNodeStallsNobodyAndCatchesUpUnderLoad`: 2 regions, 2 nodes a zone, 100 transactions a second, one node down
+for 12 of 20 s. The machine had a load average near 70 on 32 cores, so the figures are noisy.
+
+| Local transactions, ms | p50 | p99 |
+|---|---|---|
+| Requests only, one run | 11.9 | 179 |
+| With subscriptions, two runs | 15.4, 11.5 | 58, 44 |
+
+## Wrong guess
+
+The first simulation test asserted the highest latency and no unknown outcome. With the second outcome removed it still
+passed on two nodes a zone: the node returned through a snapshot, never executed those transactions, and the run ended
+before they timed out. The test now also counts submissions with no outcome, and finds 64.

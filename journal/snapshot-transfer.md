@@ -1,0 +1,32 @@
+# Snapshot transfer
+
+## Problem
+
+A node with a missing, corrupt or old checkpoint exited, and a node that was down held back log truncation forever.
+
+## Options
+
+- **Pin a Pebble snapshot.** The result is as old as the transfer is long, so the logs and every peer's outbox must
+  retain that much, and the outbox is in memory. A pinned snapshot also keeps erased values on disk. Not built.
+- **Scan the live store and resend what changes.** The source notes the keys behind its cursor that each checkpoint
+  writes, and finishes with the state of the checkpoint at which nothing is left. It needs only `Get` and `Scan`, so the
+  simulation runs the same code on its in-memory store. This is the choice. Chunks are read on the goroutine that writes
+  checkpoints, which makes each one consistent without a lock.
+
+The receiver writes in place, and not to a staging directory. That needs no second copy of the data, and removes erased
+values at the first chunk. It deletes nothing until a source that has caught up has answered.
+
+Checkpoints name nodes by their index in the zone, so a replica's checkpoint is valid without translation.
+
+## Measurements
+
+`BenchmarkTransfer`, one million rows, both sides on one goroutine, an overloaded machine: 149,000, 133,000 and 170,000
+rows a second. It was not profiled. Sending table files would be the next thing to try.
+
+## Failures
+
+- The test that removes or corrupts each file in turn found a defect in the personal store. It accepted being one
+  checkpoint ahead of the rows, as after a crash between the two commits, even if that checkpoint had finished and removed
+  values that the older rows refer to. It now records the finished number too.
+- Pebble reports a failed manifest write only through `Logger.Fatalf`, which was a panic. It now becomes the error of the
+  operation in progress, so a full disk ends the node with a message.
