@@ -30,3 +30,7 @@ rows a second. It was not profiled. Sending table files would be the next thing 
   values that the older rows refer to. It now records the finished number too.
 - Pebble reports a failed manifest write only through `Logger.Fatalf`, which was a panic. It now becomes the error of the
   operation in progress, so a full disk ends the node with a message.
+- One seed of 300 returned a read index below an acknowledged write. The new checkpoint fault had restarted a node inside the
+  fault that restores old log files, which requires that no other fault overlaps. The group's only recent commit then came
+  40 ms before the restore, too late for a witness to learn of it, and the one peer that knew was down. No reachable node
+  can detect that loss, so the checkpoint fault now respects the requirement. The limit itself remains.

@@ -35,6 +35,7 @@ func (s *simulation) injectLogLoss() bool {
 		s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), true)
 	case choice == 1:
 		// An old disk is detected only if a node that knows better is reachable, so no other fault overlaps.
+		s.isRestoringLogs = true
 		s.schedule(settleDelay, func() { s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), false) })
 	default:
 		for _, id := range listZone(0) {
@@ -94,6 +95,7 @@ func (s *simulation) loseLogsBehindLaggingZone(losing, holding, lagging []txn.No
 		forEach(losing, (*node).start)
 		s.schedule(time.Second+s.drawDuration(2*time.Second), func() {
 			forEach(holding, (*node).start)
+			s.isRestoringLogs = false
 			s.schedule(witnessDelay, s.injectFault)
 		})
 	})

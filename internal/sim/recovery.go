@@ -87,7 +87,7 @@ func (s *simulation) injectCheckpointLoss() {
 		replacement, delay = n.storage.Clone(), s.drawDuration(8*time.Second)
 	}
 	s.schedule(delay, func() {
-		if s.isDraining || slices.ContainsFunc(s.nodes, func(other *node) bool {
+		if s.isDraining || s.isRestoringLogs || slices.ContainsFunc(s.nodes, func(other *node) bool {
 			return other.hasLostCheckpoint && other.region == n.region && s.topology.GetLocation(other.id).Zone != s.topology.GetLocation(n.id).Zone
 		}) {
 			return

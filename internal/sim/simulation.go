@@ -160,6 +160,8 @@ type simulation struct {
 	// acknowledged holds, by region and home, the highest position that the region has acknowledged.
 	acknowledged [][]txn.Position
 	isDraining   bool
+	// isRestoringLogs is set while a zone is given old log files, which no other fault may overlap.
+	isRestoringLogs bool
 	// finalSeal lies above every record, and every node has executed through it.
 	finalSeal txn.Seal
 }
