@@ -14,9 +14,9 @@ without a bound.
 - **Subscriptions, with no failure detector.** If another zone delivered a reader's latest inputs first, the writer
   subscribes to both replicas. It stops when its own reader is first again. That also covers a node that is paused or
   replaying, which a heartbeat would call healthy.
-- **A second outcome, always.** Results are encoded only by the responder and are not retained, so they cannot be
-  requested later. The replica in the next zone reports too, unless the gateway's node is a writer. Retaining results
-  would have needed another bounded cache and a timeout. The CPU cost of the second report was not measured.
+- **A second outcome, always.** Results are encoded only by the responder, so they cannot be requested from
+  another node later. The replica in the next zone reports too, unless the gateway's node is a writer.
+  The CPU cost of the second report was not measured.
 - **Retention for all three zones.** A reader keeps inputs until each other writer has checkpointed in every zone. Over
   the size limit two zones suffice, oldest entries first. A silent node is given up on at a quarter of the size at which a
   lagging one is, because three replicas that each lag in another home must not all lose their inputs. That remains
@@ -32,8 +32,12 @@ for 12 of 20 s. The machine had a load average near 70 on 32 cores, so the figur
 | Requests only, one run | 11.9 | 179 |
 | With subscriptions, two runs | 15.4, 11.5 | 58, 44 |
 
-## Wrong guess
+## Wrong guesses
 
 The first simulation test asserted the highest latency and no unknown outcome. With the second outcome removed it still
 passed on two nodes a zone: the node returned through a snapshot, never executed those transactions, and the run ended
 before they timed out. The test now also counts submissions with no outcome, and finds 64.
+
+Two reports were not enough either. While the first responder is down, one lost message loses the outcome, and the same
+test later found one such submission. Outcome messages are now repeated until they are acknowledged, with one
+acknowledgement for each pair of nodes every 100 ms.

@@ -59,6 +59,8 @@ const (
 	SnapshotRequest    Kind = 82
 	SnapshotChunk      Kind = 83
 	SnapshotRefusal    Kind = 84
+
+	OutcomeAcknowledgement Kind = 85
 )
 
 // Kinds that a node's read client handles.

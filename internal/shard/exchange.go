@@ -65,6 +65,7 @@ func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
 type peerState struct {
 	node                                 txn.NodeID
 	inputs, outcomes, requests, discards itemBatch
+	retries                              outcomeRetries
 	// replicas is the nodes in other zones that store the same buckets.
 	replicas []txn.NodeID
 	// isBypassed is set for a node of this zone while its replicas deliver its inputs before it does.
@@ -277,6 +278,8 @@ func (e *Engine) Step(m message.Message) error {
 		return nil
 	case message.Outcome:
 		return e.receiveOutcomes(m)
+	case message.OutcomeAcknowledgement:
+		return e.receiveOutcomeAcknowledgement(m)
 	case message.CheckpointNotice:
 		return e.receiveNotice(m)
 	default:
@@ -336,7 +339,7 @@ func (e *Engine) claimEarlyInputs(t *transaction) {
 func (e *Engine) flushMessages() {
 	for peer := range e.iteratePeers {
 		e.flushBatch(peer.node, message.Inputs, &peer.inputs)
-		e.flushBatch(peer.node, message.Outcome, &peer.outcomes)
+		e.flushOutcomes(peer)
 		e.flushBatch(peer.node, message.InputsRequest, &peer.requests)
 		e.flushBatch(peer.node, message.InputsDiscarded, &peer.discards)
 	}

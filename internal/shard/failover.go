@@ -23,13 +23,15 @@ const (
 )
 
 // requestMissingInputs asks every replica of a reader for inputs that are overdue, and subscribes to the
-// replicas of the readers that are bypassed, so that later transactions need no request.
+// replicas of the readers that are bypassed, so that later transactions need no request. It also repeats
+// the outcomes that are unacknowledged.
 func (e *Engine) requestMissingInputs(now txn.Time) {
 	if !now.HasElapsed(e.requestedAt, inputsRequestInterval) || len(e.peers) == 1 {
 		return
 	}
 	e.requestedAt = now
 	for peer := range e.iteratePeers {
+		e.retryOutcomes(peer)
 		if peer.subscribedRoundCount = max(peer.subscribedRoundCount-1, 0); peer.isBypassed {
 			for _, replica := range peer.replicas {
 				e.Send(message.Message{To: replica, Kind: message.InputsSubscription})

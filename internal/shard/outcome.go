@@ -36,8 +36,8 @@ type Outcome struct {
 }
 
 // isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone
-// does. Unless that is the gateway's own node, so does its replica in the next zone: results are not
-// retained, so they could not be requested once that writer has turned out to be down.
+// does. Unless that is the gateway's own node, so does its replica in the next zone: only a responder
+// encodes results, so they could not be requested once that writer has turned out to be down.
 func (e *Engine) isResponder(t *transaction) bool {
 	origin := t.record.ID.Origin
 	localOrigin := e.findLocalReplica(origin)
@@ -61,6 +61,8 @@ func (e *Engine) reportOutcome(outcome Outcome) {
 }
 
 func (e *Engine) receiveOutcomes(m message.Message) error {
+	retries := &e.getPeer(m.From).retries
+	retries.received = append(retries.received, identifyOutcomes(m))
 	return decodeItems(m, func(public *codec.Reader, values personal.Values) {
 		outcome := Outcome{
 			ID: txn.DecodeID(public), Position: txn.DecodePosition(public), Status: Status(public.GetByte()),
