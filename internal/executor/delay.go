@@ -13,6 +13,8 @@ import (
 const (
 	clockProbeInterval = 200 * time.Millisecond
 	delaySampleCount   = 16
+	// minClockStep is the change of the clock between two probes that counts as a step.
+	minClockStep = 2 * time.Second
 )
 
 // delaySample is one probe of a home's leader.
@@ -37,6 +39,8 @@ type delayEstimator struct {
 	homes      []delayEstimate
 	timer      periodicTimer
 	probeCount int
+	// steppedAt is the time of the first probe after the last step of the clock.
+	steppedAt txn.Time
 }
 
 func newDelayEstimator(topology *placement.Topology) delayEstimator {
@@ -60,6 +64,11 @@ func (e *delayEstimate) addSample(sample delaySample) {
 
 // probeClocks measures the delay to one leader of each home, taking the partitions in turn.
 func (x *Executor) probeClocks(now txn.Time) {
+	// Samples from before a step would put positions and expiries as far from the logs' time.
+	if probedAt := x.delays.timer.firedAt; probedAt != 0 && now.Sub(probedAt).Abs() >= minClockStep {
+		clear(x.delays.homes)
+		x.delays.steppedAt = now
+	}
 	if !x.delays.timer.fire(now, clockProbeInterval) {
 		return
 	}
@@ -74,7 +83,7 @@ func (x *Executor) probeClocks(now txn.Time) {
 
 func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 	sentAt, receivedAt, err := logserver.DecodeClockReply(m)
-	if err == nil && sentAt <= now {
+	if err == nil && x.delays.steppedAt <= sentAt && sentAt <= now {
 		home := x.config.Topology.GetLocation(m.From).Region
 		x.delays.homes[home].addSample(delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)})
 	}
