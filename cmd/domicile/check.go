@@ -31,9 +31,7 @@ func newCheckCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Run clients on a temporary cluster while nodes fail, and check what they saw",
-		Long: "Run clients on a temporary cluster under a seeded schedule of faults, and check what they saw against each promise.\n" +
-			"The faults are: " + strings.Join(fault.ListKinds(false), ", ") + ".",
-		Args: requireArguments(0, 0),
+		Args:  requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := f.resolveOptions(); err != nil {
 				return addUsageHint(command, err)
@@ -45,7 +43,7 @@ func newCheckCommand() *cobra.Command {
 	flags.Uint64Var(&f.options.Seed, "seed", 1, "seed of the fault schedule and of the clients' choices")
 	flags.DurationVar(&f.options.Duration, "duration", time.Minute, "planned length of the fault schedule")
 	flags.DurationVar(&f.options.MaxFaultDuration, "max-fault-duration", fault.DefaultMaxDuration, "upper bound on the planned length of one fault")
-	flags.StringSliceVar(&f.options.Faults, "faults", fault.ListKinds(true), "kinds of fault, or none")
+	flags.StringSliceVar(&f.options.Faults, "faults", fault.ListKinds(), "kinds of fault, or none")
 	flags.StringSliceVar(&f.settings.Regions, "regions", []string{"eu", "us", "br"}, "region names, at least two")
 	flags.IntVar(&f.settings.NodesPerZone, "nodes-per-zone", 1, "nodes in each zone")
 	flags.IntVar(&f.settings.Partitions, "partitions", 1, "log partitions of each home")

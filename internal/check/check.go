@@ -84,6 +84,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	h.LongestFault = r.longestFault
 	if isRecovered {
 		r.report.CheckNoError(verify.Recovery, "resolve unknown outcomes", callWithTimeout(ctx, r.workload.ResolveUnknownOutcomes))
+		r.report.CheckNoError(verify.Recovery, "wait for deferred calls", callWithTimeout(ctx, r.workload.WaitForDeferredCalls))
 		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, manifest) }))
 		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
 		err = r.restartCrashedNodes(ctx, nil)
@@ -153,7 +154,11 @@ func (r *run) runSchedule(ctx context.Context) error {
 func (r *run) logOutcomes(h *history.History) {
 	counts := map[string]int{}
 	for _, o := range h.Operations {
-		counts[o.Code]++
+		if o.Form == history.FormDeferred {
+			counts["deferred"]++
+		} else {
+			counts[o.Code]++
+		}
 	}
 	fmt.Fprintf(r.Log, "%d operations: %d committed", len(h.Operations), counts[""])
 	delete(counts, "")

@@ -57,12 +57,12 @@ func buildManifest(regions ...string) *devcluster.Manifest {
 
 func TestScheduleDependsOnlyOnItsSeed(t *testing.T) {
 	describeSchedule := func(seed uint64) (lines []string) {
-		for _, f := range fault.BuildSchedule(seed, fault.ListKinds(false), buildManifest("eu", "us").Nodes, 3*time.Minute, fault.DefaultMaxDuration) {
+		for _, f := range fault.BuildSchedule(seed, fault.ListKinds(), buildManifest("eu", "us").Nodes, 3*time.Minute, fault.DefaultMaxDuration) {
 			lines = append(lines, fmt.Sprint(f.Description, f.Gap, f.Duration))
 		}
 		return lines
 	}
-	require.Greater(t, len(describeSchedule(1)), len(fault.ListKinds(false)))
+	require.Greater(t, len(describeSchedule(1)), len(fault.ListKinds()))
 	require.Equal(t, describeSchedule(1), describeSchedule(1))
 	require.NotEqual(t, describeSchedule(1), describeSchedule(2))
 }

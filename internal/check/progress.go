@@ -5,12 +5,16 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/check/fault"
 	"github.com/domicile-db/domicile/internal/check/history"
 	"github.com/domicile-db/domicile/internal/check/verify"
 	"github.com/domicile-db/domicile/internal/devcluster"
 )
+
+// slowProbeDuration is the time from which a probe during a fault is logged. That is no violation.
+const slowProbeDuration = 3 * time.Second
 
 // probe is a transaction over homes that must commit through node.
 type probe struct {
@@ -63,16 +67,20 @@ func (r *run) runProbe(ctx context.Context, p probe) error {
 
 // runProbes runs probes concurrently, and reports whether all committed.
 func (r *run) runProbes(ctx context.Context, promise verify.Promise, circumstance string, probes []probe) bool {
-	errs := make([]error, len(probes))
+	errs, durations, start := make([]error, len(probes)), make([]time.Duration, len(probes)), time.Now()
 	var group sync.WaitGroup
 	for i, p := range probes {
 		group.Go(func() {
 			errs[i] = callWithTimeout(ctx, func(ctx context.Context) error { return r.runProbe(ctx, p) })
+			durations[i] = time.Since(start)
 		})
 	}
 	group.Wait()
 	isKept := true
 	for i, p := range probes {
+		if durations[i] >= slowProbeDuration && promise == verify.Availability {
+			r.logEvent(fmt.Sprintf("  %s took %v to commit to %v", p.node.Name, durations[i].Round(time.Millisecond), p.homes))
+		}
 		isKept = r.report.CheckNoError(promise, fmt.Sprintf("%s, %s committed no write to %v", circumstance, p.node.Name, p.homes), errs[i]) && isKept
 	}
 	return isKept

@@ -2,7 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -90,29 +89,9 @@ func (w *Workload) retryAfterAnyError(ctx context.Context, gateway Gateway, atte
 	return w.retryUntilDone(ctx, gateway, w.setupToken, func(error) bool { return true }, attempt)
 }
 
-// ResolveUnknownOutcomes asks for the status of each 40003, at gateways of all regions in turn. The clients
-// must have stopped. Only a global transaction may stay pending, because it expires much later than others.
-func (w *Workload) ResolveUnknownOutcomes(ctx context.Context) error {
-	for i, o := range w.history.Operations {
-		if o.Code != "40003" {
-			continue
-		}
-		if err := w.retryAfterAnyError(ctx, w.config.Gateways[i%len(w.config.Gateways)], func(c *connection) error {
-			status, err := c.recordStatus(ctx, o)
-			if status == history.StatusPending && !o.IsGlobal {
-				return errors.New("its status is pending")
-			}
-			return err
-		}); err != nil {
-			return fmt.Errorf("%v: %w", o, err)
-		}
-	}
-	return nil
-}
-
 // ReadFinalState adds the final state to the history. The clients must have stopped.
 func (w *Workload) ReadFinalState(ctx context.Context) error {
-	token := w.setupToken
+	token := max(w.setupToken, w.finalToken)
 	for _, o := range w.history.Operations {
 		token = max(token, o.Token)
 	}

@@ -51,6 +51,8 @@ type Workload struct {
 	appendCounts map[string]*atomic.Int64
 	// setupToken covers the schema and the opening rows.
 	setupToken string
+	// finalToken covers the deferred calls, once they have all run.
+	finalToken string
 	isStopping atomic.Bool
 	clients    sync.WaitGroup
 
@@ -117,6 +119,7 @@ func (w *Workload) Start(ctx context.Context) {
 		start(mixed, (*client).runEraRead)
 		start(roaming, (*client).runGlobalListTransaction)
 		start(mixed, (*client).runIdempotentAppend)
+		start(mixed, (*client).runDeferredAppend)
 		for _, c := range []client{local, mixed, roaming} {
 			start(c, (*client).runBankOperation)
 		}

@@ -13,10 +13,8 @@ import (
 
 // kind is a family of faults.
 type kind struct {
-	name string
-	// isOptional keeps the kind out of the default set.
-	isOptional bool
-	build      func(targets) Fault
+	name  string
+	build func(targets) Fault
 }
 
 var kinds = []kind{
@@ -40,9 +38,9 @@ var kinds = []kind{
 	}},
 	{name: "delay", build: buildDelay},
 	{name: "clock-skew", build: buildClockSkew},
-	{name: "wipe", isOptional: true, build: buildWipe},
-	{name: "restore-disk", isOptional: true, build: buildDiskRestore},
-	{name: "corrupt-file", isOptional: true, build: buildFileCorruption},
+	{name: "wipe", build: buildWipe},
+	{name: "restore-disk", build: buildDiskRestore},
+	{name: "corrupt-file", build: buildFileCorruption},
 }
 
 // newProcessAction returns the action that applies a process command to each of selectors.

@@ -43,12 +43,10 @@ type Fault struct {
 // Action changes a cluster.
 type Action func(context.Context, *devcluster.Cluster) error
 
-// ListKinds returns the names of all kinds of fault, or only of those in the default set.
-func ListKinds(onlyDefault bool) (names []string) {
+// ListKinds returns the names of all kinds of fault.
+func ListKinds() (names []string) {
 	for _, k := range kinds {
-		if !onlyDefault || !k.isOptional {
-			names = append(names, k.name)
-		}
+		names = append(names, k.name)
 	}
 	return names
 }
@@ -56,8 +54,8 @@ func ListKinds(onlyDefault bool) (names []string) {
 // ValidateKinds fails if a name is not a kind of fault.
 func ValidateKinds(names []string) error {
 	for _, name := range names {
-		if !slices.Contains(ListKinds(false), name) {
-			return fmt.Errorf("unknown fault %q, expected any of %s", name, strings.Join(ListKinds(false), ", "))
+		if !slices.Contains(ListKinds(), name) {
+			return fmt.Errorf("unknown fault %q, expected any of %s", name, strings.Join(ListKinds(), ", "))
 		}
 	}
 	return nil

@@ -49,6 +49,8 @@ const (
 	FormRoutine     Form = "routine"
 	FormPipeline    Form = "pipeline"
 	FormInteractive Form = "interactive"
+	// FormDeferred is an append that the operation Parent deferred. No client sees its outcome.
+	FormDeferred Form = "deferred"
 )
 
 // The values of the setting domicile.read_mode.
@@ -137,6 +139,7 @@ type Operation struct {
 	Form  Form `json:"form"`
 	// IsGlobal is set for DDL and for a write to a global table.
 	IsGlobal bool `json:"global,omitempty"`
+	Parent   int  `json:"parent,omitempty"`
 	// Session is shared by operations on one connection, or on connections that passed the token on.
 	Session  int64  `json:"session"`
 	Node     string `json:"node"`

@@ -97,7 +97,12 @@ func (c *listChecker) checkAppends(o *history.Operation) {
 			presentCount++
 		}
 	}
-	if appendCount > 0 {
+	if o.Form == history.FormDeferred {
+		parent := c.history.Operations[o.Parent]
+		isQueued := c.keys[parent.Steps[0].Element] != ""
+		c.Check(Atomicity, isQueued == (presentCount > 0), "the call that %v deferred ran %d times; its own append took effect: %v", parent, presentCount, isQueued)
+		c.graph.addEdge(parent.Index, o.Index, writeRead, "the deferred call")
+	} else if appendCount > 0 {
 		c.checkOutcome(o, presentCount, appendCount)
 	}
 }

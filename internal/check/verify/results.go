@@ -32,7 +32,7 @@ func isExpectedError(h *history.History, o *history.Operation) bool {
 
 func (r Report) checkErrors(h *history.History) {
 	for _, o := range h.Operations {
-		if o.Outcome != history.Committed {
+		if o.Outcome != history.Committed && o.Form != history.FormDeferred {
 			r.Check(Errors, isExpectedError(h, o), "%v failed with %s: %s", o, o.Code, o.Message)
 			for i := 1; i < len(o.Statuses); i++ {
 				previous := o.Statuses[i-1]

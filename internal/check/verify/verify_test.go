@@ -39,7 +39,7 @@ func newFixture() fixture {
 	f := fixture{named: map[string]*history.Operation{}, History: &history.History{
 		OpeningBalances: map[string]int64{"eu/0": 10, "us/0": 0},
 		Final: &history.FinalState{
-			Lists:    map[string][]int64{"x": {1, 3}, "y": {2, 4}, "z": {5, 6}, "w": {7, 8}},
+			Lists:    map[string][]int64{"x": {1, 3}, "y": {2, 4}, "z": {5, 6}, "w": {7, 8}, "d": {9, 10}},
 			Balances: map[string]int64{"eu/0": 3, "us/0": 7}, Ledger: map[int64]bool{1: true},
 			Secrets: map[string]string{"eu/0": "canary-eu-2"}, Objects: map[string]bool{"kept": true},
 		},
@@ -58,6 +58,9 @@ func newFixture() fixture {
 	addLists("read z", newRead("z", 5))
 	addLists("append z again", newAppend("z", 6))
 	addLists("append w twice", newAppend("w", 7), newAppend("w", 8))
+	addLists("defer", newAppend("d", 9))
+	addLists("deferred", newAppend("d", 10))
+	f.named["deferred"].Form, f.named["deferred"].Outcome, f.named["deferred"].Parent = history.FormDeferred, history.Unknown, f.named["defer"].Index
 	f.addOperation("transfer", history.Operation{Kind: history.KindTransfer, Transfer: &history.Transfer{ID: 1, From: "eu/0", To: "us/0", Amount: 7}})
 	f.addOperation("declined", history.Operation{Kind: history.KindTransfer, Transfer: &history.Transfer{ID: 2, From: "eu/0", To: "us/0", Amount: 4, IsDeclined: true}})
 	f.addOperation("balances", history.Operation{Kind: history.KindBalances, Balances: map[string]int64{"eu/0": 3, "us/0": 7}})
@@ -142,6 +145,11 @@ func TestEachCheckFailsOnAFalsifiedHistory(t *testing.T) {
 		{"a status that changes", Atomicity, "changed", func(f fixture) {
 			f.setFailure("transfer", history.Unknown, "40003")
 			f.named["transfer"].Statuses = []string{history.StatusCommitted, history.StatusPending}
+		}},
+		{"a lost deferred call", Atomicity, "ran 0 times", func(f fixture) { f.Final.Lists["d"] = []int64{9} }},
+		{"a deferred call of a refused write", Atomicity, "ran 1 times", func(f fixture) {
+			f.setFailure("defer", history.Refused, "55R01")
+			f.Final.Lists["d"] = []int64{10}
 		}},
 		{"a write that ran twice", Atomicity, "twice", func(f fixture) { f.Final.Lists["z"] = []int64{5, 6, 6} }},
 
