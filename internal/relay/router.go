@@ -1,6 +1,6 @@
 // Package relay sends small messages around a cut link between two regions, through one node of a
-// third. Batches do not take this path, since a mirror fetches them from another region's mirror, and
-// neither does a personal section: the envelope has no field for one.
+// third, and likewise around one between two zones of a region. Batches do not take this path, since
+// they can be fetched from any replica. A personal section takes only a detour inside its region.
 package relay
 
 import (
@@ -24,7 +24,7 @@ const (
 	maxUnansweredCount = placement.ZonesPerRegion
 )
 
-// link is what this node knows of its direct path to another region.
+// link is what this node knows of its direct path to another region or zone.
 type link struct {
 	unansweredCount int
 	// peer sent the last reply, which took roundTrip. It is 0 before the first.
@@ -47,7 +47,8 @@ type Router struct {
 	send     message.Sender
 
 	mutex     sync.Mutex
-	links     []link // by region
+	links     []link                         // by region
+	zoneLinks [placement.ZonesPerRegion]link // by zone of this node's region
 	tickCount int
 }
 
@@ -69,25 +70,44 @@ func canDetour(kind message.Kind) bool {
 
 // Send is a message.Sender that takes a detour while the direct link is cut and another path is up.
 func (r *Router) Send(m message.Message) {
-	if canDetour(m.Kind) && len(m.Personal) == 0 {
-		if via := r.selectVia(r.topology.GetLocation(m.To).Region); via != 0 {
+	if destination := r.topology.GetLocation(m.To); canDetour(m.Kind) && r.mayCarry(m, destination) {
+		if via := r.selectVia(destination); via != 0 {
 			w := make(codec.Writer, 0, 8+len(m.Public))
 			w.PutUint(uint64(r.self))
 			w.PutUint(uint64(m.To))
 			w.PutByte(byte(m.Kind))
-			m = message.Message{To: via, Kind: message.Detour, Public: append(w, m.Public...)}
+			m = message.Message{To: via, Kind: message.Detour, Public: append(w, m.Public...), Personal: m.Personal}
 		}
 	}
 	r.send(m)
 }
 
+func (r *Router) mayCarry(m message.Message, destination placement.Location) bool {
+	return len(m.Personal) == 0 || destination.Region == r.location.Region
+}
+
 // selectVia returns the node on the shortest detour to destination, or 0 to send directly.
-func (r *Router) selectVia(destination txn.Home) (via txn.NodeID) {
-	if destination == r.location.Region {
-		return 0
-	}
+func (r *Router) selectVia(destination placement.Location) txn.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if destination.Region == r.location.Region {
+		return r.selectViaZoneLocked(destination.Zone)
+	}
+	return r.selectViaRegionLocked(destination.Region)
+}
+
+// selectViaZoneLocked keeps a gateway writing while it is cut from only the zone of its log's leader.
+// The leader keeps its quorum through the third zone, so no election would help.
+func (r *Router) selectViaZoneLocked(destination int) txn.NodeID {
+	for i := range r.zoneLinks {
+		if r.zoneLinks[destination].isCut() && r.zoneLinks[i].isUp() {
+			return r.zoneLinks[i].peer
+		}
+	}
+	return 0
+}
+
+func (r *Router) selectViaRegionLocked(destination txn.Home) (via txn.NodeID) {
 	if !r.links[destination].isCut() {
 		return 0
 	}
@@ -102,17 +122,23 @@ func (r *Router) selectVia(destination txn.Home) (via txn.NodeID) {
 	return via
 }
 
-// Tick pings one node of each other region.
+// Tick pings one node of each other zone of this region, and of each other region.
 func (r *Router) Tick(now txn.Time) {
-	// Two regions have no detour.
-	if len(r.links) < 3 {
-		return
-	}
 	var w codec.Writer
 	w.PutInt(int64(now))
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.tickCount++
+	for zone := range r.zoneLinks {
+		if nodes := r.topology.ListZoneNodes(r.location.Region, zone); zone != r.location.Zone {
+			r.zoneLinks[zone].unansweredCount++
+			r.send(message.Message{To: nodes[(r.location.Index+r.tickCount)%len(nodes)], Kind: message.LinkPing, Public: w})
+		}
+	}
+	// Two regions have no detour.
+	if len(r.links) < 3 {
+		return
+	}
 	for region := range r.topology.Regions().Without(r.location.Region).All() {
 		r.links[region].unansweredCount++
 		nodes := r.topology.ListZoneNodes(region, (r.location.Zone+r.tickCount)%placement.ZonesPerRegion)
@@ -164,7 +190,11 @@ func (r *Router) receivePong(now txn.Time, m message.Message) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.links[r.topology.GetLocation(m.From).Region] = link{peer: m.From, roundTrip: max(now.Sub(sentAt), time.Microsecond), peerRoundTrips: roundTrips}
+	if from := r.topology.GetLocation(m.From); from.Region == r.location.Region {
+		r.zoneLinks[from.Zone] = link{peer: m.From}
+	} else {
+		r.links[from.Region] = link{peer: m.From, roundTrip: max(now.Sub(sentAt), time.Microsecond), peerRoundTrips: roundTrips}
+	}
 	return nil
 }
 
@@ -175,12 +205,12 @@ func (r *Router) receiveDetour(m message.Message, deliver func(message.Message))
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
-	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !canDetour(kind):
+	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !canDetour(kind) || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))):
 		return fmt.Errorf("a message of kind %d from node %d to node %d cannot take a detour", kind, origin, destination)
 	case txn.NodeID(destination) == r.self:
-		deliver(message.Message{From: txn.NodeID(origin), To: r.self, Kind: kind, Public: reader.Remaining()})
+		deliver(message.Message{From: txn.NodeID(origin), To: r.self, Kind: kind, Public: reader.Remaining(), Personal: m.Personal})
 	case txn.NodeID(origin) == m.From:
-		r.send(message.Message{To: txn.NodeID(destination), Kind: message.Detour, Public: m.Public})
+		r.send(message.Message{To: txn.NodeID(destination), Kind: message.Detour, Public: m.Public, Personal: m.Personal})
 	default:
 		return errors.New("a detour may have only one hop")
 	}

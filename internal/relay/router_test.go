@@ -87,14 +87,29 @@ func TestDetourIsTakenOnlyAroundACutLink(t *testing.T) {
 	n.requireHopCount(1, fragment)
 }
 
+func TestRecordWithPersonalSectionGoesAroundACutBetweenZones(t *testing.T) {
+	const leader = euNode + 2
+	n, record := newTestNetwork(t), message.Message{To: leader, Kind: message.Submit, Public: []byte("record"), Personal: []byte("alice")}
+	n.setCut(func(from, to txn.NodeID) bool { return from == euNode && to == leader })
+	n.requireHopCount(2, record)
+
+	// Other regions are reachable, but are no detour for it.
+	n.setCut(func(from, to txn.NodeID) bool { return from == euNode && to < usNode })
+	n.requireHopCount(0, record)
+
+	n.setCut(func(_, _ txn.NodeID) bool { return false })
+	n.requireHopCount(1, record)
+}
+
 func TestMalformedMessagesAreRefused(t *testing.T) {
 	n := newTestNetwork(t)
 	for name, m := range map[string]message.Message{
-		"truncated":           {Kind: message.Detour, Public: []byte{1}},
-		"unknown destination": {Kind: message.Detour, Public: []byte{1, 10, byte(message.Submit)}},
-		"wrong kind":          {Kind: message.Detour, Public: []byte{1, 7, byte(message.Raft)}},
-		"second hop":          {Kind: message.Detour, Public: []byte{2, 7, byte(message.Submit)}},
-		"short reply":         {Kind: message.LinkPong, Public: []byte{0, 0}},
+		"truncated":            {Kind: message.Detour, Public: []byte{1}},
+		"unknown destination":  {Kind: message.Detour, Public: []byte{1, 10, byte(message.Submit)}},
+		"wrong kind":           {Kind: message.Detour, Public: []byte{1, 7, byte(message.Raft)}},
+		"personal part abroad": {Kind: message.Detour, Public: []byte{1, 7, byte(message.Submit)}, Personal: []byte("alice")},
+		"second hop":           {Kind: message.Detour, Public: []byte{2, 7, byte(message.Submit)}},
+		"short reply":          {Kind: message.LinkPong, Public: []byte{0, 0}},
 	} {
 		m.From = euNode
 		require.Error(t, n.routers[usNode-1].Receive(0, m, nil), name)
