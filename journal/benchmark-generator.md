@@ -7,7 +7,7 @@ afterwards whether each acknowledged write survived, even if every node was kill
 
 ## Generator CPU
 
-Rate 5,000 against PostgreSQL 15 on a shared 32-core Firecracker VM, 5 s windows, one run each unless two figures are
+Rate 5,000 against PostgreSQL 15 on a shared 32-core VM, 5 s windows, one run each unless two figures are
 given. Other work was running, so the latencies are noisy.
 
 | GOMAXPROCS | Timer | Generator cores | Local read p50 |

@@ -35,5 +35,6 @@ erasure. Such a statement pays for the scanner and the parser each time: 67 us f
 (`BenchmarkParse`, shared 32-core VM). Its compiled form is cached by canonical text. A Go lexer that
 finds the canonical text without cgo is the next step for simple-protocol clients.
 
-**Known leak.** The type of a numeric literal is public, so other regions can tell whether a personal
-literal was written as a 32-bit integer, a 64-bit integer or a decimal. Bound parameters do not leak this.
+**A leak in the first version.** The type of a numeric literal was public, so other regions could tell whether
+a personal literal was a 32-bit integer, a 64-bit integer or a decimal. A program now declares the type that the
+context converts it to (`sql/public_form.go`). [docs/sql.md](../docs/sql.md#personal-values) lists what remains visible.

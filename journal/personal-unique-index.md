@@ -31,5 +31,6 @@ Both were rejected by reasoning, and then confirmed by applying them as mutation
 ## Costs
 
 - An insertion adds four entries to the public memo, and scans 1/65,536 of the home's entries at the gateway.
-- A backfill needs a gateway in each home that has values to index.
+- Only a gateway of a home can backfill its values, and one gateway drives a whole build. So the index cannot be
+  built once several homes have values.
 - Other regions learn that two rows share a bucket.

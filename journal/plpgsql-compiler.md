@@ -21,8 +21,8 @@ may have another type than its parameter here. Some messages and hints are worde
 The gateway needs a statement's effects and its personal types before it runs, so a body is compiled
 whole. PostgreSQL resolves names only when it reaches a statement. To match it, a statement that does
 not compile becomes one that fails when reached, and the caller then depends on the whole catalog.
-Syntax errors, unsupported features and personal type errors fail at once. The consequence: CREATE
-FUNCTION does not recognize a personal literal in a statement whose table does not exist yet.
+Syntax errors, unsupported features and personal type errors fail at once. That let a personal literal
+reach the log in a statement whose table did not exist yet, so a body with a literal must now compile when it is created.
 
 Routines are compiled for each distinct calling statement, not shared. That needs no lock and no
 invalidation between cache entries. With recursion the effects of a callee are unknown at its call, so

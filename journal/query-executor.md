@@ -41,8 +41,8 @@ builds, including the in-memory test store:
 | Bounded add with a guard and a CHECK | 1,064 | 6 |
 | Sum of 1,000 rows with a filter | 142,056 | 13 |
 
-In the replay of `request_trip` and `complete_trip`, 29% of allocations are `value.NewReference`: an UPDATE
-decodes and re-encodes the columns that it does not assign. Copying those fields as bytes is the next step.
+In the replay of `request_trip` and `complete_trip`, 29% of allocations were `value.NewReference`: an UPDATE
+decoded and re-encoded the columns that it did not assign. It now copies those fields as bytes (`replay-cost.md`).
 
 ## Checks and wrong guesses
 

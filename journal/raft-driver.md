@@ -39,8 +39,9 @@ alternately on a shared 32-core VM under heavy load from other work:
 No group changed its leader in those runs. The price is that an idle home's seals reach other regions
 up to 40 ms later. `BenchmarkCommit` on the same layout takes 2.0 to 2.1 ms from submission to delivery.
 
-**Each replica truncates on its own.** A batch is dropped only when no executor, mirror or duplicate
-check needs it from any replica, so a snapshot is just the last dropped batch's header and hash.
+**Each replica truncates on its own.** A batch is dropped only when no mirror or duplicate check needs
+it from any replica, and executors no longer depend on it (`log-retention.md`). So a Raft snapshot is just the
+last dropped batch's header and hash.
 
 ## Wrong guess
 

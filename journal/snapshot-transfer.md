@@ -20,8 +20,8 @@ Checkpoints name nodes by their index in the zone, so a replica's checkpoint is 
 
 ## Measurements
 
-`BenchmarkTransfer`, one million rows, both sides on one goroutine, an overloaded machine: 149,000, 133,000 and 170,000
-rows a second. It was not profiled. Sending table files would be the next thing to try.
+`BenchmarkTransfer`, one million rows, both sides on one goroutine, an overloaded machine: the rate is in
+[docs/recovery.md](../docs/recovery.md#snapshots). It was not profiled. Sending table files would be the next thing to try.
 
 ## Failures
 
@@ -33,4 +33,4 @@ rows a second. It was not profiled. Sending table files would be the next thing 
 - One seed of 300 returned a read index below an acknowledged write. The new checkpoint fault had restarted a node inside the
   fault that restores old log files, which requires that no other fault overlaps. The group's only recent commit then came
   40 ms before the restore, too late for a witness to learn of it, and the one peer that knew was down. No reachable node
-  can detect that loss, so the checkpoint fault now respects the requirement. The limit itself remains.
+  can detect that loss, so the checkpoint fault now respects the requirement. [The limit](../docs/logs.md#empty-old-and-corrupt-disks) itself remains.
