@@ -35,6 +35,10 @@ slept for that hour, and the healed cluster never finished its transactions. The
 real node also waits up to a second for its clock before it starts anything else; the simulation does not,
 to keep finding such timers.
 
+Two of 200 seeds ended with a transaction whose status stayed `pending`: a node that had just started gave
+it an expiry an hour ahead. Only the sequencer had waited for the clock. Now a node answers no client and
+measures no delay before its clock is usable, and a step discards the earlier delay samples.
+
 The first check for a log that is held back was wrong: it took batches committed just before a crash of
 the region for new ones. It now compares only with a check at which the commit index was known.
 Nodes that use their own clock were caught in 10 of 10 seeds.

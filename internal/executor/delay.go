@@ -62,6 +62,12 @@ func (e *delayEstimate) addSample(sample delaySample) {
 	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
 }
 
+// isClockUsable reports whether other clocks have confirmed this node's. Before that it may be far off,
+// and so would be the expiries and positions of records.
+func (x *Executor) isClockUsable() bool {
+	return x.config.IsClockUsable == nil || x.config.IsClockUsable()
+}
+
 // probeClocks measures the delay to one leader of each home, taking the partitions in turn.
 func (x *Executor) probeClocks(now txn.Time) {
 	// Samples from before a step would put positions and expiries as far from the logs' time.
@@ -69,7 +75,7 @@ func (x *Executor) probeClocks(now txn.Time) {
 		clear(x.delays.homes)
 		x.delays.steppedAt = now
 	}
-	if !x.delays.timer.fire(now, clockProbeInterval) {
+	if !x.isClockUsable() || !x.delays.timer.fire(now, clockProbeInterval) {
 		return
 	}
 	x.delays.probeCount++

@@ -40,6 +40,8 @@ type Config struct {
 	Logger               *slog.Logger
 	// FindOldestSnapshot returns the time of the oldest snapshot open at this node's gateway, or 0.
 	FindOldestSnapshot func() txn.Time
+	// IsClockUsable is clock.Clock.IsUsable, or nil if the clock is trusted.
+	IsClockUsable func() bool
 	// Reads supplies the read indexes that show when the node has caught up.
 	Reads *readclient.Client
 	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.

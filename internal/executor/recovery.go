@@ -93,7 +93,7 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 	switch {
 	case x.shards.HasLostInputs():
 		return x.RequireSnapshot(errLostInputs)
-	case r.role != snapshot.Idle:
+	case r.role != snapshot.Idle || !x.isClockUsable():
 	case r.target != nil && x.hasReachedTarget(now):
 		x.recovery = recoveryState{role: snapshot.Source}
 		x.shards.SetReadable(true)

@@ -181,7 +181,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	engine := sql.NewEngine(n.topology.RegionNames())
 	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
-		Self: n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
+		IsClockUsable: n.clock.Load().IsUsable,
+		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: executor.NewSQLEvaluator(engine), Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
 		ListDroppedRelations: executor.NewDroppedRelationLister(engine),

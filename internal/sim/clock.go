@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
@@ -38,6 +39,9 @@ func (n *node) startClock() {
 func (n *node) tickClock(txn.Time) {
 	if n.clock.Tick(); n.clock.GetState() == clock.StateGuessed {
 		n.simulation.seals.guessedAt = n.simulation.now
+	}
+	if n.executor != nil && n.executor.IsCaughtUp() && !n.clock.IsUsable() {
+		n.check(errors.New("it answers clients before another clock has confirmed its own"))
 	}
 	n.schedule(clock.TickInterval, n.tickClock)
 }

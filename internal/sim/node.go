@@ -95,7 +95,8 @@ func (n *node) start() {
 	n.reads = readclient.New(n.id, s.topology, n.send, newRandom())
 	n.startTransfers(newRandom())
 	x, err := executor.New(now, executor.Config{
-		Self: n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
+		IsClockUsable: n.clock.IsUsable,
+		Self:          n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 	})
