@@ -43,9 +43,12 @@ func TestStaleReadAndIndexBuildDuringCut(t *testing.T) {
 	reader.query("UPDATE accounts SET balance = 11 WHERE home = 'eu' AND id = 1")
 	time.Sleep(collectionDelay)
 	reader.query("SET domicile.read_mode = 'stale'")
-	rows, err := reader.tryQuery("SELECT sum(balance) FROM accounts")
-	require.NoError(t, err)
-	require.Equal(t, "20", rows)
+	for _, prefix := range []string{"", "BEGIN; "} {
+		rows, err := reader.tryQuery(prefix + "SELECT sum(balance) FROM accounts")
+		require.NoError(t, err, prefix)
+		require.Equal(t, "20", rows, prefix)
+	}
+	reader.query("COMMIT")
 
 	reader.query("SET domicile.read_mode = 'fresh'")
 	require.NoError(t, cluster.Heal(t.Context()))

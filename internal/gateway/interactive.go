@@ -54,8 +54,9 @@ func (s *session) Commit() error {
 }
 
 // openSnapshot fixes t's snapshot. The client sees results before all homes are known, so in mode
-// fresh it is at or above the read index of every home.
-func (s *session) openSnapshot(t *interactiveTransaction) error {
+// fresh it is at or above the read index of every home. In mode stale only calls, the first
+// request, is sure not to wait for another region.
+func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	g := s.gateway
 	p := &snapshot{covered: g.Topology.Regions().With(txn.Global), isFixed: true}
 	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
@@ -71,6 +72,12 @@ func (s *session) openSnapshot(t *interactiveTransaction) error {
 	}
 	if s.settings.ReadMode != ReadStale {
 		p.position = txn.MaxPosition(p.position, s.token)
+	} else {
+		// A trial run finds the position at which the first calls wait for nothing. The real run reports errors.
+		var trial snapshot
+		if _, err := s.chooseSnapshotAndRead(&trial, calls); err == nil && trial.covered != 0 {
+			p.position = trial.position
+		}
 	}
 	var err error
 	if src.era, err = s.loadEra(p.position.Era); err != nil {
@@ -84,7 +91,7 @@ func (s *session) openSnapshot(t *interactiveTransaction) error {
 func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	t := s.interactive
 	if t.source == nil {
-		if err := s.openSnapshot(t); err != nil {
+		if err := s.openSnapshot(t, calls); err != nil {
 			return nil, err
 		}
 	} else {

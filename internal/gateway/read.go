@@ -15,12 +15,24 @@ import (
 // read runs calls that do not write on one snapshot, without the log.
 func (s *session) read(calls []Call) ([]*sql.Result, error) {
 	defer s.snapshotTime.Store(0)
-	var p snapshot
+	results, err := s.chooseSnapshotAndRead(&snapshot{}, calls)
+	if errors.Is(err, errMayWrite) {
+		// A routine was replaced after the calls were classified.
+		return s.Execute(calls)
+	}
+	return results, err
+}
+
+// errMayWrite reports that a call is not read-only in the era of the session's token.
+var errMayWrite = errors.New("a call may write")
+
+// chooseSnapshotAndRead runs calls, restarting until p is valid for all that they read.
+func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Result, error) {
 	if s.settings.ReadMode == ReadStale {
 		p.mode = shard.ReadWithoutWaiting
 	}
 	for {
-		era, err := s.loadSnapshotEra(&p)
+		era, err := s.loadSnapshotEra(p)
 		if err != nil {
 			return nil, err
 		}
@@ -33,11 +45,10 @@ func (s *session) read(calls []Call) ([]*sql.Result, error) {
 			p.plans = append(p.plans, prepared)
 		}
 		if slices.ContainsFunc(p.plans, mayWrite) {
-			// A routine was replaced after the calls were classified.
 			s.observe(txn.Position{Era: era.number})
-			return s.Execute(calls)
+			return nil, errMayWrite
 		}
-		src := &source{session: s, era: era, snapshot: &p}
+		src := &source{session: s, era: era, snapshot: p}
 		results, err := s.runReads(src, calls)
 		if p.covered == 0 && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
 			// No row was read, but the definitions that were used must be current too.
@@ -48,7 +59,7 @@ func (s *session) read(calls []Call) ([]*sql.Result, error) {
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
 			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there. In mode
 			// stale a lagging home could hold every snapshot below the erasure, so this one waits.
-			p = snapshot{}
+			*p = snapshot{}
 		default:
 			s.observe(src.newest)
 			return results, err
