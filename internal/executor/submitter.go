@@ -21,7 +21,7 @@ const (
 	resubmitInterval = 500 * time.Millisecond
 	// positionMargin is added to the measured delay when reserving a position. A late fragment costs a
 	// second wide-area attempt, and a larger margin costs every cross-border commit as much.
-	positionMargin = 8 * time.Millisecond
+	positionMargin = 5 * time.Millisecond
 	// transferTimePerMiB allows for large records.
 	transferTimePerMiB = 40 * time.Millisecond
 	// submissionLifetime is how long a submission is tracked before its outcome counts as unknown.
