@@ -82,10 +82,12 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		}
 		defer listeners[i].Close() //nolint:errcheck // its server may have closed it already
 	}
+	cacheBytes := int64(cmp.Or(cluster.CacheMiB, defaultCacheMiB)) << 20
+	adviseHugePages(min(4*cacheBytes, maxHugePageBytes))
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
 		Directory: own.DataDirectory, DisableCompression: cluster.DisableCompression,
-		CacheBytes: int64(cmp.Or(cluster.CacheMiB, defaultCacheMiB)) << 20, Logger: n.logger,
+		CacheBytes: cacheBytes, Logger: n.logger,
 	})
 	if err != nil {
 		return err
