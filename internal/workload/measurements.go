@@ -29,6 +29,8 @@ type Measurements struct {
 	Latencies map[string]Latency `json:"latencies"`
 	// CrossBorderByRoundTrip divides the class cross_border, in ascending order of the round-trip time.
 	CrossBorderByRoundTrip []RoundTripLatency `json:"cross_border_by_round_trip"`
+	// CrossBorderExcessP50MS is the median, over the class cross_border, of the latency minus 1.5 round trips.
+	CrossBorderExcessP50MS float64 `json:"cross_border_excess_p50_ms"`
 	// SchedulingDelay is how late the generator queued the operations. Every latency includes it.
 	SchedulingDelay Latency `json:"scheduling_delay"`
 
@@ -149,6 +151,7 @@ func (m *Measurements) addClass(c class, merged *statistics) {
 		// These count as local for the limit, and are only reported on their own.
 		m.Latencies[corporateClassName] = merged.mergeSeries(func(key seriesKey) bool { return key.isCorporate }).summarize(false)
 	case classCrossBorder:
+		m.CrossBorderExcessP50MS = merged.computeMedianExcess().Seconds() * 1000
 		roundTrips := map[time.Duration]bool{}
 		for key := range merged.series {
 			roundTrips[key.roundTrip] = true

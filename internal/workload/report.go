@@ -74,6 +74,7 @@ func (m *Measurements) writeLatencies(w io.Writer) {
 		case classLocal:
 			writeLatency("  "+corporateClassName, m.Latencies[corporateClassName], "")
 		case classCrossBorder:
+			fmt.Fprintf(w, "  median of latency minus 1.5 round trips: %+.1f\n", m.CrossBorderExcessP50MS)
 			for _, latency := range m.CrossBorderByRoundTrip {
 				writeLatency(fmt.Sprintf("  round trip %g ms", latency.RoundTripMS), latency.Latency,
 					fmt.Sprintf("  1.5 round trips %+.1f at p50, %+.1f at p99", latency.ExcessP50MS, latency.ExcessP99MS))

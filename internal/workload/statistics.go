@@ -1,6 +1,8 @@
 package workload
 
 import (
+	"maps"
+	"slices"
 	"sync"
 	"time"
 
@@ -187,6 +189,25 @@ func (s *statistics) getTotal() Counts {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.total
+}
+
+// computeMedianExcess returns the median of each latency minus 1.5 of its own round trips.
+func (s *statistics) computeMedianExcess() time.Duration {
+	counts, remaining := map[time.Duration]int64{}, int64(0)
+	for key, series := range s.series {
+		for _, bar := range series.histogram.Distribution() {
+			if bar.Count > 0 {
+				counts[time.Duration(bar.To)*time.Microsecond-key.roundTrip*3/2] += bar.Count
+			}
+		}
+		remaining += series.histogram.TotalCount()
+	}
+	for _, excess := range slices.Sorted(maps.Keys(counts)) {
+		if remaining -= 2 * counts[excess]; remaining <= 0 {
+			return excess
+		}
+	}
+	return 0
 }
 
 // merge adds other to s. Nothing may be recording into either.
