@@ -44,6 +44,12 @@ region kept publishing batches for the 3 s that a subscription lasted. Now a lea
 starts at the region after the last leader's. A shorter quorum check was rejected unbuilt: a new leader
 would step down before its first responses arrived on any link slower than the period.
 
+After that change, 109 seeds with region cuts settled within 3.7 s, and 120 others, with wiped logs and
+clock faults added, within 4.4 s. Sixteen seeds with six regions settled within 3.3 s.
+
+Seed 247 found an unrelated defect: a node that started with its clock an hour behind kept its delay samples
+after the correction, and gave its records an expiry an hour ahead. A step of the clock now discards them.
+
 ## Wrong guesses in the tests
 
 - A missing freeze was expected to show in any run, and did not in 8 seeds. Few records lie between a fence
