@@ -69,9 +69,9 @@ func TestScheduleDependsOnlyOnItsSeed(t *testing.T) {
 
 func TestProbesCoverWhatAFaultMustNotAffect(t *testing.T) {
 	for expected, f := range map[string]fault.Fault{
-		"eu-b-1[eu] us-a-1[us] br-a-1[br] br-a-1[eu us br] br-a-1[global] ": {Impaired: []string{"eu-a-1"}},
-		"us-a-1[us] br-a-1[br] br-a-1[us br] br-a-1[global] ":               {Impaired: []string{"eu-a", "eu-c"}},
-		"eu-a-1[eu] us-a-1[us] br-a-1[br] us-a-1[eu us] us-a-1[global] ":    {Isolated: []string{"br"}},
+		"eu-b-1[eu] us-a-1[us] br-a-1[br] br-a-1[eu us br] br-a-1[world] br-a-1[global] ": {Impaired: []string{"eu-a-1"}},
+		"us-a-1[us] br-a-1[br] br-a-1[us br] br-a-1[world] br-a-1[global] ":               {Impaired: []string{"eu-a", "eu-c"}},
+		"eu-a-1[eu] us-a-1[us] br-a-1[br] us-a-1[eu us] us-a-1[world] us-a-1[global] ":    {Isolated: []string{"br"}},
 		"eu-a-1[eu] br-a-1[br] ": {Isolated: []string{"br"}, Impaired: []string{"us"}},
 	} {
 		var actual strings.Builder
@@ -131,7 +131,9 @@ func TestDigestComparisonFindsADivergedZone(t *testing.T) {
 					fmt.Fprintln(w, "domicile_missing_personal_values_total", missingValueCount)
 					return
 				}
-				_ = json.NewEncoder(w).Encode(map[string]shard.Digest{"eu": {Base: shard.DigestWindow{Sum: sum}, FinalBelow: finalBelow}})
+				_ = json.NewEncoder(w).Encode(map[string]shard.Digest{
+					"eu": {Base: shard.DigestWindow{Sum: sum}, FinalBelow: finalBelow}, txn.WorldName: {FinalBelow: finalBelow},
+				})
 			}))
 			defer server.Close()
 			manifest.Nodes[i].HTTPURL = server.URL

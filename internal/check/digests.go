@@ -82,7 +82,7 @@ func CompareDigests(ctx context.Context, manifest *devcluster.Manifest) error {
 		if sumsByZone[node.Zone] == nil {
 			sumsByZone[node.Zone] = map[string]uint64{}
 		}
-		for _, home := range manifest.ListRegions() {
+		for _, home := range append(manifest.ListRegions(), txn.WorldName) {
 			var sum uint64
 			if _, err := waitForDigest(ctx, node, home, func(digest *shard.Digest) (isFinal bool) {
 				sum, isFinal = digest.SumBelow(reference.FinalBelow)

@@ -29,7 +29,8 @@ func isSelected(node devcluster.Node, selectors []string) bool {
 }
 
 // listProbes returns what must commit during f: a local transaction in each region that has two intact
-// zones, and if a majority of such regions reach each other, one over them all and a global write.
+// zones, and if a majority of such regions reach each other, one over them all, one in home world and a
+// global write.
 func listProbes(manifest *devcluster.Manifest, f fault.Fault) (probes []probe) {
 	impairedZones := map[string]bool{}
 	for _, node := range manifest.Nodes {
@@ -49,7 +50,8 @@ func listProbes(manifest *devcluster.Manifest, f fault.Fault) (probes []probe) {
 		}
 	}
 	if len(crossBorder.homes) > 1 && 2*len(crossBorder.homes) > len(manifest.ListRegions()) {
-		probes = append(probes, crossBorder, probe{node: crossBorder.node, homes: []string{history.GlobalHome}})
+		probes = append(probes, crossBorder,
+			probe{node: crossBorder.node, homes: []string{history.WorldHome}}, probe{node: crossBorder.node, homes: []string{history.GlobalHome}})
 	}
 	return probes
 }

@@ -32,14 +32,15 @@ type partition struct {
 // Evidence is what one region has learned from the logs that it stores.
 type Evidence struct {
 	region     txn.Home
+	topology   *placement.Topology
 	views      *Views
 	partitions [][]partition // by home
 }
 
 // NewEvidence returns the evidence that a node in region has before any batch.
 func NewEvidence(topology *placement.Topology, region txn.Home) *Evidence {
-	evidence := &Evidence{region: region, views: NewViews(topology)}
-	for home := range topology.Regions().All() {
+	evidence := &Evidence{region: region, topology: topology, views: NewViews(topology)}
+	for home := range topology.Homes().All() {
 		evidence.partitions = append(evidence.partitions, make([]partition, topology.GetPartitionCount(home)))
 	}
 	return evidence
@@ -88,6 +89,11 @@ func (e *Evidence) GetFrontier(home txn.Home) txn.Seal {
 // durably mirrored it through the record's position before freezing that view, or whether the reports
 // for the view's fence reach that position.
 func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
+	// No fence can name these homes: a majority of the regions stores what World has committed, and a
+	// view never loses its only region.
+	if home == e.topology.World() || e.topology.Regions().Count() == 1 {
+		return true
+	}
 	view := e.views.findView(header.View)
 	if view == nil {
 		return false

@@ -68,6 +68,18 @@ func (x *Executor) isClockUsable() bool {
 	return x.config.IsClockUsable == nil || x.config.IsClockUsable()
 }
 
+// getDelay returns the estimate of the region that sequences home. For home world that is the region of
+// its newest batch's leader.
+func (x *Executor) getDelay(home txn.Home) *delayEstimate {
+	if topology := x.config.Topology; home == topology.World() {
+		home = x.location.Region
+		if leader := x.followers.byHome[topology.World()][0].leader; leader != 0 {
+			home = topology.GetLocation(leader).Region
+		}
+	}
+	return &x.delays.homes[home]
+}
+
 // probeClocks measures the delay to one leader of each home, taking the partitions in turn.
 func (x *Executor) probeClocks(now txn.Time) {
 	// Samples from before a step would put positions and expiries as far from the logs' time.
@@ -84,6 +96,11 @@ func (x *Executor) probeClocks(now txn.Time) {
 		if leader := followers[x.delays.probeCount%len(followers)].leader; leader != 0 {
 			x.config.Send(logserver.NewClockProbe(leader, now))
 		}
+	}
+	// The leader of home world may be in a region whose own log has none.
+	world := x.config.Topology.World()
+	if leader := x.followers.byHome[world][0].leader; leader != 0 && x.getDelay(world).sampleCount == 0 {
+		x.config.Send(logserver.NewClockProbe(leader, now))
 	}
 }
 

@@ -156,9 +156,9 @@ type HomeHealth struct {
 	IsPaused bool
 }
 
-// GetHomeHealth returns the health of a region's home.
+// GetHomeHealth returns the health of a home other than txn.Global.
 func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
-	estimate := &x.delays.homes[home]
+	estimate := x.getDelay(home)
 	health := HomeHealth{IsKnown: estimate.sampleCount > 0 && x.IsCaughtUp()}
 	for _, f := range x.followers.byHome[home] {
 		health.IsKnown = health.IsKnown && f.isHeard

@@ -72,7 +72,7 @@ func (x *Executor) GetOutcomeCount() int { return x.outcomes.journal.GetEntryCou
 // GetTransactionStatus returns what this node knows of ticket.
 func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
 	topology := x.config.Topology
-	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.Regions() == 0
+	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.Homes() == 0
 	if !hasValidHomes || !x.isOwnRegion(ticket.ID.Origin) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
 		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", x.config.Self, ticket.ID)
 	}

@@ -84,7 +84,7 @@ func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 		if !request.IsHomeSequenced && record.Homes != txn.NewHomeSet(x.location.Region) {
 			seal := x.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), request.Token)
 			view, admitted := x.history.GetViews().SelectTag(seal.Era)
-			if record.Homes&^admitted != 0 {
+			if record.Homes&^admitted.With(x.config.Topology.World()) != 0 {
 				request.Done(shard.Outcome{ID: record.ID, Status: shard.StatusNotSequenced})
 				return record.ID
 			}
@@ -112,7 +112,7 @@ func (x *Executor) allocateID() txn.ID {
 func (x *Executor) estimateArrival(now txn.Time, homes txn.HomeSet) txn.Time {
 	var arrival txn.Time
 	for home := range homes.All() {
-		arrival = max(arrival, now.Add(x.delays.homes[home].arrival))
+		arrival = max(arrival, now.Add(x.getDelay(home).arrival))
 		for _, f := range x.followers.byHome[home] {
 			arrival = max(arrival, f.seal.Time+1)
 		}

@@ -56,7 +56,7 @@ func (x *Executor) applyViews() {
 // GetNewestView returns the last view that this node knows to be installed.
 func (x *Executor) GetNewestView() commit.View { return x.history.GetViews().GetNewest() }
 
-// GetAdmittedHomes returns the homes that a cross-border record submitted now may name. A readmitted
+// GetAdmittedHomes returns the regions that a cross-border record submitted now may name. A readmitted
 // home joins them when the era of its view starts.
 func (x *Executor) GetAdmittedHomes(now txn.Time) txn.HomeSet {
 	_, homes := x.history.GetViews().SelectTag(x.history.ListStarts(now)[0].Era)
@@ -74,7 +74,7 @@ func (x *Executor) requestFreezes(now txn.Time) {
 	}
 	views, region := x.history.GetViews(), x.location.Region
 	for _, f := range x.followers.all {
-		if f.stream.Home == txn.Global || !views.NeedsReport(region, f.stream, txn.Seal{Era: math.MaxUint32}) {
+		if x.config.Topology.IsCrossRegion(f.stream.Home) || !views.NeedsReport(region, f.stream, txn.Seal{Era: math.MaxUint32}) {
 			continue
 		}
 		if replicas := x.config.Topology.ListReplicas(region, f.stream); slices.Contains(replicas, x.config.Self) {
@@ -91,7 +91,7 @@ func (x *Executor) receiveFreezeReply(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
-	if x.config.Topology.GetLocation(m.From).Region != x.location.Region || stream.Home == txn.Global || x.followers.find(stream) == nil {
+	if x.config.Topology.GetLocation(m.From).Region != x.location.Region || x.config.Topology.IsCrossRegion(stream.Home) || x.followers.find(stream) == nil {
 		return fmt.Errorf("no freeze of stream %v was requested from this sender", stream)
 	}
 	if x.history.GetViews().NeedsReport(x.location.Region, stream, tail.Seal) {

@@ -27,7 +27,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	}
 	var workers sync.WaitGroup
 	workers.Go(func() { g.collectExpiredRows(ctx) })
-	for home := range g.Topology.Regions().All() {
+	for home := range g.Topology.Homes().All() {
 		workers.Go(func() { g.runCallQueue(ctx, home) })
 	}
 	workers.Wait()

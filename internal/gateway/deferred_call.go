@@ -123,7 +123,7 @@ func (s *session) newDeferredTransaction(call *sql.DeferredCall, key txn.Key) (*
 // never runs from the region's own queue, so a slow or unreachable home can fill only its own slots.
 func (g *Gateway) selectQueue(homes txn.HomeSet, current txn.Home) txn.Home {
 	target := current
-	for home := range (homes & g.Topology.Regions()).Without(g.region).All() {
+	for home := range (homes & g.Topology.Homes()).Without(g.region).All() {
 		if !g.IsHomeCurrent(home) {
 			return home
 		}

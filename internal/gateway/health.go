@@ -18,6 +18,12 @@ const (
 	// outlasts a leader election, which clients therefore see only as latency.
 	unavailableAfter = 1500 * time.Millisecond
 	pollInterval     = 10 * time.Millisecond
+
+	// The log of home world seals rarely while it is idle, and a seal arrives after a wide-area commit.
+	maxWorldSilence = 500 * time.Millisecond
+	maxWorldLag     = 2 * time.Second
+	// worldUnavailableAfter outlasts an election across regions.
+	worldUnavailableAfter = 5 * time.Second
 )
 
 func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
@@ -39,21 +45,26 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 		return g.isGlobalLogReachable()
 	}
 	health := g.getHomeHealth(home)
+	if home == g.Topology.World() {
+		return health.IsKnown && health.Silence < maxWorldSilence && health.Lag < maxWorldLag
+	}
 	return health.IsKnown && health.Silence < maxSilence &&
 		(home == g.region || health.Lag < maxLag && g.areHomesAdmitted(txn.NewHomeSet(home)))
 }
 
 // areHomesAdmitted reports whether a cross-border record may name all of homes now.
 func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) (areAdmitted bool) {
-	g.Runner.View(func(x *executor.Executor) { areAdmitted = homes&^x.GetAdmittedHomes(executor.ReadClock()) == 0 })
+	g.Runner.View(func(x *executor.Executor) {
+		areAdmitted = homes&g.Topology.Regions()&^x.GetAdmittedHomes(executor.ReadClock()) == 0
+	})
 	return areAdmitted
 }
 
-// checkView returns 55R01 if one of homes is outside the newest view.
+// checkView returns 55R01 if a region in homes is outside the newest view.
 func (g *Gateway) checkView(homes txn.HomeSet) error {
 	var members txn.HomeSet
 	g.Runner.View(func(x *executor.Executor) { members = x.GetNewestView().Members })
-	for home := range (homes &^ members).All() {
+	for home := range (homes & g.Topology.Regions() &^ members).All() {
 		return g.newUnavailableError(home)
 	}
 	return nil
@@ -74,13 +85,17 @@ func (s *session) awaitAdmission(homes txn.HomeSet) error {
 func (g *Gateway) isGlobalLogReachable() bool {
 	var hasLeader bool
 	g.Runner.View(func(x *executor.Executor) { hasLeader = x.HasGlobalLeader() })
+	return hasLeader && g.hearsMajority()
+}
+
+func (g *Gateway) hearsMajority() bool {
 	heardCount := 0
 	for home := range g.Topology.Regions().All() {
 		if health := g.getHomeHealth(home); health.IsKnown && (health.Silence < maxSilence || health.IsPaused) {
 			heardCount++
 		}
 	}
-	return hasLeader && 2*heardCount > g.Topology.Regions().Count()
+	return 2*heardCount > g.Topology.Regions().Count()
 }
 
 func (g *Gateway) newUnavailableError(home txn.Home) error {
@@ -109,9 +124,15 @@ func (s *session) poll(isDone func() bool, shouldFail func(waited time.Duration)
 	return nil
 }
 
+// hasWaitedTooLong reports whether waited exceeds any election in the log of home. Home world can elect a
+// leader that this node hears only on the majority side of a cut.
+func (g *Gateway) hasWaitedTooLong(home txn.Home, waited time.Duration) bool {
+	return waited >= unavailableAfter && (home != g.Topology.World() || waited >= worldUnavailableAfter || !g.hearsMajority())
+}
+
 // checkReachable returns 55R01 if home has been silent for so long that waiting is pointless.
 func (g *Gateway) checkReachable(home txn.Home) error {
-	if health := g.getHomeHealth(home); !health.IsPaused && health.Silence >= unavailableAfter {
+	if health := g.getHomeHealth(home); !health.IsPaused && g.hasWaitedTooLong(home, health.Silence) {
 		return g.newUnavailableError(home)
 	}
 	return nil
@@ -131,7 +152,7 @@ func (s *session) awaitHomes(homes txn.HomeSet) error {
 	}
 	for home := range homes.All() {
 		err := s.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {
-			if waited >= unavailableAfter && !g.getHomeHealth(home).IsPaused {
+			if g.hasWaitedTooLong(home, waited) && !g.getHomeHealth(home).IsPaused {
 				return g.newUnavailableError(home)
 			}
 			return g.checkReachable(home)

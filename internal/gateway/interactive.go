@@ -58,11 +58,11 @@ func (s *session) Commit() error {
 // request, is sure not to wait for another region.
 func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	g := s.gateway
-	p := &snapshot{covered: g.Topology.Regions().With(txn.Global), isFixed: true}
+	p := &snapshot{covered: g.Topology.Homes().With(txn.Global), isFixed: true}
 	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
 	homes := txn.NewHomeSet(g.region)
 	if s.settings.ReadMode == ReadFresh {
-		homes = g.Topology.Regions()
+		homes = g.Topology.Homes()
 	}
 	if err := src.loadSeals(homes); err != nil {
 		return err

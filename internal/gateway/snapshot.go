@@ -61,7 +61,7 @@ func (src *source) loadSeals(homes txn.HomeSet) error {
 	}
 	if s.settings.ReadMode != ReadFresh {
 		if p.seals == nil {
-			p.seals = make([]txn.Seal, s.gateway.Topology.Regions().Count())
+			p.seals = make([]txn.Seal, s.gateway.Topology.Homes().Count())
 		}
 		for home := range homes.All() {
 			p.seals[home] = s.gateway.getFrontier(home)

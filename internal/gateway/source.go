@@ -240,7 +240,7 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 }
 
 func (g *Gateway) isAnyHomeUnreachable() bool {
-	return slices.ContainsFunc(slices.Collect(g.Topology.Regions().All()), func(home txn.Home) bool {
+	return slices.ContainsFunc(slices.Collect(g.Topology.Homes().All()), func(home txn.Home) bool {
 		return g.checkReachable(home) != nil
 	})
 }

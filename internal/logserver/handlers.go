@@ -21,7 +21,7 @@ func (s *Server) findReplica(id raftlog.GroupID) *replica {
 
 // findSequencer returns the replica of the group that sequences stream.
 func (s *Server) findSequencer(stream txn.Stream) (*replica, error) {
-	if r := s.findReplica(newGroupID(stream, stream.Home == txn.Global)); r != nil && r.sequencer != nil {
+	if r := s.findReplica(newGroupID(stream, s.config.Topology.IsCrossRegion(stream.Home))); r != nil && r.sequencer != nil {
 		return r, nil
 	}
 	return nil, fmt.Errorf("node %d is not a sequencer of stream %v", s.config.Self, stream)
@@ -105,14 +105,14 @@ func (s *Server) handleCertify(m message.Message) error {
 	return r.sequencer.Certify(m.From, certificate)
 }
 
-// handleSubscribe serves slices from the region's own group. Whole batches of the global stream come
-// from the cross-region group, since the region's group is one of its mirrors.
+// handleSubscribe serves slices from the region's own group. Whole batches of a stream with a
+// cross-region group come from that group, since the region's group is one of its mirrors.
 func (s *Server) handleSubscribe(now txn.Time, m message.Message) error {
 	request, err := feed.DecodeRequest(m)
 	if err != nil {
 		return err
 	}
-	r := s.findReplica(newGroupID(request.Stream, request.Stream.Home == txn.Global && !request.IsSliced))
+	r := s.findReplica(newGroupID(request.Stream, s.config.Topology.IsCrossRegion(request.Stream.Home) && !request.IsSliced))
 	if r == nil {
 		return fmt.Errorf("node %d does not store stream %v", s.config.Self, request.Stream)
 	}
@@ -203,7 +203,7 @@ func (s *Server) handleEraSchedule(m message.Message) error {
 		return err
 	}
 	for _, r := range s.replicas {
-		if r.stream.Home == s.region {
+		if r.sequencer != nil && r.stream != txn.GlobalStream {
 			r.sequencer.ScheduleEras(starts)
 		}
 	}

@@ -39,7 +39,7 @@ func newGroupID(stream txn.Stream, isCrossRegion bool) raftlog.GroupID {
 type replica struct {
 	id     raftlog.GroupID
 	stream txn.Stream
-	// isCrossRegion is set for the group that sequences the global stream.
+	// isCrossRegion is set for the groups that sequence the global stream and that of home world.
 	isCrossRegion   bool
 	voters          []txn.NodeID
 	preferredLeader txn.NodeID
@@ -49,7 +49,7 @@ type replica struct {
 	// Exactly one of sequencer and mirror is set.
 	sequencer *sequencer.Sequencer
 	mirror    *mirror.Mirror
-	// checkpoints is nil for the cross-region group, which no executor reads.
+	// checkpoints is nil for a cross-region group, which no executor reads.
 	checkpoints *checkpointTracker
 }
 
@@ -71,11 +71,12 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[leaderZone%len(voters)],
 		})
 	}
-	if voters := topology.ListSequencers(txn.GlobalStream); slices.Contains(voters, self) {
-		replicas = append(replicas, &replica{
-			id: newGroupID(txn.GlobalStream, true), stream: txn.GlobalStream, isCrossRegion: true,
-			voters: voters, preferredLeader: voters[0],
-		})
+	for _, stream := range []txn.Stream{{Home: topology.World()}, txn.GlobalStream} {
+		if voters := topology.ListSequencers(stream); slices.Contains(voters, self) {
+			replicas = append(replicas, &replica{
+				id: newGroupID(stream, true), stream: stream, isCrossRegion: true, voters: voters, preferredLeader: voters[0],
+			})
+		}
 	}
 	return replicas
 }
@@ -86,7 +87,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		Rand: config.Rand, Send: config.Send,
 	}
 	if r.isCrossRegion {
-		setCrossRegionTiming(&group, config.Topology, config.Topology.GetLocation(config.Self).Region)
+		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self).Region)
 	}
 	if !r.isCrossRegion {
 		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)

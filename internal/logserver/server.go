@@ -138,8 +138,8 @@ func (s *Server) FinishJob(job *raftlog.Job) { s.store.FinishJob(job) }
 type ReplicaStatus struct {
 	raftlog.GroupStatus
 	Stream txn.Stream
-	// IsMirror is false for a home log and for the cross-region group of the global log.
-	IsMirror bool
+	// IsMirror is false for a home log and for a cross-region group.
+	IsMirror, IsCrossRegion bool
 	// The replica holds the committed batches from FirstSequence through LastSequence.
 	FirstSequence, LastSequence uint64
 	// Seal is the seal of batch LastSequence.
@@ -152,13 +152,12 @@ type Status struct {
 	Replicas []ReplicaStatus
 }
 
-// CountRejoiningReplicas returns the replicas that do not vote yet. It counts the one of the
-// cross-region group only if includesCrossRegion is set.
+// CountRejoiningReplicas returns the replicas that do not vote yet. It counts those of the
+// cross-region groups only if includesCrossRegion is set.
 func (s Status) CountRejoiningReplicas(includesCrossRegion bool) int {
 	count := 0
 	for _, replica := range s.Replicas {
-		isCrossRegion := replica.Stream == txn.GlobalStream && !replica.IsMirror
-		if replica.Phase != raftlog.PhaseActive && (includesCrossRegion || !isCrossRegion) {
+		if replica.Phase != raftlog.PhaseActive && (includesCrossRegion || !replica.IsCrossRegion) {
 			count++
 		}
 	}
@@ -171,7 +170,7 @@ func (s *Server) GetStatus() Status {
 	for _, r := range s.replicas {
 		source := r.log.GetSourceState()
 		status.Replicas = append(status.Replicas, ReplicaStatus{
-			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil,
+			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil, IsCrossRegion: r.isCrossRegion,
 			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal,
 		})
 	}

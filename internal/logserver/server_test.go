@@ -67,7 +67,7 @@ func (c *testCluster) getReplicaStatus(node txn.NodeID, stream txn.Stream) Repli
 
 // fetchReadIndex returns the replies of node's replicas, without letting any time pass.
 func (c *testCluster) fetchReadIndex(node *testNode) []ReplicaProgress {
-	request := NewReadIndexRequest(node.id, 1, c.topology.Regions().With(txn.Global))
+	request := NewReadIndexRequest(node.id, 1, c.topology.Homes().With(txn.Global))
 	request.From = node.id
 	c.check(node.server.Step(c.getClock(node), request))
 	c.advance(0)

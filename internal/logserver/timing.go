@@ -9,8 +9,9 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// A fence waits for an election in the global log if the cut-off region led it. These values keep that
-// election short, and need a round trip below fencingTiming.MinElectionTimeout to a quorum.
+// A fence waits for an election in the global log if the cut-off region led it, and a transaction waits
+// for one in home world. These values keep such an election short, and need
+// a round trip below fencingTiming.MinElectionTimeout to a quorum.
 var fencingTiming = raftlog.Timing{
 	HeartbeatInterval:  100 * time.Millisecond,
 	MinElectionTimeout: 800 * time.Millisecond, MaxElectionTimeout: time.Second,
@@ -23,11 +24,15 @@ const (
 	regionCampaignStagger = 400 * time.Millisecond
 )
 
-// setCrossRegionTiming configures the timers of the global log's group on a node in region.
-func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topology, region txn.Home) {
+// setCrossRegionTiming configures the timers of the cross-region group of stream on a node in region.
+func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topology, stream txn.Stream, region txn.Home) {
 	regionCount := topology.Regions().Count()
-	if regionCount <= commit.MinMemberCount {
+	switch {
+	case stream == txn.GlobalStream && regionCount <= commit.MinMemberCount:
 		group.Timing = crossRegionTiming
+		return
+	case regionCount == 1:
+		group.Timing = regionalTiming
 		return
 	}
 	group.Timing, group.QuorumTimeout = fencingTiming, fencingQuorumTimeout

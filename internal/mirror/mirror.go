@@ -81,14 +81,16 @@ func New(config Config) *Mirror {
 		return cmp.Compare(config.Topology.GetLocation(a).Zone, config.Topology.GetLocation(b).Zone)
 	})
 	m := &Mirror{config: config, sequencers: sequencers}
-	// The global log has sequencers in every region.
-	if config.Stream.Home != txn.Global {
+	// A cross-region group has sequencers in every region.
+	if !m.isCrossRegion() {
 		for region := range config.Topology.Regions().Without(config.Stream.Home).Without(m.getRegion()).All() {
 			m.relays = append(m.relays, config.Topology.ListReplicas(region, config.Stream)...)
 		}
 	}
 	return m
 }
+
+func (m *Mirror) isCrossRegion() bool { return m.config.Topology.IsCrossRegion(m.config.Stream.Home) }
 
 func (m *Mirror) getRegion() txn.Home {
 	return m.config.Topology.GetLocation(m.config.Self).Region
@@ -106,8 +108,8 @@ func (m *Mirror) ObserveCommit(batch *txn.Batch) error {
 // StartLeading implements batchlog.Writer.
 func (m *Mirror) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
 	m.leader = &leaderState{log: log, tail: tail, recordSeenAt: now, committedSequence: tail.Sequence}
-	// What the global log has committed is durable in several regions already.
-	if m.config.Stream.Home != txn.Global {
+	// What a cross-region group has committed is durable in several regions already.
+	if !m.isCrossRegion() {
 		m.leader.certifier = certifier{send: m.config.SendCertificate, region: m.getRegion()}
 	}
 	m.leader.certifier.observeCommit(&tail.Batch)
@@ -151,7 +153,7 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 		}
 		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
-		if len(delivery.Batch.Entries) > 0 || m.config.Stream.Home == txn.Global {
+		if len(delivery.Batch.Entries) > 0 || m.isCrossRegion() {
 			leader.recordSeenAt = now
 		}
 	}

@@ -17,7 +17,7 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux := http.NewServeMux()
 	own := txn.NewHomeSet(n.topology.GetLocation(n.self).Region)
 	mux.HandleFunc("GET /healthz", n.newHealthHandler(own))
-	mux.HandleFunc("GET /readyz", n.newHealthHandler(n.topology.Regions().With(txn.Global)))
+	mux.HandleFunc("GET /readyz", n.newHealthHandler(n.topology.Homes().With(txn.Global)))
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /digests", n.serveDigests)
 	// Profiles hold call stacks and counts, never data.
@@ -49,7 +49,7 @@ func (n *node) newHealthHandler(homes txn.HomeSet) http.HandlerFunc {
 	}
 }
 
-// serveDigests answers with this node's digest of each home, by region name.
+// serveDigests answers with this node's digest of each home, by name.
 func (n *node) serveDigests(w http.ResponseWriter, _ *http.Request) {
 	digests := map[string]shard.Digest{}
 	n.executor.Update(func(x *executor.Executor, _ txn.Time) {

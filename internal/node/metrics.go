@@ -35,7 +35,7 @@ func newMetrics(n *node) *metrics {
 		return statistics
 	}
 
-	for home := range n.topology.Regions().All() {
+	for home := range n.topology.Homes().All() {
 		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", prometheus.Labels{"home": n.topology.GetHomeName(home)},
 			func() float64 {
 				var health executor.HomeHealth

@@ -69,12 +69,26 @@ func (t *Topology) RegionNames() []string { return t.regionNames }
 // Regions returns the homes of all regions.
 func (t *Topology) Regions() txn.HomeSet { return 1<<len(t.regionNames) - 1 }
 
-// GetHomeName returns the name of a region, or "global".
+// World returns the home that a majority of the regions owns. No node is located in it.
+func (t *Topology) World() txn.Home { return txn.Home(len(t.regionNames)) }
+
+// Homes returns the homes whose rows the shards store: the regions and World. They are consecutive from 0.
+func (t *Topology) Homes() txn.HomeSet { return t.Regions().With(t.World()) }
+
+// IsCrossRegion reports whether the group that sequences home spans the regions. Such a log has one
+// partition, and a mirror in every region.
+func (t *Topology) IsCrossRegion(home txn.Home) bool { return home == txn.Global || home == t.World() }
+
+// GetHomeName returns the name of a region, "world" or "global".
 func (t *Topology) GetHomeName(home txn.Home) string {
-	if home == txn.Global {
+	switch home {
+	case txn.Global:
 		return "global"
+	case t.World():
+		return txn.WorldName
+	default:
+		return t.regionNames[home]
 	}
-	return t.regionNames[home]
 }
 
 // NodeCount returns the highest NodeID.
@@ -138,16 +152,16 @@ func (t *Topology) IsInSlice(node txn.NodeID, header *txn.Header) bool {
 
 // GetPartitionCount returns the number of log partitions of home.
 func (t *Topology) GetPartitionCount(home txn.Home) int {
-	if home == txn.Global {
+	if t.IsCrossRegion(home) {
 		return 1
 	}
 	return t.partitionCount
 }
 
-// ListStreams returns every region's log partitions, and then the global log.
+// ListStreams returns every region's log partitions, and then the logs of World and txn.Global.
 func (t *Topology) ListStreams() []txn.Stream {
 	var streams []txn.Stream
-	for home := range t.Regions().With(txn.Global).All() {
+	for home := range t.Homes().With(txn.Global).All() {
 		for partition := range t.GetPartitionCount(home) {
 			streams = append(streams, txn.Stream{Home: home, Partition: uint8(partition)})
 		}
@@ -165,11 +179,11 @@ func (t *Topology) ListReplicas(region txn.Home, stream txn.Stream) []txn.NodeID
 	return replicas
 }
 
-// ListSequencers returns the voters of the Raft group that sequences stream. The global log's group
+// ListSequencers returns the voters of the Raft group that sequences stream. A cross-region group
 // survives the loss of one region plus one zone if there are three regions or more: it has one voter
 // in each region from five regions up, and one in each zone below that.
 func (t *Topology) ListSequencers(stream txn.Stream) []txn.NodeID {
-	if stream.Home != txn.Global {
+	if !t.IsCrossRegion(stream.Home) {
 		return t.ListReplicas(stream.Home, stream)
 	}
 	var voters []txn.NodeID

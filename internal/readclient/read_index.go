@@ -71,7 +71,7 @@ func computeBound(a, b logserver.ReplicaProgress) txn.Seal {
 	return txn.MaxSeal(a.Appended, b.Appended)
 }
 
-// RequestIndex calls done exactly once with the read index of homes, which are regions.
+// RequestIndex calls done exactly once with the read index of homes, which exclude txn.Global.
 func (c *Client) RequestIndex(now txn.Time, homes txn.HomeSet, done func(ReadIndex)) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
@@ -130,7 +130,7 @@ func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
 		return nil
 	}
 	// A transaction executes only when all partitions have passed it, so the lowest one bounds it.
-	index := make(ReadIndex, c.topology.Regions().Count())
+	index := make(ReadIndex, c.topology.Homes().Count())
 	for _, s := range r.streams {
 		if home := s.stream.Home; r.currentHomes.Contains(home) && (s.stream.Partition == 0 || s.bound.Less(index[home])) {
 			index[home] = s.bound

@@ -20,6 +20,14 @@ const (
 	// all of them have sealed past it, so all seal at the same multiples of it.
 	gridInterval = 4 * time.Millisecond
 
+	// worldIdleSealInterval keeps an unused log of home world cheap: each batch costs a sync on every voter
+	// and mirror replica. A read above its frontier waits that much longer.
+	worldIdleSealInterval = 100 * time.Millisecond
+	// A commit in that log takes a wide-area round trip, which maxWorldInFlight seals at
+	// worldMinSealInterval must outlast.
+	worldMinSealInterval = 8 * time.Millisecond
+	maxWorldInFlight     = 64
+
 	// minEraInterval is the shortest time between batches of the global log.
 	minEraInterval = 50 * time.Millisecond
 	maxEraLead     = 30 * time.Second
@@ -38,6 +46,18 @@ func (s *Sequencer) usesGrid() bool {
 	return s.config.Topology.GetPartitionCount(s.config.Stream.Home) > 1
 }
 
+// isWideAreaHome reports whether the log is that of home world in a cluster of several regions.
+func (s *Sequencer) isWideAreaHome() bool {
+	return s.isWorld() && s.config.Topology.Regions().Count() > 1
+}
+
+func (s *Sequencer) getMaxInFlight() int {
+	if s.isWideAreaHome() {
+		return maxWorldInFlight
+	}
+	return maxInFlight
+}
+
 func roundDownToGrid(t txn.Time) txn.Time { return t - t%txn.Time(gridInterval.Microseconds()) }
 
 // NextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
@@ -45,7 +65,7 @@ func roundDownToGrid(t txn.Time) txn.Time { return t - t%txn.Time(gridInterval.M
 func (s *Sequencer) NextDeadline() txn.Time {
 	leader := s.leader
 	switch {
-	case !leader.log.CanAppend(maxInFlight):
+	case !leader.log.CanAppend(s.getMaxInFlight()):
 		return txn.NoDeadline
 	case leader.sealedAt == 0 && s.config.IsClockUsable != nil && !s.config.IsClockUsable():
 		// A seal by a clock that is far ahead could never be taken back.
@@ -57,6 +77,8 @@ func (s *Sequencer) NextDeadline() txn.Time {
 		return txn.NoDeadline
 	case s.isGlobal():
 		return leader.sealedAt.Add(minEraInterval)
+	case s.isWideAreaHome():
+		return min(leader.sealedAt.Add(worldIdleSealInterval), max(s.getWorkTime(), leader.sealedAt.Add(worldMinSealInterval)))
 	case s.usesGrid():
 		return roundDownToGrid(leader.sealedAt).Add(gridInterval)
 	}

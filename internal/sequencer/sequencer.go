@@ -92,6 +92,8 @@ func New(config Config) *Sequencer {
 
 func (s *Sequencer) isGlobal() bool { return s.config.Stream.Home == txn.Global }
 
+func (s *Sequencer) isWorld() bool { return s.config.Stream.Home == s.config.Topology.World() }
+
 // ObserveCommit implements batchlog.Writer.
 func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 	for _, entry := range batch.Entries {
@@ -159,7 +161,7 @@ func (s *Sequencer) checkSubmission(from txn.NodeID, item *submission) error {
 // Certify passes on a certificate from node from in the following batches. If it covers a
 // fragment for the first time, Config.AnnounceCertificate gets it at once.
 func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error {
-	if s.isGlobal() || certificate.Witness == s.config.Stream.Home || certificate.Witness != s.config.Topology.GetLocation(from).Region {
+	if s.isGlobal() || s.isWorld() || certificate.Witness == s.config.Stream.Home || certificate.Witness != s.config.Topology.GetLocation(from).Region {
 		return fmt.Errorf("node %d cannot certify stream %v for region %d", from, s.config.Stream, certificate.Witness)
 	}
 	leader := s.leader
@@ -235,5 +237,9 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	encoded := feed.EncodeBatch(&batch, sections)
 	leader.tail, leader.sealedAt = batchlog.NewTail(&batch, encoded.Public), now
 	leader.fragments.observeSeal(seal)
+	if s.isWorld() {
+		// Its commit certifies a batch, so a sealed fragment awaits nothing more.
+		leader.fragments.observeCertificate(seal)
+	}
 	return leader.log.Append([]feed.EncodedBatch{encoded})
 }

@@ -119,7 +119,7 @@ func NewEngine(config Config) *Engine {
 		Config: config, region: location.Region,
 		peers:        config.Topology.ListZoneNodes(location.Region, location.Zone),
 		evidence:     commit.NewEvidence(config.Topology, location.Region),
-		homes:        make([]homeState, config.Topology.Regions().Count()),
+		homes:        make([]homeState, config.Topology.Homes().Count()),
 		rows:         newVersionStore(config.Storage),
 		transactions: map[txn.Position]*transaction{},
 	}

@@ -78,7 +78,7 @@ func compareRows(serial *serialState, read observedRead) error {
 
 // checkZone compares every row in the zone of n. Each reference has its value at home and nowhere else.
 func (s *simulation) checkZone(serial *serialState, n *node) error {
-	for home := range s.topology.Regions().All() {
+	for home := range s.topology.Homes().All() {
 		for _, relation := range []txn.RelationID{accounts, items} {
 			read := observedRead{span: txn.NewPrefixSpan(txn.NewKey(home, relation)), position: s.finalSeal.LastPosition()}
 			var err error
@@ -117,7 +117,7 @@ func (s *simulation) checkDigests() error {
 	for _, n := range s.nodes {
 		zone := [2]int{int(n.region), s.topology.GetLocation(n.id).Zone}
 		if sumsByZone[zone] == nil {
-			sumsByZone[zone] = make([]uint64, s.options.RegionCount)
+			sumsByZone[zone] = make([]uint64, s.topology.Homes().Count())
 		}
 		for home, digest := range n.executor.CollectDigests() {
 			sum, isFinal := digest.SumBelow(limit)

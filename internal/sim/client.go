@@ -48,7 +48,7 @@ func (s *simulation) pickAccount(home txn.Home) txn.Key {
 
 func (s *simulation) pickHome(region txn.Home) txn.Home {
 	if s.random.IntN(5) == 0 {
-		return txn.Home(s.random.IntN(s.options.RegionCount))
+		return txn.Home(s.random.IntN(s.topology.Homes().Count()))
 	}
 	return region
 }

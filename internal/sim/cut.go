@@ -68,7 +68,7 @@ func (s *simulation) isRecovered() bool {
 			n.executor.FindOldestUnsettled() < now.Add(-time.Second) {
 			return true
 		}
-		return slices.ContainsFunc(slices.Collect(s.topology.Regions().All()), func(home txn.Home) bool {
+		return slices.ContainsFunc(slices.Collect(s.topology.Homes().All()), func(home txn.Home) bool {
 			health := n.executor.GetHomeHealth(now, home)
 			return !health.IsKnown || health.Lag > time.Second
 		})
@@ -188,6 +188,9 @@ func (s *simulation) injectLinkCut() {
 	s.scheduleUnlessDraining(linkCutDuration, func() {
 		s.checkCommitsSince(detouredAt, source, txn.NewHomeSet(destination))
 		s.checkCommitsSince(detouredAt, destination, txn.NewHomeSet(source))
+		for region := range s.topology.Regions().All() {
+			s.checkCommitsSince(detouredAt, region, txn.NewHomeSet(s.topology.World()))
+		}
 		for _, n := range s.nodes {
 			if actual := n.executor.GetNewestView().Number; actual != view {
 				n.check(fmt.Errorf("cutting the link from region %d to region %d changed view %d to %d", source, destination, view, actual))
@@ -199,13 +202,14 @@ func (s *simulation) injectLinkCut() {
 }
 
 // checkCut requires the majority to settle every transaction in time while a cut lasts, and to commit
-// cross-border transactions after that.
+// cross-border transactions after that, in home world too.
 func (s *simulation) checkCut(majority txn.HomeSet, duration time.Duration) {
 	settledAt := s.now.Add(settleTimeout)
 	s.checkSettling(majority, s.now.Add(duration))
 	s.scheduleUnlessDraining(duration, func() {
 		for region := range majority.All() {
 			s.checkCommitsSince(settledAt, region, majority.Without(region))
+			s.checkCommitsSince(settledAt, region, txn.NewHomeSet(s.topology.World()))
 		}
 		s.summary.CheckedCutCount++
 	})

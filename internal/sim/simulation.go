@@ -172,7 +172,7 @@ func Run(options Options) (Summary, error) {
 	s.topology = placement.NewUniformTopology([]string{"eu", "us", "br", "in", "jp", "au"}[:options.RegionCount], options.PartitionCount, options.NodesPerZone)
 	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
 	for range options.RegionCount {
-		s.acknowledged = append(s.acknowledged, make([]txn.Position, options.RegionCount))
+		s.acknowledged = append(s.acknowledged, make([]txn.Position, s.topology.Homes().Count()))
 	}
 	for id := range s.topology.NodeCount() {
 		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
@@ -272,7 +272,7 @@ func (s *simulation) isQuiescent() bool {
 			n.executor.GetNewestView().Members != s.topology.Regions() {
 			return false
 		}
-		for home := range s.topology.Regions().All() {
+		for home := range s.topology.Homes().All() {
 			if n.executor.GetFrontier(home).Less(s.finalSeal) {
 				return false
 			}

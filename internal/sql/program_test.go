@@ -141,7 +141,7 @@ func TestProbingIsLinear(t *testing.T) {
 		strings.Repeat("IF n > 0 THEN PERFORM 1 FROM cities; PERFORM recurse(n); RETURN; END IF; ", branchCount) + "END $$")
 	run := d.startTransaction("SELECT recurse(0)", ReconnaissanceAllBranches)
 	require.NoError(t, run.err)
-	require.Len(t, run.store.Accesses, branchCount*len(testRegions))
+	require.Len(t, run.store.Accesses, branchCount*(len(testRegions)+1), "one scan of each region and of home world")
 }
 
 func TestChangedPersonalInputIsRetried(t *testing.T) {

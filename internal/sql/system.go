@@ -92,9 +92,9 @@ func backfillIndex(c *eval.Context, arguments []value.Value) (value.Value, error
 	if err != nil {
 		return value.Null, err
 	}
-	home, isRegion := c.LookupHome(arguments[1].Text())
-	if !isRegion {
-		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, `home "%s" is not a region`, arguments[1])
+	home, isHome := c.LookupHome(arguments[1].Text())
+	if !isHome {
+		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, `home "%s" does not exist`, arguments[1])
 	}
 	cursor, err := table.BackfillIndex(c, c.Catalog, id, home, arguments[2].Bytes())
 	if cursor == nil || err != nil {

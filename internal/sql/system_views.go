@@ -39,8 +39,8 @@ func scanDeferredCalls(c *eval.Context, emit func(...value.Value) error) error {
 				value.NewText(state), awaitedHome, value.NewTimestamptzFromTime(call.queuedAt), failedAt, code, message)
 		})
 	}
-	for home, name := range c.RegionNames {
-		if err := scan(NewCallQueueSpan(c.Home, txn.Home(home)), value.NewText(name)); err != nil {
+	for home := range c.GetWorld() + 1 {
+		if err := scan(NewCallQueueSpan(c.Home, home), value.NewText(c.GetHomeName(home))); err != nil {
 			return err
 		}
 	}

@@ -7,11 +7,15 @@ import (
 	"github.com/domicile-db/domicile/internal/codec"
 )
 
-// Home identifies the owner of a row. A region's Home is its index in the cluster's region list.
+// Home identifies the owner of a row. A region's Home is its index in the cluster's region list, and
+// the home named WorldName follows the last region. A node refuses a checkpoint of another region list.
 type Home uint8
 
+// WorldName is the name of the home that a majority of the regions owns.
+const WorldName = "world"
+
 const (
-	// MaxRegionCount bounds the region list. Home 62 is reserved for 'world'.
+	// MaxRegionCount bounds the region list. It leaves a Home below Global for WorldName.
 	MaxRegionCount = 62
 	// Global owns the catalog and the tables of schema global. Its log is the global log.
 	Global Home = 63

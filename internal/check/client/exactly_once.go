@@ -17,8 +17,8 @@ const maxDeferDelay = 200 * time.Millisecond
 // for as long as its outcome is unknown. Some are also resent after their acknowledgement.
 func (c *client) runIdempotentAppend(ctx context.Context) {
 	t := c.newListTransaction(history.FormPipeline)
-	t.addAppend(c.chooseHome())
-	t.addAppend(c.chooseHome())
+	t.addAppend(c.chooseListHome())
+	t.addAppend(c.chooseListHome())
 	t.operation.Steps = slices.Concat(t.steps...)
 	setKey := fmt.Sprintf("SET domicile.idempotency_key = 'key-%d'", c.allocateID())
 	send := func(ctx context.Context, via *connection) error {

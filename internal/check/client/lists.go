@@ -48,6 +48,14 @@ func (c *client) newListTransaction(form history.Form) *listTransaction {
 	return &listTransaction{client: c, operation: &history.Operation{Kind: history.KindLists, Form: form, ReadMode: c.chooseReadMode()}}
 }
 
+// chooseListHome is chooseHome, except that some of the foreign choices are home world.
+func (c *client) chooseListHome() string {
+	if c.drawPercent(c.foreignPercent / 4) {
+		return history.WorldHome
+	}
+	return c.chooseHome()
+}
+
 func (t *listTransaction) chooseList(home string) int64 {
 	return t.appendCounts[home].Load()/appendsPerList + t.random.Int64N(activeListCount)
 }
@@ -161,7 +169,7 @@ func (t *listTransaction) addRoutineCall() {
 	var id int64
 	appendIndex := t.random.IntN(stepCount)
 	for i := range stepCount {
-		home = t.chooseHome()
+		home = t.chooseListHome()
 		id = t.chooseList(home)
 		step := history.Step{Key: history.FormatKey(home, id)}
 		if i == appendIndex || t.drawPercent(25) {
@@ -212,11 +220,11 @@ func (c *client) runListSteps(ctx context.Context, form history.Form, appendPerc
 		case form == history.FormRoutine:
 			t.addRoutineCall()
 		case c.drawPercent(appendPercent):
-			t.addAppend(c.chooseHome())
+			t.addAppend(c.chooseListHome())
 		case c.drawPercent(15):
 			t.addRead(history.GlobalHome)
 		default:
-			t.addRead(c.chooseHome())
+			t.addRead(c.chooseListHome())
 		}
 	}
 	t.run(ctx)
@@ -226,7 +234,7 @@ func (c *client) runListSteps(ctx context.Context, form history.Form, appendPerc
 // can move the snapshot, while global writes move the era.
 func (c *client) runEraRead(ctx context.Context) {
 	t := c.newListTransaction(history.FormPipeline)
-	homes := append([]string{history.GlobalHome}, c.regions...)
+	homes := append([]string{history.GlobalHome, history.WorldHome}, c.regions...)
 	for _, index := range c.random.Perm(len(homes)) {
 		home := homes[index]
 		first := t.appendCounts[home].Load() / appendsPerList

@@ -64,7 +64,7 @@ type Workload struct {
 func New(config Config) *Workload {
 	w := &Workload{
 		config: config, gateways: map[string][]Gateway{}, startedAt: time.Now(),
-		appendCounts: map[string]*atomic.Int64{history.GlobalHome: {}},
+		appendCounts: map[string]*atomic.Int64{history.GlobalHome: {}, history.WorldHome: {}},
 	}
 	for _, gateway := range config.Gateways {
 		if w.gateways[gateway.Region] == nil {

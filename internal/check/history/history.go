@@ -90,6 +90,8 @@ const (
 const (
 	// GlobalHome is the home in the keys of lists in a global table.
 	GlobalHome = "global"
+	// WorldHome is the home that a majority of the regions owns.
+	WorldHome = "world"
 	// CanaryPrefix starts every personal value. The home and a hyphen follow it.
 	CanaryPrefix = "canary-"
 	// RefusedCanary is the personal value that is sent to foreign gateways. No file may hold it.

@@ -242,7 +242,7 @@ func TestIndexOnExistingTableIsBuiltInSteps(t *testing.T) {
 	d := newDatabase(t, baseSchema)
 	require.NoError(t, d.executeScript("CREATE UNIQUE INDEX a ON trips (home, id); CREATE INDEX b ON trips (id)"))
 	first, second := d.pending[0], d.pending[1]
-	require.ElementsMatch(t, []txn.Home{0, 1, 2}, first.Homes)
+	require.ElementsMatch(t, []txn.Home{0, 1, 2, 3}, first.Homes)
 	require.NoError(t, d.executeScript("CREATE INDEX IF NOT EXISTS a ON trips (id)"))
 	require.Equal(t, []ddl.PendingIndex{first}, d.pending)
 	const child = "CREATE TABLE notes (id bigint PRIMARY KEY, home region, FOREIGN KEY (home, id) REFERENCES trips (home, id))"

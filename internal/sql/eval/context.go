@@ -4,6 +4,7 @@ package eval
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
@@ -118,26 +119,35 @@ func (c *Context) Probe(run func() error) error {
 	return err
 }
 
+// GetWorld returns the home named txn.WorldName.
+func (c *Context) GetWorld() txn.Home { return txn.Home(len(c.RegionNames)) }
+
 // LookupHome returns the home that a value of type region names.
 func (c *Context) LookupHome(name string) (txn.Home, bool) {
+	if name == txn.WorldName {
+		return c.GetWorld(), true
+	}
 	index := slices.Index(c.RegionNames, name)
 	return txn.Home(index), index >= 0
 }
 
-// GetHomeName returns the name of home, or "global" if it is not a region.
+// GetHomeName returns the name of home.
 func (c *Context) GetHomeName(home txn.Home) string {
 	if int(home) < len(c.RegionNames) {
 		return c.RegionNames[home]
 	}
+	if home == c.GetWorld() {
+		return txn.WorldName
+	}
 	return "global"
 }
 
-// ListHomesByName returns the homes of all regions, in the order of their names.
+// ListHomesByName returns the regions and home world, in the order of their names.
 func (c *Context) ListHomesByName() []txn.Home {
-	homes := make([]txn.Home, 0, len(c.RegionNames))
-	for _, name := range slices.Sorted(slices.Values(c.RegionNames)) {
-		home, _ := c.LookupHome(name)
-		homes = append(homes, home)
+	homes := make([]txn.Home, c.GetWorld()+1)
+	for i := range homes {
+		homes[i] = txn.Home(i)
 	}
+	slices.SortFunc(homes, func(a, b txn.Home) int { return strings.Compare(c.GetHomeName(a), c.GetHomeName(b)) })
 	return homes
 }

@@ -40,12 +40,13 @@ func TestExplain(t *testing.T) {
 // describeFootprint lists the accesses of the last statement as mode, "key" or "span", and home.
 func (d *database) describeFootprint() string {
 	var accesses []string
+	homes := eval.Context{RegionNames: regionNames}
 	for _, access := range d.accesses {
 		mode, shape := map[txn.Mode]string{txn.Read: "read", txn.Add: "add", txn.Write: "write"}[access.Mode], "span"
 		if access.Span.End == nil {
 			shape = "key"
 		}
-		if text := fmt.Sprintf("%s %s %s", mode, shape, regionNames[access.Span.Start.Home()]); len(accesses) == 0 || accesses[len(accesses)-1] != text {
+		if text := fmt.Sprintf("%s %s %s", mode, shape, homes.GetHomeName(access.Span.Start.Home())); len(accesses) == 0 || accesses[len(accesses)-1] != text {
 			accesses = append(accesses, text)
 		}
 	}
@@ -56,8 +57,8 @@ func TestFootprint(t *testing.T) {
 	d := newDatabase(t, readTestFile(t, "schema.sql"))
 	for _, test := range [][2]string{
 		{"SELECT 1 FROM a WHERE home = 'us' AND id = 1 FOR UPDATE", "read key us"},
-		{"SELECT 1 FROM a", "read span br, read span eu, read span us"},
-		{"SELECT 1 FROM a ORDER BY home DESC, id DESC LIMIT 1", "read span us"},
+		{"SELECT 1 FROM a", "read span br, read span eu, read span us, read span world"},
+		{"SELECT 1 FROM a ORDER BY home DESC, id DESC LIMIT 1", "read span world, read span us"},
 		{"SELECT 1 FROM a JOIN b USING (home, s) WHERE b.home = 'us'", "read span us"},
 		{"UPDATE a SET f = 1 WHERE home = 'us' AND id = 99", "write key us"},
 		{"UPDATE a SET f = 1 WHERE home = 'us' AND id = 1 AND false", "write key us"},

@@ -34,7 +34,8 @@ func FormatReference(regionNames []string, reference value.Reference) string {
 func parseReference(c *eval.Context, text string) (value.Reference, error) {
 	rest, hasPrefix := strings.CutPrefix(text, referencePrefix)
 	homeName, encoded, _ := strings.Cut(rest, ":")
-	home, isRegion := c.LookupHome(homeName)
+	home, isHome := c.LookupHome(homeName)
+	isRegion := isHome && home != c.GetWorld()
 	opaque, err := base64.RawURLEncoding.DecodeString(encoded)
 	r := codec.NewReader(opaque)
 	version := r.GetByte()

@@ -12,8 +12,6 @@ import (
 // maxKeyLength bounds the keys that a write creates, since footprints carry keys to every region.
 const maxKeyLength = 8191
 
-const worldName = "world"
-
 // Range selects rows by the key columns (see Table.GetKeyColumns) of the primary key or an index.
 // Its values compare as SQL does, so a NULL matches no row. Each must have the key encoding of its
 // column: the same kind, or any integer kind for an integer, or Text, Varchar or Region for one of those.
@@ -92,9 +90,6 @@ func findRegion(ctx *eval.Context, name value.Value) (txn.Home, bool) {
 func resolveRegion(ctx *eval.Context, name value.Value) (txn.Home, error) {
 	if home, exists := findRegion(ctx, name); exists {
 		return home, nil
-	}
-	if name.Text() == worldName {
-		return 0, sqlerr.NewUnsupported("home '%s'", worldName)
 	}
 	return 0, sqlerr.New(sqlerr.InvalidParameterValue, `region "%s" does not exist`, name)
 }

@@ -75,6 +75,10 @@ func (r *Reader) Get(ctx *eval.Context, home value.Value, elements []value.Value
 
 func (r *Reader) getInHome(ctx *eval.Context, home txn.Home, elements []value.Value, flags kv.Flags, values []value.Value) (Stored, error) {
 	if r.index != nil && r.index.IsPersonal {
+		// No row of that home has a personal value.
+		if home == ctx.GetWorld() {
+			return Stored{}, nil
+		}
 		key, err := r.index.findPersonalRow(ctx, home, elements)
 		if key == nil || err != nil {
 			return Stored{}, err

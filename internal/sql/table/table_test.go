@@ -120,7 +120,7 @@ func TestWriteErrors(t *testing.T) {
 			Detail: "Failing row contains (eu, 9, 1, null, null).", Table: "items", Column: "note",
 		}},
 		{insertRow("items", "mars", 9, 1, nil, "x"), sqlerr.Error{Code: "22023", Message: `region "mars" does not exist`}},
-		{insertRow("items", "world", 9, 1, nil, "x"), sqlerr.Error{Code: "0A000", Message: "home 'world' is not supported"}},
+		{insertRow("items", "global", 9, 1, nil, "x"), sqlerr.Error{Code: "22023", Message: `region "global" does not exist`}},
 		{changeRows("items", []any{"eu", 2}, map[string]any{"home": "us"}), sqlerr.Error{
 			Code: "0A000", Message: `changing the home column "home" of a row is not supported`,
 		}},

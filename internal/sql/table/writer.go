@@ -80,7 +80,7 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 			}
 		}
 	}
-	if err := t.checkSubjects(key, values, assigned); err != nil {
+	if err := t.checkSubjects(w.ctx, key, values, assigned); err != nil {
 		return Stored{}, err
 	}
 	return w.applyChange(t, image{Stored: old}, image{Stored{key, encoded}, values}, changed)
@@ -129,7 +129,7 @@ func (w *Writer) validateRow(values []value.Value) (txn.Key, error) {
 	if err != nil {
 		return nil, err
 	}
-	return key, w.table.checkSubjects(key, values, allColumnsSet)
+	return key, w.table.checkSubjects(w.ctx, key, values, allColumnsSet)
 }
 
 // checkNotNull checks the assigned columns of values. The others are those of old, which passed before.
@@ -180,11 +180,15 @@ func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) e
 }
 
 // checkSubjects keeps each personal value within one data subject, where an erasure finds it.
-func (t *Table) checkSubjects(key txn.Key, values []value.Value, assigned columnSet) error {
+func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Value, assigned columnSet) error {
 	for _, ordinal := range t.personalColumns {
 		v := values[ordinal]
 		if v.IsNull() || !assigned.contains(ordinal) {
 			continue
+		}
+		if key.Home() == ctx.GetWorld() {
+			return sqlerr.New(sqlerr.InsufficientPrivilege, `personal column "%s" must be null in a row of home "%s"`,
+				t.Definition.Columns[ordinal].Name, txn.WorldName)
 		}
 		if !v.IsReference() {
 			return sqlerr.New(sqlerr.InternalError, `personal column "%s" received a plain value`, t.Definition.Columns[ordinal].Name)
