@@ -68,6 +68,7 @@ type Executor struct {
 	recovery    recoveryState
 	views       viewState
 	dropped     droppedRelations
+	quarantines quarantineExchange
 }
 
 // New returns an Executor that continues from the checkpoint in config.
@@ -139,6 +140,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.receiveCertificate(m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
+	case message.Quarantine:
+		err = x.receiveQuarantine(now, m)
 	case message.ShardStatus:
 		err = x.receiveStatus(now, m)
 	default:
@@ -180,6 +183,7 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.monitorRegions(now)
 	x.requestFreezes(now)
 	x.tickSubmissions(now)
+	x.exchangeQuarantines(now)
 	x.forgetOldOutcomes()
 	x.reportProgress(now)
 	if err := x.exchangeStatus(now); err != nil {

@@ -44,6 +44,7 @@ type Runner struct {
 	isCaughtUp      atomic.Bool
 	homeEra         atomic.Uint32
 	maxRoundTrip    atomic.Int64
+	quarantine      atomic.Pointer[ZoneQuarantine]
 }
 
 // NewRunner returns a Runner of executor.
@@ -103,6 +104,9 @@ func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
 // GetMaxRoundTrip is Executor.GetMaxRoundTrip as of the last tick. It never waits for the Executor.
 func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRoundTrip.Load()) }
 
+// GetQuarantine is Executor.GetQuarantine as of the last tick. It never waits for the Executor.
+func (r *Runner) GetQuarantine() *ZoneQuarantine { return r.quarantine.Load() }
+
 // Run processes messages, writes a checkpoint to store every checkpointInterval, and transfers snapshots,
 // until ctx ends or the Executor fails. store is the Executor's storage.
 func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, store snapshot.Store) error {
@@ -123,6 +127,7 @@ func (r *Runner) processMessages(ctx context.Context) error {
 		case <-ticker.C:
 			r.Update(func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
+				r.quarantine.Store(x.GetQuarantine())
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 			})
 		case m := <-r.inbox:

@@ -15,6 +15,8 @@ import (
 type guess struct {
 	recorder                *workspace.Recorder
 	erases, returnsPersonal bool
+	// ambiguousKey is the key of a bounded add that would wait for a quarantined one, or nil.
+	ambiguousKey txn.Key
 }
 
 // reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal
@@ -53,6 +55,12 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	}
 	src := &source{session: s, era: era, guesses: rows}
 	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner)}
+	var store kv.Store = result.recorder
+	var detector *ambiguityDetector
+	if quarantine := g.Runner.GetQuarantine(); quarantine != nil {
+		detector = &ambiguityDetector{Recorder: result.recorder, quarantine: quarantine}
+		store = detector
+	}
 	t.sql.Restart()
 	var failure error
 	for i := range t.calls {
@@ -70,7 +78,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 			continue
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
-		_, failure = t.sql.Run(t.getCatalog(era), result.recorder, t.bound[i], mode)
+		_, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
 		if t.isGlobal && result.recorder.GetAccesses().CollectHomes() != 0 {
 			return guess{}, globallog.NewHomedAccessError()
 		}
@@ -80,6 +88,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 			}
 			return guess{}, err
 		}
+	}
+	if detector != nil {
+		result.ambiguousKey = detector.ambiguousKey
 	}
 	return result, nil
 }

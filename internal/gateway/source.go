@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"bytes"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/executor"
@@ -180,7 +179,7 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 	home := request.Span.Start.Home()
 	var blockedSince time.Time
 	for {
-		page, err := s.sendRead(owner, request)
+		page, err := s.sendReadOutsideQuarantine(owner, request)
 		if err != nil {
 			return page, err
 		}
@@ -199,8 +198,8 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 			if blockedSince.IsZero() {
 				blockedSince = time.Now()
 			} else if time.Since(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {
-				err = sqlerr.New(sqlerr.LockNotAvailable, "a row of home %q awaits a transaction whose outcome is not known yet",
-					g.Topology.GetHomeName(home))
+				// The node that would publish the row's quarantine may be down.
+				err = g.newQuarantineError(home)
 			}
 		case shard.ReadFailed:
 			// A read at a position has one answer, so the next zone can give it.
@@ -237,12 +236,6 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 		}
 	}
 	return page, err
-}
-
-func (g *Gateway) isAnyHomeUnreachable() bool {
-	return slices.ContainsFunc(slices.Collect(g.Topology.Homes().All()), func(home txn.Home) bool {
-		return g.checkReachable(home) != nil
-	})
 }
 
 func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {

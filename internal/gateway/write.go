@@ -51,6 +51,11 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		if guess.erases && homes.Count() > 1 {
 			return nil, newErasureScopeError(t)
 		}
+		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
 		outcome, err := s.submit(request, homes)
 		if err != nil {
 			return nil, err

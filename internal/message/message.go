@@ -61,6 +61,8 @@ const (
 	SnapshotRefusal    Kind = 84
 
 	OutcomeAcknowledgement Kind = 85
+
+	Quarantine Kind = 110
 )
 
 // Kinds that a node's read client handles.

@@ -81,7 +81,7 @@ func newMetrics(n *node) *metrics {
 		Name: "domicile_deferred_steps_total", Help: "This gateway's attempts on deferred calls, by outcome.",
 	}, []string{"outcome"})
 	return &metrics{registry: registry, deferredSteps: deferredSteps, expiredRows: expiredRows, attempts: factory.NewCounterVec(prometheus.CounterOpts{
-		Name: "domicile_attempts_total", Help: "Records that this gateway submitted, by path and outcome.",
+		Name: "domicile_attempts_total", Help: "Records that this gateway submitted or refused with 55P03, by path and outcome.",
 	}, []string{"path", "outcome"})}
 }
 
