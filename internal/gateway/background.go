@@ -26,6 +26,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 		g.DeferredSteps.WithLabelValues(string(step))
 	}
 	var workers sync.WaitGroup
+	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.collectExpiredRows(ctx) })
 	for home := range g.Topology.Homes().All() {
 		workers.Go(func() { g.runCallQueue(ctx, home) })

@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/domicile-db/domicile/internal/admission"
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/readclient"
@@ -43,6 +44,7 @@ type Gateway struct {
 	nextReferenceSerial atomic.Uint64
 	// newestEra caches the most recently used era.
 	newestEra atomic.Pointer[eraState]
+	limiter   *admission.Limiter
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -51,6 +53,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
+	g.limiter = admission.NewLimiter()
 	g.nextReferenceSerial.Store(rand.Uint64())
 	return g
 }
@@ -58,6 +61,7 @@ func New(config Config) *Gateway {
 // OpenSession implements SessionOpener.
 func (g *Gateway) OpenSession(settings *Settings) Session {
 	s := newSession(g, settings)
+	s.isClient = true
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}

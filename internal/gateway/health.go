@@ -142,6 +142,9 @@ func (g *Gateway) checkReachable(home txn.Home) error {
 // sequenced is what makes 55R01 clean.
 func (s *session) awaitHomes(homes txn.HomeSet) error {
 	g := s.gateway
+	if homes != txn.NewHomeSet(g.region) {
+		s.releaseSlot()
+	}
 	if homes.Contains(txn.Global) {
 		return s.poll(g.isGlobalLogReachable, g.failGlobalWait)
 	}
@@ -173,6 +176,10 @@ func (g *Gateway) failGlobalWait(waited time.Duration) error {
 
 // awaitEra returns once this node has the state of era.
 func (s *session) awaitEra(era txn.Era) error {
+	if s.gateway.getNewestEra() >= era {
+		return nil
+	}
+	s.releaseSlot()
 	return s.poll(func() bool { return s.gateway.getNewestEra() >= era }, s.gateway.failGlobalWait)
 }
 

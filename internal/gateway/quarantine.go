@@ -62,6 +62,7 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 	if conflict == nil {
 		return nil
 	}
+	s.releaseSlot()
 	// An unreachable home is the more specific reason.
 	if err := s.awaitHomes(footprint.CollectHomes()); err != nil {
 		return err

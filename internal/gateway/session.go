@@ -27,6 +27,10 @@ type session struct {
 	// snapshotTime is the time of the open snapshot, or 0.
 	snapshotTime          atomic.Int64
 	hasUsedIdempotencyKey bool
+	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
+	isClient, hasSlot bool
+	// backoffEnd is zero unless the last call was refused with 53000.
+	backoffEnd time.Time
 
 	// deadline bounds the call in progress. It is zero if the call has no timeout.
 	deadline   time.Time
@@ -148,6 +152,10 @@ func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 	if err := s.gateway.CheckCaughtUp(); err != nil {
 		return nil, err
 	}
+	if err := s.acquireSlot(); err != nil {
+		return nil, err
+	}
+	defer s.releaseSlot()
 	if s.interactive != nil {
 		return s.executeInteractive(calls)
 	}

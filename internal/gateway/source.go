@@ -177,6 +177,9 @@ func (src *source) fillCursor(cursor *scanCursor) error {
 func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	s, g := src.session, src.session.gateway
 	home := request.Span.Start.Home()
+	if home != g.region && request.Mode == shard.ReadWaiting {
+		s.releaseSlot()
+	}
 	var blockedSince time.Time
 	for {
 		page, err := s.sendReadOutsideQuarantine(owner, request)
@@ -195,6 +198,7 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 			if request.Mode == shard.ReadWithoutWaiting && !request.Position.Less(page.Position) {
 				return page, src.snapshot.restartBelow(page.Position)
 			}
+			s.releaseSlot()
 			if blockedSince.IsZero() {
 				blockedSince = time.Now()
 			} else if time.Since(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {

@@ -1,0 +1,81 @@
+package admission
+
+import (
+	"sync/atomic"
+	"time"
+)
+
+// maxQueueTime is how long a call waits for a slot. The wait absorbs bursts.
+const maxQueueTime = 50 * time.Millisecond
+
+// Limiter counts the calls in flight. Below its limit it takes no lock and allocates nothing. Its
+// methods are goroutine-safe.
+type Limiter struct {
+	inFlightCount, limit atomic.Int64
+	hasWaited            atomic.Bool
+	refusedCount         atomic.Uint64
+	// handoff passes a slot to the call that has waited longest.
+	handoff chan struct{}
+}
+
+// NewLimiter returns a Limiter with the limit NoLimit.
+func NewLimiter() *Limiter {
+	l := &Limiter{handoff: make(chan struct{})}
+	l.limit.Store(NoLimit)
+	return l
+}
+
+// AcquireSlot reports whether a call is admitted. If it is, the caller must call ReleaseSlot once.
+func (l *Limiter) AcquireSlot() bool {
+	if l.tryAcquireSlot() {
+		return true
+	}
+	l.hasWaited.Store(true)
+	timer := time.NewTimer(maxQueueTime)
+	defer timer.Stop()
+	select {
+	case <-l.handoff:
+		return true
+	case <-timer.C:
+	}
+	// A slot may have become free before the wait began, or through a higher limit.
+	if l.tryAcquireSlot() {
+		return true
+	}
+	l.refusedCount.Add(1)
+	return false
+}
+
+func (l *Limiter) tryAcquireSlot() bool {
+	if l.inFlightCount.Add(1) <= l.limit.Load() {
+		return true
+	}
+	l.inFlightCount.Add(-1)
+	return false
+}
+
+// ReleaseSlot ends an admitted call.
+func (l *Limiter) ReleaseSlot() {
+	if limit := l.limit.Load(); limit != NoLimit && l.inFlightCount.Load() <= limit {
+		select {
+		case l.handoff <- struct{}{}:
+			return
+		default:
+		}
+	}
+	l.inFlightCount.Add(-1)
+}
+
+// SetLimit changes the limit. Calls in flight above it continue.
+func (l *Limiter) SetLimit(limit int) { l.limit.Store(int64(limit)) }
+
+// GetLimit returns the limit.
+func (l *Limiter) GetLimit() int { return int(l.limit.Load()) }
+
+// GetRefusedCount returns the number of calls that have been refused.
+func (l *Limiter) GetRefusedCount() uint64 { return l.refusedCount.Load() }
+
+// TakeSample returns a Sample with the fields that the Limiter knows.
+func (l *Limiter) TakeSample() Sample {
+	return Sample{InFlightCount: int(l.inFlightCount.Load()), HasWaited: l.hasWaited.Swap(false)}
+}
