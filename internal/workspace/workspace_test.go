@@ -73,7 +73,7 @@ func runProgram(seed uint64, s store) (transcript []string, err error) {
 		case 0:
 			var value row.Row
 			value, err = s.Get(key, 0)
-			transcript = append(transcript, fmt.Sprint(value))
+			transcript = append(transcript, fmt.Sprintf("%x", value))
 		case 1:
 			err = s.Put(key, row.Row(nil).AppendInt(int64(i)))
 		case 2:
@@ -81,7 +81,7 @@ func runProgram(seed uint64, s store) (transcript []string, err error) {
 		default:
 			limit, span := 1+random.IntN(4), txn.Span{Start: key, End: buildKey(number + random.Int64N(10))}
 			err = s.Scan(span, kv.Reverse*kv.Flags(random.IntN(2)), func(key txn.Key, value row.Row) (bool, error) {
-				transcript = append(transcript, fmt.Sprint(key, value))
+				transcript = append(transcript, fmt.Sprintf("%x %x", key, value))
 				limit--
 				return limit > 0, nil
 			})
