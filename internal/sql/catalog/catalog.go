@@ -41,10 +41,13 @@ func (n qualifiedName) compare(other qualifiedName) int {
 // Catalog is one state of all definitions.
 type Catalog struct {
 	Version Version
+	// Stage is the schema change in progress, or nil.
+	Stage *Stage
 
-	nextID   txn.RelationID
-	tables   map[txn.RelationID]*Table
-	routines map[qualifiedName]*Routine
+	nextID    txn.RelationID
+	tables    map[txn.RelationID]*Table
+	routines  map[qualifiedName]*Routine
+	sequences map[qualifiedName]*Sequence
 
 	// The remaining members derive from tables.
 	sortedTables []*Table
@@ -57,7 +60,7 @@ type Catalog struct {
 
 // NewEmpty returns the catalog of a new database.
 func NewEmpty() *Catalog {
-	return &Catalog{nextID: FirstRelationID, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Catalog{nextID: FirstRelationID, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 func (c *Catalog) buildLookupMaps() {
@@ -67,7 +70,9 @@ func (c *Catalog) buildLookupMaps() {
 	c.children = map[txn.RelationID][]*Table{}
 	for _, table := range c.sortedTables {
 		c.relations[qualifyName(table.Schema, table.Name)] = table
-		c.relations[qualifyName(table.Schema, table.PrimaryKeyName)] = table
+		if table.HasPrimaryKey() {
+			c.relations[qualifyName(table.Schema, table.PrimaryKeyName)] = table
+		}
 		for _, index := range table.Indexes {
 			c.relations[qualifyName(table.Schema, index.Name)] = table
 			c.indexOwners[index.ID] = table
@@ -141,7 +146,7 @@ func (c *Catalog) ListOwnedTables(root *Table) []*Table {
 // IsDropped reports whether id belonged to a table or index that has been dropped. DDL cannot touch
 // homed rows, so the rows of such a relation remain until storage discards them.
 func (c *Catalog) IsDropped(id txn.RelationID) bool {
-	return id >= FirstRelationID && id < c.nextID && c.tables[id] == nil && c.indexOwners[id] == nil
+	return id >= FirstRelationID && id < c.nextID && c.tables[id] == nil && c.indexOwners[id] == nil // a sequence has no rows under its ID
 }
 
 // ListDropped returns the IDs for which IsDropped is true, in order.

@@ -18,13 +18,14 @@ type Change struct {
 	base   *Catalog
 	nextID txn.RelationID
 	// A nil element drops the object.
-	tables   map[txn.RelationID]*Table
-	routines map[qualifiedName]*Routine
+	tables    map[txn.RelationID]*Table
+	routines  map[qualifiedName]*Routine
+	sequences map[qualifiedName]*Sequence
 }
 
 // NewChange starts a change to c. It never modifies c.
 func (c *Catalog) NewChange() *Change {
-	return &Change{base: c, nextID: c.nextID, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Change{base: c, nextID: c.nextID, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 // AllocateID returns an unused relation ID.
@@ -49,8 +50,11 @@ func (ch *Change) DropRoutine(schema, name string) { ch.routines[qualifyName(sch
 
 // Save writes the change to store, which holds the base catalog, and returns the new catalog.
 func (ch *Change) Save(store kv.Store) (*Catalog, error) {
-	if len(ch.tables)+len(ch.routines) == 0 {
+	if len(ch.tables)+len(ch.sequences)+len(ch.routines) == 0 {
 		return ch.base, nil
+	}
+	if err := ch.base.CheckUnstaged(); err != nil {
+		return nil, err
 	}
 	next, writes := ch.build()
 	if next.Version < ch.base.Version {
@@ -92,12 +96,16 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 	for _, name := range slices.SortedFunc(maps.Keys(ch.routines), qualifiedName.compare) {
 		writes = append(writes, newWrite(newRoutineKey(name), ch.routines[name]))
 	}
+	for _, name := range slices.SortedFunc(maps.Keys(ch.sequences), qualifiedName.compare) {
+		writes = append(writes, newWrite(newSequenceKey(name), ch.sequences[name]))
+	}
 	version := computeNextVersion(ch.base.Version, writes)
 	next := &Catalog{
-		Version:  version,
-		nextID:   ch.nextID,
-		tables:   applyEdits(ch.base.tables, ch.tables, func(table *Table) { table.Version = version }),
-		routines: applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),
+		Version:   version,
+		nextID:    ch.nextID,
+		tables:    applyEdits(ch.base.tables, ch.tables, func(table *Table) { table.Version = version }),
+		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),
+		routines:  applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),
 	}
 	next.buildLookupMaps()
 	return next, writes

@@ -16,6 +16,7 @@ import (
 //	(headerElement)                the catalog's version and next relation ID
 //	(tableElement, ID)             a Table
 //	(routineElement, schema, name) a Routine
+//	(sequenceElement, schema, name) a Sequence
 const RelationID txn.RelationID = 1
 
 const formatVersion = 1
@@ -24,10 +25,12 @@ const (
 	headerElement = iota
 	tableElement
 	routineElement
+	sequenceElement
 )
 
 type header struct {
 	NextID txn.RelationID
+	Stage  *Stage `json:",omitempty"`
 }
 
 func newKey(element int64) txn.Key { return txn.NewKey(txn.Global, RelationID).AppendInt(element) }
@@ -99,7 +102,15 @@ func Load(store kv.Store) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	c.buildLookupMaps()
+	err = loadDefinitions(store, sequenceElement, func(sequence *Sequence, _ Version) {
+		c.sequences[qualifyName(sequence.Schema, sequence.Name)] = sequence
+	})
+	if err != nil {
+		return nil, err
+	}
+	if c.buildLookupMaps(); state.Stage != nil {
+		return loadStage(store, c, state.Stage)
+	}
 	return c, nil
 }
 

@@ -34,7 +34,9 @@ type Table struct {
 	// FieldCount is the number of row fields that have been assigned. Numbers are never reused.
 	FieldCount int
 	// PrimaryKey lists the key's ordinals, including the home column if there is one.
-	PrimaryKey     []int
+	PrimaryKey []int
+	// PrimaryKeyName is "" if the table was declared without a key. Its key is then a hidden row ID,
+	// which is the last column.
 	PrimaryKeyName string
 	// Indexes lists the secondary indexes, building ones included, in creation order.
 	Indexes []*Index
@@ -43,6 +45,12 @@ type Table struct {
 	ForeignKeys []ForeignKey
 	// Subject is the table of the data subjects that own this table's rows. It may be ID itself.
 	Subject txn.RelationID
+	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
+	DroppedPersonalCount int `json:",omitempty"`
+	// CopiedFrom is the relation, in Home, whose rows are yet to be inserted under a new primary key, or 0.
+	CopiedFrom txn.RelationID `json:",omitempty"`
+	// IsLocked means that a staged change excludes all other use of the table.
+	IsLocked bool `json:",omitempty"`
 }
 
 // Column defines a column.
@@ -52,8 +60,31 @@ type Column struct {
 	IsNotNull bool
 	// Default is a SQL expression, or "" for NULL.
 	Default string
-	// Field is the column's index in a stored row. It increases with the ordinal.
+	// Field is the column's index in a stored row. It increases with the ordinal, except for a row ID.
 	Field int
+	// Identity is set for an identity column, whose Default draws from the sequence that it owns.
+	Identity Identity `json:",omitempty"`
+	// MissingField is the encoded field of the rows that end before Field, or nil for NULL.
+	MissingField []byte `json:",omitempty"`
+	// FillExpression is the volatile default that existing rows have yet to receive, or "".
+	FillExpression string `json:",omitempty"`
+	// IsValidatingNotNull means that writers enforce NOT NULL, but that older rows may violate it.
+	IsValidatingNotNull bool `json:",omitempty"`
+}
+
+// Identity says whether a column is an identity column. The values are those of pg_attribute.attidentity.
+type Identity string
+
+// The kinds of identity columns.
+const (
+	IdentityAlways    Identity = "a"
+	IdentityByDefault Identity = "d"
+)
+
+// Validity is the state of a CHECK or FOREIGN KEY constraint. Writers enforce it in every state.
+type Validity struct {
+	// IsValidating means that the existing rows are yet to be validated, and IsNotValid that they need not be.
+	IsValidating, IsNotValid bool `json:",omitempty"`
 }
 
 // Check is a CHECK constraint.
@@ -61,6 +92,7 @@ type Check struct {
 	Name string
 	// Expression is SQL over the table's columns.
 	Expression string
+	Validity
 }
 
 // Index defines a secondary index.
@@ -107,11 +139,26 @@ type ForeignKey struct {
 	// IsSubjectLink means that the key maps this table's home and partition column to the parent's,
 	// so that a row belongs to its parent's data subject.
 	IsSubjectLink bool
+	Validity
 }
 
 // FindColumn returns the ordinal of the named column, or -1.
 func (t *Table) FindColumn(name string) int {
-	return slices.IndexFunc(t.Columns, func(column Column) bool { return column.Name == name })
+	return slices.IndexFunc(t.GetVisibleColumns(), func(column Column) bool { return column.Name == name })
+}
+
+// HasPrimaryKey reports whether the table has a declared primary key.
+func (t *Table) HasPrimaryKey() bool { return t.PrimaryKeyName != "" }
+
+// RowIDColumn is the name of the hidden key column of a table without a primary key.
+const RowIDColumn = "\x00row ID"
+
+// GetVisibleColumns returns Columns without the row ID.
+func (t *Table) GetVisibleColumns() []Column {
+	if last := len(t.Columns) - 1; last >= 0 && t.Columns[last].Name == RowIDColumn {
+		return t.Columns[:last]
+	}
+	return t.Columns
 }
 
 // GetHomeColumn returns the ordinal of the column that names a row's home, or -1.

@@ -1,0 +1,60 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Sequence defines a sequence. Its counters are rows of the regions, not part of the catalog.
+type Sequence struct {
+	ID     txn.RelationID
+	Schema string
+	Name   string
+	// Kind is Int2, Int4 or Int8.
+	Kind                       value.Kind
+	Start, Increment, Min, Max int64
+	// First is the first value since the sequence was created or restarted.
+	First int64
+	// Home is the region that draws First. The other regions draw from later ranges.
+	Home txn.Home
+	// CounterID names the counters. It changes with every restart. Unlike ID, it is not reused after
+	// a rollback, which does not undo draws.
+	CounterID int64
+	// OwnerTable and OwnerField name the column with which the sequence is dropped. OwnerTable is 0
+	// if there is none.
+	OwnerTable txn.RelationID
+	OwnerField int
+}
+
+// FindSequence returns the named sequence, or nil.
+func (c *Catalog) FindSequence(schema, name string) *Sequence {
+	return c.sequences[qualifyName(schema, name)]
+}
+
+// ListSequences returns all sequences, in creation order.
+func (c *Catalog) ListSequences() []*Sequence {
+	return slices.SortedFunc(maps.Values(c.sequences), func(a, b *Sequence) int { return cmp.Compare(a.ID, b.ID) })
+}
+
+// HasRelation reports whether a table, an index or a sequence has the given name.
+func (c *Catalog) HasRelation(schema, name string) bool {
+	return c.FindRelationOwner(schema, name) != nil || c.FindSequence(schema, name) != nil
+}
+
+// PutSequence adds or replaces a sequence.
+func (ch *Change) PutSequence(sequence *Sequence) {
+	ch.sequences[qualifyName(sequence.Schema, sequence.Name)] = sequence
+}
+
+// DropSequence removes a sequence.
+func (ch *Change) DropSequence(sequence *Sequence) {
+	ch.sequences[qualifyName(sequence.Schema, sequence.Name)] = nil
+}
+
+func newSequenceKey(name qualifiedName) txn.Key {
+	return newKey(sequenceElement).AppendString(name.schema).AppendString(name.name)
+}

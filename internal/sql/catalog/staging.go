@@ -1,0 +1,151 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
+)
+
+// Stage is a schema change that is in the global log and not yet in effect, because it needs work on
+// homed rows, which no global transaction can touch. It is later published or discarded as a whole.
+// There is at most one, and no other change of the catalog commits meanwhile.
+type Stage struct {
+	ID int64
+	// Home is the region of the gateway that coordinates the change.
+	Home txn.Home
+	// Expiry is when the change may be discarded, unless its gateway has renewed it in Home.
+	Expiry txn.Time
+	// HasHomedRecord means that a record of Home, and not the publication, decides the outcome.
+	HasHomedRecord bool
+	// BaseVersion is the version of the catalog that Writes apply to.
+	BaseVersion Version
+	Writes      []workspace.Write
+	// LockedTables lists the tables that the homed record uses.
+	LockedTables []txn.RelationID
+
+	// Base is the catalog without the change, and Next is Base with Writes.
+	Base, Next *Catalog `json:"-"`
+}
+
+const stageConstraint = "domicile.schema_change"
+
+// NewLockedError returns the 55P03 of a statement that needs object while a staged change holds it.
+func NewLockedError(object string) error {
+	err := sqlerr.New(sqlerr.LockNotAvailable, "%s is locked by a schema change in progress", object)
+	err.Constraint = stageConstraint
+	return err
+}
+
+// IsLockedError reports whether err is from NewLockedError.
+func IsLockedError(err error) bool {
+	return err != nil && sqlerr.HasCode(err, sqlerr.LockNotAvailable) && sqlerr.Convert(err).Constraint == stageConstraint
+}
+
+// CheckUnlocked fails if a staged change has locked t.
+func (t *Table) CheckUnlocked() error {
+	if t.IsLocked {
+		return NewLockedError(`table "` + t.Name + `"`)
+	}
+	return nil
+}
+
+// CheckUnstaged fails while c has a staged change.
+func (c *Catalog) CheckUnstaged() error {
+	if c.Stage != nil {
+		return NewLockedError("the schema")
+	}
+	return nil
+}
+
+// SaveStage stages a change in store, which holds c.
+func (c *Catalog) SaveStage(store kv.Store, stage *Stage) error {
+	return saveHeader(store, c.Version, header{NextID: c.nextID, Stage: stage})
+}
+
+func saveHeader(store kv.Store, previous Version, state header) error {
+	definition := encodeDefinition(state)
+	return store.Put(headerKey, encodeRow(computeNextVersion(previous, []definitionWrite{{headerKey, definition}}), definition))
+}
+
+// FinishStage publishes or discards the staged change of c, which store holds.
+func (c *Catalog) FinishStage(store kv.Store, publishes bool) error {
+	result, next := c.Stage.Base, c.Stage.Next
+	if publishes {
+		result = next
+		if err := applyWrites(store, c.Stage.Writes); err != nil {
+			return err
+		}
+	}
+	// The IDs and fields of a discarded change may be in rows, so they stay allocated.
+	change := result.NewChange()
+	for _, t := range result.sortedTables {
+		if staged := next.tables[t.ID]; t.HasPendingWork() {
+			change.PutTable(t.Publish())
+		} else if staged != nil && staged.FieldCount > t.FieldCount {
+			t = t.Clone()
+			t.FieldCount = staged.FieldCount
+			change.PutTable(t)
+		}
+	}
+	result, err := change.Save(store)
+	if err != nil {
+		return err
+	}
+	return saveHeader(store, max(c.Version, result.Version), header{NextID: next.nextID})
+}
+
+func applyWrites(store kv.Store, writes []workspace.Write) error {
+	for _, write := range writes {
+		if err := store.Put(write.Key, write.Row); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// loadStage returns the catalog that other transactions see while stage is in store: base, in which
+// each table with pending work enforces it or is locked.
+func loadStage(store kv.Store, base *Catalog, stage *Stage) (*Catalog, error) {
+	buffer := workspace.NewBuffer(store)
+	err := applyWrites(buffer, stage.Writes)
+	if err == nil {
+		stage.Next, err = Load(buffer)
+	}
+	if err != nil {
+		return nil, err
+	}
+	change, locked := base.NewChange(), slices.Clone(stage.LockedTables)
+	for _, next := range stage.Next.ListPendingTables() {
+		if current := base.tables[next.ID]; current != nil {
+			if enforcing := buildEnforcingTable(base, stage.Next, current, next); enforcing != nil {
+				change.PutTable(enforcing)
+				continue
+			}
+		}
+		locked = slices.Concat(locked, []txn.RelationID{next.ID, next.CopiedFrom}, next.ListValidatingParents())
+	}
+	for _, id := range locked {
+		if t := base.tables[id]; t != nil {
+			t = t.Clone()
+			t.IsLocked = true
+			change.PutTable(t)
+		}
+	}
+	visible := change.Preview()
+	visible.Version, visible.Stage = base.Version, stage
+	base.Version, stage.Base = stage.BaseVersion, base
+	return visible, nil
+}
+
+// ListValidatingParents returns the tables that the pending work of t reads.
+func (t *Table) ListValidatingParents() (parents []txn.RelationID) {
+	for _, key := range t.ForeignKeys {
+		if key.IsValidating {
+			parents = append(parents, key.Parent)
+		}
+	}
+	return parents
+}
