@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -175,12 +176,18 @@ func (b *benchFlags) readDevCluster() error {
 		}
 		return servers, nil
 	}
-	if b.rttProfile != "" {
-		return nil
+	cluster, err := devcluster.Open(b.directory, devcluster.Options{})
+	if errors.Is(err, devcluster.ErrNoCluster) && b.rttProfile != "" {
+		return nil // The directory has only a manifest.
+	} else if err != nil {
+		return err
 	}
-	settings, err := devcluster.ReadSettings(b.directory)
-	b.rttProfile = string(settings.RTT)
-	return err
+	client, err := cluster.NewHTTPClient()
+	if err != nil {
+		return err
+	}
+	b.options.MetricsTransport, b.rttProfile = client.Transport, cmp.Or(b.rttProfile, string(cluster.Settings().RTT))
+	return nil
 }
 
 func (b *benchFlags) parseGateways() error {

@@ -11,6 +11,7 @@ import (
 
 func newNodeCommand() *cobra.Command {
 	var configPath, name string
+	var isInsecure bool
 	command := &cobra.Command{
 		Use:   "node --config FILE --name NAME",
 		Short: "Run one node until SIGINT or SIGTERM",
@@ -23,10 +24,14 @@ func newNodeCommand() *cobra.Command {
 			if err != nil {
 				return err
 			}
+			if err := cluster.CheckExposure(name); err != nil && !isInsecure {
+				return err
+			}
 			return node.Run(command.Context(), cluster, name)
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the cluster's JSON configuration `FILE`")
 	command.Flags().StringVar(&name, "name", "", "the `NAME` of this node in the configuration")
+	command.Flags().BoolVar(&isInsecure, "insecure", false, "allow addresses beyond loopback without TLS and authentication")
 	return command
 }

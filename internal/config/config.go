@@ -21,6 +21,8 @@ type Cluster struct {
 	// in size. 0 means the default.
 	LogRetentionS   int32 `json:"log_retention_s,omitempty"`
 	LogRetentionMiB int32 `json:"log_retention_mib,omitempty"`
+	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
+	SecurityDirectory string `json:"security_dir,omitempty"`
 	// CacheMiB is the size of each node's row and block caches together. 0 means the default.
 	CacheMiB int    `json:"cache_mib,omitempty"`
 	Nodes    []Node `json:"nodes"`

@@ -59,7 +59,7 @@ func ValidateRegionNames(names []string) error {
 		return fmt.Errorf("found %d regions, expected 1 to %d", len(names), txn.MaxRegionCount)
 	}
 	for i, name := range names {
-		if err := validateName(name); err != nil {
+		if err := ValidateName(name); err != nil {
 			return err
 		}
 		if name == "world" || name == "global" {
@@ -79,7 +79,8 @@ func validateVersion(version int) error {
 	return nil
 }
 
-func validateName(name string) error {
+// ValidateName checks the name of a region, a zone or a node.
+func ValidateName(name string) error {
 	if !namePattern.MatchString(name) {
 		return fmt.Errorf("invalid name %q: expected a lowercase letter, then at most 62 lowercase letters, digits, '-' or '_'", name)
 	}
@@ -91,14 +92,14 @@ func (c *Cluster) validateNodes() error {
 	names, addresses := map[string]string{}, map[string]string{}
 	for i, node := range c.Nodes {
 		prefix := fmt.Sprintf("nodes[%d].", i)
-		if err := validateName(node.Name); err != nil {
+		if err := ValidateName(node.Name); err != nil {
 			return fmt.Errorf("%sname: %w", prefix, err)
 		}
 		if firstKey, found := names[node.Name]; found {
 			return fmt.Errorf("%sname: %q duplicates %s", prefix, node.Name, firstKey)
 		}
 		names[node.Name] = prefix + "name"
-		if err := validateName(node.Zone); err != nil {
+		if err := ValidateName(node.Zone); err != nil {
 			return fmt.Errorf("%szone: %w", prefix, err)
 		}
 		if node.DataDirectory == "" {

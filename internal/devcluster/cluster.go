@@ -61,7 +61,7 @@ func Create(directory string, settings Settings, options Options) (*Cluster, err
 	if err != nil {
 		return nil, err
 	}
-	return cluster, cluster.refreshManifest()
+	return cluster, errors.Join(cluster.createCredentials(), cluster.refreshManifest())
 }
 
 func saveSettings(directory string, settings Settings) error {
@@ -73,7 +73,7 @@ func saveSettings(directory string, settings Settings) error {
 		return err
 	}
 	defer unlock()
-	for _, name := range []string{settingsFileName, manifestFileName, configFileName, processesFileName, dataDirectoryName} {
+	for _, name := range []string{settingsFileName, manifestFileName, configFileName, processesFileName, securityDirectoryName, dataDirectoryName} {
 		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
 			return fmt.Errorf("cannot create a cluster in %s: it already contains %q", directory, name)
 		}
@@ -124,8 +124,8 @@ func (c *Cluster) buildManifest(processes processTable) *Manifest {
 	for _, node := range c.config.Nodes {
 		manifest.Nodes = append(manifest.Nodes, Node{
 			Name: node.Name, Region: node.Region, Zone: node.Zone,
-			SQLURL:        "postgres://domicile@" + node.SQLAddress + "/domicile?sslmode=disable",
-			HTTPURL:       "http://" + node.HTTPAddress,
+			SQLURL:        c.formatSQLURL(node),
+			HTTPURL:       c.formatHTTPURL(node),
 			DataDirectory: node.DataDirectory, LogFile: c.getLogPath(node.Name), PID: processes[node.Name].PID,
 		})
 	}

@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"errors"
 	"fmt"
 	"math"
 	"net"
@@ -37,6 +38,8 @@ type Settings struct {
 	RTT          RTTProfile `json:"rtt"`
 	// Capture records the traffic between regions, and disables the compression of the nodes' files.
 	Capture bool `json:"capture"`
+	// Secure enables TLS and authentication on every port of the nodes.
+	Secure bool `json:"secure,omitempty"`
 	// Partitions is the number of log partitions of each home.
 	Partitions int `json:"partitions"`
 	// IdempotencyKeyLifetimeS is config.Cluster.IdempotencyKeyLifetimeS.
@@ -94,6 +97,8 @@ func (s Settings) Validate() error {
 			s.NodesPerZone, maxNodesPerZone, len(s.Regions), maxPortCount)
 	case s.BasePort < 1 || s.BasePort > math.MaxUint16+1-s.CountPorts():
 		return fmt.Errorf("--base-port is %d, expected 1 to %d", s.BasePort, math.MaxUint16+1-s.CountPorts())
+	case s.Secure && s.Capture:
+		return errors.New("--capture cannot be combined with --secure, which encrypts the traffic that it records")
 	case s.Partitions < 1 || s.Partitions > config.MaxPartitionsPerHome:
 		return fmt.Errorf("--partitions is %d, expected 1 to %d", s.Partitions, config.MaxPartitionsPerHome)
 	case s.LogRetention != 0 && s.LogRetention < time.Second:
@@ -125,6 +130,9 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
 		LogRetentionS:           int32(s.LogRetention / time.Second),
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
+	}
+	if s.Secure {
+		cluster.SecurityDirectory = filepath.Join(directory, securityDirectoryName)
 	}
 	for _, region := range s.Regions {
 		for zoneIndex := range placement.ZonesPerRegion {

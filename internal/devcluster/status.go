@@ -42,9 +42,13 @@ func (c *Cluster) GetStatus(ctx context.Context) (*Status, error) {
 	}
 	nodes := c.buildManifest(processes).Nodes
 	status := &Status{Nodes: make([]NodeStatus, len(nodes)), Proxy: processes[proxyName].getState()}
+	client, err := c.NewHTTPClient()
+	if err != nil {
+		return nil, err
+	}
 	var probes sync.WaitGroup
 	for i, node := range nodes {
-		probes.Go(func() { status.Nodes[i] = probeNode(ctx, node, processes[node.Name].getState()) })
+		probes.Go(func() { status.Nodes[i] = probeNode(ctx, client, node, processes[node.Name].getState()) })
 	}
 	probes.Wait()
 	if status.Proxy == StateRunning {
@@ -61,7 +65,7 @@ func (c *Cluster) GetStatus(ctx context.Context) (*Status, error) {
 	return status, nil
 }
 
-func probeNode(ctx context.Context, node Node, state State) NodeStatus {
+func probeNode(ctx context.Context, client *http.Client, node Node, state State) NodeStatus {
 	status := NodeStatus{Node: node, State: state, Reason: string(state)}
 	if state != StateRunning {
 		return status
@@ -73,7 +77,7 @@ func probeNode(ctx context.Context, node Node, state State) NodeStatus {
 	if err != nil {
 		return status
 	}
-	response, err := http.DefaultClient.Do(request)
+	response, err := client.Do(request)
 	if err != nil {
 		return status
 	}

@@ -82,6 +82,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		if t.isGlobal && result.recorder.GetAccesses().CollectHomes() != 0 {
 			return guess{}, globallog.NewHomedAccessError()
 		}
+		if s.isRefusalOutdated(failure, era) {
+			return guess{}, errRestart
+		}
 		if err := s.classifyFailure(t, failure); err != nil {
 			if t.isGlobal {
 				s.observe(src.newest)

@@ -99,6 +99,7 @@ func (l *eventLoop) handleEvents(events []unix.EpollEvent) (isDone bool, err err
 			l.readSourceLocked(s, now)
 		case event.Events == unix.EPOLLOUT:
 			l.writeDestinationLocked(s, now)
+		case event.Events&unix.EPOLLIN != 0 && s.returnReply(l.readBuffer):
 		default:
 			l.closeStreamLocked(s)
 		}
@@ -154,7 +155,7 @@ func (l *eventLoop) scheduleLocked(s *stream, now time.Duration) {
 		l.closeStreamLocked(s)
 		return
 	}
-	sourceEvents, destinationEvents := uint32(0), uint32(unix.EPOLLRDHUP)
+	sourceEvents, destinationEvents := uint32(0), uint32(unix.EPOLLRDHUP|unix.EPOLLIN)
 	if s.canRead(now, l.totalQueuedBytes.Load()) {
 		sourceEvents = unix.EPOLLIN
 	}

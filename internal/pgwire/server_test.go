@@ -18,6 +18,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
@@ -106,7 +107,7 @@ func TestSettingsReachGateway(t *testing.T) {
 	require.Equal(t, "15.0", client.PgConn().ParameterStatus("server_version"))
 	zone, err := value.LoadTimeZone("Asia/Tokyo")
 	require.NoError(t, err)
-	initial := gateway.Settings{ReadMode: gateway.ReadStale, StatementTimeout: 1500 * time.Millisecond, TimeZone: zone, Role: "alice"}
+	initial := gateway.Settings{ReadMode: gateway.ReadStale, StatementTimeout: 1500 * time.Millisecond, TimeZone: zone, Role: principal.Principal{User: "alice", IsUnregistered: true}.Encode()}
 	changed, exempt := initial, initial
 	changed.ReadMode, changed.StatementTimeout, exempt.StatementTimeout = gateway.ReadSession, time.Minute, 0
 	for _, step := range []struct {

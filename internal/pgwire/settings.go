@@ -7,6 +7,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/gateway"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -113,7 +114,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 		ReadMode:         readModes[s.current[readModeIndex]],
 		StatementTimeout: s.statementTimeout,
 		TimeZone:         zone,
-		Role:             s.current[sessionAuthorizationIndex],
+		Role:             principal.Principal{User: s.current[sessionAuthorizationIndex], IsUnregistered: true}.Encode(),
 		IsReadOnly:       s.getValue(readOnlyIndex) == "on",
 		IdempotencyKey:   s.current[idempotencyKeyIndex],
 	}

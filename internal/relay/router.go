@@ -86,6 +86,10 @@ func (r *Router) mayCarry(m message.Message, destination placement.Location) boo
 	return len(m.Personal) == 0 || destination.Region == r.location.Region
 }
 
+func (r *Router) isInRegion(node txn.NodeID) bool {
+	return r.topology.GetLocation(node).Region == r.location.Region
+}
+
 // selectVia returns the node on the shortest detour to destination, or 0 to send directly.
 func (r *Router) selectVia(destination placement.Location) txn.NodeID {
 	r.mutex.Lock()
@@ -207,6 +211,9 @@ func (r *Router) receiveDetour(m message.Message, deliver func(message.Message))
 		return reader.Err()
 	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !canDetour(kind) || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))):
 		return fmt.Errorf("a message of kind %d from node %d to node %d cannot take a detour", kind, origin, destination)
+	case txn.NodeID(destination) == r.self && r.isInRegion(txn.NodeID(origin)) != r.isInRegion(m.From):
+		// The transport has verified only m.From, so a node abroad must not speak for one of this region.
+		return fmt.Errorf("node %d cannot relay a message from node %d", m.From, origin)
 	case txn.NodeID(destination) == r.self:
 		deliver(message.Message{From: txn.NodeID(origin), To: r.self, Kind: kind, Public: reader.Remaining(), Personal: m.Personal})
 	case txn.NodeID(origin) == m.From:

@@ -26,6 +26,10 @@ type compiledStatement struct {
 	public atomic.Pointer[compiledStatement]
 	// internalCallError refuses the statement to a client, or is nil. Replay ignores it.
 	internalCallError error
+	requirements      []catalog.Requirement
+	// authorizedRoles caches the roles that met requirements last. authorizationCount picks the next element.
+	authorizedRoles    [4]atomic.Pointer[catalog.Role]
+	authorizationCount atomic.Uint32
 	code
 }
 
@@ -78,7 +82,7 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 			s.parameterTypes[i].Kind = value.Text
 		}
 	}
-	s.internalCallError = linker.InternalCallError
+	s.internalCallError, s.requirements = linker.InternalCallError, linker.Requirements
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
 	s.dependencies.missingRoutines = linker.MissingRoutines
 	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version

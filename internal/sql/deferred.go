@@ -182,7 +182,7 @@ func defineQueueStep(name string, run plpgsql.SystemFunc, parameters ...catalog.
 var deferralRoutines = []plpgsql.SystemRoutine{
 	{
 		Definition: defineSystemRoutine("defer", value.Void, defineInput("routine", value.Text)),
-		Effects:    plan.Effects{WritesHomed: true}, Run: deferCall, IsVariadic: true,
+		Effects:    plan.Effects{WritesHomed: true}, Run: deferCall, Group: catalog.PublicGrantee, IsVariadic: true,
 	},
 	defineQueueStep("dequeue_call", dequeueCall),
 	defineQueueStep("requeue_call", requeueCall, defineInput("awaited", value.Int8)),

@@ -94,6 +94,9 @@ func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount i
 	if err := x.ChargeStep(); err != nil {
 		return 0, err
 	}
+	if err := x.authorizeStatement(s); err != nil {
+		return 0, err
+	}
 	tagCount, err = s.run(x)
 	if failure, isSQL := errors.AsType[*sqlerr.Error](err); isSQL && len(x.Notices) > 0 {
 		withNotices := *failure // the original may be shared between executions

@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -32,12 +33,16 @@ type testDatabase struct {
 	store            *kvtest.Store
 	home             txn.Home
 	serial           uint64
+	role             string
 	// isInternal makes statements the gateway's own.
 	isInternal bool
 }
 
 func newTestDatabase(t testing.TB) *testDatabase {
-	return &testDatabase{t: t, gateway: NewEngine(testRegions), replica: NewEngine(testRegions), store: kvtest.NewStore(0)}
+	return &testDatabase{
+		t: t, gateway: NewEngine(testRegions), replica: NewEngine(testRegions), store: kvtest.NewStore(0),
+		role: principal.Principal{User: "tester", IsUnregistered: true}.Encode(),
+	}
 }
 
 func (d *testDatabase) loadCatalog() *catalog.Catalog {
@@ -68,7 +73,7 @@ type dryRun struct {
 func (d *testDatabase) startTransaction(script string, mode RunMode, arguments ...string) *dryRun {
 	d.serial++
 	run := &dryRun{store: d.cloneStore(d.home), Transaction: d.gateway.NewTransaction(Environment{
-		Now: testNow, Seed: d.serial, Role: "tester", Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
+		Now: testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
 	})}
 	var statements []*parser.Statement
 	statements, run.err = parser.Parse(script)

@@ -17,14 +17,22 @@ import (
 
 // programVersion starts a program. The rest is:
 //
-//	now, seed, home, time zone ("" for UTC), role
+//	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
 //	the memo of personal computations
 //	the number of calls, and for each:
-//	    statement index << 1 | has digest
+//	    statement index << 2 | has principal << 1 | has digest
 //	    its descriptor, if the index is that of a statement not seen before
 //	    the digest, if it has one
+//	    the principal of this and later calls, if it has one
 //	    one value for each parameter
 const programVersion = 1
+
+// The flags in the header of a call.
+const (
+	callHasDigest    = 1
+	callHasPrincipal = 2
+	callFlagCount    = 2
+)
 
 // EncodeProgram returns the public program of calls, with the memo of the dry run since Restart.
 func (t *Transaction) EncodeProgram(calls []*Call) []byte {
@@ -39,7 +47,11 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	} else {
 		w.PutString(environment.TimeZone.String())
 	}
-	w.PutString(environment.Role)
+	role := environment.Role
+	if len(calls) > 0 {
+		role = calls[0].role
+	}
+	w.PutString(role)
 	t.oracle.Encode(&w)
 
 	w.PutCount(len(calls))
@@ -52,16 +64,23 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 				indexes[string(source)] = index
 			}
 		}
+		header := index << callFlagCount
 		if call.hasDigest {
-			w.PutUint(index<<1 | 1)
-		} else {
-			w.PutUint(index << 1)
+			header |= callHasDigest
 		}
+		if call.role != role {
+			header |= callHasPrincipal
+		}
+		w.PutUint(header)
 		if !isSeen {
 			w.PutBytes(source)
 		}
 		if call.hasDigest {
 			w.PutFixed64(call.digest)
+		}
+		if call.role != role {
+			role = call.role
+			w.PutString(role)
 		}
 		encodeRow(&w, call.arguments)
 	}
@@ -98,13 +117,16 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	}
 	for range r.GetCount() {
 		header := r.GetUint()
-		s, err := e.decodeStatement(x, &r, header>>1)
+		s, err := e.decodeStatement(x, &r, header>>callFlagCount)
 		if err != nil {
 			return err
 		}
-		hasDigest, digest := header&1 != 0, uint64(0)
+		hasDigest, digest := header&callHasDigest != 0, uint64(0)
 		if hasDigest {
 			digest = r.GetFixed64()
+		}
+		if header&callHasPrincipal != 0 {
+			x.Role = r.GetString()
 		}
 		arguments := x.PushValues(len(s.parameterTypes))
 		for i := range arguments {

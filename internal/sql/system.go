@@ -30,7 +30,7 @@ func init() {
 // era, so a statement that calls one has no dependency on it. If a child table was added after the
 // reconnaissance, the replay leaves its footprint and the gateway retries.
 var tableRoutines = []plpgsql.SystemRoutine{
-	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject},
+	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject, Group: catalog.EraseRole},
 	{
 		Definition: defineSystemRoutine("backfill_index", value.Bytea,
 			defineInput("index_id", value.Int8), defineInput("home", value.Text), defineInput("after", value.Bytea)),

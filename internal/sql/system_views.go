@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -21,14 +22,22 @@ var deferredCallsView = plpgsql.SystemRoutine{
 		defineColumn("id", value.Text), defineColumn("routine", value.Text), defineColumn("arguments", value.Text),
 		defineColumn("state", value.Text), defineColumn("awaited_home", value.Text), defineColumn("queued_at", value.Timestamptz),
 		defineColumn("failed_at", value.Timestamptz), defineColumn("error_code", value.Text), defineColumn("error_message", value.Text)),
-	ScanView: scanDeferredCalls,
+	ScanView: scanDeferredCalls, Group: catalog.PublicGrantee,
 }
 
-// scanDeferredCalls lists the calls of the gateway's home only, so that it works during a cut.
+// scanDeferredCalls lists the calls of the gateway's home only, so that it works during a cut. Only a
+// superuser sees the calls of other roles.
 func scanDeferredCalls(c *eval.Context, emit func(...value.Value) error) error {
+	role, err := c.Catalog.ResolvePrincipal(c.Role)
+	if err != nil {
+		return err
+	}
 	scan := func(span txn.Span, awaitedHome value.Value) error {
 		return c.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
 			call := DecodeDeferredCall(stored)
+			if !role.IsSuperuser && principal.Decode(call.Role).GetCurrentUser() != role.Name {
+				return true, nil
+			}
 			state, failedAt, code, message := "pending", value.Null, value.Null, value.Null
 			if call.failedAt != 0 {
 				state, failedAt = "failed", value.NewTimestamptzFromTime(call.failedAt)
@@ -61,7 +70,7 @@ func formatArguments(arguments []value.Value) string {
 var disclosuresView = plpgsql.SystemRoutine{
 	Definition: defineSystemRoutine("disclosures", value.Record,
 		defineColumn("routine", value.Text), defineColumn("discloses", value.Bool), defineColumn("branches", value.Bool)),
-	ScanView: scanDisclosures,
+	ScanView: scanDisclosures, Group: catalog.PublicGrantee,
 }
 
 func scanDisclosures(c *eval.Context, emit func(...value.Value) error) error {

@@ -20,7 +20,8 @@ type Environment struct {
 	Seed uint64
 	// TimeZone comes from value.LoadTimeZone, or is nil for UTC.
 	TimeZone *time.Location
-	Role     string
+	// Role is an encoded principal.Principal.
+	Role string
 	// Home is the gateway's home.
 	Home txn.Home
 	// ReferenceOwner is the Owner of the references that the transaction creates.
@@ -68,6 +69,7 @@ type Call struct {
 
 	transaction *Transaction
 	arguments   []value.Value
+	role        string
 	hasDigest   bool
 	digest      uint64
 }
@@ -77,6 +79,9 @@ func (e *Engine) NewTransaction(environment Environment) *Transaction {
 	return &Transaction{engine: e, environment: environment, oracle: *eval.NewOracle(environment.ReferenceOwner)}
 }
 
+// SetRole replaces Environment.Role for the calls that are bound afterwards.
+func (t *Transaction) SetRole(role string) { t.environment.Role = role }
+
 // Bind returns the call of p with arguments, which are plain values of p.ParameterTypes. Personal
 // arguments and literals become references.
 func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) {
@@ -84,7 +89,7 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 		return nil, sqlerr.New(sqlerr.UndefinedParameter, "statement has %d parameters, but %d values were supplied", len(p.ParameterTypes), len(arguments))
 	}
 	types, clientCount := p.argumentTypes, p.Statement.ParameterCount
-	call := &Call{Prepared: p, transaction: t, arguments: make([]value.Value, len(types))}
+	call := &Call{Prepared: p, transaction: t, role: t.environment.Role, arguments: make([]value.Value, len(types))}
 	copy(call.arguments, arguments[:clientCount])
 	for i, literal := range p.Statement.Literals {
 		var err error
@@ -110,7 +115,7 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 // acquireExecution returns an execution that continues the current attempt with call.
 func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call *Call, mode eval.Mode) *execution {
 	x, environment := t.engine.acquireExecution(c, store, mode), &t.environment
-	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, environment.TimeZone, environment.Role, environment.Home
+	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, environment.TimeZone, call.role, environment.Home
 	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
 	x.FetchTransactionStatus = environment.FetchTransactionStatus
 	x.Random, x.Budget, x.resultBytes = t.attempt.random, t.attempt.budget, t.attempt.resultBytes

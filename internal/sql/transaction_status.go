@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -9,6 +10,7 @@ import (
 
 var transactionStatusRoutine = plpgsql.SystemRoutine{
 	Definition: defineSystemRoutine("transaction_status", value.Text, defineInput("id", value.Text)), Run: fetchTransactionStatus,
+	Group: catalog.PublicGrantee,
 }
 
 // fetchTransactionStatus cannot run in a sequenced transaction: its result is not a function of the logs

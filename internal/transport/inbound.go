@@ -55,8 +55,7 @@ func (t *Transport) serveConnection(connection net.Conn) {
 	deregister := context.AfterFunc(t.lifetime, func() { _ = connection.Close() })
 	defer deregister()
 	if err := t.receiveMessages(connection); errors.Is(err, errProtocol) {
-		t.refusedConnections.Add(1)
-		t.config.Logger.Error("refused a peer connection", "address", connection.RemoteAddr().String(), "error", err)
+		t.reportRefusal(connection, err)
 	}
 	_ = connection.Close()
 }
@@ -67,8 +66,14 @@ func (t *Transport) receiveMessages(connection net.Conn) error {
 	if err != nil {
 		return err
 	}
+	var input io.Reader = connection
+	if t.config.NewTLSConfig != nil {
+		if input, err = t.acceptTLS(connection, source); err != nil {
+			return err
+		}
+	}
 	source.replaceInbound(connection)
-	reader := bufio.NewReaderSize(connection, readBufferSize)
+	reader := bufio.NewReaderSize(input, readBufferSize)
 	for {
 		m, err := readFrame(reader, !source.isWideArea)
 		if err != nil {

@@ -128,7 +128,11 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 		return nil, err
 	}
 	c := &outboundConnection{peer: p, socket: socket, ended: make(chan struct{})}
-	c.buffer = Preamble{Source: t.config.Self, Destination: p.node}.Append(nil)
+	if t.config.NewTLSConfig == nil {
+		c.buffer = Preamble{Source: t.config.Self, Destination: p.node}.Append(nil)
+	} else if c.socket, err = p.dialTLS(socket); err != nil {
+		return nil, err
+	}
 	// The peer never writes, so Read returns when the connection ends. Without it, the first batch
 	// after a restart of the peer would be written to the old connection and lost.
 	t.goroutines.Go(func() {

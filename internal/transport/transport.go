@@ -7,6 +7,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -31,6 +32,9 @@ type Config struct {
 	// connection, which reads nothing more while Deliver blocks, and inside Send for a message to
 	// Self, where it must not block.
 	Deliver func(message.Message)
+	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
+	// of peer, as a client and as a server.
+	NewTLSConfig func(peer txn.NodeID) *tls.Config
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -44,7 +48,7 @@ type Counters struct {
 	// DroppedMessages counts the messages discarded because of their size, a full queue, or a failed
 	// dial or write.
 	DroppedMessages uint64
-	// RefusedConnections counts the inbound connections closed for violating the protocol.
+	// RefusedConnections counts the connections closed for a wrong certificate or a protocol violation.
 	RefusedConnections uint64
 }
 
@@ -57,6 +61,8 @@ type Transport struct {
 	goroutines sync.WaitGroup
 
 	sentBytes, wideAreaSentBytes, droppedMessages, refusedConnections atomic.Uint64
+	// lastRefusalSecond is the Unix time at which a refusal was last logged.
+	lastRefusalSecond atomic.Int64
 }
 
 // New starts accepting connections on config.Listener. It dials a peer on the first Send to it.

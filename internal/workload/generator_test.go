@@ -185,7 +185,7 @@ func TestMonitorReadsMetrics(t *testing.T) {
 	defer node.Close()
 	target := newTestGenerator(t, MixFull, "eu").target
 	listServers := func() ([]Server, error) { return []Server{{Name: "eu-a-1", MetricsURL: node.URL}}, nil }
-	usage := monitorResources(t.Context(), target, listServers, window{time.Now(), time.Now().Add(60 * time.Millisecond)})
+	usage := monitorResources(t.Context(), target, &RunOptions{ListServers: listServers}, window{time.Now(), time.Now().Add(60 * time.Millisecond)})
 	m := &Measurements{DurationSeconds: 3}
 	usage.fillMeasurements(m, 1000)
 	require.Equal(t, []NodeUsage{{Name: "eu-a-1", Cores: 2, PeakMemoryBytes: 55, DiskBytes: 77, CheckpointCount: 6}}, m.Nodes)

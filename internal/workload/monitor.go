@@ -72,10 +72,14 @@ type resourceUsage struct {
 }
 
 // monitorResources samples the servers from the start of measured to its end.
-func monitorResources(ctx context.Context, target *Target, listServers func() ([]Server, error), measured window) resourceUsage {
+func monitorResources(ctx context.Context, target *Target, options *RunOptions, measured window) resourceUsage {
+	listServers := options.ListServers
 	usage := resourceUsage{servers: map[string]*serverUsage{}}
 	// The zero Transport uses no proxy from the environment.
 	client := &http.Client{Transport: &http.Transport{}, Timeout: scrapeTimeout}
+	if options.MetricsTransport != nil {
+		client.Transport = options.MetricsTransport
+	}
 	defer client.CloseIdleConnections()
 	length := measured.end.Sub(measured.start)
 	intervalCount := max(minSampleCount, int(length/maxSampleInterval))

@@ -4,6 +4,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"net/http"
 	"strconv"
 	"sync"
 	"time"
@@ -40,6 +41,8 @@ type RunOptions struct {
 	OnStart func()
 	// ListServers, if set, returns the server processes to monitor. It is called for each sample.
 	ListServers func() ([]Server, error)
+	// MetricsTransport, if set, carries the requests for Server.MetricsURL.
+	MetricsTransport http.RoundTripper
 }
 
 // Validate reports the first option that is out of range.
@@ -264,7 +267,7 @@ func (r *runner) run(ctx context.Context, closeConnections func()) *Measurements
 	}
 	var resources resourceUsage
 	var observers sync.WaitGroup
-	observers.Go(func() { resources = monitorResources(ctx, r.target, r.options.ListServers, r.measured) })
+	observers.Go(func() { resources = monitorResources(ctx, r.target, &r.options, r.measured) })
 	observers.Go(func() { r.printProgress(ctx) })
 
 	schedulers.Wait()

@@ -3,6 +3,7 @@ package builtin
 import (
 	"encoding/binary"
 
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -26,8 +27,11 @@ func listSessionFunctions() []*Function {
 		defineConstant("version", value.NewText("PostgreSQL 15.0 (Domicile)")),
 		defineConstant("current_database current_catalog", value.NewText("domicile")),
 		defineConstant("current_schema", value.NewText("public")),
-		defineNullary("current_user current_role session_user user", value.Text, Stable, func(env *Environment) (value.Value, error) {
-			return value.NewText(env.Role), nil
+		defineNullary("current_user current_role user", value.Text, Stable, func(env *Environment) (value.Value, error) {
+			return value.NewText(principal.Decode(env.Role).GetCurrentUser()), nil
+		}),
+		defineNullary("session_user", value.Text, Stable, func(env *Environment) (value.Value, error) {
+			return value.NewText(principal.Decode(env.Role).User), nil
 		}),
 		defineNullary("now current_timestamp transaction_timestamp", value.Timestamptz, Stable, func(env *Environment) (value.Value, error) {
 			return value.NewTimestamptzFromTime(env.Now), nil

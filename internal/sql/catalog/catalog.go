@@ -48,6 +48,7 @@ type Catalog struct {
 	tables    map[txn.RelationID]*Table
 	routines  map[qualifiedName]*Routine
 	sequences map[qualifiedName]*Sequence
+	roles     map[string]*Role
 
 	// The remaining members derive from tables.
 	sortedTables []*Table
@@ -60,7 +61,7 @@ type Catalog struct {
 
 // NewEmpty returns the catalog of a new database.
 func NewEmpty() *Catalog {
-	return &Catalog{nextID: FirstRelationID, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Catalog{nextID: FirstRelationID, roles: newPredefinedRoles(), sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 func (c *Catalog) buildLookupMaps() {

@@ -21,11 +21,12 @@ type Change struct {
 	tables    map[txn.RelationID]*Table
 	routines  map[qualifiedName]*Routine
 	sequences map[qualifiedName]*Sequence
+	roles     map[string]*Role
 }
 
 // NewChange starts a change to c. It never modifies c.
 func (c *Catalog) NewChange() *Change {
-	return &Change{base: c, nextID: c.nextID, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
+	return &Change{base: c, nextID: c.nextID, roles: map[string]*Role{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
 // AllocateID returns an unused relation ID.
@@ -50,7 +51,7 @@ func (ch *Change) DropRoutine(schema, name string) { ch.routines[qualifyName(sch
 
 // Save writes the change to store, which holds the base catalog, and returns the new catalog.
 func (ch *Change) Save(store kv.Store) (*Catalog, error) {
-	if len(ch.tables)+len(ch.sequences)+len(ch.routines) == 0 {
+	if len(ch.roles)+len(ch.tables)+len(ch.sequences)+len(ch.routines) == 0 {
 		return ch.base, nil
 	}
 	if err := ch.base.CheckUnstaged(); err != nil {
@@ -99,10 +100,14 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 	for _, name := range slices.SortedFunc(maps.Keys(ch.sequences), qualifiedName.compare) {
 		writes = append(writes, newWrite(newSequenceKey(name), ch.sequences[name]))
 	}
+	for _, name := range slices.Sorted(maps.Keys(ch.roles)) {
+		writes = append(writes, newWrite(newRoleKey(name), ch.roles[name]))
+	}
 	version := computeNextVersion(ch.base.Version, writes)
 	next := &Catalog{
 		Version:   version,
 		nextID:    ch.nextID,
+		roles:     applyRoleEdits(ch.base.roles, ch.roles),
 		tables:    applyEdits(ch.base.tables, ch.tables, func(table *Table) { table.Version = version }),
 		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),
 		routines:  applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),

@@ -49,6 +49,8 @@ type Routine struct {
 	// Body is the text between the quotes of AS, and Source is the whole CREATE statement.
 	Body   string
 	Source string
+	// Grants is nil until a GRANT or REVOKE changes it. Read it with GetGrants.
+	Grants Grants `json:",omitzero"`
 }
 
 // ListInputs returns the IN and INOUT parameters.

@@ -17,6 +17,7 @@ import (
 //	(tableElement, ID)             a Table
 //	(routineElement, schema, name) a Routine
 //	(sequenceElement, schema, name) a Sequence
+//	(roleElement, name)            a Role
 const RelationID txn.RelationID = 1
 
 const formatVersion = 1
@@ -26,6 +27,7 @@ const (
 	tableElement
 	routineElement
 	sequenceElement
+	roleElement
 )
 
 type header struct {
@@ -100,6 +102,9 @@ func Load(store kv.Store) (*Catalog, error) {
 		routine.Version, c.routines[qualifyName(routine.Schema, routine.Name)] = version, routine
 	})
 	if err != nil {
+		return nil, err
+	}
+	if err := loadDefinitions(store, roleElement, func(role *Role, _ Version) { c.roles[role.Name] = role }); err != nil {
 		return nil, err
 	}
 	err = loadDefinitions(store, sequenceElement, func(sequence *Sequence, _ Version) {

@@ -45,6 +45,7 @@ type Table struct {
 	ForeignKeys []ForeignKey
 	// Subject is the table of the data subjects that own this table's rows. It may be ID itself.
 	Subject txn.RelationID
+	Grants  Grants `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
 	DroppedPersonalCount int `json:",omitempty"`
 	// CopiedFrom is the relation, in Home, whose rows are yet to be inserted under a new primary key, or 0.

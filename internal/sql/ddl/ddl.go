@@ -57,7 +57,12 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		return nil, err
 	}
 	e := &execution{Request: request, ctx: ctx, change: request.Catalog.NewChange()}
+	if err := e.authorizeStatement(node); err != nil {
+		return nil, err
+	}
 	switch statement := node.Node.(type) {
+	case *pg_query.Node_CreateRoleStmt, *pg_query.Node_AlterRoleStmt, *pg_query.Node_DropRoleStmt, *pg_query.Node_GrantRoleStmt, *pg_query.Node_GrantStmt:
+		e.result.Tag, err = e.executeAccessControl(node)
 	case *pg_query.Node_CreateStmt:
 		e.result.Tag, err = "CREATE TABLE", e.createTable(statement.CreateStmt)
 	case *pg_query.Node_IndexStmt:

@@ -60,6 +60,7 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 		if err := checkReplacement(existing, routine, statement.Replace); err != nil {
 			return err
 		}
+		routine.Grants = existing.Grants
 	}
 	e.change.PutRoutine(routine)
 	preview := e.change.Preview()
@@ -227,25 +228,18 @@ func (e *execution) dropRoutines(statement *pg_query.DropStmt) error {
 }
 
 func (e *execution) dropRoutine(statement *pg_query.DropStmt, object *pg_query.ObjectWithArgs) error {
-	schema, name, err := splitName(object.Objname)
+	routine, signature, err := e.findRoutine(object)
 	if err != nil {
 		return err
 	}
-	types := make([]value.Type, len(object.Objargs))
-	for i, argument := range object.Objargs {
-		if types[i], err = lookupRoutineType(argument.GetTypeName()); err != nil {
-			return err
-		}
-	}
 	noun := strings.ToLower(formatObjectType(statement.RemoveType))
-	routine := e.Catalog.FindRoutine(schema, name)
-	if routine == nil || !object.ArgsUnspecified && !hasSignature(routine, types) {
-		return e.reportMissing(statement, sqlerr.New(sqlerr.UndefinedFunction, "%s %s does not exist", noun, formatSignature(name, types)))
+	if routine == nil {
+		return e.reportMissing(statement, sqlerr.New(sqlerr.UndefinedFunction, "%s %s does not exist", noun, signature))
 	}
 	if statement.RemoveType != pg_query.ObjectType_OBJECT_ROUTINE && noun != getRoutineNoun(routine.IsProcedure) {
-		return sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(name, listTypes(routine.ListInputs())), noun)
+		return sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(routine.Name, listTypes(routine.ListInputs())), noun)
 	}
-	e.change.DropRoutine(schema, name)
+	e.change.DropRoutine(routine.Schema, routine.Name)
 	return nil
 }
 

@@ -139,8 +139,11 @@ func parseBounded(text string) ([]Token, []*pg_query.RawStmt, error) {
 
 func buildStatement(text string, tokens []Token, node *pg_query.Node) (*Statement, error) {
 	statement := &Statement{Kind: ClassifyNode(node), Node: node}
-	var err error
+	err := refuseBodyPasswords(node)
 	switch {
+	case err != nil:
+	case node.GetCreateRoleStmt() != nil || node.GetAlterRoleStmt() != nil:
+		statement.Text, err = renderRole(text, tokens, node)
 	case node.GetDoStmt() != nil:
 		statement.Text, err = renderBlock(node.GetDoStmt())
 	case statement.Kind == Query || statement.Kind == Explain:

@@ -133,7 +133,9 @@ func (b *compiler) resolveTable(name *pg_query.RangeVar) *catalog.Table {
 
 func (b *compiler) newTableItem(definition *catalog.Table) *fromItem {
 	b.scanned = append(b.scanned, definition)
-	return &fromItem{relation: b.newTableRelation(definition.Name, definition), table: table.Open(b.scope.Catalog, definition)}
+	row := b.newTableRelation(definition.Name, definition)
+	b.recordTableUse(row, catalog.Select)
+	return &fromItem{relation: row, table: table.Open(b.scope.Catalog, definition)}
 }
 
 // newDerivedRelation returns registers for the result of q, and the expressions that fill them.

@@ -62,7 +62,8 @@ type compiler struct {
 	// commonTableUseCount counts the references to common tables bound so far.
 	commonTableUseCount int
 	// scanned lists the tables in FROM clauses and the targets of UPDATE and DELETE.
-	scanned []*catalog.Table
+	scanned   []*catalog.Table
+	tableUses []tableUse
 	// needsSnapshot means that the statement may read a table after it has written.
 	needsSnapshot bool
 	// resolvesPersonal is Effects.ResolvesPersonal without the routines that the statement calls.
@@ -95,6 +96,7 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 		}
 		if !b.hasChangedParameters {
 			scope.ConvertedKinds = b.listConvertedKinds()
+			b.reportRequirements()
 			return build(), nil
 		}
 	}
@@ -124,6 +126,10 @@ type column struct {
 	isUsed  bool
 	// valueUseCount counts the uses other than a null test.
 	valueUseCount int
+	// indexUseCount is the part of valueUseCount that only maintains an index.
+	indexUseCount int
+	// isNamed means that the text of the statement reads the column.
+	isNamed bool
 }
 
 func (b *compiler) newRelation(name string, columns []Column) *relation {
@@ -210,7 +216,7 @@ func (c *column) newRead() *expr { return newNode(expr{op: opColumn, typ: c.Type
 // recordUse marks the columns of e as used, and returns e.
 func (b *compiler) recordUse(e *expr) *expr {
 	for used := range e.iterateColumns() {
-		used.isUsed = true
+		used.isUsed, used.isNamed = true, true
 		used.valueUseCount++
 		b.uses = append(b.uses, used)
 	}

@@ -38,7 +38,7 @@ type conflictClause struct {
 
 func (b *compiler) bindInsert(statement *pg_query.InsertStmt, into []Column) func() *Plan {
 	b.bindWith(statement.WithClause)
-	n := &insertion{target: b.bindWriteTarget(statement.Relation)}
+	n := &insertion{target: b.bindWriteTarget(statement.Relation, catalog.Insert)}
 	definition := n.target.table.Definition
 	n.proposed = b.newTableRelation("excluded", definition)
 
@@ -124,6 +124,7 @@ func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause)
 		abort(sqlerr.SyntaxError, "ON CONFLICT DO UPDATE requires inference specification or constraint name")
 	}
 	b.names.nameList = mergeNames(n.target.names, nameRelation(n.proposed, &pg_query.Alias{Aliasname: "excluded"}))
+	b.recordTableUse(n.target.row, catalog.Select|catalog.Update)
 	conflict.update = b.bindRowUpdate(n.target, clause.TargetList)
 	conflict.where = b.bindCondition("WHERE", clause.WhereClause)
 	return conflict

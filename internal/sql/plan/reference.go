@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -61,6 +62,7 @@ func (b *compiler) bindDomicileFunction(name string, args []*expr) *expr {
 			return arg
 		}
 		b.summary.Discloses = true
+		b.addRequirement(discloseRequirement)
 		return newDisclosure(arg)
 	case "ref":
 		if !arg.isPersonal() || arg.op != opColumn && arg.op != opVariable {
@@ -73,6 +75,7 @@ func (b *compiler) bindDomicileFunction(name string, args []*expr) *expr {
 	if !arg.typ.Kind.IsText() {
 		abortUndefinedFunction("domicile", name, args)
 	}
+	b.addRequirement(readPersonalRequirement)
 	return b.newRoutineCall("domicile.resolve", []*expr{arg}, &Routine{
 		Parameters: []Column{{"reference", textType}},
 		Result:     value.Type{Kind: value.Text, IsPersonal: true},
@@ -107,6 +110,9 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 	definition := c.Catalog.GetTable(reference.Key.Relation())
 	if definition == nil {
 		return value.Null, nil
+	}
+	if err := c.Catalog.Authorize(c.Role, catalog.Requirement{Table: definition, Privileges: catalog.Select}); err != nil {
+		return value.Null, err
 	}
 	stored, err := c.Store.Get(reference.Key, kv.WithPersonal)
 	if err != nil || !slices.Contains(slices.Collect(stored.References()), reference.Reference) {

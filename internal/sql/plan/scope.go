@@ -42,6 +42,8 @@ type Scope struct {
 	// ResolveView returns a system view as a Routine without parameters, or nil. It sees the names
 	// in FROM that are not tables.
 	ResolveView func(schema, name string) (*Routine, error)
+	// Require receives each privilege that the statement needs, apart from those of its routines.
+	Require func(catalog.Requirement)
 }
 
 // Variable is a PL/pgSQL variable or record field, in an element of eval.Frame.Slots.

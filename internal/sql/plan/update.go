@@ -37,7 +37,11 @@ type modification struct {
 
 func (b *compiler) bindModification(command string, with *pg_query.WithClause, name *pg_query.RangeVar, from []*pg_query.Node, where *pg_query.Node) *modification {
 	b.bindWith(with)
-	m := &modification{command: command, target: b.bindWriteTarget(name), checks: &checkSet{}}
+	privilege := catalog.Update
+	if command == "DELETE" {
+		privilege = catalog.Delete
+	}
+	m := &modification{command: command, target: b.bindWriteTarget(name, privilege), checks: &checkSet{}}
 	bytea := value.NewType(value.Bytea)
 	item := &fromItem{relation: m.target.row, table: m.target.table, stored: b.newRelation("", []Column{{"key", bytea}, {"row", bytea}})}
 	item.stored.markAllUsed()
@@ -155,6 +159,7 @@ func keepPersonalValues(target *writeTarget, update *rowUpdate) {
 	if movesEntry {
 		for _, register := range target.row.columns {
 			register.valueUseCount++
+			register.indexUseCount++
 		}
 	}
 }

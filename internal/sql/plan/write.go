@@ -19,7 +19,7 @@ type writeTarget struct {
 	names nameList
 }
 
-func (b *compiler) bindWriteTarget(name *pg_query.RangeVar) *writeTarget {
+func (b *compiler) bindWriteTarget(name *pg_query.RangeVar, privilege catalog.Privileges) *writeTarget {
 	definition := b.resolveTable(name)
 	if definition.Kind == catalog.Global {
 		b.summary.WritesGlobal = true
@@ -30,6 +30,7 @@ func (b *compiler) bindWriteTarget(name *pg_query.RangeVar) *writeTarget {
 		b.addDependency(b.scope.Catalog.GetTable(key.Parent))
 	}
 	row := b.newTableRelation(definition.Name, definition)
+	b.recordTableUse(row, privilege)
 	return &writeTarget{table: table.Open(b.scope.Catalog, definition), row: row, names: nameRelation(row, name.Alias)}
 }
 

@@ -26,6 +26,9 @@ type SystemRoutine struct {
 	Run        SystemFunc
 	// IsInternal reserves the routine for the server's own statements.
 	IsInternal bool
+	// Group is the role whose members may use a routine of schema domicile: catalog.PublicGrantee for
+	// every role, or "" for superusers only.
+	Group string
 	// IsVariadic lets a CALL pass any number of further shared values.
 	IsVariadic bool
 	// ScanView is set instead of Run for a view, whose columns are the output parameters.
@@ -41,6 +44,8 @@ type Linker struct {
 	// Tables and Routines list the definitions that the compiled code depends on.
 	Tables   []*catalog.Table
 	Routines []*catalog.Routine
+	// Requirements lists the privileges that the code needs, on every branch.
+	Requirements []catalog.Requirement
 	// MissingRoutines lists the calls that named no routine. A call such as date(x) is then a cast,
 	// until a routine of that name is created.
 	MissingRoutines []RoutineName
@@ -87,7 +92,7 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 
 // NewScope returns a scope whose function calls l resolves.
 func (l *Linker) NewScope() *plan.Scope {
-	return &plan.Scope{Catalog: l.catalog, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView}
+	return &plan.Scope{Catalog: l.catalog, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, Require: l.addRequirement}
 }
 
 // AddTables records tables as dependencies.
@@ -128,6 +133,7 @@ func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 			if system.IsInternal {
 				l.InternalCallError = sqlerr.New(sqlerr.InsufficientPrivilege, "permission denied for routine %s.%s", schema, name)
 			}
+			l.requireSystemRoutine(&system)
 			return newSystemRoutine(system), nil
 		}
 	}
@@ -138,6 +144,7 @@ func (l *Linker) findRoutine(schema, name string) (*routine, error) {
 		}
 		return nil, nil
 	}
+	l.addRequirement(catalog.Requirement{Routine: definition})
 	return l.compileRoutine(definition)
 }
 

@@ -30,6 +30,7 @@ func (r *routine) expandVariadic(argumentCount int) *routine {
 func (l *Linker) resolveView(schema, name string) (*plan.Routine, error) {
 	for _, system := range l.system {
 		if system.ScanView != nil && system.Definition.Schema == schema && system.Definition.Name == name {
+			l.requireSystemRoutine(&system)
 			return &plan.Routine{Columns: newRoutine(system.Definition).columns, ReturnsSet: true, Rows: system.ScanView.collectRows}, nil
 		}
 	}

@@ -1,0 +1,73 @@
+package devcluster
+
+import (
+	"net/http"
+	"net/url"
+	"os"
+	"path/filepath"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/security"
+)
+
+const (
+	securityDirectoryName = "security"
+	// passwordFileName is in the format of libpq's ~/.pgpass, so that no URL holds the password.
+	passwordFileName = "pgpass"
+)
+
+// SecurityDirectory returns the certificates and secrets, which exist if Settings.Secure is set.
+func (c *Cluster) SecurityDirectory() security.Directory {
+	return security.Directory(filepath.Join(c.directory, securityDirectoryName))
+}
+
+// createCredentials does what an operator does with 'domicile cert'.
+func (c *Cluster) createCredentials() error {
+	if !c.settings.Secure {
+		return nil
+	}
+	directory := c.SecurityDirectory()
+	if err := directory.Initialize(security.DefaultAuthorityLifetime); err != nil {
+		return err
+	}
+	for _, node := range c.config.Nodes {
+		if err := directory.IssueNodeCertificate(security.Identity{Region: node.Region, Name: node.Name}, security.DefaultLifetime); err != nil {
+			return err
+		}
+		if err := directory.IssueServerCertificate(node.Name, []string{"127.0.0.1", "localhost"}, security.DefaultLifetime); err != nil {
+			return err
+		}
+	}
+	adminPassword, err := directory.ReadSecret(security.AdminPasswordFile)
+	if err != nil {
+		return err
+	}
+	return os.WriteFile(directory.GetPath(passwordFileName), []byte("*:*:*:domicile:"+adminPassword+"\n"), 0o600)
+}
+
+func (c *Cluster) formatSQLURL(node config.Node) string {
+	options := url.Values{"sslmode": {"disable"}}
+	if directory := c.SecurityDirectory(); c.settings.Secure {
+		options = url.Values{
+			"sslmode": {"verify-full"}, "sslrootcert": {directory.GetPath(security.AuthorityFile)}, "passfile": {directory.GetPath(passwordFileName)},
+		}
+	}
+	// libpq does not decode '+'.
+	return "postgres://domicile@" + node.SQLAddress + "/domicile?" + strings.NewReplacer("+", "%20", "%2F", "/").Replace(options.Encode())
+}
+
+func (c *Cluster) formatHTTPURL(node config.Node) string {
+	if c.settings.Secure {
+		return "https://" + node.HTTPAddress
+	}
+	return "http://" + node.HTTPAddress
+}
+
+// NewHTTPClient returns a client for the http_url of the nodes.
+func (c *Cluster) NewHTTPClient() (*http.Client, error) {
+	if c.settings.Secure {
+		return c.SecurityDirectory().NewHTTPClient()
+	}
+	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, nil
+}

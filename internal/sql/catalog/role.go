@@ -1,0 +1,131 @@
+package catalog
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/principal"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// The roles that every catalog has.
+const (
+	// AdminRole is the first superuser.
+	AdminRole = "domicile"
+	// ReadPersonalRole lets its members use the values of personal columns, and domicile.resolve.
+	ReadPersonalRole = "domicile_read_personal"
+	// DiscloseRole lets its members call domicile.disclose.
+	DiscloseRole = "domicile_disclose"
+	// EraseRole lets its members call domicile.erase.
+	EraseRole = "domicile_erase"
+)
+
+const (
+	// PublicGrantee stands for every role in Grants.
+	PublicGrantee = "public"
+	// MaxRoleNameLength is PostgreSQL's limit on identifiers, in bytes.
+	MaxRoleNameLength = 63
+	// MaxRoleCount bounds the roles, since every DDL statement copies them.
+	MaxRoleCount = 4096
+)
+
+// Role is a user or a group.
+type Role struct {
+	Name        string
+	IsSuperuser bool `json:",omitzero"`
+	CanLogin    bool `json:",omitzero"`
+	// IgnoresMemberships is NOINHERIT: the role gets the privileges of MemberOf only through SET ROLE.
+	IgnoresMemberships bool `json:",omitzero"`
+	// Verifier checks the password, or is "". No view may show it.
+	Verifier string `json:",omitzero"`
+	// MemberOf lists the roles that were granted to this one, sorted.
+	MemberOf []string `json:",omitempty"`
+}
+
+func newPredefinedRoles() map[string]*Role {
+	return map[string]*Role{
+		AdminRole:        {Name: AdminRole, IsSuperuser: true, CanLogin: true},
+		ReadPersonalRole: {Name: ReadPersonalRole}, DiscloseRole: {Name: DiscloseRole}, EraseRole: {Name: EraseRole},
+	}
+}
+
+// IsPredefined reports whether r is one of the roles that every catalog has.
+func (r *Role) IsPredefined() bool { return newPredefinedRoles()[r.Name] != nil }
+
+// Clone returns a copy of r that may be edited.
+func (r *Role) Clone() *Role {
+	clone := *r
+	clone.MemberOf = slices.Clone(r.MemberOf)
+	return &clone
+}
+
+func newRoleKey(name string) txn.Key { return newKey(roleElement).AppendString(name) }
+
+// PutRole adds or replaces a role.
+func (ch *Change) PutRole(role *Role) { ch.roles[role.Name] = role }
+
+// DropRole removes a role. The caller removes its grants and its members.
+func (ch *Change) DropRole(name string) { ch.roles[name] = nil }
+
+// FindRole returns the named role, or nil. No two catalogs share the result, so it can identify a
+// privilege check that has passed.
+func (c *Catalog) FindRole(name string) *Role { return c.roles[name] }
+
+// ListRoles returns all roles, sorted by name.
+func (c *Catalog) ListRoles() []*Role {
+	return slices.SortedFunc(maps.Values(c.roles), func(a, b *Role) int { return cmp.Compare(a.Name, b.Name) })
+}
+
+// applyRoleEdits returns a copy of every role in base, with edits applied.
+func applyRoleEdits(base, edits map[string]*Role) map[string]*Role {
+	all := maps.Clone(base)
+	maps.Copy(all, edits)
+	return applyEdits(base, all, func(*Role) {})
+}
+
+// listMemberships returns the names of role and of the roles that it is a member of, transitively. With
+// isInherited it stops at roles that ignore their memberships.
+func (c *Catalog) listMemberships(role *Role, isInherited bool) []string {
+	names, isListed := []string{role.Name}, map[string]bool{role.Name: true}
+	for i := 0; i < len(names); i++ {
+		member := c.roles[names[i]]
+		if member == nil || isInherited && member.IgnoresMemberships {
+			continue
+		}
+		for _, name := range member.MemberOf {
+			if !isListed[name] {
+				names, isListed[name] = append(names, name), true
+			}
+		}
+	}
+	return names
+}
+
+// IsMember reports whether member is the role named group, or belongs to it directly or indirectly.
+func (c *Catalog) IsMember(member *Role, group string) bool {
+	return slices.Contains(c.listMemberships(member, false), group)
+}
+
+// ResolvePrincipal returns the role whose privileges apply to an encoded principal.Principal. It fails
+// with 42501 if a role was dropped, or the membership that SET ROLE relied on was revoked.
+func (c *Catalog) ResolvePrincipal(encoded string) (*Role, error) {
+	if role := c.roles[encoded]; role != nil {
+		return role, nil
+	}
+	p := principal.Decode(encoded)
+	user := c.roles[p.User]
+	if user == nil && (p.IsUnregistered || encoded == "") {
+		user = c.roles[AdminRole]
+	}
+	switch role := c.roles[p.Role]; {
+	case user == nil || role == nil && p.Role != "":
+		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: role "%s" or its user was dropped`, p.GetCurrentUser())
+	case role == nil:
+		return user, nil
+	case user.IsSuperuser || c.IsMember(user, p.Role):
+		return role, nil
+	}
+	return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied to set role "%s"`, p.Role)
+}

@@ -1,0 +1,46 @@
+// Package principal encodes on whose behalf a transaction runs. Programs and deferred calls store the
+// encoding, which for an ordinary session is just the name of its user.
+package principal
+
+import (
+	"cmp"
+	"strings"
+)
+
+const (
+	// separator occurs in no name.
+	separator          = "\x00"
+	unregisteredMarker = "u"
+)
+
+// Principal is the identity of a session. The zero value stands for the server itself.
+type Principal struct {
+	// User is session_user.
+	User string
+	// Role is the argument of SET ROLE, or "".
+	Role string
+	// IsUnregistered means that a node without authentication admitted User although no role had that
+	// name. Such a user is a superuser until one has.
+	IsUnregistered bool
+}
+
+// Encode returns the input of Decode.
+func (p Principal) Encode() string {
+	switch {
+	case p.IsUnregistered:
+		return p.User + separator + p.Role + separator + unregisteredMarker
+	case p.Role != "":
+		return p.User + separator + p.Role
+	}
+	return p.User
+}
+
+// Decode is the inverse of Encode.
+func Decode(encoded string) Principal {
+	user, rest, _ := strings.Cut(encoded, separator)
+	role, marker, _ := strings.Cut(rest, separator)
+	return Principal{User: user, Role: role, IsUnregistered: marker == unregisteredMarker}
+}
+
+// GetCurrentUser returns the role whose privileges apply.
+func (p Principal) GetCurrentUser() string { return cmp.Or(p.Role, p.User) }
