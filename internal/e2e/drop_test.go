@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"bytes"
 	"log/slog"
+	"os"
 	"path/filepath"
 	"testing"
 	"time"
@@ -15,24 +17,29 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
 
-// countStoredEntries returns the number of live entries in each checkpoint directory of a stopped node.
-func countStoredEntries(t *testing.T, node devcluster.Node) (counts []int) {
+// countStoredEntries returns the number of rows of a stopped node, and of the copies of values in its personal store.
+func countStoredEntries(t *testing.T, node devcluster.Node, values ...string) (rowCount, valueCount int) {
 	cache := pebble.NewCache(1 << 20)
 	defer cache.Unref()
-	for _, name := range checkpointDirectories {
-		store, err := lsm.Open(lsm.Options{
-			FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, name), BlockCache: cache, Logger: slog.New(slog.DiscardHandler),
-		}, 1)
+	store, err := lsm.Open(lsm.Options{
+		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "rows"), BlockCache: cache, Logger: slog.New(slog.DiscardHandler),
+	}, 1)
+	require.NoError(t, err)
+	require.NoError(t, store.Scan([]byte{0}, []byte{0xFF}, false, func(_, _ []byte) (bool, error) {
+		rowCount++
+		return true, nil
+	}))
+	require.NoError(t, store.Close())
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "personal", "*"))
+	require.NoError(t, err)
+	for _, path := range paths {
+		data, err := os.ReadFile(path)
 		require.NoError(t, err)
-		count := 0
-		require.NoError(t, store.Scan([]byte{0}, []byte{0xFF}, false, func(_, _ []byte) (bool, error) {
-			count++
-			return true, nil
-		}))
-		require.NoError(t, store.Close())
-		counts = append(counts, count)
+		for _, value := range values {
+			valueCount += bytes.Count(data, []byte(value))
+		}
 	}
-	return counts
+	return rowCount, valueCount
 }
 
 func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
@@ -59,9 +66,9 @@ func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
 	waitUntil(t, "only the rows of the table kept are stored", func() bool {
 		time.Sleep(4 * time.Second)
 		applyFault(t, cluster.Kill, node.Name)
-		counts := countStoredEntries(t, node)
+		rowCount, valueCount := countStoredEntries(t, node, "one", "two")
 		require.NoError(t, cluster.Up(t.Context()))
-		return counts[0] == 2 && counts[1] == 2
+		return rowCount == 2 && valueCount == 2
 	})
 	connect(t, cluster, node.Name).requireRows("one;two", "SELECT name FROM kept WHERE home = 'eu' ORDER BY id")
 	requireEqualDigests(t, cluster)

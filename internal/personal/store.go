@@ -1,12 +1,16 @@
 package personal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
+	"io"
 	"maps"
 	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/row"
@@ -14,245 +18,250 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-const storeFormatVersion = 1
-
-// Names of the store's records.
 const (
-	// numberRecord is the number of the newest checkpoint that was prepared and not abandoned.
-	numberRecord = "number"
-	// finishedRecord is the number of the newest checkpoint whose removals were committed.
-	finishedRecord = "finished"
-	// pendingRecord lists the rows whose entries were changed by a Prepare without a Finish.
-	pendingRecord = "pending"
-	// relationsRecord lists the key prefixes of the relations that have ever had an entry.
-	relationsRecord = "relations"
+	storeFormatVersion = 1
+	// stampFileName holds the format version and the number of the newest checkpoint that reached Finish, in 8 bytes each.
+	stampFileName = "CHECKPOINT"
+	stampBytes    = 16
+	// rootRecord lists the files and the relations that have ever had an entry, and locates the state.
+	rootRecord = "personal"
 )
 
-func formatStateRecord(number uint64) string { return fmt.Sprintf("state/%d", number) }
+// ErrInvalidSlot reports a slot that does not hold the entry of the requested row. Either a checkpoint
+// has replaced the row since it was read, or the file is corrupt.
+var ErrInvalidSlot = fmt.Errorf("the personal values do not match their row: %w", codec.ErrCorrupt)
+
+func formatAllocationRecord(number uint32) string { return fmt.Sprintf("personal/%d", number) }
 
 type relationPrefix = [txn.KeyPrefixLength]byte
 
-// Store keeps on disk the values that checkpointed rows refer to, one entry per row, ordered by data
-// subject. No key holds a value.
-//
-// The rows are in another store, so a checkpoint has three steps: Prepare adds the new values and
-// removes none, the caller commits the rows, and Finish removes the values that they no longer refer
-// to. After a crash, Recover finishes or undoes Prepare. Get may run concurrently with any method;
-// the others need one goroutine, and after an error the Store must be reopened.
-type Store struct {
-	entries *lsm.Store
-	// relations spares a lookup for the checkpointed rows of all other relations and homes.
-	relations map[relationPrefix]struct{}
+// Locator is the address of an entry. The zero Locator means that there is none.
+type Locator struct{ file, slot uint32 }
+
+// Encode appends l.
+func (l Locator) Encode(w *codec.Writer) {
+	if w.PutUint(uint64(l.file)); l.file != 0 {
+		w.PutUint(uint64(l.slot))
+	}
 }
 
-// OpenStore opens or creates a Store. The caller must then call Recover.
-func OpenStore(options lsm.Options) (*Store, error) {
-	entries, err := lsm.Open(options, storeFormatVersion)
+// DecodeLocator consumes a Locator.
+func DecodeLocator(r *codec.Reader) (l Locator) {
+	if l.file = uint32(r.GetUint()); l.file != 0 {
+		l.slot = uint32(r.GetUint())
+	}
+	return l
+}
+
+// Store keeps on disk the values that checkpointed rows refer to. The values of one row are one entry,
+// in one slot of a file. An entry is never copied, and its slot is overwritten with zeros by the
+// checkpoint that replaces it, so the cost of a purge does not depend on the size of the Store.
+//
+// The row store holds each row's Locator and the records that say which slots are used, and so commits
+// all of them atomically. Get may run concurrently with any method; the others need one goroutine, and
+// after an error the Store must be reopened.
+type Store struct {
+	fs        vfs.FS
+	directory string
+	stamp     vfs.File
+	// filesMutex guards changes of files, and is held for reading during each read of a file.
+	filesMutex     sync.RWMutex
+	files          map[uint32]*slotFile
+	lastFileNumber uint32
+	// relations spares a lookup for the checkpointed rows of all other relations and homes.
+	relations    map[relationPrefix]struct{}
+	stateLocator Locator
+
+	finishCount, diskUsage atomic.Uint64
+}
+
+// OpenStore opens or creates the Store that belongs with rows, whose newest checkpoint has the given
+// number, or 0. It removes every value that this checkpoint does not refer to.
+func OpenStore(fs vfs.FS, directory string, rows *lsm.Store, checkpointNumber uint64) (*Store, error) {
+	s := &Store{fs: fs, directory: directory, files: map[uint32]*slotFile{}, relations: map[relationPrefix]struct{}{}}
+	err := s.openStamp(checkpointNumber)
+	if err == nil {
+		err = s.openFiles(rows)
+	}
+	if err == nil {
+		err = s.removeUnlistedFiles()
+	}
 	if err != nil {
-		return nil, err
+		return nil, fmt.Errorf("open %s: %w", directory, errors.Join(err, s.Close()))
 	}
-	s := &Store{entries: entries, relations: map[relationPrefix]struct{}{}}
-	prefixes, err := entries.GetRecord(relationsRecord)
-	if err == nil && len(prefixes)%txn.KeyPrefixLength != 0 {
-		err = fmt.Errorf("record %q: %w", relationsRecord, codec.ErrCorrupt)
-	}
-	if err != nil {
-		return nil, errors.Join(err, entries.Close())
-	}
-	for prefix := range slices.Chunk(prefixes, txn.KeyPrefixLength) {
-		s.relations[relationPrefix(prefix)] = struct{}{}
-	}
+	s.measureFiles()
 	return s, nil
 }
 
-// encodeSubjectKey reorders key as home, partition value, relation and the other elements, which
-// makes the entries of one data subject adjacent.
-func encodeSubjectKey(key txn.Key) []byte { return appendSubjectKey(nil, key) }
-
-func appendSubjectKey(w codec.Writer, key txn.Key) []byte {
-	partitionValue := key.PartitionValue()
-	w = slices.Grow(w, len(key)+2)
-	w.PutByte(byte(key.Home()))
-	w.PutBytes(partitionValue)
-	w = binary.BigEndian.AppendUint32(w, uint32(key.Relation()))
-	return append(w, key[txn.KeyPrefixLength+len(partitionValue):]...)
+// openStamp fails unless the files belong with checkpointNumber. Recovery would otherwise zero live values.
+func (s *Store) openStamp(checkpointNumber uint64) (err error) {
+	if err := s.fs.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	if s.stamp, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.directory, stampFileName), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	var stamp [stampBytes]byte
+	if _, err := s.stamp.ReadAt(stamp[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	version, finished := binary.BigEndian.Uint64(stamp[:]), binary.BigEndian.Uint64(stamp[8:])
+	// A version above 255 is damage, not the work of another release.
+	if version != 0 && version != storeFormatVersion && version <= 255 {
+		return fmt.Errorf("%w: format version is \"%d\", expected \"%d\"", lsm.ErrFormatVersion, version, storeFormatVersion)
+	}
+	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
+		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", finished, checkpointNumber)
+	}
+	return errors.Join(s.writeStamp(checkpointNumber), s.syncDirectory(s.fs.PathDir(s.directory)))
 }
 
-// selectReferenced returns one value for each distinct reference of r, in field order, from the first
-// of sources that has it.
-func selectReferenced(r row.Row, sources ...Values) Values {
-	var selected Values
-	for reference := range r.References() {
-		if _, isSelected := selected.Find(reference); isSelected {
-			continue
+func (s *Store) writeStamp(checkpointNumber uint64) error {
+	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeFormatVersion), checkpointNumber)
+	if _, err := s.stamp.WriteAt(stamp, 0); err != nil {
+		return err
+	}
+	return s.stamp.SyncData()
+}
+
+func (s *Store) syncDirectory(path string) error {
+	directory, err := s.fs.OpenDir(path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+func (s *Store) getFilePath(number uint32) string {
+	return s.fs.PathJoin(s.directory, formatFileName(number))
+}
+
+// encodeRoot lists the files that have a used slot.
+func (s *Store) encodeRoot() []byte {
+	var w codec.Writer
+	w.PutUint(uint64(s.lastFileNumber))
+	s.stateLocator.Encode(&w)
+	prefixes := slices.SortedFunc(maps.Keys(s.relations), func(a, b relationPrefix) int { return slices.Compare(a[:], b[:]) })
+	codec.PutList(&w, prefixes, func(prefix relationPrefix, w *codec.Writer) { w.PutBytes(prefix[:]) })
+	codec.PutList(&w, slices.DeleteFunc(s.listFiles(), (*slotFile).isEmpty), func(f *slotFile, w *codec.Writer) { w.PutUint(uint64(f.number)) })
+	return w
+}
+
+func (s *Store) openFiles(rows *lsm.Store) error {
+	root, err := rows.GetRecord(rootRecord)
+	if root == nil || err != nil {
+		return err
+	}
+	r := codec.NewReader(root)
+	s.lastFileNumber, s.stateLocator = uint32(r.GetUint()), DecodeLocator(&r)
+	for _, prefix := range codec.GetList(&r, txn.DecodeKey) {
+		s.relations[relationPrefix(prefix)] = struct{}{}
+	}
+	numbers := codec.GetList(&r, (*codec.Reader).GetUint)
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("record %q: %w", rootRecord, err)
+	}
+	for _, number := range numbers {
+		f := &slotFile{number: uint32(number)}
+		allocation, err := rows.GetRecord(formatAllocationRecord(f.number))
+		if err == nil {
+			err = f.decodeAllocation(allocation)
 		}
-		for _, source := range sources {
-			if value, isFound := source.Find(reference); isFound {
-				if selected == nil {
-					// A row normally refers to all values of one source.
-					selected = make(Values, 0, len(source))
-				}
-				selected = selected.Append(reference, value)
-				break
-			}
+		if err == nil {
+			err = s.openFile(f)
+		}
+		if err == nil {
+			err = f.clearUnusedBytes()
+		}
+		if err != nil {
+			return fmt.Errorf("file %d: %w", number, err)
 		}
 	}
-	return selected
+	return nil
 }
 
-// computeUnion returns stored followed by the values of added that it lacks.
-func computeUnion(stored, added Values) Values {
-	union := slices.Clip(stored)
-	for reference, value := range added.All() {
-		if _, isStored := stored.Find(reference); !isStored {
-			union = union.Append(reference, value)
+func (s *Store) openFile(f *slotFile) (err error) {
+	if f.handle, err = s.fs.OpenReadWrite(s.getFilePath(f.number), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption); err != nil {
+		return err
+	}
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
+	s.files[f.number] = f
+	return nil
+}
+
+func (s *Store) removeFile(f *slotFile) error {
+	s.filesMutex.Lock()
+	delete(s.files, f.number)
+	s.filesMutex.Unlock()
+	return errors.Join(f.handle.Close(), s.fs.Remove(s.getFilePath(f.number)))
+}
+
+func (s *Store) removeUnlistedFiles() error {
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		var number uint32
+		if _, parseError := fmt.Sscanf(name, "%d.values", &number); parseError == nil && s.files[number] == nil {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
 		}
 	}
-	return union
+	return errors.Join(err, s.syncDirectory(s.directory))
 }
 
-// Get returns the values stored for the row at key that r refers to.
-func (s *Store) Get(key txn.Key, r row.Row) (Values, error) {
-	reader := s.NewReader()
-	values, err := reader.Get(key, r)
-	return values, errors.Join(err, reader.Close())
+func (s *Store) listFiles() []*slotFile {
+	return slices.SortedFunc(maps.Values(s.files), func(a, b *slotFile) int { return int(a.number) - int(b.number) })
 }
 
-// Reader reads the values of several rows, as of the instant of its first Get. That must follow the
-// instant at which the rows were read, or their values may not have been added yet.
-type Reader struct {
-	cursor     lsm.Cursor
-	subjectKey []byte
+func (s *Store) measureFiles() {
+	var size int64
+	for _, f := range s.files {
+		size += f.getOffset(f.slotCount)
+	}
+	s.diskUsage.Store(uint64(size))
 }
 
-// NewReader returns a Reader, which the caller must close.
-func (s *Store) NewReader() Reader { return Reader{cursor: s.entries.NewCursor()} }
-
-// Get is like Store.Get.
-func (r *Reader) Get(key txn.Key, referrer row.Row) (Values, error) {
-	r.subjectKey = appendSubjectKey(r.subjectKey[:0], key)
-	stored, err := r.cursor.Get(r.subjectKey)
-	return selectReferenced(referrer, stored), err
-}
-
-// Close releases r.
-func (r *Reader) Close() error { return r.cursor.Close() }
-
-// Update is the personal part of one checkpoint.
-type Update struct {
-	store               *Store
-	number              uint64
-	additions, removals lsm.Batch
-	pendingKeys         codec.Writer
-}
-
-// NewUpdate starts the checkpoint that follows checkpoint number-1.
-func (s *Store) NewUpdate(number uint64) *Update { return &Update{store: s, number: number} }
-
-// AddRow records that the row at key becomes r, which is nil for a deletion. It returns the values
-// that Get will then return: those of r's references that are in values or already stored for key.
-func (u *Update) AddRow(key txn.Key, r row.Row, values Values) (Values, error) {
-	relation := relationPrefix(key)
-	if _, mayHaveEntry := u.store.relations[relation]; !mayHaveEntry && len(values) == 0 {
+func (s *Store) readEntry(key []byte, locator Locator) ([]byte, error) {
+	if locator == (Locator{}) {
 		return nil, nil
 	}
-	u.store.relations[relation] = struct{}{}
-	subjectKey := encodeSubjectKey(key)
-	stored, err := u.store.entries.Get(subjectKey)
-	if err != nil {
-		return nil, err
+	s.filesMutex.RLock()
+	defer s.filesMutex.RUnlock()
+	if s.files == nil {
+		return nil, lsm.ErrClosed
 	}
-	referenced := selectReferenced(r, stored, values)
-	if bytes.Equal(referenced, stored) {
-		return referenced, nil
+	f := s.files[locator.file]
+	if f == nil {
+		return nil, fmt.Errorf("%s does not exist: %w", formatFileName(locator.file), ErrInvalidSlot)
 	}
-	u.pendingKeys.PutBytes(key)
-	union := computeUnion(stored, referenced)
-	if len(union) > len(stored) {
-		u.additions.Set(subjectKey, union)
-	}
-	if !bytes.Equal(referenced, union) {
-		u.removals.Set(subjectKey, referenced)
-	}
-	return referenced, nil
+	return f.readEntry(key, locator.slot)
 }
 
-// Prepare makes the new values and state durable beside those of the previous checkpoint.
-func (u *Update) Prepare(state []byte) error {
-	var prefixes []byte
-	for _, prefix := range slices.SortedFunc(maps.Keys(u.store.relations), comparePrefixes) {
-		prefixes = append(prefixes, prefix[:]...)
-	}
-	u.additions.SetRecord(relationsRecord, prefixes)
-	u.additions.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, u.number))
-	u.additions.SetRecord(pendingRecord, u.pendingKeys)
-	u.additions.SetRecord(formatStateRecord(u.number), state)
-	return u.store.entries.Commit(&u.additions)
+// Get returns the values of the row r at key, which was stored with locator. ErrInvalidSlot means
+// corruption only if GetFinishCount has not changed since before the row was read.
+func (s *Store) Get(key txn.Key, r row.Row, locator Locator) (Values, error) {
+	stored, err := s.readEntry(key, locator)
+	return selectReferenced(r, stored), err
 }
 
-func comparePrefixes(a, b relationPrefix) int { return bytes.Compare(a[:], b[:]) }
+// GetFinishCount returns the number of calls of Update.Finish that have started.
+func (s *Store) GetFinishCount() uint64 { return s.finishCount.Load() }
 
-// Finish removes what only the previous checkpoint needs. The rows must be durable.
-func (u *Update) Finish() error { return u.store.commitRemovals(&u.removals, u.number) }
-
-// commitRemovals commits removals together with the records that make number the only checkpoint.
-func (s *Store) commitRemovals(removals *lsm.Batch, number uint64) error {
-	removals.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
-	removals.SetRecord(finishedRecord, binary.BigEndian.AppendUint64(nil, number))
-	removals.SetRecord(pendingRecord, nil)
-	removals.SetRecord(formatStateRecord(number-1), nil)
-	removals.SetRecord(formatStateRecord(number+1), nil)
-	return s.entries.Commit(removals)
-}
-
-// Recover makes the Store match the committed rows, which are those of checkpoint number (0 if there
-// has been none) and which getRow reads. It fails if the Store does not belong with them.
-func (s *Store) Recover(number uint64, getRow func(txn.Key) (row.Row, error)) error {
-	prepared, preparedError := s.readNumber(numberRecord)
-	finished, finishedError := s.readNumber(finishedRecord)
-	if err := errors.Join(preparedError, finishedError); err != nil {
-		return err
-	}
-	if number != prepared && number != finished {
-		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", prepared, number)
-	}
-	pendingKeys, err := s.entries.GetRecord(pendingRecord)
-	if err != nil {
-		return err
-	}
-	var removals lsm.Batch
-	for reader := codec.NewReader(pendingKeys); len(reader.Remaining()) > 0; {
-		key := txn.DecodeKey(&reader)
-		if err := reader.Err(); err != nil {
-			return fmt.Errorf("record %q: %w", pendingRecord, err)
-		}
-		committed, err := getRow(key)
-		if err != nil {
-			return err
-		}
-		referenced, err := s.Get(key, committed)
-		if err != nil {
-			return err
-		}
-		removals.Set(encodeSubjectKey(key), referenced)
-	}
-	return s.commitRemovals(&removals, number)
-}
-
-// readNumber returns the checkpoint number in a record, or 0 if there is none.
-func (s *Store) readNumber(name string) (uint64, error) {
-	encoded, err := s.entries.GetRecord(name)
-	reader := codec.NewReader(encoded)
-	return reader.GetFixed64(), err
-}
-
-// LoadState returns the state that was prepared with checkpoint number, or nil if it was empty.
-func (s *Store) LoadState(number uint64) ([]byte, error) {
-	return s.entries.GetRecord(formatStateRecord(number))
-}
+// LoadState returns the state of the newest checkpoint, or nil if it was empty.
+func (s *Store) LoadState() ([]byte, error) { return s.readEntry(nil, s.stateLocator) }
 
 // GetDiskUsage returns the size of the Store's files in bytes.
-func (s *Store) GetDiskUsage() uint64 { return s.entries.GetDiskUsage() }
+func (s *Store) GetDiskUsage() uint64 { return s.diskUsage.Load() }
 
-// Close waits for the operations in progress and releases the Store.
-func (s *Store) Close() error { return s.entries.Close() }
+// Close waits for the reads in progress and releases the Store.
+func (s *Store) Close() (err error) {
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
+	for _, f := range s.files {
+		err = errors.Join(err, f.handle.Close())
+	}
+	if s.stamp != nil {
+		err = errors.Join(err, s.stamp.Close())
+	}
+	s.files, s.stamp = nil, nil
+	return err
+}

@@ -69,11 +69,11 @@ func BenchmarkStore(b *testing.B) {
 		return err
 	})
 	measureReads("GetUncached", benchmarkRowCount, func(key txn.Key) error {
-		_, err := store.readVersion(key, true)
+		_, err := store.readVersion(key)
 		return err
 	})
 	measureReads("GetUncachedAbsent", benchmarkRowCount, func(key txn.Key) error {
-		_, err := store.readVersion(key.AppendNull(), true)
+		_, err := store.readVersion(key.AppendNull())
 		return err
 	})
 	measureReads("Scan10Rows", benchmarkRowCount, func(key txn.Key) error {

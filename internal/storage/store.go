@@ -13,7 +13,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/personal"
-	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -76,28 +75,26 @@ func Open(options Options) (*Store, error) {
 	blockCache := pebble.NewCache(cacheBytes * 3 / 8)
 	defer blockCache.Unref()
 	fs := cmp.Or(options.FS, vfs.Default)
-	getOptions := func(subdirectory string) lsm.Options {
-		return lsm.Options{
-			FS: fs, Directory: fs.PathJoin(options.Directory, subdirectory), BlockCache: blockCache,
-			DisableCompression: options.DisableCompression, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
-		}
-	}
 	// The remaining eighth of the budget is for the row cache's index.
 	s := &Store{cache: newRowCache(cacheBytes / 2)}
 	var err error
-	if s.rows, err = lsm.Open(getOptions(rowsDirectory), rowsFormatVersion); err != nil {
+	s.rows, err = lsm.Open(lsm.Options{
+		FS: fs, Directory: fs.PathJoin(options.Directory, rowsDirectory), BlockCache: blockCache,
+		DisableCompression: options.DisableCompression, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
+	}, rowsFormatVersion)
+	if err != nil {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
-	if s.personal, err = personal.OpenStore(getOptions(personalDirectory)); err != nil {
-		return nil, fmt.Errorf("storage: %w", errors.Join(err, s.rows.Close()))
+	if err = s.loadCheckpointNumber(); err == nil {
+		s.personal, err = personal.OpenStore(fs, fs.PathJoin(options.Directory, personalDirectory), s.rows, s.checkpointNumber)
 	}
-	if err = s.recoverCheckpoint(); err != nil {
-		return nil, fmt.Errorf("storage: recover %s: %w", options.Directory, errors.Join(err, s.Close()))
+	if err != nil {
+		return nil, fmt.Errorf("storage: recover %s: %w", options.Directory, errors.Join(err, s.rows.Close()))
 	}
 	return s, nil
 }
 
-func (s *Store) recoverCheckpoint() error {
+func (s *Store) loadCheckpointNumber() error {
 	encodedNumber, err := s.rows.GetRecord(numberRecord)
 	if err != nil {
 		return err
@@ -108,10 +105,7 @@ func (s *Store) recoverCheckpoint() error {
 			return fmt.Errorf("record %q: %w", numberRecord, reader.Err())
 		}
 	}
-	return s.personal.Recover(s.checkpointNumber, func(key txn.Key) (row.Row, error) {
-		version, err := s.readVersion(key, false)
-		return version.Row, err
-	})
+	return nil
 }
 
 // Get implements Reader. A deleted row gives the zero Version, without the deletion's position.
@@ -120,7 +114,7 @@ func (s *Store) Get(key txn.Key) (Version, error) {
 	if isHit {
 		return version, nil
 	}
-	version, err := s.readVersion(key, true)
+	version, err := s.readVersion(key)
 	if err != nil {
 		return Version{}, fmt.Errorf("storage: get: %w", err)
 	}
@@ -128,16 +122,27 @@ func (s *Store) Get(key txn.Key) (Version, error) {
 	return version, nil
 }
 
-func (s *Store) readVersion(key txn.Key, withPersonal bool) (Version, error) {
+// readRow returns the stored version at key without its personal values, and their location.
+func (s *Store) readRow(key txn.Key) (Version, personal.Locator, error) {
 	value, err := s.rows.Get(key)
 	if value == nil || err != nil {
-		return Version{}, err
+		return Version{}, personal.Locator{}, err
 	}
-	version, hasPersonal, err := decodeStoredVersion(key, value)
-	if hasPersonal && withPersonal {
-		version.Personal, err = s.personal.Get(key, version.Row)
+	return decodeStoredVersion(key, value)
+}
+
+// readVersion reads again if a checkpoint replaced the row between the reads of the row and of its values.
+func (s *Store) readVersion(key txn.Key) (Version, error) {
+	for {
+		finishCount := s.personal.GetFinishCount()
+		version, locator, err := s.readRow(key)
+		if err == nil && locator != (personal.Locator{}) {
+			version.Personal, err = s.personal.Get(key, version.Row, locator)
+		}
+		if !errors.Is(err, personal.ErrInvalidSlot) || finishCount == s.personal.GetFinishCount() {
+			return version, err
+		}
 	}
-	return version, err
 }
 
 // Scan implements Reader. It bypasses the row cache. visit may call Get and Scan.
@@ -145,41 +150,46 @@ func (s *Store) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVe
 	if span.IsEmpty() {
 		return nil
 	}
-	personalReader := s.personal.NewReader()
 	err := s.rows.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
 		data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-		version, hasPersonal, err := decodeStoredVersion(key, data[len(key):])
-		if hasPersonal && withPersonal {
-			version.Personal, err = personalReader.Get(key, version.Row)
+		version, locator, err := decodeStoredVersion(key, data[len(key):])
+		if withPersonal && locator != (personal.Locator{}) {
+			if version.Personal, err = s.personal.Get(key, version.Row, locator); errors.Is(err, personal.ErrInvalidSlot) {
+				// A checkpoint may have replaced the row since the scan began.
+				if version, err = s.readVersion(key); version.Row == nil && err == nil {
+					return true, nil
+				}
+			}
 		}
 		return err == nil && visit(KeyVersion{Key: data[:len(key):len(key)], Version: version}), err
 	})
-	if err = errors.Join(err, personalReader.Close()); err != nil {
+	if err != nil {
 		return fmt.Errorf("storage: scan: %w", err)
 	}
 	return nil
 }
 
-// appendStoredVersion appends the value of a present row: its position, whether the personal store
-// has an entry for it, and its fields.
-func appendStoredVersion(w codec.Writer, version Version) codec.Writer {
+// appendStoredVersion appends the value of a present row: its position, the location of its personal
+// values, and its fields.
+func appendStoredVersion(w codec.Writer, version Version, locator personal.Locator) codec.Writer {
 	version.Position.Encode(&w)
-	w.PutBool(len(version.Personal) > 0)
+	locator.Encode(&w)
 	return append(w, version.Row...)
 }
 
 // decodeStoredVersion returns a Version without personal values, which aliases value.
-func decodeStoredVersion(key txn.Key, value []byte) (version Version, hasPersonal bool, err error) {
+func decodeStoredVersion(key txn.Key, value []byte) (version Version, locator personal.Locator, err error) {
 	reader := codec.NewReader(value)
-	version.Position, hasPersonal = txn.DecodePosition(&reader), reader.GetBool()
+	version.Position, locator = txn.DecodePosition(&reader), personal.DecodeLocator(&reader)
 	if version.Row = reader.GetRaw(len(reader.Remaining())); version.Row == nil {
-		return Version{}, false, fmt.Errorf("row of relation %d: %w", key.Relation(), codec.ErrCorrupt)
+		return Version{}, personal.Locator{}, fmt.Errorf("row of relation %d: %w", key.Relation(), codec.ErrCorrupt)
 	}
-	return version, hasPersonal, nil
+	return version, locator, nil
 }
 
 // WriteCheckpoint stores checkpoint atomically, and durably before it returns. Reads continue
-// meanwhile. It neither modifies nor retains checkpoint.
+// meanwhile. It neither modifies nor retains checkpoint. When it returns, no file holds a personal value
+// that the checkpoint does not refer to.
 //
 // A row keeps a personal value that is already stored under its key for as long as it refers to it,
 // even if Version.Personal omits it. After an error every later call fails, and reopening the store
@@ -208,20 +218,26 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	storedValues := make([]personal.Values, len(checkpoint.Rows))
 	var value codec.Writer
 	for i, changed := range checkpoint.Rows {
+		var locator personal.Locator
 		var err error
-		if changed.Personal, err = update.AddRow(changed.Key, changed.Row, changed.Personal); err != nil {
+		if update.MayHaveEntry(changed.Key) {
+			_, locator, err = s.readRow(changed.Key)
+		}
+		if err == nil {
+			storedValues[i], locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, locator)
+		}
+		if err != nil {
 			return err
 		}
-		storedValues[i] = changed.Personal
 		if value = value[:0]; len(changed.Row) > 0 {
-			value = appendStoredVersion(value, changed.Version)
+			value = appendStoredVersion(value, changed.Version, locator)
 		}
 		batch.Set(changed.Key, value)
 	}
 	batch.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
 	batch.SetRecord(stateRecord, checkpoint.State)
 
-	if err := update.Prepare(checkpoint.PersonalState); err != nil {
+	if err := update.Prepare(checkpoint.PersonalState, &batch); err != nil {
 		return err
 	}
 	if err := s.rows.Commit(&batch); err != nil {
@@ -245,7 +261,7 @@ func (s *Store) LoadState() (state, personalState []byte, err error) {
 		return nil, nil, s.checkpointError
 	}
 	state, stateError := s.rows.GetRecord(stateRecord)
-	personalState, personalError := s.personal.LoadState(s.checkpointNumber)
+	personalState, personalError := s.personal.LoadState()
 	if err = errors.Join(stateError, personalError); err != nil {
 		return nil, nil, fmt.Errorf("storage: load state: %w", err)
 	}

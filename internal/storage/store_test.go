@@ -1,11 +1,13 @@
 package storage
 
 import (
-	"bytes"
+	"errors"
 	"fmt"
+	"io"
 	"log/slog"
 	"maps"
 	"math/rand/v2"
+	"regexp"
 	"slices"
 	"strings"
 	"sync"
@@ -60,7 +62,7 @@ func (m model) getStates() (state, personalState []byte) {
 	if m.number == 0 {
 		return nil, nil
 	}
-	return fmt.Append(nil, "state ", m.number), fmt.Append(nil, "personal state ", m.number)
+	return fmt.Append(nil, "state ", m.number), fmt.Append(nil, "personal state ", m.number, ".")
 }
 
 // generateCheckpoint deletes, inserts and updates rows, keeping, dropping and adding references.
@@ -127,29 +129,32 @@ func (m model) requireEqualStore(t *testing.T, store *Store) {
 	}
 }
 
-// requireNoOrphanValue checks the closed personal store: it holds the model's values and no others.
+// requireNoOrphanValue checks the bytes of the personal files: they hold the model's values, once each,
+// and no others.
 func (m model) requireNoOrphanValue(t *testing.T, fs vfs.FS) {
-	entries, err := lsm.Open(getLSMOptions(t, fs, "personal"), 1)
-	require.NoError(t, err)
 	var expected, actual []string
 	for _, version := range m.versions {
-		if version.Personal != nil {
-			expected = append(expected, string(version.Personal))
+		for _, value := range version.Personal.All() {
+			expected = append(expected, string(value))
 		}
 	}
-	_, personalState := m.getStates()
-	require.NoError(t, entries.Scan(nil, nil, false, func(key, value []byte) (bool, error) {
-		require.NotContains(t, string(key), "value")
-		if key[0] != 0xFF {
-			actual = append(actual, string(value))
-		} else if bytes.HasPrefix(value, []byte("personal state")) {
-			require.Equal(t, personalState, value)
-		}
-		return true, nil
-	}))
+	if _, personalState := m.getStates(); personalState != nil {
+		expected = append(expected, string(personalState))
+	}
+	names, err := fs.List(testDirectory + "/personal")
+	require.NoError(t, err)
+	for _, name := range names {
+		file, err := fs.Open(testDirectory + "/personal/" + name)
+		require.NoError(t, err)
+		data, err := io.ReadAll(file)
+		require.NoError(t, errors.Join(err, file.Close()))
+		actual = append(actual, storedValuePattern.FindAllString(string(data), -1)...)
+	}
 	require.ElementsMatch(t, expected, actual)
-	require.NoError(t, entries.Close())
 }
+
+// storedValuePattern matches the results of formatValue and model.getStates, and the start of a damaged one.
+var storedValuePattern = regexp.MustCompile(`value(?: \{[0-9a-f]+ \d+\})?|personal state \d+\.`)
 
 func TestStoreMatchesModel(t *testing.T) {
 	fs, random := vfs.NewMem(), rand.New(rand.NewPCG(1, 1))
@@ -162,6 +167,7 @@ func TestStoreMatchesModel(t *testing.T) {
 			checkpoint, expected = expected.generateCheckpoint(random)
 			require.NoError(t, store.WriteCheckpoint(checkpoint))
 			expected.requireEqualStore(t, store)
+			expected.requireNoOrphanValue(t, fs)
 		}
 		require.Positive(t, store.GetDiskUsage())
 		require.NoError(t, store.Close())
@@ -296,9 +302,17 @@ func TestOpenRefusesIncompatibleDirectories(t *testing.T) {
 		require.ErrorContains(t, err, "personal store is at checkpoint")
 
 		require.NoError(t, fs.RemoveAll(testDirectory+"/"+subdirectory))
-		future, err := lsm.Open(getLSMOptions(t, fs, subdirectory), 99)
-		require.NoError(t, err)
-		require.NoError(t, future.Close())
+		if subdirectory == "rows" {
+			future, err := lsm.Open(getLSMOptions(t, fs, subdirectory), 99)
+			require.NoError(t, err)
+			require.NoError(t, future.Close())
+		} else {
+			require.NoError(t, fs.MkdirAll(testDirectory+"/personal", 0o700))
+			stamp, err := fs.Create(testDirectory+"/personal/CHECKPOINT", vfs.WriteCategoryUnspecified)
+			require.NoError(t, err)
+			_, err = stamp.Write([]byte{7: 99, 15: 2})
+			require.NoError(t, errors.Join(err, stamp.Close()))
+		}
 		_, err = Open(Options{FS: fs, Directory: testDirectory})
 		require.ErrorContains(t, err, `format version is "99"`)
 	}
@@ -319,6 +333,13 @@ func TestReadsDuringCheckpoints(t *testing.T) {
 				shard.mutex.Unlock()
 				_, err := store.Get(keys[i%len(keys)])
 				assert.NoError(t, err)
+				assert.NoError(t, store.Scan(txn.Span{Start: keys[0], End: keys[31]}, false, true, func(found KeyVersion) bool {
+					for reference := range found.Row.References() {
+						value, _ := found.Personal.Find(reference)
+						assert.Equal(t, formatValue(reference), value)
+					}
+					return true
+				}))
 			}
 		})
 	}
