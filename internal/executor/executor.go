@@ -198,9 +198,9 @@ func (x *Executor) TryRead(request *shard.ReadRequest) (result shard.ReadResult,
 	return x.shards.TryRead(request)
 }
 
-// AwaitRead calls wake once, when TryRead is worth calling again with request.
-func (x *Executor) AwaitRead(now txn.Time, request shard.ReadRequest, wake func()) {
-	x.shards.AwaitRead(now, request, wake)
+// TryReadOrPark is shard.Engine.TryReadOrPark.
+func (x *Executor) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
+	return x.shards.TryReadOrPark(request, wake)
 }
 
 // GetFrontier returns the seal through which this node has installed the records of home.

@@ -36,9 +36,10 @@ type Runner struct {
 	// storage is the Executor's, for use without mutex.
 	storage storage.Reader
 	// failure is the Executor's error, guarded by mutex.
-	failure         error
-	inbox           chan message.Message
-	snapshotInbox   chan message.Message
+	failure       error
+	inbox         chan message.Message
+	snapshotInbox chan message.Message
+	gatewayQueues
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
 	isCaughtUp      atomic.Bool
@@ -50,18 +51,16 @@ type Runner struct {
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
 	return &Runner{
-		executor: executor, storage: executor.config.Storage,
+		executor: executor, storage: executor.config.Storage, gatewayQueues: newGatewayQueues(),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
 }
 
-// Deliver queues a message without waiting for the Executor. It serves a read at once if it can.
+// Deliver queues a message without waiting for the Executor.
 func (r *Runner) Deliver(m message.Message) {
-	if m.Kind == message.ReadRequest && r.mutex.TryRLock() {
-		isServed := r.executor.shards.TryServeRead(m)
-		if r.mutex.RUnlock(); isServed {
-			return
-		}
+	if m.Kind == message.ReadRequest {
+		r.queueRead(queuedRead{message: m, mayPark: true})
+		return
 	}
 	inbox := r.inbox
 	if m.Kind.IsForSnapshotTransfer() {
@@ -84,7 +83,9 @@ func (r *Runner) View(read func(*Executor)) {
 func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	change(r.executor, ReadClock())
+	now := ReadClock()
+	r.submitQueuedLocked(now)
+	change(r.executor, now)
 	r.isCaughtUp.Store(r.executor.IsCaughtUp())
 	r.homeEra.Store(uint32(r.executor.GetFrontier(r.executor.location.Region).Era))
 }
@@ -114,6 +115,7 @@ func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, stor
 	checkpointer := r.newCheckpointer(checkpointInterval, store)
 	group.Go(func() error { return r.processMessages(ctx) })
 	group.Go(func() error { return checkpointer.run(ctx) })
+	r.startReadServers(ctx, group)
 	return group.Wait()
 }
 
@@ -130,6 +132,8 @@ func (r *Runner) processMessages(ctx context.Context) error {
 				r.quarantine.Store(x.GetQuarantine())
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 			})
+		case <-r.submissionWakeup:
+			r.Update(func(*Executor, txn.Time) {})
 		case m := <-r.inbox:
 			r.processInbox(m)
 		}

@@ -32,6 +32,9 @@ type Settings struct {
 	IsReadOnly bool
 	// IdempotencyKey is the key of the next write transaction, or "".
 	IdempotencyKey string
+	// ArrivalMark, unless it is 0, is a readclient.Client.TakeMark from after the next call had arrived and
+	// the previous one had ended. That call resets it.
+	ArrivalMark uint64
 }
 
 // Statement is a parsed statement of kind Query, DDL or Explain, for use by one session.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/executor"
@@ -187,7 +188,8 @@ func (s *session) awaitEra(era txn.Era) error {
 func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
 	g := s.gateway
 	for start := time.Now(); ; {
-		g.Reads.RequestIndex(executor.ReadClock(), homes, s.onReadIndex)
+		g.Reads.RequestIndexSince(executor.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.onReadIndex)
+		s.arrivalMark = 0
 		index, err := receive(s, s.readIndexes)
 		if index != nil || err != nil {
 			return index, err

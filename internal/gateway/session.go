@@ -32,6 +32,9 @@ type session struct {
 	// backoffEnd is zero unless the last call was refused with 53000.
 	backoffEnd time.Time
 
+	// arrivalMark is Settings.ArrivalMark until the call in progress has used it.
+	arrivalMark uint64
+
 	// deadline bounds the call in progress. It is zero if the call has no timeout.
 	deadline   time.Time
 	isCanceled atomic.Bool
@@ -42,6 +45,7 @@ type session struct {
 	onReadIndex    func(readclient.ReadIndex)
 	readResults    chan shard.ReadResult
 	onReadResult   func(shard.ReadResult)
+	onReadWakeup   func()
 	checkInterrupt func() error
 
 	// onTransactionStatus is fetchTransactionStatus, bound once.
@@ -55,12 +59,14 @@ func newSession(g *Gateway, settings *Settings) *session {
 	}
 	s.onReadIndex = func(index readclient.ReadIndex) { s.readIndexes <- index }
 	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
+	s.onReadWakeup = func() { s.readResults <- shard.ReadResult{} }
 	s.checkInterrupt, s.onTransactionStatus = s.checkDeadline, s.fetchTransactionStatus
 	return s
 }
 
 // startCall starts the timeout of one call from the protocol layer.
 func (s *session) startCall() {
+	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
 	if s.isCanceled.Swap(false) {
 		select {
 		case <-s.canceled:

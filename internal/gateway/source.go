@@ -230,13 +230,10 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 		return receive(s, s.readResults)
 	}
 	var isFinal bool
-	tryRead := func(x *executor.Executor) { page, isFinal = x.TryRead(request) }
-	if g.Runner.View(tryRead); !isFinal {
-		g.Runner.Update(func(x *executor.Executor, now txn.Time) {
-			x.AwaitRead(now, *request, func() { s.onReadResult(shard.ReadResult{}) })
-		})
+	g.Runner.View(func(x *executor.Executor) { page, isFinal = x.TryReadOrPark(request, s.onReadWakeup) })
+	if !isFinal {
 		if _, err = receive(s, s.readResults); err == nil {
-			g.Runner.View(tryRead)
+			g.Runner.View(func(x *executor.Executor) { page, _ = x.TryRead(request) })
 		}
 	}
 	return page, err

@@ -104,7 +104,7 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	outcomes := make(chan shard.Outcome, 1)
 	request.Done = func(outcome shard.Outcome) { outcomes <- outcome }
 	var outcome shard.Outcome
-	g.Runner.Update(func(x *executor.Executor, now txn.Time) { x.Submit(now, request) })
+	g.Runner.Submit(request)
 
 	var timeout <-chan time.Time
 	if !s.deadline.IsZero() {

@@ -61,6 +61,13 @@ func readClock() txn.Time { return clock.ReadProcessClock() }
 
 // Deliver queues a message without blocking, or drops it if the inbox is full. Config.Send may call it.
 func (r *Runner) Deliver(m message.Message) {
+	// Answering on the caller's goroutine spares the event loop a wake-up and a Tick.
+	if m.Kind == message.ReadIndexRequest && r.serverMutex.TryLock() {
+		err := r.server.handleReadIndexRequest(m)
+		if r.serverMutex.Unlock(); err == nil {
+			return
+		}
+	}
 	limit := maxInboxBytes
 	if m.Kind == message.Submit {
 		limit /= 2

@@ -25,6 +25,7 @@ import (
 	"github.com/domicile-db/domicile/internal/gateway"
 	"github.com/domicile-db/domicile/internal/logserver"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/netbatch"
 	"github.com/domicile-db/domicile/internal/pgwire"
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/readclient"
@@ -39,6 +40,8 @@ import (
 const (
 	defaultCheckpointIntervalMS = 10_000
 	defaultCacheMiB             = 256
+	// requestBatchInterval is how long clients' requests gather under load. They share wake-ups and a read index.
+	requestBatchInterval = 2 * time.Millisecond
 )
 
 // node holds the parts of a running node.
@@ -106,8 +109,13 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	if err := n.assemble(own.DataDirectory, ctx.Done(), metrics); err != nil {
 		return err
 	}
+	poller, err := netbatch.NewPoller(netbatch.Config{Interval: requestBatchInterval, TakeMark: n.reads.TakeMark})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, poller.Close()) }()
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
-	sqlServer.CheckReady = n.gateway.CheckCaughtUp
+	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
 	httpServer := &http.Server{Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second}
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	group.Go(func() error { return n.logs.Run(ctx) })

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/gateway"
+	"github.com/domicile-db/domicile/internal/netbatch"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -44,6 +45,8 @@ type connection struct {
 	socket  net.Conn
 	backend *pgproto3.Backend // for input only
 	output  output
+	// marks is the socket below any encryption, if it marks its input.
+	marks netbatch.MarkedSocket
 
 	session   gateway.Session
 	settings  settingStore
@@ -65,7 +68,17 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		statements: map[string]*statement{}, portals: map[string]*portal{},
 	}
 	c.backend.SetMaxBodyLen(maxMessageSize)
+	c.marks, _ = socket.(netbatch.MarkedSocket)
 	return c
+}
+
+// consumeArrivalMark returns gateway.Settings.ArrivalMark for the first statement that runs after input has
+// arrived. A later one gets 0, because it must see what was acknowledged until the first one ended.
+func (c *connection) consumeArrivalMark() uint64 {
+	if c.marks == nil {
+		return 0
+	}
+	return c.marks.ConsumeMark()
 }
 
 func (c *connection) serveClient() {

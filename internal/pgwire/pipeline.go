@@ -104,6 +104,7 @@ func (c *connection) runPipeline() error {
 		return nil
 	}
 	c.settings.setTimeoutExemption(p.hasCopy)
+	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	results, err := c.session.Execute(p.calls)
 	c.settings.setTimeoutExemption(false)
 	entries, changes, staged := p.entries, p.statementChanges, c.output.buffer

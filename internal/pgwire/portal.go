@@ -50,6 +50,7 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 		return nil
 	}
 	result, err := c.runUtility(s.Parsed)
+	c.consumeArrivalMark()
 	if err == nil && result != nil {
 		c.startPortalResult(p, result, rowLimit)
 	}

@@ -23,7 +23,7 @@ import (
 )
 
 // DefaultMaxSessionCount is the initial value of Server.MaxSessionCount.
-const DefaultMaxSessionCount = 4096
+const DefaultMaxSessionCount = 32768
 
 const (
 	// spareSocketCount bounds the sockets beyond MaxSessionCount. They carry cancel requests, and let
@@ -41,6 +41,8 @@ type Server struct {
 	MaxSessionCount int
 	// CheckReady, if it is set before Serve, returns the error with which a new connection is refused.
 	CheckReady func() error
+	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
+	AdoptSocket func(net.Conn) net.Conn
 
 	gateway  gateway.SessionOpener
 	logger   *slog.Logger
@@ -75,6 +77,9 @@ func (s *Server) Serve(listener net.Listener) error {
 	}
 	for {
 		socket, err := listener.Accept()
+		if err == nil && s.AdoptSocket != nil {
+			socket = s.AdoptSocket(socket)
+		}
 		switch {
 		case err == nil && s.registerSocket(socket):
 			go func() {

@@ -67,6 +67,7 @@ func (c *connection) resetTransaction() {
 	}
 	c.transaction = transaction{}
 	clear(c.portals)
+	c.consumeArrivalMark()
 }
 
 // abortTransaction rolls back after an error. A transaction block then refuses statements until it ends.

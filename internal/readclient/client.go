@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/message"
@@ -29,8 +30,13 @@ type Client struct {
 	location placement.Location
 	send     message.Sender
 
-	mutex   sync.Mutex
-	indexes indexRounds
+	// lastRound is the number of the newest read index round. It is raised under mutex.
+	lastRound atomic.Uint64
+
+	mutex sync.Mutex
+	// outgoing is sent once mutex is released, because a message to this node may be answered inside send.
+	outgoing []message.Message
+	rounds   [roundKindCount]indexRounds
 	// reads holds the unanswered reads by ID. readsSentAt holds the send times of the IDs up to
 	// lastReadID that have not expired, oldest first.
 	reads       map[uint64]pendingRead
@@ -56,22 +62,36 @@ func New(self txn.NodeID, topology *placement.Topology, send message.Sender, ran
 		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(),
 	}
 	c.statusRequests, c.lastStatusID = map[uint64]func(txnstatus.Answer){}, c.lastReadID
-	c.indexes = newIndexRounds(topology, c.location, random.Uint64())
+	c.rounds[ownHomeRounds] = newIndexRounds(topology, c.location, txn.NewHomeSet(c.location.Region))
+	c.rounds[anyHomeRounds] = newIndexRounds(topology, c.location, topology.Homes())
+	// Marks are compared with round numbers, which therefore must not wrap.
+	c.lastRound.Store(1 + random.Uint64()>>1)
 	return c
+}
+
+func (c *Client) unlockAndSend() {
+	const typicalMessageCount = 2 // a constant capacity keeps messages off the heap
+	messages := append(make([]message.Message, 0, typicalMessageCount), c.outgoing...)
+	clear(c.outgoing)
+	c.outgoing = c.outgoing[:0]
+	c.mutex.Unlock()
+	for _, m := range messages {
+		c.send(m)
+	}
 }
 
 // Read reads the buckets of owner, a node of this region, and calls done exactly once. It asks a replica
 // if owner is known to be down. The status is shard.ReadFailed if that node does not answer.
 func (c *Client) Read(now txn.Time, owner txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndSend()
 	c.sendReadLocked(now, c.selectReplicaLocked(owner), request, done)
 }
 
 func (c *Client) sendReadLocked(now txn.Time, node txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
 	c.lastReadID++
 	c.reads[c.lastReadID], c.readsSentAt = pendingRead{node: node, done: done}, append(c.readsSentAt, now)
-	c.send(shard.EncodeReadRequest(node, c.lastReadID, request))
+	c.outgoing = append(c.outgoing, shard.EncodeReadRequest(node, c.lastReadID, request))
 }
 
 func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
@@ -85,7 +105,7 @@ func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
 // Step handles a message whose Kind.IsForReadClient. An error means that it was malformed.
 func (c *Client) Step(now txn.Time, m message.Message) error {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
+	defer c.unlockAndSend()
 	switch m.Kind {
 	case message.ReadIndexReply:
 		return c.receiveIndexLocked(now, m)
@@ -105,8 +125,10 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 // Tick repeats and expires requests.
 func (c *Client) Tick(now txn.Time) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.tickIndexLocked(now)
+	defer c.unlockAndSend()
+	for i := range c.rounds {
+		c.tickIndexLocked(now, &c.rounds[i])
+	}
 	c.probeFailedNodesLocked(now)
 	for ; len(c.readsSentAt) > 0 && now.HasElapsed(c.readsSentAt[0], readTimeout); c.readsSentAt = c.readsSentAt[1:] {
 		c.completeReadLocked(c.lastReadID-uint64(len(c.readsSentAt)-1), shard.ReadResult{Status: shard.ReadFailed})

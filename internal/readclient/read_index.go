@@ -17,6 +17,13 @@ const (
 	indexTimeout = 200 * time.Millisecond
 )
 
+// The indexes of Client.rounds. Most reads need only the region's own home, and never wait for a mirror.
+const (
+	ownHomeRounds = iota
+	anyHomeRounds
+	roundKindCount
+)
+
 // ReadIndex holds, for each requested home, a seal that covers every transaction that any gateway of
 // this region had acknowledged when it was requested. It is nil if two zones did not answer in time.
 // It is indexed by home and shared between callers.
@@ -24,14 +31,16 @@ type ReadIndex []txn.Seal
 
 // indexRounds serves many reads with one round of messages, which takes one round trip between zones.
 // A gateway acknowledges only what its region's logs have committed, so a read index is a bound on
-// that, from the replicas of any two zones.
+// that, from the replicas of any two zones. A round serves every request that arrived before it started.
 type indexRounds struct {
-	// waiting joined after the current round began, so that round is too old for it.
+	// The current round is too old for waiting, or lacks one of its homes.
 	waiting, current           []func(ReadIndex)
 	waitingHomes, currentHomes txn.HomeSet
-	round                      uint64
-	startedAt, sentAt          txn.Time
-	streams                    []streamRound
+	// round and currentHomes describe the newest round. index is its result, or nil until it has one.
+	round             uint64
+	index             ReadIndex
+	startedAt, sentAt txn.Time
+	streams           []streamRound
 }
 
 // streamRound is the current round of one stream.
@@ -47,9 +56,12 @@ type streamRound struct {
 	bound      txn.Seal
 }
 
-func newIndexRounds(topology *placement.Topology, location placement.Location, round uint64) indexRounds {
-	rounds := indexRounds{round: round}
+func newIndexRounds(topology *placement.Topology, location placement.Location, homes txn.HomeSet) indexRounds {
+	var rounds indexRounds
 	for _, stream := range topology.ListStreams() {
+		if !homes.Contains(stream.Home) {
+			continue
+		}
 		rounds.streams = append(rounds.streams, streamRound{
 			stream: stream, replicas: topology.ListReplicas(location.Region, stream), partnerZone: (location.Zone + 1) % placement.ZonesPerRegion,
 		})
@@ -71,33 +83,50 @@ func computeBound(a, b logserver.ReplicaProgress) txn.Seal {
 	return txn.MaxSeal(a.Appended, b.Appended)
 }
 
+// TakeMark returns a number, never 0, that is below those of exactly the rounds that start later.
+func (c *Client) TakeMark() uint64 { return c.lastRound.Load() }
+
 // RequestIndex calls done exactly once with the read index of homes, which exclude txn.Global.
 func (c *Client) RequestIndex(now txn.Time, homes txn.HomeSet, done func(ReadIndex)) {
+	c.RequestIndexSince(now, c.TakeMark(), homes, done)
+}
+
+// RequestIndexSince is RequestIndex for a read that began before mark was taken. So the requests that a
+// gateway receives together share one round, in whatever order their sessions run.
+func (c *Client) RequestIndexSince(now txn.Time, mark uint64, homes txn.HomeSet, done func(ReadIndex)) {
 	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	r := &c.indexes
-	r.waiting, r.waitingHomes = append(r.waiting, done), r.waitingHomes|homes
-	if len(r.current) == 0 {
-		c.startRoundLocked(now)
+	defer c.unlockAndSend()
+	r := &c.rounds[ownHomeRounds]
+	if homes != txn.NewHomeSet(c.location.Region) {
+		r = &c.rounds[anyHomeRounds]
+	}
+	switch isSufficient := r.round > mark && homes&^r.currentHomes == 0; {
+	case isSufficient && r.index != nil:
+		done(r.index)
+	case isSufficient && len(r.current) > 0:
+		r.current = append(r.current, done)
+	default:
+		r.waiting, r.waitingHomes = append(r.waiting, done), r.waitingHomes|homes
+		if len(r.current) == 0 {
+			c.startRoundLocked(now, r)
+		}
 	}
 }
 
-func (c *Client) startRoundLocked(now txn.Time) {
-	r := &c.indexes
+func (c *Client) startRoundLocked(now txn.Time, r *indexRounds) {
 	r.current, r.waiting, r.currentHomes, r.waitingHomes = r.waiting, r.current, r.waitingHomes, 0
-	r.round, r.startedAt = r.round+1, now
+	r.round, r.index, r.startedAt = c.lastRound.Add(1), nil, now
 	for i := range r.streams {
 		r.streams[i].replyCount = 0
 	}
-	c.sendRequestsLocked(now, false)
+	c.sendRequestsLocked(now, r, false)
 }
 
 func (r *indexRounds) isAwaited(s *streamRound) bool {
 	return r.currentHomes.Contains(s.stream.Home) && s.replyCount < 2
 }
 
-func (c *Client) sendRequestsLocked(now txn.Time, asksAllZones bool) {
-	r := &c.indexes
+func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, asksAllZones bool) {
 	r.sentAt = now
 	asked := make([]txn.NodeID, 0, 8)
 	for i := range r.streams {
@@ -105,15 +134,18 @@ func (c *Client) sendRequestsLocked(now txn.Time, asksAllZones bool) {
 		for zone, node := range s.replicas {
 			if r.isAwaited(s) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
 				asked = append(asked, node)
-				c.send(logserver.NewReadIndexRequest(node, r.round, r.currentHomes))
+				c.outgoing = append(c.outgoing, logserver.NewReadIndexRequest(node, r.round, r.currentHomes))
 			}
 		}
 	}
 }
 
 func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
-	r := &c.indexes
 	round, replies, err := logserver.DecodeReadIndexReply(m)
+	r := &c.rounds[ownHomeRounds]
+	if round != r.round {
+		r = &c.rounds[anyHomeRounds]
+	}
 	if err != nil || round != r.round || len(r.current) == 0 {
 		return err
 	}
@@ -136,7 +168,7 @@ func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
 			index[home] = s.bound
 		}
 	}
-	c.finishRoundLocked(now, index)
+	c.finishRoundLocked(now, r, index)
 	return nil
 }
 
@@ -153,23 +185,23 @@ func (s *streamRound) addReply(ownZone, zone int, reply logserver.ReplicaProgres
 	}
 }
 
-func (c *Client) finishRoundLocked(now txn.Time, index ReadIndex) {
-	r := &c.indexes
+func (c *Client) finishRoundLocked(now txn.Time, r *indexRounds, index ReadIndex) {
+	r.index = index
 	for _, done := range r.current {
 		done(index)
 	}
 	clear(r.current)
 	if r.current = r.current[:0]; len(r.waiting) > 0 {
-		c.startRoundLocked(now)
+		c.startRoundLocked(now, r)
 	}
 }
 
-func (c *Client) tickIndexLocked(now txn.Time) {
-	switch r := &c.indexes; {
+func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
+	switch {
 	case len(r.current) == 0:
 	case now.HasElapsed(r.startedAt, indexTimeout):
-		c.finishRoundLocked(now, nil)
+		c.finishRoundLocked(now, r, nil)
 	case now.HasElapsed(r.sentAt, indexRetryInterval):
-		c.sendRequestsLocked(now, true)
+		c.sendRequestsLocked(now, r, true)
 	}
 }

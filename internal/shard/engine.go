@@ -19,6 +19,7 @@ import (
 	"container/list"
 	"fmt"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/kv"
@@ -96,6 +97,8 @@ type Engine struct {
 	replay       workspace.Replay
 
 	exchanger
+	// parkedMutex orders the concurrent calls of TryReadOrPark.
+	parkedMutex  sync.Mutex
 	parkedReads  []parkedRead
 	isUnreadable bool
 	storedKeys   []txn.Key

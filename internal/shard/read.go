@@ -71,7 +71,8 @@ type ReadResult struct {
 
 // parkedRead is a read whose answer is not final.
 type parkedRead struct {
-	request  ReadRequest
+	request ReadRequest
+	// deadline is 0 until the first Run after TryReadOrPark.
 	deadline txn.Time
 	// blocker is the transaction that it waits for, or nil if it waits for the frontier.
 	blocker *transaction
@@ -82,19 +83,21 @@ type parkedRead struct {
 
 // Read calls reply exactly once, now or from a later Run.
 func (e *Engine) Read(now txn.Time, request ReadRequest, reply func(ReadResult)) {
-	e.park(now, parkedRead{request: request, reply: reply})
-}
-
-// AwaitRead calls wake exactly once: when TryRead may have a final answer, or after maxParkedTime. It
-// lets a reader on this node do the reading on its own goroutine.
-func (e *Engine) AwaitRead(now txn.Time, request ReadRequest, wake func()) {
-	e.park(now, parkedRead{request: request, wake: wake})
-}
-
-func (e *Engine) park(now txn.Time, read parkedRead) {
-	if read.deadline = now.Add(maxParkedTime); !e.tryFinishRead(&read, false) {
+	if read := (parkedRead{request: request, deadline: now.Add(maxParkedTime), reply: reply}); !e.tryFinishRead(&read, false) {
 		e.parkedReads = append(e.parkedReads, read)
 	}
+}
+
+// TryReadOrPark is TryRead. If the answer is not final, a later Run calls wake exactly once: when TryRead
+// may have a final answer, or after maxParkedTime. So the reading is done on the reader's goroutine.
+func (e *Engine) TryReadOrPark(request *ReadRequest, wake func()) (ReadResult, bool) {
+	result, isFinal := e.TryRead(request)
+	if !isFinal {
+		e.parkedMutex.Lock()
+		defer e.parkedMutex.Unlock()
+		e.parkedReads = append(e.parkedReads, parkedRead{request: *request, blocker: result.blocker, wake: wake})
+	}
+	return result, isFinal
 }
 
 // tryFinishRead calls back and returns true, or notes what read waits for.
@@ -114,6 +117,9 @@ func (e *Engine) tryFinishRead(read *parkedRead, isExpired bool) bool {
 func (e *Engine) retryParkedReads(now txn.Time) {
 	remaining := e.parkedReads[:0]
 	for _, read := range e.parkedReads {
+		if read.deadline == 0 {
+			read.deadline = now.Add(maxParkedTime)
+		}
 		isExpired := now >= read.deadline
 		switch {
 		case !isExpired && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished):

@@ -41,17 +41,20 @@ func (e *Engine) decodeReadRequest(m message.Message) (ReadRequest, func(ReadRes
 	return request, func(result ReadResult) { e.Send(encodeReadReply(m.From, id, result)) }, nil
 }
 
-// TryServeRead answers a message of kind ReadRequest if TryRead can, and reports whether it did.
-func (e *Engine) TryServeRead(m message.Message) bool {
+// TryServeRead answers a message of kind ReadRequest if TryRead can. Otherwise it parks the read as
+// TryReadOrPark does, or if wake is nil, answers with the reason.
+func (e *Engine) TryServeRead(m message.Message, wake func()) error {
 	request, reply, err := e.decodeReadRequest(m)
 	if err != nil {
-		return false
+		return err
 	}
-	result, isFinal := e.TryRead(&request)
-	if isFinal {
+	if wake == nil {
+		result, _ := e.TryRead(&request)
+		reply(result)
+	} else if result, isFinal := e.TryReadOrPark(&request, wake); isFinal {
 		reply(result)
 	}
-	return isFinal
+	return nil
 }
 
 // ServeRead answers a message of kind ReadRequest, now or from a later Run.

@@ -1,0 +1,153 @@
+package netbatch
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+)
+
+const testTimeout = time.Minute
+
+func checkNoError(t *testing.T, err error) {
+	t.Helper()
+	if err != nil {
+		t.Fatal(err)
+	}
+}
+
+func startPoller(t *testing.T, config Config) *Poller {
+	p, err := NewPoller(config)
+	checkNoError(t, err)
+	t.Cleanup(func() { checkNoError(t, p.Close()) })
+	return p
+}
+
+// connectPair returns the two ends of a connection, the first of which p has adopted.
+func connectPair(t *testing.T, p *Poller) (*socket, net.Conn) {
+	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+	checkNoError(t, err)
+	peer, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	checkNoError(t, err)
+	t.Cleanup(func() { _ = peer.Close() })
+	accepted, err := listener.Accept()
+	checkNoError(t, errors.Join(err, listener.Close()))
+	adopted := p.Adopt(accepted)
+	checkNoError(t, errors.Join(adopted.SetDeadline(time.Now().Add(testTimeout)), peer.SetDeadline(time.Now().Add(testTimeout))))
+	return adopted.(*socket), peer
+}
+
+// Writes of random sizes and pauses move the sockets between both sets and fill the kernel's buffers. The
+// end of the input arrives together with its last bytes.
+func TestEchoKeepsEveryByte(t *testing.T) {
+	for _, delaysAllSockets := range []bool{false, true} {
+		p := startPoller(t, Config{Interval: 100 * time.Microsecond, DelaysAllSockets: delaysAllSockets})
+		var group errgroup.Group
+		for seed := range uint64(8) {
+			adopted, peer := connectPair(t, p)
+			random := rand.New(rand.NewPCG(seed, 0))
+			expected := make([]byte, 8<<20)
+			_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(expected)
+			group.Go(func() error {
+				_, err := io.CopyBuffer(adopted, adopted, make([]byte, 1000<<seed))
+				return errors.Join(err, adopted.Close())
+			})
+			group.Go(func() error {
+				for rest, writeCount := expected, 0; len(rest) > 0; writeCount++ {
+					length := 1 + random.IntN(100)
+					if writeCount%64 == 63 {
+						length = random.IntN(6 << 20)
+					} else if writeCount%64 > 16 {
+						time.Sleep(time.Millisecond)
+					}
+					length, err := peer.Write(rest[:min(length, len(rest))])
+					if rest = rest[length:]; err != nil {
+						return err
+					}
+				}
+				return peer.(*net.TCPConn).CloseWrite()
+			})
+			group.Go(func() error {
+				time.Sleep(200 * time.Millisecond)
+				actual, err := io.ReadAll(peer)
+				if !bytes.Equal(actual, expected) {
+					t.Errorf("seed %d: the echo of %d bytes differs from the %d bytes sent", seed, len(actual), len(expected))
+				}
+				return err
+			})
+		}
+		checkNoError(t, group.Wait())
+	}
+}
+
+func TestDeadlineAndCloseInterruptRead(t *testing.T) {
+	adopted, peer := connectPair(t, startPoller(t, Config{Interval: time.Millisecond}))
+	buffer := make([]byte, 1)
+	checkNoError(t, adopted.SetReadDeadline(time.Now().Add(10*time.Millisecond)))
+	if _, err := adopted.Read(buffer); !errors.Is(err, os.ErrDeadlineExceeded) {
+		t.Fatalf("Read past its deadline returned %v", err)
+	}
+	_, err := peer.Write([]byte{1})
+	checkNoError(t, errors.Join(err, adopted.SetReadDeadline(time.Time{})))
+	_, err = adopted.Read(buffer)
+	checkNoError(t, err)
+	time.AfterFunc(10*time.Millisecond, func() { _ = adopted.Close() })
+	if _, err := adopted.Read(buffer); !errors.Is(err, net.ErrClosed) {
+		t.Fatalf("Read of a closed socket returned %v", err)
+	}
+}
+
+// A mark from before its input was sent would let a read miss an acknowledged write.
+func TestMarkFollowsInputAndIsConsumedOnce(t *testing.T) {
+	var sentCount atomic.Uint64
+	adopted, peer := connectPair(t, startPoller(t, Config{Interval: 50 * time.Microsecond, DelaysAllSockets: true, TakeMark: sentCount.Load}))
+	go func() {
+		for range 250 {
+			_, _ = peer.Write([]byte{byte(sentCount.Add(1))})
+			time.Sleep(rand.N(100 * time.Microsecond))
+		}
+	}()
+	for buffer, markCount := make([]byte, 1), 0; buffer[0] < 250; {
+		_, err := adopted.Read(buffer)
+		checkNoError(t, err)
+		mark := adopted.ConsumeMark()
+		if mark != 0 {
+			markCount++
+		}
+		if markCount == 0 || mark != 0 && mark < uint64(buffer[0]) || adopted.ConsumeMark() != 0 {
+			t.Fatalf("byte %d has mark %d after %d marks, or has it twice", buffer[0], mark, markCount)
+		}
+	}
+}
+
+func TestOnlySocketsWithLongWaitsAreDelayed(t *testing.T) {
+	p := startPoller(t, Config{Interval: time.Millisecond})
+	adopted, _ := connectPair(t, p)
+	adopted.mutex.Lock()
+	defer adopted.mutex.Unlock()
+	const long, short = time.Second, time.Microsecond
+	for _, test := range []struct {
+		name        string
+		waits       []time.Duration
+		expectedSet int
+	}{
+		{"pooled connection", []time.Duration{long}, p.delayedSet},
+		{"interactive transactions", []time.Duration{long, short, short}, p.immediateSet},
+		{"occasional burst", []time.Duration{short, long, long, long, long}, p.delayedSet},
+		{"closed loop", []time.Duration{short}, p.immediateSet},
+	} {
+		for i := range 100 {
+			adopted.recordWaitLocked(test.waits[i%len(test.waits)])
+		}
+		if adopted.set != test.expectedSet {
+			t.Errorf("%s: the socket is in set %d, expected %d", test.name, adopted.set, test.expectedSet)
+		}
+	}
+}

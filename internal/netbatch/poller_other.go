@@ -1,0 +1,17 @@
+//go:build !linux
+
+package netbatch
+
+import "net"
+
+// Poller does nothing on this system.
+type Poller struct{}
+
+// NewPoller returns a Poller.
+func NewPoller(Config) (*Poller, error) { return &Poller{}, nil }
+
+// Adopt returns connection.
+func (*Poller) Adopt(connection net.Conn) net.Conn { return connection }
+
+// Close does nothing.
+func (*Poller) Close() error { return nil }
