@@ -82,7 +82,11 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 			s.parameterTypes[i].Kind = value.Text
 		}
 	}
-	s.internalCallError, s.requirements = linker.InternalCallError, linker.Requirements
+	hasSharedArgument := slices.ContainsFunc(s.parameterTypes, func(t value.Type) bool { return !t.IsPersonal })
+	if linker.UncheckedInputError != nil && hasSharedArgument && s.effects.HasWrites() {
+		return nil, linker.UncheckedInputError
+	}
+	s.internalCallError, s.requirements = linker.InternalCallError, linker.ListRequirements()
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines
 	s.dependencies.missingRoutines = linker.MissingRoutines
 	s.dependencies.isWholeCatalog, s.dependencies.compiledVersion = linker.HasDeferredError, c.Version

@@ -14,8 +14,8 @@ import (
 // form declares each personal number with the type that its context converts it to, and Bind converts it.
 //
 // Where the context gives no type, an integer is declared bigint if the statement still compiles with
-// the same result columns. A number that is not an integer then stays distinct from one that is,
-// because it selects other operators.
+// the same result columns. A number that is not an integer then stays distinct from one that is
+// where it changes the meaning, as in a division.
 func (e *Engine) findPublicForm(c *catalog.Catalog, s *compiledStatement) *compiledStatement {
 	if public := s.public.Load(); public != nil {
 		return public

@@ -22,6 +22,7 @@ var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output i
 //
 //	\gateway REGION   use a gateway of REGION from now on
 //	\arguments A|B    the values of $1, $2 and so on
+//	\user NAME        run as the role NAME from now on
 //	\sequenced        dry-run and replay the transaction although it does not write
 //	\internal         run the statements as the gateway's own
 //	\rides            load the reference workload's schema first
@@ -62,6 +63,8 @@ func runCase(d *testDatabase, input string) string {
 			d.home = txn.Home(slices.Index(testRegions, operand))
 		case `\arguments`:
 			arguments = strings.Split(operand, "|")
+		case `\user`:
+			d.role = operand
 		case `\sequenced`:
 			execute = d.sequenceScript
 		case `\internal`:

@@ -24,9 +24,9 @@ const (
 // Grants maps the name of a role, or PublicGrantee, to its privileges on one object.
 type Grants map[string]Privileges
 
-// GetGrants returns the grants of r. As in PostgreSQL, every role may execute a new routine.
+// GetGrants returns the grants of r. Every role may execute a new routine, unless it runs as a superuser.
 func (r *Routine) GetGrants() Grants {
-	if r.Grants == nil {
+	if r.Grants == nil && !r.IsSecurityDefiner {
 		return Grants{PublicGrantee: Execute}
 	}
 	return r.Grants

@@ -116,7 +116,7 @@ func (c *Catalog) ResolvePrincipal(encoded string) (*Role, error) {
 	}
 	p := principal.Decode(encoded)
 	user := c.roles[p.User]
-	if user == nil && (p.IsUnregistered || encoded == "") {
+	if p.IsDefiner || user == nil && (p.IsUnregistered || encoded == "") {
 		user = c.roles[AdminRole]
 	}
 	switch role := c.roles[p.Role]; {

@@ -46,6 +46,8 @@ type Routine struct {
 	ReturnsSet bool
 	IsStrict   bool
 	Language   string
+	// IsSecurityDefiner makes the body run as AdminRole.
+	IsSecurityDefiner bool `json:",omitzero"`
 	// Body is the text between the quotes of AS, and Source is the whole CREATE statement.
 	Body   string
 	Source string

@@ -196,7 +196,6 @@ func TestRefusals(t *testing.T) {
 		{"CREATE FUNCTION g()" + body, "42P13", "must be specified"},
 		{"CREATE FUNCTION g(a bigint DEFAULT 1) RETURNS void" + body, "0A000", "default"},
 		{"CREATE FUNCTION g() RETURNS SETOF riders" + body, "0A000", "row type"},
-		{"CREATE FUNCTION g() RETURNS void SECURITY DEFINER" + body, "0A000", "SECURITY DEFINER"},
 		{"CREATE FUNCTION g() RETURNS void LANGUAGE c AS 'body'", "0A000", `language "c"`},
 		{"CREATE FUNCTION g() RETURNS void LANGUAGE plpgsql AS 'invalid'", "P0001", "invalid body"},
 		{"CREATE PROCEDURE domicile.erase()" + body, "42501", "schema domicile"},

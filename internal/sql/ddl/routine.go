@@ -81,9 +81,7 @@ func applyRoutineOptions(routine *catalog.Routine, options []*pg_query.Node) err
 		case "language":
 			routine.Language = option.Arg.GetString_().GetSval()
 		case "security":
-			if option.Arg.GetBoolean().GetBoolval() {
-				return sqlerr.NewUnsupported("SECURITY DEFINER")
-			}
+			routine.IsSecurityDefiner = option.Arg.GetBoolean().GetBoolval()
 		case "strict", "volatility", "parallel", "leakproof", "cost", "rows":
 			// All but STRICT only permit optimizations. Every function runs as VOLATILE.
 			if routine.IsProcedure {

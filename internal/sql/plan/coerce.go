@@ -104,6 +104,7 @@ func (b *compiler) assign(e *expr, targetKind string, target Column, context bui
 		abortWith(sqlerr.New(sqlerr.InsufficientPrivilege, `shared %s "%s" cannot receive a personal value`, targetKind, target.Name).
 			WithHint("Give it a personal type, or wrap the value in domicile.disclose()."))
 	}
+	b.recordAssignedOperands(e, target.Type.Kind)
 	if e = b.coerce(e, target.Type, context); target.Type.IsPersonal {
 		return b.conceal(e)
 	}

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -40,10 +41,37 @@ func (b *compiler) recordWidenings(name string, function *builtin.Function, args
 	for i, arg := range args {
 		switch use := b.findParameterUse(arg); {
 		case use == nil || !arg.typ.Kind.IsInteger():
-		case function.AcceptsAnyType(i):
+		case function.AcceptsAnyType(i), len(args) == 2 && isExactAsNumeric(name, args[1-i]):
 			use.widened = value.Numeric
 		case len(args) == 2 && args[1-i].typ.Kind == value.Int8 && slices.Contains(widenableOperators, name):
 			use.widened = value.Int8
+		}
+	}
+}
+
+// isExactAsNumeric reports whether comparing other with an integer has the same result, and uses the
+// same index, as comparing it with that integer as a numeric.
+func isExactAsNumeric(operator string, other *expr) bool {
+	if commutedComparisons[operator] == "" && operator != "<>" || !other.typ.Kind.IsInteger() {
+		return false
+	}
+	if operator != "=" || other.op != opColumn || other.column.relation.definition == nil {
+		return true
+	}
+	return !slices.ContainsFunc(other.column.relation.definition.Indexes, func(index *catalog.Index) bool {
+		return slices.Contains(index.Columns, other.column.getOrdinal())
+	})
+}
+
+// recordAssignedOperands widens the operands of e, which is assigned to target. A bigint sum,
+// difference or product that is stored as a bigint has the same value, and the same overflow, as a numeric one.
+func (b *compiler) recordAssignedOperands(e *expr, target value.Kind) {
+	if target != value.Int8 || e.op != opFunction || e.typ.Kind != value.Int8 || e.name != "+" && e.name != "-" && e.name != "*" {
+		return
+	}
+	for _, arg := range e.args {
+		if use := b.findParameterUse(arg); use != nil {
+			use.widened = value.Numeric
 		}
 	}
 }

@@ -71,7 +71,7 @@ func (l *Linker) CompileBlock(body string) (*ProcedureCall, error) {
 	if r.effects, err = compileBody(l, r); err != nil {
 		return nil, err
 	}
-	if err := r.refuseUncheckedLiterals(); err != nil {
+	if err := l.refuseUncheckedLiterals(r); err != nil {
 		return nil, err
 	}
 	return l.linkCall(l.NewScope(), r, nil)

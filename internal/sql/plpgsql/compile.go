@@ -122,6 +122,7 @@ func (b *bodyCompiler) deferError(err error) eval.Expr {
 	if b.routine.deferredError == nil {
 		b.routine.deferredError = err
 	}
+	b.linker.recordUncheckedInputs(b.routine, err)
 	b.linker.HasDeferredError, b.guards = true, nil
 	return func(*eval.Context) (value.Value, error) { return value.Null, dropPosition(err) }
 }

@@ -44,8 +44,6 @@ type Linker struct {
 	// Tables and Routines list the definitions that the compiled code depends on.
 	Tables   []*catalog.Table
 	Routines []*catalog.Routine
-	// Requirements lists the privileges that the code needs, on every branch.
-	Requirements []catalog.Requirement
 	// MissingRoutines lists the calls that named no routine. A call such as date(x) is then a cast,
 	// until a routine of that name is created.
 	MissingRoutines []RoutineName
@@ -54,6 +52,8 @@ type Linker struct {
 	// HasDeferredError means that a body holds a statement that did not compile, and fails when it is
 	// reached. Any change of the catalog may repair it.
 	HasDeferredError bool
+	// UncheckedInputError is set if such a statement may receive a shared argument, which must then not be logged.
+	UncheckedInputError error
 
 	catalog  *catalog.Catalog
 	system   []SystemRoutine
@@ -62,6 +62,9 @@ type Linker struct {
 	knownEffects map[*catalog.Routine]plan.Effects
 	needsPass    bool
 	depth        int
+	// current is the routine being compiled, or nil for the statement itself. It is the key of requirements.
+	current      *catalog.Routine
+	requirements map[*catalog.Routine][]catalog.Requirement
 }
 
 // Link calls compile with a new Linker for c, and returns that Linker. A recursive call is compiled
@@ -85,7 +88,7 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 		if err != nil {
 			return err
 		}
-		return cmp.Or(l.InternalCallError, r.refuseUncheckedLiterals())
+		return cmp.Or(l.InternalCallError, l.refuseUncheckedLiterals(r))
 	})
 	return err
 }
@@ -117,9 +120,13 @@ func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
 	l.compiled[definition] = r
 	l.Routines = append(l.Routines, definition)
 
-	l.depth++
+	caller := l.current
+	l.current, l.depth = definition, l.depth+1
 	effects, err := compileBody(l, r)
-	l.depth--
+	l.current, l.depth = caller, l.depth-1
+	if definition.IsSecurityDefiner && err == nil {
+		r.body = wrapSecurityDefiner(r.body)
+	}
 	effects.Merge(r.effects)
 	l.needsPass = l.needsPass || r.isRecursive && effects != r.effects
 	r.effects, r.failure, l.knownEffects[definition] = effects, err, effects

@@ -48,16 +48,17 @@ type routine struct {
 
 // refuseUncheckedLiterals must accept a body before its text enters a log. The personal type check
 // has not seen a statement that did not compile, and any literal of the body may reach that statement
-// through a variable.
-func (r *routine) refuseUncheckedLiterals() error {
-	if r.deferredError == nil {
+// through a variable, or through an argument if the statement is in a routine that r calls.
+func (l *Linker) refuseUncheckedLiterals(r *routine) error {
+	failure := cmp.Or(r.deferredError, l.UncheckedInputError)
+	if failure == nil {
 		return nil
 	}
 	tokens, err := parser.ScanTokens(r.definition.Body)
 	if err != nil || !slices.ContainsFunc(tokens, parser.Token.IsLiteral) {
 		return err
 	}
-	return dropPosition(r.deferredError).WithHint("A body with a string or numeric literal must compile completely, " +
+	return dropPosition(failure).WithHint("A body with a string or numeric literal must compile completely, " +
 		"to check that no literal is personal. Create the tables and routines that it uses first.")
 }
 

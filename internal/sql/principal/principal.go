@@ -11,6 +11,7 @@ const (
 	// separator occurs in no name.
 	separator          = "\x00"
 	unregisteredMarker = "u"
+	definerMarker      = "d"
 )
 
 // Principal is the identity of a session. The zero value stands for the server itself.
@@ -22,11 +23,15 @@ type Principal struct {
 	// IsUnregistered means that a node without authentication admitted User although no role had that
 	// name. Such a user is a superuser until one has.
 	IsUnregistered bool
+	// IsDefiner means that a SECURITY DEFINER routine has set Role, of which User need not be a member.
+	IsDefiner bool
 }
 
 // Encode returns the input of Decode.
 func (p Principal) Encode() string {
 	switch {
+	case p.IsDefiner:
+		return p.User + separator + p.Role + separator + definerMarker
 	case p.IsUnregistered:
 		return p.User + separator + p.Role + separator + unregisteredMarker
 	case p.Role != "":
@@ -39,7 +44,7 @@ func (p Principal) Encode() string {
 func Decode(encoded string) Principal {
 	user, rest, _ := strings.Cut(encoded, separator)
 	role, marker, _ := strings.Cut(rest, separator)
-	return Principal{User: user, Role: role, IsUnregistered: marker == unregisteredMarker}
+	return Principal{User: user, Role: role, IsUnregistered: marker == unregisteredMarker, IsDefiner: marker == definerMarker}
 }
 
 // GetCurrentUser returns the role whose privileges apply.
