@@ -39,7 +39,7 @@ func (d descriptor) decodeSource() (types []value.Type, literalCount int, text s
 	// The list is never nil, which in a plan.Scope would mean that $n names a variable.
 	types = make([]value.Type, len(kinds))
 	for i, kind := range kinds {
-		if types[i].Kind = value.Kind(kind); kind >= value.KindCount {
+		if types[i].Kind = value.Kind(kind); !types[i].Kind.IsValid() {
 			r.Fail()
 		}
 	}

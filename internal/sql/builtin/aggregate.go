@@ -30,10 +30,13 @@ type Accumulator interface {
 var aggregatesByName = indexAggregates()
 
 // IsAggregate reports whether name, without a schema, is an aggregate function.
-func IsAggregate(name string) bool { return aggregatesByName[name] != nil }
+func IsAggregate(name string) bool { return aggregatesByName[name] != nil || name == "array_agg" }
 
 // ResolveAggregate resolves an aggregate function. count(*) is "count" without arguments.
 func ResolveAggregate(name string, arguments []value.Type) (*Aggregate, error) {
+	if name == "array_agg" && len(arguments) == 1 {
+		return resolveArrayAggregate(arguments[0])
+	}
 	var candidates [][]value.Type
 	for _, aggregate := range aggregatesByName[name] {
 		candidates = append(candidates, aggregate.Parameters)

@@ -57,7 +57,7 @@ func ResolveCast(from, to value.Type, context CastContext) (Cast, error) {
 		return Cast{}, sqlerr.New(code, "cannot cast type %s to %s", from.Kind, to.Kind)
 	}
 	var cast Cast
-	if from.Kind != to.Kind && (from.Kind == value.Timestamptz || to.Kind == value.Timestamptz || from.Kind == value.Record) {
+	if from.Kind != to.Kind && (dependsOnTimeZone(from.Kind) || dependsOnTimeZone(to.Kind)) {
 		cast.Volatility = Stable
 	}
 	convert := newTextConversion(from, to)
@@ -86,8 +86,10 @@ func getLeastContext(from, to value.Kind) CastContext {
 	switch {
 	case from == to || from == value.Unknown || from.IsText() && to.IsText() || isFamily && from < to:
 		return Implicit
-	case isFamily || to.IsText():
+	case isFamily || to.IsText() || from == value.JSON && to == value.JSONB || from == value.JSONB && to == value.JSON:
 		return Assignment
+	case getSystemCastContext(from, to) != noContext:
+		return getSystemCastContext(from, to)
 	case from.IsText(), from == value.Int4 && to == value.Bool, from == value.Bool && to == value.Int4,
 		from == value.JSONB && (to.IsNumber() || to == value.Bool):
 		return Explicit
@@ -102,6 +104,10 @@ func selectConversion(fromType, toType value.Type) UnaryFunc {
 	from, to := fromType.Kind, toType.Kind
 	isPlainText := func(kind value.Kind) bool { return kind == value.Unknown || kind.IsText() && kind != value.Char }
 	switch {
+	case from != to && (to == value.Name || to == value.InternalChar):
+		return func(env *Environment, v value.Value) (value.Value, error) {
+			return value.ParseText(toType, castToText(env, v), nil)
+		}
 	case from == to || isPlainText(from) && isPlainText(to) || from.IsInteger() && to.IsInteger() && from < to:
 		return nil
 	case to == value.Char:
@@ -111,8 +117,10 @@ func selectConversion(fromType, toType value.Type) UnaryFunc {
 		}
 	case to.IsText():
 		return func(env *Environment, v value.Value) (value.Value, error) { return newCheckedText(castToText(env, v)) }
-	case from.IsText() || from == value.Unknown:
+	case from.IsText() || from == value.Unknown || from == value.JSON || to == value.JSON:
 		return newTextConversion(fromType, toType)
+	case from.IsArray() || isOIDKind(from) || isOIDKind(to):
+		return selectSystemConversion(from, to)
 	case from == value.JSONB:
 		return newJSONBConversion(to)
 	case to == value.Bool:

@@ -11,7 +11,7 @@ var (
 	floatKinds   = []value.Kind{value.Float4, value.Float8}
 	// orderedKinds are the kinds other than integers and floats that have min and max.
 	orderedKinds = []value.Kind{
-		value.Numeric, value.Text, value.Char, value.Date, value.Timestamp, value.Timestamptz, value.Interval,
+		value.Numeric, value.Text, value.Char, value.Date, value.Timestamp, value.Timestamptz, value.Interval, value.OID,
 	}
 )
 
@@ -41,12 +41,16 @@ var comparisonTable = [...]struct {
 	}},
 }
 
+func newComparison(results [3]bool) BinaryFunc {
+	return func(_ *Environment, a, b value.Value) (value.Value, error) {
+		return value.NewBool(results[value.Compare(a, b)+1]), nil
+	}
+}
+
 func listComparisons() []*Function {
 	var functions []*Function
 	for _, entry := range comparisonTable {
-		compare := func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(entry.results[value.Compare(a, b)+1]), nil
-		}
+		compare := newComparison(entry.results)
 		for left, right := range iteratePairs(integerKinds) {
 			functions = append(functions, defineBinary(entry.names, left, right, value.Bool, entry.compareIntegers))
 		}

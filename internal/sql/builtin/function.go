@@ -115,9 +115,12 @@ func (e *Environment) getTimeZone() *time.Location {
 const (
 	// anyKind accepts an argument of every type.
 	anyKind value.Kind = value.KindCount + iota
-	// missingKind stands for a type that only PostgreSQL has, such as json or a range. Its overloads
+	// missingKind stands for a type that only PostgreSQL has, such as a range. Its overloads
 	// make a call with an Unknown argument ambiguous, as it is there, and are never selected.
 	missingKind
+	// anyArrayKind and anyElementKind stand for an array and its element, of one type in each call.
+	anyArrayKind
+	anyElementKind
 )
 
 func newTypes(kinds []value.Kind) []value.Type {

@@ -23,7 +23,7 @@ func listJSONBFunctions() []*Function {
 		[]*Function{
 			contains, isContained,
 			// The overloads of json, of ranges and of multiranges.
-			declare("-> ->>", missingKind, missingKind, value.Text), declare("-> ->>", missingKind, missingKind, value.Int4),
+			declare("-> ->>", value.JSON, value.JSON, value.Text), declare("-> ->>", value.JSON, value.JSON, value.Int4),
 			declare("@>", value.Bool, missingKind, anyKind), declare("@>", value.Bool, missingKind, anyKind),
 			declare("<@", value.Bool, anyKind, missingKind), declare("<@", value.Bool, anyKind, missingKind),
 			declare("-", document, document, value.Text),
@@ -67,14 +67,8 @@ func listJSONBAccessors(selector value.Kind, getChild func(jsonb.Node, value.Val
 			return value.Null, nil
 		}),
 		defineBinary("->>", value.JSONB, selector, value.Text, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			switch child, isFound := getChild(a.JSONB(), b); {
-			case !isFound || child.Kind == jsonb.Null:
-				return value.Null, nil
-			case child.IsScalar():
-				return value.NewText(child.Text), nil
-			default:
-				return wrapText(child.Format())
-			}
+			child, _ := getChild(a.JSONB(), b) // a missing child is JSON null
+			return convertNodeToText(child)
 		}),
 	}
 }
@@ -88,32 +82,43 @@ func buildArray(env *Environment, arguments []value.Value) (value.Value, error) 
 }
 
 func buildObject(env *Environment, arguments []value.Value) (value.Value, error) {
+	members, err := convertToMembers(env, arguments)
+	if err != nil {
+		return value.Null, err
+	}
+	return value.NewJSONB(jsonb.NewObject(members))
+}
+
+// convertToMembers converts alternating keys and values.
+func convertToMembers(env *Environment, arguments []value.Value) ([]jsonb.Node, error) {
 	if len(arguments)%2 != 0 {
-		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "argument list must have even number of elements")
+		return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument list must have even number of elements")
 	}
 	nodes, err := convertToNodes(env, arguments)
 	if err != nil {
-		return value.Null, err
+		return nil, err
 	}
 	var members []jsonb.Node
 	for index := 0; index < len(nodes); index += 2 {
 		key, member := arguments[index], nodes[index+1]
-		if key.IsNull() || key.Kind() == value.JSONB {
-			return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "argument %d: key must not be null or jsonb", index+1)
+		if key.IsNull() || key.Kind() == value.JSONB || key.Kind() == value.JSON || key.Kind() == value.Array {
+			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument %d: key must not be null, an array or jsonb", index+1)
 		}
 		if member.Key = nodes[index].Text; key.Kind().IsFloat() {
 			member.Key = key.FormatText(nil)
 		}
 		members = append(members, member)
 	}
-	return value.NewJSONB(jsonb.NewObject(members))
+	return members, nil
 }
+
+func isRecord(v value.Value) bool { return v.Kind() == value.Record }
 
 func convertToNodes(env *Environment, values []value.Value) ([]jsonb.Node, error) {
 	nodes := make([]jsonb.Node, len(values))
 	var size int64
 	for index, v := range values {
-		if v.Kind() == value.Record {
+		if isRecord(v) || v.Kind() == value.Array && slices.ContainsFunc(v.Elements(), isRecord) {
 			return nil, sqlerr.NewUnsupported("conversion of a record to jsonb")
 		}
 		size += int64(len(v.Text()))
@@ -129,8 +134,14 @@ func convertToNode(env *Environment, v value.Value) jsonb.Node {
 	switch kind := v.Kind(); {
 	case v.IsNull():
 		return jsonb.Node{}
-	case kind == value.JSONB:
+	case kind == value.JSONB || kind == value.JSON:
 		return v.JSONB()
+	case kind == value.Array || kind == value.Int2Vector:
+		array := jsonb.Node{Kind: jsonb.Array}
+		for _, element := range v.Elements() {
+			array.Children = append(array.Children, convertToNode(env, element))
+		}
+		return array
 	case kind == value.Bool:
 		return jsonb.Node{Kind: jsonb.Boolean, Text: castToText(env, v)}
 	case kind == value.Timestamp:

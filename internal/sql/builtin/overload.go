@@ -17,14 +17,16 @@ const (
 // getCategory returns the preferred kind of kind's category in pg_type, or else a fixed member of it.
 func getCategory(kind value.Kind) value.Kind {
 	switch {
-	case kind.IsNumber():
+	case kind.IsNumber() || isOIDKind(kind):
 		return value.Float8
 	case kind.IsText():
 		return value.Text
 	case isDatetime(kind):
 		return value.Timestamptz
-	case kind == value.UUID || kind == value.JSONB:
+	case kind == value.UUID || kind == value.JSONB || kind == value.JSON:
 		return value.Bytea
+	case kind.IsArray():
+		return anyArrayKind
 	}
 	return kind
 }
@@ -33,9 +35,9 @@ func isPreferred(kind value.Kind) bool {
 	return kind == getCategory(kind) && kind != value.Bytea && kind != anyKind
 }
 
-// getBaseKind replaces the domain Region by its base type.
+// getBaseKind replaces the domain Region by its base type. Name and InternalChar have the operators of Text too.
 func getBaseKind(t value.Type) value.Kind {
-	if t.Kind == value.Region {
+	if t.Kind == value.Region || t.Kind == value.Name || t.Kind == value.InternalChar {
 		return value.Text
 	}
 	return t.Kind

@@ -13,17 +13,18 @@ import (
 var overloadsByName = indexFunctions(slices.Concat(
 	listComparisons(), listIntegerFunctions(), listFloatFunctions(), listNumericFunctions(), listTextFunctions(),
 	listByteaFunctions(), listPatternFunctions(), listDatetimeFunctions(), listJSONBFunctions(), listSessionFunctions(),
+	listFormattingFunctions(), listRegexpFunctions(), listJSONFunctions(),
 ))
 
 // unsupportedNames are common PostgreSQL functions and operators that get 0A000 instead of 42883.
 var unsupportedNames = strings.Fields(`#> #>> #- ?| ?& @? @@ && |/ ||/ ^@
-	acos age array_agg array_length asin atan atan2 bit_and bit_or cbrt clock_timestamp cos current_time currval
-	date_bin degrees div factorial format gcd initcap json_agg json_build_object jsonb_agg jsonb_extract_path
+	acos age asin atan atan2 bit_and bit_or cbrt clock_timestamp cos current_time currval
+	date_bin degrees div factorial gcd json_agg jsonb_agg jsonb_extract_path
 	jsonb_extract_path_text jsonb_insert jsonb_object_agg jsonb_pretty jsonb_set jsonb_strip_nulls justify_days
 	justify_hours justify_interval lastval lcm localtime log log10 make_date make_interval make_timestamp nextval
-	overlaps overlay pg_sleep pg_typeof quote_ident quote_literal radians regexp_match regexp_matches regexp_replace
+	overlaps overlay pg_sleep radians regexp_matches
 	row_to_json setseed setval similar_to_escape sin statement_timestamp stddev stddev_pop stddev_samp
-	string_to_array tan timeofday to_char to_date to_hex to_json to_number translate var_pop var_samp variance
+	tan timeofday to_char to_date to_json to_number var_pop var_samp variance
 	width_bucket`)
 
 func indexFunctions(functions []*Function) map[string][]*Function {
@@ -41,6 +42,13 @@ func indexFunctions(functions []*Function) map[string][]*Function {
 // ResolveOperator resolves a binary operator by its name in the parse tree ("<>", "~~", "!~~*").
 // Errors are 42883, 42725 and 0A000.
 func ResolveOperator(name string, left, right value.Type) (*Function, error) {
+	if left.Kind.IsArray() || right.Kind.IsArray() {
+		// No other operator takes an array, although `text || anyKind` would accept one.
+		if f := resolvePolymorphic(name, []value.Type{left, right}); f != nil {
+			return f, nil
+		}
+		return nil, newUndefinedOperatorError(left.Kind.String() + " " + name + " " + right.Kind.String())
+	}
 	// An Unknown operand first takes the type of the other one.
 	for _, operands := range [...][2]value.Type{{left, right}, {right, left}} {
 		if operands[0].Kind != value.Unknown {
@@ -74,12 +82,16 @@ func selectOperator(name string, operands []value.Type) (*Function, error) {
 	if index == ambiguousCandidate {
 		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "operator is not unique: %s", expression).WithHint(castHint)
 	}
-	return nil, sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", expression).WithHint(castHint)
+	return nil, newUndefinedOperatorError(expression)
+}
+
+func newUndefinedOperatorError(expression string) error {
+	return sqlerr.New(sqlerr.UndefinedFunction, "operator does not exist: %s", expression).WithHint(castHint)
 }
 
 // IsFunction reports whether name, without a schema, is a built-in scalar function.
 func IsFunction(name string) bool {
-	return overloadsByName[name] != nil && unicode.IsLetter(rune(name[0]))
+	return (overloadsByName[name] != nil || polymorphicFunctions[name] != nil) && unicode.IsLetter(rune(name[0]))
 }
 
 // IsUnsupported reports whether name is a function or operator of PostgreSQL that resolution refuses with 0A000.
@@ -100,6 +112,9 @@ func ResolveFunction(name string, arguments []value.Type) (*Function, error) {
 	}
 	if name == "to_jsonb" && len(arguments) == 1 && arguments[0].Kind == value.Unknown {
 		return nil, sqlerr.New(sqlerr.DatatypeMismatch, "could not determine polymorphic type because input has type unknown")
+	}
+	if f := resolvePolymorphic(name, arguments); f != nil {
+		return f, nil
 	}
 	var candidates [][]value.Type
 	if IsFunction(name) {

@@ -62,7 +62,6 @@ func listTextFunctions() []*Function {
 		defineTextMapping("reverse", reverseText),
 		declare("substr substring", text, text, integer).withVariadic(getSubstring),
 		declare("substr substring", text, text, integer, integer).withVariadic(getSubstring),
-		declare("substring", text, text, text),
 		declare("substring", text, text, text, text),
 		defineBinary("position strpos", text, text, integer, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			if prefix, _, isFound := strings.Cut(a.Text(), b.Text()); isFound {

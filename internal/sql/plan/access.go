@@ -41,9 +41,13 @@ type constraint struct {
 	// isRounded means that the column is an integer and the operand a numeric. The rounded operand
 	// selects a superset of the rows, on which the conjunct is tested again.
 	isRounded bool
+	// isArray means that operands[0] is an array of the values.
+	isArray bool
 }
 
-func (k *constraint) isSingleValue() bool { return len(k.operands) == 1 && k.subquery == nil }
+func (k *constraint) isSingleValue() bool {
+	return len(k.operands) == 1 && k.subquery == nil && !k.isArray
+}
 
 // accessPath is one way to read a table.
 type accessPath struct {
@@ -87,6 +91,8 @@ func extractConstraint(conjunct *expr, r *relation, unavailable []*relation) *co
 		return tryOperands(conjunct, "=", newConstant(value.NewBool(true), boolType))
 	case conjunct.op == opNot && conjunct.args[0].op == opColumn:
 		return tryOperands(conjunct.args[0], "=", newConstant(value.NewBool(false), boolType))
+	case conjunct.isCall(inArrayName):
+		return extractArrayConstraint(conjunct, r, unavailable)
 	case conjunct.isCall(inListName):
 		return tryOperands(conjunct.args[0], "=", conjunct.args[1:]...)
 	case conjunct.op == opFunction && commutedComparisons[conjunct.name] != "":

@@ -103,13 +103,13 @@ func (q *query) readsAggregate(e *expr) bool {
 // checkGrouping verifies that every expression after the grouping has one value in each group. Such
 // an expression is then evaluated on the group's first row.
 func (q *query) checkGrouping() {
-	if q.targetSet != nil {
+	if len(q.targetSets) > 0 {
 		abortUnsupported("a set-returning function in the target list of a grouped query")
 	}
 	for _, target := range q.targets {
 		q.checkGrouped(target.expr)
 	}
-	for _, conjunct := range q.having {
+	for _, conjunct := range slices.Concat(q.having, q.listWindowInputs()) {
 		q.checkGrouped(conjunct)
 	}
 }
@@ -172,10 +172,7 @@ type groupTable struct {
 
 // listResultRelations returns the registers that hold a row of q before its targets are evaluated.
 func (q *query) listResultRelations() []*relation {
-	relations := listRelations(q.from...)
-	if q.targetSet != nil {
-		relations = append(relations, q.targetSet.relation)
-	}
+	relations := slices.Concat(listRelations(q.from...), listRelations(q.targetSets...), q.listWindowResults())
 	for _, a := range q.aggregates {
 		relations = append(relations, a.result.relation)
 	}
@@ -276,9 +273,9 @@ func (t *groupTable) accumulate(c *eval.Context, a *aggregator, stateIndex int, 
 		state.unsorted = append(state.unsorted, slices.Clone(inputs))
 		return t.groups.reserve(c, measureRow(inputs))
 	}
-	if a.function.Name == "string_agg" {
-		// This is the only aggregate whose state grows with its input.
-		if err := t.groups.reserve(c, len(inputs[0].Text())+len(inputs[1].Text())); err != nil {
+	if a.function.Name == "string_agg" || a.function.Name == "array_agg" {
+		// These are the only aggregates whose state grows with their input.
+		if err := t.groups.reserve(c, measureRow(inputs)); err != nil {
 			return err
 		}
 	}

@@ -50,9 +50,9 @@ func (b *compiler) bindExpr(node *pg_query.Node) *expr {
 	case *pg_query.Node_SetToDefault:
 		abort(sqlerr.SyntaxError, "DEFAULT is not allowed in this context")
 	case *pg_query.Node_AArrayExpr:
-		abortUnsupported("an array")
+		return b.bindArray(n.AArrayExpr, value.Type{})
 	case *pg_query.Node_AIndirection:
-		abortUnsupported("a subscript or field selection")
+		return b.bindIndirection(n.AIndirection)
 	}
 	abortUnsupported("the expression %s", getNodeName(node))
 	return nil
@@ -171,8 +171,13 @@ func (b *compiler) bindBooleanTest(node *pg_query.BooleanTest) *expr {
 
 // bindCast keeps a personal operand personal, whatever the target type.
 func (b *compiler) bindCast(cast *pg_query.TypeCast) *expr {
-	operand := b.bindExpr(cast.Arg)
 	target := abortOnError(value.LookupTypeName(cast.TypeName))
+	var operand *expr
+	if array := cast.Arg.GetAArrayExpr(); array != nil {
+		operand = b.bindArray(array, target)
+	} else {
+		operand = b.bindExpr(cast.Arg)
+	}
 	if operand = b.coerce(operand, target, builtin.Explicit); target.IsPersonal {
 		return b.conceal(operand)
 	}

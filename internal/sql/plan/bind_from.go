@@ -160,8 +160,8 @@ func (b *compiler) newQueryItem(q *query) *fromItem {
 }
 
 func (b *compiler) bindFunctionItem(node *pg_query.RangeFunction) *fromItem {
-	if node.Ordinality || len(node.Functions) != 1 || len(node.Coldeflist) > 0 {
-		abortUnsupported("WITH ORDINALITY, ROWS FROM or a column definition list")
+	if len(node.Functions) != 1 || len(node.Coldeflist) > 0 {
+		abortUnsupported("ROWS FROM or a column definition list")
 	}
 	const clause = "functions in FROM"
 	level := b.names.level
@@ -181,20 +181,23 @@ func (b *compiler) bindFunctionItem(node *pg_query.RangeFunction) *fromItem {
 	name, _ := deriveColumnName(function)
 	var item *fromItem
 	var routine *Routine
-	if call != nil && !call.isSeries() {
-		scalar, routine = b.resolveCall(call)
+	if call != nil {
+		if item = b.bindSetFunction(call, outer); item == nil {
+			scalar, routine = b.resolveCall(call)
+		}
 	}
 	switch {
 	case scalar != nil:
 		item = b.newScalarItem(name, scalar, outer)
 	case routine != nil:
 		item = b.newRoutineItem(name, routine, call.args, outer)
-	default:
-		item = b.newSeriesItem(call, outer)
 	}
 	// The only column of a function takes the alias, unless an OUT parameter names it.
 	if columns := item.relation.columns; node.Alias != nil && len(columns) == 1 && columns[0].Name == name {
 		columns[0].Name = node.Alias.Aliasname
+	}
+	if node.Ordinality {
+		return b.addOrdinality(item)
 	}
 	return item
 }

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"cmp"
 	"slices"
 	"strings"
 
@@ -28,13 +27,21 @@ func (call *functionCall) hasNamedArgument() bool {
 }
 
 func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
-	if schema, name := splitQualifiedName(node.Funcname); isBuiltinSchema(schema) && builtin.IsAggregate(name) && node.Over == nil {
+	switch schema, name := splitQualifiedName(node.Funcname); {
+	case node.Over != nil:
+		return b.bindWindowCall(node)
+	case isBuiltinSchema(schema) && builtin.IsAggregate(name):
 		return b.bindAggregate(name, node)
+	case isBuiltinSchema(schema) && isWindowFunction(name) && b.scope.Catalog.FindRoutine(schema, name) == nil:
+		abort(sqlerr.WrongObjectType, "window function %s requires an OVER clause", name)
 	}
 	var call *functionCall
 	outer := b.collectOuterUses(func() { call = b.bindArguments(node) })
-	if call.isSeries() {
-		return b.addTargetSet(b.newSeriesItem(call, outer))
+	if item := b.bindSetFunction(call, outer); item != nil {
+		if call.name == "unnest" && len(call.args) > 1 {
+			abortUndefinedFunction(call.schema, call.name, call.args) // this form exists only in FROM
+		}
+		return b.addTargetSet(item)
 	}
 	scalar, routine := b.resolveCall(call)
 	switch {
@@ -51,7 +58,7 @@ func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 	call.schema, call.name = splitQualifiedName(node.Funcname)
 	switch {
 	case node.Over != nil:
-		abortUnsupported("a window function")
+		abort(windowingError, "window functions are not allowed in functions in FROM")
 	case node.FuncVariadic:
 		abortUnsupported("VARIADIC")
 	case node.AggWithinGroup:
@@ -157,23 +164,6 @@ func (b *compiler) newRoutineCall(name string, args []*expr, routine *Routine) *
 		op: opRoutine, typ: typ, name: name, routine: routine, args: b.passArguments(args, routine),
 		isVolatile: routine.Effects.HasWrites(),
 	})
-}
-
-// addTargetSet joins the rows of a set-returning function in a target list to the current query.
-func (b *compiler) addTargetSet(item *fromItem) *expr {
-	level := b.names.level
-	if !level.allowsSet {
-		abort(sqlerr.FeatureNotSupported, "set-returning functions are not allowed in %s", cmp.Or(level.clause, "this clause"))
-	}
-	if level.query.targetSet != nil {
-		abortUnsupported("more than one set-returning function in a target list")
-	}
-	level.query.targetSet = item
-	fields := b.expandNames(nameRelation(item.relation, nil).columns)
-	if len(fields) == 1 {
-		return fields[0]
-	}
-	return b.newRecord(fields)
 }
 
 // callRoutine evaluates args, and calls the function with them. It restores the Frame afterwards.

@@ -22,11 +22,11 @@ func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
 	case pg_query.A_Expr_Kind_AEXPR_IN:
 		return b.bindListComparison(name, name == "=", node.Lexpr, node.Rexpr.GetList().Items)
 	case pg_query.A_Expr_Kind_AEXPR_OP_ANY, pg_query.A_Expr_Kind_AEXPR_OP_ALL:
-		elements := node.Rexpr.GetAArrayExpr().GetElements()
+		isAny, elements := node.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ANY, node.Rexpr.GetAArrayExpr().GetElements()
 		if len(elements) == 0 {
-			abortUnsupported("an array")
+			return b.bindArrayComparison(name, isAny, b.bindExpr(node.Lexpr), b.bindExpr(node.Rexpr))
 		}
-		return b.bindListComparison(name, node.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ANY, node.Lexpr, elements)
+		return b.bindListComparison(name, isAny, node.Lexpr, elements)
 	case pg_query.A_Expr_Kind_AEXPR_DISTINCT:
 		return b.bindDistinct(node.Lexpr, node.Rexpr)
 	case pg_query.A_Expr_Kind_AEXPR_NOT_DISTINCT:
@@ -248,19 +248,7 @@ func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *exp
 	}
 	compare := getBinary(comparison)
 	compareAll := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {
-		result := value.NewBool(!isAny)
-		for _, element := range arguments[1:] {
-			if element.IsNull() || arguments[0].IsNull() {
-				result = value.Null
-			} else if outcome, err := compare(env, arguments[0], element); err != nil || outcome.Bool() == isAny {
-				return outcome, err
-			}
-		}
-		return result, nil
+		return compareQuantified(env, compare, isAny, arguments[0], len(arguments)-1, func(index int) value.Value { return arguments[index+1] })
 	}
-	quantifier := " ALL"
-	if isAny {
-		quantifier = " ANY"
-	}
-	return b.newCall(name+quantifier, &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Variadic: compareAll}, args...)
+	return b.newCall(name+formatQuantifier(isAny), &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Variadic: compareAll}, args...)
 }

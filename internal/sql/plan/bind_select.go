@@ -21,8 +21,11 @@ type query struct {
 
 	from  []*fromItem
 	where []*expr
-	// targetSet is the set-returning function of the target list, or nil.
-	targetSet *fromItem
+	// targetSets lists the set-returning functions of the target list.
+	targetSets []*fromItem
+	// windowDefinitions is the WINDOW clause.
+	windowDefinitions []*pg_query.Node
+	windows           []*window
 
 	isGrouped  bool
 	groupKeys  []*expr
@@ -69,12 +72,12 @@ func (b *compiler) bindQuery(statement *pg_query.SelectStmt) *query {
 	switch {
 	case statement.IntoClause != nil:
 		abortUnsupported("SELECT INTO")
-	case len(statement.WindowClause) > 0:
-		abortUnsupported("WINDOW")
+	case len(statement.WindowClause) > maxWindowCount:
+		abort(sqlerr.ProgramLimitExceeded, "WINDOW clause has more than %d definitions", maxWindowCount)
 	case statement.LimitOption == pg_query.LimitOption_LIMIT_OPTION_WITH_TIES:
 		abortUnsupported("WITH TIES")
 	}
-	q := &query{firstRelationID: b.relationCount}
+	q := &query{firstRelationID: b.relationCount, windowDefinitions: statement.WindowClause}
 	volatileCount := b.volatileCount
 	q.outer = b.collectOuterUses(func() {
 		defer b.enterNamespace(&queryLevel{query: q})()
@@ -127,6 +130,7 @@ func (b *compiler) bindQueryClauses(q *query, statement *pg_query.SelectStmt) {
 	b.bindGroupKeys(q, statement.GroupClause)
 	b.bindDistinctClause(q, statement.DistinctClause)
 	q.offset, q.limit = b.bindRowCount(q, "OFFSET", statement.LimitOffset), b.bindRowCount(q, "LIMIT", statement.LimitCount)
+	q.checkWindows()
 	if q.isGrouped = len(statement.GroupClause) > 0 || len(q.aggregates) > 0 || len(q.having) > 0; q.isGrouped {
 		q.checkGrouping()
 	}

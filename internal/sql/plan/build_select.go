@@ -17,12 +17,13 @@ const minTruncatedRowCount = 1024
 // buildQuery returns the operator that produces the rows of q in q.outputs.
 func (b *compiler) buildQuery(q *query) *operator {
 	input, isSorted := b.buildFrom(q.from, q.where, q.describeOrder())
-	if q.targetSet != nil {
-		input = buildNestedLoop(innerJoin, input, q.targetSet.build(), nil)
-	}
 	if q.isGrouped {
 		input = b.buildFilter(b.buildGrouping(q, input), q.having)
 	}
+	for _, w := range q.windows {
+		input = b.buildWindow(q, w, input)
+	}
+	input = buildTargetSets(input, q.targetSets)
 	needsSort := len(q.order) > 0 && !isSorted
 
 	// A target that has effects or needs a personal value is evaluated only for the rows that LIMIT keeps.
@@ -68,7 +69,7 @@ func (q *query) isKeyTarget(target int) bool {
 
 // describeOrder returns the ORDER BY of q if the order of a table's key could satisfy it, or nil.
 func (q *query) describeOrder() *ordering {
-	if q.isGrouped || q.targetSet != nil || len(q.order) == 0 {
+	if q.isGrouped || len(q.targetSets) > 0 || len(q.windows) > 0 || len(q.order) == 0 {
 		return nil
 	}
 	order := &ordering{keys: q.order, isLimited: q.limit != nil}

@@ -58,7 +58,8 @@ type compiler struct {
 	registerCount int
 	cacheCount    int
 	// volatileCount counts the volatile calls bound so far.
-	volatileCount int
+	volatileCount    int
+	commonTableCount int
 	// commonTableUseCount counts the references to common tables bound so far.
 	commonTableUseCount int
 	// scanned lists the tables in FROM clauses and the targets of UPDATE and DELETE.
@@ -130,6 +131,8 @@ type column struct {
 	indexUseCount int
 	// isNamed means that the text of the statement reads the column.
 	isNamed bool
+	// meetsPersonal means that markPersonal has visited the origins.
+	meetsPersonal bool
 }
 
 func (b *compiler) newRelation(name string, columns []Column) *relation {

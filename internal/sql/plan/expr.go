@@ -67,6 +67,8 @@ type expr struct {
 	function  *builtin.Function
 	routine   *Routine
 	subquery  *subquery
+	// fieldNames is parallel to the args of a row constructor, if its fields have names.
+	fieldNames []string
 
 	// size is the number of nodes in the tree, with a shared node counted for each use.
 	size int

@@ -175,7 +175,7 @@ func endsWithStar(node *pg_query.Node) bool {
 
 func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	if endsWithStar(node) {
-		return b.newRecord(b.expandNames(b.findStarColumns(node)))
+		return b.newNamedRecord(b.findStarColumns(node))
 	}
 	path := listStrings(node.GetColumnRef().Fields)
 	found := b.findColumn(path)
@@ -192,7 +192,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 		return b.readVariable(variable)
 	}
 	if entry := b.findEntry(path); entry != nil {
-		return b.newRecord(b.expandNames(entry.columns))
+		return b.newNamedRecord(entry.columns)
 	}
 	if len(path) == 1 {
 		abort(sqlerr.UndefinedColumn, `column "%s" does not exist`, path[0])
@@ -247,7 +247,7 @@ func (b *compiler) readFields(record *Variable) []namedExpr {
 
 func (b *compiler) readVariable(variable *Variable) *expr {
 	if len(variable.Fields) > 0 {
-		return b.newRecord(b.expandNames(b.readFields(variable)))
+		return b.newNamedRecord(b.readFields(variable))
 	}
 	return newNode(expr{op: opVariable, typ: variable.Type, name: variable.Name, slot: variable.Slot})
 }
@@ -299,7 +299,14 @@ func deriveColumnName(node *pg_query.Node) (name string, isStrong bool) {
 	case *pg_query.Node_ColumnRef:
 		return getLastName(n.ColumnRef.Fields), true
 	case *pg_query.Node_AIndirection:
-		return getLastName(n.AIndirection.Indirection), true
+		for _, step := range slices.Backward(n.AIndirection.Indirection) {
+			if step.GetString_() != nil {
+				return step.GetString_().Sval, true
+			}
+		}
+		return deriveColumnName(n.AIndirection.Arg)
+	case *pg_query.Node_AArrayExpr:
+		return "array", true
 	case *pg_query.Node_FuncCall:
 		return getLastName(n.FuncCall.Funcname), true
 	case *pg_query.Node_AExpr:
@@ -336,6 +343,8 @@ func deriveSubqueryName(link *pg_query.SubLink) (name string, isStrong bool) {
 	switch link.SubLinkType {
 	case pg_query.SubLinkType_EXISTS_SUBLINK:
 		return "exists", true
+	case pg_query.SubLinkType_ARRAY_SUBLINK:
+		return "array", true
 	case pg_query.SubLinkType_EXPR_SUBLINK:
 		statement := link.Subselect.GetSelectStmt()
 		for statement.Larg != nil {

@@ -59,6 +59,7 @@ func (b *compiler) markSources(e *expr, visited map[*column]bool) {
 	case opColumn:
 		if !visited[e.column] {
 			visited[e.column], sources = true, e.column.origins
+			e.column.meetsPersonal = true
 		}
 	case opFunction, opCoalesce, opRoutine:
 		sources = e.args
@@ -70,7 +71,7 @@ func (b *compiler) markSources(e *expr, visited map[*column]bool) {
 	case opLet:
 		sources = e.args[1:]
 	case opSubquery:
-		if e.subquery.kind == scalarSubquery {
+		if e.subquery.kind == scalarSubquery || e.subquery.kind == arraySubquery {
 			sources = []*expr{e.subquery.result}
 		}
 	}

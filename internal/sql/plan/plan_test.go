@@ -20,13 +20,13 @@ import (
 func TestUnsupportedStatements(t *testing.T) {
 	d := newDatabase(t, readTestFile(t, "schema.sql"))
 	for _, text := range []string{
-		"SELECT sum(n) OVER () FROM k",
-		"SELECT ARRAY[1]",
+		"SELECT sum(n) OVER (ORDER BY n GROUPS 1 PRECEDING) FROM k",
+		"SELECT ARRAY[[1]]",
 		"SELECT n FROM k GROUP BY ROLLUP (n)",
 		"SELECT (SELECT max(k.n)) FROM k",
-		"SELECT generate_series(1, 2), generate_series(1, 3)",
+		"SELECT generate_series(1, generate_series(1, 3))",
 		"SELECT id FROM k ORDER BY n FETCH FIRST ROW WITH TIES",
-		"WITH RECURSIVE t AS (SELECT 1) SELECT 1",
+		"WITH RECURSIVE t(n) AS (SELECT 1) CYCLE n SET c USING p SELECT 1",
 		"WITH t AS (DELETE FROM k RETURNING id) SELECT 1",
 		"UPDATE a SET home = 'us'",
 	} {

@@ -34,6 +34,8 @@ type keyValues struct {
 	operands []eval.Expr
 	// source, if set, supplies the rows on which operands[0] is evaluated.
 	source *operator
+	// isArray means that operands[0] is an array of the values.
+	isArray bool
 }
 
 // keyBound is one end of a range. It has no operand if the range is open at that end.
@@ -97,7 +99,7 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		s.flags |= kv.Reverse
 	}
 	for _, k := range path.listEqualities() {
-		var values keyValues
+		values := keyValues{isArray: k.isArray}
 		for _, operand := range k.operands {
 			values.operands = append(values.operands, b.generateKeyOperand(k, operand))
 		}
@@ -308,6 +310,9 @@ func (k *keyValues) evaluate(c *eval.Context, list []value.Value, isReverse bool
 		list = slices.Grow(list, len(k.operands))[:len(k.operands)]
 		if err := evaluateAll(c, k.operands, list); err != nil {
 			return nil, err
+		}
+		if k.isArray {
+			list = list[0].Elements()
 		}
 	}
 	if len(list) > 1 {

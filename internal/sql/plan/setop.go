@@ -13,9 +13,14 @@ import (
 func (b *compiler) bindSetOperation(statement *pg_query.SelectStmt) *fromItem {
 	op, keepsDuplicates := statement.Op, statement.All
 	name := strings.TrimPrefix(op.String(), "SETOP_")
-	left, right := b.bindQuery(statement.Larg), b.bindQuery(statement.Rarg)
+	left := b.bindQuery(statement.Larg)
+	recursion := b.startRecursiveTerm(statement, left)
+	right := b.bindQuery(statement.Rarg)
 	if left.columnCount != right.columnCount {
 		abort(sqlerr.SyntaxError, "each %s query must have the same number of columns", name)
+	}
+	if recursion != nil && recursion.working != nil {
+		return b.newRecursiveUnion(recursion, right)
 	}
 	columns, pairs := make([]Column, left.columnCount), make([][]*expr, left.columnCount)
 	for i := range columns {

@@ -16,6 +16,7 @@ type subqueryKind uint8
 
 const (
 	existsSubquery subqueryKind = iota
+	arraySubquery
 	scalarSubquery
 	// rowSubquery compares a row with the subquery's only row.
 	rowSubquery
@@ -47,19 +48,22 @@ func (b *compiler) bindSubLink(link *pg_query.SubLink) *expr {
 	switch link.SubLinkType {
 	case pg_query.SubLinkType_EXISTS_SUBLINK:
 		return b.newSubqueryNode(&subquery{kind: existsSubquery, query: b.bindSubquery(link.Subselect)}, boolType, nil)
-	case pg_query.SubLinkType_EXPR_SUBLINK:
+	case pg_query.SubLinkType_EXPR_SUBLINK, pg_query.SubLinkType_ARRAY_SUBLINK:
 		q := b.bindSubquery(link.Subselect)
 		if q.columnCount != 1 {
 			abort(sqlerr.SyntaxError, "subquery must return only one column")
 		}
 		result := b.resolveUnknown(q.readOutput(0))
+		if link.SubLinkType == pg_query.SubLinkType_ARRAY_SUBLINK {
+			return b.bindArraySubquery(q, result)
+		}
 		return b.newSubqueryNode(&subquery{kind: scalarSubquery, query: q, result: result}, result.typ, nil)
 	case pg_query.SubLinkType_ANY_SUBLINK:
 		return b.bindComparingSubquery(anySubquery, name, link.Testexpr, link.Subselect)
 	case pg_query.SubLinkType_ALL_SUBLINK:
 		return b.bindComparingSubquery(allSubquery, name, link.Testexpr, link.Subselect)
 	}
-	abortUnsupported("an array")
+	abortUnsupported("this kind of subquery")
 	return nil
 }
 
@@ -131,6 +135,8 @@ func (b *compiler) generateSubquery(e *expr) eval.Expr {
 	switch left, right, isEquality := s.splitEquality(); {
 	case s.kind == existsSubquery:
 		evaluate = generateExists(source)
+	case s.kind == arraySubquery:
+		evaluate = generateArray(source, b.generate(s.result))
 	case s.kind <= rowSubquery:
 		evaluate = generateSingleRow(source, b.generate(s.result))
 	case isEquality && !isCorrelated:

@@ -9,6 +9,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
+// maxCommonTableCount bounds the WITH queries of a statement, each of which can nest the previous one.
+const maxCommonTableCount = 1000
+
 // commonTable is one query of a WITH clause.
 type commonTable struct {
 	name           string
@@ -19,27 +22,36 @@ type commonTable struct {
 	// cacheIndex holds the rows if isCached.
 	cacheIndex int
 	isCached   bool
+	// recursion is set while a query of WITH RECURSIVE is being bound.
+	recursion *recursion
 }
 
 // bindWith adds the queries of clause, which may be nil, to the current namespace.
 func (b *compiler) bindWith(clause *pg_query.WithClause) []*commonTable {
-	if clause.GetRecursive() {
-		abortUnsupported("WITH RECURSIVE")
+	if b.commonTableCount += len(clause.GetCtes()); b.commonTableCount > maxCommonTableCount {
+		abort(sqlerr.ProgramLimitExceeded, "statement has more than %d WITH queries", maxCommonTableCount)
 	}
 	for _, node := range clause.GetCtes() {
 		definition := node.GetCommonTableExpr()
 		if definition.Ctequery.GetSelectStmt() == nil {
 			abortUnsupported("a data-modifying statement in WITH")
 		}
+		if definition.SearchClause != nil || definition.CycleClause != nil {
+			abortUnsupported("SEARCH or CYCLE")
+		}
 		common := &commonTable{name: definition.Ctename, columnNames: listStrings(definition.Aliascolnames)}
 		if slices.ContainsFunc(b.names.commonTables, func(other *commonTable) bool { return other.name == common.name }) {
 			abort(sqlerr.DuplicateAlias, `WITH query name "%s" specified more than once`, common.name)
+		}
+		earlier := b.names.commonTables
+		if clause.Recursive {
+			common.recursion, b.names.commonTables = &recursion{statement: definition.Ctequery.GetSelectStmt()}, append(earlier, common)
 		}
 		if common.query = b.bindQuery(definition.Ctequery.GetSelectStmt()); len(common.columnNames) > common.query.columnCount {
 			abort(sqlerr.InvalidColumnReference, `WITH query "%s" has %d columns available but %d columns specified`,
 				common.name, common.query.columnCount, len(common.columnNames))
 		}
-		b.names.commonTables = append(b.names.commonTables, common)
+		common.recursion, b.names.commonTables = nil, append(earlier, common)
 	}
 	return b.names.commonTables
 }
@@ -56,20 +68,27 @@ func (b *compiler) findCommonTable(name *pg_query.RangeVar) *commonTable {
 }
 
 func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
+	if common.recursion != nil {
+		return b.newWorkingTableItem(common)
+	}
 	common.referenceCount++
 	b.commonTableUseCount++
 	// A query that reads a correlated common table is correlated too.
 	b.uses = append(b.uses, common.query.outer...)
 	r, exprs := b.newDerivedRelation(common.query)
-	r.name = common.name
-	for i, name := range common.columnNames {
-		r.columns[i].Name = name
-	}
+	common.nameColumns(r)
 	return &fromItem{relation: r, build: func() *operator {
 		source := b.buildCommonTable(common)
 		scan := newOperator("CTE Scan on "+common.name, source.run)
 		return buildProjection(scan, b.generateProjection(r, exprs))
 	}}
+}
+
+func (common *commonTable) nameColumns(r *relation) {
+	r.name = common.name
+	for i, name := range common.columnNames[:min(len(common.columnNames), len(r.columns))] {
+		r.columns[i].Name = name
+	}
 }
 
 // buildCommonTable streams a query that has one reader and no volatile call, and caches any other.

@@ -1,6 +1,7 @@
 package value
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 
@@ -19,7 +20,7 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 		return append(buffer, byte(v.number))
 	case Int2:
 		return binary.BigEndian.AppendUint16(buffer, uint16(v.number))
-	case Int4, Date:
+	case Int4, Date, OID, RegClass, RegType, RegProc, RegProcedure, RegNamespace, RegRole:
 		return binary.BigEndian.AppendUint32(buffer, uint32(v.number))
 	case Int8, Float8, Timestamp, Timestamptz:
 		return binary.BigEndian.AppendUint64(buffer, uint64(v.number))
@@ -36,6 +37,11 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 		buffer = append(buffer, jsonbWireVersion)
 	case Record:
 		return appendBinaryRecord(buffer, v.Fields())
+	case InternalChar:
+		return append(buffer, (v.data + "\x00")[0])
+	}
+	if v.isArray() {
+		return appendBinaryArray(buffer, v, t.Element())
 	}
 	return append(buffer, v.data...)
 }
@@ -45,13 +51,11 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 func appendBinaryRecord(buffer []byte, fields []Value) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(fields)))
 	for _, field := range fields {
-		fieldType := NewType(field.Kind())
-		buffer = binary.BigEndian.AppendUint32(buffer, fieldType.OID())
-		if buffer = binary.BigEndian.AppendUint32(buffer, math.MaxUint32); !field.IsNull() {
-			start := len(buffer)
-			buffer = field.AppendBinary(buffer, fieldType)
-			binary.BigEndian.PutUint32(buffer[start-4:], uint32(len(buffer)-start))
+		if field.isArray() {
+			field = NewText(field.FormatText(nil)) // an array does not keep the type of its elements either
 		}
+		fieldType := NewType(field.Kind())
+		buffer = appendLengthAndBinary(binary.BigEndian.AppendUint32(buffer, fieldType.OID()), field, fieldType)
 	}
 	return buffer
 }
@@ -61,6 +65,7 @@ func ParseBinary(t Type, data []byte) (Value, error) {
 	switch size := int(t.Size()); {
 	case t.Kind == Void:
 		return NewVoid(), nil
+	case t.Kind == Name:
 	case len(data) < size:
 		return Null, sqlerr.New(sqlerr.ProtocolViolation, "insufficient data left in message")
 	case size > 0 && len(data) > size:
@@ -116,6 +121,16 @@ func parseUnmodifiedBinary(t Type, data []byte) (Value, error) {
 			return Null, newBinaryFormatError(t)
 		}
 		data = data[1:]
+	case OID:
+		return NewInt(int64(uint32(getInt32(0)))), nil
+	case InternalChar:
+		data = bytes.TrimRight(data, "\x00")
+	}
+	if t.Kind.IsArray() {
+		return parseBinaryArray(t, data)
+	}
+	if t.Kind.IsOIDAlias() {
+		return NewOIDAlias(uint32(getInt32(0)), ""), nil
 	}
 	return ParseText(NewType(t.Kind), string(data), nil)
 }

@@ -26,9 +26,9 @@ func getLayout(kind Kind) layout {
 		return layoutEmpty
 	case Bool, Int8, Float4, Float8, Date, Timestamp, Timestamptz:
 		return layoutNumber
-	case Text, Char, Bytea, UUID, JSONB:
+	case Text, Char, Bytea, UUID, JSONB, JSON:
 		return layoutData
-	case Numeric, Interval, Record, kindReference:
+	case Numeric, Interval, Record, Array, Int2Vector, RegClass, kindReference:
 		return layoutAll
 	}
 	return layoutInvalid
@@ -37,12 +37,16 @@ func getLayout(kind Kind) layout {
 // getRepresentation returns the Value.Kind of the values of a type of kind k.
 func (k Kind) getRepresentation() Kind {
 	switch k {
-	case Int2, Int4:
+	case Int2, Int4, OID:
 		return Int8
-	case Unknown, Varchar, Region:
+	case Unknown, Varchar, Region, Name, InternalChar:
 		return Text
+	case OIDVector:
+		return Int2Vector
+	case RegType, RegProc, RegProcedure, RegNamespace, RegRole:
+		return RegClass
 	}
-	return k
+	return min(k, Array)
 }
 
 // AppendField appends v, which may be NULL or a reference, to a stored row. Integers, and the other
@@ -132,6 +136,8 @@ func (v Value) isWellFormed() bool {
 		return len(v.data) == int(kindTable[UUID].size)
 	case Numeric:
 		return v.extra <= decimal.MaxScale
+	case Array, Int2Vector:
+		return len(v.data) >= arrayOffsetBytes*(v.Length()+1)
 	case kindReference:
 		keyLength := len(v.Reference().Key)
 		return keyLength == 0 || keyLength >= txn.KeyPrefixLength

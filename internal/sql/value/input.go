@@ -74,6 +74,9 @@ func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
 	case Interval:
 		interval, err := datetime.ParseInterval(text, t.getIntervalFields())
 		return NewInterval(interval), err
+	case JSON:
+		_, err := jsonb.Parse(text)
+		return NewJSON(text), err
 	case JSONB:
 		node, err := jsonb.Parse(text)
 		if err != nil {
@@ -82,6 +85,20 @@ func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
 		return NewJSONB(node)
 	case Record:
 		return Null, sqlerr.NewUnsupported("input of anonymous composite types")
+	case OID:
+		return parseOID(text)
+	case Name:
+		return truncateText(text, MaxNameLength), nil
+	case InternalChar:
+		return truncateText(text, 1), nil
+	case Int2Vector, OIDVector:
+		return parseVector(t, text)
+	}
+	if t.Kind.IsArray() {
+		return parseArray(t, text, zone)
+	}
+	if t.Kind.IsOIDAlias() {
+		return parseOIDAlias(t.Kind, text)
 	}
 	return NewText(text), nil
 }
@@ -98,7 +115,7 @@ func ParseNumberLiteral(text string) (Value, Type, error) {
 	return NewNumeric(number), NewType(Numeric), err
 }
 
-func trimSpace(text string) string { return strings.Trim(text, " \t\n\r\v\f") }
+func trimSpace(text string) string { return strings.Trim(text, whiteSpace) }
 
 func newSyntaxError(kind Kind, text string) error {
 	return sqlerr.New(sqlerr.InvalidTextRepresentation, `invalid input syntax for type %s: "%s"`, kind, text)

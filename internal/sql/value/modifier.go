@@ -71,6 +71,9 @@ func ApplyModifier(v Value, t Type, isExplicit bool) (Value, error) {
 	if t.Modifier == 0 || v.IsNull() {
 		return v, nil
 	}
+	if t.Kind.IsArray() {
+		return v.MapElements(func(element Value) (Value, error) { return ApplyModifier(element, t.Element(), isExplicit) })
+	}
 	switch t.Kind {
 	case Numeric:
 		fitted, err := v.Numeric().Fit(t.getPrecisionAndScale())

@@ -24,7 +24,7 @@ func Compare(a, b Value) int {
 		}
 	}
 	switch a.kind {
-	case Text, Char, Bytea, UUID, kindReference:
+	case Text, Char, Bytea, UUID, JSON, kindReference:
 		return strings.Compare(a.getSignificantText(), b.getSignificantText())
 	case Float4, Float8:
 		return cmp.Compare(a.getFloatRank(), b.getFloatRank())
@@ -36,6 +36,8 @@ func Compare(a, b Value) int {
 		return jsonb.Compare(a.JSONB(), b.JSONB())
 	case Record:
 		return slices.CompareFunc(a.Fields(), b.Fields(), Compare)
+	case Array, Int2Vector:
+		return cmp.Or(slices.CompareFunc(a.Elements(), b.Elements(), Compare), cmp.Compare(a.extra, b.extra))
 	}
 	return cmp.Compare(a.number, b.number)
 }
@@ -47,7 +49,7 @@ func (v Value) AppendKey(key txn.Key) txn.Key {
 	switch v.kind {
 	case Unknown:
 		return key.AppendNull()
-	case Text, Char, Bytea, UUID, kindReference:
+	case Text, Char, Bytea, UUID, JSON, kindReference:
 		return key.AppendString(v.getSignificantText())
 	case Float4, Float8:
 		return key.AppendInt(v.getFloatRank())
@@ -63,13 +65,18 @@ func (v Value) AppendKey(key txn.Key) txn.Key {
 	case JSONB:
 		return key.AppendString(v.JSONB().FormatEqualityKey())
 	case Record:
-		var elements txn.Key
-		for _, field := range v.Fields() {
-			elements = field.AppendKey(elements)
-		}
-		return key.AppendString(viewString(elements))
+		return key.AppendString(encodeKeys(nil, v.Fields()))
+	case Array, Int2Vector:
+		return key.AppendString(encodeKeys(txn.Key(nil).AppendInt(int64(v.extra)), v.Elements()))
 	}
 	return key.AppendInt(v.number)
+}
+
+func encodeKeys(key txn.Key, values []Value) string {
+	for _, v := range values {
+		key = v.AppendKey(key)
+	}
+	return viewString(key)
 }
 
 func (v Value) getKindRank() Kind {

@@ -12,7 +12,7 @@ import (
 // AppendText appends the text format of v, which is neither NULL nor a reference. A nil zone is UTC.
 func (v Value) AppendText(buffer []byte, zone *time.Location) []byte {
 	switch v.kind {
-	case Text, Char, JSONB, Void:
+	case Text, Char, JSONB, JSON, Void, RegClass:
 		return append(buffer, v.data...)
 	case Bool:
 		return append(buffer, "ft"[v.number])
@@ -38,6 +38,10 @@ func (v Value) AppendText(buffer []byte, zone *time.Location) []byte {
 		return v.Interval().AppendText(buffer)
 	case Record:
 		return appendRecord(buffer, v.Fields(), zone)
+	case Array:
+		return appendArray(buffer, v, zone)
+	case Int2Vector:
+		return appendVector(buffer, v)
 	}
 	panic("value: NULL or a reference has no text format")
 }

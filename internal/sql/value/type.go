@@ -37,44 +37,85 @@ const (
 	Interval
 	JSONB
 	Record
+	OID
+	Name
+	// InternalChar is "char".
+	InternalChar
+	Int2Vector
+	OIDVector
+	RegClass
+	RegType
+	RegProc
+	RegProcedure
+	RegNamespace
+	RegRole
+	JSON
 
-	// KindCount is the number of kinds.
-	KindCount = iota
+	// Array plus a kind is the kind of its arrays. Array itself is the representation of all of them.
+	Array Kind = 0x40
+	// KindCount is above all kinds. Not every lower number is one.
+	KindCount = 0x7F
 )
 
-// kindTable mirrors pg_type.
-var kindTable = [KindCount]struct {
+type kindDescription struct {
 	name, sqlName string
-	oid           uint32
+	oid, arrayOID uint32
 	size          int16
 	canBePersonal bool
-}{
-	Unknown:     {"unknown", "unknown", 705, -2, false},
-	Void:        {"void", "void", 2278, 4, false},
-	Bool:        {"bool", "boolean", 16, 1, false},
-	Int2:        {"int2", "smallint", 21, 2, false},
-	Int4:        {"int4", "integer", 23, 4, false},
-	Int8:        {"int8", "bigint", 20, 8, true},
-	Numeric:     {"numeric", "numeric", 1700, -1, true},
-	Float4:      {"float4", "real", 700, 4, false},
-	Float8:      {"float8", "double precision", 701, 8, true},
-	Text:        {"text", "text", 25, -1, true},
-	Varchar:     {"varchar", "character varying", 1043, -1, false},
-	Char:        {"bpchar", "character", 1042, -1, false},
-	Region:      {"region", "region", 25, -1, false},
-	Bytea:       {"bytea", "bytea", 17, -1, true},
-	UUID:        {"uuid", "uuid", 2950, 16, true},
-	Date:        {"date", "date", 1082, 4, true},
-	Timestamp:   {"timestamp", "timestamp without time zone", 1114, 8, false},
-	Timestamptz: {"timestamptz", "timestamp with time zone", 1184, 8, true},
-	Interval:    {"interval", "interval", 1186, 16, false},
-	JSONB:       {"jsonb", "jsonb", 3802, -1, true},
-	Record:      {"record", "record", 2249, -1, false},
 }
 
+// kindTable mirrors pg_type.
+var kindTable = addArrayKinds([KindCount]kindDescription{
+	Unknown:      {"unknown", "unknown", 705, 0, -2, false},
+	Void:         {"void", "void", 2278, 0, 4, false},
+	Bool:         {"bool", "boolean", 16, 1000, 1, false},
+	Int2:         {"int2", "smallint", 21, 1005, 2, false},
+	Int4:         {"int4", "integer", 23, 1007, 4, false},
+	Int8:         {"int8", "bigint", 20, 1016, 8, true},
+	Numeric:      {"numeric", "numeric", 1700, 1231, -1, true},
+	Float4:       {"float4", "real", 700, 1021, 4, false},
+	Float8:       {"float8", "double precision", 701, 1022, 8, true},
+	Text:         {"text", "text", 25, 1009, -1, true},
+	Varchar:      {"varchar", "character varying", 1043, 1015, -1, false},
+	Char:         {"bpchar", "character", 1042, 1014, -1, false},
+	Region:       {"region", "region", 25, 1009, -1, false},
+	Bytea:        {"bytea", "bytea", 17, 1001, -1, true},
+	UUID:         {"uuid", "uuid", 2950, 2951, 16, true},
+	Date:         {"date", "date", 1082, 1182, 4, true},
+	Timestamp:    {"timestamp", "timestamp without time zone", 1114, 1115, 8, false},
+	Timestamptz:  {"timestamptz", "timestamp with time zone", 1184, 1185, 8, true},
+	Interval:     {"interval", "interval", 1186, 1187, 16, false},
+	JSONB:        {"jsonb", "jsonb", 3802, 3807, -1, true},
+	Record:       {"record", "record", 2249, 2287, -1, false},
+	OID:          {"oid", "oid", 26, 1028, 4, false},
+	Name:         {"name", "name", 19, 1003, MaxNameLength + 1, false},
+	InternalChar: {"char", `"char"`, 18, 1002, 1, false},
+	Int2Vector:   {"int2vector", "int2vector", 22, 0, -1, false},
+	OIDVector:    {"oidvector", "oidvector", 30, 0, -1, false},
+	RegClass:     {"regclass", "regclass", 2205, 2210, 4, false},
+	RegType:      {"regtype", "regtype", 2206, 2211, 4, false},
+	RegProc:      {"regproc", "regproc", 24, 1008, 4, false},
+	RegProcedure: {"regprocedure", "regprocedure", 2202, 2207, 4, false},
+	RegNamespace: {"regnamespace", "regnamespace", 4089, 4090, 4, false},
+	RegRole:      {"regrole", "regrole", 4096, 4097, 4, false},
+	JSON:         {"json", "json", 114, 199, -1, false},
+})
+
+func addArrayKinds(table [KindCount]kindDescription) *[KindCount]kindDescription {
+	for kind, element := range table[:Array] {
+		if element.arrayOID != 0 {
+			table[Array+Kind(kind)] = kindDescription{name: "_" + element.name, sqlName: element.sqlName + "[]", oid: element.arrayOID, size: -1}
+		}
+	}
+	return &table
+}
+
+// IsValid reports whether k is the kind of a type.
+func (k Kind) IsValid() bool { return k < KindCount && kindTable[k].oid != 0 }
+
 // unsupportedTypeNames are PostgreSQL types that get 0A000 instead of 42704.
-var unsupportedTypeNames = strings.Fields(`time timetz json jsonpath xml money bit varbit inet cidr macaddr
-	macaddr8 point line lseg box path polygon circle tsvector tsquery oid name char regclass regtype regproc
+var unsupportedTypeNames = strings.Fields(`time timetz jsonpath xml money bit varbit inet cidr macaddr
+	macaddr8 point line lseg box path polygon circle tsvector tsquery
 	int4range int8range numrange tsrange tstzrange daterange refcursor trigger anyelement anyarray
 	serial serial2 serial4 serial8 smallserial bigserial`)
 
@@ -93,8 +134,8 @@ func (k Kind) IsFloat() bool { return k == Float4 || k == Float8 }
 // IsNumber reports whether k is an integer kind, Numeric or a float kind.
 func (k Kind) IsNumber() bool { return k >= Int2 && k <= Float8 }
 
-// IsText reports whether k is Text, Varchar, Char or Region.
-func (k Kind) IsText() bool { return k >= Text && k <= Region }
+// IsText reports whether k is Text, Varchar, Char, Region, Name or InternalChar.
+func (k Kind) IsText() bool { return k >= Text && k <= Region || k == Name || k == InternalChar }
 
 // IsIndexable reports whether a column of kind k may be in a primary key or an index.
 func (k Kind) IsIndexable() bool { return k >= Bool && k <= Interval }
@@ -130,6 +171,9 @@ func (t Type) String() string {
 	if t.Modifier == 0 {
 		return t.Kind.String()
 	}
+	if t.Kind.IsArray() {
+		return t.Element().String() + "[]"
+	}
 	switch t.Kind {
 	case Varchar, Char:
 		return fmt.Sprintf("%s(%d)", t.Kind, t.getLength())
@@ -152,7 +196,7 @@ func (t Type) Encode(w *codec.Writer) {
 // DecodeType consumes a Type.
 func DecodeType(r *codec.Reader) Type {
 	t := Type{Kind: Kind(r.GetByte()), Modifier: int32(r.GetInt()), IsPersonal: r.GetBool()}
-	if t.Kind >= KindCount {
+	if !t.Kind.IsValid() {
 		r.Fail()
 		return Type{}
 	}
@@ -177,7 +221,7 @@ func LookupType(names []string, modifiers []int32) (Type, error) {
 		schema, name = names[0], names[1]
 	}
 	for index, entry := range kindTable {
-		if entry.name != name {
+		if entry.name != name || entry.oid == 0 {
 			continue
 		}
 		kind := Kind(index)

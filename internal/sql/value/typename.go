@@ -8,12 +8,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
-// LookupTypeName is LookupType for a parse tree node. It ignores SETOF, and refuses arrays and
-// %TYPE with 0A000.
+// LookupTypeName is LookupType for a parse tree node. It ignores SETOF, and refuses %TYPE and
+// arrays of a personal type with 0A000.
 func LookupTypeName(typeName *pgquery.TypeName) (Type, error) {
-	if len(typeName.GetArrayBounds()) > 0 {
-		return Type{}, sqlerr.NewUnsupported("an array type")
-	}
 	if typeName.GetPctType() {
 		return Type{}, sqlerr.NewUnsupported("%%TYPE in this position")
 	}
@@ -34,5 +31,12 @@ func LookupTypeName(typeName *pgquery.TypeName) (Type, error) {
 		}
 		modifiers = append(modifiers, int32(modifier))
 	}
-	return LookupType(names, modifiers)
+	t, err := LookupType(names, modifiers)
+	switch {
+	case err != nil || len(typeName.GetArrayBounds()) == 0:
+		return t, err
+	case t.IsPersonal:
+		return Type{}, sqlerr.NewUnsupported("an array of a personal type")
+	}
+	return NewArrayType(t)
 }

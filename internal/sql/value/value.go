@@ -74,6 +74,9 @@ func NewByteaFromString(v string) Value { return Value{kind: Bytea, data: v} }
 // NewUUID returns a uuid value.
 func NewUUID(v [16]byte) Value { return Value{kind: UUID, data: string(v[:])} }
 
+// NewJSON returns a json value. text must be valid JSON.
+func NewJSON(text string) Value { return Value{kind: JSON, data: text} }
+
 // NewVoid returns the value of kind Void, which prints as an empty string.
 func NewVoid() Value { return Value{kind: Void} }
 
@@ -92,7 +95,7 @@ func NewRecord(fields []Value) Value {
 // account for. Quotes and backslashes double with each level of nested records.
 func (v Value) countTextExpansion() int64 {
 	switch v.kind {
-	case Record:
+	case Record, Array:
 		return v.number
 	case Numeric:
 		return int64(max(v.extra, 0))
@@ -103,8 +106,9 @@ func (v Value) countTextExpansion() int64 {
 // IsNull reports whether v is NULL.
 func (v Value) IsNull() bool { return v.kind == Unknown }
 
-// Kind returns the representation of v: Int8 for every integer kind, Text for Varchar and Region
-// too, and Unknown for NULL or a reference.
+// Kind returns the representation of v: Int8 for every integer kind and OID, Text for every text
+// kind but Char, Array for every array, Int2Vector for both vectors, RegClass for every OID alias, and
+// Unknown for NULL or a reference.
 func (v Value) Kind() Kind {
 	if v.kind == kindReference {
 		return Unknown
@@ -134,11 +138,11 @@ func (v Value) Fields() []Value {
 	return codec.GetList(&r, Decode)
 }
 
-// Size returns the approximate memory size of v in bytes, for budgets. That of a record includes
+// Size returns the approximate memory size of v in bytes, for budgets. That of a record or an array includes
 // the expansion of its text format, which is exponential in the nesting depth.
 func (v Value) Size() int {
 	size := int(unsafe.Sizeof(v)) + len(v.data)
-	if v.kind == Record {
+	if v.kind == Record || v.kind == Array {
 		size += int(v.number)
 	}
 	return size

@@ -39,7 +39,7 @@ func TestLookupType(t *testing.T) {
 		assert.Equal(t, actual, DecodeType(&r))
 	}
 	for name, expected := range map[string]sqlerr.Code{
-		"personal.int4": sqlerr.UndefinedObject, "other.text": sqlerr.UndefinedObject, "json": sqlerr.FeatureNotSupported,
+		"personal.int4": sqlerr.UndefinedObject, "other.text": sqlerr.UndefinedObject, "xml": sqlerr.FeatureNotSupported,
 	} {
 		_, err := LookupType(strings.Split(name, "."), nil)
 		assert.True(t, sqlerr.HasCode(err, expected), "%s: %v", name, err)

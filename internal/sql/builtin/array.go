@@ -1,0 +1,222 @@
+package builtin
+
+import (
+	"cmp"
+	"slices"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// polymorphicFunctions holds the functions and operators whose types include anyArrayKind. They apply
+// only if an argument is an array, or no other function has their name.
+var polymorphicFunctions = indexFunctions(listArrayFunctions())
+
+func listArrayFunctions() []*Function {
+	const array, element, integer, text = anyArrayKind, anyElementKind, value.Int4, value.Text
+	concatenate := defineBinary("|| array_cat", array, array, array, concatenateArrays).acceptingNull()
+	functions := []*Function{
+		concatenate,
+		defineBinary("|| array_append", array, element, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return value.NewBoundedArray(append(a.Elements(), b), getLowerBound(a))
+		}).acceptingNull(),
+		defineBinary("|| array_prepend", element, array, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return value.NewBoundedArray(slices.Insert(b.Elements(), 0, a), getLowerBound(b))
+		}).acceptingNull(),
+		defineBinary("@>", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return value.NewBool(countContained(b, a) == b.Length()), nil
+		}),
+		defineBinary("<@", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return value.NewBool(countContained(a, b) == a.Length()), nil
+		}),
+		defineBinary("&&", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			return value.NewBool(countContained(a, b) > 0), nil
+		}),
+		defineUnary("cardinality", array, integer, func(_ *Environment, a value.Value) (value.Value, error) {
+			return value.NewInt(int64(a.Length())), nil
+		}),
+		defineUnary("array_ndims", array, integer, func(_ *Environment, a value.Value) (value.Value, error) {
+			if a.Length() == 0 {
+				return value.Null, nil
+			}
+			return value.NewInt(1), nil
+		}),
+		defineBound("array_length", func(a value.Value) int { return a.Length() }),
+		defineBound("array_lower", func(a value.Value) int { return int(a.LowerBound()) }),
+		defineBound("array_upper", func(a value.Value) int { return int(a.LowerBound()) + a.Length() - 1 }),
+		defineBinary("array_position", array, element, integer, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			if index := slices.IndexFunc(a.Elements(), newEqualityTest(b)); index >= 0 {
+				return value.NewInt(int64(index) + int64(a.LowerBound())), nil
+			}
+			return value.Null, nil
+		}).acceptingNull(),
+		defineBinary("array_remove", array, element, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
+			if a.IsNull() {
+				return a, nil
+			}
+			return value.NewBoundedArray(slices.DeleteFunc(a.Elements(), newEqualityTest(b)), a.LowerBound())
+		}).acceptingNull(),
+		declare("array_to_string", text, array, text).withVolatility(Stable).withVariadic(joinElements),
+		declare("array_to_string", text, array, text, text).withVolatility(Stable).withVariadic(joinElements).acceptingNull(),
+	}
+	for _, entry := range comparisonTable {
+		functions = append(functions, defineBinary(entry.names, array, array, value.Bool, newComparison(entry.results)))
+	}
+	return functions
+}
+
+func (f *Function) acceptingNull() *Function {
+	f.IsStrict = false
+	return f
+}
+
+func newEqualityTest(expected value.Value) func(value.Value) bool {
+	return func(v value.Value) bool { return value.Compare(v, expected) == 0 }
+}
+
+// getLowerBound returns 1 for NULL.
+func getLowerBound(array value.Value) int32 {
+	if array.IsNull() {
+		return 1
+	}
+	return array.LowerBound()
+}
+
+func defineBound(name string, measure func(value.Value) int) *Function {
+	return defineBinary(name, anyArrayKind, value.Int4, value.Int4, func(_ *Environment, array, dimension value.Value) (value.Value, error) {
+		if array.Length() == 0 || dimension.Int() != 1 {
+			return value.Null, nil
+		}
+		return value.NewInt(int64(measure(array))), nil
+	})
+}
+
+func concatenateArrays(_ *Environment, a, b value.Value) (value.Value, error) {
+	switch {
+	case b.IsNull():
+		return a, nil
+	case a.Length() == 0:
+		return b, nil
+	}
+	return value.NewBoundedArray(append(a.Elements(), b.Elements()...), a.LowerBound())
+}
+
+// countContained counts the elements of a that equal an element of b. NULL equals nothing.
+func countContained(a, b value.Value) (count int) {
+	sorted := slices.SortedFunc(slices.Values(b.Elements()), value.Compare)
+	for _, element := range a.Elements() {
+		if _, isFound := slices.BinarySearchFunc(sorted, element, value.Compare); isFound && !element.IsNull() {
+			count++
+		}
+	}
+	return count
+}
+
+func joinElements(env *Environment, arguments []value.Value) (value.Value, error) {
+	if arguments[0].IsNull() || arguments[1].IsNull() {
+		return value.Null, nil
+	}
+	var parts []string
+	for _, element := range arguments[0].Elements() {
+		if element.IsNull() && len(arguments) == 3 {
+			element = arguments[2]
+		}
+		if !element.IsNull() {
+			parts = append(parts, element.FormatText(env.getTimeZone()))
+		}
+	}
+	return wrapText(joinStrings(arguments[1].Text(), parts...))
+}
+
+// resolvePolymorphic returns the first polymorphic function of that name that accepts arguments, or nil.
+func resolvePolymorphic(name string, arguments []value.Type) *Function {
+	for _, template := range polymorphicFunctions[name] {
+		element, isMatch := inferElement(template.Parameters, arguments)
+		array, err := value.NewArrayType(element)
+		if !isMatch || err != nil {
+			continue
+		}
+		substitutions := map[value.Kind]value.Type{anyArrayKind: array, anyElementKind: element}
+		instance := *template
+		instance.Result, instance.Parameters = cmp.Or(substitutions[template.Result.Kind], template.Result), nil
+		for _, parameter := range template.Parameters {
+			instance.Parameters = append(instance.Parameters, cmp.Or(substitutions[parameter.Kind], parameter))
+		}
+		return &instance
+	}
+	return nil
+}
+
+// inferElement returns the common type that arguments give to anyElementKind, and whether they match parameters.
+func inferElement(parameters, arguments []value.Type) (value.Type, bool) {
+	if len(parameters) != len(arguments) {
+		return value.Type{}, false
+	}
+	var elements []value.Type
+	for position, argument := range arguments {
+		switch parameter := parameters[position].Kind; {
+		case argument.Kind == value.Unknown:
+		case parameter == anyArrayKind && argument.Kind.IsArray():
+			elements = append(elements, value.NewType(argument.Kind.Element()))
+		case parameter == anyElementKind && !argument.Kind.IsArray():
+			elements = append(elements, value.NewType(argument.Kind))
+		case parameter == anyArrayKind || parameter == anyElementKind || !isImplicit(argument.Kind, parameter):
+			return value.Type{}, false
+		}
+	}
+	element, err := SelectCommonType("array", elements)
+	return element, err == nil
+}
+
+// splitText implements string_to_array.
+func splitText(_ *Environment, arguments []value.Value) (value.Value, error) {
+	text, delimiter := arguments[0], arguments[1]
+	if text.IsNull() {
+		return value.Null, nil
+	}
+	parts := strings.SplitSeq(text.Text(), delimiter.Text())
+	if text.Text() == "" {
+		return value.NewArray(nil)
+	} else if delimiter == value.NewText("") {
+		parts = slices.Values([]string{text.Text()})
+	}
+	var builder value.ArrayBuilder
+	for part := range parts {
+		element := value.NewText(part)
+		if len(arguments) == 3 && element == arguments[2] {
+			element = value.Null
+		}
+		if err := builder.Append(element); err != nil {
+			return value.Null, err
+		}
+	}
+	return builder.Build(1), nil
+}
+
+// resolveArrayAggregate resolves array_agg.
+func resolveArrayAggregate(element value.Type) (*Aggregate, error) {
+	if element.Kind == value.Unknown {
+		return nil, sqlerr.New(sqlerr.AmbiguousFunction, "function array_agg(unknown) is not unique").WithHint(castHint)
+	}
+	element = value.NewType(element.Kind)
+	array, err := value.NewArrayType(element)
+	return &Aggregate{"array_agg", []value.Type{element}, array, func() Accumulator { return new(arrayAccumulator) }}, err
+}
+
+type arrayAccumulator struct {
+	builder value.ArrayBuilder
+	hasRows bool
+}
+
+func (a *arrayAccumulator) Add(arguments []value.Value) error {
+	a.hasRows = true
+	return a.builder.Append(arguments[0])
+}
+
+func (a *arrayAccumulator) Finish() (value.Value, error) {
+	if !a.hasRows {
+		return value.Null, nil
+	}
+	return a.builder.Build(1), nil
+}
