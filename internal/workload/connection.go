@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"math"
+	"net"
 	"slices"
 	"strings"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/domicile-db/domicile/internal/netbatch"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
@@ -70,11 +72,21 @@ type connection struct {
 }
 
 // openConnection connects to url. The socket is closed when ctx ends; the statements themselves run without a
-// context, because pgx would otherwise register a callback for each of them.
-func openConnection(ctx context.Context, url string) (*connection, error) {
+// context, because pgx would otherwise register a callback for each of them. poller may be nil.
+func openConnection(ctx context.Context, url string, poller *netbatch.Poller) (*connection, error) {
+	config, err := pgconn.ParseConfig(url)
+	if err != nil {
+		return nil, err
+	}
+	if dial := config.DialFunc; poller != nil {
+		config.DialFunc = func(ctx context.Context, network, address string) (net.Conn, error) {
+			socket, err := dial(ctx, network, address)
+			return poller.Adopt(socket), err
+		}
+	}
 	connectContext, cancel := context.WithTimeout(ctx, connectTimeout)
 	defer cancel()
-	pg, err := pgconn.Connect(connectContext, url)
+	pg, err := pgconn.ConnectConfig(connectContext, config)
 	if err != nil {
 		return nil, err
 	}

@@ -10,6 +10,8 @@ import (
 
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/netbatch"
 )
 
 const (
@@ -43,6 +45,7 @@ type operation struct {
 // delay a fast one, and a session token that covers foreign rows cannot make a local read wait.
 type pool struct {
 	target     *Target
+	poller *netbatch.Poller
 	region     Region
 	token      string
 	statements []*statement
@@ -58,7 +61,7 @@ type pool struct {
 
 // openConnection connects worker to its gateway, and prepares every statement of the class.
 func (p *pool) openConnection(ctx context.Context, worker int) error {
-	c, err := openConnection(ctx, p.region.GatewayURLs[worker%len(p.region.GatewayURLs)])
+	c, err := openConnection(ctx, p.region.GatewayURLs[worker%len(p.region.GatewayURLs)], p.poller)
 	if err != nil {
 		return err
 	}

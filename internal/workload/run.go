@@ -10,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/netbatch"
 )
 
 const (
@@ -17,6 +19,8 @@ const (
 	drainTimeout     = 15 * time.Second
 	progressInterval = 2 * time.Second
 	maxRate          = 1_000_000
+	// replyBatchInterval is how long a reply may wait to be read. The wait is part of the measured latency.
+	replyBatchInterval = 400 * time.Microsecond
 )
 
 // RunOptions configures Run.
@@ -70,6 +74,7 @@ type runner struct {
 	target    *Target
 	options   RunOptions
 	generator *generator
+	poller *netbatch.Poller
 	// pools is indexed by region and class.
 	pools    [][classCount]*pool
 	start    time.Time
@@ -93,6 +98,10 @@ func Run(ctx context.Context, unchecked Target, options RunOptions) (*Measuremen
 	connectionContext, closeConnections := context.WithCancel(ctx)
 	defer closeConnections()
 	r := &runner{target: target, options: options}
+	if r.poller, err = netbatch.NewPoller(netbatch.Config{Interval: replyBatchInterval, DelaysAllSockets: true}); err != nil {
+		return nil, nil, err
+	}
+	defer r.poller.Close() //nolint:errcheck // every reply has been read
 	defer r.forEachPool((*pool).closeConnections)
 	if err := r.prepare(connectionContext); err != nil {
 		return nil, nil, err
@@ -220,7 +229,7 @@ func (r *runner) createPools(token string, mixShares []float64) {
 			if limit := r.options.MaxConnections; limit > 0 && totalSize > limit {
 				size = 1 + size*max(0, limit-poolCount)/totalSize
 			}
-			r.pools[i][c] = &pool{target: r.target, region: region, token: token, statements: classStatements[c],
+			r.pools[i][c] = &pool{target: r.target, poller: r.poller, region: region, token: token, statements: classStatements[c],
 				queue:       make(chan *operation, 64+int(shares[i]*rates[c]*queueTimeout.Seconds())),
 				connections: make([]*connection, size), statistics: newStatistics(), reportError: r.recordUnexpectedError}
 		}

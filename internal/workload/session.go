@@ -42,7 +42,7 @@ func (s *session) close() {
 }
 
 func (s *session) connect(ctx context.Context) error {
-	c, err := openConnection(ctx, s.region.GatewayURLs[s.gatewayIndex%len(s.region.GatewayURLs)])
+	c, err := openConnection(ctx, s.region.GatewayURLs[s.gatewayIndex%len(s.region.GatewayURLs)], nil)
 	if err != nil {
 		return err
 	}
