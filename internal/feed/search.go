@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// searchDelay is how long a whole subscription is stalled before it probes every other source and
+	// searchDelay is how long a subscription is stalled before it probes every other source and
 	// relay, and searchInterval is the time between such rounds.
 	searchDelay    = 250 * time.Millisecond
 	searchInterval = 200 * time.Millisecond
@@ -18,26 +18,39 @@ const (
 // spend a timeout on each one that lies across a cut.
 type search struct {
 	// progressAt is when a batch last arrived or, in the global log, which idles, when the source last
-	// had a leader.
+	// was the leader. A follower whose own messages are lost keeps hearing its leader without advancing.
 	progressAt           txn.Time
 	probedAt, switchedAt txn.Time
 }
 
 func (s *Subscriber) isUsingRelay() bool { return slices.Contains(s.config.Relays, s.source) }
 
+// canSearch is false for slices of a home's log, whose source is replaced after stallTimeout.
+func (s *Subscriber) canSearch() bool {
+	return !s.config.IsSliced || s.config.Stream == txn.GlobalStream
+}
+
+// getSearchInterval is longer for slices, since most executors follow the global log through a follower.
+func (s *Subscriber) getSearchInterval() time.Duration {
+	if s.config.IsSliced {
+		return stallTimeout
+	}
+	return searchInterval
+}
+
 func (s *Subscriber) isStalled(now txn.Time) bool {
-	return !s.config.IsSliced && now.HasElapsed(s.search.progressAt, searchDelay)
+	return s.canSearch() && now.HasElapsed(s.search.progressAt, searchDelay)
 }
 
 func (s *Subscriber) getSearchDeadline() txn.Time {
-	if s.config.IsSliced {
+	if !s.canSearch() {
 		return txn.NoDeadline
 	}
-	return max(s.search.progressAt.Add(searchDelay), s.search.probedAt.Add(searchInterval))
+	return max(s.search.progressAt.Add(searchDelay), s.search.probedAt.Add(s.getSearchInterval()))
 }
 
 func (s *Subscriber) tickSearch(now txn.Time) {
-	if !s.isStalled(now) || !now.HasElapsed(s.search.probedAt, searchInterval) {
+	if !s.isStalled(now) || !now.HasElapsed(s.search.probedAt, s.getSearchInterval()) {
 		return
 	}
 	s.search.probedAt = now

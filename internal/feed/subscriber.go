@@ -128,7 +128,7 @@ func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error
 		return nil, fmt.Errorf("stream %v from node %d: %w", p.stream, m.From, err)
 	}
 	s.nextSequence += uint64(len(deliveries))
-	if len(deliveries) > 0 || p.stream == txn.GlobalStream && m.From == s.source && p.source.Leader != 0 {
+	if len(deliveries) > 0 || p.stream == txn.GlobalStream && m.From == s.source && p.source.Leader == m.From {
 		s.search.progressAt = now
 	}
 	if m.From == s.source {
@@ -191,7 +191,12 @@ func (s *Subscriber) handleProbeResponse(now txn.Time, from txn.NodeID, state So
 	if s.probedSequence == 0 || !slices.Contains(s.listBetterSources(), from) {
 		return
 	}
-	if state.Leader != 0 && state.LastSequence+maxReturnLag >= s.probedSequence {
+	allowedLag := uint64(maxReturnLag)
+	if s.config.Stream == txn.GlobalStream {
+		// The log may idle, so no timeout would replace a source that stays behind.
+		allowedLag = 1
+	}
+	if state.Leader != 0 && state.LastSequence+allowedLag >= s.probedSequence {
 		s.selectSource(now, from)
 	}
 	s.probedSequence = 0
