@@ -99,8 +99,10 @@ func (x *Executor) probeClocks(now txn.Time) {
 	}
 	// The leader of home world may be in a region whose own log has none.
 	world := x.config.Topology.World()
-	if leader := x.followers.byHome[world][0].leader; leader != 0 && x.getDelay(world).sampleCount == 0 {
-		x.config.Send(logserver.NewClockProbe(leader, now))
+	if leader := x.followers.byHome[world][0].leader; leader != 0 {
+		if health := x.GetHomeHealth(now, x.config.Topology.GetLocation(leader).Region); !health.IsKnown || health.Silence >= clockProbeInterval {
+			x.config.Send(logserver.NewClockProbe(leader, now))
+		}
 	}
 }
 

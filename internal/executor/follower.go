@@ -123,9 +123,16 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 	return err
 }
 
-// sendEraSchedule tells the home logs on this node when to enter the eras that the region has mirrored.
+// sendEraSchedule tells the home logs on this node when to enter the eras that the region has mirrored. One
+// node of each zone also tells the leader of home world, whose own region may have lost its quorum.
 func (x *Executor) sendEraSchedule(now txn.Time) {
-	x.config.Send(logserver.NewEraSchedule(x.config.Self, x.history.ListStarts(now)))
+	topology, schedule := x.config.Topology, logserver.NewEraSchedule(x.config.Self, x.history.ListStarts(now))
+	x.config.Send(schedule)
+	if leader := x.followers.byHome[topology.World()][0].leader; leader != 0 && leader != x.config.Self &&
+		slices.Contains(topology.ListReplicas(x.location.Region, txn.GlobalStream), x.config.Self) {
+		schedule.To, schedule.Kind = leader, message.WorldEraSchedule
+		x.config.Send(schedule)
+	}
 }
 
 func (x *Executor) tickFollowers(now txn.Time) {

@@ -37,7 +37,8 @@ func (s *Server) findMirror(stream txn.Stream) (*replica, error) {
 
 func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 	switch m.Kind {
-	case message.Raft, message.ReplicaQuery, message.ReplicaReply, message.StallNotice:
+	case message.Raft, message.ReplicaQuery, message.ReplicaReply, message.StallNotice,
+		message.DistanceProbe, message.DistanceReply, message.HandoverNotice:
 		return s.handleRaft(now, m)
 	case message.PromiseReport:
 		return s.handlePromiseReport(m)
@@ -59,7 +60,7 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleClockProbe(now, m)
 	case message.Freeze:
 		return s.handleFreeze(m)
-	case message.EraSchedule:
+	case message.EraSchedule, message.WorldEraSchedule:
 		return s.handleEraSchedule(m)
 	default:
 		return errors.New("the log server does not handle this kind")
@@ -196,6 +197,14 @@ func (s *Server) handleClockProbe(now txn.Time, m message.Message) error {
 func (s *Server) handleEraSchedule(m message.Message) error {
 	starts, err := decodeEraSchedule(m)
 	if err != nil {
+		return err
+	}
+	// Home world takes any region's schedule, since its leader's region may be the one that cannot mirror.
+	if m.Kind == message.WorldEraSchedule {
+		r, err := s.findSequencer(txn.Stream{Home: s.config.Topology.World()})
+		if err == nil {
+			r.sequencer.ScheduleEras(starts)
+		}
 		return err
 	}
 	// Another region's schedule could name an era that this region has not mirrored and cannot execute.

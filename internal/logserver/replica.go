@@ -84,7 +84,7 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
 	group := raftlog.GroupConfig{
 		Timing: regionalTiming, ID: r.id, Voters: r.voters, PreferredLeader: r.preferredLeader,
-		Rand: config.Rand, Send: config.Send,
+		Rand: config.Rand, Send: config.Send, HasWitnesses: !r.isCrossRegion && config.Topology.Regions().Count() > 1,
 	}
 	if r.isCrossRegion {
 		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self).Region)
@@ -116,7 +116,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 		return r.sequencer
 	}
 	r.mirror = mirror.New(mirror.Config{
-		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send,
+		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send, Logger: config.Logger,
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
 			config.Send(NewCertify(to, r.stream, certificate))
 		},

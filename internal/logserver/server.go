@@ -140,6 +140,8 @@ type ReplicaStatus struct {
 	Stream txn.Stream
 	// IsMirror is false for a home log and for a cross-region group.
 	IsMirror, IsCrossRegion bool
+	// IsForked is set on the leader of a mirror whose source does not continue its hash chain.
+	IsForked bool
 	// The replica holds the committed batches from FirstSequence through LastSequence.
 	FirstSequence, LastSequence uint64
 	// Seal is the seal of batch LastSequence.
@@ -164,6 +166,17 @@ func (s Status) CountRejoiningReplicas(includesCrossRegion bool) int {
 	return count
 }
 
+// CountForkedMirrors returns the replicas with IsForked.
+func (s Status) CountForkedMirrors() int {
+	count := 0
+	for _, replica := range s.Replicas {
+		if replica.IsForked {
+			count++
+		}
+	}
+	return count
+}
+
 // GetStatus returns the server's status.
 func (s *Server) GetStatus() Status {
 	status := Status{StoreStatus: s.store.GetStatus()}
@@ -171,6 +184,7 @@ func (s *Server) GetStatus() Status {
 		source := r.log.GetSourceState()
 		status.Replicas = append(status.Replicas, ReplicaStatus{
 			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil, IsCrossRegion: r.isCrossRegion,
+			IsForked:      r.mirror != nil && r.mirror.IsForked(),
 			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal,
 		})
 	}

@@ -68,7 +68,8 @@ func (s *Server) reportPromises(now txn.Time) {
 	}
 }
 
-// handlePromiseReport replies with the recorded promises that are later than the reported ones.
+// handlePromiseReport replies with the recorded promises that are later than the reported ones, and with
+// those of the replicas that have promised nothing since their start, which may be waiting for a reply.
 func (s *Server) handlePromiseReport(m message.Message) error {
 	reported, err := decodePromises(m)
 	if err != nil {
@@ -76,7 +77,7 @@ func (s *Server) handlePromiseReport(m message.Message) error {
 	}
 	var later []groupPromise
 	for _, item := range reported {
-		if known := s.store.RecordPromise(m.From, item.group, item.promise); known != item.promise {
+		if known := s.store.RecordPromise(m.From, item.group, item.promise); known != item.promise || known == (raftlog.Promise{}) {
 			later = append(later, groupPromise{group: item.group, promise: known})
 		}
 	}

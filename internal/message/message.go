@@ -24,6 +24,10 @@ const (
 	PromiseReport    Kind = 22
 	PromiseReply     Kind = 23
 	StallNotice      Kind = 26
+	DistanceProbe    Kind = 40
+	DistanceReply    Kind = 41
+	HandoverNotice   Kind = 42
+	WorldEraSchedule Kind = 43
 )
 
 // Kinds that a node's router takes out before the log server sees them.

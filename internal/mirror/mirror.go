@@ -6,6 +6,7 @@ package mirror
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type Config struct {
 	SendCertificate func(to txn.NodeID, certificate txn.Certificate)
 	// SendProgress tells a sequencer that the region durably stores the stream through sequence.
 	SendProgress func(to txn.NodeID, sequence uint64)
+	// Logger receives reports of a fork. It may be nil.
+	Logger *slog.Logger
 }
 
 // leaderState is what a leader knows beyond the committed log. It ends with the leadership.
@@ -53,6 +56,8 @@ type leaderState struct {
 	// subscriber is nil from a refused batch, at refusedAt, until forkRetryInterval has passed.
 	subscriber *feed.Subscriber
 	refusedAt  txn.Time
+	// isForked is set from a refused batch until the next accepted one.
+	isForked bool
 	// tail is the last fetched batch. pending holds those that are not appended yet.
 	tail         batchlog.Tail
 	pending      []feed.EncodedBatch
@@ -147,10 +152,15 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 	for i := range deliveries {
 		delivery := &deliveries[i]
 		if err := leader.tail.Extend(&delivery.Batch, delivery.Encoded); err != nil {
+			if !leader.isForked && m.config.Logger != nil {
+				m.config.Logger.Error("a home's log has forked and has lost acknowledged commits; this region stops following it",
+					"stream", m.config.Stream, "from", received.From, "error", err)
+			}
 			leader.subscriber.Cancel()
-			leader.subscriber, leader.refusedAt = nil, now
+			leader.subscriber, leader.refusedAt, leader.isForked = nil, now, true
 			return fmt.Errorf("stream %v from node %d: %w", m.config.Stream, received.From, err)
 		}
+		leader.isForked = false
 		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
 		if len(delivery.Batch.Entries) > 0 || m.isCrossRegion() {
@@ -160,6 +170,9 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 	leader.subscriber.SetPaused(now, leader.pendingBytes >= maxPendingBytes)
 	return nil
 }
+
+// IsForked reports whether the replica leads, and has refused the newest batch that it fetched.
+func (m *Mirror) IsForked() bool { return m.leader != nil && m.leader.isForked }
 
 // Tick implements batchlog.Writer.
 func (m *Mirror) Tick(now txn.Time) error {

@@ -165,9 +165,11 @@ func TestNewLeaderResumesAfterTheCommittedBatches(t *testing.T) {
 func TestForkIsRefused(t *testing.T) {
 	l := newTestLink(t, txn.Stream{})
 	l.sealBatches(2, 10, 10*time.Millisecond)
+	require.False(t, l.mirror.IsForked())
 	l.homeTail.Hash++
 	l.sealBatches(2, 10, 2*time.Second)
 	require.ErrorIs(t, l.lastError, batchlog.ErrFork)
+	require.True(t, l.mirror.IsForked())
 	require.EqualValues(t, 2, l.committed.Sequence)
 }
 

@@ -67,6 +67,8 @@ func newMetrics(n *node) *metrics {
 		func() float64 { return n.clock.Load().GetWallClockError().Seconds() })
 	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
 		func() float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) })
+	addGauge("domicile_forked_mirrors", "Mirrors led by this node whose home's log has forked. Any means lost commits.", nil,
+		func() float64 { return float64(n.logs.GetStatus().CountForkedMirrors()) })
 	addGauge("domicile_kept_outcomes", "Outcomes that this node keeps for domicile.transaction_status.", nil, func() (count float64) {
 		n.executor.View(func(x *executor.Executor) { count = float64(x.GetOutcomeCount()) })
 		return count

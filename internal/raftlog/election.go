@@ -32,6 +32,8 @@ type electionTimer struct {
 	// until it learns of a leader.
 	isEager    bool
 	lastLeader txn.NodeID
+	// handoverDelay is set from a handover until the end of the leadership, and postpones the next campaign.
+	handoverDelay time.Duration
 }
 
 func (g *Group) startElectionTimer(now txn.Time) {
@@ -115,7 +117,9 @@ func (g *Group) observeRole(state *raft.SoftState) {
 		g.resetElectionTimer()
 	}
 	// A rejoining replica ends the term, and the group is best served by the same leader at once.
-	if g.role == raft.StateLeader && state.Lead == 0 {
+	if g.timer.handoverDelay > 0 {
+		g.timer.timeout, g.timer.handoverDelay = g.timer.timeout+g.timer.handoverDelay, 0
+	} else if g.role == raft.StateLeader && state.Lead == 0 {
 		g.timer.isEager, g.timer.timeout = true, 0
 	}
 	g.role, g.leader = state.RaftState, txn.NodeID(state.Lead)

@@ -50,8 +50,10 @@ type GroupConfig struct {
 	GetCampaignDelay func(lastLeader txn.NodeID) time.Duration
 	// QuorumTimeout, unless 0, is how long a leader keeps sending without hearing a quorum.
 	QuorumTimeout time.Duration
-	Rand          *rand.Rand
-	Send          message.Sender
+	// HasWitnesses makes a starting replica wait for a call of CheckPromise, up to a timeout.
+	HasWitnesses bool
+	Rand         *rand.Rand
+	Send         message.Sender
 }
 
 // heldMessage waits until Job number job has finished.
@@ -78,6 +80,7 @@ type Group struct {
 	stateMachine StateMachine
 	timer        electionTimer
 	quorumTimer  quorumTimer
+	handover     handoverState
 	logger       *slog.Logger
 
 	rejoin         rejoinState
@@ -143,6 +146,12 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		return g.receiveReply(m)
 	case m.Kind == message.StallNotice:
 		return g.receiveStallNotice(m)
+	case m.Kind == message.DistanceProbe:
+		return g.receiveDistanceProbe(m)
+	case m.Kind == message.DistanceReply:
+		return g.receiveDistanceReply(now, m)
+	case m.Kind == message.HandoverNotice:
+		return g.receiveHandoverNotice(m)
 	}
 	decoded, promise, err := g.log.decodeMessage(m)
 	if err != nil {
@@ -151,6 +160,9 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 	g.store.RecordPromise(m.From, g.config.ID, promise)
 	if !g.admitMessage(decoded) {
 		return nil
+	}
+	if g.failure = cmp.Or(g.failure, g.checkCommittedEntries(decoded)); g.failure != nil {
+		return nil //nolint:nilerr // The next Tick reports the failure.
 	}
 	kind := decoded.GetType()
 	g.observeResponse(m.From, kind)
@@ -201,6 +213,7 @@ func (g *Group) advance(now txn.Time) {
 	defer g.recoverReadFailure()
 	g.tickRejoin(now, g.measureElapsed(now, g.tickedAt))
 	g.tickedAt = now
+	g.tickHandover(now)
 	err := errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
 	if g.failure = cmp.Or(g.failure, err); g.failure == nil {
 		g.sendReplies()
@@ -212,7 +225,7 @@ func (g *Group) NextDeadline() txn.Time {
 	if g.hasWork || g.failure != nil || g.canReleaseMessage() || g.canSendReply() {
 		return 0
 	}
-	return min(g.getElectionDeadline(), g.getRejoinDeadline())
+	return min(g.getElectionDeadline(), g.getRejoinDeadline(), g.getProbeDeadline())
 }
 
 func (g *Group) processReady() error {

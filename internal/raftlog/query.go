@@ -97,7 +97,7 @@ func (g *Group) receiveReply(m message.Message) error {
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("reply for group %#x: %w", g.config.ID, err)
 	}
-	g.CheckPromise(promise)
+	g.checkPromise(promise)
 	if state := &g.rejoin; state.phase.isQuerying() && nonce == state.nonce {
 		state.replies = append(slices.DeleteFunc(state.replies, func(old peerReply) bool { return old.peer == m.From }), reply)
 		g.hasWork = true

@@ -74,6 +74,8 @@ type rejoinState struct {
 	replies       []peerReply
 	queriedAt     txn.Time
 	queryInterval time.Duration
+	// isWitnessed is set once a witness has replied.
+	isWitnessed bool
 	// waited is the time that counts toward the phase's timeout.
 	waited time.Duration
 	// highestPeerEntry is set in PhaseTrailing, and fenceTerm in PhaseCatchingUp.
@@ -99,9 +101,14 @@ func (g *Group) startRejoin() {
 // GetPromise returns the newest promise that this replica has made since its start.
 func (g *Group) GetPromise() Promise { return g.promise }
 
-// CheckPromise takes a promise that another node has recorded for this replica. If the log does not
-// cover it, the replica rejoins.
+// CheckPromise takes the promise that a witness has recorded for this replica.
 func (g *Group) CheckPromise(promise Promise) {
+	g.rejoin.isWitnessed, g.hasWork = true, true
+	g.checkPromise(promise)
+}
+
+// checkPromise makes the replica rejoin if its log does not cover promise.
+func (g *Group) checkPromise(promise Promise) {
 	if g.rejoin.phase != PhaseFencing && !g.store.config.UnsafeTrustDisk && !g.log.coversPromise(promise) {
 		g.reportLoss("another node has recorded a later vote or acknowledgement")
 	}
@@ -244,7 +251,9 @@ func (g *Group) tickVerifying(now txn.Time, elapsed time.Duration) {
 	if len(state.replies)+1 >= g.getQuorumSize() {
 		state.waited += elapsed
 	}
-	if isComplete || state.waited >= verificationTimeout {
+	// The peers may all have old disks too, and an election would hide that by raising the term.
+	isWitnessed := state.isWitnessed || !g.config.HasWitnesses || !hasHistory
+	if isComplete && isWitnessed || state.waited >= verificationTimeout {
 		g.raiseTerm(highestTerm)
 		g.enterPhase(PhaseTrailing)
 		g.rejoin.highestPeerEntry = highestEntry

@@ -230,7 +230,7 @@ func TestCorruptEntryStopsTheLeaderWhichThenRejoins(t *testing.T) {
 }
 
 // runRandomWipes wipes, restarts and isolates replicas while messages are delayed across restarts. It
-// returns an error if two replicas ever apply different entries at one index.
+// returns an error if two replicas ever commit different entries at one index.
 func runRandomWipes(t *testing.T, seed uint64, options Options) (*testCluster, error) {
 	c := newSizedTestCluster(t, 3+2*int(seed%2), seed, options)
 	c.advance(50 * time.Millisecond)
@@ -268,7 +268,11 @@ func runRandomWipes(t *testing.T, seed uint64, options Options) (*testCluster, e
 				_ = r.group.Propose(fmt.Append(nil, step), []byte("alice"))
 			}
 		}
-		c.advance(time.Duration(1+c.random.IntN(150)) * time.Millisecond)
+		err := c.advanceWithError(time.Duration(1+c.random.IntN(150)) * time.Millisecond)
+		if errors.Is(err, ErrFork) {
+			return c, err
+		}
+		require.NoError(t, err)
 		for i, r := range c.replicas {
 			commonCount := min(len(r.applied), len(committed))
 			if !slices.Equal(r.applied[:commonCount], committed[:commonCount]) {

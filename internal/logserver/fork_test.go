@@ -1,0 +1,35 @@
+package logserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// All three zones agree with each other, and could hold an election before any witness has replied.
+func TestWitnessesExposeARegionWhoseDisksAreAllOld(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	c.advance(time.Second)
+	var oldDisks []*vfs.MemFS
+	for _, node := range c.nodes[:3] {
+		oldDisks = append(oldDisks, node.fs.CrashClone(vfs.CrashCloneCfg{}))
+	}
+	c.advance(time.Second)
+	for _, node := range c.nodes[:3] {
+		c.crashNode(node)
+	}
+	c.advance(100 * time.Millisecond)
+	for i, oldDisk := range oldDisks {
+		c.replaceDisk(c.nodes[i], oldDisk)
+	}
+	c.advance(3 * time.Second)
+	for _, node := range c.nodes[:3] {
+		require.Equal(t, raftlog.PhaseFencing, c.getReplicaStatus(node.id, txn.Stream{}).Phase)
+	}
+}

@@ -1,0 +1,41 @@
+package raftlog
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+)
+
+// ErrFork reports a leader whose log lacks an entry that this replica knows to be committed. Only an old
+// disk that no reachable node recognized can cause that.
+var ErrFork = errors.New("the log has forked: this node's data directory may hold the only copy of acknowledged commits, so keep it")
+
+// checkCommittedEntries returns ErrFork if a current leader's message contradicts a committed entry. Raft
+// itself does not compare entries below the commit index, and would acknowledge them.
+func (g *Group) checkCommittedEntries(m *raftpb.Message) error {
+	if m.GetTerm() < g.log.state.term {
+		return nil
+	}
+	var err error
+	compare := func(index, leaderTerm uint64) {
+		if err != nil || index > g.log.state.commit {
+			return
+		}
+		if term, termErr := g.log.Term(index); termErr == nil && term != leaderTerm {
+			err = fmt.Errorf("committed entry %d has term %d, and term %d on leader %d: %w", index, term, leaderTerm, m.GetFrom(), ErrFork)
+		}
+	}
+	switch m.GetType() {
+	case raftpb.MsgApp:
+		compare(m.GetIndex(), m.GetLogTerm())
+		for _, entry := range m.GetEntries() {
+			compare(entry.GetIndex(), entry.GetTerm())
+		}
+	case raftpb.MsgSnap:
+		snapshot := convertRaftSnapshot(m.GetSnapshot())
+		compare(snapshot.Index, snapshot.Term)
+	default:
+	}
+	return err
+}
