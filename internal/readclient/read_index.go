@@ -41,6 +41,8 @@ type indexRounds struct {
 	index             ReadIndex
 	startedAt, sentAt txn.Time
 	streams           []streamRound
+	// mirroredEra is the newest era that the region is known to have mirrored.
+	mirroredEra txn.Era
 }
 
 // streamRound is the current round of one stream.
@@ -164,12 +166,32 @@ func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
 	// A transaction executes only when all partitions have passed it, so the lowest one bounds it.
 	index := make(ReadIndex, c.topology.Homes().Count())
 	for _, s := range r.streams {
-		if home := s.stream.Home; r.currentHomes.Contains(home) && (s.stream.Partition == 0 || s.bound.Less(index[home])) {
+		switch home := s.stream.Home; {
+		case !r.currentHomes.Contains(home):
+		case home == txn.Global:
+			r.mirroredEra = max(r.mirroredEra, s.bound.Era)
+		case s.stream.Partition == 0 || s.bound.Less(index[home]):
 			index[home] = s.bound
 		}
 	}
-	c.finishRoundLocked(now, r, index)
+	r.mirroredEra = max(r.mirroredEra, index[c.location.Region].Era)
+	c.limitErasLocked(now, r, index)
 	return nil
+}
+
+// limitErasLocked finishes the round with no seal in an era that the region has not mirrored. A cut-off
+// region could not read there, and has acknowledged nothing there. Times never decrease across eras, so the
+// same time in the newest mirrored era covers as much. Only the global log's read index proves an era absent.
+func (c *Client) limitErasLocked(now txn.Time, r *indexRounds, index ReadIndex) {
+	for home := range index {
+		if index[home].Era > r.mirroredEra && !r.currentHomes.Contains(txn.Global) {
+			r.currentHomes = r.currentHomes.With(txn.Global)
+			c.sendRequestsLocked(now, r, false)
+			return
+		}
+		index[home].Era = min(index[home].Era, r.mirroredEra)
+	}
+	c.finishRoundLocked(now, r, index)
 }
 
 func (s *streamRound) addReply(ownZone, zone int, reply logserver.ReplicaProgress) {
