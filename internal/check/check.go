@@ -41,6 +41,8 @@ type Options struct {
 	Faults []string
 	// Log gets a line for each fault and phase, and the counts of outcomes.
 	Log io.Writer
+	// dropsSessionTokens is client.Config.DropsSessionTokens.
+	dropsSessionTokens bool
 }
 
 // run is the state of one call of Run.
@@ -61,7 +63,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 		return nil, err
 	}
 	options.MaxFaultDuration = cmp.Or(options.MaxFaultDuration, fault.DefaultMaxDuration)
-	config := client.Config{Seed: options.Seed, MaxFaultDuration: options.MaxFaultDuration}
+	config := client.Config{Seed: options.Seed, MaxFaultDuration: options.MaxFaultDuration, DropsSessionTokens: options.dropsSessionTokens}
 	for _, node := range manifest.Nodes {
 		config.Gateways = append(config.Gateways, newGateway(node))
 	}

@@ -79,10 +79,11 @@ func (s *simulation) generateOperation(region txn.Home) operation {
 
 // clientTransaction is one program, retried as a gateway would.
 type clientTransaction struct {
-	node       *node
-	program    program
-	declared   workspace.Accesses
-	staleCount int
+	node     *node
+	program  program
+	declared workspace.Accesses
+	// staleCount and lateCount are the attempts that ended with StatusStaleGuess and StatusNotSequenced.
+	staleCount, lateCount int
 }
 
 // startTransaction submits a random program through n.
@@ -118,7 +119,7 @@ func (s *simulation) submit(t *clientTransaction) {
 	first := t.program.Operations[0]
 	request := &executor.Submission{
 		Record: txn.Record{ReferenceOwner: t.program.Reference.Owner, Program: encoded},
-		Token:  n.token, IsHomeSequenced: first.Kind == eraseSubject,
+		Token:  n.token, IsHomeSequenced: first.Kind == eraseSubject, LateCount: t.lateCount,
 	}
 	request.Section, request.Record.PersonalSlots = personal.BuildSection(recorder.StoredValues)
 	if first.Kind == writeValue && first.Key.Home() == txn.Global {
@@ -144,6 +145,10 @@ func (s *simulation) submit(t *clientTransaction) {
 			s.followTicket(&request.Record)
 		case shard.StatusStaleGuess:
 			if t.staleCount++; t.staleCount < 5 && !s.isDraining {
+				s.schedule(0, func() { s.submit(t) })
+			}
+		case shard.StatusNotSequenced:
+			if t.lateCount++; t.lateCount < 5 && !s.isDraining {
 				s.schedule(0, func() { s.submit(t) })
 			}
 		case shard.StatusCommitted, shard.StatusFailed:

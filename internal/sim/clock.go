@@ -17,8 +17,8 @@ const (
 	// maxSealError allows for that, and for the error of a clock sample across regions.
 	maxSealError      = 200 * time.Millisecond
 	sealCheckInterval = time.Second
-	// minNewBatchCount exceeds the batches that can be sealed but not yet committed at one check.
-	minNewBatchCount = 50
+	// These exceed the batches that can be sealed but not yet committed at one check.
+	minNewBatchCount, minNewWorldBatchCount = 50, 65
 	// clockFaultGap lets the other zones learn that one clock is right again before another goes wrong.
 	clockFaultGap = 1500 * time.Millisecond
 )
@@ -114,7 +114,11 @@ func (s *simulation) checkSeals() {
 			latest = latest.Add(sequencer.ComputeEraLead(2 * (s.network.wideAreaDelay + 110*time.Millisecond)))
 		}
 		previousSequence, isKnown := s.seals.sequences[stream]
-		isNew := isKnown && sequence >= previousSequence+minNewBatchCount && s.seals.guessedAt < previousCheck.Add(-sealCheckInterval)
+		newSequence := previousSequence + minNewBatchCount
+		if stream.Home == s.topology.World() {
+			newSequence = previousSequence + minNewWorldBatchCount
+		}
+		isNew := isKnown && sequence >= newSequence && s.seals.guessedAt < previousCheck.Add(-sealCheckInterval)
 		if sealTime > latest || (isNew && sealTime < previousCheck.Add(-maxSealError)) {
 			s.check(fmt.Errorf("batch %d of stream %v is sealed %v from the true time", sequence, stream, sealTime.Sub(s.now)))
 		}

@@ -23,6 +23,10 @@ const (
 	RegionCuts
 	// LinkCuts cuts the link between one pair of regions at a time.
 	LinkCuts
+	// QuorumLosses crashes two zones around the leader of home world.
+	QuorumLosses
+	// SlowLeaders delays the links of one log's leader at a time.
+	SlowLeaders
 )
 
 const (
@@ -30,7 +34,9 @@ const (
 	settleTimeout     = 5 * time.Second
 	regionCutDuration = 7 * time.Second
 	linkCutDuration   = 6 * time.Second
+	commitWindow      = 2 * time.Second
 	inFlightCount     = 30
+	probeCount        = 10
 	cutCheckInterval  = 100 * time.Millisecond
 )
 
@@ -83,6 +89,10 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(cutCheckInterval, s.injectCut)
 	case s.options.Scenario == LinkCuts:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectLinkCut)
+	case s.options.Scenario == QuorumLosses:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectQuorumLoss)
+	case s.options.Scenario == SlowLeaders:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowLeader)
 	default:
 		region, delay := s.pickRegion(s.topology.Regions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
 		// The records that a fence decides are those submitted within a round trip of the cut.
@@ -177,20 +187,15 @@ func (s *simulation) injectLinkCut() {
 	destination := s.pickRegion(s.topology.Regions().Without(source))
 	s.cutLinks(txn.NewHomeSet(source), txn.NewHomeSet(destination), s.random.IntN(3) > 0)
 	s.checkSettling(s.topology.Regions(), s.now.Add(linkCutDuration))
-	detouredAt, view := s.now.Add(linkCutDuration/2), s.nodes[0].executor.GetNewestView().Number
-	// With many regions, the random clients seldom use one given pair.
-	for range inFlightCount / 3 {
-		s.scheduleUnlessDraining(linkCutDuration/2+s.drawDuration(linkCutDuration/4), func() {
-			s.startWrite(s.nodes[s.topology.ListRegionNodes(source)[0]-1], destination)
-			s.startWrite(s.nodes[s.topology.ListRegionNodes(destination)[0]-1], source)
-		})
-	}
-	s.scheduleUnlessDraining(linkCutDuration, func() {
-		s.checkCommitsSince(detouredAt, source, txn.NewHomeSet(destination))
-		s.checkCommitsSince(detouredAt, destination, txn.NewHomeSet(source))
+	view := s.nodes[0].executor.GetNewestView().Number
+	s.scheduleUnlessDraining(linkCutDuration/2, func() {
+		s.checkCommits(source, destination, linkCutDuration/2)
+		s.checkCommits(destination, source, linkCutDuration/2)
 		for region := range s.topology.Regions().All() {
-			s.checkCommitsSince(detouredAt, region, txn.NewHomeSet(s.topology.World()))
+			s.checkCommits(region, s.topology.World(), linkCutDuration/2)
 		}
+	})
+	s.scheduleUnlessDraining(linkCutDuration, func() {
 		for _, n := range s.nodes {
 			if actual := n.executor.GetNewestView().Number; actual != view {
 				n.check(fmt.Errorf("cutting the link from region %d to region %d changed view %d to %d", source, destination, view, actual))
@@ -204,21 +209,24 @@ func (s *simulation) injectLinkCut() {
 // checkCut requires the majority to settle every transaction in time while a cut lasts, and to commit
 // cross-border transactions after that, in home world too.
 func (s *simulation) checkCut(majority txn.HomeSet, duration time.Duration) {
-	settledAt := s.now.Add(settleTimeout)
 	s.checkSettling(majority, s.now.Add(duration))
-	s.scheduleUnlessDraining(duration, func() {
+	s.scheduleUnlessDraining(settleTimeout, func() {
 		for region := range majority.All() {
-			s.checkCommitsSince(settledAt, region, majority.Without(region))
-			s.checkCommitsSince(settledAt, region, txn.NewHomeSet(s.topology.World()))
+			for home := range majority.Without(region).With(s.topology.World()).All() {
+				s.checkCommits(region, home, duration-settleTimeout)
+			}
 		}
-		s.summary.CheckedCutCount++
 	})
+	s.scheduleUnlessDraining(duration, func() { s.summary.CheckedCutCount++ })
 }
 
 // checkSettling requires, until the time end, that no node of regions is in doubt for settleTimeout.
 func (s *simulation) checkSettling(regions txn.HomeSet, end txn.Time) {
 	for _, n := range s.nodes {
-		if oldest := n.executor.FindOldestUnsettled(); regions.Contains(n.region) && oldest < s.now {
+		if !regions.Contains(n.region) {
+			continue
+		}
+		if oldest := n.executor.FindOldestUnsettled(); oldest < s.now {
 			age := s.now.Sub(oldest)
 			if s.summary.MaxSettleTime = max(s.summary.MaxSettleTime, age); age > settleTimeout {
 				n.check(fmt.Errorf("a transaction is not settled after %v of a cut", age))
@@ -230,14 +238,20 @@ func (s *simulation) checkSettling(regions txn.HomeSet, end txn.Time) {
 	}
 }
 
-// checkCommitsSince requires that a gateway of region has committed a cross-border record that names
-// one of homes, at a position after the time since.
-func (s *simulation) checkCommitsSince(since txn.Time, region txn.Home, homes txn.HomeSet) {
-	if !slices.ContainsFunc(s.attempts, func(a attempt) bool {
-		logged := s.observer.records[a.outcome.ID]
-		return a.outcome.Status == shard.StatusCommitted && a.outcome.Position.Time > since && logged != nil &&
-			logged.record.IsCrossBorder() && logged.record.Homes&homes != 0 && s.topology.GetLocation(a.outcome.ID.Origin).Region == region
-	}) {
-		s.check(fmt.Errorf("region %d committed nothing with homes %b in the last %v of a cut", region, homes, s.now.Sub(since)))
+// checkCommits submits writes to home through the gateways of region during the first half of window. It
+// requires that the region commits a cross-border record that names home, at a position inside window.
+func (s *simulation) checkCommits(region, home txn.Home, window time.Duration) {
+	since, nodes := s.now, s.topology.ListRegionNodes(region)
+	for range probeCount {
+		s.scheduleUnlessDraining(s.drawDuration(window/2), func() { s.startWrite(s.nodes[nodes[s.random.IntN(len(nodes))]-1], home) })
 	}
+	s.scheduleUnlessDraining(window, func() {
+		if !slices.ContainsFunc(s.attempts, func(a attempt) bool {
+			logged := s.observer.records[a.outcome.ID]
+			return a.outcome.Status == shard.StatusCommitted && a.outcome.Position.Time > since && logged != nil &&
+				logged.record.IsCrossBorder() && logged.record.Homes.Contains(home) && s.topology.GetLocation(a.outcome.ID.Origin).Region == region
+		}) {
+			s.check(fmt.Errorf("region %d committed nothing with home %d in the last %v of a fault", region, home, window))
+		}
+	})
 }

@@ -11,7 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sim"
 )
 
-var cutSeedCount = flag.Uint64("cut-seeds", 4, "the number of seeds with region cuts, from -first-seed; half as many run with link cuts")
+var cutSeedCount = flag.Uint64("cut-seeds", 4, "the number of seeds with region cuts, from -first-seed; half as many run each other scenario")
 
 func deriveCutOptions(seed uint64, scenario sim.Scenario, duration time.Duration) sim.Options {
 	return sim.Options{
@@ -40,10 +40,20 @@ func TestMajoritySettlesWhileARegionIsCutOff(t *testing.T) {
 	})
 }
 
+func requireCheckedCut(t *testing.T, summary sim.Summary) {
+	require.Positive(t, summary.CheckedCutCount)
+}
+
 func TestOneCutLinkStopsNothing(t *testing.T) {
-	runCutSeeds(t, *cutSeedCount/2, sim.LinkCuts, 14*time.Second, func(t *testing.T, summary sim.Summary) {
-		require.Positive(t, summary.CheckedCutCount)
-	})
+	runCutSeeds(t, *cutSeedCount/2, sim.LinkCuts, 14*time.Second, requireCheckedCut)
+}
+
+func TestWorldCommitsWhileItsLeadersRegionHasNoQuorum(t *testing.T) {
+	runCutSeeds(t, *cutSeedCount/2, sim.QuorumLosses, 12*time.Second, requireCheckedCut)
+}
+
+func TestSlowLeaderHandsOver(t *testing.T) {
+	runCutSeeds(t, *cutSeedCount/2, sim.SlowLeaders, 12*time.Second, requireCheckedCut)
 }
 
 // A defect shows only if a cut strikes a transaction in the right state, so each gets several seeds.

@@ -18,7 +18,8 @@ func (s *simulation) injectFault() {
 		s.rollBackAllDisks()
 		return
 	}
-	if s.injectLogLoss() {
+	isPlanted := s.options.Defect == AcknowledgeBeforeSync
+	if !isPlanted && s.injectLogLoss() {
 		return
 	}
 	location := s.topology.GetLocation(s.pickNode().id)
@@ -30,7 +31,7 @@ func (s *simulation) injectFault() {
 	}
 	scope, duration := scopes[s.random.IntN(len(scopes))], s.drawDuration(2*time.Second)
 	switch choice := s.random.IntN(10); {
-	case choice == 0:
+	case choice == 0 || isPlanted:
 		for _, n := range s.nodes {
 			n.crash()
 		}
@@ -61,6 +62,27 @@ func (s *simulation) rollBackAllDisks() {
 		})
 	}
 	s.schedule(2*time.Second, s.startAllNodes)
+}
+
+// finishJobBeforeSync is the defect AcknowledgeBeforeSync, on a disk that takes 100 ms to sync.
+func (n *node) finishJobBeforeSync(now txn.Time) {
+	const syncDelay = 100 * time.Millisecond
+	if n.simulation.now <= n.lateSyncAt {
+		return
+	}
+	if job := n.logs.TakeJob(now); job != nil {
+		n.logs.FinishJob(job)
+		n.lateSyncAt = n.simulation.now.Add(syncDelay)
+		n.schedule(syncDelay, func(txn.Time) { n.check(job.Run()) })
+	}
+}
+
+// getLogCacheBytes is small, so that entries are read from files. AcknowledgeBeforeSync writes those late.
+func (s *simulation) getLogCacheBytes() int {
+	if s.options.Defect == AcknowledgeBeforeSync {
+		return 1 << 20
+	}
+	return 8 << 10
 }
 
 func (s *simulation) startAllNodes() {

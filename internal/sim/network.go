@@ -22,6 +22,9 @@ type network struct {
 	isolated map[txn.NodeID]bool
 	// isBlocked, unless nil, selects further messages to drop.
 	isBlocked func(message.Message) bool
+	// Each message between slowNode, unless that is 0, and another node takes slowNodeDelay longer.
+	slowNode      txn.NodeID
+	slowNodeDelay time.Duration
 	// arrivals holds the time of the last in-order arrival on each link.
 	arrivals map[[2]txn.NodeID]txn.Time
 }
@@ -33,7 +36,7 @@ func newNetwork(s *simulation) network {
 	}
 }
 
-func (w *network) heal() { w.isolated, w.isBlocked, w.disorderRate = nil, nil, 0 }
+func (w *network) heal() { w.isolated, w.isBlocked, w.slowNode, w.disorderRate = nil, nil, 0, 0 }
 
 func (w *network) send(m message.Message) {
 	s := w.simulation
@@ -44,6 +47,9 @@ func (w *network) send(m message.Message) {
 		w.checkResidency(m, source.Region)
 	} else if source.Zone != destination.Zone {
 		delay += 500 * time.Microsecond
+	}
+	if (m.From == w.slowNode) != (m.To == w.slowNode) {
+		delay += w.slowNodeDelay
 	}
 	if m.Kind == message.MirrorBatches {
 		s.check(s.observer.observe(s.now, m))

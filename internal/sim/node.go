@@ -50,6 +50,8 @@ type node struct {
 	bootCount int
 	// logsWakeAt is in simulated time.
 	logsWakeAt txn.Time
+	// lateSyncAt is when the last job of the defect AcknowledgeBeforeSync is synced.
+	lateSyncAt txn.Time
 	// unansweredCount is the number of this boot's submissions that have no outcome.
 	unansweredCount int
 }
@@ -104,7 +106,7 @@ func (n *node) start() {
 	n.logs, err = logserver.New(now, logserver.Config{
 		Self: n.id, Topology: s.topology, FS: n.logFiles, Directory: "data", Rand: newRandom(), Send: n.send,
 		Storage: raftlog.Options{
-			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10,
+			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
 		},
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
@@ -168,7 +170,9 @@ func (n *node) driveLogs(now txn.Time) {
 	if n.check(n.logs.Tick(now)); s.failure != nil {
 		return
 	}
-	if job := n.logs.TakeJob(now); job != nil {
+	if s.options.Defect == AcknowledgeBeforeSync {
+		n.finishJobBeforeSync(now)
+	} else if job := n.logs.TakeJob(now); job != nil {
 		// A crash may come before either file is synced, between them, or before the server learns of it.
 		writes := []func() error{job.WritePublic, job.WritePersonal}
 		s.random.Shuffle(len(writes), func(i, j int) { writes[i], writes[j] = writes[j], writes[i] })

@@ -51,11 +51,12 @@ func TestSeedReplaysExactlyAndReachesTheRarePaths(t *testing.T) {
 
 func TestPlantedDefectsAreCaught(t *testing.T) {
 	for defect, expected := range map[sim.Defect]string{
-		sim.LoseSyncedWrites:    "acknowledged",
-		sim.CorruptExecution:    "serial execution",
-		sim.VoteWithEmptyDisk:   "forked|acknowledged",
-		sim.TrustOwnClock:       "from the true time",
-		sim.LeakPersonalSection: "personal value abroad",
+		sim.LoseSyncedWrites:      "acknowledged",
+		sim.AcknowledgeBeforeSync: "acknowledged|forked",
+		sim.CorruptExecution:      "serial execution",
+		sim.VoteWithEmptyDisk:     "forked|acknowledged",
+		sim.TrustOwnClock:         "from the true time",
+		sim.LeakPersonalSection:   "personal value abroad",
 	} {
 		t.Run(expected, func(t *testing.T) {
 			t.Parallel()

@@ -53,6 +53,8 @@ const (
 	DropDetours
 	// TrustOwnClock makes each node use its wall clock without the correction.
 	TrustOwnClock
+	// AcknowledgeBeforeSync reports each write job as finished before its files are written.
+	AcknowledgeBeforeSync
 )
 
 // Options determines a run.

@@ -98,7 +98,7 @@ func (w *Workload) connect(ctx context.Context, gateway Gateway, token string, t
 		return nil, err
 	}
 	c := &connection{Conn: conn, gateway: gateway, readMode: history.ModeFresh}
-	if token != "" {
+	if token != "" && (!w.config.DropsSessionTokens || token == w.setupToken) {
 		if err := c.runText(ctx, "SET domicile.session_token = '"+token+"'"); err != nil {
 			c.close()
 			return nil, err

@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strconv"
 	"strings"
@@ -69,6 +70,27 @@ func (w *Workload) Setup(ctx context.Context) error {
 		// No client uses this subject, so the search for canaries has one to find in each home.
 		text := fmt.Sprintf("INSERT INTO subjects VALUES ('%s', -1, '%s%[1]s-permanent')", home, history.CanaryPrefix)
 		if err := w.runSetupStep(ctx, w.gateways[home][0], text); err != nil {
+			return err
+		}
+	}
+	return w.waitUntilSetupIsVisible(ctx)
+}
+
+// waitUntilSetupIsVisible returns once mode stale, which ignores tokens, reads the opening state on every gateway.
+func (w *Workload) waitUntilSetupIsVisible(ctx context.Context) error {
+	if w.isPostgres() {
+		return nil
+	}
+	for _, gateway := range w.config.Gateways {
+		if err := w.retryAfterAnyError(ctx, gateway, func(c *connection) error {
+			var count string
+			err := errors.Join(c.runText(ctx, "SET domicile.read_mode = 'stale'"),
+				c.runStatements(ctx, newStatement("SELECT count(*) FROM subjects WHERE id = -1").withValue(&count)))
+			if err == nil && count != strconv.Itoa(len(w.regions)) {
+				return fmt.Errorf("%s reads the opening rows of %s homes, expected %d", gateway.Name, count, len(w.regions))
+			}
+			return err
+		}); err != nil {
 			return err
 		}
 	}

@@ -38,6 +38,8 @@ type Config struct {
 	// PostgresIsolation, if set, says that the gateways are one stock PostgreSQL database, and names the
 	// isolation level. Only the list workload then runs, without tokens and read modes.
 	PostgresIsolation string
+	// DropsSessionTokens plants a defect: a session's next gateway does not get its token.
+	DropsSessionTokens bool
 }
 
 // Workload is the clients of one run.
