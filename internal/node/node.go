@@ -30,6 +30,7 @@ import (
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/relay"
+	"github.com/domicile-db/domicile/internal/security"
 	"github.com/domicile-db/domicile/internal/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -50,6 +51,8 @@ type node struct {
 	self     txn.NodeID
 	topology *placement.Topology
 	logger   *slog.Logger
+	// credentials is nil without TLS and authentication.
+	credentials *security.Credentials
 
 	store     *storage.ReplaceableStore
 	transport *transport.Transport
@@ -78,6 +81,9 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 			err = fmt.Errorf("the disk of %s is full; free some space and start the node again: %w", own.DataDirectory, err)
 		}
 	}()
+	if err := n.loadCredentials(); err != nil {
+		return err
+	}
 	var listeners [3]net.Listener
 	for i, address := range [...]string{own.GetPeerListenAddress(), own.SQLAddress, own.HTTPAddress} {
 		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
@@ -117,6 +123,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
 	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
 	httpServer := &http.Server{Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second}
+	listeners[2] = n.secureServers(sqlServer, httpServer, listeners[2], metrics)
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
@@ -149,6 +156,7 @@ func (n *node) startTransport(listener net.Listener) (*transport.Transport, erro
 	}
 	return transport.New(transport.Config{
 		Self: n.self, Topology: n.topology, Addresses: addresses, Listener: listener, Deliver: n.deliver, Logger: n.logger,
+		NewTLSConfig: n.getPeerTLS(),
 	})
 }
 

@@ -10,6 +10,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -53,7 +54,7 @@ func BenchmarkPreparedQuery(b *testing.B) {
 		require.NoError(b, err)
 	}
 	c := newConnection(NewServer(nil, nil), socket)
-	c.settings.loadDefaults("alice")
+	c.settings.loadDefaults(principal.Principal{User: "alice"}, true)
 	c.session = constantSession{&fakeSession{}, []*sql.Result{{
 		Columns: fakeColumns, Rows: [][]value.Value{{value.NewInt(1), value.NewText("name"), value.Null}}, Tag: "SELECT 1",
 	}}}

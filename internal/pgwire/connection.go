@@ -67,7 +67,6 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		server: server, socket: socket, backend: pgproto3.NewBackend(socket, nil), output: output{writer: socket},
 		statements: map[string]*statement{}, portals: map[string]*portal{},
 	}
-	c.backend.SetMaxBodyLen(maxMessageSize)
 	c.marks, _ = socket.(netbatch.MarkedSocket)
 	return c
 }
@@ -174,8 +173,8 @@ func (c *connection) convertReceiveError(err error) error {
 	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return errDisconnected
 	}
-	if _, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); isTooLong {
-		return newFatalError(sqlerr.ProgramLimitExceeded, "message is longer than the limit of %d bytes", maxMessageSize)
+	if tooLong, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); isTooLong {
+		return newFatalError(sqlerr.ProgramLimitExceeded, "message is longer than the limit of %d bytes", tooLong.MaxExpectedBodyLen)
 	}
 	return newFatalError(sqlerr.ProtocolViolation, "invalid message: %v", err)
 }

@@ -19,6 +19,8 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/gateway"
+	"github.com/domicile-db/domicile/internal/security"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
@@ -41,6 +43,12 @@ type Server struct {
 	MaxSessionCount int
 	// CheckReady, if it is set before Serve, returns the error with which a new connection is refused.
 	CheckReady func() error
+	// Credentials, if it is set before Serve, makes every client use TLS and a password.
+	Credentials *security.Credentials
+	// LoadCatalog returns the roles that a login and SET ROLE are checked against. Set it before Serve.
+	LoadCatalog func() (*catalog.Catalog, error)
+	// StartupTimeout bounds the time from a connection to its login. Set it before Serve.
+	StartupTimeout time.Duration
 	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
 	AdoptSocket func(net.Conn) net.Conn
 
@@ -63,6 +71,7 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 	}
 	return &Server{
 		MaxSessionCount: DefaultMaxSessionCount, gateway: opener, logger: logger,
+		LoadCatalog: func() (*catalog.Catalog, error) { return catalog.NewEmpty(), nil }, StartupTimeout: defaultStartupTimeout,
 		sockets: map[net.Conn]struct{}{}, sessions: map[uint32]*connection{},
 	}
 }

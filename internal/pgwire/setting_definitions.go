@@ -63,7 +63,8 @@ var settingDefinitions = []settingDefinition{
 	// Transactions take no locks, so every value is honored.
 	{name: "lock_timeout", defaultValue: "0", normalize: normalizeDuration},
 	{name: "max_identifier_length", defaultValue: "63"},
-	{name: "role", defaultValue: "none", normalize: restrictValues(keepValue, "none")},
+	{name: "password_encryption", defaultValue: "scram-sha-256", normalize: restrictValues(normalizeKeyword("scram-sha-256", "md5"), "scram-sha-256")},
+	{name: "role", defaultValue: noRole, normalize: keepValue},
 	{name: "row_security", defaultValue: "on", normalize: normalizeBool},
 	{name: "search_path", defaultValue: `"$user", public`, normalize: normalizeSearchPath, isList: true},
 	{name: "server_encoding", defaultValue: "UTF8", isReported: true},
@@ -85,6 +86,8 @@ var (
 	clientMinMessagesIndex    = getSettingIndex("client_min_messages")
 	defaultReadOnlyIndex      = getSettingIndex("default_transaction_read_only")
 	idempotencyKeyIndex       = getSettingIndex("domicile.idempotency_key")
+	isSuperuserIndex          = getSettingIndex("is_superuser")
+	roleIndex                 = getSettingIndex("role")
 	readModeIndex             = getSettingIndex("domicile.read_mode")
 	readOnlyIndex             = getSettingIndex("transaction_read_only")
 	sessionAuthorizationIndex = getSettingIndex("session_authorization")

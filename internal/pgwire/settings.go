@@ -26,6 +26,8 @@ type settingStore struct {
 	// effective is derived from current. The gateway reads it on each call.
 	effective        gateway.Settings
 	statementTimeout time.Duration
+	// login is the principal before any SET ROLE.
+	login principal.Principal
 
 	current    settingValues
 	onCommit   settingValues // current without SET LOCAL
@@ -36,11 +38,14 @@ type settingStore struct {
 	isChangedInTransaction, isChangedSinceReport bool
 }
 
-func (s *settingStore) loadDefaults(user string) {
+func (s *settingStore) loadDefaults(login principal.Principal, isSuperuser bool) {
 	for _, definition := range settingDefinitions {
 		s.initial = append(s.initial, definition.defaultValue)
 	}
-	s.initial[sessionAuthorizationIndex] = user
+	s.login, s.initial[sessionAuthorizationIndex] = login, login.User
+	if !isSuperuser {
+		s.initial[isSuperuserIndex] = "off"
+	}
 	s.replaceAllValues(s.initial)
 }
 
@@ -75,8 +80,10 @@ func (s *settingStore) resetValue(name string, isLocal bool) error {
 	return nil
 }
 
+// resetAll keeps the role, as in PostgreSQL.
 func (s *settingStore) resetAll() {
-	s.current, s.onCommit = s.initial.replaceValue(readOnlyIndex, s.current[readOnlyIndex]), s.initial
+	s.current = s.initial.replaceValue(readOnlyIndex, s.current[readOnlyIndex]).replaceValue(roleIndex, s.current[roleIndex])
+	s.onCommit = s.initial.replaceValue(roleIndex, s.onCommit[roleIndex])
 	s.isChangedInTransaction = true
 	s.deriveEffectiveSettings()
 }
@@ -114,7 +121,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 		ReadMode:         readModes[s.current[readModeIndex]],
 		StatementTimeout: s.statementTimeout,
 		TimeZone:         zone,
-		Role:             principal.Principal{User: s.current[sessionAuthorizationIndex], IsUnregistered: true}.Encode(),
+		Role:             s.encodePrincipal(),
 		IsReadOnly:       s.getValue(readOnlyIndex) == "on",
 		IdempotencyKey:   s.current[idempotencyKeyIndex],
 	}

@@ -13,14 +13,16 @@ import (
 )
 
 const (
-	startupTimeout = 60 * time.Second
+	// defaultStartupTimeout is the initial value of Server.StartupTimeout.
+	defaultStartupTimeout = 30 * time.Second
 	// protocolOptionPrefix marks the startup parameters that request protocol extensions.
 	protocolOptionPrefix = "_pq_."
 )
 
 // negotiateStartup returns nil once the session is ready for a query.
 func (c *connection) negotiateStartup() error {
-	if c.socket.SetReadDeadline(time.Now().Add(startupTimeout)) != nil {
+	c.backend.SetMaxBodyLen(maxStartupMessageSize)
+	if c.socket.SetDeadline(time.Now().Add(c.server.StartupTimeout)) != nil {
 		return errDisconnected
 	}
 	// A client may ask for GSS encryption and for SSL before it starts.
@@ -34,15 +36,23 @@ func (c *connection) negotiateStartup() error {
 			c.server.cancelCall(m)
 			return errDisconnected
 		case *pgproto3.StartupMessage:
-			if err := c.openSession(m); err != nil {
+			if err := c.openSession(m); isConnectionError(err) {
+				return err
+			} else if err != nil {
 				return &fatalError{sqlerr.Convert(err)}
 			}
 			c.output.appendMessage(&pgproto3.AuthenticationOk{})
 			c.settings.reportChanges(&c.output)
 			c.output.appendMessage(&c.cancelKey)
 			c.sendReadyForQuery()
-			return c.socket.SetReadDeadline(time.Time{})
-		default:
+			c.backend.SetMaxBodyLen(maxMessageSize)
+			return c.socket.SetDeadline(time.Time{})
+		}
+		if _, isSSL := message.(*pgproto3.SSLRequest); isSSL && c.server.Credentials != nil && !c.isEncrypted() {
+			if err := c.startTLS(); err != nil {
+				return err
+			}
+		} else {
 			c.output.buffer = append(c.output.buffer, 'N')
 			c.output.flushBuffer()
 		}
@@ -81,7 +91,9 @@ func (c *connection) openSession(startup *pgproto3.StartupMessage) error {
 		c.output.appendMessage(&pgproto3.NegotiateProtocolVersion{NewestMinorProtocol: pgproto3.ProtocolVersion30, UnrecognizedOptions: unknownOptions})
 	}
 
-	c.settings.loadDefaults(user)
+	if err := c.logIn(user); err != nil {
+		return err
+	}
 	c.session = c.server.gateway.OpenSession(&c.settings.effective)
 	for _, each := range assignments {
 		if err := c.assignSetting(each, false); err != nil {

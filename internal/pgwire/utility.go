@@ -71,6 +71,7 @@ func (c *connection) runDiscard(node *pg_query.DiscardStmt) (string, error) {
 		c.deallocateNamedStatements()
 		clear(c.portals)
 		c.settings.resetAll()
+		c.settings.setValue(roleIndex, c.settings.initial[roleIndex], false)
 		c.settings.commitChanges()
 	}
 	// A session has no plans, sequences or temporary tables of its own to discard.
@@ -154,6 +155,10 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 	switch {
 	case err != nil:
 		return err
+	case index == roleIndex:
+		if err := c.checkRoleChange(normalized); err != nil {
+			return err
+		}
 	case index == sessionTokenIndex:
 		return c.advanceToken(normalized)
 	case index == readOnlyIndex && normalized == "off" && c.settings.effective.IsReadOnly && c.transaction.isInteractive:
