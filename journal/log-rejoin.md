@@ -35,6 +35,13 @@ wiped. A quorum of empty disks would not do: one wiped voter and one that never 
 What remains undetectable is an old disk whose later promises no reachable node knows. That state equals
 an ordinary restart, from which a region must resume. The first design has the same limit.
 
+A replica used to finish verifying as soon as both peers had replied. If all three disks were old, they
+elected a leader within milliseconds, and its higher term covered every promise that the witnesses then
+reported. It now waits for one witness too, up to the same second.
+
+A fork that does happen must be loud. Raft does not compare entries below its commit index, so the replica
+with the lost commits acknowledged the other branch, or rejected it forever without a word. It now stops.
+
 ## Why a rejoin is safe
 
 Let B have lost data, in a group of n voters with quorum q. B first marks that on its disk.

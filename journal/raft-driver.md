@@ -43,6 +43,18 @@ up to 40 ms later. `BenchmarkCommit` on the same layout takes 2.0 to 2.1 ms from
 it from any replica, and executors no longer depend on it (`log-retention.md`). So a Raft snapshot is just the
 last dropped batch's header and hash.
 
+## Review against etcd Raft v3.7.0
+
+| Contract | Finding |
+|---|---|
+| Responses of `MsgStorageAppend` follow the sync | Votes and acknowledgements do, the leader's own included. `MsgStorageAppendResp` is early on purpose (above): it only moves entries from Raft's memory to ours |
+| Local messages are handled in order, and never dropped | They run inside `processReady`. The bound on held messages exempts the replica's own |
+| `MustSync` | Term, vote and entries request a job. A commit index is written with or after its entries |
+| `Storage.Entries` | Returns a new slice, and at least one entry. `raftLog.slice` accepts fewer than the size limit allows |
+| `ErrProposalDropped` | Cannot occur: a writer appends only right after a `Tick` that found it leading, and no transfer is ever started |
+| `ReadIndex` | Not used. Our read index asks two replicas, and needs no lease |
+| `handleAppendEntries` trusts everything below the commit index | Wrong after an undetected old disk. `checkCommittedEntries` now compares |
+
 ## Wrong guess
 
 A feed source counted as healthy while it knew a leader. A replica whose outgoing messages are lost

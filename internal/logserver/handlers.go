@@ -182,7 +182,7 @@ func (s *Server) handleReadIndexRequest(m message.Message) error {
 			})
 		}
 	}
-	s.config.Send(newReadIndexReply(m.From, round, replicas))
+	s.config.Send(NewReadIndexReply(m.From, round, replicas))
 	return nil
 }
 

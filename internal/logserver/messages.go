@@ -83,7 +83,8 @@ func decodeReadIndexRequest(m message.Message) (round uint64, homes txn.HomeSet,
 	return round, homes, r.Finish()
 }
 
-func newReadIndexReply(to txn.NodeID, round uint64, replicas []ReplicaProgress) message.Message {
+// NewReadIndexReply answers a request of NewReadIndexRequest.
+func NewReadIndexReply(to txn.NodeID, round uint64, replicas []ReplicaProgress) message.Message {
 	w := make(codec.Writer, 0, 16+32*len(replicas))
 	w.PutUint(round)
 	codec.PutList(&w, replicas, func(progress ReplicaProgress, w *codec.Writer) {

@@ -1,0 +1,41 @@
+# Replacing a slow leader
+
+## Problem
+
+Raft replaces a leader whose messages stop, not one whose messages arrive late. With 273 ms added to the
+links of one node that led its region's mirrors, each batch paid that delay four times: fetched, replicated,
+acknowledged and announced. The region's copy of every foreign log was then over 1 s old, so all of its
+gateways refused those homes. A region delayed by 775 ms likewise kept the log of home `world`, and nobody
+could write there for the 90 s of the test.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| The leader resigns when its commits are slow | On an overloaded machine every leader is slow, and elections would add to the load. An idle log has no commits to measure |
+| Raft's `TransferLeader` | The leader drops proposals until the target has caught up and received `MsgTimeoutNow`: one and a half of the slow round trips. It also skips the pre-vote, and can pick a replica that is rejoining |
+| **Every replica measures its round trip to a quorum, and the leader compares** | Chosen |
+
+The leader ends its own term and names a successor, which campaigns with an ordinary pre-vote. The notice
+only shortens a timeout, so safety does not depend on it. In the unit test the followers are without a
+leader for under 20 ms. The cost is one probe and one reply for each pair of replicas every four heartbeats.
+
+The rule is "more than twice the peer's time, plus half a heartbeat interval, in five consecutive rounds". The
+factor keeps the natural differences between regions from moving a cross-region leader. The thresholds are
+reasoned, not tuned.
+
+## Wrong guess
+
+The first simulated fault passed without the fix. It switched a delay of 250 to 900 ms on at once, and the
+gap in the heartbeats caused an election by itself. The delay now grows in steps of 100 ms.
+
+## What the same sweeps found
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| No write to home `world` while two zones of a region were down, in 6 of 30 real-process schedules | The leader was in the third zone. It kept its quorum abroad, but learned eras only from its own region's mirror, which had none | Every region sends it the era schedule |
+| All cross-border records of a region were late during a one-way cut (1 of 8,400 simulation seeds) | Its mirror followed the global log through a replica that still heard the leader and had stopped advancing. That looks like an idle log | Only the leader's word counts as progress. Otherwise the subscriber probes the other sources |
+| A `fresh` `BEGIN` in a cut-off region got 55R01 for `global` | Its copy of a foreign log was in an era that it had not mirrored | The read index is limited to the mirrored eras |
+| "Committed nothing in home `world`" in the simulation | The workload. In seed 403 the region drew six such records in 3 s: the client abandoned four, and two were late while a clock was being corrected. A gateway would have retried them | Each required pair of region and home gets ten writes, and late records are retried |
+| A seal of home `world` "held back" by 2 s | The check. It took 50 newly committed batches for new ones, and that log allows 64 in flight | 65 for that log |
+| A `stale` read in the first second saw no table, or no accounts | The workload. That mode may read from before the setup | The setup waits until every gateway reads its result in that mode |
