@@ -26,8 +26,10 @@ type Settings struct {
 	ReadMode ReadMode
 	// StatementTimeout bounds each call of a Session. 0 disables it.
 	StatementTimeout time.Duration
-	TimeZone         *time.Location
-	Role             string
+	// LockTimeout bounds each wait for an advisory lock or a schema change. 0 disables it.
+	LockTimeout time.Duration
+	TimeZone    *time.Location
+	Role        string
 	// IsReadOnly makes statements that may write fail with 25006.
 	IsReadOnly bool
 	// IdempotencyKey is the key of the next write transaction, or "".
@@ -59,7 +61,8 @@ type Session interface {
 	// Describe sets statement.Prepared for the current catalog.
 	Describe(statement *Statement) error
 	// Execute runs calls in order. Outside Begin they are one atomic transaction; inside, they join
-	// the open one, which the caller must roll back after an error. On an error it returns the
+	// the open one, which the caller must roll back after an error, whole or to a savepoint.
+	// On an error it returns the
 	// results of the calls before the failing one; an error of the transaction as a whole has none.
 	Execute(calls []Call) ([]*sql.Result, error)
 	// Begin opens an interactive transaction. Its snapshot is taken by its first Execute.
@@ -80,6 +83,8 @@ type Session interface {
 	AdvanceToken(token txn.Position) error
 	// Cancel interrupts the call in progress, if there is one.
 	Cancel()
+	// Discard releases the advisory locks and forgets the values of currval.
+	Discard()
 	// Close releases the session.
 	Close()
 }

@@ -28,6 +28,8 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.collectExpiredRows(ctx) })
+	workers.Go(func() { g.runSchemaWork(ctx) })
+	workers.Go(func() { g.settleAbandonedStages(ctx) })
 	for home := range g.Topology.Homes().All() {
 		workers.Go(func() { g.runCallQueue(ctx, home) })
 	}
@@ -82,11 +84,6 @@ func (s *session) newInternalTransaction(calls ...sql.InternalCall) (*transactio
 
 // writeInternal sequences call in a session of its own.
 func (g *Gateway) writeInternal(call sql.InternalCall) error {
-	s := newSession(g, &Settings{StatementTimeout: internalTimeout})
-	s.startCall()
-	t, err := s.newInternalTransaction(call)
-	if err == nil {
-		_, err = s.write(t)
-	}
+	_, _, err := g.queryInternal(txn.Position{}, internalTimeout, call)
 	return err
 }

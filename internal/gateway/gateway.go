@@ -14,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/cache"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -45,6 +46,8 @@ type Gateway struct {
 	// newestEra caches the most recently used era.
 	newestEra atomic.Pointer[eraState]
 	limiter   *admission.Limiter
+	// sequences is keyed by the key of a counter in home Global.
+	sequences *cache.Cache[*reservedValues]
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -53,6 +56,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
+	g.sequences = cache.New[*reservedValues](sequenceCacheCapacity)
 	g.limiter = admission.NewLimiter()
 	g.nextReferenceSerial.Store(rand.Uint64())
 	return g
@@ -65,7 +69,7 @@ func (g *Gateway) OpenSession(settings *Settings) Session {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}
-	return s
+	return clientSession{s}
 }
 
 func (g *Gateway) removeSession(s *session) {

@@ -21,7 +21,10 @@ type interactiveTransaction struct {
 	recorder  *workspace.Recorder
 	startedAt time.Time
 	writes    bool
-	hasDDL    bool
+	// writesGlobalRows excludes DDL.
+	writesGlobalRows bool
+	// schema is nil until the first DDL.
+	schema *schemaTransaction
 	// writeRefusal is why an earlier call could run only outside the log, if one could.
 	writeRefusal error
 }
@@ -46,8 +49,9 @@ func (s *session) Commit() error {
 	if t == nil || !t.writes {
 		return nil
 	}
-	if t.hasDDL {
-		s.deadline = time.Time{}
+	if t.schema != nil && t.isGlobal {
+		_, err := s.commitDefinitions(t)
+		return err
 	}
 	_, err := s.writeOnce(&t.transaction)
 	return err
@@ -104,7 +108,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	defer func() { s.observe(t.source.newest) }()
 	results := make([]*sql.Result, 0, len(calls))
 	for _, call := range calls {
-		result, err := s.runInteractiveCall(t, call)
+		result, err := s.runClientCall(t, call)
 		if err == nil {
 			// A value that an earlier statement computed is in no row that this one has read.
 			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
@@ -141,7 +145,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		return nil, err
 	}
 	t.writes, t.isGlobal = t.writes || writes, t.isGlobal || prepared.WritesGlobal
-	t.hasDDL = t.hasDDL || prepared.Statement.Kind == parser.DDL
+	t.writesGlobalRows = t.writesGlobalRows || prepared.WritesGlobal && prepared.Statement.Kind != parser.DDL
 	t.source.recordOrigins = writes
 
 	var result *sql.Result
@@ -157,12 +161,16 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		return nil, t.writeRefusal
 	case t.writeRefusal != nil:
 		return t.sql.Run(c, t.recorder, bound, sql.ReadOnly)
-	case t.isGlobal && t.recorder.GetAccesses().CollectHomes() != 0:
+	case t.writesGlobalRows && t.recorder.GetAccesses().CollectHomes() != 0:
 		return nil, globallog.NewHomedAccessError()
-	case err != nil:
+	case err != nil && (!t.sql.HasSavepoint() || !t.sql.ExpectFailure(bound, err)):
 		return nil, err
+	case err == nil && t.isInteractive:
+		t.sql.ExpectResult(bound, result)
 	}
-	t.sql.ExpectResult(bound, result)
-	t.calls, t.bound = append(t.calls, Call{Statement: call.Statement}), append(t.bound, bound)
-	return result, nil
+	if t.isInteractive {
+		call.Arguments = nil // it is never bound again
+	}
+	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)
+	return result, err
 }

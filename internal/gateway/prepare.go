@@ -103,7 +103,7 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 
 // getCatalog returns the catalog that the next call of t sees: that of era, with t's own DDL.
 func (t *transaction) getCatalog(era *eraState) *catalog.Catalog {
-	if own := t.sql.Catalog(); own != nil && t.isGlobal {
+	if own := t.sql.Catalog(); own != nil && (t.isGlobal || t.isStaged) {
 		return own
 	}
 	return era.catalog

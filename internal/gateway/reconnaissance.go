@@ -3,9 +3,9 @@ package gateway
 import (
 	"errors"
 
-	"github.com/domicile-db/domicile/internal/globallog"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
@@ -64,11 +64,14 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	t.sql.Restart()
 	var failure error
 	for i := range t.calls {
+		if failure != nil && t.isStaged && t.bound[i] != nil {
+			continue // the catalog lacks the DDL that has not run
+		}
 		if err := s.bindCall(t, era, i); err != nil {
 			return guess{}, err
 		}
 		prepared := t.bound[i].Prepared
-		if prepared.WritesGlobal && !t.isGlobal {
+		if prepared.WritesGlobal && !t.isGlobal && !t.isStaged {
 			// A routine was replaced after the calls were classified.
 			t.isGlobal = true
 			return guess{}, errRestart
@@ -79,8 +82,11 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
 		_, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
-		if t.isGlobal && result.recorder.GetAccesses().CollectHomes() != 0 {
-			return guess{}, globallog.NewHomedAccessError()
+		if failure != nil && t.bound[i].IsExpectedFailure(failure) {
+			failure = nil
+		}
+		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i)) {
+			return guess{}, t.refuseGlobalRecord()
 		}
 		if s.isRefusalOutdated(failure, era) {
 			return guess{}, errRestart
@@ -109,7 +115,8 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 		return errRestart
 	}
 	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
-	if !isSQLError {
+	// A replay cannot meet the failure of a gateway function, unless the memo holds it.
+	if !isSQLError || s.functions != nil && s.functions.hasFailed && eval.FindRecoverableError(failure) == nil {
 		return failure
 	}
 	if !sqlError.IsRaised {

@@ -9,7 +9,9 @@ import (
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -27,6 +29,9 @@ type session struct {
 	// snapshotTime is the time of the open snapshot, or 0.
 	snapshotTime          atomic.Int64
 	hasUsedIdempotencyKey bool
+	// functions is nil until the first call of onFunctionCall, which is runFunction, bound once.
+	functions      *functionState
+	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
 	isClient, hasSlot bool
 	// backoffEnd is zero unless the last call was refused with 53000.
@@ -60,6 +65,7 @@ func newSession(g *Gateway, settings *Settings) *session {
 	s.onReadIndex = func(index readclient.ReadIndex) { s.readIndexes <- index }
 	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
 	s.onReadWakeup = func() { s.readResults <- shard.ReadResult{} }
+	s.onFunctionCall = s.runFunction
 	s.checkInterrupt, s.onTransactionStatus = s.checkDeadline, s.fetchTransactionStatus
 	return s
 }
@@ -85,6 +91,9 @@ func (s *session) checkDeadline() error {
 	}
 	if !s.deadline.IsZero() && time.Until(s.deadline) <= 0 {
 		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
+	}
+	if s.functions != nil {
+		return s.functions.locks.checkLease()
 	}
 	return nil
 }
@@ -213,6 +222,8 @@ type transaction struct {
 	bound []*sql.Call
 	// isInteractive is set if the client has seen the results of the calls.
 	isGlobal, isInteractive bool
+	// isStaged marks a homed record that repeats the DDL of a staged change.
+	isStaged bool
 }
 
 func (s *session) newTransaction() transaction {
@@ -221,5 +232,6 @@ func (s *session) newTransaction() transaction {
 	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
 		Now: executor.ReadClock(), Seed: rand.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
+		RunAtGateway: s.onFunctionCall,
 	})}
 }

@@ -180,9 +180,6 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 			return nil, newLostResultsError(outcome, "the transaction committed, but a personal value in its results is unavailable here")
 		}
 	}
-	if err == nil {
-		err = s.buildIndexes(outcome, results)
-	}
 	return results, err
 }
 

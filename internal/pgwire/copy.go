@@ -102,7 +102,7 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	for index, column := range columns {
 		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
 	}
-	insert, err := c.prepareGeneratedStatement(fmt.Sprintf("INSERT INTO %s (%s) VALUES (%s)", table, strings.Join(names, ", "), strings.Join(parameters, ", ")))
+	insert, err := c.prepareGeneratedStatement(fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", table, strings.Join(names, ", "), strings.Join(parameters, ", ")))
 	if err != nil {
 		return nil, err
 	}

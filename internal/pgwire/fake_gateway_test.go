@@ -223,6 +223,8 @@ func (s *fakeSession) Cancel() {
 	}
 }
 
+func (*fakeSession) Discard() {}
+
 func (s *fakeSession) Close() { s.recordEvent("close") }
 
 const testSessionLimit = 4

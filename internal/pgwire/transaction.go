@@ -24,6 +24,7 @@ type transaction struct {
 	isInteractive         bool
 	isMultiStatementQuery bool
 	hasCopy               bool
+	savepoints            []savepoint
 }
 
 func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }
@@ -70,8 +71,14 @@ func (c *connection) resetTransaction() {
 	c.consumeArrivalMark()
 }
 
-// abortTransaction rolls back after an error. A transaction block then refuses statements until it ends.
+// abortTransaction rolls back after an error. A transaction block then refuses statements until it ends,
+// or returns to a savepoint.
 func (c *connection) abortTransaction() {
+	if len(c.transaction.savepoints) > 0 {
+		c.transaction.status = statusFailed
+		clear(c.portals)
+		return
+	}
 	status := c.transaction.status
 	if c.rollBackTransaction(); status != statusIdle {
 		c.transaction.status = statusFailed
@@ -84,7 +91,7 @@ func (c *connection) checkNotFailed(s *statement) error {
 		return nil
 	}
 	switch s.Parsed.Node.GetTransactionStmt().GetKind() {
-	case pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+	case pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
 		return nil
 	default:
 		return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
@@ -112,7 +119,7 @@ func (c *connection) runTransactionControl(node *pg_query.TransactionStmt) (stri
 		return "ROLLBACK", nil
 	case pg_query.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg_query.TransactionStmtKind_TRANS_STMT_RELEASE,
 		pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
-		return "", sqlerr.NewUnsupported("SAVEPOINT")
+		return c.runSavepointControl(node)
 	default:
 		return "", sqlerr.NewUnsupported("two-phase commit")
 	}

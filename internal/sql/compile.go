@@ -77,6 +77,11 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 	if err != nil {
 		return nil, err
 	}
+	for _, definition := range linker.Tables {
+		if err := definition.CheckUnlocked(); err != nil {
+			return nil, err
+		}
+	}
 	for i := range s.parameterTypes {
 		if s.parameterTypes[i].Kind == value.Unknown {
 			s.parameterTypes[i].Kind = value.Text

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -198,7 +199,7 @@ func deferCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if c.TimeZone != nil && c.TimeZone != time.UTC {
 		call.TimeZone = c.TimeZone.String()
 	}
-	call.schema, call.name = splitQualifiedName(arguments[0].Text())
+	call.schema, call.name = parser.SplitQualifiedName(arguments[0].Text())
 	_, converted, err := call.resolveRoutine(c.Catalog, c.TimeZone)
 	if err != nil {
 		return value.Null, err

@@ -5,14 +5,11 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // definitionResult is the part of a Result that only DDL has.
 type definitionResult struct {
-	tag        string
-	indexes    []txn.RelationID
-	indexHomes [][]string
+	tag string
 }
 
 // compileDefinition returns the code of a DDL statement, which does all its work when it runs.
@@ -25,13 +22,6 @@ func compileDefinition(text string) code {
 			return 0, err
 		}
 		x.Catalog, x.definition.tag = result.Catalog, result.Tag
-		for _, pending := range result.PendingIndexes {
-			var names []string
-			for _, home := range pending.Homes {
-				names = append(names, x.GetHomeName(home))
-			}
-			x.definition.indexes, x.definition.indexHomes = append(x.definition.indexes, pending.ID), append(x.definition.indexHomes, names)
-		}
 		return 0, nil
 	}}
 }

@@ -227,9 +227,6 @@ func formatResult(result *Result) []string {
 		}
 		lines = append(lines, "> "+strings.Join(cells, " | "))
 	}
-	for i, id := range result.PendingIndexes {
-		lines = append(lines, fmt.Sprintf("pending index %d in %v", id, result.PendingIndexHomes[i]))
-	}
 	return append(lines, result.Tag)
 }
 

@@ -205,10 +205,13 @@ func (e *Engine) decodeStatement(x *execution, r *codec.Reader, index uint64) (*
 }
 
 // verifyDigest returns 40001 unless the statement that just ran, and returned err, gave the result
-// that the client saw. A SQL error is a different result.
+// that the client saw. That is an error only for a call that was passed to ExpectFailure.
 func (x *execution) verifyDigest(digest uint64, tagCount int64, err error) error {
 	if err == nil && digest == computeDigest(x.statement.formatTag(tagCount, &x.definition), x.encodedRows, x.Notices) {
 		return nil
+	}
+	if matchesFailureDigest(err, digest) {
+		return nil // ROLLBACK TO follows
 	}
 	if _, isSQL := errors.AsType[*sqlerr.Error](err); err != nil && !isSQL {
 		return err

@@ -17,10 +17,6 @@ type Result struct {
 	Tag     string
 	// Notices have the severity WARNING if their code is of class 01, and else NOTICE.
 	Notices []*sqlerr.Error
-	// PendingIndexes lists the indexes that DDL left building. PendingIndexHomes[i] names the homes
-	// in which PendingIndexes[i] must be backfilled.
-	PendingIndexes    []txn.RelationID
-	PendingIndexHomes [][]string
 	// PersonalOrigins is for the gateway to set, from ListPersonalOrigins, if rows may be sent later.
 	PersonalOrigins []PersonalOrigin
 }
@@ -69,13 +65,12 @@ func (s *compiledStatement) formatTag(tagCount int64, definition *definitionResu
 func (s *compiledStatement) newResult(tagCount int64, definition *definitionResult, rows [][]value.Value, notices []*sqlerr.Error) *Result {
 	return &Result{
 		Columns: s.columns, Rows: rows, Tag: s.formatTag(tagCount, definition), Notices: notices,
-		PendingIndexes: definition.indexes, PendingIndexHomes: definition.indexHomes,
 	}
 }
 
 // The results of a replay are resultsVersion and then one entry for each statement that ran:
 //
-//	entryResult, tag count, notices, [DDL: tag, indexes, their homes], row count, values
+//	entryResult, tag count, notices, [DDL: tag], row count, values
 //	entryError, the error that ended the transaction, the notices of its statement
 const (
 	resultsVersion = 1
@@ -92,10 +87,6 @@ func (x *execution) encodeResult(tagCount int64, includesRows bool) {
 	codec.PutList(w, x.Notices, (*sqlerr.Error).Encode)
 	if x.statement.isDefinition() {
 		w.PutString(x.definition.tag)
-		codec.PutList(w, x.definition.indexes, func(id txn.RelationID, w *codec.Writer) { w.PutUint(uint64(id)) })
-		codec.PutList(w, x.definition.indexHomes, func(names []string, w *codec.Writer) {
-			codec.PutList(w, names, func(name string, w *codec.Writer) { w.PutString(name) })
-		})
 	}
 	if !includesRows {
 		w.PutUint(0)
@@ -110,8 +101,6 @@ func decodeResult(r *codec.Reader, s *compiledStatement) *Result {
 	var definition definitionResult
 	if s.isDefinition() {
 		definition.tag = r.GetString()
-		definition.indexes = codec.GetList(r, func(r *codec.Reader) txn.RelationID { return txn.RelationID(r.GetUint()) })
-		definition.indexHomes = codec.GetList(r, func(r *codec.Reader) []string { return codec.GetList(r, (*codec.Reader).GetString) })
 	}
 	// A row may have no column and so no byte, but each value has one.
 	rowCount, width := r.GetUint(), len(s.columns)

@@ -16,6 +16,10 @@ import (
 const (
 	idempotencyKeyRelation txn.RelationID = 2
 	failedCallRelation     txn.RelationID = 3
+	counterRelation        txn.RelationID = 16
+	advisoryLockRelation   txn.RelationID = 17
+	decisionRelation       txn.RelationID = 18
+	progressRelation       txn.RelationID = 19
 	// firstCallQueueRelation plus a home is the queue of the deferred calls that await that home.
 	firstCallQueueRelation txn.RelationID = 64
 )

@@ -31,6 +31,8 @@ type Environment struct {
 	Interrupt func() error
 	// FetchTransactionStatus implements domicile.transaction_status.
 	FetchTransactionStatus func(id string) (string, error)
+	// RunAtGateway implements the functions that belong to a session, such as nextval.
+	RunAtGateway func(*eval.GatewayCall) (value.Value, error)
 }
 
 // RunMode says why a gateway runs a call.
@@ -61,6 +63,7 @@ type attempt struct {
 	random                    rand.PCG
 	budget                    eval.Budget
 	resultBytes               int
+	savepoints                *eval.UndoLog
 }
 
 // Call is a statement with its arguments, in which every personal value is a reference.
@@ -117,7 +120,10 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	x, environment := t.engine.acquireExecution(c, store, mode), &t.environment
 	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, environment.TimeZone, call.role, environment.Home
 	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
-	x.FetchTransactionStatus = environment.FetchTransactionStatus
+	x.FetchTransactionStatus, x.RunAtGateway = environment.FetchTransactionStatus, environment.RunAtGateway
+	if x.Savepoints = t.attempt.savepoints; x.Savepoints != nil {
+		x.Savepoints.Store, x.Store = store, x.Savepoints
+	}
 	x.Random, x.Budget, x.resultBytes = t.attempt.random, t.attempt.budget, t.attempt.resultBytes
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
@@ -147,7 +153,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
 		catalog: x.Catalog, committedCatalog: x.committedCatalog,
-		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes,
+		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, savepoints: x.Savepoints,
 	}
 	if err != nil {
 		return nil, err

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -37,9 +38,20 @@ func (t *Table) Publish() *Table {
 	return t
 }
 
-// MayHaveRowsIn reports whether the pending work of t concerns home.
+// ResolveColumn is FindColumn, with PostgreSQL's 42703 for a missing column.
+func (t *Table) ResolveColumn(name string) (int, error) {
+	if ordinal := t.FindColumn(name); ordinal >= 0 {
+		return ordinal, nil
+	}
+	return 0, sqlerr.New(sqlerr.UndefinedColumn, `column "%s" of relation "%s" does not exist`, name, t.Name)
+}
+
+// MayHaveRowsIn reports whether home may hold rows of t, or rows that are to be copied to t.
 func (t *Table) MayHaveRowsIn(home txn.Home) bool {
-	return t.Home == home || t.Kind == HomedByColumn && t.CopiedFrom == 0
+	if t.Kind == HomedByColumn && t.CopiedFrom == 0 {
+		return home != txn.Global
+	}
+	return t.Home == home
 }
 
 // ListPendingTables returns the tables that have pending work, in creation order.

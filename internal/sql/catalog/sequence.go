@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -21,6 +22,8 @@ type Sequence struct {
 	First int64
 	// Home is the region that draws First. The other regions draw from later ranges.
 	Home txn.Home
+	// RangeLength is the number of consecutive values that one region owns.
+	RangeLength int64
 	// CounterID names the counters. It changes with every restart. Unlike ID, it is not reused after
 	// a rollback, which does not undo draws.
 	CounterID int64
@@ -33,6 +36,27 @@ type Sequence struct {
 // FindSequence returns the named sequence, or nil.
 func (c *Catalog) FindSequence(schema, name string) *Sequence {
 	return c.sequences[qualifyName(schema, name)]
+}
+
+// ResolveSequence is FindSequence, with PostgreSQL's error for a name that is not of a sequence.
+func (c *Catalog) ResolveSequence(schema, name string) (*Sequence, error) {
+	if sequence := c.FindSequence(schema, name); sequence != nil {
+		return sequence, nil
+	}
+	if c.HasRelation(schema, name) {
+		return nil, sqlerr.New(sqlerr.WrongObjectType, `"%s" is not a sequence`, name)
+	}
+	return nil, sqlerr.New(sqlerr.UndefinedTable, `relation "%s" does not exist`, name)
+}
+
+// FindOwnedSequence returns the sequence that belongs to a column of t, or nil.
+func (c *Catalog) FindOwnedSequence(t *Table, ordinal int) *Sequence {
+	for _, sequence := range c.ListSequences() {
+		if sequence.OwnerTable == t.ID && sequence.OwnerField == t.Columns[ordinal].Field {
+			return sequence
+		}
+	}
+	return nil
 }
 
 // ListSequences returns all sequences, in creation order.

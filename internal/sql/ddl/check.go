@@ -27,7 +27,7 @@ func (b *tableBuilder) addChecks() error {
 		if err != nil {
 			return err
 		}
-		t.Checks = append(t.Checks, catalog.Check{Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '(')})
+		t.Checks = append(t.Checks, catalog.Check{Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '('), Validity: definition.getValidity()})
 	}
 	slices.SortFunc(t.Checks, func(x, y catalog.Check) int { return cmp.Compare(x.Name, y.Name) })
 	if err := plan.ValidateTable(b.Catalog, t); err != nil {

@@ -1,6 +1,7 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -15,6 +16,9 @@ import (
 // maxColumnCount is PostgreSQL's limit.
 const maxColumnCount = 1600
 
+// maxFieldCount bounds the fields of a row, which include those of dropped columns.
+const maxFieldCount = 4 * maxColumnCount
+
 // tableBuilder turns one CREATE TABLE into a definition.
 type tableBuilder struct {
 	*execution
@@ -22,6 +26,7 @@ type tableBuilder struct {
 	tokens []parser.Token
 	// constraints holds the column and table constraints, by type, in the order of the statement.
 	constraints map[pg_query.ConstrType][]constraint
+	sequences   []queuedSequence
 }
 
 // constraint is a table constraint, or a column constraint in the same form.
@@ -41,19 +46,18 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 		clause{statement.Partspec != nil || statement.Partbound != nil, "table partitioning"},
 		clause{len(statement.InhRelations) > 0, "table inheritance"},
 		clause{statement.OfTypename != nil, "a typed table"},
-		clause{len(statement.Options) > 0, "a storage parameter"},
 		clause{statement.Oncommit != pg_query.OnCommitAction_ONCOMMIT_NOOP, "ON COMMIT"},
 		clause{statement.Tablespacename != "", "TABLESPACE"},
 		clause{statement.AccessMethod != "", "a table access method"},
 	)
-	if err != nil {
+	if err = cmp.Or(err, checkStorageParameters(statement.Options)); err != nil {
 		return err
 	}
 	schema, err := resolveSchema(relation.Schemaname)
 	if err != nil {
 		return err
 	}
-	isDuplicate := e.Catalog.FindRelationOwner(schema, relation.Relname) != nil
+	isDuplicate := e.Catalog.HasRelation(schema, relation.Relname)
 	if isDuplicate && !statement.IfNotExists {
 		return e.reportDuplicate(relation.Relname, false)
 	}
@@ -78,12 +82,12 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 		return e.reportDuplicate(relation.Relname, true)
 	}
 	b.table.ID = e.change.AllocateID()
-	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addUniqueConstraints, b.addForeignKeys, b.assignSubject} {
+	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.assignSubject} {
 		if err := step(); err != nil {
 			return err
 		}
 	}
-	e.change.PutTable(b.table)
+	e.change.PutTable(b.table.Publish())
 	return nil
 }
 
@@ -103,7 +107,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
 	if t.FindColumn(definition.Colname) >= 0 {
 		return sqlerr.New(sqlerr.DuplicateColumn, `column "%s" specified more than once`, definition.Colname)
 	}
-	if len(t.Columns) == maxColumnCount {
+	if len(t.GetVisibleColumns()) == maxColumnCount || t.FieldCount >= maxFieldCount {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "tables can have at most %d columns", maxColumnCount)
 	}
 	err := refuseClauses(
@@ -116,7 +120,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
 		return err
 	}
 	column := catalog.Column{Name: definition.Colname, Field: t.FieldCount}
-	if column.Type, err = value.LookupTypeName(definition.TypeName); err != nil {
+	if err := b.applyColumnType(&column, definition.TypeName); err != nil {
 		return err
 	}
 	switch kind := column.Type.Kind; {
@@ -153,6 +157,11 @@ func (b *tableBuilder) applyColumnConstraints(column *catalog.Column, nodes []*p
 				end = nodes[i+1].GetConstraint().Location
 			}
 			column.Default = b.extractExpression(definition.Location, end, pg_query.Token_DEFAULT)
+		case pg_query.ConstrType_CONSTR_IDENTITY:
+			if err := b.queueSequence(column, definition.Options); err != nil {
+				return err
+			}
+			column.Identity = catalog.Identity(definition.GeneratedWhen)
 		default:
 			if err := b.queueConstraint(definition, []string{column.Name}); err != nil {
 				return err
@@ -169,15 +178,16 @@ func (b *tableBuilder) applyColumnConstraints(column *catalog.Column, nodes []*p
 func (b *tableBuilder) queueConstraint(definition *pg_query.Constraint, columns []string) error {
 	kind := definition.Contype
 	b.constraints[kind] = append(b.constraints[kind], constraint{definition, columns})
+	if err := checkStorageParameters(definition.Options); err != nil {
+		return err
+	}
 	return refuseClauses(
-		clause{kind == pg_query.ConstrType_CONSTR_IDENTITY, "an identity column"},
 		clause{kind == pg_query.ConstrType_CONSTR_GENERATED, "a generated column"},
 		clause{kind == pg_query.ConstrType_CONSTR_EXCLUSION, "an exclusion constraint"},
 		clause{kind == pg_query.ConstrType_CONSTR_ATTR_DEFERRABLE || kind == pg_query.ConstrType_CONSTR_ATTR_DEFERRED ||
 			definition.Deferrable || definition.Initdeferred, "a deferrable constraint"},
 		clause{definition.NullsNotDistinct, "NULLS NOT DISTINCT"},
 		clause{len(definition.Including) > 0, "INCLUDE"},
-		clause{len(definition.Options) > 0, "a storage parameter"},
 		clause{definition.Indexname != "" || definition.Indexspace != "", "USING INDEX"},
 	)
 }
@@ -193,12 +203,7 @@ func (b *tableBuilder) extractExpression(start, end int32, opener pg_query.Token
 		if depth == 0 && (kind == ',' || kind == ')') {
 			break
 		}
-		switch kind {
-		case '(', '[':
-			depth++
-		case ')', ']':
-			depth--
-		}
+		depth += getDepthChange(b.tokens[i])
 		last = i
 	}
 	return b.Text[b.tokens[first].Start:b.tokens[last].End]
@@ -220,13 +225,28 @@ func (b *tableBuilder) resolveKeyColumns(names []string, constraintNoun string) 
 	return ordinals, nil
 }
 
+func newMultipleKeysError(t *catalog.Table) error {
+	return sqlerr.New(sqlerr.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, t.Name)
+}
+
+// addRowID gives a table without a primary key its hidden one.
+func (b *tableBuilder) addRowID() {
+	t := b.table
+	t.PrimaryKey, t.Kind, t.Home = []int{len(t.Columns)}, catalog.HomedInRegion, b.ctx.Home
+	t.Columns = append(t.Columns, catalog.Column{Name: catalog.RowIDColumn, Type: value.NewType(value.UUID), IsNotNull: true, Field: t.FieldCount})
+	if t.FieldCount++; t.Schema == catalog.GlobalSchema {
+		t.Kind, t.Home = catalog.Global, txn.Global
+	}
+}
+
 func (b *tableBuilder) addPrimaryKey() error {
 	t, keys := b.table, b.constraints[pg_query.ConstrType_CONSTR_PRIMARY]
 	if len(keys) == 0 {
-		return sqlerr.NewUnsupported("a table without a primary key")
+		b.addRowID()
+		return nil
 	}
 	if len(keys) > 1 {
-		return sqlerr.New(sqlerr.InvalidTableDefinition, `multiple primary keys for table "%s" are not allowed`, t.Name)
+		return newMultipleKeysError(t)
 	}
 	var err error
 	if t.PrimaryKey, err = b.resolveKeyColumns(keys[0].columns, "primary key"); err != nil {
@@ -264,10 +284,10 @@ func (b *tableBuilder) addUniqueConstraints() error {
 		}
 		isRedundant := slices.Equal(ordinals, t.PrimaryKey) ||
 			slices.ContainsFunc(t.Indexes, func(index *catalog.Index) bool { return slices.Equal(ordinals, index.Columns) })
-		if isRedundant && unique.Conname == "" {
+		if isRedundant && unique.Conname == "" && b.Catalog.GetTable(t.ID) == nil {
 			continue
 		}
-		index := &catalog.Index{Columns: ordinals, IsUnique: true, IsConstraint: true}
+		index := &catalog.Index{Columns: ordinals, IsUnique: true, IsConstraint: true, IsBuilding: true}
 		if index.Name, err = b.chooseIndexName(unique.Conname, unique.columns, "key"); err != nil {
 			return err
 		}
@@ -281,7 +301,7 @@ func (b *tableBuilder) addUniqueConstraints() error {
 // chooseIndexName returns the name of a constraint that has an index. given may be "".
 func (b *tableBuilder) chooseIndexName(given string, columns []string, label string) (string, error) {
 	isUsed := func(name string) bool {
-		return name == b.table.Name || b.hasConstraint(name) || b.Catalog.FindRelationOwner(b.table.Schema, name) != nil
+		return name == b.table.Name || b.hasConstraint(name) || b.Catalog.HasRelation(b.table.Schema, name)
 	}
 	if given == "" {
 		return chooseName(b.table.Name, columns, label, isUsed), nil

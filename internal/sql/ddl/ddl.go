@@ -1,5 +1,7 @@
-// Package ddl executes the statements that change the catalog. It runs inside a global transaction on
-// every node, so it is deterministic and touches no homed row. After an error the caller must abort
+// Package ddl executes the statements that change the catalog. It is deterministic and touches no homed row:
+// what a statement needs done to those, it leaves in the catalog as pending work.
+//
+// After an error the caller must abort
 // the transaction.
 package ddl
 
@@ -13,7 +15,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // Request is one DDL statement.
@@ -30,15 +31,6 @@ type Request struct {
 type Result struct {
 	Catalog *catalog.Catalog
 	Tag     string
-	// PendingIndexes lists the indexes that the statement left building. After the commit, the
-	// gateway runs table.BackfillIndex in each of their homes, and then FinishIndex.
-	PendingIndexes []PendingIndex
-}
-
-// PendingIndex is an index that awaits its backfill.
-type PendingIndex struct {
-	ID    txn.RelationID
-	Homes []txn.Home
 }
 
 // execution is the state of one statement.
@@ -57,7 +49,7 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		return nil, err
 	}
 	e := &execution{Request: request, ctx: ctx, change: request.Catalog.NewChange()}
-	if err := e.authorizeStatement(node); err != nil {
+	if err := cmp.Or(e.authorizeStatement(node), e.Catalog.CheckUnstaged()); err != nil {
 		return nil, err
 	}
 	switch statement := node.Node.(type) {
@@ -67,6 +59,16 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		e.result.Tag, err = "CREATE TABLE", e.createTable(statement.CreateStmt)
 	case *pg_query.Node_IndexStmt:
 		e.result.Tag, err = "CREATE INDEX", e.createIndex(statement.IndexStmt)
+	case *pg_query.Node_AlterTableStmt:
+		e.result.Tag, err = "ALTER TABLE", e.alterTable(statement.AlterTableStmt)
+	case *pg_query.Node_RenameStmt:
+		err = e.renameObject(statement.RenameStmt)
+	case *pg_query.Node_TruncateStmt:
+		e.result.Tag, err = "TRUNCATE TABLE", e.truncateTables(statement.TruncateStmt)
+	case *pg_query.Node_CreateSeqStmt:
+		e.result.Tag, err = "CREATE SEQUENCE", e.createSequence(statement.CreateSeqStmt)
+	case *pg_query.Node_AlterSeqStmt:
+		e.result.Tag, err = "ALTER SEQUENCE", e.alterSequence(statement.AlterSeqStmt)
 	case *pg_query.Node_CreateFunctionStmt:
 		e.result.Tag = "CREATE " + strings.ToUpper(getRoutineNoun(statement.CreateFunctionStmt.IsProcedure))
 		err = e.createRoutine(statement.CreateFunctionStmt)
@@ -77,6 +79,9 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 	}
 	if err == nil {
 		err = e.saveChange()
+	}
+	if err == nil {
+		err = e.completeLocalTables()
 	}
 	if err != nil {
 		return nil, err

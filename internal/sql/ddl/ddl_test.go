@@ -25,9 +25,8 @@ type database struct {
 	t       *testing.T
 	store   *kvtest.Store
 	catalog *catalog.Catalog
-	// notices and pending belong to the last transaction.
+	// notices belongs to the last transaction.
 	notices []string
-	pending []ddl.PendingIndex
 }
 
 func newDatabase(t *testing.T, script string) *database {
@@ -53,14 +52,14 @@ func (d *database) executeScript(script string) error {
 	statements, err := parser.Parse(script)
 	require.NoError(d.t, err, script)
 	ctx, snapshot, current := d.newContext(), d.store.Clone(), d.catalog
-	d.notices, d.pending = nil, nil
+	d.notices = nil
 	for _, statement := range statements {
 		result, err := ddl.Execute(ctx, ddl.Request{Text: statement.Text, Catalog: current, Committed: d.catalog, ValidateRoutine: validateRoutine})
 		if err != nil {
 			d.store.Restore(snapshot)
 			return err
 		}
-		current, d.pending = result.Catalog, append(d.pending, result.PendingIndexes...)
+		current = result.Catalog
 	}
 	for _, notice := range ctx.Notices {
 		d.notices = append(d.notices, notice.Message)
@@ -85,7 +84,7 @@ func TestReferenceWorkloadLoads(t *testing.T) {
 		`the data subject of table "trips" is "riders" (home, id)`,
 		`the data subject of table "card_charges" is "riders" (home, id)`,
 	}, d.notices)
-	require.Empty(t, d.pending)
+	require.Empty(t, d.catalog.ListPendingTables())
 	require.Equal(t, catalog.Global, d.catalog.FindTable("global", "fare_rules").Kind)
 	require.True(t, d.findTable("riders").Indexes[0].IsPersonal)
 	require.Equal(t, value.Type{Kind: value.Float8, IsPersonal: true}, d.catalog.FindRoutine("", "request_trip").Parameters[8].Type)
@@ -155,7 +154,7 @@ func TestRefusals(t *testing.T) {
 		{keyed + "a personal.text, FOREIGN KEY (home, id) REFERENCES riders, FOREIGN KEY (home, id) REFERENCES drivers)", "42P16", "more than one"},
 		{keyed + "a personal.text, FOREIGN KEY (home, id) REFERENCES riders (home, code))", "0A000", "partition column"},
 		{"CREATE TABLE t (id bigint, home region, PRIMARY KEY (id, home))", "42P16", "must be first"},
-		{"CREATE TABLE t (id bigint)", "0A000", "without a primary key"},
+		{"CREATE TABLE t (id personal.text)", "42P16", "no data subject"},
 		{keyed + "a bigint PRIMARY KEY)", "42P16", "multiple primary keys"},
 		{keyed + "id text)", "42701", "more than once"},
 		{keyed + "UNIQUE (home, missing))", "42703", "missing"},
@@ -172,8 +171,8 @@ func TestRefusals(t *testing.T) {
 		{keyed + "FOREIGN KEY (home, id) REFERENCES riders ON UPDATE CASCADE)", "0A000", "ON UPDATE"},
 		{keyed + "FOREIGN KEY (home, id) REFERENCES riders DEFERRABLE)", "0A000", "deferrable"},
 		{keyed + "a bigint REFERENCES missing)", "42P01", "missing"},
-		{keyed + "a serial)", "0A000", "serial"},
-		{keyed + "a bigint GENERATED ALWAYS AS IDENTITY)", "0A000", "identity"},
+		{keyed + "a serial DEFAULT 1)", "42601", "multiple default"},
+		{keyed + "a text GENERATED ALWAYS AS IDENTITY)", "22023", "identity"},
 		{keyed + "LIKE riders)", "0A000", "LIKE"},
 		{"CREATE TABLE t (id jsonb PRIMARY KEY)", "0A000", "jsonb"},
 		{"CREATE TEMP TABLE t (id bigint PRIMARY KEY)", "0A000", "temporary"},
@@ -201,7 +200,7 @@ func TestRefusals(t *testing.T) {
 		{"CREATE PROCEDURE domicile.erase()" + body, "42501", "schema domicile"},
 		{"DROP FUNCTION f(text)", "42883", "f(text)"},
 		{"DROP PROCEDURE f", "42809", "not a procedure"},
-		{"ALTER TABLE riders ADD COLUMN a bigint", "0A000", "ALTER TABLE is"},
+		{"ALTER TABLE riders SET UNLOGGED", "0A000", "ALTER TABLE action"},
 		{"create or replace view v as select 1", "0A000", "CREATE OR REPLACE VIEW is"},
 		{"DROP VIEW v", "0A000", "DROP VIEW is"},
 	} {
@@ -237,31 +236,14 @@ func TestDataSubjectIsTransitive(t *testing.T) {
 	require.NoError(t, d.executeScript("DROP TABLE trips, stops"))
 }
 
-func TestIndexOnExistingTableIsBuiltInSteps(t *testing.T) {
+func TestIndexOnExistingTableIsPending(t *testing.T) {
 	d := newDatabase(t, baseSchema)
-	require.NoError(t, d.executeScript("CREATE UNIQUE INDEX a ON trips (home, id); CREATE INDEX b ON trips (id)"))
-	first, second := d.pending[0], d.pending[1]
-	require.ElementsMatch(t, []txn.Home{0, 1, 2, 3}, first.Homes)
-	require.NoError(t, d.executeScript("CREATE INDEX IF NOT EXISTS a ON trips (id)"))
-	require.Equal(t, []ddl.PendingIndex{first}, d.pending)
+	require.NoError(t, d.executeScript("CREATE UNIQUE INDEX a ON trips (home, id)"))
+	require.Equal(t, []*catalog.Table{d.findTable("trips")}, d.catalog.ListPendingTables())
+	require.False(t, d.findTable("trips").Publish().HasPendingWork())
+	require.ErrorContains(t, d.executeScript("ALTER TABLE riders ADD FOREIGN KEY (home, code) REFERENCES trips (home, id)"), "in the transaction that adds the key")
+
 	const child = "CREATE TABLE notes (id bigint PRIMARY KEY, home region, FOREIGN KEY (home, id) REFERENCES trips (home, id))"
-	require.ErrorContains(t, d.executeScript(child), "no unique constraint")
-
-	finishIndex := func(id txn.RelationID, publishes bool) error {
-		next, err := ddl.FinishIndex(d.newContext(), d.catalog, id, publishes)
-		if err == nil {
-			d.catalog = next
-		}
-		return err
-	}
-	for range 2 {
-		require.NoError(t, finishIndex(first.ID, true))
-		require.NoError(t, finishIndex(second.ID, false))
-	}
-	require.NoError(t, finishIndex(first.ID, false))
-	require.ErrorContains(t, finishIndex(second.ID, true), "does not exist")
-	require.Equal(t, []*catalog.Index{{ID: first.ID, Name: "a", Columns: []int{0, 2}, IsUnique: true}}, d.findTable("trips").Indexes)
-
 	require.NoError(t, d.executeScript(child))
 	require.ErrorContains(t, d.executeScript("DROP INDEX a"), "other objects depend")
 	require.NoError(t, d.executeScript("DROP INDEX a CASCADE"))
@@ -287,7 +269,7 @@ func TestGlobalIndexIsBuiltAtOnce(t *testing.T) {
 	}
 	require.ErrorContains(t, d.executeScript("CREATE UNIQUE INDEX ON global.rules (weight)"), "could not create unique index")
 	require.NoError(t, d.executeScript("CREATE INDEX ON global.rules (weight)"))
-	require.Empty(t, d.pending)
+	require.Empty(t, d.catalog.ListPendingTables())
 	require.False(t, d.catalog.FindTable("global", "rules").Indexes[0].IsBuilding)
 	require.Equal(t, 2*rowCount, countRows())
 	require.NoError(t, d.executeScript("DROP TABLE global.rules"))

@@ -15,6 +15,8 @@ func (e *execution) dropObjects(statement *pg_query.DropStmt) error {
 	switch statement.RemoveType {
 	case pg_query.ObjectType_OBJECT_TABLE:
 		return e.dropTables(statement)
+	case pg_query.ObjectType_OBJECT_SEQUENCE:
+		return e.dropSequences(statement)
 	case pg_query.ObjectType_OBJECT_INDEX:
 		return e.dropIndexes(statement)
 	case pg_query.ObjectType_OBJECT_FUNCTION, pg_query.ObjectType_OBJECT_PROCEDURE, pg_query.ObjectType_OBJECT_ROUTINE:
@@ -24,8 +26,8 @@ func (e *execution) dropObjects(statement *pg_query.DropStmt) error {
 }
 
 // reportMissing returns err, the error for an object that does not exist, or notes it for IF EXISTS.
-func (e *execution) reportMissing(statement *pg_query.DropStmt, err *sqlerr.Error) error {
-	if !statement.MissingOk {
+func (e *execution) reportMissing(isAllowed bool, err *sqlerr.Error) error {
+	if !isAllowed {
 		return err
 	}
 	e.addNotice("%s, skipping", err.Message)
@@ -42,7 +44,7 @@ func (e *execution) forEachRelation(statement *pg_query.DropStmt, noun string, m
 		if owner := e.Catalog.FindRelationOwner(schema, name); owner != nil {
 			err = drop(name, owner)
 		} else {
-			err = e.reportMissing(statement, sqlerr.New(missingCode, `%s "%s" does not exist`, noun, name))
+			err = e.reportMissing(statement.MissingOk, sqlerr.New(missingCode, `%s "%s" does not exist`, noun, name))
 		}
 		if err != nil {
 			return err
@@ -64,7 +66,7 @@ func (e *execution) dropTables(statement *pg_query.DropStmt) error {
 		return err
 	}
 	for _, t := range dropped {
-		err := e.dropForeignKeys(statement, "table "+t.Name, t.ID, func(child *catalog.Table, _ catalog.ForeignKey) bool {
+		err := e.dropForeignKeys(isCascading(statement), "table "+t.Name, t.ID, func(child *catalog.Table, _ catalog.ForeignKey) bool {
 			return !slices.ContainsFunc(dropped, func(other *catalog.Table) bool { return other.ID == child.ID })
 		})
 		if err != nil {
@@ -81,7 +83,10 @@ func (e *execution) dropTables(statement *pg_query.DropStmt) error {
 		}
 		e.change.DropTable(t.ID)
 	}
-	return e.saveDrop()
+	if err := e.saveDrop(); err != nil {
+		return err
+	}
+	return e.dropOrphanedSequences(isCascading(statement))
 }
 
 func (e *execution) dropIndexes(statement *pg_query.DropStmt) error {
@@ -93,7 +98,7 @@ func (e *execution) dropIndexes(statement *pg_query.DropStmt) error {
 		if index == nil || index.IsConstraint {
 			return sqlerr.New(sqlerr.DependentObjectsStillExist, "cannot drop index %s because constraint %[1]s on table %s requires it", name, t.Name)
 		}
-		err := e.dropForeignKeys(statement, "index "+name, t.ID, func(_ *catalog.Table, key catalog.ForeignKey) bool { return key.ParentIndex == index.ID })
+		err := e.dropForeignKeys(isCascading(statement), "index "+name, t.ID, func(_ *catalog.Table, key catalog.ForeignKey) bool { return key.ParentIndex == index.ID })
 		if err != nil {
 			return err
 		}
@@ -105,9 +110,13 @@ func (e *execution) dropIndexes(statement *pg_query.DropStmt) error {
 	})
 }
 
-// dropForeignKeys drops the foreign keys to parent that depend on the object that statement drops,
-// or fails if there is one and statement lacks CASCADE.
-func (e *execution) dropForeignKeys(statement *pg_query.DropStmt, object string, parent txn.RelationID, depends func(*catalog.Table, catalog.ForeignKey) bool) error {
+func isCascading(statement *pg_query.DropStmt) bool {
+	return statement.Behavior == pg_query.DropBehavior_DROP_CASCADE
+}
+
+// dropForeignKeys drops the foreign keys to parent that depend on object, which is being dropped, or
+// fails if there is one and cascades is not set.
+func (e *execution) dropForeignKeys(cascades bool, object string, parent txn.RelationID, depends func(*catalog.Table, catalog.ForeignKey) bool) error {
 	for _, child := range e.Catalog.ListChildren(parent) {
 		edited := child.Clone()
 		edited.ForeignKeys = nil
@@ -115,7 +124,7 @@ func (e *execution) dropForeignKeys(statement *pg_query.DropStmt, object string,
 			switch {
 			case key.Parent != parent || !depends(child, key):
 				edited.ForeignKeys = append(edited.ForeignKeys, key)
-			case statement.Behavior == pg_query.DropBehavior_DROP_CASCADE:
+			case cascades:
 				e.addNotice("drop cascades to constraint %s on table %s", key.Name, child.Name)
 				e.change.PutTable(edited)
 			default:

@@ -49,13 +49,16 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 	}
 	key := catalog.ForeignKey{
 		Parent: parent.ID, ParentColumns: parent.PrimaryKey,
-		OnDelete: onDelete, IsUpdateRestricted: definition.FkUpdAction == restrictCode,
+		Validity: definition.getValidity(), OnDelete: onDelete, IsUpdateRestricted: definition.FkUpdAction == restrictCode,
 	}
 	if key.Name, err = b.chooseConstraintName(definition.Conname, definition.columns, "fkey"); err != nil {
 		return err
 	}
 	if key.Columns, err = resolveForeignKeyColumns(t, definition.columns); err != nil {
 		return err
+	}
+	if len(definition.PkAttrs) == 0 && !parent.HasPrimaryKey() {
+		return sqlerr.New(sqlerr.UndefinedObject, `there is no primary key for referenced table "%s"`, parent.Name)
 	}
 	if len(definition.PkAttrs) > 0 {
 		if key.ParentColumns, err = resolveForeignKeyColumns(parent, getStrings(definition.PkAttrs)); err != nil {
@@ -68,7 +71,7 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 	if err := checkForeignKeyTypes(t, parent, &key); err != nil {
 		return err
 	}
-	if key.IsSubjectLink, err = isSubjectLink(t, parent, &key); err != nil {
+	if key.IsSubjectLink, err = b.isSubjectLink(parent, &key); err != nil {
 		return err
 	}
 	t.ForeignKeys = append(t.ForeignKeys, key)
@@ -100,7 +103,7 @@ func resolveForeignKeyColumns(t *catalog.Table, names []string) ([]int, error) {
 	return ordinals, nil
 }
 
-// findParentIndex returns the published unique index on ordinals, or 0 if they are the primary key.
+// findParentIndex returns the unique index on ordinals, or 0 if they are the primary key.
 func findParentIndex(parent *catalog.Table, ordinals []int) (txn.RelationID, error) {
 	sorted := slices.Sorted(slices.Values(ordinals))
 	matches := func(columns []int) bool { return slices.Equal(slices.Sorted(slices.Values(columns)), sorted) }
@@ -108,7 +111,7 @@ func findParentIndex(parent *catalog.Table, ordinals []int) (txn.RelationID, err
 		return 0, nil
 	}
 	for _, index := range parent.Indexes {
-		if index.IsUnique && !index.IsBuilding && matches(index.Columns) {
+		if index.IsUnique && matches(index.Columns) {
 			return index.ID, nil
 		}
 	}

@@ -1,15 +1,13 @@
 package ddl
 
 import (
+	"cmp"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // maxIndexColumnCount is PostgreSQL's limit.
@@ -22,30 +20,23 @@ func (e *execution) createIndex(statement *pg_query.IndexStmt) error {
 		clause{statement.WhereClause != nil, "a partial index"},
 		clause{len(statement.IndexIncludingParams) > 0, "INCLUDE"},
 		clause{statement.NullsNotDistinct, "NULLS NOT DISTINCT"},
-		clause{len(statement.Options) > 0, "a storage parameter"},
 		clause{statement.TableSpace != "", "TABLESPACE"},
 	)
-	if err != nil {
+	if err = cmp.Or(err, checkStorageParameters(statement.Options)); err != nil {
 		return err
 	}
 	t, err := e.resolveTable(statement.Relation)
 	if err != nil {
 		return err
 	}
-	// A global transaction writes no homed row, so a homed table that it created is still empty.
-	isEmpty := t.Kind != catalog.Global && e.Committed.GetTable(t.ID) == nil
-	index := &catalog.Index{Name: statement.Idxname, IsUnique: statement.Unique, IsBuilding: !isEmpty}
+	index := &catalog.Index{Name: statement.Idxname, IsUnique: statement.Unique, IsBuilding: true}
 	if index.Columns, err = resolveIndexColumns(t, statement.IndexParams); err != nil {
 		return err
 	}
-	isUsed := func(name string) bool { return e.Catalog.FindRelationOwner(t.Schema, name) != nil }
+	isUsed := func(name string) bool { return e.Catalog.HasRelation(t.Schema, name) }
 	if index.Name == "" {
 		index.Name = chooseName(t.Name, t.GetColumnNames(index.Columns), "idx", isUsed)
 	} else if isUsed(index.Name) {
-		// IF NOT EXISTS resumes a build whose gateway failed.
-		if existing := findIndexByName(t, index.Name); existing != nil && existing.IsBuilding {
-			e.reportPending(t, existing)
-		}
 		return e.reportDuplicate(index.Name, statement.IfNotExists)
 	}
 	t = t.Clone()
@@ -53,12 +44,6 @@ func (e *execution) createIndex(statement *pg_query.IndexStmt) error {
 		return err
 	}
 	e.change.PutTable(t)
-	if t.Kind == catalog.Global {
-		return e.buildGlobalIndex(index.ID)
-	}
-	if index.IsBuilding {
-		e.reportPending(t, index)
-	}
 	return nil
 }
 
@@ -99,9 +84,8 @@ func (e *execution) addIndex(t *catalog.Table, index *catalog.Index) error {
 	if err := checkIndexable(t, index.Columns); err != nil {
 		return err
 	}
-	if home := t.GetHomeColumn(); index.IsUnique && home >= 0 && index.Columns[0] != home {
-		return sqlerr.New(sqlerr.FeatureNotSupported, `unique index "%s" must start with the home column "%s"`, index.Name, t.Columns[home].Name).
-			WithDetail("Each home enforces uniqueness among its own rows.")
+	if err := checkHomePrefix(t, index); err != nil {
+		return err
 	}
 	if index.IsPersonal {
 		index.BucketField = t.FieldCount
@@ -138,38 +122,12 @@ func findIndexByName(t *catalog.Table, name string) *catalog.Index {
 	return nil
 }
 
-func (e *execution) reportPending(t *catalog.Table, index *catalog.Index) {
-	homes := []txn.Home{t.Home}
-	if t.Kind == catalog.HomedByColumn {
-		homes = e.ctx.ListHomesByName()
+func checkHomePrefix(t *catalog.Table, index *catalog.Index) error {
+	if home := t.GetHomeColumn(); index.IsUnique && home >= 0 && index.Columns[0] != home {
+		return sqlerr.New(sqlerr.FeatureNotSupported, `unique index "%s" must start with the home column "%s"`, index.Name, t.Columns[home].Name).
+			WithDetail("Each home enforces uniqueness among its own rows.")
 	}
-	e.result.PendingIndexes = append(e.result.PendingIndexes, PendingIndex{ID: index.ID, Homes: homes})
-}
-
-// buildGlobalIndex backfills and publishes an index of a global table, whose rows every node holds.
-func (e *execution) buildGlobalIndex(id txn.RelationID) error {
-	if err := e.saveChange(); err != nil {
-		return err
-	}
-	var cursor []byte
-	for isDone := false; !isDone; isDone = cursor == nil {
-		var err error
-		if cursor, err = table.BackfillIndex(e.ctx, e.Catalog, id, txn.Global, cursor); err != nil {
-			return err
-		}
-	}
-	owner, index := e.Catalog.GetIndex(id)
-	e.change.PutTable(publishIndex(owner, index))
 	return nil
-}
-
-// publishIndex returns a copy of t in which index is no longer building.
-func publishIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
-	published := *index
-	published.IsBuilding = false
-	t = t.Clone()
-	t.Indexes[slices.Index(t.Indexes, index)] = &published
-	return t
 }
 
 // removeIndex returns a copy of t without index.
@@ -177,21 +135,4 @@ func removeIndex(t *catalog.Table, index *catalog.Index) *catalog.Table {
 	t = t.Clone()
 	t.Indexes = slices.DeleteFunc(t.Indexes, func(candidate *catalog.Index) bool { return candidate == index })
 	return t
-}
-
-// FinishIndex publishes a building index whose backfill has completed in every home, or drops it if
-// publishes is false, and returns the new catalog. Repeating a call changes nothing, and a
-// published index is never dropped.
-func FinishIndex(ctx *eval.Context, c *catalog.Catalog, id txn.RelationID, publishes bool) (*catalog.Catalog, error) {
-	change := c.NewChange()
-	switch owner, index := c.GetIndex(id); {
-	case index == nil && (publishes || !c.IsDropped(id)):
-		return nil, sqlerr.New(sqlerr.UndefinedObject, "index with ID %d does not exist", id)
-	case index == nil || !index.IsBuilding:
-	case publishes:
-		change.PutTable(publishIndex(owner, index))
-	default:
-		change.PutTable(removeIndex(owner, index))
-	}
-	return change.Save(ctx.Store)
 }

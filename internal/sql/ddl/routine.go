@@ -232,7 +232,7 @@ func (e *execution) dropRoutine(statement *pg_query.DropStmt, object *pg_query.O
 	}
 	noun := strings.ToLower(formatObjectType(statement.RemoveType))
 	if routine == nil {
-		return e.reportMissing(statement, sqlerr.New(sqlerr.UndefinedFunction, "%s %s does not exist", noun, signature))
+		return e.reportMissing(statement.MissingOk, sqlerr.New(sqlerr.UndefinedFunction, "%s %s does not exist", noun, signature))
 	}
 	if statement.RemoveType != pg_query.ObjectType_OBJECT_ROUTINE && noun != getRoutineNoun(routine.IsProcedure) {
 		return sqlerr.New(sqlerr.WrongObjectType, "%s is not a %s", formatSignature(routine.Name, listTypes(routine.ListInputs())), noun)

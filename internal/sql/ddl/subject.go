@@ -23,10 +23,13 @@ func hasPrefix(ordinals, prefix []int) bool {
 	return len(prefix) > 0 && len(ordinals) >= len(prefix) && slices.Equal(ordinals[:len(prefix)], prefix)
 }
 
-// isSubjectLink reports whether key makes the rows of child belong to the subjects of parent. That
+// isSubjectLink reports whether key makes the rows of b.table belong to the subjects of parent. That
 // needs both rows in one home with one partition value, so that a subject is on one shard.
-func isSubjectLink(child, parent *catalog.Table, key *catalog.ForeignKey) (bool, error) {
-	if child == parent || !hasPrefix(key.Columns, getSubjectColumns(child)) {
+func (b *tableBuilder) isSubjectLink(parent *catalog.Table, key *catalog.ForeignKey) (bool, error) {
+	child := b.table
+	// A link to the table itself, or to one that it owns, would close a cycle.
+	if slices.ContainsFunc(b.Catalog.ListOwnedTables(child), func(owned *catalog.Table) bool { return owned.ID == parent.ID }) ||
+		!hasPrefix(key.Columns, getSubjectColumns(child)) {
 		return false, nil
 	}
 	if child.Kind == parent.Kind && child.Home == parent.Home && hasPrefix(key.ParentColumns, getSubjectColumns(parent)) {
@@ -61,7 +64,7 @@ func listSubjects(c *catalog.Catalog, t *catalog.Table) []txn.RelationID {
 	return subjects
 }
 
-// assignSubject sets the new table's Subject, and refuses personal columns that have no clear one.
+// assignSubject sets the table's Subject, and refuses personal columns that have no clear one.
 func (b *tableBuilder) assignSubject() error {
 	t := b.table
 	subjects := listSubjects(b.Catalog, t)
@@ -70,17 +73,35 @@ func (b *tableBuilder) assignSubject() error {
 		return nil
 	}
 	if len(subjects) > 1 {
-		return sqlerr.New(sqlerr.InvalidTableDefinition, `table "%s" has personal columns and more than one data subject`, t.Name).
-			WithDetail(`Its key prefix references both "%s" and "%s".`, b.Catalog.GetTable(subjects[0]).Name, b.Catalog.GetTable(subjects[1]).Name)
+		return b.newSeveralSubjectsError(t, subjects)
 	}
-	if t.Subject == t.ID && len(t.GetKeyColumns()) != 1 {
+	if t.Subject == t.ID && (len(t.GetKeyColumns()) != 1 || !t.HasPrimaryKey()) {
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `table "%s" has personal columns and no data subject`, t.Name).
 			WithHint("Use the primary key (home, id), or add a foreign key from the first two key columns to the table of the subject.")
 	}
 	b.reportSubject(t)
-	for _, column := range t.Columns {
-		if column.Type.IsPersonal && column.IsNotNull {
-			b.ctx.AddNotice(sqlerr.New(sqlerr.Warning, `personal column "%s" is NOT NULL, so domicile.erase fails while a subject has a row in "%s"`, column.Name, t.Name))
+	for i := range t.Columns {
+		b.warnOfNotNull(&t.Columns[i])
+	}
+	return nil
+}
+
+func (b *tableBuilder) warnOfNotNull(column *catalog.Column) {
+	if column.Type.IsPersonal && (column.IsNotNull || column.IsValidatingNotNull) {
+		b.ctx.AddNotice(sqlerr.New(sqlerr.Warning, `personal column "%s" is NOT NULL, so domicile.erase fails while a subject has a row in "%s"`, column.Name, b.table.Name))
+	}
+}
+
+func (e *execution) newSeveralSubjectsError(t *catalog.Table, subjects []txn.RelationID) error {
+	return sqlerr.New(sqlerr.InvalidTableDefinition, `table "%s" has personal columns and more than one data subject`, t.Name).
+		WithDetail(`Its key prefix references both "%s" and "%s".`, e.Catalog.GetTable(subjects[0]).Name, e.Catalog.GetTable(subjects[1]).Name)
+}
+
+// checkSubjects refuses a new subject link that gives the personal columns of any table a second subject.
+func (e *execution) checkSubjects() error {
+	for _, t := range e.Catalog.ListTables() {
+		if subjects := listSubjects(e.Catalog, t); len(subjects) > 1 && t.HasPersonalColumn() {
+			return e.newSeveralSubjectsError(t, subjects)
 		}
 	}
 	return nil

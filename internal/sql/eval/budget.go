@@ -24,6 +24,10 @@ type Budget struct {
 	RowCount     int
 	WrittenBytes int
 	MemoryBytes  int
+	// These are not limits, but like the counts they carry over from each statement to the next.
+	RowIDCount, GatewayCallCount int
+	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.
+	MayHaveHomedWrites bool
 }
 
 // ChargeStep counts one statement, loop iteration or intermediate row, and polls Interrupt.

@@ -65,6 +65,10 @@ type Context struct {
 	Notices   []*sqlerr.Error
 	// FetchTransactionStatus implements domicile.transaction_status. A replay has none.
 	FetchTransactionStatus func(id string) (string, error)
+	// RunAtGateway implements CallGateway. A replay has none.
+	RunAtGateway func(*GatewayCall) (value.Value, error)
+	// Savepoints is the Store once the transaction has set a savepoint, and else nil.
+	Savepoints *UndoLog
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.

@@ -36,6 +36,7 @@ func ClassifyNode(node *pg_query.Node) Kind {
 		*pg_query.Node_MergeStmt, *pg_query.Node_CallStmt, *pg_query.Node_DoStmt:
 		return Query
 	case *pg_query.Node_CreateStmt, *pg_query.Node_AlterTableStmt, *pg_query.Node_IndexStmt, *pg_query.Node_DropStmt,
+		*pg_query.Node_TruncateStmt, *pg_query.Node_CreateSeqStmt, *pg_query.Node_AlterSeqStmt,
 		*pg_query.Node_RenameStmt, *pg_query.Node_CreateFunctionStmt, *pg_query.Node_AlterFunctionStmt,
 		*pg_query.Node_CreateSchemaStmt, *pg_query.Node_CommentStmt, *pg_query.Node_CreateRoleStmt,
 		*pg_query.Node_AlterRoleStmt, *pg_query.Node_DropRoleStmt, *pg_query.Node_GrantStmt, *pg_query.Node_GrantRoleStmt:

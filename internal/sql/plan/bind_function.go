@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
@@ -66,8 +67,11 @@ func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 	case node.AggStar || node.AggDistinct || len(node.AggOrder) > 0 || isPresent(node.AggFilter):
 		abort(sqlerr.WrongObjectType, "aggregate syntax specified, but %s is not an aggregate function", call.name)
 	}
-	for _, argument := range node.Args {
+	for i, argument := range node.Args {
 		name := ""
+		if sequence := parser.FindSequenceArgument(node); i == 0 && sequence != nil {
+			argument = sequence
+		}
 		if named := argument.GetNamedArgExpr(); named != nil {
 			name, argument = named.Name, named.Arg
 		} else if call.hasNamedArgument() {
@@ -84,6 +88,9 @@ func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 
 // resolveCall returns either a call of a built-in scalar function or a routine.
 func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
+	if e := b.bindSessionFunction(call); e != nil {
+		return e, nil
+	}
 	var builtinError error
 	switch {
 	case call.schema == "domicile":

@@ -62,6 +62,9 @@ func hasColumnReference(root *pg_query.Node) bool {
 
 func (b *compiler) bindDefault(definition *catalog.Table, ordinal int) *expr {
 	target := definition.Columns[ordinal]
+	if target.Name == catalog.RowIDColumn {
+		return b.bindRowID()
+	}
 	if target.Default == "" {
 		return newConstant(value.Null, target.Type)
 	}

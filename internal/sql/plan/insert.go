@@ -57,7 +57,7 @@ func (b *compiler) bindInsert(statement *pg_query.InsertStmt, into []Column) fun
 		}
 	}
 	n.readsTables = len(b.scanned) > 0
-	b.completeRows(n, n.target.listInsertedOrdinals(statement.Cols, len(n.rows[0])))
+	b.completeRows(n, n.target.listInsertedOrdinals(statement.Cols, len(n.rows[0])), statement.Override)
 	n.checks = b.bindChecks(definition, nil)
 	if statement.OnConflictClause != nil {
 		b.bindAfterWrites(func() { n.conflict = b.bindConflict(n, statement.OnConflictClause) })
@@ -78,7 +78,7 @@ func (t *writeTarget) listInsertedOrdinals(columns []*pg_query.Node, valueCount 
 		ordinals = append(ordinals, ordinal)
 	}
 	if len(columns) == 0 {
-		ordinals = t.table.ListAllColumns()
+		ordinals = t.table.ListAllColumns()[:len(t.table.Definition.GetVisibleColumns())]
 	} else if valueCount < len(ordinals) {
 		abort(sqlerr.SyntaxError, "INSERT has more target columns than expressions")
 	}
@@ -89,13 +89,13 @@ func (t *writeTarget) listInsertedOrdinals(columns []*pg_query.Node, valueCount 
 }
 
 // completeRows converts the values of each row to the columns at ordinals, and adds the defaults.
-func (b *compiler) completeRows(n *insertion, ordinals []int) {
+func (b *compiler) completeRows(n *insertion, ordinals []int, override pg_query.OverridingKind) {
 	definition := n.target.table.Definition
 	defaults := make([]*expr, len(definition.Columns))
 	for i, given := range n.rows {
 		row := make([]*expr, len(definition.Columns))
 		for j, e := range given {
-			if e != nil {
+			if e != nil && keepsGivenValue(&definition.Columns[ordinals[j]], override) {
 				row[ordinals[j]] = b.assignColumn(e, definition, ordinals[j])
 			}
 		}
@@ -146,7 +146,7 @@ func chooseArbiters(definition *catalog.Table, inference *pg_query.InferClause) 
 	isSelected := func(name string, isConstraint bool, columns []int) bool {
 		return inference == nil || isConstraint && inference.Conname == name || slices.Equal(ordinals, slices.Sorted(slices.Values(columns)))
 	}
-	conflict := &conflictClause{checksPrimaryKey: isSelected(definition.PrimaryKeyName, true, definition.PrimaryKey)}
+	conflict := &conflictClause{checksPrimaryKey: (inference == nil || definition.HasPrimaryKey()) && isSelected(definition.PrimaryKeyName, true, definition.PrimaryKey)}
 	for _, index := range definition.Indexes {
 		if index.IsUnique && !index.IsBuilding && isSelected(index.Name, index.IsConstraint, index.Columns) {
 			conflict.indexes = append(conflict.indexes, index)

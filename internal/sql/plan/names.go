@@ -8,6 +8,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
@@ -84,7 +85,9 @@ func nameRelation(r *relation, alias *pg_query.Alias) nameList {
 		entry.schema = r.definition.Schema
 	}
 	for _, register := range r.columns {
-		entry.columns = append(entry.columns, namedExpr{register.Name, register.newRead()})
+		if register.Name != catalog.RowIDColumn {
+			entry.columns = append(entry.columns, namedExpr{register.Name, register.newRead()})
+		}
 	}
 	if alias != nil {
 		r.name = alias.Aliasname

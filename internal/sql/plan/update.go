@@ -104,7 +104,7 @@ func (b *compiler) bindRowUpdate(target *writeTarget, nodes []*pg_query.Node) *r
 		case source.GetSetToDefault() == nil:
 			e = b.bindInClause("UPDATE", source)
 		}
-		if e == nil {
+		if e == nil || !keepsGivenValue(&definition.Columns[ordinal], pg_query.OverridingKind_OVERRIDING_NOT_SET) {
 			e = b.bindDefault(definition, ordinal)
 		} else {
 			e = b.assignColumn(e, definition, ordinal)

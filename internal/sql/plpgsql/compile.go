@@ -36,6 +36,8 @@ type bodyCompiler struct {
 	// found and rowCount are FOUND and the diagnostics item ROW_COUNT.
 	found, rowCount plan.Variable
 	lastJump        flow
+	// caught holds the error of the innermost handler that encloses the statement, or is nil.
+	caught []plan.Variable
 	// err is the first error that fails the whole compilation.
 	err error
 }
@@ -187,6 +189,10 @@ func (b *bodyCompiler) compileStatement(node syntaxStatement) statement {
 		return b.compileReturnQuery(syntax.query)
 	case *raiseSyntax:
 		return b.compileRaise(syntax)
+	case *reraiseSyntax:
+		return b.compileReraise()
+	case *stackedDiagnosticsSyntax:
+		return b.compileStackedDiagnostics(syntax)
 	case *assertSyntax:
 		return b.compileAssert(syntax)
 	case *diagnosticsSyntax:
@@ -215,7 +221,11 @@ func (b *bodyCompiler) compileBlock(syntax *blockSyntax) statement {
 			statements = append(statements, initialize)
 		}
 	}
-	statements = append(statements, b.compileStatements(syntax.body)...)
+	if syntax.handlers != nil {
+		statements = append(statements, b.compileProtected(syntax))
+	} else {
+		statements = append(statements, b.compileStatements(syntax.body)...)
+	}
 	return func(c *eval.Context) (flow, error) {
 		next, err := statements.run(c)
 		if next == exit {

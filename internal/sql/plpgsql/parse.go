@@ -63,8 +63,8 @@ func (p *bodyParser) parseBlock(label string) *blockSyntax {
 	}
 	p.expectWords("begin")
 	block.body = p.parseStatements()
-	if p.isNext("exception") {
-		p.fail(sqlerr.NewUnsupported("an EXCEPTION clause"))
+	if p.acceptWord("exception") {
+		block.handlers = p.parseHandlers()
 	}
 	p.expectWords("end")
 	p.parseEndLabel(label)
@@ -154,10 +154,16 @@ func (p *bodyParser) parseStatement() syntaxStatement {
 	case "return":
 		return p.parseReturn()
 	case "raise":
+		if p.isNext(";") {
+			return &reraiseSyntax{}
+		}
 		return p.parseRaise()
 	case "assert":
 		return p.parseAssert()
 	case "get":
+		if p.acceptWord("stacked") {
+			return p.parseStackedDiagnostics()
+		}
 		return p.parseDiagnostics()
 	case "perform":
 		return &sqlSyntax{statement: p.parseSQL("SELECT " + p.readUntil()), isPerform: true}
@@ -279,9 +285,6 @@ func (p *bodyParser) parseReturn() syntaxStatement {
 }
 
 func (p *bodyParser) parseRaise() *raiseSyntax {
-	if p.isNext(";") {
-		p.fail(sqlerr.NewUnsupported("RAISE without parameters"))
-	}
 	raise := &raiseSyntax{level: levelException}
 	if p.acceptWord("debug", "log", "info", "notice", "warning", levelException) {
 		raise.level = p.getWord(p.next - 1)
@@ -318,9 +321,6 @@ func (p *bodyParser) parseAssert() *assertSyntax {
 }
 
 func (p *bodyParser) parseDiagnostics() *diagnosticsSyntax {
-	if p.isNext("stacked") {
-		p.fail(sqlerr.NewUnsupported("GET STACKED DIAGNOSTICS"))
-	}
 	p.acceptWord("current")
 	p.expectWords("diagnostics")
 	diagnostics := &diagnosticsSyntax{}

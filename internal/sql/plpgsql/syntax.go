@@ -13,6 +13,7 @@ type blockSyntax struct {
 	label        string
 	declarations []declarationSyntax
 	body         []syntaxStatement
+	handlers     []handlerSyntax
 }
 
 // declarationSyntax has exactly one of aliasOf, typeOf, rowTypeOf and typeName.

@@ -221,7 +221,7 @@ func (b *bodyCompiler) buildRowVariable(name string, tableName qualifiedName) (*
 		return nil, err
 	}
 	declared := &variable{Variable: b.allocateVariable(name, value.NewType(value.Record))}
-	for _, column := range table.Columns {
+	for _, column := range table.GetVisibleColumns() {
 		declared.Fields = append(declared.Fields, b.allocateVariable(column.Name, column.Type))
 	}
 	return declared, nil

@@ -4,66 +4,182 @@ import (
 	"bytes"
 
 	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// BackfillRowCount is the number of rows that one call of BackfillIndex visits.
-const BackfillRowCount = 500
+// A step over existing rows ends after a number of rows, or once it has written maxStepBytes.
+const (
+	// BackfillRowCount applies while an index is building. A write that changes one of these rows' entries
+	// meanwhile makes the step start again.
+	BackfillRowCount = 500
+	stepRowCount     = 4096
+	maxStepBytes     = 8 << 20
+)
 
-// BackfillIndex adds the entries of up to BackfillRowCount rows of home to a building index. after
-// is nil at first, and then the previous result; a nil result means that the home is complete.
-//
-// It is idempotent, and writers may run between calls, because they maintain building indexes. A
-// duplicate fails with 23505. A personal index can be backfilled only at a gateway of home, unless
-// the rows have no values to index.
-func BackfillIndex(ctx *eval.Context, c *catalog.Catalog, indexID txn.RelationID, home txn.Home, after []byte) ([]byte, error) {
-	definition, _ := c.GetIndex(indexID)
-	if definition == nil {
-		return nil, sqlerr.New(sqlerr.UndefinedObject, "index with ID %d does not exist", indexID)
+// Completion does the pending work of a table (see catalog.Table.HasPendingWork) on its existing rows.
+type Completion struct {
+	Table *Table
+	// Check must accept every row for a constraint that is not validating.
+	Check Check
+	// Fill sets the columns that have a FillExpression. It is nil if there are none.
+	Fill func(values []value.Value) error
+}
+
+// RunStep completes some rows of home. after is nil at first, and then the previous result; a nil
+// result means that the home is complete. Writers may run between steps if they enforce the pending
+// constraints and indexes. A personal index can be built only at a gateway of home, unless the rows
+// have no values to index.
+func (c *Completion) RunStep(ctx *eval.Context, home txn.Home, after []byte) ([]byte, error) {
+	t, source := c.Table, c.Table
+	if t.Definition.CopiedFrom != 0 {
+		// The old rows have the same fields, and none of them is the home.
+		previous := t.Definition.Clone()
+		previous.ID, previous.Kind = previous.CopiedFrom, catalog.HomedInRegion
+		source = newTable(previous)
 	}
-	x := newTable(definition).findIndex(indexID)
-	span := txn.NewPrefixSpan(txn.NewKey(home, definition.ID))
+	var flags kv.Flags
+	rowCount := stepRowCount
+	for _, x := range t.indexes {
+		if x.IsBuilding && source == t {
+			rowCount = BackfillRowCount
+		}
+		if x.IsBuilding && x.IsPersonal && home == ctx.Home {
+			flags = kv.WithPersonal
+		}
+	}
+	return source.visitStep(ctx, home, after, flags, rowCount, func(stored Stored) error {
+		return c.completeRow(ctx, image{stored, source.decodeAll(ctx, stored)})
+	})
+}
+
+// visitStep visits at most rowCount rows after a cursor, and returns the next cursor or nil.
+func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags kv.Flags, rowCount int, visit func(Stored) error) ([]byte, error) {
+	span := txn.NewPrefixSpan(txn.NewKey(home, t.Definition.ID))
 	if len(after) > 0 {
 		span.Start = append(span.Start, after...).Next()
 	}
-	if !x.IsBuilding || span.IsEmpty() {
-		return nil, nil
-	}
-	var flags kv.Flags
-	if x.IsPersonal && home == ctx.Home {
-		flags = kv.WithPersonal
-	}
-	rows, err := collectRows(ctx, span, flags, BackfillRowCount)
+	rows, err := collectRows(ctx, span, flags, rowCount)
 	if err != nil {
 		return nil, err
 	}
-	for _, stored := range rows {
-		current := image{stored, x.table.decodeAll(ctx, stored)}
-		if err := x.backfillRow(ctx, current); sqlerr.HasCode(err, sqlerr.UniqueViolation) {
-			return nil, x.newDuplicateError(ctx, current.values)
-		} else if err != nil {
+	maxWrittenBytes := ctx.WrittenBytes + maxStepBytes
+	for i, stored := range rows {
+		if err := visit(stored); err != nil {
 			return nil, err
 		}
+		if cursor := stored.Key[txn.KeyPrefixLength:]; len(cursor) > 0 && (i+1 == rowCount || ctx.WrittenBytes > maxWrittenBytes) {
+			return cursor, nil
+		}
 	}
-	if len(rows) < BackfillRowCount {
-		return nil, nil
-	}
-	return rows[len(rows)-1].Key[txn.KeyPrefixLength:], nil
+	return nil, nil
 }
 
-func (x *index) backfillRow(ctx *eval.Context, current image) error {
+func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
+	t := c.Table
+	if c.Fill != nil {
+		if err := c.Fill(current.values); err != nil {
+			return err
+		}
+	}
+	if err := c.validateRow(ctx, current.values); err != nil {
+		return err
+	}
+	if t.Definition.CopiedFrom != 0 {
+		// The Writer is not finished, since validateRow has checked the foreign keys that are new.
+		writer := t.NewWriter(ctx, c.Check)
+		_, err = writer.Insert(current.values)
+		return err
+	}
+	// The change may yet be discarded, so the other fields stay as they are, those of dropped columns too.
+	if current.Row = t.padRow(current.Row); c.Fill != nil {
+		for ordinal, column := range t.Definition.Columns {
+			if column.FillExpression != "" {
+				current.Row = replaceField(current.Row, column.Field, current.values[ordinal])
+			}
+		}
+		if err := putRow(ctx, current.Key, current.Row); err != nil {
+			return err
+		}
+	}
+	for _, x := range t.indexes {
+		if !x.IsBuilding {
+			continue
+		}
+		if err := x.backfillRow(ctx, &current); sqlerr.HasCode(err, sqlerr.UniqueViolation) {
+			return x.newDuplicateError(ctx, current.values)
+		} else if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error {
+	definition := c.Table.Definition
+	for _, ordinal := range c.Table.notNullColumns {
+		if name := definition.Columns[ordinal].Name; values[ordinal].IsNull() {
+			err := sqlerr.New(sqlerr.NotNullViolation, `column "%s" of relation "%s" contains null values`, name, definition.Name)
+			err.Table, err.Column = definition.Name, name
+			return err
+		}
+	}
+	for i, check := range definition.Checks {
+		if isSatisfied, err := c.Check(i, values); err != nil {
+			return err
+		} else if !isSatisfied {
+			err := sqlerr.New(sqlerr.CheckViolation, `check constraint "%s" of relation "%s" is violated by some row`, check.Name, definition.Name)
+			err.Table, err.Constraint = definition.Name, check.Name
+			return err
+		}
+	}
+	for _, f := range c.Table.parentKeys {
+		if !f.IsValidating || hasNull(values, f.Columns) {
+			continue
+		}
+		keyValues := selectColumns(values, f.Columns)
+		if exists, err := f.hasParent(ctx, keyValues); err != nil {
+			return err
+		} else if !exists {
+			return f.newMissingParentError(ctx, keyValues)
+		}
+	}
+	return nil
+}
+
+// backfillRow is idempotent. It sets the hidden field of current.Row.
+func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 	if !x.IsPersonal {
 		return x.addEntry(ctx, x.buildEntry(ctx, current.Key.Home(), current.values), current.values)
 	}
-	if _, hasEntry := x.getBucket(current.Row); hasEntry {
+	previous := current.Row
+	if _, hasEntry := x.getBucket(previous); hasEntry {
 		return nil
 	}
-	next := current
-	if err := x.addPersonalEntry(ctx, &next); err != nil || bytes.Equal(next.Row, current.Row) {
+	if err := x.addPersonalEntry(ctx, current); err != nil || bytes.Equal(current.Row, previous) {
 		return err
 	}
-	return putRow(ctx, next.Key, next.Row)
+	return putRow(ctx, current.Key, current.Row)
+}
+
+// ClearDroppedFields rewrites those rows of one step that refer to a value of a dropped personal column,
+// which makes it an overwritten value. Its cursor is that of Completion.RunStep.
+func ClearDroppedFields(ctx *eval.Context, definition *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
+	t := newTable(definition)
+	return t.visitStep(ctx, home, after, 0, BackfillRowCount, func(stored Stored) error {
+		cleared := stored.Row
+		for field, ordinal := range t.fieldColumns {
+			if ordinal == nullField && getField(cleared, field).Tag == row.TagReference {
+				cleared = replaceField(cleared, field, value.Null)
+			}
+		}
+		if bytes.Equal(cleared, stored.Row) {
+			return nil
+		}
+		return putRow(ctx, stored.Key, cleared)
+	})
 }

@@ -282,16 +282,31 @@ func (d *database) backfillHome(id txn.RelationID, home txn.Home) (callCount int
 	for cursor := []byte(nil); err == nil && (callCount == 0 || cursor != nil); callCount++ {
 		after := cursor
 		err = d.write(home, func(x *transaction) (err error) {
-			cursor, err = table.BackfillIndex(x.ctx, d.catalog, id, home, after)
+			cursor, err = d.runBackfillStep(x.ctx, id, home, after)
 			return err
 		})
 	}
 	return callCount, err
 }
 
-func (d *database) finishIndex(id txn.RelationID, publishes bool) {
+// createIndex runs statements, which leave one index building, and returns its ID.
+func (d *database) createIndex(statements string) txn.RelationID {
+	indexes := d.executeDDL(statements).Catalog.ListPendingTables()[0].Indexes
+	return indexes[len(indexes)-1].ID
+}
+
+func (d *database) runBackfillStep(ctx *eval.Context, id txn.RelationID, home txn.Home, after []byte) ([]byte, error) {
+	owner, _ := d.catalog.GetIndex(id)
+	ctx.Catalog = d.catalog
+	return ddl.CompleteStep(ctx, owner, home, after)
+}
+
+func (d *database) publishIndex(id txn.RelationID) {
+	owner, _ := d.catalog.GetIndex(id)
+	change := d.catalog.NewChange()
+	change.PutTable(owner.Publish())
 	var err error
-	d.catalog, err = ddl.FinishIndex(d.newContext(eu, eval.Replay, d.store), d.catalog, id, publishes)
+	d.catalog, err = change.Save(d.newContext(eu, eval.Replay, d.store).Store)
 	require.NoError(d.t, err)
 }
 

@@ -29,11 +29,14 @@ type decoder struct {
 	// fieldColumns maps a field to an ordinal, or to nullField to skip it. It ends at the last requested field.
 	fieldColumns []int
 	needsHome    bool
+	// padsRows is set for the rows of a table that has missingFields.
+	padsRows bool
 }
 
 // newDecoder returns a decoder of the requested ordinals from rows whose fields hold fieldColumns.
 func (t *Table) newDecoder(fieldColumns, requested []int) decoder {
 	d := decoder{table: t, needsHome: slices.Contains(requested, t.homeColumn)}
+	d.padsRows = t.missingFields != nil && len(fieldColumns) > 0 && &fieldColumns[0] == &t.fieldColumns[0]
 	for field, ordinal := range fieldColumns {
 		if slices.Contains(requested, ordinal) {
 			d.fieldColumns = append(d.fieldColumns, slices.Repeat([]int{nullField}, field-len(d.fieldColumns))...)
@@ -48,6 +51,9 @@ func (d *decoder) decode(ctx *eval.Context, key txn.Key, stored row.Row, values 
 	definition := d.table.Definition
 	if d.needsHome {
 		values[d.table.homeColumn] = value.NewText(ctx.GetHomeName(key.Home()))
+	}
+	if d.padsRows {
+		stored = d.table.padRow(stored)
 	}
 	var field row.Field
 	for _, ordinal := range d.fieldColumns {
@@ -73,6 +79,9 @@ func (t *Table) decodeAll(ctx *eval.Context, stored Stored) []value.Value {
 // encodeRow returns the stored form of values, and the columns in which it differs from old. It
 // copies the hidden fields and the columns outside assigned from old, which is nil for a new row.
 func (t *Table) encodeRow(values []value.Value, old row.Row, assigned columnSet) (row.Row, columnSet) {
+	if t.missingFields != nil {
+		old = t.padRow(old)
+	}
 	capacity := len(old) + typicalFieldLength
 	if old == nil {
 		capacity = estimateLength(values, t.fieldColumns)

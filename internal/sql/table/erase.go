@@ -35,8 +35,11 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 		return err
 	}
 	for _, definition := range c.ListOwnedTables(subject) {
-		if !definition.HasPersonalColumn() {
+		if !definition.HasPersonalColumn() && definition.DroppedPersonalCount == 0 {
 			continue
+		}
+		if err := definition.CheckUnlocked(); err != nil {
+			return err
 		}
 		span := txn.NewPrefixSpan(id.AppendKey(txn.NewKey(owner, definition.ID)))
 		if err := newTable(definition).eraseSpan(ctx, span); err != nil {

@@ -34,7 +34,7 @@ func (t *Table) formatKey(ctx *eval.Context, ordinals []int, keyValues []value.V
 
 // describeFailingRow adds the table and the typed row to err.
 func (t *Table) describeFailingRow(ctx *eval.Context, err *sqlerr.Error, values []value.Value) *sqlerr.Error {
-	texts := make([]string, len(t.Definition.Columns))
+	texts := make([]string, len(t.Definition.GetVisibleColumns()))
 	for i := range texts {
 		if texts[i] = formatValue(ctx, values[i]); len(texts[i]) > maxFailingValueLength {
 			length := maxFailingValueLength

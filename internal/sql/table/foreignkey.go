@@ -73,6 +73,9 @@ func (f *foreignKey) hasParent(ctx *eval.Context, keyValues []value.Value) (bool
 
 // scanChildren visits the referencing rows. Without a suitable index it scans the whole child table.
 func (f *foreignKey) scanChildren(ctx *eval.Context, keyValues []value.Value, flags kv.Flags, visit Visit) error {
+	if err := f.child.Definition.CheckUnlocked(); err != nil {
+		return err
+	}
 	search := &f.childSearch
 	keys := Range{HasHome: search.homePosition >= 0, Prefix: selectColumns(keyValues, search.prefixPositions)}
 	if keys.HasHome {

@@ -227,16 +227,16 @@ func TestEraseDropsValuesAndHashes(t *testing.T) {
 func TestBackfillOfPersonalIndex(t *testing.T) {
 	d := newDatabase(t, ridersSchema)
 	require.NoError(t, d.write(eu, insertRows("drivers", []any{"eu", 1, personalText("a")}, []any{"eu", 2, personalText("a")}, []any{"eu", 3, nil})))
-	id := d.executeDDL("CREATE UNIQUE INDEX by_phone ON drivers (home, phone)").PendingIndexes[0].ID
+	id := d.createIndex("CREATE UNIQUE INDEX by_phone ON drivers (home, phone)")
 	_, err := d.backfillHome(id, eu)
 	require.Equal(t, "Key (home, phone)=(eu, <personal>) is duplicated.", requireCode(t, sqlerr.UniqueViolation, err).Detail)
 	require.NoError(t, d.write(eu, changeRows("drivers", []any{"eu", 2}, map[string]any{"phone": personalText("b")})))
 	requireCode(t, sqlerr.InsufficientPrivilege, d.write(br, func(x *transaction) error {
-		_, err := table.BackfillIndex(x.ctx, d.catalog, id, eu, nil)
+		_, err := d.runBackfillStep(x.ctx, id, eu, nil)
 		return err
 	}))
 	_, err = d.backfillHome(id, eu)
 	require.NoError(t, err)
-	d.finishIndex(id, true)
+	d.publishIndex(id)
 	require.NoError(t, d.verifyIndexes("drivers"))
 }

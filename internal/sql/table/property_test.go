@@ -188,12 +188,12 @@ func TestIndexesAlwaysEqualTheTable(t *testing.T) {
 		for step := range 300 {
 			switch step % 50 {
 			case 10:
-				extraID = d.executeDDL("DROP INDEX IF EXISTS extra; CREATE " + definitions[step/50%3]).PendingIndexes[0].ID
+				extraID = d.createIndex("DROP INDEX IF EXISTS extra; CREATE " + definitions[step/50%3])
 			case 15, 20:
 				_, err := d.backfillHome(extraID, txn.Home(step%2))
 				require.NoError(t, err)
 			case 25:
-				d.finishIndex(extraID, true)
+				d.publishIndex(extraID)
 			}
 			home, next, succeeds := txn.Home(random.IntN(2)), maps.Clone(current), true
 			var statements []func(*transaction) error

@@ -34,6 +34,7 @@ type Table struct {
 	keyColumns []int
 	// fieldColumns maps a field number to an ordinal, nullField or bucketField.
 	fieldColumns    []int
+	missingFields   []row.Row
 	notNullColumns  []int
 	personalColumns []int
 	keySet          columnSet
@@ -98,18 +99,19 @@ func openWithChildren(c *catalog.Catalog, definition *catalog.Table, opened map[
 // newTable returns a Table without its foreign keys, which suffices for reads.
 func newTable(definition *catalog.Table) *Table {
 	t := &Table{
-		Definition:   definition,
-		homeColumn:   definition.GetHomeColumn(),
-		keyColumns:   definition.GetKeyColumns(),
-		keySet:       newColumnSet(definition.PrimaryKey...),
-		fieldColumns: slices.Repeat([]int{nullField}, definition.FieldCount),
+		Definition:    definition,
+		homeColumn:    definition.GetHomeColumn(),
+		keyColumns:    definition.GetKeyColumns(),
+		keySet:        newColumnSet(definition.PrimaryKey...),
+		missingFields: listMissingFields(definition),
+		fieldColumns:  slices.Repeat([]int{nullField}, definition.FieldCount),
 	}
 	t.constrainedSet = t.keySet
 	for ordinal, column := range definition.Columns {
 		if ordinal != t.homeColumn {
 			t.fieldColumns[column.Field] = ordinal
 		}
-		if column.IsNotNull {
+		if column.IsNotNull || column.IsValidatingNotNull {
 			t.notNullColumns = append(t.notNullColumns, ordinal)
 		}
 		if column.Type.IsPersonal {
@@ -143,10 +145,11 @@ func (t *Table) GetKeyColumns(index *catalog.Index) []int {
 }
 
 // IsAddable reports whether Store.Add may change the column directly: it is a shared integer in no
-// key, index or foreign key. The caller evaluates the CHECK constraints.
+// key, index or foreign key, which every row stores. The caller evaluates the CHECK constraints.
 func (t *Table) IsAddable(ordinal int) bool {
 	columnType := t.Definition.Columns[ordinal].Type
-	return columnType.Kind.IsInteger() && !columnType.IsPersonal && t.constrainedSet&newColumnSet(ordinal) == 0
+	return columnType.Kind.IsInteger() && !columnType.IsPersonal && t.constrainedSet&newColumnSet(ordinal) == 0 &&
+		t.Definition.Columns[ordinal].MissingField == nil
 }
 
 func (t *Table) findIndex(id txn.RelationID) *index {

@@ -270,13 +270,13 @@ func TestBackfillResumesFromItsCursor(t *testing.T) {
 		rows = append(rows, []any{id, -id})
 	}
 	require.NoError(t, d.write(eu, insertRows("items", rows...)))
-	id := d.executeDDL("CREATE UNIQUE INDEX ON items (code)").PendingIndexes[0].ID
+	id := d.createIndex("CREATE UNIQUE INDEX ON items (code)")
 	for range 2 {
 		callCount, err := d.backfillHome(id, eu)
 		require.NoError(t, err)
 		require.Equal(t, 3, callCount)
 	}
-	d.finishIndex(id, true)
+	d.publishIndex(id)
 	require.NoError(t, d.verifyIndexes("items"))
 }
 
@@ -284,7 +284,7 @@ func TestBackfillResumesFromItsCursor(t *testing.T) {
 func TestBuildingIndexKeepsTheEntryOfADuplicate(t *testing.T) {
 	d := newDatabase(t, "CREATE TABLE items (id bigint PRIMARY KEY, code text)")
 	require.NoError(t, d.write(eu, insertRow("items", 1, "a")))
-	id := d.executeDDL("CREATE UNIQUE INDEX by_code ON items (code)").PendingIndexes[0].ID
+	id := d.createIndex("CREATE UNIQUE INDEX by_code ON items (code)")
 	require.NoError(t, d.write(eu, insertRow("items", 2, "a")))
 	_, err := d.backfillHome(id, eu)
 	require.Equal(t, "Key (code)=(a) is duplicated.", requireCode(t, sqlerr.UniqueViolation, err).Detail)

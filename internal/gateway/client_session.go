@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// clientSession adds to a session what spans the attempts of a client's call: waiting for a schema
+// change, and the state of functions such as nextval and pg_advisory_lock.
+type clientSession struct{ *session }
+
+// Describe implements Session.
+func (c clientSession) Describe(statement *Statement) error {
+	err := c.session.Describe(statement)
+	for deadline := c.deadline; catalog.IsLockedError(err); err = c.session.Describe(statement) {
+		if c.deadline = deadline; c.interactive != nil && c.interactive.source != nil {
+			err = c.reopenAfterStage(c.interactive)
+		} else {
+			err = c.awaitStageEnd()
+		}
+		if err != nil {
+			break
+		}
+	}
+	return err
+}
+
+// Execute implements Session.
+func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
+	if c.functions != nil {
+		if err := c.functions.startCall(); err != nil {
+			return nil, err
+		}
+	}
+	results, err := c.session.Execute(calls)
+	if c.interactive != nil {
+		return results, err
+	}
+	if err != nil {
+		results, err = c.retryForSchemaChange(calls, results, err)
+	}
+	c.releaseTransactionLocks()
+	return results, err
+}
+
+// Commit implements Session.
+func (c clientSession) Commit() error {
+	defer c.releaseTransactionLocks()
+	return c.session.Commit()
+}
+
+// Rollback implements Session.
+func (c clientSession) Rollback() {
+	c.session.Rollback()
+	c.releaseTransactionLocks()
+}
+
+// Discard implements Session.
+func (c clientSession) Discard() {
+	if c.functions != nil {
+		c.releaseLocks(func(held *heldLock) { held.sessionCount, held.transactionCount = 0, 0 })
+		c.functions = nil
+	}
+}
+
+// Close implements Session.
+func (c clientSession) Close() {
+	c.Discard()
+	c.session.Close()
+}

@@ -1,0 +1,56 @@
+package eval
+
+import (
+	"encoding/binary"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// GatewayCall is one call of a function whose result or effect belongs to the client's session, such
+// as nextval or pg_sleep.
+type GatewayCall struct {
+	Function string
+	// Number counts the transaction's calls, so that another attempt can repeat one without its effect.
+	Number int
+	// Sequence is set for a function on a sequence.
+	Sequence  *catalog.Sequence
+	Arguments []value.Value
+}
+
+// ListInputs returns the values that identify call among those of its function.
+func (call *GatewayCall) ListInputs() []value.Value {
+	inputs := append(make([]value.Value, 0, 2+len(call.Arguments)), value.NewInt(int64(call.Number)))
+	if call.Sequence != nil {
+		inputs = append(inputs, value.NewInt(call.Sequence.CounterID))
+	}
+	return append(inputs, call.Arguments...)
+}
+
+// CallGateway has the gateway perform call. The result is public: a replay takes it from the memo.
+func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
+	if c.probeDepth > 0 {
+		return value.Null, sqlerr.NewUnsupported("%s in a branch that is not taken", call.Function)
+	}
+	c.GatewayCallCount++
+	call.Number = c.GatewayCallCount
+	return c.Compute(NewSite(call.Function), call.ListInputs(), func() (Outcome, error) {
+		if c.RunAtGateway == nil {
+			return Outcome{}, sqlerr.NewUnsupported("%s outside a session", call.Function)
+		}
+		result, err := c.RunAtGateway(&call)
+		return Outcome{Disclosed: result}, err
+	})
+}
+
+// CreateRowID returns the key of a new row of a table without a primary key: the transaction's start
+// time, a counter and 48 random bits. Rows thus sort in about the order of their insertion.
+func (c *Context) CreateRowID() value.Value {
+	var id [16]byte
+	c.RowIDCount++
+	binary.BigEndian.PutUint64(id[8:], c.Random.Uint64())
+	binary.BigEndian.PutUint32(id[6:], uint32(c.RowIDCount))
+	binary.BigEndian.PutUint64(id[:], uint64(c.Now)<<8|uint64(id[7]))
+	return value.NewUUID(id)
+}

@@ -1,0 +1,143 @@
+package plan
+
+import (
+	"slices"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// sessionFunction is one overload of a volatile, strict function that needs the eval.Context.
+type sessionFunction struct {
+	result     value.Kind
+	parameters []value.Kind
+	run        func(c *eval.Context, name string, arguments []value.Value) (value.Value, error)
+}
+
+var sessionFunctions = func() map[string][]sessionFunction {
+	functions := map[string][]sessionFunction{
+		"nextval": {{value.Int8, []value.Kind{value.Text}, callOnSequence}},
+		"currval": {{value.Int8, []value.Kind{value.Text}, callOnSequence}},
+		"setval": {
+			{value.Int8, []value.Kind{value.Text, value.Int8}, callOnSequence},
+			{value.Int8, []value.Kind{value.Text, value.Int8, value.Bool}, callOnSequence},
+		},
+		"lastval":                {{value.Int8, nil, callGateway}},
+		"pg_get_serial_sequence": {{value.Text, []value.Kind{value.Text, value.Text}, findSerialSequence}},
+		"pg_sleep":               {{value.Void, []value.Kind{value.Float8}, callGateway}},
+		"pg_advisory_unlock_all": {{value.Void, nil, callGateway}},
+	}
+	for name, result := range map[string]value.Kind{
+		"pg_advisory_lock": value.Void, "pg_advisory_xact_lock": value.Void,
+		"pg_try_advisory_lock": value.Bool, "pg_try_advisory_xact_lock": value.Bool, "pg_advisory_unlock": value.Bool,
+	} {
+		functions[name] = []sessionFunction{{result, []value.Kind{value.Int8}, callGateway}, {result, []value.Kind{value.Int4, value.Int4}, callGateway}}
+		functions[name+"_shared"] = functions[name]
+	}
+	return functions
+}()
+
+// bindSessionFunction returns nil unless call matches one of sessionFunctions.
+func (b *compiler) bindSessionFunction(call *functionCall) *expr {
+	if !isBuiltinSchema(call.schema) || call.hasNamedArgument() {
+		return nil
+	}
+	for _, function := range sessionFunctions[call.name] {
+		if !slices.EqualFunc(call.args, function.parameters, func(arg *expr, kind value.Kind) bool {
+			return builtin.CanCast(arg.typ.Base(), value.NewType(kind), builtin.Implicit)
+		}) {
+			continue
+		}
+		if b.names.level.clause == checkClause {
+			abortUnsupported("calling %s in a check constraint", call.name)
+		}
+		if call.name == "setval" {
+			b.addRequirement(catalog.Requirement{Action: "call setval"})
+		}
+		routine, name := &Routine{Result: value.NewType(function.result)}, call.name
+		for _, kind := range function.parameters {
+			routine.Parameters = append(routine.Parameters, Column{name, value.NewType(kind)})
+		}
+		routine.Call = func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+			if slices.ContainsFunc(arguments, value.Value.IsNull) {
+				return value.Null, nil
+			}
+			return function.run(c, name, arguments)
+		}
+		return b.newVolatileCall(name, routine, call.args)
+	}
+	return nil
+}
+
+func (b *compiler) newVolatileCall(name string, routine *Routine, args []*expr) *expr {
+	b.volatileCount++
+	return newNode(expr{op: opRoutine, typ: routine.Result, name: name, routine: routine, args: b.passArguments(args, routine), isVolatile: true})
+}
+
+// bindRowID returns the default of the hidden key of a table without a primary key.
+func (b *compiler) bindRowID() *expr {
+	create := func(c *eval.Context, _ []value.Value) (value.Value, error) { return c.CreateRowID(), nil }
+	return b.newVolatileCall("row ID", &Routine{Result: value.NewType(value.UUID), Call: create}, nil)
+}
+
+func callGateway(c *eval.Context, name string, arguments []value.Value) (value.Value, error) {
+	return c.CallGateway(eval.GatewayCall{Function: name, Arguments: arguments})
+}
+
+// coverCatalog makes the snapshot of a read valid for a name that is resolved at run time.
+func coverCatalog(c *eval.Context) (err error) {
+	if c.Mode == eval.ReadOnly {
+		_, err = catalog.ReadVersion(c.Store)
+	}
+	return err
+}
+
+func callOnSequence(c *eval.Context, name string, arguments []value.Value) (value.Value, error) {
+	if err := coverCatalog(c); err != nil {
+		return value.Null, err
+	}
+	sequence, err := c.Catalog.ResolveSequence(parser.SplitQualifiedName(arguments[0].Text()))
+	if err != nil {
+		return value.Null, err
+	}
+	return c.CallGateway(eval.GatewayCall{Function: name, Sequence: sequence, Arguments: arguments[1:]})
+}
+
+func findSerialSequence(c *eval.Context, _ string, arguments []value.Value) (value.Value, error) {
+	if err := coverCatalog(c); err != nil {
+		return value.Null, err
+	}
+	definition, err := c.Catalog.ResolveTable(parser.SplitQualifiedName(arguments[0].Text()))
+	if err != nil {
+		return value.Null, err
+	}
+	ordinal, err := definition.ResolveColumn(arguments[1].Text())
+	if err != nil {
+		return value.Null, err
+	}
+	if sequence := c.Catalog.FindOwnedSequence(definition, ordinal); sequence != nil {
+		return value.NewText(sequence.Schema + "." + parser.FormatName(sequence.Name)), nil
+	}
+	return value.Null, nil
+}
+
+// generatedAlways is the SQLSTATE of a value for a column that is GENERATED ALWAYS.
+const generatedAlways sqlerr.Code = "428C9"
+
+// keepsGivenValue reports whether a value that a statement gives for column replaces its default.
+func keepsGivenValue(column *catalog.Column, override pg_query.OverridingKind) bool {
+	switch {
+	case column.Identity == "" || override == pg_query.OverridingKind_OVERRIDING_SYSTEM_VALUE:
+	case override == pg_query.OverridingKind_OVERRIDING_USER_VALUE:
+		return false
+	case column.Identity == catalog.IdentityAlways:
+		abort(generatedAlways, `column "%s" is an identity column defined as GENERATED ALWAYS, and can only be set to DEFAULT`, column.Name)
+	}
+	return true
+}

@@ -1,0 +1,136 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Progress is how far one home has come in a pass over the rows of tables. It is stored with the rows
+// that each step writes, so any node can run the next step.
+type Progress struct {
+	// ID is that of a staged change, or the DroppedPersonalCount of a table.
+	ID    int64
+	State StageState
+	// Failure is set in StageFailed.
+	Failure *sqlerr.Error
+	table   int64
+	cursor  []byte
+}
+
+// DecodeProgress returns the progress of the pass id in stored, which may be absent or of an earlier pass.
+func DecodeProgress(stored row.Row, id int64) Progress {
+	var p Progress
+	var data row.Field
+	if decodeIntegers(stored, &p.ID, (*int64)(&p.State), &p.table).DecodeNext(&data); p.ID != id {
+		return Progress{ID: id}
+	}
+	if p.cursor = data.Bytes; p.State == StageFailed {
+		r := codec.NewReader(data.Bytes)
+		p.Failure = sqlerr.DecodeError(&r)
+	}
+	return p
+}
+
+func (p *Progress) encode() row.Row {
+	return row.Row{}.AppendInt(p.ID).AppendInt(int64(p.State)).AppendInt(p.table).AppendString(string(p.cursor))
+}
+
+// updateProgress calls advance with the progress of the pass id at key, if that is running, and stores it.
+func updateProgress(c *eval.Context, key txn.Key, id int64, advance func(*Progress) error) (Progress, error) {
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	p := DecodeProgress(stored, id)
+	if err != nil || p.State != StageRunning {
+		return p, err
+	}
+	if err := advance(&p); err != nil {
+		return p, err
+	}
+	return p, putSystemRow(c, key, p.encode())
+}
+
+// BuildStageProgressKey returns the key of the Progress of home on the staged change.
+func BuildStageProgressKey(home txn.Home) txn.Key {
+	return txn.NewKey(home, progressRelation).AppendInt(0)
+}
+
+// BuildClearingProgressKey returns the key of the Progress of home on the dropped columns of a table.
+func BuildClearingProgressKey(home txn.Home, id txn.RelationID) txn.Key {
+	return txn.NewKey(home, progressRelation).AppendInt(int64(id))
+}
+
+// NewStageStep returns the query that does the next step of the change id in home. It returns the
+// encoded Progress.
+func NewStageStep(id int64, home txn.Home) InternalCall {
+	return newIntegerCall("SELECT domicile.advance_change($1, $2)", id, int64(home))
+}
+
+func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	stage, err := findStage(c, arguments[0])
+	if err != nil {
+		return value.Null, err
+	}
+	home, visible := txn.Home(arguments[1].Int()), c.Catalog
+	c.Catalog = stage.Next
+	defer func() { c.Catalog = visible }()
+	p, err := updateProgress(c, BuildStageProgressKey(home), stage.ID, func(p *Progress) (err error) {
+		remaining := slices.DeleteFunc(stage.Next.ListPendingTables(), func(t *catalog.Table) bool { return int64(t.ID) < p.table || !t.MayHaveRowsIn(home) })
+		if len(remaining) > 0 {
+			if p.cursor, err = ddl.CompleteStep(c, remaining[0], home, p.cursor); p.cursor == nil {
+				p.table, remaining = int64(remaining[0].ID)+1, remaining[1:]
+			}
+		}
+		if len(remaining) == 0 {
+			p.State = StageDone
+		}
+		return err
+	})
+	return value.NewBytea(p.encode()), err
+}
+
+// NewStageFailure returns the call that records why home cannot do its work on the change id.
+func NewStageFailure(id int64, home txn.Home, failure *sqlerr.Error) InternalCall {
+	var w codec.Writer
+	failure.Encode(&w)
+	return InternalCall{"CALL domicile.fail_change($1, $2, $3)", []value.Value{value.NewInt(id), value.NewInt(int64(home)), value.NewBytea(w)}}
+}
+
+func failChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	stage, err := findStage(c, arguments[0])
+	if err == nil {
+		_, err = updateProgress(c, BuildStageProgressKey(txn.Home(arguments[1].Int())), stage.ID, func(p *Progress) error {
+			p.State, p.cursor = StageFailed, arguments[2].Bytes()
+			return nil
+		})
+	}
+	return value.Null, err
+}
+
+// NewClearingStep returns the query that deletes some values of a table's dropped personal columns in
+// the gateway's home. It returns the encoded Progress.
+func NewClearingStep(id txn.RelationID) InternalCall {
+	return newIntegerCall("SELECT domicile.clear_dropped_fields($1)", int64(id))
+}
+
+func clearDroppedFields(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	t := c.Catalog.GetTable(txn.RelationID(arguments[0].Int()))
+	if t == nil {
+		return value.Null, newCatalogConflictError()
+	}
+	p, err := updateProgress(c, BuildClearingProgressKey(c.Home, t.ID), int64(t.DroppedPersonalCount), func(p *Progress) (err error) {
+		if p.cursor, err = table.ClearDroppedFields(c, t, c.Home, p.cursor); p.cursor == nil {
+			p.State = StageDone
+		}
+		return err
+	})
+	return value.NewBytea(p.encode()), err
+}

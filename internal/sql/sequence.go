@@ -1,0 +1,81 @@
+package sql
+
+import (
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// A sequence has one counter in each region, and a row in home Global once setval has been called:
+//
+//	in a region, counterRelation   (generation, number of values reserved)
+//	in Global, counterRelation     (generation, value, 1 if that value counts as drawn)
+
+// Reservation is consecutive values of one region's share of a sequence.
+type Reservation struct {
+	// Generation counts the calls of setval. Base and SkippedCount are from the last, if there was one.
+	Generation, Base, SkippedCount int64
+	// Index is the number of values that the region had reserved before in this generation.
+	Index int64
+}
+
+var sequenceRoutines = []plpgsql.SystemRoutine{
+	defineInternalRoutine("reserve_values", value.Bytea, homedEffects, reserveValues, "counter_id", "count"),
+	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
+}
+
+// BuildCounterKey returns the key of the row of a sequence in home.
+func BuildCounterKey(home txn.Home, counterID int64) txn.Key {
+	return txn.NewKey(home, counterRelation).AppendInt(counterID)
+}
+
+// DecodeReservation decodes the result of NewReservation, or the row in home Global.
+func DecodeReservation(stored row.Row) (r Reservation) {
+	decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index)
+	return r
+}
+
+func (r Reservation) encode() row.Row {
+	return row.Row{}.AppendInt(r.Generation).AppendInt(r.Base).AppendInt(r.SkippedCount).AppendInt(r.Index)
+}
+
+// NewReservation returns the query that reserves count values in the gateway's home.
+func NewReservation(counterID, count int64) InternalCall {
+	return newIntegerCall("SELECT domicile.reserve_values($1, $2)", counterID, count)
+}
+
+func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	global, err := c.Store.Get(BuildCounterKey(txn.Global, arguments[0].Int()), 0)
+	if err != nil {
+		return value.Null, err
+	}
+	reservation, key := DecodeReservation(global), BuildCounterKey(c.Home, arguments[0].Int())
+	counter, err := c.Store.Get(key, kv.ForWrite)
+	if err != nil {
+		return value.Null, err
+	}
+	var generation int64
+	if decodeIntegers(counter, &generation, &reservation.Index); generation != reservation.Generation {
+		reservation.Index = 0
+	}
+	counter = row.Row{}.AppendInt(reservation.Generation).AppendInt(reservation.Index + arguments[1].Int())
+	return value.NewBytea(reservation.encode()), putSystemRow(c, key, counter)
+}
+
+// NewCounterReset returns the call after which every region continues at or after base, or after it if isDrawn.
+func NewCounterReset(counterID, base int64, isDrawn bool) InternalCall {
+	return newIntegerCall("CALL domicile.set_counter($1, $2, $3)", counterID, base, value.NewBool(isDrawn).Int())
+}
+
+func setCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	key := BuildCounterKey(txn.Global, arguments[0].Int())
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	if err != nil {
+		return value.Null, err
+	}
+	next := Reservation{Generation: DecodeReservation(stored).Generation + 1, Base: arguments[1].Int(), SkippedCount: arguments[2].Int()}
+	return value.Null, putSystemRow(c, key, next.encode())
+}
