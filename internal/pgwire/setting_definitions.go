@@ -60,7 +60,6 @@ var settingDefinitions = []settingDefinition{
 	{name: "jit", defaultValue: "off", normalize: restrictValues(normalizeBool, "off")},
 	{name: "lc_collate", defaultValue: "C"},
 	{name: "lc_ctype", defaultValue: "C"},
-	// Transactions take no locks, so every value is honored.
 	{name: "lock_timeout", defaultValue: "0", normalize: normalizeDuration},
 	{name: "max_identifier_length", defaultValue: "63"},
 	{name: "password_encryption", defaultValue: "scram-sha-256", normalize: restrictValues(normalizeKeyword("scram-sha-256", "md5"), "scram-sha-256")},
@@ -88,6 +87,7 @@ var (
 	idempotencyKeyIndex       = getSettingIndex("domicile.idempotency_key")
 	isSuperuserIndex          = getSettingIndex("is_superuser")
 	roleIndex                 = getSettingIndex("role")
+	lockTimeoutIndex          = getSettingIndex("lock_timeout")
 	readModeIndex             = getSettingIndex("domicile.read_mode")
 	readOnlyIndex             = getSettingIndex("transaction_read_only")
 	sessionAuthorizationIndex = getSettingIndex("session_authorization")

@@ -117,7 +117,9 @@ func (s *settingStore) deriveEffectiveSettings() {
 	// Normalized values always parse.
 	s.statementTimeout, _ = parseDuration(s.current[statementTimeoutIndex])
 	zone, _ := value.LoadTimeZone(s.current[timeZoneIndex])
+	lockTimeout, _ := parseDuration(s.current[lockTimeoutIndex])
 	s.effective = gateway.Settings{
+		LockTimeout:      lockTimeout,
 		ReadMode:         readModes[s.current[readModeIndex]],
 		StatementTimeout: s.statementTimeout,
 		TimeZone:         zone,

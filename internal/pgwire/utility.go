@@ -41,6 +41,10 @@ func (c *connection) runUtility(parsed *parser.Statement) (*sql.Result, error) {
 	case parser.Copy:
 		return c.runCopy(node.GetCopyStmt())
 	default:
+		if vacuum := node.GetVacuumStmt(); vacuum != nil {
+			tag, err = c.runVacuum(vacuum)
+			break
+		}
 		nodeType := strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*pg_query.Node_")
 		keyword, _, _ := strings.Cut(parsed.Text, " ")
 		err = sqlerr.NewUnsupported("statement %s (%s)", strings.ToUpper(keyword), nodeType)
@@ -69,12 +73,13 @@ func (c *connection) runDiscard(node *pg_query.DiscardStmt) (string, error) {
 			return "", sqlerr.New(sqlerr.ActiveSQLTransaction, "DISCARD ALL cannot run inside a transaction block")
 		}
 		c.deallocateNamedStatements()
+		c.session.Discard()
 		clear(c.portals)
 		c.settings.resetAll()
 		c.settings.setValue(roleIndex, c.settings.initial[roleIndex], false)
 		c.settings.commitChanges()
 	}
-	// A session has no plans, sequences or temporary tables of its own to discard.
+	// A session has no plans or temporary tables of its own to discard.
 	return strings.ReplaceAll(node.Target.String(), "_", " "), nil
 }
 
