@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(addUsageHint)
-	root.AddCommand(newDemoCommand(), newNodeCommand(), newCertCommand(), newDevCommand(), newBenchCommand(), newCheckCommand())
+	root.AddCommand(newDemoCommand(), newNodeCommand(), newCertCommand(), newDevCommand(), newBenchCommand(), newCheckCommand(), newAuditCommand())
 	return root
 }
 

@@ -200,12 +200,25 @@ func (l *Log) readEntry(index uint64) ([]feed.EncodedBatch, error) {
 	return decodeEntry(entry)
 }
 
+// countEntries returns the number of entries whose batches are all at or below sequence and sealed before sealTime.
+func (l *Log) countEntries(sequence uint64, sealTime txn.Time) int {
+	return sort.Search(len(l.positions), func(i int) bool {
+		return l.positions[i].lastSequence > sequence || l.positions[i].sealTime >= sealTime
+	})
+}
+
+// PurgePersonal drops the personal sections of the entries that Truncate would drop. An executor that
+// still needs one of them takes a snapshot.
+func (l *Log) PurgePersonal(sequence uint64, sealTime txn.Time) {
+	if count := l.countEntries(sequence, sealTime); count > 0 {
+		l.group.PurgePersonal(l.positions[count-1].index)
+	}
+}
+
 // Truncate drops the entries whose batches are all at or below sequence and sealed before sealTime.
 // A replica that still lacks them gets a snapshot instead, so no subscriber may need them any more.
 func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
-	count := sort.Search(len(l.positions), func(i int) bool {
-		return l.positions[i].lastSequence > sequence || l.positions[i].sealTime >= sealTime
-	})
+	count := l.countEntries(sequence, sealTime)
 	if count == 0 {
 		return nil
 	}

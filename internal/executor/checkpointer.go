@@ -66,7 +66,8 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	var checkpoint *Checkpoint
 	r.Update(func(x *Executor, _ txn.Time) {
 		// A failed Executor may have stopped in the middle of a transaction.
-		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent()) {
+		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.recovery.isCheckpointRequested) {
+			x.recovery.isCheckpointRequested = false
 			checkpoint = x.TakeCheckpoint()
 		}
 	})

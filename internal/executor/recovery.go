@@ -32,6 +32,8 @@ var (
 // Reload ends.
 type recoveryState struct {
 	role snapshot.Role
+	// isCheckpointRequested is set from RequestCheckpoint until the next checkpoint starts.
+	isCheckpointRequested bool
 	// reply receives the requested read index, on another goroutine. It is nil if none is requested.
 	reply *atomic.Pointer[readclient.ReadIndex]
 	// target is the read index that arrived at targetAt, or nil.

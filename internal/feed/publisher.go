@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -184,7 +185,7 @@ type batchRun struct {
 
 func (run *batchRun) decodeHeaders() error {
 	for _, encoded := range run.batches[len(run.decoded):] {
-		delivery, err := encoded.decode(true)
+		delivery, err := encoded.decode(!raftlog.IsPurged(encoded.Personal))
 		if err != nil {
 			return err
 		}
@@ -206,6 +207,10 @@ func (run *batchRun) buildSlices(topology *placement.Topology, node txn.NodeID) 
 	}
 	result := slices.Clone(run.batches)
 	for i, whole := range run.decoded {
+		if whole.Personal == nil {
+			// The batch is purged, which the subscriber learns from the marker.
+			continue
+		}
 		slice := whole.Batch
 		slice.Entries = make([]txn.Entry, 0, len(whole.Batch.Entries))
 		sections := make([][]byte, 0, len(whole.Batch.Entries))

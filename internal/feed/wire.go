@@ -12,6 +12,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -70,7 +71,7 @@ func DecodeRequest(m message.Message) (Request, error) {
 type EncodedBatch struct {
 	// Public is the encoding of a txn.Batch.
 	Public []byte
-	// Personal is the result of EncodePersonal for the batch's entries.
+	// Personal is the result of EncodePersonal for the batch's entries, or a marker for raftlog.IsPurged.
 	Personal []byte
 	// FrozenBelow is txn.Batch.FrozenBelow in the log that the batch was read from.
 	FrozenBelow txn.ViewNumber
@@ -99,6 +100,9 @@ func (encoded EncodedBatch) decode(withPersonal bool) (Delivery, error) {
 	delivery := Delivery{Batch: batch, Encoded: encoded.Public}
 	if err != nil || !withPersonal {
 		return delivery, err
+	}
+	if raftlog.IsPurged(encoded.Personal) {
+		return Delivery{}, fmt.Errorf("the personal sections of batch %d have been purged: %w", batch.Sequence, ErrTruncated)
 	}
 	delivery.Personal = make([][]byte, len(batch.Entries))
 	if len(encoded.Personal) == 0 {

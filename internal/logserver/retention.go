@@ -18,9 +18,11 @@ const minRetentionAge = 10 * time.Second
 // snapshot. Both limits count from when the two other zones had checkpointed a batch. A zero field
 // takes its default.
 type Retention struct {
-	// MaxAge also bounds how long personal sections stay in the log for that executor. The default is
-	// 2 minutes.
+	// MaxAge is 2 minutes by default.
 	MaxAge time.Duration
+	// MaxPersonalAge applies to personal sections, and counts from the seal of their batch. The default
+	// is 2 minutes.
+	MaxPersonalAge time.Duration
 	// MaxBytes is how much the log may grow. The default is 1 GiB.
 	MaxBytes uint64
 }
@@ -57,10 +59,7 @@ func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits 
 // findUnneededSequence returns the batch through which the log may be truncated. byteCount is the
 // volume that the log has applied since the start.
 func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64) uint64 {
-	lowest, recoverable := uint64(math.MaxUint64), uint64(math.MaxUint64)
-	for executor, sequence := range t.sequences {
-		lowest, recoverable = min(lowest, sequence), min(recoverable, t.findRecoverableSequence(executor))
-	}
+	lowest, recoverable := t.findCheckpointedSequences()
 	t.samples = append(t.samples, checkpointSample{time: now, byteCount: byteCount, sequence: recoverable})
 	t.samples = slices.DeleteFunc(t.samples, func(sample checkpointSample) bool {
 		age := now.Sub(sample.time)
@@ -72,6 +71,16 @@ func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64)
 	})
 	// A node that has lost its checkpoint since the sample lowers recoverable again.
 	return max(lowest, min(t.expiredSequence, recoverable))
+}
+
+// findCheckpointedSequences returns the batch that every executor has checkpointed, and the batch through
+// which every executor can do without the log.
+func (t *checkpointTracker) findCheckpointedSequences() (lowest, recoverable uint64) {
+	lowest, recoverable = math.MaxUint64, math.MaxUint64
+	for executor, sequence := range t.sequences {
+		lowest, recoverable = min(lowest, sequence), min(recoverable, t.findRecoverableSequence(executor))
+	}
+	return lowest, recoverable
 }
 
 // findRecoverableSequence returns the batch through which executor can do without the log: from its own

@@ -57,6 +57,7 @@ type Server struct {
 	store       *raftlog.Store
 	replicas    []*replica
 	truncatedAt txn.Time
+	purge       purgeProgress
 
 	witnesses          []txn.NodeID
 	promisesReportedAt txn.Time
@@ -70,11 +71,15 @@ func New(now txn.Time, config Config) (*Server, error) {
 	s := &Server{config: config, region: config.Topology.GetLocation(config.Self).Region, truncatedAt: now}
 	s.replicas, s.witnesses = listReplicas(config.Topology, config.Self), listWitnesses(config.Topology, config.Self)
 	groups := make([]raftlog.GroupID, len(s.replicas))
+	var publicGroups []raftlog.GroupID
 	for i, r := range s.replicas {
-		groups[i] = r.id
+		if groups[i] = r.id; !r.holdsPersonal(s.region) {
+			publicGroups = append(publicGroups, r.id)
+		}
 	}
 	store, err := raftlog.OpenOrSetAside(now, raftlog.Config{
 		Options: config.Storage, Self: config.Self, FS: config.FS, Directory: config.Directory, Groups: groups, Logger: config.Logger,
+		PublicGroups: publicGroups,
 	})
 	if err != nil {
 		return nil, err
@@ -83,6 +88,9 @@ func New(now txn.Time, config Config) (*Server, error) {
 	for _, r := range s.replicas {
 		if err := r.start(now, config, store); err != nil {
 			return nil, errors.Join(fmt.Errorf("start the log of stream %v: %w", r.stream, err), store.Close())
+		}
+		if r.holdsPersonal(s.region) {
+			s.purge.startSeal = txn.MaxSeal(s.purge.startSeal, r.log.GetHighestAppendedSeal())
 		}
 	}
 	return s, nil
@@ -115,6 +123,9 @@ func (s *Server) Tick(now txn.Time) error {
 		if err := r.tick(now, shouldTruncate); err != nil {
 			return fmt.Errorf("log of stream %v: %w", r.stream, err)
 		}
+		if shouldTruncate && r.holdsPersonal(s.region) {
+			r.purgePersonalSections(now, s.config.Retention.MaxPersonalAge)
+		}
 	}
 	return nil
 }
@@ -129,7 +140,11 @@ func (s *Server) NextDeadline() txn.Time {
 }
 
 // TakeJob returns the next write job, or nil if there is none or the last one is unfinished.
-func (s *Server) TakeJob(now txn.Time) *raftlog.Job { return s.store.TakeJob(now) }
+func (s *Server) TakeJob(now txn.Time) *raftlog.Job {
+	job := s.store.TakeJob(now)
+	s.samplePurgeProgress(now)
+	return job
+}
 
 // FinishJob reports that job has succeeded. If a job fails, the node must stop.
 func (s *Server) FinishJob(job *raftlog.Job) { s.store.FinishJob(job) }

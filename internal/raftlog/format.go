@@ -14,7 +14,8 @@
 // recovery discards it as a whole.
 //
 // The first public frame of a segment is a checkpoint. It holds the snapshot of every group and lists
-// the older segments that are still needed, with their valid lengths. Other files are obsolete.
+// the older segments that are still needed, with their valid lengths. Other files are obsolete. So is a
+// personal file whose entries have all been purged, even while its public file is needed.
 package raftlog
 
 import (
@@ -141,6 +142,8 @@ type checkpoint struct {
 type groupSnapshot struct {
 	group    GroupID
 	snapshot Snapshot
+	// purgedIndex is the entry through which personal sections may have been deleted.
+	purgedIndex uint64
 }
 
 func (c *checkpoint) encode(w *codec.Writer) {
@@ -152,6 +155,7 @@ func (c *checkpoint) encode(w *codec.Writer) {
 	codec.PutList(w, c.snapshots, func(item groupSnapshot, w *codec.Writer) {
 		w.PutUint(uint64(item.group))
 		item.snapshot.encode(w)
+		w.PutUint(item.purgedIndex)
 	})
 }
 
@@ -162,7 +166,7 @@ func decodeCheckpoint(r *codec.Reader) checkpoint {
 			return segmentExtent{number: uint32(r.GetUint()), length: int(r.GetUint())}
 		}),
 		snapshots: codec.GetList(r, func(r *codec.Reader) groupSnapshot {
-			return groupSnapshot{group: GroupID(r.GetUint()), snapshot: decodeSnapshot(r)}
+			return groupSnapshot{group: GroupID(r.GetUint()), snapshot: decodeSnapshot(r), purgedIndex: r.GetUint()}
 		}),
 	}
 }

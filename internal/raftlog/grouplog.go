@@ -66,6 +66,8 @@ type groupLog struct {
 	voters   []uint64
 	state    hardState
 	snapshot Snapshot
+	// purgedIndex is the entry through which personal sections are no longer read from the files.
+	purgedIndex uint64
 	// records describes the entries after the snapshot.
 	records []entryRecord
 	// cache holds the last len(cache) entries. It includes every entry that is not durable.
@@ -152,7 +154,7 @@ func (l *groupLog) evictEntry() {
 
 // shrinkCache must be called only when every written entry is durable.
 func (l *groupLog) shrinkCache(maxBytes int) {
-	for l.cacheBytes > maxBytes && l.getFirstCachedIndex() < l.unwrittenIndex {
+	for (l.cacheBytes > maxBytes || l.getFirstCachedIndex() <= l.purgedIndex) && l.getFirstCachedIndex() < l.unwrittenIndex {
 		l.evictEntry()
 	}
 }
@@ -170,7 +172,7 @@ func (l *groupLog) readEntry(index uint64) (*raftpb.Entry, error) {
 	if computeChecksum(public) != record.publicChecksum {
 		return nil, l.store.public.newCorruptionError(record.segment, int(record.publicOffset))
 	}
-	personal, err := l.store.readPersonal(record)
+	personal, err := l.readSection(index)
 	if err != nil {
 		return nil, err
 	}

@@ -21,6 +21,8 @@ type Job struct {
 
 	obsoletePublic, obsoletePersonal []uint32
 	obsoleteDirectories              []string
+	// removal is set if the job starts a segment.
+	removal *personalRemoval
 }
 
 // Run performs the whole job on the calling goroutine.
@@ -58,8 +60,11 @@ func (job *Job) HasObsoleteFiles() bool {
 // RemoveObsoleteFiles deletes the files that the job's checkpoint no longer needs. It may overlap
 // with later jobs.
 func (job *Job) RemoveObsoleteFiles() error {
-	return errors.Join(job.removeObsoleteDirectories(),
-		job.store.personal.removeSegments(job.obsoletePersonal), job.store.public.removeSegments(job.obsoletePublic))
+	err := errors.Join(job.removeObsoleteDirectories(), job.store.personal.removeSegments(job.obsoletePersonal))
+	if job.removal != nil {
+		job.removal.isDone.Store(err == nil)
+	}
+	return errors.Join(err, job.store.public.removeSegments(job.obsoletePublic))
 }
 
 // encode takes the changes of all groups. first is the checkpoint if the job starts a segment.

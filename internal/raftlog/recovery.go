@@ -113,7 +113,7 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 			newest.node, groups, s.config.Self, s.config.Groups)
 	}
 	for i, item := range newest.snapshots {
-		s.logs[i].snapshot = item.snapshot
+		s.logs[i].snapshot, s.logs[i].purgedIndex = item.snapshot, item.purgedIndex
 	}
 	for _, extent := range newest.segments {
 		_, frames, endOffset, err := s.readFrames(extent.number)
@@ -158,8 +158,8 @@ func (s *Store) replaySegment(number uint32, frames []publicFrame) error {
 	return nil
 }
 
-// verifyPersonalSections reads the personal section of every entry in the logs, and sets the length
-// of each personal file that holds one.
+// verifyPersonalSections reads the personal section of every entry that is not purged, and sets the
+// length of each personal file that holds one.
 func (s *Store) verifyPersonalSections() error {
 	segmentsByNumber := make(map[uint32]*segment, len(s.segments))
 	for _, recovered := range s.segments {
@@ -167,6 +167,9 @@ func (s *Store) verifyPersonalSections() error {
 	}
 	for _, log := range s.logs {
 		for i := range log.records {
+			if !log.needsPersonal(log.snapshot.Index + 1 + uint64(i)) {
+				continue
+			}
 			record := &log.records[i]
 			section, err := s.readPersonal(record)
 			if err != nil {

@@ -14,7 +14,7 @@ const setAsideInfix = ".corrupt-"
 
 // OpenOrSetAside is Open, except that it renames the directories of a corrupt store and starts an empty
 // one, whose groups then rejoin. The public files stay for the operator. The personal files are
-// deleted once all groups have caught up, since no erasure would reach them.
+// deleted once the groups that wrote them have caught up, since no erasure would reach them.
 func OpenOrSetAside(now txn.Time, config Config) (*Store, error) {
 	store, cause := Open(now, config)
 	if !errors.Is(cause, ErrCorrupt) {
@@ -53,7 +53,9 @@ func (s *Store) findSetAsideDirectories() error {
 // takeObsoleteDirectories returns the personal directories that were set aside, once no group could
 // need them.
 func (s *Store) takeObsoleteDirectories() []string {
-	if slices.ContainsFunc(s.logs, func(log *groupLog) bool { return log.state.hasLostData }) {
+	if slices.ContainsFunc(s.logs, func(log *groupLog) bool {
+		return log.state.hasLostData && !slices.Contains(s.config.PublicGroups, log.id)
+	}) {
 		return nil
 	}
 	paths := s.setAsidePaths

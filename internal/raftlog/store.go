@@ -43,6 +43,8 @@ type Config struct {
 	Directory string
 	// Groups lists the node's groups. The list must be the same at every start.
 	Groups []GroupID
+	// PublicGroups lists those of Groups whose entries never have a personal section.
+	PublicGroups []GroupID
 	// Logger receives reports of lost data. It may be nil.
 	Logger *slog.Logger
 }
@@ -72,9 +74,12 @@ type Store struct {
 	// segments is in ascending order. Jobs write to the last one.
 	segments         []*segment
 	segmentStartedAt txn.Time
-	promises         promiseTable
+	// firstNewSegment is the segment that Open started.
+	firstNewSegment uint32
+	promises        promiseTable
 	// setAsidePaths lists the personal directories of earlier, corrupt stores.
 	setAsidePaths []string
+	removals      []*personalRemoval
 
 	// Jobs are numbered from 1. One is running if takenJob > finishedJob.
 	takenJob, finishedJob uint64
@@ -130,6 +135,7 @@ func (s *Store) initialize(now txn.Time) error {
 		return err
 	}
 	s.FinishJob(job)
+	s.firstNewSegment = job.segment
 	return nil
 }
 
@@ -146,7 +152,7 @@ func (s *Store) Close() error {
 // TakeJob returns everything that waits to be written, or nil if nothing does or a Job is unfinished.
 func (s *Store) TakeJob(now txn.Time) *Job {
 	isExpired := now.HasElapsed(s.segmentStartedAt, s.config.SegmentAge)
-	hasWork := s.needsJob || (isExpired && s.hasNewSnapshot)
+	hasWork := s.needsJob || (isExpired && (s.hasNewSnapshot || len(s.setAsidePaths) > 0))
 	if !hasWork || s.takenJob > s.finishedJob {
 		return nil
 	}
@@ -201,7 +207,7 @@ func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 	var retained []*segment
 	for _, old := range s.segments {
 		number = old.number + 1
-		if old.personal.length > 0 && !s.isNeeded(&old.personal) {
+		if old.personal.length > 0 && !s.isPersonalNeeded(&old.personal) {
 			job.obsoletePersonal, old.personal.length = append(job.obsoletePersonal, old.number), 0
 		}
 		if s.isNeeded(&old.public) {
@@ -212,11 +218,12 @@ func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 		}
 	}
 	for _, log := range s.logs {
-		first.snapshots = append(first.snapshots, groupSnapshot{group: log.id, snapshot: log.snapshot})
+		first.snapshots = append(first.snapshots, groupSnapshot{group: log.id, snapshot: log.snapshot, purgedIndex: log.purgedIndex})
 		log.isChanged = true
 	}
 	s.segments, s.segmentStartedAt, s.needsCheckpoint, s.hasNewSnapshot = retained, now, false, false
 	s.addSegment(number)
+	s.trackRemoval(job)
 	return first
 }
 

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/purge"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -44,6 +45,8 @@ func (entry *outboxEntry) measureBytes() int { return outboxEntryOverhead + len(
 type checkpointNotice struct {
 	frontiers []txn.Seal // by home; nil if there is no checkpoint
 	pending   []txn.Position
+	// purgePoint is set only in this node's own notice.
+	purgePoint purge.Point
 }
 
 type outboxState struct {
@@ -85,7 +88,7 @@ func (e *Engine) IsOutboxFull() bool { return e.outboxByteCount > fullOutboxFact
 
 // buildNotice describes a checkpoint of the current state.
 func (e *Engine) buildNotice() checkpointNotice {
-	var notice checkpointNotice
+	notice := checkpointNotice{purgePoint: e.buildPurgePoint()}
 	for home := range e.homes {
 		notice.frontiers = append(notice.frontiers, e.homes[home].frontier)
 	}

@@ -1,0 +1,73 @@
+package purge
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// maxLogWait bounds the wait for the deletion of log files. It depends on the checkpoints of other nodes,
+// and if too few of those are up, refusing clients here removes nothing.
+const maxLogWait = time.Minute
+
+// gate keeps a node that was down or isolated from serving until it has purged. Only Tick uses the fields
+// other than isClosed.
+type gate struct {
+	config   *Config
+	isClosed atomic.Bool
+	// staleSegment is the newest personal log file from before the absence.
+	staleSegment uint32
+	// returnedAt is when the node had caught up again, or 0.
+	returnedAt txn.Time
+}
+
+func (g *gate) isLongAgo(now, then txn.Time) bool {
+	return now.Sub(then) > g.config.Deadline.GetMaxAbsence()
+}
+
+// start uses the logs to date the files of a node whose checkpoint is missing or corrupt.
+func (g *gate) start(now txn.Time, state LocalState) {
+	g.closeIfAbsent(now, cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time), state)
+}
+
+func (g *gate) closeIfAbsent(now, lastActiveAt txn.Time, state LocalState) {
+	if lastActiveAt != 0 && g.isLongAgo(now, lastActiveAt) {
+		g.staleSegment, g.returnedAt = state.NewestSegment, 0
+		g.isClosed.Store(true)
+	}
+}
+
+func (g *gate) update(now txn.Time, state LocalState) {
+	checkpointTime := state.Checkpoint.Through.Time
+	if !g.isClosed.Load() {
+		g.closeIfAbsent(now, checkpointTime, state)
+		return
+	}
+	frontier := g.config.ReadFrontier()
+	switch {
+	case !state.IsCaughtUp || g.isLongAgo(now, frontier.Time):
+		g.returnedAt = 0
+	case g.returnedAt == 0:
+		g.returnedAt = now
+		g.config.Logger.Info("this node has been away, and purges before it serves")
+	case checkpointTime < g.returnedAt:
+		if frontier.Time >= g.returnedAt {
+			g.config.RequestCheckpoint()
+		}
+	case state.OldestSegment > g.staleSegment:
+		g.config.Logger.Info("this node has purged what was erased while it was away")
+		g.isClosed.Store(false)
+	case now.HasElapsed(g.returnedAt, maxLogWait):
+		g.config.Logger.Warn("this node serves although its log keeps personal sections, which too few nodes have checkpointed")
+		g.isClosed.Store(false)
+	}
+}
+
+// MustPurgeFirst reports whether the node has to refuse clients, because it has returned from a long
+// absence and may still store values that were erased meanwhile. While it remains isolated it cannot
+// know of any, and may serve what needs no other node.
+func (t *Tracker) MustPurgeFirst(readClock func() txn.Time) bool {
+	return t.gate.isClosed.Load() && !t.gate.isLongAgo(readClock(), t.config.ReadFrontier().Time)
+}
