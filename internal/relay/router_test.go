@@ -104,12 +104,13 @@ func TestRecordWithPersonalSectionGoesAroundACutBetweenZones(t *testing.T) {
 func TestMalformedMessagesAreRefused(t *testing.T) {
 	n := newTestNetwork(t)
 	for name, m := range map[string]message.Message{
-		"truncated":            {Kind: message.Detour, Public: []byte{1}},
-		"unknown destination":  {Kind: message.Detour, Public: []byte{1, 10, byte(message.Submit)}},
-		"wrong kind":           {Kind: message.Detour, Public: []byte{1, 7, byte(message.Raft)}},
-		"personal part abroad": {Kind: message.Detour, Public: []byte{1, 7, byte(message.Submit)}, Personal: []byte("alice")},
-		"second hop":           {Kind: message.Detour, Public: []byte{2, 7, byte(message.Submit)}},
-		"short reply":          {Kind: message.LinkPong, Public: []byte{0, 0}},
+		"truncated":                  {Kind: message.Detour, Public: []byte{1}},
+		"unknown destination":        {Kind: message.Detour, Public: []byte{1, 10, byte(message.Submit)}},
+		"wrong kind":                 {Kind: message.Detour, Public: []byte{1, 7, byte(message.Raft)}},
+		"personal part abroad":       {Kind: message.Detour, Public: []byte{1, 7, byte(message.Submit)}, Personal: []byte("alice")},
+		"second hop":                 {Kind: message.Detour, Public: []byte{2, 7, byte(message.Submit)}},
+		"origin at home from abroad": {Kind: message.Detour, Public: []byte{5, 4, byte(message.Submit)}},
+		"short reply":                {Kind: message.LinkPong, Public: []byte{0, 0}},
 	} {
 		m.From = euNode
 		require.Error(t, n.routers[usNode-1].Receive(0, m, nil), name)

@@ -63,10 +63,10 @@ func isExactAsNumeric(operator string, other *expr) bool {
 	})
 }
 
-// recordAssignedOperands widens the operands of e, which is assigned to target. A bigint sum,
-// difference or product that is stored as a bigint has the same value, and the same overflow, as a numeric one.
+// recordAssignedOperands widens the operands of e, which is assigned to target. An integer sum,
+// difference or product that is stored as a bigint has the same value as a numeric one.
 func (b *compiler) recordAssignedOperands(e *expr, target value.Kind) {
-	if target != value.Int8 || e.op != opFunction || e.typ.Kind != value.Int8 || e.name != "+" && e.name != "-" && e.name != "*" {
+	if target != value.Int8 || e.op != opFunction || !e.typ.Kind.IsInteger() || e.name != "+" && e.name != "-" && e.name != "*" {
 		return
 	}
 	for _, arg := range e.args {
