@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -114,6 +115,9 @@ func (b *compiler) bindRelationName(name *pg_query.RangeVar) *fromItem {
 	if common := b.findCommonTable(name); common != nil {
 		return b.newCommonTableItem(common)
 	}
+	if item := b.findSystemRelation(name); item != nil {
+		return item
+	}
 	if b.scope.ResolveView != nil && b.scope.Catalog.FindTable(name.Schemaname, name.Relname) == nil {
 		if view := abortOnError(b.scope.ResolveView(name.Schemaname, name.Relname)); view != nil {
 			return b.newRoutineItem(name.Relname, view, nil, nil)
@@ -125,6 +129,9 @@ func (b *compiler) bindRelationName(name *pg_query.RangeVar) *fromItem {
 func (b *compiler) resolveTable(name *pg_query.RangeVar) *catalog.Table {
 	if name.Catalogname != "" {
 		abortUnsupported("a cross-database reference")
+	}
+	if pgcatalog.FindRelation(name.Schemaname, name.Relname) != nil {
+		abort(sqlerr.InsufficientPrivilege, `permission denied: "%s" is a system catalog`, name.Relname)
 	}
 	definition := abortOnError(b.scope.Catalog.ResolveTable(name.Schemaname, name.Relname))
 	b.addDependency(definition)

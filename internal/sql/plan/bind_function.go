@@ -91,6 +91,9 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	if e := b.bindSessionFunction(call); e != nil {
 		return e, nil
 	}
+	if e, routine := b.resolveCatalogCall(call); e != nil || routine != nil {
+		return e, routine
+	}
 	var builtinError error
 	switch {
 	case call.schema == "domicile":

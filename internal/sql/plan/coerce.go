@@ -14,6 +14,9 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 	if target.Kind == value.Unknown {
 		return e
 	}
+	if target.Kind.IsOIDAlias() && e.typ.Kind != target.Kind {
+		return b.coerceToOIDAlias(e, target.Base(), context)
+	}
 	if e.op == opParameter && e.typ.Kind == value.Unknown {
 		if target.Kind == value.Interval && e.slot >= len(b.scope.Parameters)-b.scope.LiteralCount {
 			// The modifier gives an interval literal its unit, as in INTERVAL '2' DAY.

@@ -107,8 +107,10 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 // relation is a list of consecutive registers.
 type relation struct {
 	// id increases in binding order, so the relations of the queries around a query have lower IDs than its own.
-	id      int
-	name    string
+	id   int
+	name string
+	// schema is set for a relation of package pgcatalog.
+	schema  string
 	base    int
 	columns []*column
 	// definition is set if the registers hold a row of that table.

@@ -83,6 +83,8 @@ func nameRelation(r *relation, alias *pg_query.Alias) nameList {
 	entry := rangeEntry{name: r.name}
 	if r.definition != nil && alias == nil {
 		entry.schema = r.definition.Schema
+	} else if alias == nil {
+		entry.schema = r.schema
 	}
 	for _, register := range r.columns {
 		if register.Name != catalog.RowIDColumn {

@@ -53,9 +53,11 @@ func encodeModifier(kind Kind, arguments []int32) (int32, error) {
 	return typmod + 1, nil
 }
 
-func (t Type) getLength() int { return int(t.Typmod() - typmodHeader) }
+// GetLength returns the declared length of a Varchar or Char that has a modifier.
+func (t Type) GetLength() int { return int(t.Typmod() - typmodHeader) }
 
-func (t Type) getPrecisionAndScale() (precision, scale int32) {
+// GetPrecisionAndScale decodes the modifier of a Numeric that has one.
+func (t Type) GetPrecisionAndScale() (precision, scale int32) {
 	packed := t.Typmod() - typmodHeader
 	// The scale is a signed number of 11 bits.
 	return packed >> 16, packed << 21 >> 21
@@ -76,7 +78,7 @@ func ApplyModifier(v Value, t Type, isExplicit bool) (Value, error) {
 	}
 	switch t.Kind {
 	case Numeric:
-		fitted, err := v.Numeric().Fit(t.getPrecisionAndScale())
+		fitted, err := v.Numeric().Fit(t.GetPrecisionAndScale())
 		return NewNumeric(fitted), err
 	case Timestamp, Timestamptz:
 		v.number = int64(v.Timestamp().Round(int(t.Typmod())))
@@ -85,7 +87,7 @@ func ApplyModifier(v Value, t Type, isExplicit bool) (Value, error) {
 		precision := min(t.Typmod()&anyTimePrecision, maxTimePrecision)
 		return NewInterval(v.Interval().Fit(t.getIntervalFields(), int(precision))), nil
 	}
-	remainingLength := t.getLength()
+	remainingLength := t.GetLength()
 	for offset := range v.data {
 		if remainingLength == 0 {
 			if !isExplicit && strings.TrimRight(v.data[offset:], " ") != "" {

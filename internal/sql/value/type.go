@@ -176,9 +176,9 @@ func (t Type) String() string {
 	}
 	switch t.Kind {
 	case Varchar, Char:
-		return fmt.Sprintf("%s(%d)", t.Kind, t.getLength())
+		return fmt.Sprintf("%s(%d)", t.Kind, t.GetLength())
 	case Numeric:
-		precision, scale := t.getPrecisionAndScale()
+		precision, scale := t.GetPrecisionAndScale()
 		return fmt.Sprintf("numeric(%d,%d)", precision, scale)
 	case Timestamp, Timestamptz:
 		return strings.Replace(t.Kind.String(), " ", "("+strconv.Itoa(int(t.Typmod()))+") ", 1)

@@ -1,0 +1,155 @@
+package pgcatalog
+
+import (
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+var (
+	constraintKeywords    = map[string]string{primaryKeyKind: "PRIMARY KEY", uniqueKind: "UNIQUE", checkKind: "CHECK", foreignKeyKind: "FOREIGN KEY"}
+	parameterModeKeywords = map[catalog.ParameterMode]string{catalog.In: "IN", catalog.Out: "OUT", catalog.InOut: "INOUT"}
+	referentialActions    = map[catalog.DeleteAction]struct{ code, keyword string }{
+		catalog.NoAction: {"a", "NO ACTION"}, catalog.Restrict: {"r", "RESTRICT"}, catalog.Cascade: {"c", "CASCADE"},
+	}
+)
+
+func getUpdateAction(key *catalog.ForeignKey) catalog.DeleteAction {
+	if key.IsUpdateRestricted {
+		return catalog.Restrict
+	}
+	return catalog.NoAction
+}
+
+func formatQualifiedName(schema, name string) string {
+	return builtin.QuoteIdentifier(schema) + "." + builtin.QuoteIdentifier(name)
+}
+
+// formatName qualifies name only if it would not be found otherwise.
+func formatName(schema, name string) string {
+	if isVisible(schema) {
+		return builtin.QuoteIdentifier(name)
+	}
+	return formatQualifiedName(schema, name)
+}
+
+func (c *class) formatColumnList(numbers []int) string {
+	names := c.listColumnNames(numbers)
+	for i, name := range names {
+		names[i] = builtin.QuoteIdentifier(name)
+	}
+	return "(" + strings.Join(names, ", ") + ")"
+}
+
+func (c *class) formatIndex(isPretty bool) string {
+	command, table := "CREATE INDEX ", formatQualifiedName(c.schema, c.owner.name)
+	if c.isUnique {
+		command = "CREATE UNIQUE INDEX "
+	}
+	if isPretty {
+		table = formatName(c.schema, c.owner.name)
+	}
+	return command + builtin.QuoteIdentifier(c.name) + " ON " + table + " USING btree " + c.owner.formatColumnList(c.keyNumbers)
+}
+
+func (k *constraint) formatDefinition(isPretty bool) string {
+	text := constraintKeywords[k.kind] + " "
+	switch {
+	case k.kind != checkKind:
+		text += k.owner.formatColumnList(k.keyNumbers)
+	case isPretty:
+		text += "(" + k.expression + ")"
+	default:
+		text += "((" + k.expression + "))"
+	}
+	if key := k.foreignKey; key != nil {
+		parent := k.index.owner
+		text += " REFERENCES " + formatName(parent.schema, parent.name) + parent.formatColumnList(listAttributeNumbers(key.ParentColumns))
+		if key.IsUpdateRestricted {
+			text += " ON UPDATE RESTRICT"
+		}
+		if key.OnDelete != catalog.NoAction {
+			text += " ON DELETE " + referentialActions[key.OnDelete].keyword
+		}
+	}
+	if k.isNotValid {
+		text += " NOT VALID"
+	}
+	return text
+}
+
+func hasDefault(column catalog.Column) bool { return column.Default != "" && column.Identity == "" }
+
+// formatDefault returns the default of column. As in PostgreSQL, a string literal is shown with its type.
+func formatDefault(column catalog.Column) string {
+	expression := getResult(parser.ParseTree("SELECT " + column.Default)).GetSelectStmt().TargetList[0].GetResTarget().Val
+	literal, typ := expression.GetAConst().GetSval(), getVisibleType(value.NewType(column.Type.Kind))
+	switch {
+	case literal == nil || typ.Kind.IsNumber() || typ.Kind == value.Bool:
+		return column.Default
+	case typ.Kind == value.Char:
+		return column.Default + "::bpchar"
+	}
+	return column.Default + "::" + typ.String()
+}
+
+func (r *routine) getKeyword() string {
+	if r.IsProcedure {
+		return "PROCEDURE"
+	}
+	return "FUNCTION"
+}
+
+// formatParameters lists the columns of RETURNS TABLE, or else all other parameters.
+func (r *routine) formatParameters(selectsTableColumns bool) string {
+	var parts []string
+	for _, parameter := range r.Parameters {
+		if (parameter.Mode == catalog.TableColumn) != selectsTableColumns {
+			continue
+		}
+		part := formatType(parameter.Type)
+		if parameter.Name != "" {
+			part = builtin.QuoteIdentifier(parameter.Name) + " " + part
+		}
+		if !selectsTableColumns && (r.IsProcedure || parameter.Mode != catalog.In) {
+			part = parameterModeKeywords[parameter.Mode] + " " + part
+		}
+		parts = append(parts, part)
+	}
+	return strings.Join(parts, ", ")
+}
+
+// formatResult returns nil for a procedure.
+func (r *routine) formatResult() any {
+	switch columns := r.formatParameters(true); {
+	case r.IsProcedure:
+		return nil
+	case columns != "":
+		return "TABLE(" + columns + ")"
+	case r.ReturnsSet:
+		return "SETOF " + formatType(r.ReturnType)
+	}
+	return formatType(r.ReturnType)
+}
+
+// formatDefinition returns the statement that created r, in a form that replaces it. Unlike
+// formatParameters it keeps personal types, so that running it changes nothing.
+func (r *routine) formatDefinition() string {
+	_, rest, _ := strings.Cut(r.Source, " ")
+	if !strings.HasPrefix(strings.ToUpper(rest), "OR REPLACE ") {
+		rest = "OR REPLACE " + rest
+	}
+	return "CREATE " + rest + "\n"
+}
+
+// formatSignature returns the text format of a regprocedure.
+func (r *routine) formatSignature() string {
+	var types []string
+	for _, parameter := range r.ListInputs() {
+		types = append(types, formatType(parameter.Type))
+	}
+	return formatName(r.Schema, r.Name) + "(" + strings.Join(types, ",") + ")"
+}

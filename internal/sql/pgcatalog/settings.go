@@ -1,0 +1,53 @@
+package pgcatalog
+
+import (
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// fixedSettings holds the name and value of the settings that are the same in every session. The
+// others are not in the log, so a replica could not evaluate a query that reads them.
+var fixedSettings = [][2]string{
+	{"bytea_output", "hex"}, {"client_encoding", "UTF8"}, {"default_transaction_isolation", "serializable"}, {"integer_datetimes", "on"},
+	{"IntervalStyle", "postgres"}, {"jit", "off"}, {"lc_collate", "C"}, {"lc_ctype", "C"}, {"max_identifier_length", "63"}, {"max_index_keys", "32"},
+	{"server_encoding", "UTF8"}, {"server_version", "15.0"}, {"server_version_num", "150000"}, {"standard_conforming_strings", "on"},
+	{"synchronous_commit", "on"}, {"transaction_isolation", "serializable"},
+}
+
+func listSettingRows(*snapshot) (rows []fields) {
+	for _, setting := range fixedSettings {
+		rows = append(rows, fields{"name": setting[0], "setting": setting[1]})
+	}
+	return rows
+}
+
+func findFixedSetting(name string) string {
+	for _, setting := range fixedSettings {
+		if strings.EqualFold(setting[0], name) {
+			return setting[1]
+		}
+	}
+	return ""
+}
+
+func getSetting(c *call) (any, error) {
+	name := c.arguments[0].Text()
+	if strings.EqualFold(name, "TimeZone") {
+		return c.context.TimeZone.String(), nil
+	}
+	if setting := findFixedSetting(name); setting != "" {
+		return setting, nil
+	}
+	return nil, sqlerr.NewUnsupported("current_setting of %q", name).WithHint("Use SHOW.")
+}
+
+// confirmSetting implements set_config for a value that the setting has already.
+func confirmSetting(c *call) (any, error) {
+	name, setting := c.arguments[0].Text(), c.arguments[1]
+	if setting.Text() == "" || setting != value.NewText(findFixedSetting(name)) {
+		return nil, sqlerr.NewUnsupported("set_config of %q", name).WithHint("Use SET.")
+	}
+	return setting, nil
+}

@@ -1,0 +1,268 @@
+package pgcatalog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+
+	"github.com/cespare/xxhash/v2"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/sql/cache"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// Fixed OIDs. Those that PostgreSQL fixes too have its values.
+const (
+	heapOID             = 2
+	adminRoleOID        = 10
+	sqlLanguageOID      = 14
+	defaultCollationOID = 100
+	btreeOID            = 403
+	defaultSpaceOID     = 1663
+	plpgsqlLanguageOID  = 13000
+	firstSystemViewOID  = 12000
+	databaseOID         = 16383
+	// firstRelationOID plus a relation ID is the OID of a table, an index or a sequence.
+	firstRelationOID = 16384
+	// Objects without a relation ID get an OID from firstHashedOID up to twice that, which fits an integer.
+	firstHashedOID = 1 << 30
+)
+
+const databaseName = "domicile"
+
+var schemaOIDs = map[string]uint32{CatalogSchema: 11, catalog.PublicSchema: 2200, InformationSchema: 13001, catalog.GlobalSchema: 13002}
+
+// The values of pg_class.relkind and of pg_constraint.contype.
+const (
+	tableKind, indexKind, sequenceKind, viewKind          = "r", "i", "S", "v"
+	primaryKeyKind, uniqueKind, checkKind, foreignKeyKind = "p", "u", "c", "f"
+)
+
+// class is a table, a view, an index or a sequence.
+type class struct {
+	oid                uint32
+	schema, name, kind string
+	columns            []catalog.Column
+	// table is set for a user's table, and sequence for a sequence.
+	table    *catalog.Table
+	sequence *catalog.Sequence
+	// The remaining fields describe an index. keyNumbers holds attribute numbers of owner.
+	owner               *class
+	keyNumbers          []int
+	isUnique, isPrimary bool
+}
+
+type constraint struct {
+	oid        uint32
+	name, kind string
+	owner      *class
+	keyNumbers []int
+	// index enforces a unique or primary key, or the key that a foreign key references.
+	index      *class
+	foreignKey *catalog.ForeignKey
+	expression string
+	isNotValid bool
+}
+
+type routine struct {
+	oid uint32
+	*catalog.Routine
+}
+
+// snapshot is one catalog with OIDs. It is immutable and goroutine-safe.
+type snapshot struct {
+	catalog     *catalog.Catalog
+	classes     []*class
+	constraints []*constraint
+	routines    []*routine
+	roleOIDs    map[string]uint32
+	// objects maps an OID to a *class, a *constraint, a *routine or a *catalog.Role.
+	objects map[uint32]any
+	rows    map[*Relation]func() [][]value.Value
+}
+
+// snapshots is keyed by the address of the catalog, which its entry keeps from being reused.
+var snapshots = cache.New[*snapshot](8)
+
+func loadSnapshot(c *eval.Context) (*snapshot, error) {
+	// This read makes the transaction's snapshot cover the catalog.
+	if _, err := catalog.ReadVersion(c.Store); err != nil {
+		return nil, err
+	}
+	key := fmt.Sprintf("%p", c.Catalog)
+	s, isCached := snapshots.Get(key)
+	if !isCached {
+		s = newSnapshot(c.Catalog)
+		snapshots.Put(key, s, 1)
+	}
+	return s, nil
+}
+
+func newSnapshot(c *catalog.Catalog) *snapshot {
+	s := &snapshot{catalog: c, roleOIDs: map[string]uint32{}, objects: map[uint32]any{}, rows: map[*Relation]func() [][]value.Value{}}
+	for i, r := range relations {
+		s.rows[r] = sync.OnceValue(func() [][]value.Value { return r.buildRows(s) })
+		system := &class{oid: cmp.Or(r.oid, firstSystemViewOID+uint32(i)), schema: r.Schema, name: r.name, kind: tableKind, columns: r.Columns}
+		if s.addClass(system); r.isView {
+			system.kind = viewKind
+		}
+	}
+	for _, table := range c.ListTables() {
+		s.addTable(table)
+	}
+	for _, table := range c.ListTables() {
+		s.addForeignKeys(table)
+	}
+	for _, sequence := range c.ListSequences() {
+		s.addClass(&class{oid: getRelationOID(sequence.ID), schema: sequence.Schema, name: sequence.Name, kind: sequenceKind, sequence: sequence})
+	}
+	for _, definition := range c.ListRoutines() {
+		r := &routine{s.allocateOID("routine", definition.Schema, definition.Name), definition}
+		s.routines, s.objects[r.oid] = append(s.routines, r), r
+	}
+	for _, role := range c.ListRoles() {
+		oid := s.allocateOID("role", role.Name)
+		if role.Name == catalog.AdminRole {
+			oid = adminRoleOID
+		}
+		s.roleOIDs[role.Name], s.objects[oid] = oid, role
+	}
+	return s
+}
+
+func getRelationOID(id txn.RelationID) uint32 { return firstRelationOID + uint32(id) }
+
+// allocateOID returns an unused OID that depends only on identity, unless two hashes collide.
+func (s *snapshot) allocateOID(identity ...any) uint32 {
+	for hash := xxhash.Sum64String(fmt.Sprintln(identity...)); ; hash++ {
+		if oid := firstHashedOID + uint32(hash%firstHashedOID); s.objects[oid] == nil {
+			return oid
+		}
+	}
+}
+
+func (s *snapshot) addClass(added *class) *class {
+	s.classes, s.objects[added.oid] = append(s.classes, added), added
+	return added
+}
+
+func (s *snapshot) addConstraint(k *constraint) {
+	k.oid = s.allocateOID("constraint", k.owner.oid, k.name)
+	s.constraints, s.objects[k.oid] = append(s.constraints, k), k
+}
+
+// getObject returns the object with that OID, or nil if there is none of type T.
+func getObject[T any](s *snapshot, oid uint32) *T {
+	object, _ := s.objects[oid].(*T)
+	return object
+}
+
+func listAttributeNumbers(ordinals []int) []int {
+	numbers := make([]int, len(ordinals))
+	for i, ordinal := range ordinals {
+		numbers[i] = ordinal + 1
+	}
+	return numbers
+}
+
+// addTable leaves out the indexes and constraints that a schema change has not published yet.
+func (s *snapshot) addTable(table *catalog.Table) {
+	owner := s.addClass(&class{
+		oid: getRelationOID(table.ID), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
+	})
+	addIndex := func(oid uint32, name string, ordinals []int, isUnique bool, constraintKind string) {
+		index := s.addClass(&class{
+			oid: oid, schema: table.Schema, name: name, kind: indexKind,
+			owner: owner, keyNumbers: listAttributeNumbers(ordinals), isUnique: isUnique, isPrimary: constraintKind == primaryKeyKind,
+		})
+		for _, ordinal := range ordinals {
+			index.columns = append(index.columns, catalog.Column{Name: table.Columns[ordinal].Name, Type: table.Columns[ordinal].Type})
+		}
+		if constraintKind != "" {
+			s.addConstraint(&constraint{name: name, kind: constraintKind, owner: owner, keyNumbers: index.keyNumbers, index: index})
+		}
+	}
+	if table.HasPrimaryKey() {
+		addIndex(s.allocateOID("primary key", table.ID), table.PrimaryKeyName, table.PrimaryKey, true, primaryKeyKind)
+	}
+	for _, index := range table.Indexes {
+		constraintKind := ""
+		if index.IsConstraint {
+			constraintKind = uniqueKind
+		}
+		if !index.IsBuilding {
+			addIndex(getRelationOID(index.ID), index.Name, index.Columns, index.IsUnique, constraintKind)
+		}
+	}
+	for _, check := range table.Checks {
+		if !check.IsValidating {
+			s.addConstraint(&constraint{
+				name: check.Name, kind: checkKind, owner: owner, expression: check.Expression, isNotValid: check.IsNotValid,
+				keyNumbers: listAttributeNumbers(listReadOrdinals(table, check.Expression)),
+			})
+		}
+	}
+}
+
+func (s *snapshot) addForeignKeys(table *catalog.Table) {
+	for i, key := range table.ForeignKeys {
+		if key.IsValidating {
+			continue
+		}
+		index := getObject[class](s, getRelationOID(key.ParentIndex))
+		if key.ParentIndex == 0 {
+			parent := s.catalog.GetTable(key.Parent)
+			index = s.findClass(parent.Schema, parent.PrimaryKeyName)
+		}
+		s.addConstraint(&constraint{
+			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, getRelationOID(table.ID)), keyNumbers: listAttributeNumbers(key.Columns),
+			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid,
+		})
+	}
+}
+
+// listReadOrdinals returns the columns that a stored expression reads, in order.
+func listReadOrdinals(table *catalog.Table, expression string) (ordinals []int) {
+	parser.Walk(getResult(parser.ParseTree("SELECT "+expression)), func(message proto.Message) bool {
+		if reference, isColumn := message.(*pg_query.ColumnRef); isColumn {
+			ordinals = append(ordinals, table.FindColumn(reference.Fields[len(reference.Fields)-1].GetString_().GetSval()))
+		}
+		return true
+	})
+	slices.Sort(ordinals)
+	return slices.DeleteFunc(slices.Compact(ordinals), func(ordinal int) bool { return ordinal < 0 })
+}
+
+// isVisible reports whether an unqualified name finds the objects of schema.
+func isVisible(schema string) bool { return schema == CatalogSchema || schema == catalog.PublicSchema }
+
+// findClass returns the named class, or nil. schema is "" for an unqualified name.
+func (s *snapshot) findClass(schema, name string) *class {
+	for _, candidate := range s.classes {
+		if candidate.name == name && (candidate.schema == schema || schema == "" && isVisible(candidate.schema)) {
+			return candidate
+		}
+	}
+	return nil
+}
+
+// listClasses returns the classes whose kind is one of the letters of kinds.
+func (s *snapshot) listClasses(kinds string) []*class {
+	return slices.DeleteFunc(slices.Clone(s.classes), func(candidate *class) bool { return !strings.Contains(kinds, candidate.kind) })
+}
+
+func (c *class) listColumnNames(numbers []int) []string {
+	names := make([]string, len(numbers))
+	for i, number := range numbers {
+		names[i] = c.columns[number-1].Name
+	}
+	return names
+}

@@ -1,0 +1,86 @@
+package plan
+
+import (
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// The objects of package pgcatalog take precedence over those of users, and read the catalog when they
+// run, so a plan that uses them does not depend on the catalog.
+
+// findSystemRelation returns the rows of a relation of pg_catalog or information_schema, or nil.
+func (b *compiler) findSystemRelation(name *pg_query.RangeVar) *fromItem {
+	system := pgcatalog.FindRelation(name.Schemaname, name.Relname)
+	if system == nil {
+		return nil
+	}
+	columns := make([]Column, len(system.Columns))
+	for i, definition := range system.Columns {
+		columns[i] = Column{definition.Name, definition.Type}
+	}
+	r := b.newRelation(name.Relname, columns)
+	r.schema = system.Schema
+	return &fromItem{relation: r, build: func() *operator {
+		base, ordinals := r.base, r.listUsedOrdinals()
+		return newOperator("Catalog Scan on "+name.Relname, func(c *eval.Context, next consumer) error {
+			rows, err := system.ListRows(c)
+			for i := 0; err == nil && i < len(rows); i++ {
+				for _, ordinal := range ordinals {
+					c.Row[base+ordinal] = rows[i][ordinal]
+				}
+				err = produceRow(c, next)
+			}
+			return err
+		})
+	}}
+}
+
+// resolveCatalogCall is resolveCall for the functions that describe the catalog. It returns nil for
+// both results if call is not one.
+func (b *compiler) resolveCatalogCall(call *functionCall) (*expr, *Routine) {
+	switch {
+	case !isBuiltinSchema(call.schema) || call.hasNamedArgument():
+		return nil, nil
+	case call.name == "pg_typeof" && len(call.args) == 1:
+		return newConstant(pgcatalog.DescribeType(call.args[0].typ), value.NewType(value.RegType)), nil
+	case call.name == "pg_partition_ancestors" && len(call.args) == 1:
+		// No table is a partition.
+		relation := []Column{{"relid", value.NewType(value.RegClass)}}
+		listNoRows := func(*eval.Context, []value.Value) ([][]value.Value, error) { return nil, nil }
+		return nil, &Routine{Parameters: relation, Columns: relation, ReturnsSet: true, Rows: listNoRows}
+	}
+	function := abortOnError(pgcatalog.ResolveFunction(call.name, listTypes(call.args)))
+	if function == nil {
+		return nil, nil
+	}
+	routine := &Routine{Result: function.Result, Call: function.Call}
+	for _, typ := range function.Parameters {
+		routine.Parameters = append(routine.Parameters, Column{call.name, typ})
+	}
+	return b.newCatalogCall(call.name, call.args, routine), nil
+}
+
+func (b *compiler) newCatalogCall(name string, args []*expr, routine *Routine) *expr {
+	if b.names.level.clause == checkClause {
+		abortUnsupported("%s, which reads the catalog, in %s", name, checkClause)
+	}
+	return b.newRoutineCall(name, args, routine)
+}
+
+// coerceToOIDAlias is coerce for a target such as regclass, whose names are in the catalog.
+func (b *compiler) coerceToOIDAlias(e *expr, target value.Type, context builtin.CastContext) *expr {
+	abortOnError(builtin.ResolveCast(e.typ.Base(), target, context))
+	source := textType
+	if kind := e.typ.Kind; kind.IsInteger() || kind == value.OID || kind.IsOIDAlias() {
+		source = value.NewType(value.OID)
+	}
+	convert := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+		return pgcatalog.ConvertToAlias(c, target.Kind, arguments[0])
+	}
+	name := target.Kind.Name()
+	return b.newCatalogCall(name, []*expr{b.coerce(e, source, builtin.Explicit)}, &Routine{Parameters: []Column{{name, source}}, Result: target, Call: convert})
+}
