@@ -207,3 +207,17 @@ func TestOffsetVariable(t *testing.T) {
 		require.ErrorContains(t, err, OffsetVariable)
 	}
 }
+
+// A delay in one direction moves the midpoint of every sample by half of that delay.
+func TestOneWayDelayDoesNotDisturbTheCorrectionOfAWrongClock(t *testing.T) {
+	runForEachWrongOffset(t, func(c *testCluster, offset time.Duration) {
+		c.nodes[1].wallOffset = offset
+		c.startNodes(0, 1, 2)
+		c.advance(time.Second, time.Millisecond)
+		// The step makes zone 0 drop its exact sample of zone 1.
+		c.nodes[1].wallOffset, c.nodes[1].sendDelay = 0, 600*time.Millisecond
+		c.advance(3*time.Second, time.Millisecond)
+		c.nodes[0].wallOffset = offset
+		c.advance(time.Second, time.Millisecond)
+	})
+}

@@ -33,10 +33,13 @@ func (e *estimate) isFresh(monotonic txn.Time) bool {
 }
 
 // getOffset returns own if the sample cannot tell the two clocks apart, so that network delays do not
-// disturb a clock that is right.
-func (e *estimate) getOffset(own time.Duration) time.Duration {
-	if (e.offset - own).Abs() <= e.uncertainty {
-		return own
+// disturb a clock that is right. Failing that it returns current likewise, so that they do not disturb the
+// correction of one that is wrong.
+func (e *estimate) getOffset(own, current time.Duration) time.Duration {
+	for _, known := range []time.Duration{own, current} {
+		if (e.offset - known).Abs() <= e.uncertainty {
+			return known
+		}
 	}
 	return e.offset
 }
