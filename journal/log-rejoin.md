@@ -42,6 +42,11 @@ reported. It now waits for one witness too, up to the same second.
 A fork that does happen must be loud. Raft does not compare entries below its commit index, so the replica
 with the lost commits acknowledged the other branch, or rejected it forever without a word. It now stops.
 
+That check then exposed a fork in simulation seed 8372 that had been silent. An idle mirror made its
+only later promise just before the crash, so no witness had it, although the busy logs on the same disk were
+recognized as old. Evidence in one log now makes every log of the node rejoin, and a node that was idle reports
+a new promise at once.
+
 ## Why a rejoin is safe
 
 Let B have lost data, in a group of n voters with quorum q. B first marks that on its disk.

@@ -33,3 +33,18 @@ func TestWitnessesExposeARegionWhoseDisksAreAllOld(t *testing.T) {
 		require.Equal(t, raftlog.PhaseFencing, c.getReplicaStatus(node.id, txn.Stream{}).Phase)
 	}
 }
+
+// No node has a later promise of the idle mirror of the global log, which may only mean that a report was
+// lost. The busy logs on the same disk show that it is old.
+func TestOldDiskMakesEveryLogOfTheNodeRejoin(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	c.advance(2 * time.Second)
+	zoneB := c.nodes[1]
+	oldDisk := zoneB.fs.CrashClone(vfs.CrashCloneCfg{})
+	c.advance(time.Second)
+	c.crashNode(c.nodes[0])
+	c.replaceDisk(zoneB, oldDisk)
+	c.advance(3 * time.Second)
+	require.Equal(t, raftlog.PhaseFencing, c.getReplicaStatus(zoneB.id, txn.GlobalStream).Phase)
+}

@@ -51,6 +51,9 @@ type replica struct {
 	mirror    *mirror.Mirror
 	// checkpoints is nil for a cross-region group, which no executor reads.
 	checkpoints *checkpointTracker
+	// reportedPromise is in the last report to the witnesses. isPromiseIdle is set if it was in the one before too.
+	reportedPromise raftlog.Promise
+	isPromiseIdle   bool
 }
 
 // listReplicas returns the replicas that the topology places on node self, not yet started.

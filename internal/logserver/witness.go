@@ -2,6 +2,7 @@ package logserver
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/codec"
@@ -50,8 +51,12 @@ func decodePromises(m message.Message) ([]groupPromise, error) {
 	return promises, r.Finish()
 }
 
+// reportPromises reports periodically, and at once after an idle interval. Otherwise a disk that is hours
+// old would go unrecognized if its only later promise was made in the last interval.
 func (s *Server) reportPromises(now txn.Time) {
-	if !now.HasElapsed(s.promisesReportedAt, promiseReportInterval) {
+	isIdle := !slices.ContainsFunc(s.replicas, func(r *replica) bool { return !r.isPromiseIdle })
+	isUrgent := isIdle && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.log.GetPromise() != r.reportedPromise })
+	if !isUrgent && !now.HasElapsed(s.promisesReportedAt, promiseReportInterval) {
 		return
 	}
 	s.promisesReportedAt = now
@@ -60,7 +65,9 @@ func (s *Server) reportPromises(now txn.Time) {
 	}
 	promises := make([]groupPromise, len(s.replicas))
 	for i, r := range s.replicas {
-		promises[i] = groupPromise{group: r.id, promise: r.log.GetPromise()}
+		promise := r.log.GetPromise()
+		r.reportedPromise, r.isPromiseIdle = promise, promise == r.reportedPromise
+		promises[i] = groupPromise{group: r.id, promise: promise}
 	}
 	payload := encodePromises(promises)
 	for _, witness := range s.witnesses {

@@ -83,10 +83,11 @@ type Group struct {
 	handover     handoverState
 	logger       *slog.Logger
 
-	rejoin         rejoinState
-	promise        Promise
-	pendingReplies []pendingReply
-	tickedAt       txn.Time
+	rejoin          rejoinState
+	hasReportedLoss bool
+	promise         Promise
+	pendingReplies  []pendingReply
+	tickedAt        txn.Time
 
 	role                      raft.StateType
 	leader                    txn.NodeID

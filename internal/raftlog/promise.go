@@ -91,6 +91,8 @@ type promiseTable struct {
 	records   []promiseRecord
 	isChanged bool
 	savedAt   txn.Time
+	// isDiskOld is set once one group of the Store has broken a promise. The others may have lost data too.
+	isDiskOld bool
 }
 
 // RecordPromise records a promise of the replica of group on node, and returns the newest one known.

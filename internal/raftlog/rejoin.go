@@ -110,8 +110,14 @@ func (g *Group) CheckPromise(promise Promise) {
 // checkPromise makes the replica rejoin if its log does not cover promise.
 func (g *Group) checkPromise(promise Promise) {
 	if g.rejoin.phase != PhaseFencing && !g.store.config.UnsafeTrustDisk && !g.log.coversPromise(promise) {
-		g.reportLoss("another node has recorded a later vote or acknowledgement")
+		g.reportOldDisk("another node has recorded a later vote or acknowledgement")
 	}
+}
+
+// reportOldDisk starts a rejoin of this replica, and at their next Tick of all others in the Store.
+func (g *Group) reportOldDisk(evidence string) {
+	g.store.promises.isDiskOld = true
+	g.reportLoss(evidence)
 }
 
 // reportLoss starts a rejoin. The mark is durable no later than any higher term, which would hide
@@ -120,6 +126,7 @@ func (g *Group) reportLoss(evidence string) {
 	g.logger.Warn("a log replica has lost data and will not vote until it has caught up",
 		"evidence", evidence, "term", g.log.state.term, "last_index", g.log.getLastIndex())
 	g.log.setLossMark(true)
+	g.hasReportedLoss = true
 	g.enterPhase(PhaseFencing)
 	g.held = nil
 	if status := g.node.BasicStatus(); status.RaftState != raft.StateFollower || status.Lead != 0 {
@@ -147,7 +154,7 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 	case raftpb.MsgHeartbeat:
 		// A heartbeat's commit index is at most what this replica has acknowledged.
 		if m.GetCommit() > lastIndex && m.GetTerm() >= g.getTerm() {
-			g.reportLoss("the leader has an acknowledgement beyond the end of the log")
+			g.reportOldDisk("the leader has an acknowledgement beyond the end of the log")
 			return false
 		}
 	case raftpb.MsgAppResp:
@@ -197,6 +204,9 @@ func (g *Group) notePromise(m *raftpb.Message) {
 
 // tickRejoin advances the phase. elapsed is the time since the last call, without stalls.
 func (g *Group) tickRejoin(now txn.Time, elapsed time.Duration) {
+	if g.store.promises.isDiskOld && !g.hasReportedLoss && !g.store.config.UnsafeTrustDisk {
+		g.reportLoss("another log on the same disk has lost data")
+	}
 	switch g.rejoin.phase {
 	case PhaseVerifying:
 		g.tickVerifying(now, elapsed)

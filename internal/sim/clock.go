@@ -111,7 +111,11 @@ func (s *simulation) checkSeals() {
 		latest := s.now.Add(maxSealError)
 		if stream == txn.GlobalStream {
 			// A measured round trip may include the delay of a reordered message in each direction.
-			latest = latest.Add(sequencer.ComputeEraLead(2 * (s.network.wideAreaDelay + 110*time.Millisecond)))
+			delay := s.network.wideAreaDelay + 110*time.Millisecond
+			if s.options.Scenario == SlowLeaders {
+				delay += maxDelayStepCount * delayStep
+			}
+			latest = latest.Add(sequencer.ComputeEraLead(2 * delay))
 		}
 		previousSequence, isKnown := s.seals.sequences[stream]
 		newSequence := previousSequence + minNewBatchCount

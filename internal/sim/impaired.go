@@ -9,8 +9,9 @@ import (
 
 const (
 	// handoverTimeout is how long a node with slow links may keep leading a group.
-	handoverTimeout = 6 * time.Second
-	delayStep       = 100 * time.Millisecond
+	handoverTimeout   = 6 * time.Second
+	delayStep         = 100 * time.Millisecond
+	maxDelayStepCount = 9
 )
 
 // findLeader returns the node that sealed the newest batch of stream.
@@ -42,7 +43,7 @@ func (s *simulation) injectSlowLeader() {
 	slow := s.findLeader(streams[s.random.IntN(len(streams))])
 	s.network.slowNode, s.network.slowNodeDelay = slow.id, 0
 	// The delay grows in steps, since one gap above the election timeout would replace the leader.
-	for step := range 2 + s.random.IntN(8) {
+	for step := range 2 + s.random.IntN(maxDelayStepCount-1) {
 		s.scheduleUnlessDraining(time.Duration(step)*delayStep, func() { s.network.slowNodeDelay += delayStep })
 	}
 	s.scheduleUnlessDraining(handoverTimeout, func() {
