@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/cache"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
 )
 
 const (
@@ -29,6 +30,9 @@ const (
 
 // Engine compiles and executes statements. It is goroutine-safe.
 type Engine struct {
+	// ListPendingNodes is eval.Context.ListPendingNodes. It may be set only before the first use.
+	ListPendingNodes func(startedAt txn.Time) []string
+
 	regionNames []string
 	catalogs    *cache.Cache[*catalog.Catalog]
 	// statements is keyed by descriptor. An entry is valid for every catalog in which its

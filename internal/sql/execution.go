@@ -69,6 +69,7 @@ func newExecution() *execution {
 func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.Mode) *execution {
 	x := e.executions.Get().(*execution)
 	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
+	x.ListPendingNodes = e.ListPendingNodes
 	x.committedCatalog = c
 	return x
 }

@@ -18,7 +18,7 @@ import (
 var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
-	systemRoutines = slices.Concat(tableRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines,
+	systemRoutines = slices.Concat(tableRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines,
 		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 
@@ -51,5 +51,8 @@ func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error)
 	if err != nil {
 		return value.Null, err
 	}
-	return value.Null, table.Erase(c, c.Catalog, subject, arguments[1], arguments[2])
+	if err := table.Erase(c, c.Catalog, subject, arguments[1], arguments[2]); err != nil {
+		return value.Null, err
+	}
+	return value.Null, recordErasure(c, subject, arguments[1], arguments[2])
 }

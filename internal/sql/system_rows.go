@@ -26,7 +26,8 @@ const (
 
 // ListExpiringSpans returns the relations of home whose rows start with an expiry time.
 func ListExpiringSpans(home txn.Home) []txn.Span {
-	return []txn.Span{txn.NewPrefixSpan(txn.NewKey(home, idempotencyKeyRelation)), txn.NewPrefixSpan(txn.NewKey(home, failedCallRelation))}
+	return []txn.Span{txn.NewPrefixSpan(txn.NewKey(home, idempotencyKeyRelation)), txn.NewPrefixSpan(txn.NewKey(home, failedCallRelation)),
+		txn.NewPrefixSpan(txn.NewKey(home, purgedErasureRelation))}
 }
 
 // IsExpired reports whether a row of an expiring relation may be deleted at now.
@@ -44,9 +45,7 @@ type InternalCall struct {
 
 // NewExpiredRowDeletion returns the call that deletes those of keys whose rows have expired at now.
 func NewExpiredRowDeletion(keys []txn.Key, now txn.Time) InternalCall {
-	var w codec.Writer
-	codec.PutList(&w, keys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
-	return InternalCall{"CALL domicile.delete_expired($1, $2)", []value.Value{value.NewBytea(w), value.NewInt(int64(now))}}
+	return InternalCall{"CALL domicile.delete_expired($1, $2)", []value.Value{encodeKeyList(keys), value.NewInt(int64(now))}}
 }
 
 var deleteExpiredRoutine = plpgsql.SystemRoutine{

@@ -226,7 +226,7 @@ func TestDataSubjectIsTransitive(t *testing.T) {
 	require.NoError(t, d.executeScript(`CREATE TABLE stops (home region, rider_id bigint, trip_id bigint, address personal.text NOT NULL,
 		PRIMARY KEY (home, rider_id, trip_id), FOREIGN KEY (home, rider_id, trip_id) REFERENCES trips)`))
 	require.Equal(t, d.findTable("riders").ID, d.findTable("stops").Subject)
-	require.Contains(t, d.notices[1], "domicile.erase fails")
+	require.Contains(t, d.notices[1], "domicile.erase still sets it to NULL")
 
 	ridersID := d.findTable("riders").ID
 	require.NoError(t, d.executeScript("DROP TABLE riders CASCADE"))

@@ -88,7 +88,7 @@ func (b *tableBuilder) assignSubject() error {
 
 func (b *tableBuilder) warnOfNotNull(column *catalog.Column) {
 	if column.Type.IsPersonal && (column.IsNotNull || column.IsValidatingNotNull) {
-		b.ctx.AddNotice(sqlerr.New(sqlerr.Warning, `personal column "%s" is NOT NULL, so domicile.erase fails while a subject has a row in "%s"`, column.Name, b.table.Name))
+		b.ctx.AddNotice(sqlerr.New(sqlerr.Warning, `personal column "%s" of "%s" is NOT NULL, but domicile.erase still sets it to NULL`, column.Name, b.table.Name))
 	}
 }
 

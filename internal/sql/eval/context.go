@@ -69,6 +69,8 @@ type Context struct {
 	RunAtGateway func(*GatewayCall) (value.Value, error)
 	// Savepoints is the Store once the transaction has set a savepoint, and else nil.
 	Savepoints *UndoLog
+	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
+	ListPendingNodes func(startedAt txn.Time) []string
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.

@@ -50,7 +50,7 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 }
 
 // eraseSpan erases the rows in span. No foreign key or CHECK can fail, because DDL refuses those on
-// personal columns. A NOT NULL personal column fails, as it does in PostgreSQL.
+// personal columns. NOT NULL is not checked, so that no constraint blocks an erasure.
 func (t *Table) eraseSpan(ctx *eval.Context, span txn.Span) error {
 	if err := ctx.Store.Erase(span); err != nil {
 		return err
@@ -67,9 +67,6 @@ func (t *Table) eraseSpan(ctx *eval.Context, span txn.Span) error {
 		values := t.decodeAll(ctx, stored)
 		for _, ordinal := range t.personalColumns {
 			values[ordinal] = value.Null
-		}
-		if err := t.checkNotNull(ctx, stored, values, allColumnsSet); err != nil {
-			return err
 		}
 		encoded, changed := t.encodeRow(values, stored.Row, allColumnsSet)
 		if _, err := writer.applyChange(t, image{Stored: stored}, image{Stored{stored.Key, encoded}, values}, changed); err != nil {

@@ -1,0 +1,137 @@
+package sql
+
+import (
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
+)
+
+// An erasure writes one row to its home's pending relation. Once every node of the home has purged the
+// position of that row, a gateway moves it to the purged relation, where it expires.
+const (
+	pendingErasureRelation txn.RelationID = 32
+	purgedErasureRelation  txn.RelationID = 33
+	// PurgedErasureRetention is how long domicile.erasures lists an erasure after its purge.
+	PurgedErasureRetention = 48 * time.Hour
+)
+
+// Erasure is a decoded row of either relation.
+type Erasure struct {
+	// AcknowledgedAt is the start time of the transaction, so it is never later than the acknowledgement.
+	AcknowledgedAt txn.Time
+	// PurgedAt is 0 in the pending relation.
+	PurgedAt                txn.Time
+	SubjectTable, SubjectID string
+}
+
+// NewPendingErasureSpan returns the erasures of home that are not purged yet, oldest first.
+func NewPendingErasureSpan(home txn.Home) txn.Span {
+	return txn.NewPrefixSpan(txn.NewKey(home, pendingErasureRelation))
+}
+
+// DecodeErasure decodes a row of either relation.
+func DecodeErasure(stored row.Row) Erasure {
+	var fields [5]row.Field
+	for i := range fields {
+		stored = stored.DecodeNext(&fields[i])
+	}
+	return Erasure{
+		AcknowledgedAt: txn.Time(fields[1].Int), PurgedAt: txn.Time(fields[2].Int),
+		SubjectTable: string(fields[3].Bytes), SubjectID: string(fields[4].Bytes),
+	}
+}
+
+// putRow writes e. The row starts with the expiry, which matters only in the purged relation.
+func (e Erasure) putRow(c *eval.Context, home txn.Home, relation txn.RelationID) error {
+	key := txn.NewKey(home, relation).AppendInt(int64(e.AcknowledgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
+	return putSystemRow(c, key, row.Row{}.AppendInt(int64(e.PurgedAt.Add(PurgedErasureRetention))).
+		AppendInt(int64(e.AcknowledgedAt)).AppendInt(int64(e.PurgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID))
+}
+
+// recordErasure lists an erasure that has succeeded. Home world holds no personal value and has no gateway.
+func recordErasure(c *eval.Context, subject *catalog.Table, homeName, id value.Value) error {
+	home, _ := c.LookupHome(homeName.Text())
+	if home == c.GetWorld() {
+		return nil
+	}
+	erasure := Erasure{AcknowledgedAt: c.Now, SubjectTable: formatRoutineName(subject.Schema, subject.Name), SubjectID: id.FormatText(time.UTC)}
+	return erasure.putRow(c, home, pendingErasureRelation)
+}
+
+// NewPurgeReport returns the call that marks the pending erasures at keys as purged.
+func NewPurgeReport(keys []txn.Key) InternalCall {
+	return InternalCall{"CALL domicile.mark_purged($1)", []value.Value{encodeKeyList(keys)}}
+}
+
+func encodeKeyList(keys []txn.Key) value.Value {
+	var w codec.Writer
+	codec.PutList(&w, keys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
+	return value.NewBytea(w)
+}
+
+var erasureRoutines = []plpgsql.SystemRoutine{
+	{
+		Definition: defineSystemRoutine("mark_purged", value.Void, defineInput("keys", value.Bytea)),
+		Effects:    plan.Effects{WritesHomed: true}, Run: markPurged, IsInternal: true,
+	},
+	{
+		Definition: defineSystemRoutine("erasures", value.Record,
+			defineColumn("subject_table", value.Text), defineColumn("home", value.Text), defineColumn("subject_id", value.Text),
+			defineColumn("acknowledged_at", value.Timestamptz), defineColumn("purged_at", value.Timestamptz), defineColumn("pending_nodes", value.Text)),
+		ScanView: scanErasures, Group: catalog.EraseRole,
+	},
+}
+
+// markPurged skips the rows that another gateway has moved already.
+func markPurged(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	r := codec.NewReader(arguments[0].Bytes())
+	for _, key := range codec.GetList(&r, txn.DecodeKey) {
+		stored, err := c.Store.Get(key, kv.ForWrite)
+		if err == nil && stored != nil {
+			erasure := DecodeErasure(stored)
+			erasure.PurgedAt = c.Now
+			if err = erasure.putRow(c, key.Home(), purgedErasureRelation); err == nil {
+				err = putSystemRow(c, key, nil)
+			}
+		}
+		if err != nil {
+			return value.Null, err
+		}
+	}
+	return value.Null, nil
+}
+
+// scanErasures lists the erasures of the gateway's home. It cannot run in a sequenced transaction, since
+// pending_nodes is not a function of the logs.
+func scanErasures(c *eval.Context, emit func(...value.Value) error) error {
+	if c.Mode != eval.ReadOnly || c.ListPendingNodes == nil {
+		return sqlerr.NewUnsupported("domicile.erasures in a transaction that writes")
+	}
+	home := value.NewText(c.GetHomeName(c.Home))
+	for _, relation := range [...]txn.RelationID{purgedErasureRelation, pendingErasureRelation} {
+		err := c.Store.Scan(txn.NewPrefixSpan(txn.NewKey(c.Home, relation)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+			erasure, purgedAt, pendingNodes := DecodeErasure(stored), value.Null, ""
+			if erasure.PurgedAt != 0 {
+				purgedAt = value.NewTimestamptzFromTime(erasure.PurgedAt)
+			} else {
+				pendingNodes = strings.Join(c.ListPendingNodes(erasure.AcknowledgedAt), ",")
+			}
+			return true, emit(value.NewText(erasure.SubjectTable), home, value.NewText(erasure.SubjectID),
+				value.NewTimestamptzFromTime(erasure.AcknowledgedAt), purgedAt, value.NewText(pendingNodes))
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
