@@ -108,6 +108,10 @@ func (r *Reader) GetBool() bool { return r.GetByte() != 0 }
 
 // GetUint consumes a varint.
 func (r *Reader) GetUint() uint64 {
+	if data := r.data; len(data) > 1 && data[0] < 0x80 {
+		r.data = data[1:]
+		return uint64(data[0])
+	}
 	v, length := binary.Uvarint(r.data)
 	if length <= 0 {
 		r.Fail()

@@ -23,9 +23,10 @@ type Cluster struct {
 	LogRetentionMiB int32 `json:"log_retention_mib,omitempty"`
 	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
 	SecurityDirectory string `json:"security_dir,omitempty"`
-	// CacheMiB is the size of each node's row and block caches together. 0 means the default.
-	CacheMiB int    `json:"cache_mib,omitempty"`
-	Nodes    []Node `json:"nodes"`
+	// MemoryMiB is the memory that each node aims to use. 0 means half of the machine's or the container's,
+	// divided among the nodes on that host.
+	MemoryMiB int    `json:"memory_mib,omitempty"`
+	Nodes     []Node `json:"nodes"`
 }
 
 // Node describes one node. Addresses are host:port.

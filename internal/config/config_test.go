@@ -81,7 +81,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		"checkpoint_interval_ms is -1":         func(c *Cluster) { c.CheckpointIntervalMS = -1 },
 		"log_retention_s is -1":                func(c *Cluster) { c.LogRetentionS = -1 },
 		"log_retention_mib is -1":              func(c *Cluster) { c.LogRetentionMiB = -1 },
-		"cache_mib is -1":                      func(c *Cluster) { c.CacheMiB = -1 },
+		"memory_mib is -1":                     func(c *Cluster) { c.MemoryMiB = -1 },
 		"nodes has 65536 entries":              func(c *Cluster) { c.Nodes = make([]Node, MaxNodeCount+1) },
 		`nodes[1].name: invalid name ""`:       func(c *Cluster) { c.Nodes[1].Name = "" },
 		"duplicates nodes[0].name":             func(c *Cluster) { c.Nodes[4].Name = c.Nodes[0].Name },

@@ -22,6 +22,9 @@ const (
 // Names appear in file names, metric labels and references, so they need no quoting anywhere.
 var namePattern = regexp.MustCompile(`^[a-z][a-z0-9_-]{0,62}$`)
 
+// MinMemoryMiB is the lowest Cluster.MemoryMiB.
+const MinMemoryMiB = 128
+
 // Validate returns an error that names the first invalid key of c.
 func (c *Cluster) Validate() error {
 	if err := validateVersion(c.Version); err != nil {
@@ -41,8 +44,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("log_retention_s is %d, expected a positive number", c.LogRetentionS)
 	case c.LogRetentionMiB < 0:
 		return fmt.Errorf("log_retention_mib is %d, expected a positive number", c.LogRetentionMiB)
-	case c.CacheMiB < 0:
-		return fmt.Errorf("cache_mib is %d, expected a positive number", c.CacheMiB)
+	case c.MemoryMiB != 0 && c.MemoryMiB < MinMemoryMiB:
+		return fmt.Errorf("memory_mib is %d, expected at least %d", c.MemoryMiB, MinMemoryMiB)
 	case len(c.Nodes) > MaxNodeCount:
 		return fmt.Errorf("nodes has %d entries, the limit is %d", len(c.Nodes), MaxNodeCount)
 	}

@@ -22,6 +22,8 @@ const (
 	progressInterval = time.Second
 	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
 	earlyCheckpointRowCount = 300_000
+	// earlyCheckpointShare is the part of the row cache that does the same, when it holds unsaved versions.
+	earlyCheckpointShare = 0.25
 	// maxDirtyRowCount is the number of changed rows at which the node stops taking batches until the
 	// checkpoint in progress is durable.
 	maxDirtyRowCount = 4 * earlyCheckpointRowCount
@@ -48,7 +50,8 @@ type Checkpoint struct {
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
 // should start now.
 func (x *Executor) IsCheckpointUrgent() bool {
-	return x.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount || len(x.dropped.spans) > 0
+	statistics := x.shards.GetStatistics()
+	return statistics.DirtyCount >= earlyCheckpointRowCount || statistics.UnsavedShare >= earlyCheckpointShare || len(x.dropped.spans) > 0
 }
 
 func (x *Executor) isCheckpointOverdue() bool {
@@ -97,7 +100,7 @@ func (c *Checkpoint) Build() (built storage.Checkpoint, err error) {
 	c.encodeHistory(&state)
 	built.PersonalState = c.snapshot.Encode(&state)
 	built.State = state
-	built.Rows, c.droppedSpans, err = deleteDroppedRows(c.stored, c.snapshot.Rows, c.droppedSpans)
+	built.Rows, c.droppedSpans, err = deleteDroppedRows(c.stored, c.snapshot.ListRows(), c.droppedSpans)
 	return built, err
 }
 
@@ -109,7 +112,7 @@ func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 	}
 }
 
-func (x *Executor) restore(now txn.Time) error {
+func (x *Executor) restore() error {
 	r := codec.NewReader(x.config.State)
 	if version := r.GetByte(); version != stateVersion {
 		return fmt.Errorf("checkpoint has format version %d, and this release reads version %d", version, stateVersion)
@@ -123,7 +126,7 @@ func (x *Executor) restore(now txn.Time) error {
 	x.checkpoints.durable = x.listSequences()
 	x.restoreOutcomes(&r)
 	x.history = globallog.DecodeHistory(&r)
-	if err := x.shards.Restore(now, &r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
+	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {
 		return x.RequireSnapshot(err)
 	} else if err != nil {
 		return err

@@ -46,8 +46,8 @@ type Config struct {
 	Reads *readclient.Client
 	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
 	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
-	// OutboxBytes is shard.Config.OutboxBytes.
-	OutboxBytes int
+	// OutboxBytes and CacheBytes are those of shard.Config.
+	OutboxBytes, CacheBytes int
 }
 
 // Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
@@ -84,7 +84,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self)}
 	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
 	x.shards = shard.NewEngine(shard.Config{
-		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
+		Self: config.Self, Topology: config.Topology, Storage: config.Storage, CacheBytes: config.CacheBytes, Eras: eraSource{x}, Send: config.Send,
 		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes, OnExecuted: x.recordOutcome,
 		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
@@ -101,7 +101,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		return x.RequireSnapshot(errIncompleteCheckpoint)
 	}
 	if config.State != nil {
-		if err := x.restore(now); err != nil {
+		if err := x.restore(); err != nil {
 			return err
 		}
 		x.config.State, x.config.PersonalState = nil, nil
@@ -152,6 +152,12 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	}
 	return nil
 }
+
+// StartFetch is shard.Engine.StartFetch. The caller may call it between Step and Run.
+func (x *Executor) StartFetch() *shard.Fetch { return x.shards.StartFetch() }
+
+// FinishFetch is shard.Engine.FinishFetch. The caller then calls Run.
+func (x *Executor) FinishFetch(fetch *shard.Fetch) { x.shards.FinishFetch(fetch) }
 
 // Run executes what the messages so far have made possible.
 func (x *Executor) Run(now txn.Time) error {

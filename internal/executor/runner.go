@@ -10,8 +10,8 @@ import (
 
 	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/snapshot"
-	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -22,8 +22,6 @@ const (
 	snapshotInboxCapacity = 16
 	// maxStepCount bounds the messages handled under one hold of the lock.
 	maxStepCount = 256
-	// prefetchChunkSize is the number of keys that one goroutine fetches from storage.
-	prefetchChunkSize = 128
 )
 
 // ReadClock returns the current time by the median of the zones' clocks.
@@ -33,8 +31,7 @@ func ReadClock() txn.Time { return clock.ReadProcessClock() }
 type Runner struct {
 	mutex    sync.RWMutex
 	executor *Executor
-	// storage is the Executor's, for use without mutex.
-	storage storage.Reader
+	fetches  *fetchPool
 	// failure is the Executor's error, guarded by mutex.
 	failure       error
 	inbox         chan message.Message
@@ -51,7 +48,7 @@ type Runner struct {
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
 	return &Runner{
-		executor: executor, storage: executor.config.Storage, gatewayQueues: newGatewayQueues(),
+		executor: executor, fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
 }
@@ -115,6 +112,9 @@ func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, stor
 	checkpointer := r.newCheckpointer(checkpointInterval, store)
 	group.Go(func() error { return r.processMessages(ctx) })
 	group.Go(func() error { return checkpointer.run(ctx) })
+	for range loaderCount {
+		group.Go(func() error { return r.fetches.runLoader(ctx) })
+	}
 	r.startReadServers(ctx, group)
 	return group.Wait()
 }
@@ -134,6 +134,9 @@ func (r *Runner) processMessages(ctx context.Context) error {
 			})
 		case <-r.submissionWakeup:
 			r.Update(func(*Executor, txn.Time) {})
+		case fetch := <-r.fetches.finished:
+			r.fetches.runningCount--
+			r.finishFetch(fetch)
 		case m := <-r.inbox:
 			r.processInbox(m)
 		}
@@ -143,31 +146,29 @@ func (r *Runner) processMessages(ctx context.Context) error {
 
 // processInbox handles first and the messages behind it, and executes what they make possible.
 func (r *Runner) processInbox(first message.Message) {
-	var storedKeys []txn.Key
+	var fetch *shard.Fetch
 	r.Update(func(x *Executor, now txn.Time) {
 		r.failure = x.Step(now, first)
 		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
 			r.failure = x.Step(now, <-r.inbox)
 		}
-		if storedKeys = x.shards.TakeStoredKeys(); storedKeys == nil && r.failure == nil {
+		if fetch = x.StartFetch(); fetch == nil && r.failure == nil {
 			r.failure = x.Run(now)
 		}
 	})
-	if storedKeys == nil || r.failure != nil {
-		return
+	// Reads are served meanwhile.
+	switch {
+	case fetch == nil || r.failure != nil:
+	case r.fetches.load(fetch):
+		r.finishFetch(fetch)
+	default:
+		r.Update(func(x *Executor, now txn.Time) { r.failure = x.Run(now) })
 	}
-	// Reads are served meanwhile. Run reads these keys again, and reports any error.
-	var fetchers sync.WaitGroup
-	fetch := func(keys []txn.Key) {
-		for _, key := range keys {
-			_, _ = r.storage.Get(key)
-		}
-	}
-	for ; len(storedKeys) > prefetchChunkSize; storedKeys = storedKeys[prefetchChunkSize:] {
-		chunk := storedKeys[:prefetchChunkSize]
-		fetchers.Go(func() { fetch(chunk) })
-	}
-	fetch(storedKeys)
-	fetchers.Wait()
-	r.Update(func(x *Executor, now txn.Time) { r.failure = x.Run(now) })
+}
+
+func (r *Runner) finishFetch(fetch *shard.Fetch) {
+	r.Update(func(x *Executor, now txn.Time) {
+		x.FinishFetch(fetch)
+		r.failure = x.Run(now)
+	})
 }

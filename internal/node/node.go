@@ -40,7 +40,6 @@ import (
 
 const (
 	defaultCheckpointIntervalMS = 10_000
-	defaultCacheMiB             = 256
 	// requestBatchInterval is how long clients' requests gather under load. They share wake-ups and a read index.
 	requestBatchInterval = 2 * time.Millisecond
 )
@@ -50,6 +49,7 @@ type node struct {
 	cluster  *config.Cluster
 	self     txn.NodeID
 	topology *placement.Topology
+	memory   memoryBudget
 	logger   *slog.Logger
 	// credentials is nil without TLS and authentication.
 	credentials *security.Credentials
@@ -91,12 +91,12 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		}
 		defer listeners[i].Close() //nolint:errcheck // its server may have closed it already
 	}
-	cacheBytes := int64(cmp.Or(cluster.CacheMiB, defaultCacheMiB)) << 20
-	adviseHugePages(min(4*cacheBytes, maxHugePageBytes))
+	n.memory = findMemoryBudget(cluster, own)
+	adviseHugePages(min(n.memory.getShare(heapPercent), maxHugePageBytes))
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
 		Directory: own.DataDirectory, DisableCompression: cluster.DisableCompression,
-		CacheBytes: cacheBytes, Logger: n.logger,
+		CacheBytes: n.memory.getShare(blockCachePercent), Logger: n.logger,
 	})
 	if err != nil {
 		return err
@@ -128,6 +128,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
 	group.Go(func() error { return n.tickClock(ctx) })
+	group.Go(func() error { return n.memory.paceCollector(ctx) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
 		return nil
@@ -203,7 +204,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: executor.NewSQLEvaluator(engine), Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
-		ListDroppedRelations: executor.NewDroppedRelationLister(engine),
+		ListDroppedRelations: executor.NewDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)),
 	})
 	if err != nil {
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)

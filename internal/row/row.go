@@ -63,22 +63,62 @@ func (r Row) DecodeNext(field *Field) Row {
 		field.Tag = TagNull
 		return nil
 	}
-	reader := codec.NewReader(r[1:])
 	switch field.Tag = Tag(r[0]); field.Tag {
 	case TagNull:
+		return r[1:]
 	case TagInt:
-		field.Int = reader.GetInt()
+		zigzag, end := r.decodeVarint(1)
+		field.Int = int64(zigzag>>1) ^ -int64(zigzag&1)
+		return r[end:]
 	case TagBytes:
-		field.Bytes = reader.GetBytes()
+		length, start := r.decodeVarint(1)
+		end := start + int(length)
+		field.Bytes = r[start:end:end]
+		return r[end:]
 	case TagReference:
-		field.Reference = txn.DecodeReference(&reader)
-	default:
-		reader.Fail()
+		reader := codec.NewReader(r[1:])
+		if field.Reference = txn.DecodeReference(&reader); reader.Err() == nil {
+			return reader.Remaining()
+		}
 	}
-	if reader.Err() != nil {
-		panic("row: malformed field")
+	panic("row: malformed field")
+}
+
+// decodeVarint returns the varint at offset, and the offset after it.
+func (r Row) decodeVarint(offset int) (v uint64, end int) {
+	for shift := uint(0); ; shift, offset = shift+7, offset+1 {
+		b := r[offset]
+		if v |= uint64(b&0x7F) << (shift & 63); b < 0x80 {
+			return v, offset + 1
+		}
 	}
-	return reader.Remaining()
+}
+
+func (r Row) skipVarint(offset int) int {
+	for r[offset] >= 0x80 {
+		offset++
+	}
+	return offset + 1
+}
+
+// MeasureField returns the length of the first field of r without decoding it, or 0 if r is empty.
+func (r Row) MeasureField() int {
+	if len(r) == 0 {
+		return 0
+	}
+	switch Tag(r[0]) {
+	case TagNull:
+		return 1
+	case TagInt:
+		return r.skipVarint(1)
+	case TagBytes:
+		length, start := r.decodeVarint(1)
+		return start + int(length)
+	case TagReference:
+		const serialLength = 8
+		return r.skipVarint(r.skipVarint(1) + serialLength)
+	}
+	panic("row: malformed field")
 }
 
 // References yields the references in r.
@@ -86,7 +126,9 @@ func (r Row) References() iter.Seq[txn.Reference] {
 	return func(yield func(txn.Reference) bool) {
 		var field Field
 		for rest := r; len(rest) > 0; {
-			if rest = rest.DecodeNext(&field); field.Tag == TagReference && !yield(field.Reference) {
+			if Tag(rest[0]) != TagReference {
+				rest = rest[rest.MeasureField():]
+			} else if rest = rest.DecodeNext(&field); !yield(field.Reference) {
 				return
 			}
 		}
@@ -113,15 +155,19 @@ func (r Row) ApplyDeltas(deltas []Delta) (Row, bool) {
 	if r == nil {
 		return nil, true
 	}
-	result := make(Row, 0, len(r)+2*len(deltas))
+	return r.AppendWithDeltas(make(Row, 0, len(r)+2*len(deltas)), deltas)
+}
+
+// AppendWithDeltas is ApplyDeltas for a present row, with the copy appended to result.
+func (r Row) AppendWithDeltas(result Row, deltas []Delta) (Row, bool) {
 	var field Field
 	for index, rest := 0, r; len(rest) > 0; index++ {
-		encoded := rest
-		rest = rest.DecodeNext(&field)
-		if field.Tag != TagInt {
-			result = append(result, encoded[:len(encoded)-len(rest)]...)
+		if Tag(rest[0]) != TagInt {
+			length := rest.MeasureField()
+			result, rest = append(result, rest[:length]...), rest[length:]
 			continue
 		}
+		rest = rest.DecodeNext(&field)
 		for _, delta := range deltas {
 			if delta.Field != index {
 				continue

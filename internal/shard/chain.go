@@ -4,142 +4,184 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/row"
-	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
-// version is one element of a chain. Its Row is meaningful only if unresolved is nil.
-type version struct {
-	storage.Version
-	unresolved *unresolvedVersion
-}
+// maxSummedAmount is the largest amount in a chain's running sums, which therefore cannot overflow.
+const maxSummedAmount = 1 << 32
 
-// unresolvedVersion is a placeholder if writer is set, and otherwise an executed bounded add whose
-// row is unknown because a placeholder lies below it.
-type unresolvedVersion struct {
-	writer *transaction
+// pendingVersion is a placeholder if writer is set, and otherwise an executed bounded add whose row is
+// unknown because a placeholder lies below it.
+type pendingVersion struct {
+	position txn.Position
+	writer   *transaction
 	// bounds is set if the placeholder stands for a bounded add.
 	bounds []txn.AddBound
 	deltas []row.Delta
 }
 
-// chain is the recent versions of one key, in position order. While it exists it overrides storage.
-// versions[:resolvedCount] have rows, and resolvedCount >= 1. None of the rest does, because every
-// write but a bounded add waits for all placeholders below it.
-type chain struct {
-	key           txn.Key
-	versions      []version
-	resolvedCount int
-	// validFrom is the lowest position at which the chain knows the row.
-	validFrom txn.Position
-	// The newest row is element dirtyIndex of checkpoint number dirtyEpoch.
-	dirtyEpoch uint64
-	dirtyIndex int
-	inline     [2]version
+// isSummable reports whether v is an add whose amounts are within maxSummedAmount.
+func (v *pendingVersion) isSummable() bool {
+	for _, bound := range v.bounds {
+		if bound.Min < -maxSummedAmount || bound.Max > maxSummedAmount {
+			return false
+		}
+	}
+	for _, delta := range v.deltas {
+		if delta.Amount < -maxSummedAmount || delta.Amount > maxSummedAmount {
+			return false
+		}
+	}
+	return v.writer == nil || v.bounds != nil
 }
 
-// findVersion returns the index of the newest version at or below position, or 0 if there is none.
-func (c *chain) findVersion(position txn.Position) int {
-	if last := len(c.versions) - 1; !position.Less(c.versions[last].Position) {
-		return last
+// addSums is the lowest and the highest effect of some pending adds, and that of the executed ones.
+type addSums struct {
+	low, high, executed []row.Delta
+	hasOverflowed       bool
+}
+
+func (s *addSums) accumulate(sums *[]row.Delta, field int, amount int64) {
+	var fits bool
+	if *sums, fits = row.AccumulateDelta(*sums, row.Delta{Field: field, Amount: amount}); !fits {
+		s.hasOverflowed = true
 	}
-	index, isExact := slices.BinarySearchFunc(c.versions, position, func(v version, position txn.Position) int {
-		return v.Position.Compare(position)
+}
+
+// include adds v if sign is 1, and takes a summable v out again if it is -1.
+func (s *addSums) include(v *pendingVersion, sign int64) {
+	for _, bound := range v.bounds {
+		s.accumulate(&s.low, bound.Field, sign*bound.Min)
+		s.accumulate(&s.high, bound.Field, sign*bound.Max)
+	}
+	for _, delta := range v.deltas {
+		s.accumulate(&s.low, delta.Field, sign*delta.Amount)
+		s.accumulate(&s.high, delta.Field, sign*delta.Amount)
+		s.accumulate(&s.executed, delta.Field, sign*delta.Amount)
+	}
+}
+
+func (s *addSums) reset() { *s = addSums{low: s.low[:0], high: s.high[:0], executed: s.executed[:0]} }
+
+// chain is the versions of one key whose rows are not known yet, in position order. They all lie above
+// the key's versions in the log, because every write but a bounded add waits for the placeholders below
+// it. Between two transactions the first is a placeholder. A nil chain has no versions.
+type chain struct {
+	key      txn.Key
+	hash     versionlog.Hash
+	versions []pendingVersion
+	// sums covers the summable versions, so that an add to a hot row does not visit the whole chain.
+	sums          addSums
+	unsummedCount int
+	scratch       addSums
+	inline        [2]pendingVersion
+}
+
+// countThrough returns the number of versions at or below position.
+func (c *chain) countThrough(position txn.Position) int {
+	if count := len(c.versions); count == 0 || !position.Less(c.versions[count-1].position) {
+		return count
+	}
+	index, isExact := slices.BinarySearchFunc(c.versions, position, func(v pendingVersion, position txn.Position) int {
+		return v.position.Compare(position)
 	})
 	if isExact {
-		return index
+		return index + 1
 	}
-	return max(index-1, 0)
+	return index
 }
 
-// insert adds v in position order. The caller then calls resolve if v has a row or deltas.
-func (c *chain) insert(v version) {
-	c.versions = slices.Insert(c.versions, c.findVersion(v.Position)+1, v)
+func (c *chain) updateSums(v *pendingVersion, sign int64) {
+	if v.isSummable() {
+		c.sums.include(v, sign)
+	} else {
+		c.unsummedCount += int(sign)
+	}
 }
 
-// read returns the version at position, or the nearest transaction that it waits for.
-func (c *chain) read(position txn.Position) (storage.Version, *transaction) {
-	index := c.findVersion(position)
-	for ; index >= c.resolvedCount; index-- {
-		if writer := c.versions[index].unresolved.writer; writer != nil {
-			return storage.Version{}, writer
-		}
-	}
-	return c.versions[index].Version, nil
+func (c *chain) insert(v pendingVersion) {
+	c.versions = slices.Insert(c.versions, c.countThrough(v.position), v)
+	c.updateSums(&v, 1)
 }
 
-// guess returns the newest row, as if every placeholder wrote nothing.
-func (c *chain) guess() storage.Version {
-	newest := c.versions[c.resolvedCount-1].Version
-	var sums []row.Delta
-	for _, v := range c.versions[c.resolvedCount:] {
-		for _, delta := range v.unresolved.deltas {
-			sums, _ = row.AccumulateDelta(sums, delta)
-		}
+// remove deletes the version at position. The caller then calls versionStore.resolveChain.
+func (c *chain) remove(position txn.Position) {
+	index := 0
+	if c.versions[0].position != position {
+		index = c.countThrough(position) - 1
 	}
-	if sums != nil {
-		if updated, fits := newest.Row.ApplyDeltas(sums); fits {
-			newest.Row = updated
-		}
+	if c.updateSums(&c.versions[index], -1); index > 0 {
+		c.versions = slices.Delete(c.versions, index, index+1)
+		return
 	}
-	return newest
+	c.versions[0], c.versions = pendingVersion{}, c.versions[1:]
 }
 
-// readInterval returns bounds on the row at position. It fails if a placeholder other than a bounded
-// add lies in the way, or if a bound overflows.
-func (c *chain) readInterval(position txn.Position) (workspace.KeyInput, bool) {
-	var lowSums, highSums []row.Delta
-	fits := true
-	widen := func(field int, low, high int64) {
-		var lowFits, highFits bool
-		lowSums, lowFits = row.AccumulateDelta(lowSums, row.Delta{Field: field, Amount: low})
-		highSums, highFits = row.AccumulateDelta(highSums, row.Delta{Field: field, Amount: high})
-		fits = fits && lowFits && highFits
-	}
-	for _, v := range c.versions[c.resolvedCount : c.findVersion(position)+1] {
-		if v.unresolved.writer != nil && v.unresolved.bounds == nil {
-			return workspace.KeyInput{}, false
-		}
-		for _, bound := range v.unresolved.bounds {
-			widen(bound.Field, bound.Min, bound.Max)
-		}
-		for _, delta := range v.unresolved.deltas {
-			widen(delta.Field, delta.Amount, delta.Amount)
-		}
-	}
-	base := c.versions[c.resolvedCount-1].Row
-	low, lowFits := base.ApplyDeltas(lowSums)
-	high, highFits := base.ApplyDeltas(highSums)
-	return workspace.KeyInput{Row: low, High: high}, fits && lowFits && highFits
+// isPendingAt reports whether the row at position is unknown.
+func (c *chain) isPendingAt(position txn.Position) bool {
+	return c != nil && len(c.versions) > 0 && !position.Less(c.versions[0].position)
 }
 
-// resolve extends the resolved prefix as far as it can, and reports whether it grew.
-func (c *chain) resolve() bool {
-	before := c.resolvedCount
-	for ; c.resolvedCount < len(c.versions); c.resolvedCount++ {
-		v := &c.versions[c.resolvedCount]
-		if v.unresolved == nil {
-			continue
-		}
-		if v.unresolved.writer != nil {
-			break
-		}
-		previous := c.versions[c.resolvedCount-1]
-		var fits bool
-		if v.Row, fits = previous.Row.ApplyDeltas(v.unresolved.deltas); !fits {
-			panic("shard: a bounded add overflowed inside the interval that was checked")
-		}
-		v.Personal, v.unresolved = previous.Personal, nil
+// findBlocker returns the nearest transaction that a read at position waits for, or nil.
+func (c *chain) findBlocker(position txn.Position) *transaction {
+	if !c.isPendingAt(position) {
+		return nil
 	}
-	return c.resolvedCount > before
+	index := c.countThrough(position) - 1
+	for c.versions[index].writer == nil {
+		index--
+	}
+	return c.versions[index].writer
 }
 
-// dropOldest removes the first count versions, which are resolved and superseded.
-func (c *chain) dropOldest(count int) {
-	if count > 0 {
-		c.versions = slices.Delete(c.versions, 0, count)
-		c.resolvedCount -= count
-		c.validFrom = txn.MaxPosition(c.validFrom, c.versions[0].Position)
+// guess returns the newest row, as if every placeholder wrote nothing. base is the newest known row.
+func (c *chain) guess(base row.Row) row.Row {
+	if c == nil {
+		return base
 	}
+	sums := c.sums
+	if c.unsummedCount > 0 {
+		sums = addSums{}
+		for i := range c.versions {
+			sums.include(&c.versions[i], 1)
+		}
+	}
+	if updated, fits := base.ApplyDeltas(sums.executed); fits {
+		return updated
+	}
+	return base
+}
+
+// readInterval returns bounds on the row at position, which it appends to buffer. base is the newest
+// known row. It fails if a placeholder other than a bounded add lies in the way, or if a bound overflows.
+func (c *chain) readInterval(base row.Row, position txn.Position, buffer *row.Row) (interval workspace.KeyInput, isBounded bool) {
+	count, sums := c.countThrough(position), &c.scratch
+	if sums.reset(); c.unsummedCount == 0 && 2*count > len(c.versions) {
+		sums.low, sums.high = append(sums.low, c.sums.low...), append(sums.high, c.sums.high...)
+		for i := count; i < len(c.versions); i++ {
+			sums.include(&c.versions[i], -1)
+		}
+	} else {
+		for i := range count {
+			v := &c.versions[i]
+			if v.writer != nil && v.bounds == nil {
+				return interval, false
+			}
+			sums.include(v, 1)
+		}
+	}
+	if base == nil || sums.hasOverflowed {
+		return interval, !sums.hasOverflowed
+	}
+	start := len(*buffer)
+	rows, lowFits := base.AppendWithDeltas(*buffer, sums.low)
+	middle := len(rows)
+	rows, highFits := base.AppendWithDeltas(rows, sums.high)
+	if !lowFits || !highFits {
+		return interval, false
+	}
+	*buffer = rows
+	return workspace.KeyInput{Row: rows[start:middle:middle], High: slices.Clip(rows[middle:])}, true
 }

@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"maps"
@@ -9,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -16,8 +16,7 @@ import (
 // Snapshot is the state of an Engine between two calls of its methods. It does not wait for pending
 // transactions: it holds them, with the versions that they may still read.
 type Snapshot struct {
-	// Rows is the newest resolved version of each key that changed since the previous Snapshot.
-	Rows            []storage.KeyVersion
+	changes         versionlog.Changes
 	public, private codec.Writer
 	outbox          []*outboxEntry
 	epoch           uint64
@@ -27,9 +26,9 @@ type Snapshot struct {
 // TakeSnapshot starts a checkpoint, in time proportional to the pending transactions. The caller
 // stores it and calls FinishCheckpoint before it takes another.
 func (e *Engine) TakeSnapshot() *Snapshot {
-	snapshot := &Snapshot{Rows: e.rows.dirty, outbox: e.outboxOrder, epoch: e.rows.epoch, notice: e.buildNotice()}
-	e.rows.dirty = make([]storage.KeyVersion, 0, len(snapshot.Rows))
-	e.rows.epoch++
+	snapshot := &Snapshot{outbox: e.outboxOrder, epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
+	e.rows.sealGenerations()
+	snapshot.changes = e.rows.log.TakeChanges()
 
 	w := &snapshot.public
 	e.evidence.Encode(w)
@@ -40,9 +39,11 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 		codec.PutList(w, state.digest.Windows, DigestWindow.Encode)
 	}
 	e.encodeTombstones(snapshot)
-	pins, pinned := e.findPins()
-	codec.PutList(w, pinned, func(c *chain, w *codec.Writer) { encodeChain(c, pins[c], w, &snapshot.private) })
-	w.PutCount(e.pending.Len())
+	pins := e.findPins(func(*transaction) bool { return true })
+	codec.PutList(w, slices.Sorted(maps.Keys(pins)), func(key string, w *codec.Writer) {
+		e.encodeVersions(txn.Key(key), pins[key], w, &snapshot.private)
+	})
+	w.PutCount(e.pending.count)
 	for t := range e.iteratePending {
 		t.position.Encode(w)
 		w.PutBytes(t.encoded)
@@ -53,38 +54,46 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 	return snapshot
 }
 
-// encodeTombstones stores each relation's newest deletion. A restart forgets the chains, so they
-// all count as evicted.
+// encodeTombstones stores each relation's newest deletion. A restart forgets the versions, so they
+// all count as collected.
 func (e *Engine) encodeTombstones(snapshot *Snapshot) {
-	relations := slices.SortedFunc(maps.Keys(e.rows.deletions), func(a, b relationKey) int { return bytes.Compare(a[:], b[:]) })
+	relations := slices.DeleteFunc(slices.Sorted(maps.Keys(e.rows.relations)), func(relation relationKey) bool {
+		return e.rows.relations[relation].deletion == txn.Position{}
+	})
 	codec.PutList(&snapshot.public, relations, func(relation relationKey, w *codec.Writer) {
-		w.PutBytes(relation[:])
-		e.rows.deletions[relation].Encode(w)
+		w.PutBytes(relation.buildPrefix())
+		e.rows.relations[relation].deletion.Encode(w)
 	})
 }
 
-// encodeChain stores c.versions[first:] without the placeholders, which Restore installs again.
-func encodeChain(c *chain, first int, public, private *codec.Writer) {
-	public.PutBytes(c.key)
-	versions := slices.DeleteFunc(slices.Clone(c.versions[first:]), func(v version) bool {
-		return v.unresolved != nil && v.unresolved.writer != nil
+// encodeVersions stores the versions of key from the one at pin, without the placeholders, which Restore
+// installs again.
+func (e *Engine) encodeVersions(key txn.Key, pin txn.Position, public, private *codec.Writer) {
+	public.PutBytes(key)
+	codec.PutList(public, e.rows.log.ListVersions(key, pin), func(entry *versionlog.Entry, w *codec.Writer) {
+		version := entry.GetVersion()
+		version.Position.Encode(w)
+		w.PutBytes(version.Row)
+		private.PutBytes(version.Personal)
 	})
-	codec.PutList(public, versions, func(v version, w *codec.Writer) {
-		v.Position.Encode(w)
-		w.PutBool(v.unresolved == nil)
-		if v.unresolved == nil {
-			w.PutBytes(v.Row)
-			private.PutBytes(v.Personal)
-			return
-		}
-		codec.PutList(w, v.unresolved.deltas, func(delta row.Delta, w *codec.Writer) {
+	var adds []pendingVersion
+	if c := e.rows.chains[string(key)]; c != nil {
+		adds = slices.DeleteFunc(slices.Clone(c.versions), func(v pendingVersion) bool { return v.writer != nil })
+	}
+	codec.PutList(public, adds, func(v pendingVersion, w *codec.Writer) {
+		v.position.Encode(w)
+		codec.PutList(w, v.deltas, func(delta row.Delta, w *codec.Writer) {
 			w.PutUint(uint64(delta.Field))
 			w.PutInt(delta.Amount)
 		})
 	})
 }
 
-// Encode appends the state other than Rows. It does not touch the Engine, so it may run on another
+// ListRows returns the newest resolved version of each key that changed since the previous Snapshot. It
+// does not touch the Engine, so it may run on another goroutine.
+func (s *Snapshot) ListRows() []storage.KeyVersion { return s.changes.ListRows() }
+
+// Encode appends the state other than the rows. It does not touch the Engine, so it may run on another
 // goroutine. It returns the part of the state that holds personal values.
 func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 	*w = append(*w, s.public...)
@@ -102,7 +111,7 @@ func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
 }
 
 // Restore consumes what Snapshot.Encode appended. e is new, and its Storage holds that checkpoint.
-func (e *Engine) Restore(now txn.Time, r *codec.Reader, personalState []byte) error {
+func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	private := codec.NewReader(personalState)
 	e.evidence.Restore(r)
 	for home := range e.homes {
@@ -111,14 +120,15 @@ func (e *Engine) Restore(now txn.Time, r *codec.Reader, personalState []byte) er
 		state.digest.Base, state.digest.Windows = DecodeDigestWindow(r), codec.GetList(r, DecodeDigestWindow)
 	}
 	for range r.GetCount() {
-		relation, position := relationKey(txn.DecodeKey(r)), txn.DecodePosition(r)
-		e.rows.deletions[relation], e.rows.tombstones[relation] = position, position
+		relation := e.rows.openRelation(txn.DecodeKey(r))
+		relation.deletion = txn.DecodePosition(r)
+		relation.tombstone = relation.deletion
 	}
 	for range r.GetCount() {
-		e.restoreChain(now, r, &private)
+		e.restoreVersions(r, &private)
 	}
 	for range r.GetCount() {
-		if err := e.restoreTransaction(now, r, &private); err != nil {
+		if err := e.restoreTransaction(r, &private); err != nil {
 			return err
 		}
 	}
@@ -138,44 +148,41 @@ func (e *Engine) Restore(now txn.Time, r *codec.Reader, personalState []byte) er
 	return nil
 }
 
-func (e *Engine) restoreChain(now txn.Time, r, private *codec.Reader) {
+func (e *Engine) restoreVersions(r, private *codec.Reader) {
 	key := txn.DecodeKey(r)
-	var c *chain
+	hash := e.rows.log.ComputeHash(key)
+	var newest *versionlog.Entry
 	for range r.GetCount() {
-		v := version{Version: storage.Version{Position: txn.DecodePosition(r)}}
-		if r.GetBool() {
-			v.Row, v.Personal = bytes.Clone(r.GetBytes()), bytes.Clone(private.GetBytes())
-		} else {
-			v.unresolved = &unresolvedVersion{deltas: codec.GetList(r, func(r *codec.Reader) row.Delta {
-				return row.Delta{Field: int(r.GetUint()), Amount: r.GetInt()}
-			})}
-		}
-		if c == nil {
-			c = e.rows.addChain(key, v.Version, now)
-			continue
-		}
-		if c.versions = append(c.versions, v); v.unresolved == nil {
-			c.resolvedCount++
-		}
+		newest = e.rows.log.Fill(key, hash, &storage.Version{Position: txn.DecodePosition(r), Row: r.GetBytes(), Personal: private.GetBytes()})
+	}
+	if newest == nil || int(key.Home()) >= len(e.homes) {
+		r.Fail()
+		return
+	}
+	e.rows.listKey(key)
+	e.rows.noteWriteTime(key, newest.GetPosition().Time)
+	for range r.GetCount() {
+		e.rows.openChain(key, hash, newest).insert(pendingVersion{position: txn.DecodePosition(r), deltas: codec.GetList(r, func(r *codec.Reader) row.Delta {
+			return row.Delta{Field: int(r.GetUint()), Amount: r.GetInt()}
+		})})
 	}
 }
 
-func (e *Engine) restoreTransaction(now txn.Time, r, private *codec.Reader) error {
-	position, encoded := txn.DecodePosition(r), r.GetBytes()
-	record, err := txn.DecodeRecord(encoded)
+func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
+	position := txn.DecodePosition(r)
+	t, err := e.decodeTransaction(r.GetBytes())
 	if err != nil {
 		return fmt.Errorf("pending record at %v in shard checkpoint: %w", position, err)
 	}
-	t := e.newTransaction(position, &record, encoded)
-	if t == nil {
+	if t.position = position; !e.planTransaction(t) {
 		return fmt.Errorf("pending record at %v in shard checkpoint belongs to other nodes: the node list changed", position)
 	}
 	t.accepted, t.section = txn.HomeSet(r.GetUint()), private.GetBytes()
 	for home := range txn.HomeSet(r.GetUint()).All() {
-		if err := e.install(t, home, now); err != nil {
+		if err := e.install(t, home); err != nil {
 			return err
 		}
-		if record.IsCrossBorder() {
+		if t.record.IsCrossBorder() {
 			e.homes[home].uncertified = append(e.homes[home].uncertified, t)
 		}
 	}

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -12,10 +13,6 @@ const (
 	minVersionRetention = 3 * time.Second
 	// MaxSnapshotAge is how long an open snapshot holds back the collection of versions.
 	MaxSnapshotAge = 60 * time.Second
-	// A Tick visits minCollectedPerTick chains plus one in collectionTickCount of all chains. That
-	// spreads the chains of one checkpoint over many short pauses.
-	collectionTickCount = 400
-	minCollectedPerTick = 300
 )
 
 // Tick does the work that depends on time. oldestSnapshot is the time of the oldest snapshot open
@@ -27,37 +24,50 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	e.advanceEraHorizons(oldestSnapshot)
 }
 
-// visitPinnedChains calls visit for each chain that an installed transaction may still read, with
-// the position at which it reads. A chain can be visited more than once.
-func (e *Engine) visitPinnedChains(visit func(*chain, txn.Position)) {
+// findPins returns the lowest position at which a selected, installed transaction reads each key that has
+// a later version, or an executed add that is unresolved.
+func (e *Engine) findPins(isSelected func(*transaction) bool) map[string]txn.Position {
+	var pins map[string]txn.Position
+	pinKey := func(newest *versionlog.Entry, position txn.Position) {
+		if newest == nil {
+			return
+		}
+		if c := e.rows.findChain(newest); !position.Less(newest.GetPosition()) && (c == nil || len(c.versions) == 1) {
+			return
+		}
+		if pins == nil {
+			pins = map[string]txn.Position{}
+		}
+		if pin, isPinned := pins[viewString(newest.GetKey())]; !isPinned || position.Less(pin) {
+			pins[viewString(newest.GetKey())] = position
+		}
+	}
 	for t := range e.iteratePending {
-		if t.installed == 0 {
+		if t.installed == 0 || !isSelected(t) {
 			continue
 		}
-		position := t.position.Previous()
-		for _, access := range t.record.Footprint.Keys {
-			if c := e.rows.chains[string(access.Key)]; c != nil {
-				visit(c, position)
+		for i, access := range t.record.Footprint.Keys {
+			if t.keys[i].owner == e.Self {
+				pinKey(e.rows.log.Find(access.Key, t.keys[i].hash), t.position.Previous())
 			}
 		}
 		for _, access := range t.record.Footprint.Spans {
-			e.rows.visitChains(access.Span, func(c *chain) { visit(c, position) })
+			for cursor := e.rows.openCursor(access.Span, false); cursor.current != nil; cursor.advance() {
+				pinKey(cursor.current, t.position.Previous())
+			}
 		}
 	}
+	return pins
 }
 
-// findPins returns, for each chain that a pending transaction may still read, the index of the
-// oldest version that one of them needs.
-func (e *Engine) findPins() (pins map[*chain]int, order []*chain) {
-	pins = map[*chain]int{}
-	e.visitPinnedChains(func(c *chain, position txn.Position) {
-		needed, isPinned := pins[c]
-		if !isPinned {
-			needed, order = c.resolvedCount-1, append(order, c)
+// mayReadCollected reports whether t may need a version that is superseded at or below a collectedTime.
+func (e *Engine) mayReadCollected(t *transaction) bool {
+	for home := range t.installed.All() {
+		if t.position.Time <= e.rows.homes[home].collectedTime || t.position.Era < e.homes[home].frontier.Era {
+			return true
 		}
-		pins[c] = min(needed, c.findVersion(position))
-	})
-	return pins, order
+	}
+	return false
 }
 
 // findStaleSnapshotTime returns the oldest time at which a read in mode stale may still need a home
@@ -82,41 +92,58 @@ func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
 	return horizon
 }
 
-// collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and
-// evicts the chains whose one remaining version is in a durable checkpoint.
+// collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and evicts
+// rows that are in a durable checkpoint.
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 	rows := e.rows
-	isDue := func() bool {
-		return len(rows.collectionQueue) > 0 && rows.collectionQueue[0].epoch <= rows.durableEpoch &&
-			now.HasElapsed(rows.collectionQueue[0].queuedAt, minVersionRetention)
+	for home := range e.homes {
+		e.collectGeneration(txn.Home(home), now, e.findHorizon(txn.Home(home), oldestSnapshot))
 	}
-	if !isDue() {
+	rows.applyFills()
+	rows.log.Clean(now, rows.durableEpoch, func() *versionlog.Retention {
+		retention := &versionlog.Retention{
+			Pins:        e.findPins(e.mayReadCollected),
+			IsDiscarded: func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
+			OnEvictDeletion: func(key txn.Key, position txn.Position) {
+				relation := rows.openRelation(key)
+				relation.tombstone = txn.MaxPosition(relation.tombstone, position)
+			},
+		}
+		for home := range rows.homes {
+			retention.Horizons = append(retention.Horizons, rows.homes[home].collectedTime)
+		}
+		return retention
+	})
+}
+
+// collectGeneration drops the oldest generation of home if storage has its rows and they lie below horizon.
+func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
+	rows := e.rows
+	state := &rows.homes[home]
+	if len(state.sealed) == 0 {
+		if state.current.relations == nil {
+			state.collectedTime = max(state.collectedTime, horizon)
+		}
 		return
 	}
-	pins, _ := e.findPins()
-	for count := minCollectedPerTick + len(rows.chains)/collectionTickCount; count > 0 && isDue(); count-- {
-		c := rows.collectionQueue[0].chain
-		rows.collectionQueue[0], rows.collectionQueue = queuedChain{}, rows.collectionQueue[1:]
-
-		horizon := e.findHorizon(c.key.Home(), oldestSnapshot)
-		limit, isPinned := pins[c]
-		if !isPinned {
-			limit = c.resolvedCount - 1
+	for i := len(state.sealed) - 1; i >= 0 && state.sealed[i].seenAt == 0; i-- {
+		state.sealed[i].seenAt = now
+	}
+	oldest := &state.sealed[0]
+	if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || !now.HasElapsed(oldest.seenAt, minVersionRetention) {
+		return
+	}
+	state.collectedTime = max(state.collectedTime, oldest.newestTime)
+	pins := e.findPins(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) })
+	state.dropOldestGeneration()
+	for key := range pins {
+		if txn.Home(key[0]) == home {
+			rows.listKey(txn.Key(key))
 		}
-		obsoleteCount := 0
-		for obsoleteCount < limit && c.versions[obsoleteCount+1].Position.Time <= horizon {
-			obsoleteCount++
-		}
-		c.dropOldest(obsoleteCount)
-
-		if len(c.versions) > 1 || c.dirtyEpoch > rows.durableEpoch {
-			rows.queueChain(c, now)
-			continue
-		}
-		rows.removeChain(c)
-		if c.versions[0].Row == nil {
-			relation := relationKey(c.key)
-			rows.tombstones[relation] = txn.MaxPosition(rows.tombstones[relation], c.validFrom)
+	}
+	for _, c := range rows.chains {
+		if c.key.Home() == home {
+			rows.listKey(c.key)
 		}
 	}
 }

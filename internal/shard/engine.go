@@ -4,7 +4,8 @@
 // A record passes through these steps:
 //
 //  1. Append holds it until its home's frontier passes its position.
-//  2. In position order, each home installs a placeholder version for every write that it declares.
+//  2. In position order, each home installs a placeholder version for every write that it declares,
+//     unless the record can take the remaining steps at once.
 //  3. A cross-border record waits for the commit rule.
 //  4. It gathers its inputs, waiting only for earlier transactions that write them, and sends them
 //     to the other nodes of the zone that write.
@@ -15,8 +16,7 @@
 package shard
 
 import (
-	"container/heap"
-	"container/list"
+	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -24,6 +24,7 @@ import (
 	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -55,6 +56,8 @@ type Config struct {
 	// OutboxBytes is the size above which inputs are no longer retained for a node that is down, which
 	// then needs a snapshot. 0 means DefaultOutboxBytes.
 	OutboxBytes int
+	// CacheBytes is the memory for rows and their versions. 0 means DefaultCacheBytes.
+	CacheBytes int
 	// OnExecuted, if set, learns of every record that this node executes. It must not retain record.
 	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)
 }
@@ -62,8 +65,8 @@ type Config struct {
 // maxHeldCount is the number of held records in a home above which its leading streams are paused.
 const maxHeldCount = 200_000
 
-// maxStoredKeyCount bounds the keys that wait for TakeStoredKeys.
-const maxStoredKeyCount = 1 << 16
+// DefaultCacheBytes is the default of Config.CacheBytes.
+const DefaultCacheBytes = 256 << 20
 
 // homeState is the progress of one home's shard.
 type homeState struct {
@@ -90,18 +93,17 @@ type Engine struct {
 	homes    []homeState
 	rows     *versionStore
 
-	// transactions and pending hold the unfinished transactions; pending gives a repeatable order.
-	transactions map[txn.Position]*transaction
-	pending      list.List
-	ready        []*transaction
-	replay       workspace.Replay
+	tracker
+	ready       []*transaction
+	replay      workspace.Replay
+	valueBuffer personal.Values
 
+	fetcher
 	exchanger
 	// parkedMutex orders the concurrent calls of TryReadOrPark.
 	parkedMutex  sync.Mutex
 	parkedReads  []parkedRead
 	isUnreadable bool
-	storedKeys   []txn.Key
 	statistics   Statistics
 }
 
@@ -113,6 +115,10 @@ type Statistics struct {
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
 	MissingValueCount                                 uint64
 	PendingCount, ChainCount, DirtyCount, OutboxCount int
+	// CacheBytes is the memory of the rows and their versions.
+	CacheBytes int
+	// UnsavedShare is the part of Config.CacheBytes that only a checkpoint can free.
+	UnsavedShare float64
 }
 
 // NewEngine returns an Engine with no history. Restore loads a checkpoint into it.
@@ -120,11 +126,11 @@ func NewEngine(config Config) *Engine {
 	location := config.Topology.GetLocation(config.Self)
 	e := &Engine{
 		Config: config, region: location.Region,
-		peers:        config.Topology.ListZoneNodes(location.Region, location.Zone),
-		evidence:     commit.NewEvidence(config.Topology, location.Region),
-		homes:        make([]homeState, config.Topology.Homes().Count()),
-		rows:         newVersionStore(config.Storage),
-		transactions: map[txn.Position]*transaction{},
+		peers:    config.Topology.ListZoneNodes(location.Region, location.Zone),
+		evidence: commit.NewEvidence(config.Topology, location.Region),
+		homes:    make([]homeState, config.Topology.Homes().Count()),
+		rows:     newVersionStore(config.Storage, config.Topology.Homes().Count(), cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		tracker:  tracker{transactions: map[txn.Position]*transaction{}},
 	}
 	for home := range e.homes {
 		e.homes[home].seals = make([]txn.Seal, config.Topology.GetPartitionCount(txn.Home(home)))
@@ -139,8 +145,9 @@ func (e *Engine) GetFrontier(home txn.Home) txn.Seal { return e.homes[home].fron
 // GetStatistics returns the current counters.
 func (e *Engine) GetStatistics() Statistics {
 	statistics := e.statistics
-	statistics.PendingCount, statistics.OutboxCount = len(e.transactions), len(e.outbox)
-	statistics.ChainCount, statistics.DirtyCount = len(e.rows.chains), len(e.rows.dirty)
+	statistics.PendingCount, statistics.OutboxCount = e.pending.count, len(e.outbox)
+	statistics.ChainCount, statistics.DirtyCount = len(e.rows.chains), e.rows.log.GetDirtyCount()
+	statistics.CacheBytes, statistics.UnsavedShare = e.rows.log.GetByteCount(), e.rows.log.GetUnsavedShare()
 	return statistics
 }
 
@@ -163,31 +170,25 @@ func (e *Engine) FindOldestEra() txn.Era {
 	return oldest
 }
 
-func (e *Engine) iteratePending(yield func(*transaction) bool) {
-	for element := e.pending.Front(); element != nil; element = element.Next() {
-		if !yield(element.Value.(*transaction)) {
-			return
-		}
-	}
-}
-
 // Append takes this node's slice of the next committed batch of a region's stream. sections is nil
 // or parallel to batch.Entries. Run then executes what has become possible.
 func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) error {
 	for i, entry := range batch.Entries {
-		record, err := txn.DecodeRecord(entry.Record)
+		decoded, err := e.decodeTransaction(entry.Record)
 		if err != nil {
 			return fmt.Errorf("record %d of batch %d in stream %v: %w", entry.Index, batch.Sequence, stream, err)
 		}
-		position := record.Position
-		if !record.IsCrossBorder() {
-			position = txn.NewLocalPosition(batch.Seal, stream, entry.Index)
+		var t *transaction
+		if decoded.record.IsCrossBorder() {
+			decoded.position = decoded.record.Position
+			t = e.transactions[decoded.position]
+		} else {
+			decoded.position = txn.NewLocalPosition(batch.Seal, stream, entry.Index)
 		}
-		t := e.transactions[position]
-		if t == nil {
-			if t = e.admit(position, &record, entry.Record); t == nil {
-				continue
-			}
+		if t == nil && e.admit(decoded) {
+			t = decoded
+		} else if e.reuse(decoded); t == nil {
+			continue
 		}
 		t.accepted = t.accepted.With(stream.Home)
 		if sections != nil && len(sections[i]) > 0 {
@@ -204,76 +205,52 @@ func (e *Engine) AddCertificate(stream txn.Stream, certificate txn.Certificate) 
 	e.evidence.AddCertificate(stream, certificate)
 }
 
-// admit starts tracking a record. It returns nil if this node has no part in it, or if one of its
+// admit starts tracking a record. It returns false if this node has no part in it, or if one of its
 // homes has already passed it, which means that it is aborted.
-func (e *Engine) admit(position txn.Position, record *txn.Record, encoded []byte) *transaction {
-	for home := range record.Homes.All() {
-		if e.homes[home].frontier.Covers(position) {
-			return nil
+func (e *Engine) admit(t *transaction) bool {
+	for home := range t.record.Homes.All() {
+		if e.homes[home].frontier.Covers(t.position) {
+			return false
 		}
 	}
-	t := e.newTransaction(position, record, encoded)
-	if t != nil {
-		e.track(t)
-		e.claimEarlyInputs(t)
-		e.noteStoredKeys(t)
+	if !e.planTransaction(t) {
+		return false
 	}
-	return t
-}
-
-// noteStoredKeys lists the keys that t will need from storage.
-func (e *Engine) noteStoredKeys(t *transaction) {
-	for i, access := range t.record.Footprint.Keys {
-		if t.keys[i].owner == e.Self && len(e.storedKeys) < maxStoredKeyCount && e.rows.chains[string(access.Key)] == nil {
-			e.storedKeys = append(e.storedKeys, access.Key)
-		}
-	}
-}
-
-// TakeStoredKeys returns the keys that the records appended since the last call will read from
-// storage. The caller may fetch them into the storage's cache before Run, so that Run does not wait
-// for the disk.
-func (e *Engine) TakeStoredKeys() []txn.Key {
-	keys := e.storedKeys
-	e.storedKeys = nil
-	return keys
-}
-
-// track adds t to the pending set, and holds it in each home that has not installed it.
-func (e *Engine) track(t *transaction) {
-	e.transactions[t.position] = t
-	t.element = e.pending.PushBack(t)
-	for home := range (t.record.Homes &^ t.installed).All() {
-		heap.Push(&e.homes[home].held, t)
-	}
+	e.track(t)
+	e.claimEarlyInputs(t)
+	e.noteUncheckedKeys(t)
+	return true
 }
 
 // Run installs the records that the frontiers have passed, executes every transaction that can
 // execute, answers the reads that were waiting, and sends the resulting messages.
 func (e *Engine) Run(now txn.Time) error {
+	e.forgetUncheckedKeys()
+	e.rows.applyFills()
 	for offset := range e.homes {
 		// The region's own home goes first.
-		if err := e.advanceHome(txn.Home((int(e.region)+offset)%len(e.homes)), now); err != nil {
+		if err := e.advanceHome(txn.Home((int(e.region) + offset) % len(e.homes))); err != nil {
 			return err
 		}
 	}
-	if err := e.runReady(now); err != nil {
+	if err := e.runReady(); err != nil {
 		return err
 	}
 	e.flushMessages()
 	e.retryParkedReads(now)
+	e.reuseFinished()
 	return nil
 }
 
-func (e *Engine) advanceHome(home txn.Home, now txn.Time) error {
+func (e *Engine) advanceHome(home txn.Home) error {
 	state := &e.homes[home]
-	if frontier := e.evidence.GetFrontier(home); frontier.Era <= e.Eras.GetNewestEra() {
+	if frontier := e.limitFrontier(home, e.evidence.GetFrontier(home)); frontier.Era <= e.Eras.GetNewestEra() {
 		for len(state.held) > 0 && frontier.Covers(state.held[0].position) {
-			if err := e.release(heap.Pop(&state.held).(*transaction), home, now); err != nil {
+			if err := e.release(state.held.pop(), home); err != nil {
 				return err
 			}
 			// Executing now keeps the chains of hot rows short.
-			if err := e.runReady(now); err != nil {
+			if err := e.runReady(); err != nil {
 				return err
 			}
 		}
@@ -293,15 +270,23 @@ func (e *Engine) advanceHome(home txn.Home, now txn.Time) error {
 }
 
 // release handles a transaction whose position home's frontier has reached.
-func (e *Engine) release(t *transaction, home txn.Home, now txn.Time) error {
+func (e *Engine) release(t *transaction, home txn.Home) error {
 	if t.isFinished {
 		return nil
 	}
-	if t.accepted.Contains(home) {
-		if err := e.install(t, home, now); err != nil {
+	if !t.record.IsCrossBorder() {
+		// Nothing later has been released, so a transaction that finishes at once needs no placeholders.
+		t.isCommitted = true
+		if err := e.advanceTransaction(t); err != nil || t.isFinished {
 			return err
 		}
-		if t.record.IsCrossBorder() && !e.evidence.IsCertified(home, &t.record.Header) {
+		return e.install(t, home)
+	}
+	if t.accepted.Contains(home) {
+		if err := e.install(t, home); err != nil {
+			return err
+		}
+		if !e.evidence.IsCertified(home, &t.record.Header) {
 			e.homes[home].uncertified = append(e.homes[home].uncertified, t)
 		}
 	}
@@ -335,30 +320,15 @@ func (e *Engine) schedule(t *transaction) {
 	}
 }
 
-func (e *Engine) runReady(now txn.Time) error {
+func (e *Engine) runReady() error {
 	// Finishing a transaction appends its waiters to e.ready.
 	for i := 0; i < len(e.ready); i++ {
 		t := e.ready[i]
 		e.ready[i], t.isScheduled = nil, false
-		if err := e.advanceTransaction(t, now); err != nil {
+		if err := e.advanceTransaction(t); err != nil {
 			return err
 		}
 	}
 	e.ready = e.ready[:0]
 	return nil
-}
-
-// transactionHeap is a min-heap by position.
-type transactionHeap []*transaction
-
-func (h transactionHeap) Len() int           { return len(h) }
-func (h transactionHeap) Less(i, j int) bool { return h[i].position.Less(h[j].position) }
-func (h transactionHeap) Swap(i, j int)      { h[i], h[j] = h[j], h[i] }
-func (h *transactionHeap) Push(t any)        { *h = append(*h, t.(*transaction)) }
-
-func (h *transactionHeap) Pop() any {
-	last := len(*h) - 1
-	t := (*h)[last]
-	(*h)[last], *h = nil, (*h)[:last]
-	return t
 }

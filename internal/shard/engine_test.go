@@ -92,7 +92,7 @@ func (h *harness) start() {
 	})
 	if h.storage.State != nil {
 		r := codec.NewReader(h.storage.State)
-		require.NoError(h, h.engine.Restore(h.now, &r, h.storage.PersonalState))
+		require.NoError(h, h.engine.Restore(&r, h.storage.PersonalState))
 	}
 }
 
@@ -246,5 +246,5 @@ func TestErasureRemovesTheValuesOfOlderVersions(t *testing.T) {
 func buildCheckpoint(snapshot *shard.Snapshot) storage.Checkpoint {
 	var state codec.Writer
 	personalState := snapshot.Encode(&state)
-	return storage.Checkpoint{Rows: snapshot.Rows, State: state, PersonalState: personalState}
+	return storage.Checkpoint{Rows: snapshot.ListRows(), State: state, PersonalState: personalState}
 }

@@ -8,13 +8,14 @@ import (
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
 // execute runs t, whose inputs are complete, and keeps the writes to this node's buckets.
-func (e *Engine) execute(t *transaction, now txn.Time) error {
+func (e *Engine) execute(t *transaction) error {
 	isResponder := e.isResponder(t)
 	outcome := Outcome{ID: t.record.ID, Position: t.position, Status: StatusTooLarge}
 	if len(t.inputs.SpanRows) <= MaxSpanRowCount {
@@ -33,7 +34,7 @@ func (e *Engine) execute(t *transaction, now txn.Time) error {
 		case isCommit:
 			outcome.Status = StatusCommitted
 			e.statistics.CommittedCount++
-			if err := e.applyWrites(t, now); err != nil {
+			if err := e.applyWrites(t); err != nil {
 				return err
 			}
 		default:
@@ -71,59 +72,72 @@ func (e *Engine) demandExactRow(t *transaction, index int) {
 }
 
 // applyWrites turns the effects of the execution in e.replay into versions.
-func (e *Engine) applyWrites(t *transaction, now txn.Time) (err error) {
+func (e *Engine) applyWrites(t *transaction) (err error) {
 	// A transaction stores its own new values, or copies within one subject, whose rows share a bucket.
-	values := personal.NewIndex(append(t.values, t.section))
-	for i, effect := range e.replay.GetEffects() {
-		c := t.keys[i].chain
-		if c == nil || (!effect.IsWritten && effect.Deltas == nil) {
+	t.retainValues(t.section)
+	values := personal.NewIndex(t.values)
+	effects := e.replay.GetEffects()
+	for i := range effects {
+		effect, state, key := &effects[i], &t.keys[i], t.record.Footprint.Keys[i].Key
+		if state.owner != e.Self || (!effect.IsWritten && effect.Deltas == nil) {
 			continue
 		}
-		t.keys[i].chain = nil
-		v := &c.versions[c.findVersion(t.position)]
-		if effect.IsWritten {
-			v.Version, v.unresolved = e.buildVersion(t.position, c.key, effect.Row, &values), nil
-		} else {
-			*v.unresolved = unresolvedVersion{deltas: effect.Deltas}
+		c := state.chain
+		if c != nil {
+			c.remove(t.position)
+			state.chain = nil
 		}
-		e.homes[c.key.Home()].digest.addWrite(t.position, c.key, effect.Row, effect.Deltas)
-		e.rows.resolveChain(c)
+		if effect.IsWritten {
+			err = e.writeRow(t, key, state.hash, effect.Row, &values)
+		} else {
+			e.homes[key.Home()].digest.addWrite(t.position, key, nil, effect.Deltas)
+			err = e.rows.add(key, state.hash, t.position, effect.Deltas)
+		}
+		if err != nil {
+			return err
+		}
+		if c != nil {
+			e.rows.resolveChain(c)
+		}
 	}
 	e.replay.VisitWrites(func(write workspace.Write) {
-		if err != nil || e.getOwner(write.Key) != e.Self {
-			return
-		}
-		var c *chain
-		if c, err = e.rows.loadChain(write.Key, now); err == nil {
-			c.insert(version{Version: e.buildVersion(t.position, c.key, write.Row, &values)})
-			e.homes[c.key.Home()].digest.addWrite(t.position, c.key, write.Row, nil)
-			e.rows.resolveChain(c)
+		if err == nil && e.getOwner(write.Key) == e.Self {
+			err = e.writeRow(t, write.Key, e.rows.log.ComputeHash(write.Key), write.Row, &values)
 		}
 	})
 	for _, span := range e.replay.ErasedSpans {
-		e.rows.visitChains(span, func(c *chain) {
-			for i := 0; i < c.resolvedCount-1 && c.versions[i].Position.Less(t.position); i++ {
-				c.versions[i].Personal = nil
-			}
-		})
+		if e.Topology.MayHoldPersonal(e.Self, span.Start.Home()) {
+			e.rows.erasePersonal(span, t.position)
+		}
+	}
+	if len(t.section) > 0 {
+		t.values = t.values[:len(t.values)-1]
 	}
 	return err
 }
 
-// buildVersion attaches to a written row the values that it refers to, if this is its home.
-func (e *Engine) buildVersion(position txn.Position, key txn.Key, value row.Row, values *personal.Index) storage.Version {
-	built := storage.Version{Position: position, Row: value}
-	if !e.Topology.MayHoldPersonal(e.Self, key.Home()) {
-		return built
+// writeRow stores a row that t wrote, with the values that it refers to if this is its home.
+func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
+	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
+	if _, err := e.rows.load(key, hash); err != nil {
+		return err
 	}
-	for reference := range value.References() {
-		if data, isFound := values.Find(reference); isFound {
-			built.Personal = built.Personal.Append(reference, data)
-		} else {
-			e.statistics.MissingValueCount++
+	version := storage.Version{Position: t.position, Row: value, Personal: e.valueBuffer}
+	if e.Topology.MayHoldPersonal(e.Self, key.Home()) {
+		for reference := range value.References() {
+			if data, isFound := values.Find(reference); isFound {
+				version.Personal = version.Personal.Append(reference, data)
+			} else {
+				e.statistics.MissingValueCount++
+			}
 		}
 	}
-	return built
+	e.homes[key.Home()].digest.addWrite(t.position, key, value, nil)
+	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
+		clear(version.Personal)
+		e.valueBuffer = version.Personal[:0]
+	}
+	return nil
 }
 
 // collectValues returns the personal values of all of t's inputs.

@@ -76,7 +76,7 @@ func (e *Engine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
 		case t.keys[i].chain == nil:
 		case len(t.keys) <= maxListedKeyCount:
 			writes.Keys = append(writes.Keys, access)
-		case last >= 0 && relationKey(spans[last].Start) == relationKey(access.Key):
+		case last >= 0 && getRelationKey(spans[last].Start) == getRelationKey(access.Key):
 			lastKeys[last] = access.Key
 		default:
 			spans, lastKeys = append(spans, txn.SpanAccess{Span: txn.Span{Start: access.Key}, Mode: txn.Write}), append(lastKeys, access.Key)

@@ -3,6 +3,7 @@ package shard
 import (
 	"time"
 
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -145,7 +146,7 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	if e.isUnreadable {
 		return ReadResult{Status: ReadFailed}, true
 	}
-	page := pageBuilder{request: request}
+	page := pageBuilder{request: request, rows: e.rows}
 	if request.Mode != ReadGuessing {
 		if e.isBehind(request) {
 			return ReadResult{Status: ReadBehind}, false
@@ -156,18 +157,15 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position)
 		}
 	}
-	tombstone := e.rows.tombstones[relationKey(request.Span.Start)]
 	var err error
 	if key := request.Span.Start; request.Span.End == nil {
 		stored := storage.KeyVersion{Key: key}
-		c := e.rows.chains[string(key)]
-		if c == nil {
-			if stored.Version, err = e.Storage.Get(key); stored.Row == nil {
-				stored.Position = tombstone
-			}
+		newest := e.rows.log.Use(key, e.rows.log.ComputeHash(key))
+		if newest == nil {
+			stored.Version, err = e.rows.readStored(key)
 		}
-		page.add(c, stored)
-	} else if page.examine(tombstone) {
+		page.add(newest, stored)
+	} else if page.examine(e.rows.getTombstone(key)) {
 		err = e.rows.scan(request.Span, request.IsReverse, request.WithPersonal, page.add)
 	}
 	if err != nil {
@@ -182,6 +180,7 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 // pageBuilder accumulates the result of one request.
 type pageBuilder struct {
 	request             *ReadRequest
+	rows                *versionStore
 	result              ReadResult
 	keyCount, byteCount int
 }
@@ -201,29 +200,34 @@ func (p *pageBuilder) examine(position txn.Position) bool {
 	return true
 }
 
-// add examines the next key, which has chain c or else the stored version, and reports whether the
+// add examines the next key, whose newest version is in the log or else in found, and reports whether the
 // page has room for more.
-func (p *pageBuilder) add(c *chain, found storage.KeyVersion) bool {
+func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bool {
 	if p.keyCount > 0 && (p.keyCount >= p.request.Limit || p.byteCount >= maxPageBytes) {
 		p.result.Resume = found.Key
 		return false
 	}
 	switch {
-	case c == nil:
+	case newest == nil:
 	case p.request.Mode == ReadGuessing:
-		found.Version = c.guess()
+		found.Version = newest.GetVersion()
+		found.Row = p.rows.findChain(newest).guess(found.Row)
 	default:
-		var blocker *transaction
-		if found.Version, blocker = c.read(p.request.Position); blocker != nil {
+		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil {
 			// The reader may need only the rows so far.
 			if p.result.Resume = found.Key; p.keyCount == 0 {
 				p.block(blocker)
 			}
 			return false
 		}
-		if !p.examine(c.validFrom) {
+		var isKnown bool
+		if found.Version, isKnown = p.rows.readSnapshot(newest, p.request.Position); !isKnown {
+			p.result = ReadResult{Status: ReadTooOld}
 			return false
 		}
+	}
+	if found.Row == nil && found.Position == (txn.Position{}) {
+		found.Position = p.rows.getTombstone(found.Key)
 	}
 	if !p.examine(found.Position) {
 		return false

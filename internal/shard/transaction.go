@@ -1,10 +1,10 @@
 package shard
 
 import (
-	"container/list"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/workspace"
@@ -20,10 +20,13 @@ type transaction struct {
 	encoded  []byte
 	// section is the personal section, which only nodes of the record's PersonalHome have.
 	section personal.Values
-	element *list.Element
+	// previous and next link the pending transactions.
+	previous, next *transaction
 
 	accepted, installed                  txn.HomeSet
 	isCommitted, isScheduled, isFinished bool
+	// hasWaited is set once the transaction has been among the waiters of another.
+	hasWaited bool
 	// waiters is the transactions to schedule when this one finishes.
 	waiters []*transaction
 
@@ -40,33 +43,40 @@ type transaction struct {
 	values []personal.Values
 	// exchange is nil if this node owns the whole footprint.
 	exchange *exchange
+
+	transactionBuffers
 }
 
 type keyState struct {
 	owner txn.NodeID
+	// hash is set if this node is the owner.
+	hash versionlog.Hash
 	// chain is set while it holds this transaction's placeholder.
 	chain *chain
 	// needsExact is set once an interval has proved too wide for this key's bounded add.
 	needsExact bool
 }
 
-// newTransaction returns the state for a record, or nil if this node owns none of its footprint.
-func (e *Engine) newTransaction(position txn.Position, record *txn.Record, encoded []byte) *transaction {
-	t := &transaction{position: position, record: *record, encoded: encoded}
-	t.keys = make([]keyState, len(record.Footprint.Keys))
-	for i, access := range record.Footprint.Keys {
-		t.keys[i].owner = e.getOwner(access.Key)
+// planTransaction prepares t, whose record is decoded, and reports whether this node owns any of its footprint.
+func (e *Engine) planTransaction(t *transaction) bool {
+	keyCount := len(t.record.Footprint.Keys)
+	t.keys = slices.Grow(t.keys, keyCount)[:keyCount]
+	for i := range t.keys {
+		key := t.record.Footprint.Keys[i].Key
+		if t.keys[i] = (keyState{owner: e.getOwner(key)}); t.keys[i].owner == e.Self {
+			t.keys[i].hash = e.rows.log.ComputeHash(key)
+		}
 	}
 	if len(e.peers) > 1 {
 		if t.exchange = e.planExchange(t); !slices.Contains(t.exchange.readers, e.Self) {
-			return nil
+			return false
 		}
 		if len(t.exchange.readers) == 1 {
 			t.exchange = nil
 		}
 	}
-	t.inputs.Keys = make([]workspace.KeyInput, len(t.keys))
-	return t
+	t.inputs.Keys = slices.Grow(t.inputs.Keys, keyCount)[:keyCount]
+	return true
 }
 
 func (e *Engine) getOwner(key txn.Key) txn.NodeID {
@@ -82,19 +92,18 @@ func (e *Engine) ownsPartOf(span txn.Span) bool {
 }
 
 // install adds t's placeholders in home. Later readers of those keys and spans wait for t.
-func (e *Engine) install(t *transaction, home txn.Home, now txn.Time) error {
+func (e *Engine) install(t *transaction, home txn.Home) error {
 	t.installed = t.installed.With(home)
 	for i, access := range t.record.Footprint.Keys {
 		if access.Mode == txn.Read || access.Key.Home() != home || t.keys[i].owner != e.Self {
 			continue
 		}
-		c, err := e.rows.loadChain(access.Key, now)
+		newest, err := e.rows.load(access.Key, t.keys[i].hash)
 		if err != nil {
 			return err
 		}
-		placeholder := &unresolvedVersion{writer: t, bounds: access.Bounds}
-		c.insert(version{Version: storage.Version{Position: t.position}, unresolved: placeholder})
-		t.keys[i].chain = c
+		t.keys[i].chain = e.rows.openChain(access.Key, t.keys[i].hash, newest)
+		t.keys[i].chain.insert(pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
 	}
 	if slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool {
 		return access.Mode == txn.Write && access.Start.Home() == home && e.ownsPartOf(access.Span)
@@ -121,7 +130,7 @@ func (e *Engine) findSpanWriter(span txn.Span, position txn.Position) *transacti
 }
 
 // advanceTransaction takes a committed transaction as far as its inputs allow.
-func (e *Engine) advanceTransaction(t *transaction, now txn.Time) error {
+func (e *Engine) advanceTransaction(t *transaction) error {
 	if t.isFinished {
 		return nil
 	}
@@ -133,7 +142,7 @@ func (e *Engine) advanceTransaction(t *transaction, now txn.Time) error {
 		return err
 	}
 	if blocker != nil {
-		blocker.waiters = append(blocker.waiters, t)
+		blocker.waiters, t.hasWaited = append(blocker.waiters, t), true
 		return nil
 	}
 	t.inputs.SpanRows = t.spanRows
@@ -147,7 +156,7 @@ func (e *Engine) advanceTransaction(t *transaction, now txn.Time) error {
 			return nil
 		}
 	}
-	return e.execute(t, now)
+	return e.execute(t)
 }
 
 // gatherKeys reads t's local keys, or returns the transaction that it must wait for.
@@ -161,29 +170,26 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
 			return blocker, nil
 		}
-		c := state.chain
-		if c == nil {
-			c = e.rows.chains[string(access.Key)]
-		}
-		var input storage.Version
-		var blocker *transaction
-		var err error
-		if c != nil {
-			input, blocker = c.read(position)
-		} else if input, err = e.Storage.Get(access.Key); err != nil {
+		newest, err := e.rows.load(access.Key, state.hash)
+		if err != nil {
 			return nil, err
 		}
-		if blocker == nil {
+		c := state.chain
+		if c == nil {
+			c = e.rows.findChain(newest)
+		}
+		if !c.isPendingAt(position) {
+			input := e.rows.readResolved(newest, position)
 			t.inputs.Keys[t.nextKey] = workspace.KeyInput{Row: input.Row}
 			t.retainValues(input.Personal)
 			continue
 		}
-		if access.Mode != txn.Add || state.needsExact {
-			return blocker, nil
+		isBounded := false
+		if access.Mode == txn.Add && !state.needsExact {
+			t.inputs.Keys[t.nextKey], isBounded = c.readInterval(newest.GetVersion().Row, position, &t.intervalRows)
 		}
-		var isBounded bool
-		if t.inputs.Keys[t.nextKey], isBounded = c.readInterval(position); !isBounded {
-			return blocker, nil
+		if !isBounded {
+			return c.findBlocker(position), nil
 		}
 	}
 	return nil, nil
@@ -204,15 +210,16 @@ func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 		if blocker = e.findSpanWriter(span, position); blocker != nil {
 			return blocker, nil
 		}
-		err = e.rows.scan(span, false, span.Start.Home() == e.region, func(c *chain, input storage.KeyVersion) bool {
+		err = e.rows.scan(span, false, span.Start.Home() == e.region, func(newest *versionlog.Entry, input storage.KeyVersion) bool {
 			if len(t.spanRows) > MaxSpanRowCount {
 				return false
 			}
-			if c != nil {
-				if input.Version, blocker = c.read(position); blocker != nil {
-					t.spanCursor = c.key
+			if newest != nil {
+				if blocker = e.rows.findChain(newest).findBlocker(position); blocker != nil {
+					t.spanCursor = input.Key
 					return false
 				}
+				input.Version = e.rows.readResolved(newest, position)
 			}
 			if input.Row != nil {
 				t.spanRows = append(t.spanRows, workspace.Write{Key: input.Key, Row: input.Row})
@@ -238,8 +245,7 @@ func (e *Engine) finish(t *transaction) {
 	t.isFinished = true
 	for i := range t.keys {
 		if c := t.keys[i].chain; c != nil {
-			index := c.findVersion(t.position)
-			c.versions = slices.Delete(c.versions, index, index+1)
+			c.remove(t.position)
 			e.rows.resolveChain(c)
 		}
 	}
@@ -255,6 +261,5 @@ func (e *Engine) finish(t *transaction) {
 	if t.exchange != nil {
 		e.retainInputs(t)
 	}
-	delete(e.transactions, t.position)
-	e.pending.Remove(t.element)
+	e.untrack(t)
 }

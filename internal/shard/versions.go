@@ -1,199 +1,175 @@
 package shard
 
 import (
-	"bytes"
-	"encoding/binary"
+	"slices"
 	"unsafe"
 
-	"github.com/tidwall/btree"
-
+	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// relationKey is the home and relation ID at the start of a key.
-type relationKey [txn.KeyPrefixLength]byte
+const (
+	// maxFreeCount bounds each list of objects that wait to be reused.
+	maxFreeCount = 1024
+	// maxBufferBytes bounds each buffer that is reused.
+	maxBufferBytes = 16 << 10
+)
 
-// versionStore is the rows of a node: chains for the keys written recently, over storage.
+// versionStore is the rows of a node. The log overrides storage for every key that it has. An absent row
+// that was loaded from storage has the zero position.
 type versionStore struct {
 	storage storage.Reader
-	chains  map[string]*chain
-	ordered *btree.BTreeG[orderedChain]
-	// tombstones holds, by relation, the newest deletion whose chain has been evicted. It stands in
-	// for the position of any absent row.
-	tombstones map[relationKey]txn.Position
-	// deletions holds, by relation, the newest deletion whether or not its chain has been evicted.
-	deletions map[relationKey]txn.Position
-	// dirty is the rows of checkpoint number epoch, the next one.
-	dirty        []storage.KeyVersion
-	epoch        uint64
+	log     *versionlog.Log
+	// chains holds the keys that the log marks as pending.
+	chains       map[string]*chain
+	freeChains   []*chain
+	relations    map[relationKey]*relationState
+	homes        []homeVersions
 	durableEpoch uint64
-	// collectionQueue holds every chain once, in the order in which collect visits them.
-	collectionQueue []queuedChain
+	fills        fillQueue
+	rowBuffer    row.Row
 }
 
-type queuedChain struct {
-	chain    *chain
-	queuedAt txn.Time
-	// epoch is the checkpoint that was next at queuedAt. Until it is durable the chain cannot be evicted.
-	epoch uint64
-}
-
-func newVersionStore(reader storage.Reader) *versionStore {
+func newVersionStore(reader storage.Reader, homeCount, cacheBytes int) *versionStore {
 	return &versionStore{
-		storage: reader, chains: map[string]*chain{}, epoch: 1,
-		ordered:    btree.NewBTreeGOptions(isOrderedChainLess, btree.Options{NoLocks: true}),
-		tombstones: map[relationKey]txn.Position{}, deletions: map[relationKey]txn.Position{},
+		storage: reader, log: versionlog.New(cacheBytes), chains: map[string]*chain{},
+		relations: map[relationKey]*relationState{}, homes: make([]homeVersions, homeCount),
 	}
 }
 
 // viewString returns key as a string without copying it. Keys are immutable.
 func viewString(key txn.Key) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
 
-// addChain creates the chain of a key that has none, with base as its only version.
-func (s *versionStore) addChain(key txn.Key, base storage.Version, now txn.Time) *chain {
-	// The copy keeps the chain from retaining the batch that key points into.
-	c := &chain{key: bytes.Clone(key), resolvedCount: 1, validFrom: base.Position}
-	c.versions = append(c.inline[:0], version{Version: base})
-	if base.Row == nil {
-		c.validFrom = txn.MaxPosition(c.validFrom, s.tombstones[relationKey(key)])
+// load returns the newest resolved version of key, from storage if the log has none.
+func (s *versionStore) load(key txn.Key, hash versionlog.Hash) (*versionlog.Entry, error) {
+	if newest := s.log.Find(key, hash); newest != nil {
+		return newest, nil
 	}
-	s.chains[viewString(c.key)] = c
-	s.ordered.Set(newOrderedChain(c))
-	s.queueChain(c, now)
-	return c
-}
-
-func (s *versionStore) queueChain(c *chain, now txn.Time) {
-	s.collectionQueue = append(s.collectionQueue, queuedChain{chain: c, queuedAt: now, epoch: s.epoch})
-}
-
-// loadChain returns the chain of key, creating it from storage if there is none.
-func (s *versionStore) loadChain(key txn.Key, now txn.Time) (*chain, error) {
-	if c := s.chains[string(key)]; c != nil {
-		return c, nil
-	}
-	base, err := s.storage.Get(key)
+	stored, err := s.storage.Get(key)
 	if err != nil {
 		return nil, err
 	}
-	return s.addChain(key, base, now), nil
+	return s.log.Fill(key, hash, &stored), nil
 }
 
-// resolveChain resolves what it can of c, and puts its newest row in the next checkpoint.
+// readResolved returns the version that a transaction reads at position, where its key is not pending.
+func (s *versionStore) readResolved(newest *versionlog.Entry, position txn.Position) storage.Version {
+	if position.Less(newest.GetPosition()) {
+		newest, _ = s.log.FindVersion(newest.GetKey(), position)
+	}
+	return newest.GetVersion()
+}
+
+// readSnapshot is readResolved for a read that pins nothing. It fails if the version has been collected.
+// One that only awaits the cleaner counts as collected, because an erasure would not find it.
+func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Position) (_ storage.Version, isKnown bool) {
+	if !position.Less(newest.GetPosition()) {
+		return newest.GetVersion(), true
+	}
+	found, successor := s.log.FindVersion(newest.GetKey(), position)
+	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.homes[newest.GetKey().Home()].collectedTime
+}
+
+// write appends version, which it copies. The log has key.
+func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage.Version) {
+	if s.log.Write(key, hash, version) {
+		s.listKey(key)
+	}
+	if s.noteWriteTime(key, version.Position.Time); version.Row == nil {
+		relation := s.openRelation(key)
+		relation.deletion = txn.MaxPosition(relation.deletion, version.Position)
+	}
+}
+
+// add records an executed bounded add. It does not retain deltas.
+func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Position, deltas []row.Delta) error {
+	newest, err := s.load(key, hash)
+	if err != nil {
+		return err
+	}
+	if c := s.findChain(newest); c.isPendingAt(position) {
+		c.insert(pendingVersion{position: position, deltas: slices.Clone(deltas)})
+	} else {
+		s.writeSum(newest, hash, position, deltas)
+	}
+	return nil
+}
+
+func (s *versionStore) writeSum(newest *versionlog.Entry, hash versionlog.Hash, position txn.Position, deltas []row.Delta) {
+	version := newest.GetVersion()
+	if version.Position = position; version.Row != nil {
+		var fits bool
+		if version.Row, fits = version.Row.AppendWithDeltas(s.rowBuffer, deltas); !fits {
+			panic("shard: a bounded add overflowed inside the interval that was checked")
+		}
+		if cap(version.Row) <= maxBufferBytes {
+			s.rowBuffer = version.Row[:0]
+		}
+	}
+	s.write(newest.GetKey(), hash, &version)
+}
+
+// findChain returns the chain of a key, given its newest resolved version, or nil.
+func (s *versionStore) findChain(newest *versionlog.Entry) *chain {
+	if !newest.IsPending() {
+		return nil
+	}
+	return s.chains[viewString(newest.GetKey())]
+}
+
+// openChain is findChain, but creates the chain if there is none.
+func (s *versionStore) openChain(key txn.Key, hash versionlog.Hash, newest *versionlog.Entry) *chain {
+	if c := s.findChain(newest); c != nil {
+		return c
+	}
+	c := takeFree(&s.freeChains)
+	c.key, c.hash, c.versions = key, hash, c.inline[:0]
+	s.chains[viewString(key)] = c
+	if newest.SetPending(true); !s.log.IsDirty(key, hash) {
+		s.listKey(key)
+	}
+	return c
+}
+
+// resolveChain writes the rows of the adds that no placeholder lies below, and discards c if it is empty.
 func (s *versionStore) resolveChain(c *chain) {
-	if !c.resolve() {
+	for len(c.versions) > 0 && c.versions[0].writer == nil {
+		s.writeSum(s.log.Find(c.key, c.hash), c.hash, c.versions[0].position, c.versions[0].deltas)
+		c.remove(c.versions[0].position)
+	}
+	if len(c.versions) > 0 {
 		return
 	}
-	if c.dirtyEpoch != s.epoch {
-		c.dirtyEpoch, c.dirtyIndex = s.epoch, len(s.dirty)
-		s.dirty = append(s.dirty, storage.KeyVersion{Key: c.key})
-	}
-	newest := c.versions[c.resolvedCount-1].Version
-	if s.dirty[c.dirtyIndex].Version = newest; newest.Row == nil {
-		relation := relationKey(c.key)
-		s.deletions[relation] = txn.MaxPosition(s.deletions[relation], newest.Position)
-	}
-}
-
-// removeChain forgets c, whose row is in storage.
-func (s *versionStore) removeChain(c *chain) {
+	s.log.Find(c.key, c.hash).SetPending(false)
 	delete(s.chains, viewString(c.key))
-	s.ordered.Delete(newOrderedChain(c))
+	c.sums.reset()
+	c.key, c.versions, c.inline = nil, nil, [2]pendingVersion{}
+	putFree(&s.freeChains, c)
 }
 
-// orderedChain is an element of the index by key. It holds the start of the key, so that most
-// comparisons touch no memory outside the tree's node.
-type orderedChain struct {
-	high, low uint64
-	chain     *chain
-}
-
-func newOrderedChain(c *chain) orderedChain {
-	var start [16]byte
-	copy(start[:], c.key)
-	return orderedChain{high: binary.BigEndian.Uint64(start[:]), low: binary.BigEndian.Uint64(start[8:]), chain: c}
-}
-
-func isOrderedChainLess(a, b orderedChain) bool {
-	switch {
-	case a.high != b.high:
-		return a.high < b.high
-	case a.low != b.low:
-		return a.low < b.low
-	default:
-		return bytes.Compare(a.chain.key, b.chain.key) < 0
+// erasePersonal removes the personal values of the versions in span that are superseded below position.
+func (s *versionStore) erasePersonal(span txn.Span, position txn.Position) {
+	for cursor := s.openCursor(span, false); cursor.current != nil; cursor.advance() {
+		s.log.ErasePersonal(cursor.current.GetKey(), position)
 	}
+	s.log.RequestSweep()
 }
 
-// visitChains calls visit for each chain in span, in key order.
-func (s *versionStore) visitChains(span txn.Span, visit func(*chain)) {
-	cursor := s.openCursor(span, false)
-	for ; cursor.current != nil; cursor.advance() {
-		visit(cursor.current)
+// takeFree returns an element of a free list, or a new one.
+func takeFree[T any](free *[]*T) *T {
+	last := len(*free) - 1
+	if last < 0 {
+		return new(T)
 	}
+	taken := (*free)[last]
+	(*free)[last], *free = nil, (*free)[:last]
+	return taken
 }
 
-// chainCursor iterates over the chains in a span. current is nil at the end.
-type chainCursor struct {
-	iterator  btree.IterG[orderedChain]
-	span      txn.Span
-	isReverse bool
-	current   *chain
-}
-
-func (s *versionStore) openCursor(span txn.Span, isReverse bool) chainCursor {
-	cursor := chainCursor{iterator: s.ordered.Iter(), span: span, isReverse: isReverse}
-	switch {
-	case !isReverse:
-		cursor.settle(cursor.iterator.Seek(newOrderedChain(&chain{key: span.Start})))
-	case cursor.iterator.Seek(newOrderedChain(&chain{key: span.End})):
-		cursor.settle(cursor.iterator.Prev())
-	default:
-		cursor.settle(cursor.iterator.Last())
+func putFree[T any](free *[]*T, element *T) {
+	if len(*free) < maxFreeCount {
+		*free = append(*free, element)
 	}
-	return cursor
-}
-
-func (c *chainCursor) settle(isValid bool) {
-	c.current = nil
-	if isValid && c.span.Contains(c.iterator.Item().chain.key) {
-		c.current = c.iterator.Item().chain
-	}
-}
-
-func (c *chainCursor) advance() {
-	if c.isReverse {
-		c.settle(c.iterator.Prev())
-	} else {
-		c.settle(c.iterator.Next())
-	}
-}
-
-// scan calls visit for each key in span that has a chain or a stored row, until visit returns false.
-// visit gets the chain if there is one, and otherwise the stored row.
-func (s *versionStore) scan(span txn.Span, isReverse, withPersonal bool, visit func(*chain, storage.KeyVersion) bool) error {
-	cursor := s.openCursor(span, isReverse)
-	proceed := true
-	visitChain := func() {
-		proceed = visit(cursor.current, storage.KeyVersion{Key: cursor.current.key})
-		cursor.advance()
-	}
-	err := s.storage.Scan(span, isReverse, withPersonal, func(stored storage.KeyVersion) bool {
-		for proceed && cursor.current != nil {
-			order := bytes.Compare(cursor.current.key, stored.Key)
-			if order != 0 && (order > 0) != isReverse {
-				break
-			}
-			if visitChain(); order == 0 {
-				return proceed
-			}
-		}
-		proceed = proceed && visit(nil, stored)
-		return proceed
-	})
-	for err == nil && proceed && cursor.current != nil {
-		visitChain()
-	}
-	return err
 }

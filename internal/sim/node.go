@@ -100,7 +100,7 @@ func (n *node) start() {
 		IsClockUsable: n.clock.IsUsable,
 		Self:          n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
-		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
+		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(), CacheBytes: n.getCacheBytes(),
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
@@ -160,6 +160,7 @@ func (n *node) receive(m message.Message) {
 		n.receiveTransferMessage(m)
 	default:
 		n.check(n.executor.Step(now, m))
+		n.fetchRows()
 		n.check(n.executor.Run(now))
 	}
 }

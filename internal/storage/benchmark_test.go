@@ -11,11 +11,10 @@ import (
 )
 
 const (
-	benchmarkRowCount   = 2_000_000
-	benchmarkHomeCount  = 6
-	rowsPerPartition    = 10
-	checkpointRowCount  = 100_000
-	benchmarkCachedRows = 500_000
+	benchmarkRowCount  = 2_000_000
+	benchmarkHomeCount = 6
+	rowsPerPartition   = 10
+	checkpointRowCount = 100_000
 )
 
 func newBenchmarkKey(index int) txn.Key {
@@ -50,10 +49,6 @@ func BenchmarkStore(b *testing.B) {
 	for start := 0; start < benchmarkRowCount; start += checkpointRowCount {
 		require.NoError(b, store.WriteCheckpoint(newBenchmarkCheckpoint(random, indexes[start:][:checkpointRowCount])))
 	}
-	for _, index := range indexes[:benchmarkCachedRows] {
-		_, err := store.Get(newBenchmarkKey(index))
-		require.NoError(b, err)
-	}
 	measureReads := func(name string, indexCount int, read func(txn.Key) error) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
@@ -64,16 +59,12 @@ func BenchmarkStore(b *testing.B) {
 			}
 		})
 	}
-	measureReads("GetCached", benchmarkCachedRows, func(key txn.Key) error {
+	measureReads("Get", benchmarkRowCount, func(key txn.Key) error {
 		_, err := store.Get(key)
 		return err
 	})
-	measureReads("GetUncached", benchmarkRowCount, func(key txn.Key) error {
-		_, err := store.readVersion(key)
-		return err
-	})
-	measureReads("GetUncachedAbsent", benchmarkRowCount, func(key txn.Key) error {
-		_, err := store.readVersion(key.AppendNull())
+	measureReads("GetAbsent", benchmarkRowCount, func(key txn.Key) error {
+		_, err := store.Get(key.AppendNull())
 		return err
 	})
 	measureReads("Scan10Rows", benchmarkRowCount, func(key txn.Key) error {

@@ -38,8 +38,7 @@ type Options struct {
 	Directory string
 	// DisableCompression keeps values searchable in the files.
 	DisableCompression bool
-	// CacheBytes is the memory budget of the row cache and the block cache together. They allocate
-	// it as they fill.
+	// CacheBytes is the size of the block cache, which allocates it as it fills.
 	CacheBytes int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
@@ -56,7 +55,6 @@ func (o *Options) validate() error {
 type Store struct {
 	rows     *lsm.Store
 	personal *personal.Store
-	cache    *rowCache
 
 	checkpointMutex  sync.Mutex
 	checkpointNumber uint64
@@ -71,12 +69,10 @@ func Open(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	blockCache := pebble.NewCache(cacheBytes * 3 / 8)
+	blockCache := pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	defer blockCache.Unref()
 	fs := cmp.Or(options.FS, vfs.Default)
-	// The remaining eighth of the budget is for the row cache's index.
-	s := &Store{cache: newRowCache(cacheBytes / 2)}
+	s := &Store{}
 	var err error
 	s.rows, err = lsm.Open(lsm.Options{
 		FS: fs, Directory: fs.PathJoin(options.Directory, rowsDirectory), BlockCache: blockCache,
@@ -110,15 +106,10 @@ func (s *Store) loadCheckpointNumber() error {
 
 // Get implements Reader. A deleted row gives the zero Version, without the deletion's position.
 func (s *Store) Get(key txn.Key) (Version, error) {
-	version, isHit, generation := s.cache.getVersion(key)
-	if isHit {
-		return version, nil
-	}
 	version, err := s.readVersion(key)
 	if err != nil {
 		return Version{}, fmt.Errorf("storage: get: %w", err)
 	}
-	s.cache.fillVersion(key, version, generation)
 	return version, nil
 }
 
@@ -145,7 +136,7 @@ func (s *Store) readVersion(key txn.Key) (Version, error) {
 	}
 }
 
-// Scan implements Reader. It bypasses the row cache. visit may call Get and Scan.
+// Scan implements Reader. visit may call Get and Scan.
 func (s *Store) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error {
 	if span.IsEmpty() {
 		return nil
@@ -215,16 +206,15 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	batch.Grow(len(checkpoint.Rows), byteCount)
 
 	update := s.personal.NewUpdate(number)
-	storedValues := make([]personal.Values, len(checkpoint.Rows))
 	var value codec.Writer
-	for i, changed := range checkpoint.Rows {
+	for _, changed := range checkpoint.Rows {
 		var locator personal.Locator
 		var err error
 		if update.MayHaveEntry(changed.Key) {
 			_, locator, err = s.readRow(changed.Key)
 		}
 		if err == nil {
-			storedValues[i], locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, locator)
+			_, locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, locator)
 		}
 		if err != nil {
 			return err
@@ -244,11 +234,6 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 		return err
 	}
 	s.checkpointNumber = number
-	// This precedes Finish, so a Get that read an old row cannot cache it without its values.
-	for i, changed := range checkpoint.Rows {
-		changed.Personal = storedValues[i]
-		s.cache.replaceVersion(changed.Key, changed.Version)
-	}
 	return update.Finish()
 }
 
@@ -271,8 +256,8 @@ func (s *Store) LoadState() (state, personalState []byte, err error) {
 // GetDiskUsage returns the size of the store's files in bytes.
 func (s *Store) GetDiskUsage() uint64 { return s.rows.GetDiskUsage() + s.personal.GetDiskUsage() }
 
-// Close waits for the operations in progress and releases the store. Later reads that miss the row
-// cache, and later checkpoints, fail with lsm.ErrClosed.
+// Close waits for the operations in progress and releases the store. Later reads and checkpoints
+// fail with lsm.ErrClosed.
 func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()

@@ -77,7 +77,7 @@ func (m model) generateCheckpoint(random *rand.Rand) (Checkpoint, model) {
 		version := Version{Position: txn.Position{Era: 1, Time: txn.Time(next.number), TieBreak: random.Uint64()}}
 		delete(next.versions, string(key))
 		if random.IntN(5) > 0 {
-			version.Row = row.Row{}.AppendString(strings.Repeat("x", []int{0, 10, 100, maxCachedSize}[random.IntN(4)]))
+			version.Row = row.Row{}.AppendString(strings.Repeat("x", []int{0, 10, 100, 8 << 10}[random.IntN(4)]))
 			references := slices.DeleteFunc(slices.Collect(m.versions[string(key)].Row.References()), func(txn.Reference) bool { return random.IntN(3) == 0 })
 			for range random.IntN(3) {
 				references = slices.Insert(references, random.IntN(len(references)+1), txn.Reference{Owner: txn.ID{Origin: 1, Serial: random.Uint64()}})
@@ -318,7 +318,7 @@ func TestOpenRefusesIncompatibleDirectories(t *testing.T) {
 	}
 }
 
-// Readers fill the cache during each checkpoint. None of their fills may outlive it.
+// A read that races with a checkpoint gets a row together with its own personal values.
 func TestReadsDuringCheckpoints(t *testing.T) {
 	store := openTestStore(t, vfs.NewMem())
 	var isDone atomic.Bool
@@ -328,9 +328,6 @@ func TestReadsDuringCheckpoints(t *testing.T) {
 	for range 2 {
 		readers.Go(func() {
 			for keys, i := listTestKeys(), 0; !isDone.Load(); i++ {
-				shard, hash := store.cache.lockShard(keys[i%len(keys)])
-				shard.removeEntry(hash)
-				shard.mutex.Unlock()
 				_, err := store.Get(keys[i%len(keys)])
 				assert.NoError(t, err)
 				assert.NoError(t, store.Scan(txn.Span{Start: keys[0], End: keys[31]}, false, true, func(found KeyVersion) bool {

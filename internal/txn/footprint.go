@@ -47,9 +47,18 @@ type Footprint struct {
 
 // FindKey returns the index of key in f.Keys.
 func (f *Footprint) FindKey(key Key) (int, bool) {
-	return slices.BinarySearchFunc(f.Keys, key, func(access KeyAccess, key Key) int {
-		return bytes.Compare(access.Key, key)
-	})
+	low, high := 0, len(f.Keys)
+	for low < high {
+		switch middle := (low + high) / 2; bytes.Compare(f.Keys[middle].Key, key) {
+		case 0:
+			return middle, true
+		case -1:
+			low = middle + 1
+		default:
+			high = middle
+		}
+	}
+	return low, false
 }
 
 // FindSpan returns the index of the span in f.Spans that contains key.
@@ -111,18 +120,24 @@ func (f *Footprint) Encode(w *codec.Writer) {
 }
 
 // DecodeFootprint consumes a Footprint.
-func DecodeFootprint(r *codec.Reader) Footprint {
-	keys := codec.GetList(r, func(r *codec.Reader) KeyAccess {
-		access := KeyAccess{Key: DecodeKey(r), Mode: Mode(r.GetByte())}
-		if access.Mode == Add {
-			access.Bounds = codec.GetList(r, func(r *codec.Reader) AddBound {
-				return AddBound{Field: int(r.GetUint()), Min: r.GetInt(), Max: r.GetInt()}
-			})
+func DecodeFootprint(r *codec.Reader) Footprint { return new(RecordDecoder).decodeFootprint(r) }
+
+func (d *RecordDecoder) decodeFootprint(r *codec.Reader) (f Footprint) {
+	f.Keys, d.bounds = takeList(r, &d.keys), d.bounds[:0]
+	for i := range f.Keys {
+		access := &f.Keys[i]
+		if access.Key, access.Mode, access.Bounds = DecodeKey(r), Mode(r.GetByte()), nil; access.Mode != Add {
+			continue
 		}
-		return access
-	})
-	spans := codec.GetList(r, func(r *codec.Reader) SpanAccess {
-		return SpanAccess{Span: DecodeSpan(r), Mode: Mode(r.GetByte())}
-	})
-	return Footprint{Keys: keys, Spans: spans}
+		start := len(d.bounds)
+		for range r.GetCount() {
+			d.bounds = append(d.bounds, AddBound{Field: int(r.GetUint()), Min: r.GetInt(), Max: r.GetInt()})
+			access.Bounds = slices.Clip(d.bounds[start:])
+		}
+	}
+	f.Spans = takeList(r, &d.spans)
+	for i := range f.Spans {
+		f.Spans[i] = SpanAccess{Span: DecodeSpan(r), Mode: Mode(r.GetByte())}
+	}
+	return f
 }

@@ -94,30 +94,59 @@ func (record *Record) Encode() []byte {
 	return w
 }
 
-func decodeHeader(r *codec.Reader) Header {
-	return Header{
-		ID: DecodeID(r), Expiry: Time(r.GetInt()), Homes: HomeSet(r.GetUint()), View: ViewNumber(r.GetUint()),
-		Position: DecodePosition(r),
-		Buckets:  codec.GetList(r, func(r *codec.Reader) Bucket { return Bucket(r.GetUint() % BucketCount) }),
+// RecordDecoder decodes records without allocating: each reuses the lists of the previous one. The zero
+// value is ready for use.
+type RecordDecoder struct {
+	buckets []Bucket
+	keys    []KeyAccess
+	bounds  []AddBound
+	spans   []SpanAccess
+	slots   []uint32
+}
+
+// takeList consumes the length of a list, and returns that many elements of buffer, or nil for none.
+func takeList[T any](r *codec.Reader, buffer *[]T) []T {
+	count := r.GetCount()
+	if count == 0 {
+		return nil
+	}
+	if count > len(*buffer) {
+		*buffer = make([]T, count)
+	}
+	return (*buffer)[:count:count]
+}
+
+func (d *RecordDecoder) decodeHeader(r *codec.Reader, header *Header) {
+	header.ID, header.Expiry, header.Homes, header.View = DecodeID(r), Time(r.GetInt()), HomeSet(r.GetUint()), ViewNumber(r.GetUint())
+	header.Position, header.Buckets = DecodePosition(r), takeList(r, &d.buckets)
+	for i := range header.Buckets {
+		header.Buckets[i] = Bucket(r.GetUint() % BucketCount)
 	}
 }
 
 // DecodeHeader decodes only the header of an encoded record.
-func DecodeHeader(data []byte) (Header, error) {
+func DecodeHeader(data []byte) (header Header, err error) {
 	r := codec.NewReader(data)
-	header := decodeHeader(&r)
+	new(RecordDecoder).decodeHeader(&r, &header)
 	return header, r.Err()
 }
 
-// DecodeRecord decodes a record. The result aliases data.
-func DecodeRecord(data []byte) (Record, error) {
+// Decode sets every field of record, which then aliases data and is valid until the next call.
+func (d *RecordDecoder) Decode(data []byte, record *Record) error {
 	r := codec.NewReader(data)
-	record := Record{
-		Header: decodeHeader(&r), Footprint: DecodeFootprint(&r),
-		PersonalSlots: codec.GetList(&r, func(r *codec.Reader) uint32 { return uint32(r.GetUint()) }),
-		PersonalHome:  Home(r.GetByte()), ReferenceOwner: DecodeID(&r), ReturnsPersonal: r.GetBool(), Program: r.GetBytes(),
+	d.decodeHeader(&r, &record.Header)
+	record.Footprint, record.PersonalSlots = d.decodeFootprint(&r), takeList(&r, &d.slots)
+	for i := range record.PersonalSlots {
+		record.PersonalSlots[i] = uint32(r.GetUint())
 	}
+	record.PersonalHome, record.ReferenceOwner, record.ReturnsPersonal, record.Program = Home(r.GetByte()), DecodeID(&r), r.GetBool(), r.GetBytes()
 	record.Reported.End = record.ID.Serial - r.GetUint()
 	record.Reported.Start = record.Reported.End - r.GetUint()
-	return record, r.Finish()
+	return r.Finish()
+}
+
+// DecodeRecord decodes a record. The result aliases data.
+func DecodeRecord(data []byte) (record Record, err error) {
+	err = new(RecordDecoder).Decode(data, &record)
+	return record, err
 }

@@ -47,6 +47,8 @@ type Replay struct {
 	AmbiguousIndex int
 	// ErasedSpans lists the arguments of Erase.
 	ErasedSpans []txn.Span
+	// deltas holds the Deltas of the effects.
+	deltas []row.Delta
 }
 
 // Reset prepares r to execute record on inputs and on global, the Global home in the record's era.
@@ -54,7 +56,7 @@ func (r *Replay) Reset(record *txn.Record, inputs *Inputs, global Source) {
 	keyCount := len(record.Footprint.Keys)
 	effects := slices.Grow(r.declared.effects[:0], keyCount)[:keyCount]
 	clear(effects)
-	*r = Replay{declared: declaredRows{record: record, inputs: inputs, global: global, effects: effects}}
+	*r = Replay{declared: declaredRows{record: record, inputs: inputs, global: global, effects: effects}, deltas: r.deltas[:0]}
 	r.source = &r.declared
 }
 
@@ -82,17 +84,25 @@ func (r *Replay) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 	return err
 }
 
-// Put implements kv.Store.
-func (r *Replay) Put(key txn.Key, value row.Row) error {
-	record := r.declared.record
-	for reference := range value.References() {
+// areValuesLogged reports whether the home of key receives the value of each reference in written that
+// record created. Only the gateway's own home receives the personal section.
+func areValuesLogged(record *txn.Record, key txn.Key, written row.Row) bool {
+	for reference := range written.References() {
 		if reference.Owner != record.ReferenceOwner {
 			continue
 		}
-		// The value must be in the personal section, which only the gateway's own home receives.
 		if _, isLogged := slices.BinarySearch(record.PersonalSlots, reference.Slot); !isLogged || key.Home() != record.PersonalHome {
-			return kv.ErrStaleGuess
+			return false
 		}
+	}
+	return true
+}
+
+// Put implements kv.Store.
+func (r *Replay) Put(key txn.Key, value row.Row) error {
+	record := r.declared.record
+	if !areValuesLogged(record, key, value) {
+		return kv.ErrStaleGuess
 	}
 	if index, isDeclared := record.Footprint.FindKey(key); isDeclared {
 		if record.Footprint.Keys[index].Mode != txn.Write {
@@ -131,6 +141,11 @@ func (r *Replay) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.
 	if decision == kv.Ambiguous {
 		r.AmbiguousIndex = index
 		return ErrAmbiguousAdd
+	}
+	if effect.Deltas == nil && len(deltas) > 0 {
+		start := len(r.deltas)
+		r.deltas = append(r.deltas, deltas...)
+		effect.Deltas = r.deltas[start:start:len(r.deltas)]
 	}
 	for _, delta := range deltas {
 		var fits bool
