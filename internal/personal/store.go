@@ -20,7 +20,7 @@ import (
 
 const (
 	storeFormatVersion = 1
-	// stampFileName holds the format version and the number of the newest checkpoint that reached Finish, in 8 bytes each.
+	// stampFileName holds the format version twice, in 4 bytes each, and in 8 the newest checkpoint that reached Finish.
 	stampFileName = "CHECKPOINT"
 	stampBytes    = 16
 	// rootRecord lists the files and the relations that have ever had an entry, and locates the state.
@@ -105,9 +105,9 @@ func (s *Store) openStamp(checkpointNumber uint64) (err error) {
 	if _, err := s.stamp.ReadAt(stamp[:], 0); err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}
-	version, finished := binary.BigEndian.Uint64(stamp[:]), binary.BigEndian.Uint64(stamp[8:])
-	// A version above 255 is damage, not the work of another release.
-	if version != 0 && version != storeFormatVersion && version <= 255 {
+	versionCopy, version, finished := binary.BigEndian.Uint32(stamp[:]), binary.BigEndian.Uint32(stamp[4:]), binary.BigEndian.Uint64(stamp[8:])
+	// One wrong copy is damage, not the work of another release.
+	if version != 0 && version != storeFormatVersion && versionCopy != storeFormatVersion {
 		return fmt.Errorf("%w: format version is \"%d\", expected \"%d\"", lsm.ErrFormatVersion, version, storeFormatVersion)
 	}
 	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
@@ -117,7 +117,7 @@ func (s *Store) openStamp(checkpointNumber uint64) (err error) {
 }
 
 func (s *Store) writeStamp(checkpointNumber uint64) error {
-	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeFormatVersion), checkpointNumber)
+	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeFormatVersion<<32|storeFormatVersion), checkpointNumber)
 	if _, err := s.stamp.WriteAt(stamp, 0); err != nil {
 		return err
 	}

@@ -35,7 +35,7 @@ const (
 )
 
 const (
-	fileMagic       = "DMCLLOG"
+	fileMagic       = "DMCLOG"
 	formatVersion   = 2
 	fileHeaderBytes = 8
 	// A frame header is the payload's length, the payload's checksum and the header's checksum.
@@ -57,15 +57,16 @@ func parseSegmentName(name string) (number uint32, isSegment bool) {
 }
 
 func appendFileHeader(buffer []byte) []byte {
-	return append(append(buffer, fileMagic...), formatVersion)
+	return append(append(buffer, fileMagic...), formatVersion, formatVersion)
 }
 
-// checkFileVersion refuses a file of another format version. A torn header passes.
+// checkFileVersion refuses a file of another format version. A torn header passes, and so does one in which
+// one of the two copies of the version is damaged.
 func checkFileVersion(data []byte) error {
 	if len(data) < fileHeaderBytes || string(data[:len(fileMagic)]) != fileMagic {
 		return nil
 	}
-	if version := data[len(fileMagic)]; version != formatVersion {
+	if version := data[len(fileMagic)]; version != formatVersion && data[len(fileMagic)+1] != formatVersion {
 		return fmt.Errorf("log format version %d, expected %d", version, formatVersion)
 	}
 	return nil

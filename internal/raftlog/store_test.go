@@ -291,7 +291,11 @@ func TestOpenRefusesForeignFiles(t *testing.T) {
 	_, err = Open(startTime, config)
 	require.ErrorContains(t, err, "the files belong to node 1")
 
+	// One wrong copy of the version is damage, and two are another release.
 	corruptText(t, fs, store.public.getSegmentPath(1), string(appendFileHeader(nil)))
+	_, err = Open(startTime, config)
+	require.ErrorContains(t, err, "the files belong to node 1")
+	corruptText(t, fs, store.public.getSegmentPath(1), string(appendFileHeader(nil)[:fileHeaderBytes-1]))
 	_, err = Open(startTime, newStoreConfig(fs))
 	require.ErrorContains(t, err, "log format version 255")
 }

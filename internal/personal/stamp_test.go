@@ -1,0 +1,21 @@
+package personal
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/storage/lsm"
+)
+
+// A node refuses to start on another release's files, but must replace damaged ones by itself.
+func TestOneDamagedByteOfTheStampIsNoOtherVersion(t *testing.T) {
+	for offset := range int64(stampBytes) {
+		s := &Store{fs: vfs.NewMem(), directory: "personal"}
+		require.NoError(t, s.openStamp(0))
+		_, err := s.stamp.WriteAt([]byte{254}, offset)
+		require.NoError(t, err)
+		require.NotErrorIs(t, s.openStamp(0), lsm.ErrFormatVersion, "offset %d", offset)
+	}
+}
