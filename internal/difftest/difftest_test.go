@@ -18,10 +18,12 @@ var (
 
 // suites use disjoint table and routine names, so they share one cluster.
 var suites = map[string]func(*comparison){
-	"rides":       compareRides,
-	"statements":  compareStatements,
-	"expressions": compareEdgeCases,
-	"routines":    compareRoutines,
+	"rides":          compareRides,
+	"statements":     compareStatements,
+	"expressions":    compareEdgeCases,
+	"routines":       compareRoutines,
+	"migrations":     compareMigrations,
+	"schema changes": compareSchemaChanges,
 }
 
 func TestDomicileMatchesPostgres(t *testing.T) {

@@ -306,6 +306,9 @@ func (b *tableBuilder) chooseIndexName(given string, columns []string, label str
 	if given == "" {
 		return chooseName(b.table.Name, columns, label, isUsed), nil
 	}
+	if other, _ := findConstraint(b.table, given); other != nil {
+		return b.chooseConstraintName(given, nil, label)
+	}
 	if isUsed(given) {
 		return "", b.reportDuplicate(given, false)
 	}
