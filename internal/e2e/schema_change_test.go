@@ -2,10 +2,12 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"sync"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
@@ -16,13 +18,16 @@ import (
 
 func TestSchemaChangesAndSessionFunctions(t *testing.T) {
 	t.Parallel()
-	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us", "br"}, RTT: devcluster.RTTNone}})
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
+		Regions: []string{"eu", "us", "br"}, RTT: devcluster.RTTNone, CheckpointInterval: time.Second,
+	}})
 	for _, step := range []struct {
 		name string
 		run  func(*testing.T, *devtest.Cluster)
 	}{
 		{"migrations are atomic for readers and writers", testAtomicMigrations},
 		{"each home indexes its own personal values", testPersonalIndexBuild},
+		{"the values of a dropped personal column are deleted", testDroppedPersonalColumn},
 		{"a savepoint keeps the errors that the client saw", testSavepointConflict},
 		{"pg_sleep is cancellable", testSleep},
 		{"advisory locks exclude other regions", testAdvisoryLocks},
@@ -103,6 +108,21 @@ func testPersonalIndexBuild(t *testing.T, cluster *devtest.Cluster) {
 	eu.requireCode("0A000", "ALTER TABLE members ALTER phone TYPE text")
 	eu.requireCode("42501", "ALTER TABLE members ALTER phone SET DEFAULT 'secret'")
 	eu.requireCode("42501", "ALTER TABLE members ADD COLUMN IF NOT EXISTS phone personal.text DEFAULT 'secret'")
+}
+
+func testDroppedPersonalColumn(t *testing.T, cluster *devtest.Cluster) {
+	eu, us := connect(t, cluster, "eu-a"), connect(t, cluster, "us-a")
+	us.query("CREATE TABLE patients (home region, id int, name personal.text, note personal.text, PRIMARY KEY (home, id))")
+	us.query("INSERT INTO patients SELECT 'us', n, 'kept-name', 'dropped-note' FROM generate_series(1, 1200) n")
+	isStored := func(text string) bool {
+		return len(listFilesWith(t, filepath.Join(cluster.GetNode("us-c").DataDirectory, "personal"), text)) > 0
+	}
+	waitUntil(t, "the notes are in the personal store", func() bool { return isStored("dropped-note") })
+	eu.continueSession(us)
+	eu.query("ALTER TABLE patients DROP COLUMN note")
+	waitUntil(t, "the notes have left the personal store", func() bool { return !isStored("dropped-note") })
+	us.continueSession(eu)
+	us.requireRows("1200", "SELECT count(*) FROM patients WHERE home = 'us' AND name = 'kept-name'")
 }
 
 func testSavepointConflict(t *testing.T, cluster *devtest.Cluster) {

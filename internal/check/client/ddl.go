@@ -17,7 +17,7 @@ const (
 // runDDL changes the schema under the other clients, and checks the change through another gateway.
 func (c *client) runDDL(ctx context.Context) {
 	id := c.allocateID()
-	switch c.random.IntN(3) {
+	switch c.random.IntN(5) {
 	case 0:
 		if c.runDefinition(ctx, history.KindChange, "", formatRoutines(id)) {
 			c.moveToAnotherGateway(ctx)
@@ -42,8 +42,37 @@ func (c *client) runDDL(ctx context.Context) {
 			}
 			c.runDefinition(ctx, history.KindDrop, name, "DROP TABLE "+name)
 		}
+	case 3:
+		c.alterItems(ctx, id)
+	case 4:
+		c.runMigration(ctx, id)
 	}
 	c.sleepUpTo(maxDDLDelay)
+}
+
+// alterItems adds a column and a constraint to a table that other clients write, and drops both. Every
+// row must have the default, whether it was written before, during or after the change.
+func (c *client) alterItems(ctx context.Context, id int64) {
+	column := fmt.Sprint("extra_", id)
+	if !c.runDefinition(ctx, history.KindChange, "", fmt.Sprintf("ALTER TABLE items ADD COLUMN %s bigint NOT NULL DEFAULT %d", column, id)) {
+		return
+	}
+	c.moveToAnotherGateway(ctx)
+	c.runDefinition(ctx, history.KindChange, "", fmt.Sprintf("ALTER TABLE items ADD CHECK (%s > size - %d)", column, itemValueCount))
+	c.compareValue(ctx, fmt.Sprintf("SELECT count(*) FROM items WHERE home = '%s' AND %s IS DISTINCT FROM %d", c.chooseHome(), column, id), 0)
+	c.runDefinition(ctx, history.KindChange, "", "ALTER TABLE items DROP COLUMN "+column)
+}
+
+// runMigration creates, loads and alters a table in one transaction, and then copies it to a new key.
+func (c *client) runMigration(ctx context.Context, id int64) {
+	name := fmt.Sprint(tablePrefix, id)
+	script := fmt.Sprintf("CREATE TABLE %s (home region, old_id bigint); INSERT INTO %[1]s VALUES ('%s', %d); ALTER TABLE %[1]s RENAME old_id TO id", name, c.chooseHome(), id)
+	if c.runDefinition(ctx, history.KindCreate, name, script) {
+		c.runDefinition(ctx, history.KindChange, "", "ALTER TABLE "+name+" ADD PRIMARY KEY (home, id)")
+		c.moveToAnotherGateway(ctx)
+		c.compareValue(ctx, "SELECT sum(id) FROM "+name, id)
+		c.runDefinition(ctx, history.KindDrop, name, "DROP TABLE "+name)
+	}
 }
 
 // runDefinition runs DDL, and reports whether it committed in a session that can be continued.
