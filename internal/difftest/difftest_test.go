@@ -34,7 +34,10 @@ func TestDomicileMatchesPostgres(t *testing.T) {
 	for name, runSuite := range suites {
 		referenceURL := postgres.CreateDatabase()
 		t.Run(name, func(t *testing.T) {
-			t.Parallel()
+			// A block with both DDL and rows conflicts with all other DDL, so those suites run alone.
+			if name != "migrations" && name != "schema changes" {
+				t.Parallel()
+			}
 			runSuite(newComparison(t, referenceURL, func(region string) string { return cluster.GetNode(region).SQLURL }, true))
 		})
 	}

@@ -26,6 +26,7 @@ func TestSchemaChangesAndSessionFunctions(t *testing.T) {
 		run  func(*testing.T, *devtest.Cluster)
 	}{
 		{"migrations are atomic for readers and writers", testAtomicMigrations},
+		{"concurrent migrations run one after another", testConcurrentMigrations},
 		{"each home indexes its own personal values", testPersonalIndexBuild},
 		{"the values of a dropped personal column are deleted", testDroppedPersonalColumn},
 		{"a savepoint keeps the errors that the client saw", testSavepointConflict},
@@ -89,6 +90,25 @@ func testAtomicMigrations(t *testing.T, cluster *devtest.Cluster) {
 	}
 	migrator.requireCode("0A000", "CREATE TABLE global.flags (name text); INSERT INTO global.flags VALUES ('a'); INSERT INTO versions VALUES (4)")
 	migrator.requireCode("42P01", "SELECT * FROM global.flags")
+}
+
+func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
+	block := connect(t, cluster, "eu-b")
+	block.query("CREATE TABLE applied (name text PRIMARY KEY)")
+	block.query("BEGIN; CREATE TABLE IF NOT EXISTS applied (name text); INSERT INTO applied VALUES ('late')")
+	var workers sync.WaitGroup
+	for _, region := range cluster.Settings().Regions {
+		c := connect(t, cluster, region+"-a")
+		workers.Go(func() {
+			for number := range 3 {
+				_, err := c.queryAvailable(fmt.Sprintf("CREATE TABLE %s_%d (id int); INSERT INTO applied VALUES ('%[1]s_%[2]d')", region, number))
+				assert.NoError(t, err)
+			}
+		})
+	}
+	workers.Wait()
+	block.requireCode("40001", "COMMIT")
+	block.requireRows("9", "SELECT count(*) FROM applied")
 }
 
 func testPersonalIndexBuild(t *testing.T, cluster *devtest.Cluster) {

@@ -119,6 +119,9 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 	if !isSQLError || s.functions != nil && s.functions.hasFailed && eval.FindRecoverableError(failure) == nil {
 		return failure
 	}
+	if sql.IsCatalogConflict(failure) {
+		return failure // the dry run saw one whole era, and no later one restores its catalog
+	}
 	if !sqlError.IsRaised {
 		switch sqlError.Code {
 		case sqlerr.SerializationFailure:
