@@ -1,0 +1,57 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/sql/principal"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+const grantRides = `CREATE ROLE services IN ROLE domicile_read_personal; CREATE USER app IN ROLE services;
+	GRANT ALL ON ALL TABLES IN SCHEMA public, global TO services`
+
+// The gateway authorized the program, but a REVOKE is sequenced before it.
+func TestReplayChecksPrivilegesAtItsPosition(t *testing.T) {
+	d := newRidesDatabase(t)
+	d.mustExecute(grantRides)
+	admin := d.role
+	for _, role := range []string{"app", principal.Principal{User: "app", Role: "services"}.Encode()} {
+		d.role = role
+		const update = "UPDATE accounts SET balance = balance + 1 WHERE home = 'eu' AND id = 1"
+		d.mustExecute(update)
+		run := d.startTransaction(update, Reconnaissance)
+		require.NoError(t, run.err)
+		d.role = admin
+		d.mustExecute("REVOKE services FROM app")
+		_, _, err := d.replayRun(run)
+		require.True(t, sqlerr.HasCode(err, sqlerr.InsufficientPrivilege), err)
+		d.mustExecute("GRANT services TO app")
+	}
+}
+
+func BenchmarkAuthorize(b *testing.B) {
+	d := newRidesDatabase(b)
+	d.mustExecute(grantRides)
+	p, err := d.prepareText("SELECT complete_trip($1, $2, $3)")
+	require.NoError(b, err)
+	x := newExecution()
+	x.Catalog = d.loadCatalog()
+	for name, role := range map[string]string{"superuser": "domicile", "member": "app", "unregistered": d.role} {
+		b.Run(name, func(b *testing.B) {
+			for x.Role = role; b.Loop(); {
+				if err := x.authorizeStatement(p.compiled); err != nil {
+					b.Fatal(err)
+				}
+			}
+		})
+	}
+	b.Run("uncached", func(b *testing.B) {
+		for b.Loop() {
+			if err := x.Catalog.Authorize("app", p.compiled.requirements...); err != nil {
+				b.Fatal(err)
+			}
+		}
+	})
+}
