@@ -154,8 +154,10 @@ func (s *session) awaitLockRelease(id lockID, start time.Time) error {
 func (l *sessionLocks) addHold(g *Gateway, id lockID, held *heldLock, validUntil time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if l.held[id], l.hasAcquired = held, true; len(l.held) == 1 {
+	if current := l.validUntil.Load(); current == nil || validUntil.Before(*current) {
 		l.validUntil.Store(&validUntil)
+	}
+	if l.held[id], l.hasAcquired = held, true; len(l.held) == 1 {
 		var ctx context.Context
 		ctx, l.stopRenewal = context.WithCancel(context.Background())
 		go func() {

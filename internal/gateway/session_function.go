@@ -43,6 +43,10 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	if result, isKnown := f.results[string(key)]; isKnown {
 		return result, nil
 	}
+	if len(f.results) >= 2*maxRememberedDrawCount {
+		f.hasFailed = true
+		return value.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxRememberedDrawCount)
+	}
 	result, err := s.dispatchFunction(call)
 	if err != nil {
 		f.hasFailed = true
@@ -52,7 +56,7 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 		f.results = map[string]value.Value{}
 	}
 	// A read has no row budget. Past this bound, one that starts again skips values of a sequence.
-	if call.Function != "nextval" || len(f.results) < maxRememberedDrawCount {
+	if call.Function != "nextval" && call.Function != "currval" && call.Function != "lastval" || len(f.results) < maxRememberedDrawCount {
 		f.results[string(key)] = result
 	}
 	return result, nil

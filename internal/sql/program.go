@@ -154,6 +154,10 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	if r.Finish() != nil {
 		return newCorruptError("program")
 	}
+	// Other DDL has come between the dry run and this global record, which now needs a staged change.
+	if x.Catalog != x.committedCatalog && !x.IsStaged && len(x.Catalog.ListPendingTables()) > 0 {
+		return kv.ErrStaleGuess
+	}
 	return nil
 }
 

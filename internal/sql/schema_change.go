@@ -192,7 +192,7 @@ func enterChange(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		}
 		c.Catalog = c.Catalog.Stage.Base
 	}
-	c.Store = globalWriteFilter{c.Store} // a gateway's Store buffers them, and needs no filter in later calls
+	c.Store, c.IsStaged = globalWriteFilter{c.Store}, true // a gateway's Store buffers them, and needs no filter in later calls
 	return value.Null, nil
 }
 

@@ -71,6 +71,8 @@ type Context struct {
 	Savepoints *UndoLog
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
+	// IsStaged means that the DDL of the transaction takes effect through a staged change.
+	IsStaged bool
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.
