@@ -47,9 +47,10 @@ func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
 		Regions: []string{"eu"}, RTT: devcluster.RTTNone, CheckpointInterval: 300 * time.Millisecond,
 	}})
 	writer, reader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+	// An index of a new table has no build, whose progress would be a stored row too.
 	for _, table := range []string{"kept", "dropped"} {
-		writer.query("CREATE TABLE " + table + " (home region, id bigint, name personal.text, score bigint, PRIMARY KEY (home, id))")
-		writer.query("CREATE INDEX " + table + "_score ON " + table + " (home, score)")
+		writer.query("CREATE TABLE " + table + " (home region, id bigint, name personal.text, score bigint, PRIMARY KEY (home, id));" +
+			"CREATE INDEX " + table + "_score ON " + table + " (home, score)")
 		writer.query("INSERT INTO " + table + " VALUES ('eu', 1, 'one', 10), ('eu', 2, 'two', 20)")
 	}
 	reader.query("BEGIN")

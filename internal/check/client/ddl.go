@@ -70,7 +70,7 @@ func (c *client) runMigration(ctx context.Context, id int64) {
 	if c.runDefinition(ctx, history.KindCreate, name, script) {
 		c.runDefinition(ctx, history.KindChange, "", "ALTER TABLE "+name+" ADD PRIMARY KEY (home, id)")
 		c.moveToAnotherGateway(ctx)
-		c.compareValue(ctx, "SELECT sum(id) FROM "+name, id)
+		c.compareValue(ctx, "SELECT sum(id)::bigint FROM "+name, id)
 		c.runDefinition(ctx, history.KindDrop, name, "DROP TABLE "+name)
 	}
 }
