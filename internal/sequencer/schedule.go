@@ -8,24 +8,23 @@ import (
 )
 
 const (
-	// idleSealInterval is the longest time between the seals of a home log.
-	idleSealInterval = 10 * time.Millisecond
-	// A home log seals early for waiting work, but at least minSealInterval after the last seal and
-	// with fewer than maxEarlyInFlight batches uncommitted.
-	minSealInterval  = 4 * time.Millisecond
+	// idleSealInterval is the longest time between the seals of a home log that is not dormant.
+	idleSealInterval = 2 * txn.BusyAppendInterval
+	// A home log seals early for waiting work, but once in each txn.BusyAppendInterval and with fewer
+	// than maxEarlyInFlight batches uncommitted.
 	maxEarlyInFlight = 2
 	// maxInFlight stops all sealing while appends do not commit.
 	maxInFlight = 16
 	// gridInterval spaces the seals of a home with several partitions. A record executes only when
 	// all of them have sealed past it, so all seal at the same multiples of it.
-	gridInterval = 4 * time.Millisecond
+	gridInterval = txn.BusyAppendInterval
 
 	// worldIdleSealInterval keeps an unused log of home world cheap: each batch costs a sync on every voter
 	// and mirror replica. A read above its frontier waits that much longer.
 	worldIdleSealInterval = 100 * time.Millisecond
 	// A commit in that log takes a wide-area round trip, which maxWorldInFlight seals at
 	// worldMinSealInterval must outlast.
-	worldMinSealInterval = 8 * time.Millisecond
+	worldMinSealInterval = 2 * txn.BusyAppendInterval
 	maxWorldInFlight     = 64
 
 	// minEraInterval is the shortest time between batches of the global log.
@@ -78,15 +77,25 @@ func (s *Sequencer) NextDeadline() txn.Time {
 	case s.isGlobal():
 		return leader.sealedAt.Add(minEraInterval)
 	case s.isWideAreaHome():
-		return min(leader.sealedAt.Add(worldIdleSealInterval), max(s.getWorkTime(), leader.sealedAt.Add(worldMinSealInterval)))
+		return min(leader.sealedAt.NextMultiple(worldIdleSealInterval), max(s.getWorkTime(), leader.sealedAt.NextMultiple(worldMinSealInterval)))
 	case s.usesGrid():
 		return roundDownToGrid(leader.sealedAt).Add(gridInterval)
 	}
-	idleDeadline := leader.sealedAt.Add(idleSealInterval)
+	idleDeadline := leader.sealedAt.NextMultiple(idleSealInterval)
+	if leader.sealedAt.Sub(leader.demandedAt) >= txn.DormancyDelay {
+		idleDeadline = leader.sealedAt.NextMultiple(txn.DormantAppendInterval)
+	}
 	if !leader.log.CanAppend(maxEarlyInFlight) {
 		return idleDeadline
 	}
-	return min(idleDeadline, max(s.getWorkTime(), leader.sealedAt.Add(minSealInterval)))
+	return min(idleDeadline, max(s.getWorkTime(), leader.sealedAt.NextMultiple(txn.BusyAppendInterval)))
+}
+
+// NoteDemand keeps the log from being dormant. A reader may be about to wait for its frontier.
+func (s *Sequencer) NoteDemand() {
+	if s.leader != nil {
+		s.leader.demandedAt = s.leader.sealedAt
+	}
 }
 
 // getWorkTime returns the earliest clock reading at which a seal would let a transaction advance.
@@ -100,6 +109,12 @@ func (s *Sequencer) getWorkTime() txn.Time {
 		token := leader.held[0].header.Position.Seal()
 		token.Time++
 		workTime = s.getTimeToReach(token)
+	}
+	for _, start := range s.eras {
+		if start.Era > leader.tail.Seal.Era {
+			workTime = min(workTime, start.Time)
+			break
+		}
 	}
 	if position, exists := leader.fragments.getFirstUnsealed(); exists {
 		workTime = min(workTime, s.getTimeToReach(position))

@@ -57,6 +57,8 @@ type leaderState struct {
 	tail batchlog.Tail
 	// sealedAt is the clock at the last seal of this leadership, or 0.
 	sealedAt txn.Time
+	// demandedAt is sealedAt as of the last record or reader.
+	demandedAt txn.Time
 
 	// ready is in order of arrival. held has the records whose token the seal had not passed, in
 	// order of token.
@@ -112,8 +114,8 @@ func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 }
 
 // StartLeading implements batchlog.Writer.
-func (s *Sequencer) StartLeading(_ txn.Time, log batchlog.Appender, tail batchlog.Tail) {
-	s.leader = &leaderState{log: log, tail: tail, certificates: tail.Certificates, uncommittedIDs: map[txn.ID]struct{}{}}
+func (s *Sequencer) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
+	s.leader = &leaderState{log: log, tail: tail, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: map[txn.ID]struct{}{}}
 }
 
 // StopLeading implements batchlog.Writer.
@@ -236,6 +238,9 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	}
 	encoded := feed.EncodeBatch(&batch, sections)
 	leader.tail, leader.sealedAt = batchlog.NewTail(&batch, encoded.Public), now
+	if len(accepted) > 0 {
+		s.NoteDemand()
+	}
 	leader.fragments.observeSeal(seal)
 	if s.isWorld() {
 		// Its commit certifies a batch, so a sealed fragment awaits nothing more.

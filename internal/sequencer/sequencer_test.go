@@ -129,7 +129,24 @@ func TestSealsAreEarlyForRecordsAndRegularWhenIdle(t *testing.T) {
 	l.advance(0)
 	l.submit(l.newRecord(2))
 	l.advance(15 * time.Millisecond)
-	require.Equal(t, []int{0, 10_000, 15_000, 19_000, 29_000}, l.listSealOffsets())
+	require.Equal(t, []int{0, 10_000, 15_000, 20_000, 30_000}, l.listSealOffsets())
+}
+
+func TestDormantLogSealsRarelyUntilThereIsDemand(t *testing.T) {
+	l := newTestLog(t, 0, 1)
+	countSealsInOneSecond := func() int {
+		before := len(l.committed)
+		l.advance(time.Second)
+		return len(l.committed) - before
+	}
+	l.advance(txn.DormancyDelay)
+	require.Equal(t, 20, countSealsInOneSecond())
+	l.NoteDemand()
+	require.Equal(t, 100, countSealsInOneSecond())
+	l.advance(time.Second)
+	require.Equal(t, 20, countSealsInOneSecond())
+	l.submit(l.newRecord(1))
+	require.Equal(t, 101, countSealsInOneSecond())
 }
 
 func TestPartitionsSealOnTheGrid(t *testing.T) {
@@ -138,13 +155,13 @@ func TestPartitionsSealOnTheGrid(t *testing.T) {
 	l.submit(l.newRecord(2))
 	l.now = l.now.Add(4 * time.Millisecond)
 	l.advance(8 * time.Millisecond)
-	require.Equal(t, []int{0, 4000, 8000, 12_000}, l.listSealOffsets())
+	require.Equal(t, []int{0, 5000, 10_000}, l.listSealOffsets())
 }
 
 func TestSealingStopsWhileAppendsDoNotCommit(t *testing.T) {
 	l := newTestLog(t, 0, 1)
 	l.isStalled = true
-	for serial := range uint64(8) {
+	for serial := range uint64(12) {
 		l.submit(l.newRecord(serial))
 		l.advance(time.Millisecond)
 	}
@@ -163,10 +180,10 @@ func TestSealsKeepRisingWhenTheClockStepsBack(t *testing.T) {
 func TestRecordWaitsForItsTokenUntilItExpires(t *testing.T) {
 	l := newTestLog(t, 0, 1)
 	near, far, nextEra := l.newRecord(1), l.newRecord(2), l.newRecord(3)
-	near.Position.Time, far.Position.Time, nextEra.Position.Era = l.now+9000, far.Expiry, 1
+	near.Position.Time, far.Position.Time, nextEra.Position.Era = l.now+17_000, far.Expiry, 1
 	l.submit(near, far, nextEra)
 	l.advance(2 * time.Second)
-	require.Equal(t, []txn.Seal{{Time: startTime + 9100}}, l.findSeals(near))
+	require.Equal(t, []txn.Seal{{Time: startTime + 17_100}}, l.findSeals(near))
 	require.Empty(t, l.findSeals(far))
 	require.Empty(t, l.findSeals(nextEra))
 	require.Zero(t, l.leader.queueBytes)
@@ -208,7 +225,7 @@ func TestFragmentGetsASealAtItsPositionAndItsCertificateIsAnnounced(t *testing.T
 	require.NoError(t, l.Certify(foreignNode, covering))
 	require.Equal(t, []txn.Certificate{covering}, announced)
 	l.advance(7 * time.Millisecond)
-	require.Equal(t, []int{0, 4000, 14_000}, l.listSealOffsets())
+	require.Equal(t, []int{0, 5000, 10_000}, l.listSealOffsets())
 	require.Equal(t, []txn.Certificate{covering}, l.tail.Certificates)
 }
 
@@ -278,7 +295,7 @@ func TestQueueAndBatchesAreBounded(t *testing.T) {
 		require.NoError(t, l.Submit(localNode, l.newRecord(serial).Encode(), section))
 	}
 	require.Less(t, l.leader.queueBytes, maxQueueBytes+maxBatchBytes)
-	l.advance(minSealInterval)
+	l.advance(txn.BusyAppendInterval)
 	require.Len(t, l.committed[1].Entries, 1)
 }
 
@@ -294,7 +311,7 @@ func TestHomeLogEntersTheHighestEraThatHasStarted(t *testing.T) {
 	for _, batch := range l.committed {
 		eras = append(eras, batch.Seal.Era)
 	}
-	require.Equal(t, []txn.Era{0, 0, 1, 3, 3}, eras)
+	require.Equal(t, []txn.Era{0, 0, 1, 1, 3, 3, 3}, eras)
 }
 
 func TestGlobalLogOpensAnEraForEachBatchAndIsOtherwiseIdle(t *testing.T) {

@@ -8,6 +8,14 @@ import (
 // NoDeadline is the deadline of a state machine that has no timer running.
 const NoDeadline Time = math.MaxInt64
 
+// A node's logs append at common multiples of these intervals, so that they share wake-ups, messages and
+// syncs (journal/log-cadence.md). A log is dormant after DormancyDelay without work.
+const (
+	BusyAppendInterval    = 5 * time.Millisecond
+	DormantAppendInterval = 50 * time.Millisecond
+	DormancyDelay         = 2 * time.Second
+)
+
 // NextMultiple returns the first multiple of interval above t. Timers that use it fire together, so
 // their messages share a write and their entries share a sync.
 func (t Time) NextMultiple(interval time.Duration) Time {
