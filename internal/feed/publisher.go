@@ -12,7 +12,6 @@ import (
 )
 
 const (
-	heartbeatInterval = 50 * time.Millisecond
 	// subscriptionTimeout is how long a publisher keeps a subscription without a request. A region that
 	// sends but does not receive falls silent, and can be fenced, only after wholeSubscriptionTimeout.
 	subscriptionTimeout      = 3 * time.Second
@@ -20,9 +19,9 @@ const (
 	// readBytes bounds what one Tick reads for one subscription, so that a subscriber that is
 	// catching up delays the publisher's event loop only briefly.
 	readBytes = 256 << 10
-	// mirrorSendInterval spaces the messages to a mirror that has caught up. A busy log seals several
-	// times as often, and each message costs a system call and a wakeup in every other region.
-	mirrorSendInterval = 5 * time.Millisecond
+	// remoteSendInterval spaces the messages to a remote mirror that has caught up. Each message costs that
+	// region an append, and no commit within its latency limit waits for one (journal/log-cadence.md).
+	remoteSendInterval = 4 * txn.BusyAppendInterval
 )
 
 // Source is the replica whose committed batches a Publisher sends.
@@ -46,7 +45,7 @@ type subscription struct {
 	nextSequence uint64
 	heardAt      txn.Time
 	sentAt       txn.Time
-	// caughtUpAt is when a message last took a whole subscription to the end of the log, or 0.
+	// caughtUpAt is when a message last took a remote subscription to the end of the log, or 0.
 	caughtUpAt   txn.Time
 	inFlight     []sentMessage
 	inFlightCost int
@@ -62,11 +61,19 @@ func (s *subscription) getSendTime() txn.Time {
 	if s.caughtUpAt == 0 {
 		return 0
 	}
-	return s.caughtUpAt.NextMultiple(mirrorSendInterval)
+	return s.caughtUpAt.NextMultiple(remoteSendInterval)
+}
+
+// getHeartbeatTime leaves time for the next batch of a dormant log, which makes a heartbeat unnecessary.
+func (s *subscription) getHeartbeatTime() txn.Time {
+	return s.sentAt.Add(txn.DormantAppendInterval).NextMultiple(txn.DormantAppendInterval)
 }
 
 // Publisher serves the subscribers of one replica. It holds at most two subscriptions for each node.
 type Publisher struct {
+	// IsRemote, unless nil, reports whether a mirror's batches may wait for remoteSendInterval.
+	IsRemote func(subscriber txn.NodeID) bool
+
 	topology      *placement.Topology
 	stream        txn.Stream
 	source        Source
@@ -124,10 +131,10 @@ func (p *Publisher) Tick(now txn.Time) error {
 			if err := p.addBatches(&reply, s, &run); err != nil {
 				return err
 			}
-			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence {
+			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
 				s.caughtUpAt = now
 			}
-		} else if !now.HasElapsed(s.sentAt, heartbeatInterval) {
+		} else if s.sentAt <= now && now < s.getHeartbeatTime() {
 			continue
 		}
 		s.sentAt = now
@@ -144,7 +151,7 @@ func (p *Publisher) NextDeadline() txn.Time {
 		if s.canSend(state) {
 			deadline = min(deadline, s.getSendTime())
 		}
-		deadline = min(deadline, s.sentAt.Add(heartbeatInterval))
+		deadline = min(deadline, s.getHeartbeatTime())
 	}
 	return deadline
 }

@@ -174,6 +174,9 @@ func (s *Server) handleReadIndexRequest(m message.Message) error {
 		if r.isCrossRegion || !homes.Contains(r.stream.Home) {
 			continue
 		}
+		if r.sequencer != nil {
+			r.sequencer.NoteDemand()
+		}
 		// A reader relies on one of any two replies covering each committed batch.
 		if status := r.log.GetGroupStatus(); status.Phase == raftlog.PhaseActive {
 			replicas = append(replicas, ReplicaProgress{

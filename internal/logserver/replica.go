@@ -65,11 +65,8 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 		if !slices.Contains(voters, self) {
 			continue
 		}
-		// A region's mirrors are led from one zone, so that their messages travel together.
+		// A region's log and mirrors are led from one zone, so that their appends share messages and syncs.
 		leaderZone := int(region) + int(stream.Partition)
-		if stream.Home != region {
-			leaderZone++
-		}
 		replicas = append(replicas, &replica{
 			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[leaderZone%len(voters)],
 		})
@@ -100,6 +97,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		return err
 	}
 	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, config.Send)
+	if !r.isCrossRegion {
+		r.publisher.IsRemote = config.IsRemote
+	}
 	return nil
 }
 

@@ -43,6 +43,8 @@ type Config struct {
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region. A
 	// Runner calls it, like Send, on its own goroutine.
 	GetEraLead func() time.Duration
+	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
+	IsRemote func(txn.NodeID) bool
 	// IsClockUsable reports whether the times passed to the server are those of a clock.Clock that is
 	// usable. Until then the server seals nothing and tells nobody its time. Nil means true.
 	IsClockUsable func() bool

@@ -151,7 +151,7 @@ func TestTruncationWaitsForExecutorsAndMirrorsAndThenDeletesFiles(t *testing.T) 
 	require.LessOrEqual(t, c.getReplicaStatus(1, us).FirstSequence, c.nodes[2].checkpoint[1].Sequence+1)
 	home := c.getReplicaStatus(4, us)
 	require.Greater(t, home.FirstSequence, uint64(200))
-	require.Greater(t, home.LastSequence-home.FirstSequence, uint64(txn.MaxRecordLifetime/(10*time.Millisecond))-2)
+	require.Greater(t, home.LastSequence-home.FirstSequence, uint64(txn.MaxRecordLifetime/txn.DormantAppendInterval)-2)
 
 	c.nodes[2].isCheckpointFrozen = false
 	c.advance(3 * time.Second)
@@ -196,10 +196,10 @@ func TestCommitPathsHaveNoAvoidableWaits(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, 1)
 	c.advance(100 * time.Millisecond)
-	for i, stream := range c.streams {
-		require.EqualValues(t, 1+min(i, 1), c.getReplicaStatus(1, stream).Leader)
+	for _, stream := range c.streams {
+		require.EqualValues(t, 1, c.getReplicaStatus(1, stream).Leader)
 	}
-	c.advance(3*time.Second + 3*time.Millisecond)
+	c.advance(3*time.Second + 7*time.Millisecond)
 
 	submittedAt := c.now
 	local := c.submitRecord(c.nodes[1], txn.NewHomeSet(0))
@@ -207,7 +207,7 @@ func TestCommitPathsHaveNoAvoidableWaits(t *testing.T) {
 	require.LessOrEqual(t, c.history.deliveredAt[homedID{local.ID, 0}].Sub(submittedAt), 3*zoneDelay+syncDelay+time.Millisecond)
 
 	fragment := c.submitRecord(c.nodes[1], txn.NewHomeSet(0, 1))
-	c.advance(3*wideAreaDelay + 20*time.Millisecond)
+	c.advance(3*wideAreaDelay + 20*time.Millisecond + 2*txn.BusyAppendInterval)
 	for _, stream := range c.streams[:2] {
 		require.Contains(t, c.history.deliveredAt, homedID{fragment.ID, stream.Home})
 		require.True(t, c.history.getTail(stream).Certificates[0].Seal.Covers(fragment.Position))

@@ -18,12 +18,7 @@ import (
 )
 
 const (
-	// There is at most one append per appendInterval. After idleDelay without a record, nothing waits for
-	// the stream's seals or certificates, and idleAppendInterval applies until the next record.
-	appendInterval     = 5 * time.Millisecond
-	idleAppendInterval = 40 * time.Millisecond
-	idleDelay          = 2 * time.Second
-	maxInFlight        = 4
+	maxInFlight = 4
 	// maxEntryBytes bounds an entry that has more than one batch.
 	maxEntryBytes = 1 << 20
 	// maxPendingBytes is the volume of fetched batches at which the subscription pauses.
@@ -63,9 +58,10 @@ type leaderState struct {
 	pending      []feed.EncodedBatch
 	pendingBytes int
 
-	appendedAt, recordSeenAt, reportedAt txn.Time
-	committedSequence                    uint64
-	certifier                            certifier
+	// pendingSince is the later of the last append and the arrival of the first pending batch.
+	pendingSince, recordSeenAt, reportedAt txn.Time
+	committedSequence                      uint64
+	certifier                              certifier
 }
 
 // Mirror is one replica's mirror of a stream.
@@ -161,6 +157,9 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 			return fmt.Errorf("stream %v from node %d: %w", m.config.Stream, received.From, err)
 		}
 		leader.isForked = false
+		if len(leader.pending) == 0 {
+			leader.pendingSince = now
+		}
 		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
 		if len(delivery.Batch.Entries) > 0 || m.isCrossRegion() {
@@ -177,7 +176,7 @@ func (m *Mirror) IsForked() bool { return m.leader != nil && m.leader.isForked }
 // Tick implements batchlog.Writer.
 func (m *Mirror) Tick(now txn.Time) error {
 	leader := m.leader
-	if leader.canAppend() && (now >= leader.getAppendTime() || now < leader.appendedAt) {
+	if leader.canAppend() && (now >= leader.getAppendTime() || now < leader.pendingSince) {
 		if err := leader.appendPending(now); err != nil {
 			return err
 		}
@@ -216,14 +215,13 @@ func (leader *leaderState) canAppend() bool {
 	return len(leader.pending) > 0 && leader.log.CanAppend(maxInFlight)
 }
 
-// getAppendTime returns the earliest time of the next append. Sources send once per interval too, so a
-// batch is usually appended when it arrives.
+// getAppendTime returns the time of the next append, which the node's other logs share.
 func (leader *leaderState) getAppendTime() txn.Time {
-	interval := appendInterval
-	if leader.appendedAt.Sub(leader.recordSeenAt) >= idleDelay && leader.pendingBytes < maxEntryBytes {
-		interval = idleAppendInterval
+	interval := txn.BusyAppendInterval
+	if leader.pendingSince.Sub(leader.recordSeenAt) >= txn.DormancyDelay && leader.pendingBytes < maxEntryBytes {
+		interval = txn.DormantAppendInterval
 	}
-	return leader.appendedAt.NextMultiple(interval)
+	return leader.pendingSince.NextMultiple(interval)
 }
 
 func (leader *leaderState) appendPending(now txn.Time) error {
@@ -237,6 +235,6 @@ func (leader *leaderState) appendPending(now txn.Time) error {
 	}
 	err := leader.log.Append(leader.pending[:batchCount])
 	leader.pending = slices.Delete(leader.pending, 0, batchCount)
-	leader.pendingBytes, leader.appendedAt = leader.pendingBytes-entryBytes, now
+	leader.pendingBytes, leader.pendingSince = leader.pendingBytes-entryBytes, now
 	return err
 }

@@ -36,7 +36,7 @@ func (n *node) startClock(ctx context.Context, name string) error {
 func (n *node) tickClock(ctx context.Context) error {
 	c := n.clock.Load()
 	var warnedAt time.Time
-	for ticks := time.Tick(clock.TickInterval); ctx.Err() == nil; <-ticks {
+	for range clock.IterateTicks(ctx, clock.TickInterval) {
 		c.Tick()
 		if offset := c.GetWallClockError(); offset.Abs() >= maxQuietClockError && time.Since(warnedAt) >= clockWarningInterval {
 			warnedAt = time.Now()

@@ -182,8 +182,8 @@ func (n *node) deliver(m message.Message) {
 }
 
 func tickUntilDone(ctx context.Context, interval time.Duration, tick func(now txn.Time)) error {
-	for ticks := time.Tick(interval); ctx.Err() == nil; <-ticks {
-		tick(executor.ReadClock())
+	for now := range clock.IterateTicks(ctx, interval) {
+		tick(now)
 	}
 	return nil
 }
@@ -216,7 +216,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{
-		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.router.Send,
+		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.router.Send, IsRemote: n.router.IsRemote,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,

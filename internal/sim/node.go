@@ -104,7 +104,7 @@ func (n *node) start() {
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
-		Self: n.id, Topology: s.topology, FS: n.logFiles, Directory: "data", Rand: newRandom(), Send: n.send,
+		Self: n.id, Topology: s.topology, FS: n.logFiles, Directory: "data", Rand: newRandom(), Send: n.send, IsRemote: n.router.IsRemote,
 		Storage: raftlog.Options{
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
