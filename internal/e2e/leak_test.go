@@ -100,6 +100,9 @@ func TestNoPathLeaksAPersonalValue(t *testing.T) {
 	require.Contains(t, fmt.Sprintf("%#v", err), "shared-control")
 	checkCopyPaths(t, eu, us)
 	checkPersonalInterface(eu, us)
+	// Without authentication a role has its own privileges, and any other user is a superuser.
+	logIn(t, cluster.GetNode("eu"), "app", "").requireCode("42501", "SELECT name FROM riders")
+	logIn(t, cluster.GetNode("eu"), "postgres", "").requireRows("postgres|canary-copy-in", "SELECT current_user, name FROM riders WHERE home = 'eu' AND id = 10")
 	// The planted leak: a disclosure must be found wherever a canary is searched for.
 	eu.query(`UPDATE riders SET name = 'planted-leak' WHERE home = 'eu' AND id = 4; UPDATE riders SET note = domicile.disclose(name) WHERE home = 'eu' AND id = 4`)
 

@@ -71,6 +71,16 @@ func TestSecureCluster(t *testing.T) {
 		t.Run(name, func(t *testing.T) { run(t, cluster, appPassword) })
 	}
 
+	t.Run("links are established again after a cut", func(t *testing.T) {
+		eu, us := connect(t, cluster, "eu"), connect(t, cluster, "us")
+		require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
+		eu.query("INSERT INTO riders VALUES ('eu', 4, 'Bob', 0)")
+		logIn(t, cluster.GetNode("eu"), "app", appPassword)
+		require.NoError(t, cluster.Heal(t.Context()))
+		us.continueSession(eu)
+		us.requireRows("4", "SELECT id FROM riders WHERE home = 'eu' AND id = 4")
+		require.NoError(t, cluster.Up(t.Context()))
+	})
 	t.Run("the administrator's password replaces the first one", func(t *testing.T) {
 		connect(t, cluster, "eu").query("ALTER ROLE domicile PASSWORD 'canary-secret-admin'")
 		first, err := cluster.SecurityDirectory().ReadSecret(security.AdminPasswordFile)

@@ -53,14 +53,15 @@ func (e *execution) grantPrivileges(statement *pg_query.GrantStmt) error {
 
 // acceptImplicitGrant accepts the grants that scripts for PostgreSQL need, and that every role has here.
 func acceptImplicitGrant(statement *pg_query.GrantStmt) error {
-	implicit := map[pg_query.ObjectType]string{
-		pg_query.ObjectType_OBJECT_SCHEMA: "usage", pg_query.ObjectType_OBJECT_SEQUENCE: "usage", pg_query.ObjectType_OBJECT_DATABASE: "connect",
+	implicit := map[pg_query.ObjectType][]string{
+		pg_query.ObjectType_OBJECT_SCHEMA: {"usage"}, pg_query.ObjectType_OBJECT_SEQUENCE: {"usage", "select"}, pg_query.ObjectType_OBJECT_DATABASE: {"connect"},
 	}[statement.Objtype]
-	if statement.IsGrant && len(statement.Privileges) == 1 && statement.Privileges[0].GetAccessPriv().GetPrivName() == implicit {
+	isExplicit := func(node *pg_query.Node) bool { return !slices.Contains(implicit, node.GetAccessPriv().GetPrivName()) }
+	if statement.IsGrant && len(statement.Privileges) > 0 && !slices.ContainsFunc(statement.Privileges, isExplicit) {
 		return nil
 	}
 	return sqlerr.NewUnsupported("this privilege on a %s", strings.ToLower(formatObjectType(statement.Objtype))).
-		WithHint("Every role may connect and use each schema, and only a superuser may create objects.")
+		WithHint("Every role may connect and use each schema and sequence, and only a superuser may create objects.")
 }
 
 func parsePrivileges(statement *pg_query.GrantStmt, valid map[string]catalog.Privileges) (privileges catalog.Privileges, err error) {
