@@ -90,10 +90,10 @@ func TestParameterTypes(t *testing.T) {
 
 func TestCatalogChangeOutdatesOnlyDependents(t *testing.T) {
 	for change, isOutdating := range map[string]bool{
-		"CREATE TABLE other (id int PRIMARY KEY)":  false,
+		"CREATE TABLE other (id int PRIMARY KEY)":          false,
 		"ALTER TABLE accounts ALTER balance SET DEFAULT 0": true,
-		"DROP TABLE accounts":                      true,
-		"DROP FUNCTION transfer":                   true,
+		"DROP TABLE accounts":                              true,
+		"DROP FUNCTION transfer":                           true,
 		"CREATE OR REPLACE FUNCTION transfer(p_from_home region, p_from_id bigint, p_to_home region, p_to_id bigint, p_cents bigint) " +
 			"RETURNS boolean LANGUAGE sql AS 'SELECT true'": true,
 	} {

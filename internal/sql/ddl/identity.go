@@ -126,7 +126,7 @@ func (b *tableBuilder) setIdentity(command columnCommand) error {
 	options := command.Def.GetList().GetItems()
 	for _, option := range options {
 		if option.GetDefElem().Defname == "generated" {
-			command.column.Identity = catalog.Identity(rune(option.GetDefElem().Arg.GetInteger().GetIval()))
+			command.column.Identity = catalog.Identity(option.GetDefElem().Arg.GetInteger().GetIval())
 		}
 	}
 	return b.putSequence(new(*sequence), options)
