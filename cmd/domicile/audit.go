@@ -27,7 +27,9 @@ func newAuditCommand() *cobra.Command {
 		Long: "Search every file at or below each PATH for the canaries, decoding each format and compression that Domicile writes.\n" +
 			"It exits 1 if it finds a canary, does not find a control, or cannot read a file. It names canaries by number, never by value.",
 		Args: cobra.MinimumNArgs(1),
-		RunE: func(command *cobra.Command, paths []string) error { return runScan(command.OutOrStdout(), options, paths) },
+		RunE: func(command *cobra.Command, paths []string) error {
+			return runScan(command.OutOrStdout(), options, paths)
+		},
 	}
 	flags := scan.Flags()
 	flags.StringArrayVar(&options.canaries, "canary", nil, "text that no file may hold (repeatable)")

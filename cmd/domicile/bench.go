@@ -37,6 +37,7 @@ type benchFlags struct {
 	phases        []string
 	historyPaths  []string
 	startAt       string
+	canariesPath  string
 	printsJSON    bool
 	target        workload.Target
 	options       workload.RunOptions
@@ -74,6 +75,8 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar((*string)(&bench.options.Mix), "mix", string(workload.MixFull), "transaction mix: full or light")
 	flags.Float64Var(&bench.options.CrossBorderPercent, "cross-border-percent", 10, "share of trips and transfers that involve a second region")
 	flags.Float64Var(&bench.options.ExtraHotProfileRate, "extra-hot-profile-rate", 0, "changes a second for each hot-profile rider, on top of --rate")
+	bench.options.ErasureRate = flags.Float64("erasure-rate", workload.ReferenceErasureRate, "erasures a second, over all drivers")
+	flags.StringVar(&bench.canariesPath, "erased-canaries", "", "file that the run phase writes the erased values to, for domicile audit scan --canary-file")
 	flags.Uint64Var(&bench.options.Seed, "seed", 1, "seed of the operations and their keys")
 	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "scale the connection pools down to about this total")
 	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,run,verify (default: all; load,run with several drivers)")
@@ -264,11 +267,20 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 	}
 	var histories []*workload.History
 	if b.hasPhase(phaseRun) {
+		var canaries *workload.RiderCanaries
+		if b.canariesPath != "" {
+			if canaries, err = workload.ReadRiderCanaries(ctx, b.target); err != nil {
+				return fmt.Errorf("read the riders' values: %w", err)
+			}
+		}
 		var history *workload.History
 		previousProcessorCount := runtime.GOMAXPROCS(0)
 		b.options.OnStart = b.limitProcessors
 		report.Measurements, history, err = workload.Run(ctx, b.target, b.options)
 		runtime.GOMAXPROCS(previousProcessorCount)
+		if canaries != nil && err == nil {
+			err = canaries.WriteErased(b.canariesPath, history)
+		}
 		if err != nil {
 			return fmt.Errorf("run: %w", err)
 		}

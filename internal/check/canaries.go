@@ -1,59 +1,18 @@
 package check
 
 import (
-	"bytes"
-	"errors"
-	"io"
-	"io/fs"
-	"os"
-	"path/filepath"
-
+	"github.com/domicile-db/domicile/internal/audit"
 	"github.com/domicile-db/domicile/internal/check/history"
 	"github.com/domicile-db/domicile/internal/check/verify"
 	"github.com/domicile-db/domicile/internal/devcluster"
 )
-
-const searchChunkBytes = 1 << 20
-
-// ListFilesWith returns the files at or below root that contain text.
-func ListFilesWith(root, text string) (matches []string, err error) {
-	err = filepath.WalkDir(root, func(path string, entry fs.DirEntry, err error) error {
-		if err != nil || !entry.Type().IsRegular() {
-			return err
-		}
-		isFound, err := searchFile(path, []byte(text))
-		if isFound {
-			matches = append(matches, path)
-		}
-		return err
-	})
-	return matches, err
-}
-
-func searchFile(path string, text []byte) (bool, error) {
-	file, err := os.Open(path)
-	if err != nil {
-		return false, err
-	}
-	defer func() { _ = file.Close() }()
-	// Chunks overlap, so that a match may span two.
-	chunk := make([]byte, searchChunkBytes+len(text))
-	for offset := int64(0); ; offset += searchChunkBytes {
-		count, err := file.ReadAt(chunk, offset)
-		if isFound := bytes.Contains(chunk[:count], text); isFound || errors.Is(err, io.EOF) {
-			return isFound, nil
-		} else if err != nil {
-			return false, err
-		}
-	}
-}
 
 // checkCanaries searches the files of a stopped cluster for personal values outside their home. A
 // search that could find nothing would prove nothing, so it must also find each region's own values on
 // its nodes, and a shared value on every node and on the links.
 func checkCanaries(report verify.Report, manifest *devcluster.Manifest, captureDirectory string) {
 	search := func(root, text string, isExpected bool) {
-		switch paths, err := ListFilesWith(root, text); {
+		switch paths, err := audit.ListFilesWith(root, text); {
 		case err != nil:
 			report.CheckNoError(verify.Residency, "search "+root, err)
 		case isExpected:
@@ -77,7 +36,7 @@ func checkCanaries(report verify.Report, manifest *devcluster.Manifest, captureD
 		isFound := false
 		for _, node := range manifest.Nodes {
 			if node.Region == home && !isFound {
-				paths, _ := ListFilesWith(node.DataDirectory, history.CanaryPrefix+home+"-")
+				paths, _ := audit.ListFilesWith(node.DataDirectory, history.CanaryPrefix+home+"-")
 				isFound = len(paths) > 0
 			}
 		}

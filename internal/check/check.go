@@ -84,11 +84,16 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	}
 	h := r.workload.Stop()
 	h.LongestFault = r.longestFault
+	var evidence client.PurgeEvidence
 	if isRecovered {
 		r.report.CheckNoError(verify.Recovery, "resolve unknown outcomes", callWithTimeout(ctx, r.workload.ResolveUnknownOutcomes))
 		r.report.CheckNoError(verify.Recovery, "wait for deferred calls", callWithTimeout(ctx, r.workload.WaitForDeferredCalls))
 		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, manifest) }))
 		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
+		r.report.CheckNoError(verify.Purge, "wait for the purge", callWithTimeout(ctx, func(ctx context.Context) (err error) {
+			evidence, err = r.workload.WaitForPurge(ctx)
+			return err
+		}))
 		err = r.restartCrashedNodes(ctx, nil)
 	}
 	if err := errors.Join(err, ctx.Err(), cluster.Down(), h.Save(filepath.Join(cluster.Directory(), HistoryFileName))); err != nil {
@@ -97,6 +102,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	r.logOutcomes(h)
 	r.report.CheckHistory(h)
 	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
+	checkPurge(r.report, manifest, evidence)
 	return r.report, nil
 }
 

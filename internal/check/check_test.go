@@ -86,7 +86,7 @@ func TestCanarySearchFindsLeaksAndMissingControls(t *testing.T) {
 	const canary = history.CanaryPrefix + "eu-1"
 	for _, test := range []struct{ name, path, content, expected string }{
 		{"no leak", "eu-a-1/other", canary, ""},
-		{"a foreign file", "us-a-1/other", strings.Repeat("x", searchChunkBytes-3) + canary, "us-a-1/other"},
+		{"a foreign file", "us-a-1/other", strings.Repeat("x", 1<<20-3) + canary, "us-a-1/other"},
 		{"a log at home", "eu-a-1.log", canary, "eu-a-1.log"},
 		{"a link", "capture/other", canary, "capture/other"},
 		{"a refused value", "eu-a-1/other", history.RefusedCanary, "eu-a-1/other"},

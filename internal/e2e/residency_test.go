@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/check"
+	"github.com/domicile-db/domicile/internal/audit"
 	"github.com/domicile-db/domicile/internal/devcluster"
 	"github.com/domicile-db/domicile/internal/devcluster/devtest"
 	"github.com/domicile-db/domicile/internal/workload"
@@ -34,7 +34,7 @@ func runPsql(t *testing.T, cluster *devtest.Cluster, region, token, script strin
 // listFilesWith returns the files at or below path that contain text.
 func listFilesWith(t *testing.T, path, text string) []string {
 	t.Helper()
-	matches, err := check.ListFilesWith(path, text)
+	matches, err := audit.ListFilesWith(path, text)
 	require.NoError(t, err)
 	return matches
 }

@@ -43,6 +43,7 @@ type stream struct {
 	link                link
 	source, destination socket
 	capture             *os.File // nil if the link is not captured
+	overlap             captureOverlap
 	conditions
 
 	queue       []chunk
@@ -107,7 +108,7 @@ func (s *stream) canRead(now time.Duration, totalQueuedBytes int64) bool {
 // enqueue captures data and queues a copy. It fails only if the capture file cannot be written.
 func (s *stream) enqueue(data []byte, arrivedAt time.Duration) error {
 	if s.capture != nil {
-		if _, err := s.capture.Write(data); err != nil {
+		if _, err := s.capture.Write(s.overlap.extendChunk(data)); err != nil {
 			return fmt.Errorf("capture: %w", err)
 		}
 	}

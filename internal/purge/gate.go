@@ -17,6 +17,8 @@ const maxLogWait = time.Minute
 type gate struct {
 	config   *Config
 	isClosed atomic.Bool
+	// lastActiveAt is the time of the newest checkpoint that the node has had.
+	lastActiveAt txn.Time
 	// staleSegment is the newest personal log file from before the absence.
 	staleSegment uint32
 	// returnedAt is when the node had caught up again, or 0.
@@ -29,11 +31,12 @@ func (g *gate) isLongAgo(now, then txn.Time) bool {
 
 // start uses the logs to date the files of a node whose checkpoint is missing or corrupt.
 func (g *gate) start(now txn.Time, state LocalState) {
-	g.closeIfAbsent(now, cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time), state)
+	g.lastActiveAt = cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time)
+	g.closeIfAbsent(now, state)
 }
 
-func (g *gate) closeIfAbsent(now, lastActiveAt txn.Time, state LocalState) {
-	if lastActiveAt != 0 && g.isLongAgo(now, lastActiveAt) {
+func (g *gate) closeIfAbsent(now txn.Time, state LocalState) {
+	if !g.isClosed.Load() && g.lastActiveAt != 0 && g.isLongAgo(now, g.lastActiveAt) {
 		g.staleSegment, g.returnedAt = state.NewestSegment, 0
 		g.isClosed.Store(true)
 	}
@@ -41,8 +44,9 @@ func (g *gate) closeIfAbsent(now, lastActiveAt txn.Time, state LocalState) {
 
 func (g *gate) update(now txn.Time, state LocalState) {
 	checkpointTime := state.Checkpoint.Through.Time
-	if !g.isClosed.Load() {
-		g.closeIfAbsent(now, checkpointTime, state)
+	// A process that was paused may have a new checkpoint already, so the previous one decides.
+	g.closeIfAbsent(now, state)
+	if g.lastActiveAt = max(g.lastActiveAt, checkpointTime); !g.isClosed.Load() {
 		return
 	}
 	frontier := g.config.ReadFrontier()

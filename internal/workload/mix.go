@@ -48,7 +48,8 @@ var readShares = []float64{0.35, 0.20, 0.15, 0.10, 0.10, 0.10}
 const (
 	readsPerTransaction   = 7.5
 	globalWritesPerSecond = 1
-	erasuresPerSecond     = 3
+	// ReferenceErasureRate is the erasures a second of the reference workload.
+	ReferenceErasureRate = 3
 
 	foreignTripReadFraction   = 0.03
 	cellChangeFraction        = 0.1

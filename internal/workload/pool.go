@@ -45,7 +45,7 @@ type operation struct {
 // delay a fast one, and a session token that covers foreign rows cannot make a local read wait.
 type pool struct {
 	target     *Target
-	poller *netbatch.Poller
+	poller     *netbatch.Poller
 	region     Region
 	token      string
 	statements []*statement

@@ -67,7 +67,11 @@ func (s *canarySource) generateBits() uint64 {
 }
 
 func (s *canarySource) generateText(home string) string {
-	return fmt.Sprintf("%s%016x", CanaryPrefix(home), s.generateBits())
+	return formatCanary(home, s.generateBits())
+}
+
+func formatCanary(home string, number uint64) string {
+	return fmt.Sprintf("%s%016x", CanaryPrefix(home), number)
 }
 
 func (s *canarySource) generateCoordinate() float64 {

@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"math"
@@ -18,6 +19,7 @@ const (
 	// drainTimeout bounds the wait for the operations in flight at the end. Those that remain have an unknown outcome.
 	drainTimeout     = 15 * time.Second
 	progressInterval = 2 * time.Second
+	maxErasureRate   = 10_000
 	maxRate          = 1_000_000
 	// replyBatchInterval is how long a reply may wait to be read. The wait is part of the measured latency.
 	replyBatchInterval = 400 * time.Microsecond
@@ -35,6 +37,8 @@ type RunOptions struct {
 	CrossBorderPercent float64
 	// ExtraHotProfileRate adds that many profile changes a second for each hot-profile rider, on top of Rate.
 	ExtraHotProfileRate float64
+	// ErasureRate is the number of erasures a second of all drivers together. Nil means ReferenceErasureRate.
+	ErasureRate *float64
 	// Seed determines the choice of operations and keys, apart from the effects of timing.
 	Seed uint64
 	// MaxConnections scales all connection pools down. 0 means no limit, or max_connections for PostgreSQL.
@@ -49,6 +53,10 @@ type RunOptions struct {
 	MetricsTransport http.RoundTripper
 }
 
+func (o RunOptions) getErasureRate() float64 {
+	return *cmp.Or(o.ErasureRate, new(float64(ReferenceErasureRate)))
+}
+
 // Validate reports the first option that is out of range.
 func (o RunOptions) Validate() error {
 	switch {
@@ -60,6 +68,8 @@ func (o RunOptions) Validate() error {
 		return fmt.Errorf("cross-border percent %v must be between 0 and 100", o.CrossBorderPercent)
 	case !(o.ExtraHotProfileRate >= 0 && o.ExtraHotProfileRate <= 1000):
 		return fmt.Errorf("extra hot-profile rate %v must be between 0 and 1000", o.ExtraHotProfileRate)
+	case !(o.getErasureRate() >= 0 && o.getErasureRate() <= maxErasureRate):
+		return fmt.Errorf("erasure rate %v must be between 0 and %d", o.getErasureRate(), maxErasureRate)
 	case o.MaxConnections < 0:
 		return fmt.Errorf("connection limit %d must not be negative", o.MaxConnections)
 	case o.Mix == "":
@@ -74,7 +84,7 @@ type runner struct {
 	target    *Target
 	options   RunOptions
 	generator *generator
-	poller *netbatch.Poller
+	poller    *netbatch.Poller
 	// pools is indexed by region and class.
 	pools    [][classCount]*pool
 	start    time.Time
@@ -199,7 +209,7 @@ func (r *runner) createPools(token string, mixShares []float64) {
 		classLocal:       r.options.Rate + r.computeExtraHotProfileRate(),
 		classCrossBorder: r.options.Rate * crossBorderShare,
 		classGlobalWrite: globalWritesPerSecond,
-		classErasure:     erasuresPerSecond,
+		classErasure:     r.options.getErasureRate(),
 		classLocalRead:   r.options.Rate * readsPerTransaction,
 		classForeignRead: r.options.Rate * readsPerTransaction * readShares[readTrip] * foreignTripReadFraction,
 	}
@@ -269,7 +279,7 @@ func (r *runner) run(ctx context.Context, closeConnections func()) *Measurements
 	}
 	startScheduler(r.options.Rate, g.lockAndGenerate(g.generateTransaction))
 	startScheduler(globalWritesPerSecond/driverCount, g.lockAndGenerate(g.generateFareRuleChange))
-	startScheduler(erasuresPerSecond/driverCount, g.lockAndGenerate(g.generateErasure))
+	startScheduler(r.options.getErasureRate()/driverCount, g.lockAndGenerate(g.generateErasure))
 	startScheduler(r.computeExtraHotProfileRate(), g.lockAndGenerate(g.generateHotProfileChange))
 	for i, share := range r.target.computeShares() {
 		startScheduler(r.options.Rate*readsPerTransaction*share, newReadGenerator(g, g.data[i], r.options.Seed).generateRead)

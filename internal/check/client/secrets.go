@@ -35,7 +35,8 @@ func (c *client) runSecretOperation(ctx context.Context) {
 	case action < 3:
 		o.Kind, o.Secrets = history.KindExportSecret, []history.Secret{{Subject: subject, Value: history.RefusedCanary}}
 		if home == c.region {
-			o.Kind, o.Secrets[0].Value = history.KindWriteSecret, fmt.Sprintf("%s%s-%d", history.CanaryPrefix, home, c.allocateID())
+			// The suffix keeps one value from being a prefix of another, which a search of the files would confuse.
+			o.Kind, o.Secrets[0].Value = history.KindWriteSecret, fmt.Sprintf("%s%s-%d-end", history.CanaryPrefix, home, c.allocateID())
 		}
 		o.Form = choose(c.random, history.FormPipeline, history.FormInteractive)
 		// The probe row often makes the transaction cross a border.

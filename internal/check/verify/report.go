@@ -26,6 +26,7 @@ const (
 	Errors       Promise = "errors"
 	Residency    Promise = "residency"
 	Erasure      Promise = "erasure"
+	Purge        Promise = "purge"
 	Availability Promise = "availability"
 	Recovery     Promise = "recovery"
 	Replicas     Promise = "replicas"
@@ -33,7 +34,7 @@ const (
 
 // Promises lists the promises in the order of a Report.
 var Promises = []Promise{
-	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Residency, Erasure, Availability, Recovery, Replicas,
+	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Residency, Erasure, Purge, Availability, Recovery, Replicas,
 }
 
 // maxExampleCount bounds the violations of one promise that a Report describes.
