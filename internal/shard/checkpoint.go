@@ -40,8 +40,9 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 	}
 	e.encodeTombstones(snapshot)
 	pins := e.findPins(func(*transaction) bool { return true })
+	copiers := e.findValueCopiers()
 	codec.PutList(w, slices.Sorted(maps.Keys(pins)), func(key string, w *codec.Writer) {
-		e.encodeVersions(txn.Key(key), pins[key], w, &snapshot.private)
+		e.encodeVersions(txn.Key(key), pins[key], copiers, w, &snapshot.private)
 	})
 	w.PutCount(e.pending.count)
 	for t := range e.iteratePending {
@@ -68,14 +69,19 @@ func (e *Engine) encodeTombstones(snapshot *Snapshot) {
 
 // encodeVersions stores the versions of key from the one at pin, without the placeholders, which Restore
 // installs again.
-func (e *Engine) encodeVersions(key txn.Key, pin txn.Position, public, private *codec.Writer) {
+func (e *Engine) encodeVersions(key txn.Key, pin txn.Position, copiers valueCopiers, public, private *codec.Writer) {
 	public.PutBytes(key)
-	codec.PutList(public, e.rows.log.ListVersions(key, pin), func(entry *versionlog.Entry, w *codec.Writer) {
+	entries := e.rows.log.ListVersions(key, pin)
+	public.PutCount(len(entries))
+	for i, entry := range entries {
 		version := entry.GetVersion()
-		version.Position.Encode(w)
-		w.PutBytes(version.Row)
+		if i+1 < len(entries) && !copiers.mayCopy(key, version.Position, entries[i+1].GetVersion().Position) {
+			version.Personal = nil
+		}
+		version.Position.Encode(public)
+		public.PutBytes(version.Row)
 		private.PutBytes(version.Personal)
-	})
+	}
 	var adds []pendingVersion
 	if c := e.rows.chains[string(key)]; c != nil {
 		adds = slices.DeleteFunc(slices.Clone(c.versions), func(v pendingVersion) bool { return v.writer != nil })
