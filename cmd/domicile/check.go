@@ -48,6 +48,7 @@ func newCheckCommand() *cobra.Command {
 	flags.IntVar(&f.settings.NodesPerZone, "nodes-per-zone", 1, "nodes in each zone")
 	flags.IntVar(&f.settings.Partitions, "partitions", 1, "log partitions of each home")
 	flags.StringVar((*string)(&f.settings.RTT), "rtt", string(devcluster.RTTZalenta), "round trips between zones and regions: zalenta or none")
+	flags.DurationVar(&f.settings.PurgeDeadline, "purge-deadline", time.Minute, "time within which erased values leave every file")
 	flags.DurationVar(&f.settings.CheckpointInterval, "checkpoint-interval", 2*time.Second, "time between checkpoints")
 	flags.StringVar(&f.directory, "dir", "", "new directory in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
 	return command

@@ -48,6 +48,7 @@ func bindSettingsFlags(command *cobra.Command, s *devcluster.Settings) {
 	flags.BoolVar(&s.Secure, "secure", s.Secure, "use TLS and authentication on every port, with new certificates and secrets in D/security")
 	flags.IntVar(&s.Partitions, "partitions", s.Partitions, "log partitions of each home")
 	flags.DurationVar(&s.LogRetention, "log-retention", s.LogRetention, "how long logs keep batches for a node that is down (default: the node's)")
+	flags.DurationVar(&s.PurgeDeadline, "purge-deadline", s.PurgeDeadline, "time within which erased values leave every file (default: the node's)")
 	flags.DurationVar(&s.CheckpointInterval, "checkpoint-interval", s.CheckpointInterval, "time between checkpoints (default: the node's)")
 }
 

@@ -31,13 +31,13 @@ func TestFixedSchedulesKeepEveryPromise(t *testing.T) {
 		{devcluster.Settings{Regions: []string{"eu", "br"}, NodesPerZone: 2, Partitions: 2}, []string{"kill-node", "pause", "cut-zone"}},
 	} {
 		t.Run(strings.Join(test.faults, ","), func(t *testing.T) {
-			test.settings.Capture, test.settings.CheckpointInterval = true, 2*time.Second
+			test.settings.Capture, test.settings.CheckpointInterval, test.settings.PurgeDeadline = true, 2*time.Second, time.Minute
 			cluster := devtest.Start(t, devtest.Options{Settings: test.settings})
 			report, err := Run(t.Context(), cluster.Cluster, Options{Seed: 1, Duration: 13 * time.Second, Faults: test.faults, Log: t.Output()})
 			require.NoError(t, err)
 			report.Print(t.Output())
 			require.Empty(t, report.ListViolated())
-			for _, promise := range []verify.Promise{verify.Saved, verify.Serializable, verify.Residency, verify.Availability, verify.Replicas} {
+			for _, promise := range []verify.Promise{verify.Saved, verify.Serializable, verify.Residency, verify.Purge, verify.Availability, verify.Replicas} {
 				require.Positive(t, report[promise].CheckCount, promise)
 			}
 			require.FileExists(t, filepath.Join(cluster.Directory(), HistoryFileName))

@@ -4,6 +4,9 @@ package config
 // FormatVersion is the value of Cluster.Version that this release reads and writes.
 const FormatVersion = 1
 
+// MinPurgeDeadlineS is the lowest Cluster.PurgeDeadlineS. Some steps of a purge take a second each.
+const MinPurgeDeadlineS = 10
+
 // Cluster is the JSON configuration file. The order of Regions and of Nodes assigns the home and
 // node IDs that are stored on disk, so neither may change once the cluster has data.
 type Cluster struct {
@@ -17,6 +20,9 @@ type Cluster struct {
 	IdempotencyKeyLifetimeS int32 `json:"idempotency_key_lifetime_s,omitempty"`
 	// CheckpointIntervalMS is the time between checkpoints. 0 means the default.
 	CheckpointIntervalMS int `json:"checkpoint_interval_ms,omitempty"`
+	// PurgeDeadlineS is the time in seconds within which erased, deleted and overwritten personal values
+	// leave every file. 0 means 300.
+	PurgeDeadlineS int32 `json:"purge_deadline_s,omitempty"`
 	// LogRetentionS and LogRetentionMiB bound what each log keeps for a node that is down, in seconds and
 	// in size. 0 means the default.
 	LogRetentionS   int32 `json:"log_retention_s,omitempty"`

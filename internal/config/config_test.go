@@ -80,6 +80,7 @@ func TestValidateNamesTheInvalidKey(t *testing.T) {
 		"idempotency_key_lifetime_s is -1":     func(c *Cluster) { c.IdempotencyKeyLifetimeS = -1 },
 		"checkpoint_interval_ms is -1":         func(c *Cluster) { c.CheckpointIntervalMS = -1 },
 		"log_retention_s is -1":                func(c *Cluster) { c.LogRetentionS = -1 },
+		"purge_deadline_s is 9":                func(c *Cluster) { c.PurgeDeadlineS = 9 },
 		"log_retention_mib is -1":              func(c *Cluster) { c.LogRetentionMiB = -1 },
 		"memory_mib is -1":                     func(c *Cluster) { c.MemoryMiB = -1 },
 		"nodes has 65536 entries":              func(c *Cluster) { c.Nodes = make([]Node, MaxNodeCount+1) },

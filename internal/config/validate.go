@@ -42,6 +42,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("checkpoint_interval_ms is %d, expected a positive number", c.CheckpointIntervalMS)
 	case c.LogRetentionS < 0:
 		return fmt.Errorf("log_retention_s is %d, expected a positive number", c.LogRetentionS)
+	case c.PurgeDeadlineS != 0 && c.PurgeDeadlineS < MinPurgeDeadlineS:
+		return fmt.Errorf("purge_deadline_s is %d, expected at least %d", c.PurgeDeadlineS, MinPurgeDeadlineS)
 	case c.LogRetentionMiB < 0:
 		return fmt.Errorf("log_retention_mib is %d, expected a positive number", c.LogRetentionMiB)
 	case c.MemoryMiB != 0 && c.MemoryMiB < MinMemoryMiB:

@@ -48,6 +48,8 @@ type Settings struct {
 	CheckpointInterval time.Duration `json:"checkpoint_interval_ns"`
 	// LogRetention is how long logs keep batches for a node that is down. 0 means the nodes' default.
 	LogRetention time.Duration `json:"log_retention_ns"`
+	// PurgeDeadline is the time within which erased values leave every file. 0 means the nodes' default.
+	PurgeDeadline time.Duration `json:"purge_deadline_ns,omitempty"`
 }
 
 type settingsFile struct {
@@ -103,6 +105,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--partitions is %d, expected 1 to %d", s.Partitions, config.MaxPartitionsPerHome)
 	case s.LogRetention != 0 && s.LogRetention < time.Second:
 		return fmt.Errorf("--log-retention is %s, expected at least 1s", s.LogRetention)
+	case s.PurgeDeadline != 0 && s.PurgeDeadline < config.MinPurgeDeadlineS*time.Second:
+		return fmt.Errorf("--purge-deadline is %s, expected at least %ds", s.PurgeDeadline, config.MinPurgeDeadlineS)
 	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
 		return fmt.Errorf("--checkpoint-interval is %s, expected at least 1ms", s.CheckpointInterval)
 	}
@@ -129,6 +133,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
 		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
 		LogRetentionS:           int32(s.LogRetention / time.Second),
+		PurgeDeadlineS:          int32(s.PurgeDeadline / time.Second),
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}
 	if s.Secure {

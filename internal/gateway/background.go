@@ -28,6 +28,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.collectExpiredRows(ctx) })
+	workers.Go(func() { g.reportPurges(ctx) })
 	workers.Go(func() { g.runSchemaWork(ctx) })
 	workers.Go(func() { g.settleAbandonedStages(ctx) })
 	for home := range g.Topology.Homes().All() {

@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/admission"
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/purge"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/cache"
@@ -25,6 +26,8 @@ type Config struct {
 	Engine   *sql.Engine
 	Runner   *executor.Runner
 	Reads    *readclient.Client
+	// Purge must be set before the Gateway is used.
+	Purge *purge.Tracker
 	// Stopped is closed when Runner stops.
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".

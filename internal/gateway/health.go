@@ -35,7 +35,7 @@ func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
 // CheckCaughtUp returns 57P03 while this node recovers, and so must answer no client.
 func (g *Gateway) CheckCaughtUp() error {
 	if g.Runner.IsCaughtUp() {
-		return nil
+		return g.checkPurged()
 	}
 	return sqlerr.New(sqlerr.CannotConnectNow, "this node is catching up with its region").WithHint("Connect to another node, or retry later.")
 }

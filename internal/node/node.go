@@ -28,6 +28,8 @@ import (
 	"github.com/domicile-db/domicile/internal/netbatch"
 	"github.com/domicile-db/domicile/internal/pgwire"
 	"github.com/domicile-db/domicile/internal/placement"
+	"github.com/domicile-db/domicile/internal/purge"
+	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/relay"
 	"github.com/domicile-db/domicile/internal/security"
@@ -61,6 +63,7 @@ type node struct {
 	executor  *executor.Runner
 	reads     *readclient.Client
 	gateway   *gateway.Gateway
+	purge     *purge.Tracker
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled atomic.Bool
 	clock       atomic.Pointer[clock.Clock]
@@ -125,6 +128,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	httpServer := &http.Server{Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second}
 	listeners[2] = n.secureServers(sqlServer, httpServer, listeners[2], metrics)
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
+	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
 	group.Go(func() error { return n.tickClock(ctx) })
@@ -134,6 +138,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		return nil
 	})
 	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
+	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
 	group.Go(func() error {
@@ -168,6 +173,10 @@ func (n *node) deliver(m message.Message) {
 	case !n.isAssembled.Load():
 	case relay.IsRouterKind(m.Kind):
 		if err := n.router.Receive(executor.ReadClock(), m, n.deliver); err != nil {
+			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+		}
+	case m.Kind == message.PurgeReport:
+		if err := n.purge.Receive(executor.ReadClock(), m); err != nil {
 			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
 		}
 	case m.Kind.IsForLogServer():
@@ -220,12 +229,17 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
+			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
+		Storage:       raftlog.Options{SegmentAge: n.getPurgeDeadline().GetSegmentAge()},
 		IsClockUsable: n.clock.Load().IsUsable,
 	}, n.logger)
 	if err != nil {
 		return fmt.Errorf("open the logs in %s: %w", directory, err)
 	}
+	n.purge = n.newPurgeTracker(metrics.registry)
+	n.gateway.Purge = n.purge
+	engine.ListPendingNodes = func(startedAt txn.Time) []string { return n.purge.ListPendingNodes(executor.ReadClock(), startedAt) }
 	n.isAssembled.Store(true)
 	return nil
 }
