@@ -20,13 +20,13 @@ func TestReadIndexStaysInsideTheMirroredEras(t *testing.T) {
 		c := New(1, placement.NewUniformTopology([]string{"eu", "us"}, 1, 1), func(m message.Message) { requests = append(requests, m) }, rand.New(rand.NewPCG(1, 1)))
 		var actual ReadIndex
 		c.RequestIndex(1, txn.NewHomeSet(0, 1), func(index ReadIndex) { actual = index })
-		for ; len(requests) > 0; requests = requests[1:] {
-			r := &c.rounds[anyHomeRounds]
+		for ; actual == nil && len(requests) > 0; requests = requests[1:] {
+			round := c.rounds[anyHomeRounds].open[0]
 			var replicas []logserver.ReplicaProgress
-			for home := range r.currentHomes.All() {
+			for home := range round.homes.All() {
 				replicas = append(replicas, logserver.ReplicaProgress{Stream: txn.Stream{Home: home}, Appended: seals[home]})
 			}
-			reply := logserver.NewReadIndexReply(1, r.round, replicas)
+			reply := logserver.NewReadIndexReply(1, round.number, replicas)
 			reply.From = requests[0].To
 			require.NoError(t, c.Step(1, reply))
 		}

@@ -15,6 +15,10 @@ const (
 	indexRetryInterval = 15 * time.Millisecond
 	// indexTimeout is how long a round waits in all. Its callers may then ask again.
 	indexTimeout = 200 * time.Millisecond
+	// A round starts before the previous one has ended if that is minRoundSpacing old, so that a slow round
+	// does not also delay the next.
+	minRoundSpacing   = 1500 * time.Microsecond
+	maxOpenRoundCount = 8
 )
 
 // The indexes of Client.rounds. Most reads need only the region's own home, and never wait for a mirror.
@@ -33,40 +37,50 @@ type ReadIndex []txn.Seal
 // A gateway acknowledges only what its region's logs have committed, so a read index is a bound on
 // that, from the replicas of any two zones. A round serves every request that arrived before it started.
 type indexRounds struct {
-	// The current round is too old for waiting, or lacks one of its homes.
-	waiting, current           []func(ReadIndex)
-	waitingHomes, currentHomes txn.HomeSet
-	// round and currentHomes describe the newest round. index is its result, or nil until it has one.
-	round             uint64
-	index             ReadIndex
-	startedAt, sentAt txn.Time
-	streams           []streamRound
+	streams []streamReplicas
+	// open is the unfinished rounds, oldest first. All are too old for next, or lack one of its homes.
+	open []*indexRound
+	next *indexRound
+	// finished is the newest round with an index, if any.
+	finished *indexRound
 	// mirroredEra is the newest era that the region is known to have mirrored.
 	mirroredEra txn.Era
 }
 
-// streamRound is the current round of one stream.
-type streamRound struct {
+// streamReplicas is whom to ask about one stream.
+type streamReplicas struct {
 	stream   txn.Stream
 	replicas []txn.NodeID
 	// partnerZone is the other zone that a round asks first: the leader's, where that is known.
 	partnerZone int
-	// first is the reply of firstZone, if replyCount > 0. bound is set once replyCount is 2.
-	replyCount int
-	firstZone  int
-	first      logserver.ReplicaProgress
-	bound      txn.Seal
+}
+
+// indexRound is one round of messages.
+type indexRound struct {
+	number            uint64
+	homes             txn.HomeSet
+	receivers         []func(ReadIndex)
+	startedAt, sentAt txn.Time
+	// replies is parallel to indexRounds.streams.
+	replies []streamReplies
+	index   ReadIndex
+}
+
+// streamReplies holds the reply of firstZone in first, if count > 0. bound is set once count is 2.
+type streamReplies struct {
+	count, firstZone int
+	first            logserver.ReplicaProgress
+	bound            txn.Seal
 }
 
 func newIndexRounds(topology *placement.Topology, location placement.Location, homes txn.HomeSet) indexRounds {
 	var rounds indexRounds
 	for _, stream := range topology.ListStreams() {
-		if !homes.Contains(stream.Home) {
-			continue
+		if homes.Contains(stream.Home) {
+			rounds.streams = append(rounds.streams, streamReplicas{
+				stream: stream, replicas: topology.ListReplicas(location.Region, stream), partnerZone: (location.Zone + 1) % placement.ZonesPerRegion,
+			})
 		}
-		rounds.streams = append(rounds.streams, streamRound{
-			stream: stream, replicas: topology.ListReplicas(location.Region, stream), partnerZone: (location.Zone + 1) % placement.ZonesPerRegion,
-		})
 	}
 	return rounds
 }
@@ -102,128 +116,148 @@ func (c *Client) RequestIndexSince(now txn.Time, mark uint64, homes txn.HomeSet,
 	if homes != txn.NewHomeSet(c.location.Region) {
 		r = &c.rounds[anyHomeRounds]
 	}
-	switch isSufficient := r.round > mark && homes&^r.currentHomes == 0; {
-	case isSufficient && r.index != nil:
-		done(r.index)
-	case isSufficient && len(r.current) > 0:
-		r.current = append(r.current, done)
-	default:
-		r.waiting, r.waitingHomes = append(r.waiting, done), r.waitingHomes|homes
-		if len(r.current) == 0 {
-			c.startRoundLocked(now, r)
+	if r.finished != nil && r.finished.isSufficient(mark, homes) {
+		done(r.finished.index)
+		return
+	}
+	for _, round := range r.open {
+		if round.isSufficient(mark, homes) {
+			round.receivers = append(round.receivers, done)
+			return
 		}
 	}
-}
-
-func (c *Client) startRoundLocked(now txn.Time, r *indexRounds) {
-	r.current, r.waiting, r.currentHomes, r.waitingHomes = r.waiting, r.current, r.waitingHomes, 0
-	r.round, r.index, r.startedAt = c.lastRound.Add(1), nil, now
-	for i := range r.streams {
-		r.streams[i].replyCount = 0
+	if r.next == nil {
+		const typicalReceiverCount = 16
+		r.next = &indexRound{receivers: make([]func(ReadIndex), 0, typicalReceiverCount), replies: make([]streamReplies, len(r.streams))}
 	}
-	c.sendRequestsLocked(now, r, false)
+	r.next.receivers, r.next.homes = append(r.next.receivers, done), r.next.homes|homes
+	c.startRoundIfDueLocked(now, r)
 }
 
-func (r *indexRounds) isAwaited(s *streamRound) bool {
-	return r.currentHomes.Contains(s.stream.Home) && s.replyCount < 2
+func (round *indexRound) isSufficient(mark uint64, homes txn.HomeSet) bool {
+	return round.number > mark && homes&^round.homes == 0
 }
 
-func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, asksAllZones bool) {
-	r.sentAt = now
+func (c *Client) startRoundIfDueLocked(now txn.Time, r *indexRounds) {
+	round, openCount := r.next, len(r.open)
+	if round == nil || openCount == maxOpenRoundCount || openCount > 0 && !now.HasElapsed(r.open[openCount-1].startedAt, minRoundSpacing) {
+		return
+	}
+	round.number, round.startedAt = c.lastRound.Add(1), now
+	r.open, r.next = append(r.open, round), nil
+	c.sendRequestsLocked(now, r, round, false)
+}
+
+func (r *indexRounds) isAwaited(round *indexRound, streamIndex int) bool {
+	return round.homes.Contains(r.streams[streamIndex].stream.Home) && round.replies[streamIndex].count < 2
+}
+
+func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRound, asksAllZones bool) {
+	round.sentAt = now
 	asked := make([]txn.NodeID, 0, 8)
-	for i := range r.streams {
-		s := &r.streams[i]
+	for i, s := range r.streams {
 		for zone, node := range s.replicas {
-			if r.isAwaited(s) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
+			if r.isAwaited(round, i) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
 				asked = append(asked, node)
-				c.outgoing = append(c.outgoing, logserver.NewReadIndexRequest(node, r.round, r.currentHomes))
+				c.outgoing = append(c.outgoing, logserver.NewReadIndexRequest(node, round.number, round.homes))
 			}
 		}
 	}
 }
 
 func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
-	round, replies, err := logserver.DecodeReadIndexReply(m)
-	r := &c.rounds[ownHomeRounds]
-	if round != r.round {
-		r = &c.rounds[anyHomeRounds]
+	number, replies, err := logserver.DecodeReadIndexReply(m)
+	for kind := 0; kind < roundKindCount && err == nil; kind++ {
+		r := &c.rounds[kind]
+		index := slices.IndexFunc(r.open, func(round *indexRound) bool { return round.number == number })
+		if index >= 0 && r.addReplies(r.open[index], c.location.Zone, m.From, replies) {
+			c.completeRoundLocked(now, r, r.open[index])
+		}
 	}
-	if err != nil || round != r.round || len(r.current) == 0 {
-		return err
-	}
+	return err
+}
+
+// addReplies reports whether round has all the replies that it needs.
+func (r *indexRounds) addReplies(round *indexRound, ownZone int, sender txn.NodeID, replies []logserver.ReplicaProgress) bool {
 	isComplete := true
 	for i := range r.streams {
 		s := &r.streams[i]
 		index := slices.IndexFunc(replies, func(reply logserver.ReplicaProgress) bool { return reply.Stream == s.stream })
-		if zone := slices.Index(s.replicas, m.From); r.isAwaited(s) && index >= 0 && zone >= 0 {
-			s.addReply(c.location.Zone, zone, replies[index])
+		if zone := slices.Index(s.replicas, sender); r.isAwaited(round, i) && index >= 0 && zone >= 0 {
+			s.selectPartner(ownZone, zone, replies[index].Leader)
+			round.replies[i].add(zone, replies[index])
 		}
-		isComplete = isComplete && !r.isAwaited(s)
+		isComplete = isComplete && !r.isAwaited(round, i)
 	}
-	if !isComplete {
-		return nil
+	return isComplete
+}
+
+func (s *streamReplicas) selectPartner(ownZone, replyZone int, leader txn.NodeID) {
+	if leaderZone := slices.Index(s.replicas, leader); leaderZone >= 0 && leaderZone != ownZone {
+		s.partnerZone = leaderZone
+	} else if replyZone != ownZone {
+		s.partnerZone = replyZone
 	}
+}
+
+func (s *streamReplies) add(zone int, reply logserver.ReplicaProgress) {
+	if s.count == 0 {
+		s.count, s.firstZone, s.first = 1, zone, reply
+	} else if zone != s.firstZone {
+		s.count, s.bound = 2, computeBound(s.first, reply)
+	}
+}
+
+func (c *Client) completeRoundLocked(now txn.Time, r *indexRounds, round *indexRound) {
 	// A transaction executes only when all partitions have passed it, so the lowest one bounds it.
 	index := make(ReadIndex, c.topology.Homes().Count())
-	for _, s := range r.streams {
-		switch home := s.stream.Home; {
-		case !r.currentHomes.Contains(home):
+	for i, s := range r.streams {
+		switch home, bound := s.stream.Home, round.replies[i].bound; {
+		case !round.homes.Contains(home):
 		case home == txn.Global:
-			r.mirroredEra = max(r.mirroredEra, s.bound.Era)
-		case s.stream.Partition == 0 || s.bound.Less(index[home]):
-			index[home] = s.bound
+			r.mirroredEra = max(r.mirroredEra, bound.Era)
+		case s.stream.Partition == 0 || bound.Less(index[home]):
+			index[home] = bound
 		}
 	}
 	r.mirroredEra = max(r.mirroredEra, index[c.location.Region].Era)
-	c.limitErasLocked(now, r, index)
-	return nil
-}
-
-// limitErasLocked finishes the round with no seal in an era that the region has not mirrored. A cut-off
-// region could not read there, and has acknowledged nothing there. Times never decrease across eras, so the
-// same time in the newest mirrored era covers as much. Only the global log's read index proves an era absent.
-func (c *Client) limitErasLocked(now txn.Time, r *indexRounds, index ReadIndex) {
+	// No seal may be in an era that the region has not mirrored. A cut-off region could not read there, and
+	// has acknowledged nothing there. Times never decrease across eras, so the same time in the newest
+	// mirrored era covers as much. Only the global log's read index proves an era absent.
 	for home := range index {
-		if index[home].Era > r.mirroredEra && !r.currentHomes.Contains(txn.Global) {
-			r.currentHomes = r.currentHomes.With(txn.Global)
-			c.sendRequestsLocked(now, r, false)
+		if index[home].Era > r.mirroredEra && !round.homes.Contains(txn.Global) {
+			round.homes = round.homes.With(txn.Global)
+			c.sendRequestsLocked(now, r, round, false)
 			return
 		}
 		index[home].Era = min(index[home].Era, r.mirroredEra)
 	}
-	c.finishRoundLocked(now, r, index)
+	round.index, r.finished = index, round
+	// An earlier round may have lost a message.
+	r.closeRounds(index, func(earlier *indexRound) bool { return round.isSufficient(earlier.number-1, earlier.homes) })
+	c.startRoundIfDueLocked(now, r)
 }
 
-func (s *streamRound) addReply(ownZone, zone int, reply logserver.ReplicaProgress) {
-	if leaderZone := slices.Index(s.replicas, reply.Leader); leaderZone >= 0 && leaderZone != ownZone {
-		s.partnerZone = leaderZone
-	} else if zone != ownZone {
-		s.partnerZone = zone
-	}
-	if s.replyCount == 0 {
-		s.replyCount, s.firstZone, s.first = 1, zone, reply
-	} else if zone != s.firstZone {
-		s.replyCount, s.bound = 2, computeBound(s.first, reply)
-	}
-}
-
-func (c *Client) finishRoundLocked(now txn.Time, r *indexRounds, index ReadIndex) {
-	r.index = index
-	for _, done := range r.current {
-		done(index)
-	}
-	clear(r.current)
-	if r.current = r.current[:0]; len(r.waiting) > 0 {
-		c.startRoundLocked(now, r)
-	}
+// closeRounds passes index to the receivers of the open rounds that isSelected accepts.
+func (r *indexRounds) closeRounds(index ReadIndex, isSelected func(*indexRound) bool) {
+	r.open = slices.DeleteFunc(r.open, func(round *indexRound) bool {
+		if !isSelected(round) {
+			return false
+		}
+		for _, done := range round.receivers {
+			done(index)
+		}
+		round.receivers = nil
+		return true
+	})
 }
 
 func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
-	switch {
-	case len(r.current) == 0:
-	case now.HasElapsed(r.startedAt, indexTimeout):
-		c.finishRoundLocked(now, r, nil)
-	case now.HasElapsed(r.sentAt, indexRetryInterval):
-		c.sendRequestsLocked(now, r, true)
+	r.closeRounds(nil, func(round *indexRound) bool { return now.HasElapsed(round.startedAt, indexTimeout) })
+	for _, round := range r.open {
+		if now.HasElapsed(round.sentAt, indexRetryInterval) {
+			c.sendRequestsLocked(now, r, round, true)
+		}
 	}
+	c.startRoundIfDueLocked(now, r)
 }
