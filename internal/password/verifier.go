@@ -15,9 +15,10 @@ import (
 )
 
 const (
-	// IterationCount and SaltSize are PostgreSQL's defaults.
+	// IterationCount is PostgreSQL's default.
 	IterationCount = 4096
-	SaltSize       = 16
+	// SaltSize is in bytes.
+	SaltSize = 16
 	// MaxLength bounds the bytes of a password or a verifier.
 	MaxLength = 1024
 )

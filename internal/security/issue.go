@@ -17,9 +17,10 @@ import (
 )
 
 const (
-	// DefaultAuthorityLifetime and DefaultLifetime are how long new certificates are valid.
+	// DefaultAuthorityLifetime is how long a new certificate authority is valid.
 	DefaultAuthorityLifetime = 10 * DefaultLifetime
-	DefaultLifetime          = 365 * 24 * time.Hour
+	// DefaultLifetime is how long a new node or server certificate is valid.
+	DefaultLifetime = 365 * 24 * time.Hour
 	// clockTolerance makes a new certificate valid on a machine whose clock is behind.
 	clockTolerance = 24 * time.Hour
 )

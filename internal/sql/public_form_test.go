@@ -32,6 +32,7 @@ func TestProgramIsIndependentOfPersonalNumber(t *testing.T) {
 		"UPDATE p SET i = i + #":                                                numbers,
 		"UPDATE p SET i = # * i WHERE i <> #":                                   numbers,
 		"UPDATE p SET s = NULL WHERE i = # OR i < # OR length(s) > # OR true":   numbers,
+		"DELETE FROM p WHERE i IN (#, 1) OR i NOT IN (#, #) AND false":          numbers,
 		"CALL set_f(#)": quotedNumbers,
 		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":   numbers,
 		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":  quotedIntegers,

@@ -242,9 +242,14 @@ func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *exp
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
+	if common.Kind.IsInteger() && isExactAsNumeric(name, args[0]) {
+		b.widenToNumeric(args[1:])
+	}
 	args[0] = b.coerce(args[0], comparison.Parameters[0], builtin.Implicit)
 	for i, element := range args[1:] {
-		args[i+1] = b.coerce(b.coerce(element, common, builtin.Implicit), comparison.Parameters[1], builtin.Implicit)
+		if args[i+1] = b.coerce(element, common, builtin.Implicit); comparison.Parameters[1] != common {
+			args[i+1] = b.coerce(args[i+1], comparison.Parameters[1], builtin.Implicit)
+		}
 	}
 	compare := getBinary(comparison)
 	compareAll := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {

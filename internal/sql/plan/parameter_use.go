@@ -69,7 +69,11 @@ func (b *compiler) recordAssignedOperands(e *expr, target value.Kind) {
 	if target != value.Int8 || e.op != opFunction || !e.typ.Kind.IsInteger() || e.name != "+" && e.name != "-" && e.name != "*" {
 		return
 	}
-	for _, arg := range e.args {
+	b.widenToNumeric(e.args)
+}
+
+func (b *compiler) widenToNumeric(args []*expr) {
+	for _, arg := range args {
 		if use := b.findParameterUse(arg); use != nil {
 			use.widened = value.Numeric
 		}
