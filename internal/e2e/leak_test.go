@@ -73,7 +73,7 @@ var leakPaths = []leakPath{
 func TestNoPathLeaksAPersonalValue(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: []string{"eu", "us"}, Capture: true, CheckpointInterval: 500 * time.Millisecond, LogRetention: time.Second,
-	}})
+	}, Environment: []string{"DOMICILE_LOG_LEVEL=debug"}})
 	clients := map[string]client{"eu": connect(t, cluster, "eu"), "us": connect(t, cluster, "us")}
 	eu, us := clients["eu"], clients["us"]
 	eu.query(leakSchema)
@@ -123,6 +123,7 @@ func TestNoPathLeaksAPersonalValue(t *testing.T) {
 	waitUntil(t, "the node has exited", func() bool { return cluster.GetNode("eu").PID == 0 })
 	require.NoError(t, cluster.Down())
 	require.NotEmpty(t, listFilesWith(t, crashed.LogFile, "goroutine "))
+	require.NotEmpty(t, listFilesWith(t, crashed.LogFile, "level=DEBUG"))
 
 	require.NotEmpty(t, listFilesWith(t, cluster.CaptureDirectory(), "planted-leak"))
 	require.Empty(t, listFilesWith(t, cluster.CaptureDirectory(), "canary"))

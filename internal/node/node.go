@@ -11,7 +11,6 @@ import (
 	"math/rand/v2"
 	"net"
 	"net/http"
-	"os"
 	"sync/atomic"
 	"syscall"
 	"time"
@@ -71,7 +70,10 @@ type node struct {
 
 // Run runs the node with the given name until ctx ends or the node fails.
 func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) {
-	n := &node{cluster: cluster, logger: slog.New(slog.NewTextHandler(os.Stderr, nil))}
+	n := &node{cluster: cluster}
+	if n.logger, err = newLogger(); err != nil {
+		return err
+	}
 	if n.topology, err = cluster.BuildTopology(); err != nil {
 		return err
 	}
