@@ -47,6 +47,9 @@ A first version advanced the store's checkpoint number before the rows were comm
 the first checkpoint showed that this looks like a crash, and recovery then zeroed live values. The number now advances
 after the commit.
 
+On six nodes with the default deadline, 200 transactions and 100 erasures a second for 44 s, the 4,400 erasures were reported
+purged after 18 s on average and 24 s at most. A scan of 435 MB then found none of their 38,730 canaries, in 2.4 s.
+
 ## The logs
 
 Each group has a purged index beside its snapshot index. Reading a purged entry gives a marker in place of the section,
@@ -59,8 +62,9 @@ but a home's own log is never behind, and a rule without state survives restarts
 ## Knowing that it is done
 
 Following each erased value through the files was never needed: both removals are complete up to some position, so a node
-reports one seal. Three refinements came from looking for counterexamples.
+reports one seal. Four refinements came from looking for counterexamples.
 
 - An erasure that waits behind a transaction in doubt would hold that seal for hours, so a report lists such positions as exceptions.
 - Progress of the logs is by file, not by index: an entry that a new leader replaced has a higher index than the committed copy of its value.
 - A node can report, lose its disk, and copy the value back from a slower peer. So an erasure needs two rounds of reports.
+- A table that was just dropped may hold values of the subject that no erasure can reach, so the report waits until its rows are deleted.
