@@ -22,6 +22,7 @@ var suites = map[string]func(*comparison){
 	"statements":     compareStatements,
 	"expressions":    compareEdgeCases,
 	"routines":       compareRoutines,
+	"constructs":     compareConstructs,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
 }

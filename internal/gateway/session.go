@@ -184,8 +184,10 @@ func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 		}
 		prepared, err := s.prepareCurrent(call.Statement)
 		if err != nil {
-			if writes || i == 0 {
+			if i == 0 {
 				return nil, err
+			} else if writes {
+				return s.runBeforeError(calls[:i], err)
 			}
 			results, readErr := s.read(calls[:i])
 			if readErr != nil {
@@ -203,7 +205,11 @@ func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 	}
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
-	return s.writeOnce(&t)
+	results, err := s.writeOnce(&t)
+	if err != nil && len(results) == 0 {
+		return s.addEarlierResults(&t, calls, err)
+	}
+	return results, err
 }
 
 func mayWrite(prepared *sql.Prepared) bool { return prepared.WritesHomed || prepared.WritesGlobal }

@@ -188,12 +188,16 @@ func compileExplain(l *plpgsql.Linker, scope *plan.Scope, explain *pg_query.Expl
 			return code{}, sqlerr.NewUnsupported("the EXPLAIN option %q", name)
 		}
 	}
-	query, err := compilePlan(l, scope, explain.Query)
+	explanation, err := plan.Explain(scope, explain.Query)
 	if err != nil {
 		return code{}, err
 	}
-	lines := query.Explain()
+	l.AddTables(explanation.Tables...)
 	wrapped := code{command: "EXPLAIN", run: func(x *execution) (int64, error) {
+		lines, err := explanation.ListLines(&x.Context)
+		if err != nil {
+			return 0, err
+		}
 		for _, line := range lines {
 			if err := x.emit([]value.Value{value.NewText(line)}); err != nil {
 				return 0, err

@@ -4,6 +4,7 @@ import (
 	"regexp"
 	"slices"
 	"strings"
+	"unicode/utf8"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -61,7 +62,37 @@ func findMatches(env *Environment, text, pattern string, flags []value.Value) ([
 	if matchCount > 1 && len(matches) == matchCount {
 		return nil, newMatchLimitError()
 	}
+	if matchCount > 1 && (matcher.MatchString("") || strings.Contains(strings.ToLower(pattern), `\y`)) {
+		return addAdjacentMatches(&matcher, text, matches)
+	}
 	return matches, nil
+}
+
+// addAdjacentMatches adds the empty matches that directly follow another match, which package regexp
+// omits and PostgreSQL does not.
+func addAdjacentMatches(matcher *regexp.Regexp, text string, matches [][]int) (all [][]int, err error) {
+	// The preceding character is the context of assertions.
+	anchored, err := regexp.Compile(`(?s)\A.(?:` + matcher.String() + `)`)
+	if err != nil {
+		return nil, newMatchLimitError()
+	}
+	for index, match := range matches {
+		all = append(all, match)
+		end := match[1]
+		if match[0] == end || index+1 < len(matches) && matches[index+1][0] == end {
+			continue
+		}
+		_, size := utf8.DecodeLastRuneInString(text[:end])
+		if adjacent := anchored.FindStringSubmatchIndex(text[end-size:]); adjacent != nil {
+			for i, offset := range adjacent {
+				if offset >= 0 {
+					adjacent[i] = end
+				}
+			}
+			all = append(all, adjacent)
+		}
+	}
+	return all, nil
 }
 
 func hasLazyQuantifier(pattern string) bool {

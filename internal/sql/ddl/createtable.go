@@ -126,8 +126,10 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
 	switch kind := column.Type.Kind; {
 	case definition.TypeName.Setof:
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" cannot be declared SETOF`, column.Name)
-	case kind == value.Unknown || kind == value.Void || kind == value.Record:
+	case kind == value.Unknown || kind == value.Void || kind == value.Record || kind == value.Array+value.Record:
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" has pseudo-type %s`, column.Name, column.Type)
+	case kind.IsOIDAlias() || kind.IsArray() && kind.Element().IsOIDAlias():
+		return sqlerr.NewUnsupported("a column of type %s", kind)
 	case column.Type.IsPersonal && t.Schema == catalog.GlobalSchema:
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `global table "%s" cannot have the personal column "%s"`, t.Name, column.Name).
 			WithDetail("Every region stores a global table.")

@@ -43,6 +43,8 @@ func listTypeRows(*snapshot) (rows []fields) {
 		}
 		if typ.Kind.IsArray() {
 			row["typelem"] = typ.Element().OID()
+		} else if typ.Kind == value.Name {
+			row["typelem"] = value.NewType(value.InternalChar).OID()
 		}
 		if rows = append(rows, row); typ.Kind > value.Array {
 			row["typinput"] = value.NewOIDAlias(arrayInputOID, arrayInputName)

@@ -163,6 +163,7 @@ func chooseArbiters(definition *catalog.Table, inference *pg_query.InferClause) 
 }
 
 func (b *compiler) buildInsert(n *insertion) *Plan {
+	b.explainInsert(n)
 	p, result := b.newWritePlan("INSERT", n.target, n.returning)
 	var source *operator
 	if n.query != nil {

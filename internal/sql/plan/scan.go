@@ -85,6 +85,7 @@ func (b *compiler) getReadFlags(r *relation) kv.Flags {
 }
 
 func (b *compiler) generateScan(path *accessPath) *tableScan {
+	b.explainScan(path)
 	item := path.item
 	s := &tableScan{
 		label: path.describe(), relation: item.relation, stored: item.stored,

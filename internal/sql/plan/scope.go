@@ -42,6 +42,9 @@ type Scope struct {
 	// ResolveView returns a system view as a Routine without parameters, or nil. It sees the names
 	// in FROM that are not tables.
 	ResolveView func(schema, name string) (*Routine, error)
+
+	// explanation is set by Explain.
+	explanation *Explanation
 	// Require receives each privilege that the statement needs, apart from those of its routines.
 	Require func(catalog.Requirement)
 }

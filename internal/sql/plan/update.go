@@ -190,6 +190,7 @@ type modifier struct {
 }
 
 func (b *compiler) buildModification(m *modification) *Plan {
+	b.explainModification(m)
 	p, result := b.newWritePlan(m.command, m.target, m.returning)
 	f := &modifier{table: m.target.table, newCheck: b.generateChecks(m.checks), result: result, old: m.target.row, assignment: m.assignment}
 	label := "Delete on "
