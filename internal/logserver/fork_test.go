@@ -16,6 +16,7 @@ func TestWitnessesExposeARegionWhoseDisksAreAllOld(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, 1)
 	c.advance(time.Second)
+	oldTerm := c.getReplicaStatus(1, txn.Stream{}).Term
 	var oldDisks []*vfs.MemFS
 	for _, node := range c.nodes[:3] {
 		oldDisks = append(oldDisks, node.fs.CrashClone(vfs.CrashCloneCfg{}))
@@ -31,6 +32,7 @@ func TestWitnessesExposeARegionWhoseDisksAreAllOld(t *testing.T) {
 	c.advance(3 * time.Second)
 	for _, node := range c.nodes[:3] {
 		require.Equal(t, raftlog.PhaseFencing, c.getReplicaStatus(node.id, txn.Stream{}).Phase)
+		require.Equal(t, oldTerm, c.getReplicaStatus(node.id, txn.Stream{}).Term, "the old disks have held an election")
 	}
 }
 
