@@ -23,8 +23,9 @@ window. The state machines still take one `now`, and needed no change.
   correction of a microsecond would have dropped subscriptions.
 - **A sample that cannot tell the peer's clock from the own counts as the own.** Otherwise a one-way
   delay of 800 ms, which the fault tests inject, would move a right clock by 400 ms.
-- **Failing that, it counts as the current correction if it can.** A leader with a wrong clock and one slow
-  peer otherwise took that peer's inexact sample as its median, and sealed 308 ms ahead.
+- **Failing that, it counts as its value nearest to the current correction.** A leader with a wrong clock and one slow
+  peer otherwise took that peer's inexact sample as its median, and sealed 308 ms ahead. Using the correction only
+  if it lay inside the sample was not enough: two right clocks differ by a few milliseconds.
 - **The current offset replaces a silent zone.** Keeping its last sample instead would count
   a clock that was wrong when it stopped for as long as it is down.
 - **A start with two clocks that disagree** asks any verified node, in other regions too, and failing

@@ -123,7 +123,7 @@ func (c *Clock) updateTargetLocked(monotonic, wall txn.Time) {
 	offsets := append(make([]time.Duration, 0, len(c.zones)), own)
 	for i := range c.zones {
 		if c.zones[i].isFresh(monotonic) {
-			offsets = append(offsets, c.zones[i].getOffset(own, c.targetOffset))
+			offsets = append(offsets, c.interpretSampleLocked(&c.zones[i], own))
 		}
 	}
 	isPair := len(offsets) == 2
@@ -134,7 +134,8 @@ func (c *Clock) updateTargetLocked(monotonic, wall txn.Time) {
 	case isPair && (offsets[0]-offsets[1]).Abs() <= maxSlew:
 		offsets = append(offsets, own)
 	case c.reference.isFresh(monotonic):
-		offsets = append(offsets, c.reference.getOffset(own, c.targetOffset), c.reference.getOffset(own, c.targetOffset))
+		reference := c.interpretSampleLocked(&c.reference, own)
+		offsets = append(offsets, reference, reference)
 	default:
 		if isPair && c.disagreedAt == 0 {
 			c.disagreedAt = monotonic

@@ -215,9 +215,9 @@ func TestOneWayDelayDoesNotDisturbTheCorrectionOfAWrongClock(t *testing.T) {
 		c.startNodes(0, 1, 2)
 		c.advance(time.Second, time.Millisecond)
 		// The step makes zone 0 drop its exact sample of zone 1.
-		c.nodes[1].wallOffset, c.nodes[1].sendDelay = 0, 600*time.Millisecond
-		c.advance(3*time.Second, time.Millisecond)
+		c.nodes[1].wallOffset, c.nodes[1].sendDelay = -10*time.Millisecond, 600*time.Millisecond
+		c.advance(3*time.Second, 11*time.Millisecond)
 		c.nodes[0].wallOffset = offset
-		c.advance(time.Second, time.Millisecond)
+		c.advance(time.Second, 11*time.Millisecond)
 	})
 }

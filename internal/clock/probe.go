@@ -16,6 +16,8 @@ const (
 	sampleLifetime = time.Second
 	// maxRoundTrip bounds the error of a sample to half of it.
 	maxRoundTrip = 2 * time.Second
+	// maxMidpointError is the uncertainty up to which a sample counts as its midpoint.
+	maxMidpointError = 5 * time.Millisecond
 	// driftDivisor bounds the drift between two clocks to that fraction of the elapsed time.
 	driftDivisor = 1000
 )
@@ -32,16 +34,18 @@ func (e *estimate) isFresh(monotonic txn.Time) bool {
 	return e.node != 0 && monotonic.Sub(e.heardAt) < sampleLifetime
 }
 
-// getOffset returns own if the sample cannot tell the two clocks apart, so that network delays do not
-// disturb a clock that is right. Failing that it returns current likewise, so that they do not disturb the
-// correction of one that is wrong.
-func (e *estimate) getOffset(own, current time.Duration) time.Duration {
-	for _, known := range []time.Duration{own, current} {
-		if (e.offset - known).Abs() <= e.uncertainty {
-			return known
-		}
+// interpretSampleLocked returns own if e cannot tell the two clocks apart, so that network delays do not
+// disturb a clock that is right. Otherwise a verified clock takes the offset within an inexact e that is
+// nearest to its correction, so that they do not disturb the correction of one that is wrong.
+func (c *Clock) interpretSampleLocked(e *estimate, own time.Duration) time.Duration {
+	switch {
+	case (e.offset - own).Abs() <= e.uncertainty:
+		return own
+	case c.state == StateVerified && e.uncertainty > maxMidpointError:
+		return min(max(c.targetOffset, e.offset-e.uncertainty), e.offset+e.uncertainty)
+	default:
+		return e.offset
 	}
-	return e.offset
 }
 
 // addSample keeps the more exact sample, unless the two contradict each other because a clock stepped.
