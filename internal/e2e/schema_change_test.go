@@ -34,6 +34,7 @@ func TestSchemaChangesAndSessionFunctions(t *testing.T) {
 		{"advisory locks exclude other regions", testAdvisoryLocks},
 		{"stock benchmarks", testStockBenchmarks},
 		{"a cut-off region draws unique values", testSequencesInACut},
+		{"a cut-off holder stops before its lock is taken", testCutOffLockHolder},
 		{"a dead gateway leaves no lock and no schema change", testDeadGateway},
 	} {
 		if !t.Run(step.name, func(t *testing.T) { step.run(t, cluster) }) {
@@ -109,6 +110,12 @@ func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
 	workers.Wait()
 	block.requireCode("40001", "COMMIT")
 	block.requireRows("9", "SELECT count(*) FROM applied")
+
+	// A failed migration leaves its idempotency key free, and a committed one claims it.
+	const migration = "ALTER TABLE applied ADD CHECK (name <> '%s')"
+	for _, attempt := range [][2]string{{"eu_0", "23514"}, {"absent", "<nil>"}, {"absent", "23505"}} {
+		require.Equal(t, attempt[1], block.tryWithKey("migration", fmt.Sprintf(migration, attempt[0])))
+	}
 }
 
 func testPersonalIndexBuild(t *testing.T, cluster *devtest.Cluster) {
@@ -212,6 +219,16 @@ func testSequencesInACut(t *testing.T, cluster *devtest.Cluster) {
 	_, err = eu.tryQuery("CREATE TABLE discarded (id int); ALTER TABLE orders ADD CHECK (id > 0)")
 	require.Equal(t, "55R01", getCode(err))
 	eu.query("CREATE TABLE discarded (id int)")
+	require.NoError(t, cluster.Heal(t.Context()))
+}
+
+func testCutOffLockHolder(t *testing.T, cluster *devtest.Cluster) {
+	holder, contender := connect(t, cluster, "br-a"), connect(t, cluster, "eu-a")
+	holder.query("SELECT pg_advisory_lock(6)")
+	require.NoError(t, cluster.Cut(t.Context(), "br", ""))
+	contender.query("SELECT pg_advisory_lock(6)")
+	_, err := holder.tryQuery("INSERT INTO orders VALUES ('br')")
+	require.ErrorContains(t, err, "advisory locks")
 	require.NoError(t, cluster.Heal(t.Context()))
 }
 
