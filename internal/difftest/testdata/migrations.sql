@@ -80,6 +80,10 @@ SELECT * FROM m_people
 CREATE TABLE m_pets (home region, id int, owner int, age int, PRIMARY KEY (home, id))
 INSERT INTO m_pets VALUES ('eu', 1, 1, 3), ('br', 1, 2, 4), ('br', 2, 99, 4)
 ! ALTER TABLE m_pets ADD CHECK (age < 4)
+ALTER TABLE m_pets ADD CONSTRAINT tiny CHECK (age < 4) NOT VALID
+! UPDATE m_pets SET owner = owner + 1 WHERE home = 'br' AND id = 1
+UPDATE m_pets SET owner = owner + 0 WHERE home = 'eu' AND id = 1
+ALTER TABLE m_pets DROP CONSTRAINT tiny
 ! ALTER TABLE m_pets ADD UNIQUE (home, age)
 ! ALTER TABLE m_pets ADD FOREIGN KEY (owner) REFERENCES m_people
 ALTER TABLE m_pets ADD CONSTRAINT owned FOREIGN KEY (owner) REFERENCES m_people ON DELETE CASCADE NOT VALID

@@ -17,6 +17,8 @@ import (
 func (b *tableBuilder) addChecks() error {
 	t := b.table
 	var usedColumns []string
+	// PostgreSQL reports an invalid expression before a name that is in use.
+	var nameError error
 	for _, definition := range b.constraints[pg_query.ConstrType_CONSTR_CHECK] {
 		columns := b.listUsedColumns(definition.RawExpr)
 		usedColumns = append(usedColumns, columns...)
@@ -24,13 +26,11 @@ func (b *tableBuilder) addChecks() error {
 			columns = nil
 		}
 		name, err := b.chooseConstraintName(definition.Conname, columns, "check")
-		if err != nil {
-			return err
-		}
+		nameError = cmp.Or(nameError, err)
 		t.Checks = append(t.Checks, catalog.Check{Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '('), Validity: definition.getValidity()})
 	}
 	slices.SortFunc(t.Checks, func(x, y catalog.Check) int { return cmp.Compare(x.Name, y.Name) })
-	if err := plan.ValidateTable(b.Catalog, t); err != nil {
+	if err := cmp.Or(plan.ValidateTable(b.Catalog, t), nameError); err != nil {
 		return err
 	}
 	for _, name := range usedColumns {

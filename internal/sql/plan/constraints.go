@@ -86,7 +86,8 @@ type checkSet struct {
 }
 
 // bindChecks binds the constraints that read one of the assigned ordinals, or all if assigned is nil.
-// The others held before the write. No stored constraint reads a personal column: ddl refuses that.
+// The others held before the write, unless they have not been validated.
+// No stored constraint reads a personal column: ddl refuses that.
 func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkSet {
 	if len(definition.Checks) == 0 {
 		return &checkSet{}
@@ -97,7 +98,7 @@ func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkS
 		condition := b.bindStored(checkClause, check.Expression, names, func(e *expr) *expr {
 			return b.coerceForClause(e, boolType, "CHECK")
 		})
-		isAffected := assigned == nil || condition.contains(func(e *expr) bool {
+		isAffected := assigned == nil || check.Validity != catalog.Validity{} || condition.contains(func(e *expr) bool {
 			return e.op == opColumn && slices.Contains(assigned, e.column.getOrdinal()) ||
 				e.op == opFunction && e.function.Volatility != builtin.Immutable
 		})

@@ -1,6 +1,7 @@
 package table
 
 import (
+	"bytes"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/kv"
@@ -124,7 +125,8 @@ func (w *Writer) queueChecks(t *Table, old, next image) {
 		w.pending = append(w.pending, check)
 	}
 	for _, f := range t.parentKeys {
-		if hasDistinctKey(next, old, f.Columns) {
+		// A row whose primary key changes may move behind the cursor of the validation.
+		if hasDistinctKey(next, old, f.Columns) || f.IsValidating && !bytes.Equal(old.Key, next.Key) && hasDistinctKey(next, image{}, f.Columns) {
 			w.pending = append(w.pending, pendingCheck{key: f, keyValues: selectColumns(next.values, f.Columns), childKey: next.Key})
 		}
 	}

@@ -71,8 +71,12 @@ func (x *index) putPersonalEntry(ctx *eval.Context, bucket int64, rowKey txn.Key
 func (x *index) replacePersonalEntry(ctx *eval.Context, old image, next *image) error {
 	bucket, hasEntry := x.getBucket(old.Row)
 	if old.Exists() && next.Exists() && x.hasIdenticalValues(old.values, next.values) {
-		if !hasEntry || bytes.Equal(old.Key, next.Key) {
+		if bytes.Equal(old.Key, next.Key) {
 			return nil
+		}
+		if !hasEntry {
+			// The row may move behind the cursor of a backfill. Otherwise it has a NULL, and gets no entry.
+			return x.addPersonalEntry(ctx, next)
 		}
 		return x.movePersonalEntry(ctx, bucket, old.Key, next.Key)
 	}
