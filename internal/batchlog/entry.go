@@ -13,6 +13,9 @@ import (
 // log's freeze and a list of batches. Other formats, and entries that are not part of the stream, take other values.
 const batchesEntry = 1
 
+// gapEntry replaces batchesEntry if the first batch follows a gap.
+const gapEntry = 3
+
 func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (public, personal []byte, err error) {
 	byteCount := 32
 	for _, batch := range batches {
@@ -27,7 +30,9 @@ func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (publi
 		return nil, nil, err
 	}
 	w := make(codec.Writer, 0, byteCount)
-	w.PutByte(batchesEntry)
+	if w.PutByte(batchesEntry); batches[0].SkippedCount > 0 {
+		w[0] = gapEntry
+	}
 	lastBatch.Seal.Encode(&w)
 	w.PutUint(uint64(frozenBelow))
 	codec.PutList(&w, batches, func(batch feed.EncodedBatch, w *codec.Writer) { w.PutBytes(batch.Public) })
@@ -35,7 +40,7 @@ func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (publi
 }
 
 func decodeEntryPrefix(r *codec.Reader) (lastSeal txn.Seal) {
-	if r.GetByte() != batchesEntry {
+	if kind := r.GetByte(); kind != batchesEntry && kind != gapEntry {
 		r.Fail()
 	}
 	return txn.DecodeSeal(r)

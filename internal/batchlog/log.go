@@ -5,6 +5,7 @@ package batchlog
 
 import (
 	"fmt"
+	"slices"
 	"sort"
 	"time"
 
@@ -44,6 +45,8 @@ type Writer interface {
 type entryPosition struct {
 	index, lastSequence uint64
 	sealTime            txn.Time
+	// totalCost is what the entries applied since the start, through this one, count toward the log's bound.
+	totalCost uint64
 }
 
 // Log is one replica of a stream. It is a deterministic state machine for use by one goroutine.
@@ -63,6 +66,13 @@ type Log struct {
 	truncatedSequence   uint64
 	highestAppendedSeal txn.Seal
 	appliedBytes        uint64
+
+	// truncatedTime is the seal time of batch truncatedSequence.
+	truncatedTime txn.Time
+	appliedCost   uint64
+	keepsExcerpts bool
+	excerpts      []excerptBatch
+	gaps          []gap
 }
 
 // Start starts the replica of the group that config describes.
@@ -170,6 +180,13 @@ func (l *Log) GetSourceState() feed.SourceState {
 
 // ReadBatches implements feed.Source.
 func (l *Log) ReadBatches(sequence uint64, maxBytes int) ([]feed.EncodedBatch, error) {
+	if sequence <= l.truncatedSequence && l.keepsExcerpts && len(l.positions) > 0 {
+		return l.readExcerpt(sequence, maxBytes)
+	}
+	nextGap, hasGap := l.findNextGap(sequence)
+	if hasGap && sequence > nextGap.afterSequence {
+		return l.readAcrossGap(sequence, nextGap.resumeSequence)
+	}
 	if sequence <= l.truncatedSequence || sequence > l.tail.Sequence {
 		return nil, fmt.Errorf("the log holds batches %d through %d, not %d", l.truncatedSequence+1, l.tail.Sequence, sequence)
 	}
@@ -185,7 +202,7 @@ func (l *Log) ReadBatches(sequence uint64, maxBytes int) ([]feed.EncodedBatch, e
 			result = append(result, batch)
 			maxBytes -= readOverheadBytes + len(batch.Public) + len(batch.Personal)
 		}
-		if maxBytes <= 0 {
+		if maxBytes <= 0 || hasGap && position.lastSequence == nextGap.afterSequence {
 			break
 		}
 	}
@@ -233,8 +250,13 @@ func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
 		return err
 	}
 	batch.FrozenBelow = batches[0].FrozenBelow
-	if l.group.Truncate(last.index, NewTail(&batch, encoded).encode()) {
-		l.positions, l.truncatedSequence = l.positions[count:], last.lastSequence
+	excerpts, err := l.collectExcerpts(count)
+	if err != nil {
+		return err
+	}
+	if l.group.Truncate(last.index, encodeSnapshot(NewTail(&batch, encoded), excerpts)) {
+		l.positions, l.truncatedSequence, l.truncatedTime, l.excerpts = l.positions[count:], last.lastSequence, last.sealTime, excerpts
+		l.gaps = slices.DeleteFunc(l.gaps, func(g gap) bool { return g.resumeSequence <= last.lastSequence })
 	}
 	return nil
 }
@@ -263,20 +285,21 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 	if err != nil {
 		return err
 	}
-	for _, encoded := range batches {
+	for i, encoded := range batches {
 		batch, err := txn.DecodeBatch(encoded.Public)
 		if err != nil {
 			return err
 		}
 		batch.FrozenBelow = encoded.FrozenBelow
-		if err := l.tail.Extend(&batch, encoded.Public); err != nil {
+		if err := l.extendTail(&batch, encoded.Public, i == 0 && entry.Public[0] == gapEntry); err != nil {
 			return err
 		}
 		if err := l.writer.ObserveCommit(&batch); err != nil {
 			return err
 		}
 	}
-	l.positions = append(l.positions, entryPosition{index: entry.Index, lastSequence: l.tail.Sequence, sealTime: l.tail.Seal.Time})
+	l.appliedCost += uint64(EntryCostBytes + len(entry.Public))
+	l.positions = append(l.positions, entryPosition{index: entry.Index, lastSequence: l.tail.Sequence, sealTime: l.tail.Seal.Time, totalCost: l.appliedCost})
 	if entry.Term == l.leadershipTerm {
 		l.inFlightCount--
 	}
@@ -284,11 +307,12 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 }
 
 func (l *stateMachine) Restore(snapshot raftlog.Snapshot) error {
-	tail, err := decodeTail(snapshot.Data)
+	tail, excerpts, err := decodeSnapshot(snapshot.Data)
 	if err != nil {
 		return fmt.Errorf("snapshot at entry %d: %w", snapshot.Index, err)
 	}
 	l.tail, l.positions, l.truncatedSequence = tail, nil, tail.Sequence
+	l.truncatedTime, l.excerpts, l.gaps = tail.Seal.Time, excerpts, nil
 	l.highestAppendedSeal = txn.MaxSeal(l.highestAppendedSeal, tail.Seal)
 	return nil
 }

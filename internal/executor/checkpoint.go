@@ -45,13 +45,14 @@ type Checkpoint struct {
 	// droppedSpans is the rows to delete from stored. Build leaves those that did not fit.
 	droppedSpans []txn.Span
 	stored       storage.Reader
+	joinedRound  uint64
 }
 
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
 // should start now.
 func (x *Executor) IsCheckpointUrgent() bool {
 	statistics := x.shards.GetStatistics()
-	return statistics.DirtyCount >= earlyCheckpointRowCount || statistics.UnsavedShare >= earlyCheckpointShare || len(x.dropped.spans) > 0
+	return statistics.DirtyCount >= earlyCheckpointRowCount || statistics.UnsavedShare >= earlyCheckpointShare || len(x.dropped.spans) > 0 || x.backlog.transfers.IsCheckpointAwaited()
 }
 
 func (x *Executor) isCheckpointOverdue() bool {
@@ -82,6 +83,8 @@ func (x *Executor) TakeCheckpoint() *Checkpoint {
 		f.seal.Encode(&c.header)
 		c.header.PutUint(uint64(f.leader))
 	}
+	x.backlog.transfers.Encode(&c.header)
+	c.joinedRound = x.backlog.transfers.GetJoinedRound()
 	return c
 }
 
@@ -108,6 +111,7 @@ func (c *Checkpoint) Build() (built storage.Checkpoint, err error) {
 func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 	if !x.isAwaitingSnapshot() {
 		x.shards.FinishCheckpoint(c.snapshot)
+		x.backlog.transfers.FinishCheckpoint(c.joinedRound)
 		x.checkpoints.durable, x.dropped.spans = c.sequences, c.droppedSpans
 	}
 }
@@ -124,6 +128,7 @@ func (x *Executor) restore() error {
 		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(&r), txn.NodeID(r.GetUint())
 	}
 	x.checkpoints.durable = x.listSequences()
+	x.backlog.transfers.Restore(&r)
 	x.restoreOutcomes(&r)
 	x.history = globallog.DecodeHistory(&r)
 	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {

@@ -48,6 +48,8 @@ type Config struct {
 	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
 	// OutboxBytes and CacheBytes are those of shard.Config.
 	OutboxBytes, CacheBytes int
+	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
+	TransferPageKeyCount int
 }
 
 // Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
@@ -69,6 +71,7 @@ type Executor struct {
 	views       viewState
 	dropped     droppedRelations
 	quarantines quarantineExchange
+	backlog     backlogState
 }
 
 // New returns an Executor that continues from the checkpoint in config.
@@ -96,6 +99,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.outcomes = newOutcomeState(x.submissions.nextSerial + 1)
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
 	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
+	x.initializeBacklog()
 	x.shards.SetReadable(false)
 	if string(config.State) == storage.IncompleteState {
 		return x.RequireSnapshot(errIncompleteCheckpoint)
@@ -142,6 +146,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.receiveClockReply(now, m)
 	case message.Quarantine:
 		err = x.receiveQuarantine(now, m)
+	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
+		err = x.stepTransfer(now, m)
 	case message.ShardStatus:
 		err = x.receiveStatus(now, m)
 	default:
@@ -183,6 +189,9 @@ func (x *Executor) Tick(now txn.Time) error {
 		x.reportProgress(now)
 		x.shards.RetractCheckpoint(now)
 		return nil
+	}
+	if err := x.tickBacklog(now); err != nil {
+		return err
 	}
 	x.tickFollowers(now)
 	x.probeClocks(now)

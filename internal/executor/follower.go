@@ -29,6 +29,8 @@ type follower struct {
 	heardAt  txn.Time
 	isHeard  bool
 	isPaused bool
+	// afterGap is the batch that follows a gap at which the stream has stopped, or nil.
+	afterGap *feed.Delivery
 }
 
 type followerSet struct {
@@ -72,26 +74,34 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 		x.config.Logger.Warn("dropped batches of an unknown stream", "from", m.From)
 		return nil
 	}
+	if x.isStopped(f) {
+		return nil
+	}
 	deliveries, err := f.subscriber.Receive(now, m)
 	if errors.Is(err, feed.ErrTruncated) {
 		return x.RequireSnapshot(err)
 	} else if err != nil {
 		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
 	}
-	for i := range deliveries {
-		batch := &deliveries[i].Batch
-		f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true
-		x.observeBatch(now, stream, batch)
-		if stream.Home == txn.Global {
-			err = x.appendGlobalBatch(now, batch)
-		} else {
-			err = x.shards.Append(stream, batch, deliveries[i].Personal)
-		}
-		if err != nil {
+	for i := 0; i < len(deliveries) && !x.isAwaitingSnapshot(); i++ {
+		if err := x.appendDelivery(now, f, &deliveries[i]); err != nil {
 			return err
 		}
 	}
 	return nil
+}
+
+func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Delivery) error {
+	batch, stream := &delivery.Batch, f.stream
+	if batch.Sequence != f.sequence+1 && !x.tryCrossGap(f, delivery) {
+		return nil
+	}
+	f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true
+	x.observeBatch(now, stream, batch)
+	if stream.Home == txn.Global {
+		return x.appendGlobalBatch(now, batch)
+	}
+	return x.appendHomeBatch(now, stream, delivery)
 }
 
 func (x *Executor) receiveCertificate(m message.Message) error {
@@ -120,6 +130,7 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 		x.submissions.globalOutcomes = append(x.submissions.globalOutcomes, outcome)
 	}
 	x.sendEraSchedule(now)
+	x.reportReplay()
 	return err
 }
 
@@ -137,11 +148,8 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 
 func (x *Executor) tickFollowers(now txn.Time) {
 	for _, f := range x.followers.all {
-		isPaused := f.stream.Home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream))
-		if isPaused != f.isPaused {
-			f.isPaused = isPaused
-			f.subscriber.SetPaused(now, isPaused)
-		}
+		f.isPaused = f.stream.Home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream))
+		f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
 		f.subscriber.Tick(now)
 	}
 	if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {

@@ -68,7 +68,7 @@ func (x *Executor) monitorRegions(now txn.Time) {
 	if view.Members.Count() <= commit.MinMemberCount {
 		removable = 0
 	}
-	if removable != 0 || !view.Members.Contains(region) {
+	if removable != 0 || !view.Members.Contains(region) && x.backlog.transfers.IsRegionSettled(now) {
 		x.sendObservation(own, view.Members.Without(region)&^own.silent)
 	}
 	if !view.Members.Contains(region) {

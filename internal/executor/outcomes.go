@@ -61,6 +61,7 @@ func (x *Executor) isOwnRegion(origin txn.NodeID) bool {
 }
 
 func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {
+	x.backlog.transfers.ObserveExecution(&record.Header)
 	if x.isOwnRegion(record.ID.Origin) {
 		x.outcomes.journal.Record(record, position, isCommitted)
 	}
@@ -76,7 +77,11 @@ func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Ans
 	if !hasValidHomes || !x.isOwnRegion(ticket.ID.Origin) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
 		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", x.config.Self, ticket.ID)
 	}
-	return x.outcomes.journal.Find(ticket, func() bool { return x.isAwaitingSnapshot() || x.mayExecute(&ticket.Header) }), nil
+	answer := x.outcomes.journal.Find(ticket, func() bool { return x.isAwaitingSnapshot() || x.mayExecute(&ticket.Header) })
+	if answer.State == txnstatus.Aborted && x.backlog.transfers.MayHaveMissed(&ticket.Header) {
+		answer.State = txnstatus.Forgotten
+	}
+	return answer, nil
 }
 
 // mayExecute reports whether a record may yet arrive, or has arrived and is unfinished. It uses seals
@@ -84,6 +89,9 @@ func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Ans
 func (x *Executor) mayExecute(header *txn.Header) bool {
 	if header.IsCrossBorder() && x.history.GetViews().IsFencedOff(header) {
 		return false
+	}
+	if x.isDetachedFrom(header.Homes) {
+		return true
 	}
 	for home := range header.Homes.All() {
 		seal := x.findFollower(home, header.ID).seal

@@ -119,7 +119,7 @@ func (x *Executor) hasReachedTarget(now txn.Time) bool {
 		return false
 	}
 	for _, f := range x.followers.all {
-		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !x.shards.IsBacklogged(f.stream) {
+		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !x.shards.IsBacklogged(f.stream) && !x.isReplayDeferred(f) {
 			return false
 		}
 	}

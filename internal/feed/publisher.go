@@ -32,6 +32,11 @@ type Source interface {
 	ReadBatches(sequence uint64, maxBytes int) ([]EncodedBatch, error)
 }
 
+// WholeSource is a Source that offers mirrors another range of batches than it offers executors.
+type WholeSource interface {
+	GetWholeSourceState() SourceState
+}
+
 // sentMessage is an unacknowledged message.
 type sentMessage struct {
 	lastSequence uint64
@@ -86,10 +91,28 @@ func NewPublisher(topology *placement.Topology, stream txn.Stream, source Source
 	return &Publisher{topology: topology, stream: stream, source: source, send: send}
 }
 
+// sourceStates is what a source offers to each kind of subscription.
+type sourceStates struct{ sliced, whole SourceState }
+
+func (p *Publisher) getStates() sourceStates {
+	state := p.source.GetSourceState()
+	if source, isWholeSource := p.source.(WholeSource); isWholeSource {
+		return sourceStates{sliced: state, whole: source.GetWholeSourceState()}
+	}
+	return sourceStates{sliced: state, whole: state}
+}
+
+func (s sourceStates) selectState(isSliced bool) SourceState {
+	if isSliced {
+		return s.sliced
+	}
+	return s.whole
+}
+
 // Receive handles a request from a node of the topology. The next Tick sends the batches.
 func (p *Publisher) Receive(now txn.Time, request Request) {
 	if request.action == actionProbe {
-		reply := response{stream: p.stream, source: p.source.GetSourceState()}
+		reply := response{stream: p.stream, source: p.getStates().selectState(request.IsSliced)}
 		p.send(reply.encode(request.subscriber, request.IsSliced))
 		return
 	}
@@ -123,9 +146,10 @@ func (p *Publisher) Tick(now txn.Time) error {
 	p.subscriptions = slices.DeleteFunc(p.subscriptions, func(s *subscription) bool {
 		return now.HasElapsed(s.heardAt, subscriptionTimeout) || !s.isSliced && now.HasElapsed(s.heardAt, wholeSubscriptionTimeout)
 	})
-	state := p.source.GetSourceState()
+	states := p.getStates()
 	var run batchRun
 	for _, s := range p.subscriptions {
+		state := states.selectState(s.isSliced)
 		reply := response{stream: p.stream, session: s.session, source: state, startSequence: s.nextSequence}
 		if s.canSend(state) && (now >= s.getSendTime() || now < s.caughtUpAt) {
 			if err := p.addBatches(&reply, s, &run); err != nil {
@@ -145,10 +169,10 @@ func (p *Publisher) Tick(now txn.Time) error {
 
 // NextDeadline returns the time at which Tick next has work. It may be in the past.
 func (p *Publisher) NextDeadline() txn.Time {
-	state := p.source.GetSourceState()
+	states := p.getStates()
 	deadline := txn.NoDeadline
 	for _, s := range p.subscriptions {
-		if s.canSend(state) {
+		if s.canSend(states.selectState(s.isSliced)) {
 			deadline = min(deadline, s.getSendTime())
 		}
 		deadline = min(deadline, s.getHeartbeatTime())
@@ -174,7 +198,7 @@ func (p *Publisher) addBatches(reply *response, s *subscription, run *batchRun) 
 			return err
 		}
 	}
-	s.nextSequence += uint64(len(reply.batches))
+	s.nextSequence += uint64(len(reply.batches)) + run.batches[0].SkippedCount
 	cost := reply.computeCost()
 	s.inFlight = append(s.inFlight, sentMessage{lastSequence: s.nextSequence - 1, cost: cost})
 	s.inFlightCost += cost

@@ -104,7 +104,7 @@ func (s *Subscriber) SetPaused(now txn.Time, isPaused bool) {
 }
 
 // Receive handles a message of the subscriber's stream and returns the new batches, in order and
-// without gaps or duplicates. After an error nothing is delivered and the subscriber remains usable.
+// without duplicates or gaps, other than those in the source. After an error nothing is delivered and the subscriber remains usable.
 func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error) {
 	p, err := decodeResponse(m)
 	if err != nil {
@@ -116,6 +116,9 @@ func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error
 			m.Kind, p.stream, m.From, s.config.Stream)
 	}
 	if p.source.FirstSequence > s.nextSequence {
+		if slices.Contains(s.config.Relays, m.From) {
+			return nil, nil
+		}
 		return nil, fmt.Errorf("stream %v on node %d starts at batch %d, but node %d needs batch %d: %w",
 			p.stream, m.From, p.source.FirstSequence, s.config.Self, s.nextSequence, ErrTruncated)
 	}
@@ -127,7 +130,9 @@ func (s *Subscriber) Receive(now txn.Time, m message.Message) ([]Delivery, error
 	if err != nil {
 		return nil, fmt.Errorf("stream %v from node %d: %w", p.stream, m.From, err)
 	}
-	s.nextSequence += uint64(len(deliveries))
+	if len(deliveries) > 0 {
+		s.nextSequence = deliveries[len(deliveries)-1].Batch.Sequence + 1
+	}
 	if len(deliveries) > 0 || p.stream == txn.GlobalStream && m.From == s.source && p.source.Leader == m.From {
 		s.search.progressAt = now
 	}
@@ -148,7 +153,8 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 		if err != nil {
 			return nil, err
 		}
-		if expected := s.nextSequence + uint64(i); delivery.Batch.Sequence != expected {
+		// A batch that travels alone may follow a gap.
+		if expected := s.nextSequence + uint64(i); delivery.Batch.Sequence < expected || delivery.Batch.Sequence > expected && len(p.batches) > 1 {
 			return nil, fmt.Errorf("batch has sequence %d, expected %d: %w", delivery.Batch.Sequence, expected, codec.ErrCorrupt)
 		}
 		deliveries[i] = delivery

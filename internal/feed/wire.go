@@ -75,6 +75,9 @@ type EncodedBatch struct {
 	Personal []byte
 	// FrozenBelow is txn.Batch.FrozenBelow in the log that the batch was read from.
 	FrozenBelow txn.ViewNumber
+	// SkippedCount is the number of batches missing before this one, which then travels alone. It is not
+	// encoded, since the batch's sequence shows it.
+	SkippedCount uint64
 }
 
 // EncodePersonal joins the personal sections of a batch's entries. It returns nil if all are empty.

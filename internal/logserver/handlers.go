@@ -58,6 +58,8 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleReadIndexRequest(m)
 	case message.ClockProbe:
 		return s.handleClockProbe(now, m)
+	case message.ReplayProgress:
+		return s.handleReplayProgress(now, m)
 	case message.Freeze:
 		return s.handleFreeze(m)
 	case message.EraSchedule, message.WorldEraSchedule:
@@ -146,7 +148,9 @@ func (s *Server) handleProgress(m message.Message) error {
 		if err != nil {
 			return err
 		}
-		r.sequencer.ReportMirrored(s.config.Topology.GetLocation(m.From).Region, report.Sequence)
+		region := s.config.Topology.GetLocation(m.From).Region
+		r.sequencer.ReportMirrored(region, report.Sequence)
+		r.sequencer.ReportMirroredTime(region, r.log.FindSealTime(report.Sequence))
 	}
 	return nil
 }

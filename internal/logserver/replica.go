@@ -51,6 +51,7 @@ type replica struct {
 	mirror    *mirror.Mirror
 	// checkpoints is nil for a cross-region group, which no executor reads.
 	checkpoints *checkpointTracker
+	retention   Retention
 	// reportedPromise is in the last report to the witnesses. isPromiseIdle is set if it was in the one before too.
 	reportedPromise raftlog.Promise
 	isPromiseIdle   bool
@@ -96,6 +97,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 	if err != nil {
 		return err
 	}
+	if r.retention = config.Retention; r.sequencer != nil && r.stream != txn.GlobalStream {
+		log.KeepExcerpts()
+	}
 	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, config.Send)
 	if !r.isCrossRegion {
 		r.publisher.IsRemote = config.IsRemote
@@ -140,19 +144,18 @@ func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
 	return r.truncateLog(now)
 }
 
-// truncateLog drops the batches that every region has mirrored, that no executor of this region
+// truncateLog drops the batches that are not kept for other regions, that no executor of this region
 // needs, and that a sequencer does not need to recognize duplicates. Nobody needs those
 // from any replica, so a replica that lacks them can take a snapshot, and each truncates on its own.
 func (r *replica) truncateLog(now txn.Time) error {
-	sequence, sealTime := r.log.GetTail().MirroredSequence, txn.NoDeadline
+	sequence, sealTime := r.findExportedSequence(r.retention), txn.NoDeadline
 	if r.isCrossRegion {
-		// An idle global log has no new batch to carry the mirrors' reports.
-		sequence = r.sequencer.GetMirroredSequence()
+		sealTime = r.findMajorityTime()
 	} else {
 		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes()))
 	}
 	if r.sequencer != nil {
-		sealTime = r.sequencer.GetRetentionTime()
+		sealTime = min(sealTime, r.sequencer.GetRetentionTime())
 	}
 	return r.log.Truncate(sequence, sealTime)
 }

@@ -25,6 +25,9 @@ type Retention struct {
 	MaxPersonalAge time.Duration
 	// MaxBytes is how much the log may grow. The default is 1 GiB.
 	MaxBytes uint64
+	// MaxRegionBytes is how much of each log is kept for other regions, which otherwise copy the home's
+	// rows. The default is 8 GiB.
+	MaxRegionBytes uint64
 }
 
 // checkpointSample says that at time, when the log had applied byteCount bytes, each bucket had a

@@ -163,6 +163,8 @@ type ReplicaStatus struct {
 	FirstSequence, LastSequence uint64
 	// Seal is the seal of batch LastSequence.
 	Seal txn.Seal
+	// GapDuration is batchlog.Log.MeasureGap.
+	GapDuration time.Duration
 }
 
 // Status describes a Server for metrics.
@@ -202,7 +204,7 @@ func (s *Server) GetStatus() Status {
 		status.Replicas = append(status.Replicas, ReplicaStatus{
 			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil, IsCrossRegion: r.isCrossRegion,
 			IsForked:      r.mirror != nil && r.mirror.IsForked(),
-			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal,
+			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal, GapDuration: r.log.MeasureGap(),
 		})
 	}
 	return status

@@ -147,7 +147,11 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 	}
 	for i := range deliveries {
 		delivery := &deliveries[i]
-		if err := leader.tail.Extend(&delivery.Batch, delivery.Encoded); err != nil {
+		extend, skippedCount := leader.tail.Extend, delivery.Batch.Sequence-leader.tail.Sequence-1
+		if skippedCount > 0 {
+			extend = leader.tail.Skip
+		}
+		if err := extend(&delivery.Batch, delivery.Encoded); err != nil {
 			if !leader.isForked && m.config.Logger != nil {
 				m.config.Logger.Error("a home's log has forked and has lost acknowledged commits; this region stops following it",
 					"stream", m.config.Stream, "from", received.From, "error", err)
@@ -160,7 +164,7 @@ func (m *Mirror) Receive(now txn.Time, received message.Message) error {
 		if len(leader.pending) == 0 {
 			leader.pendingSince = now
 		}
-		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded})
+		leader.pending = append(leader.pending, feed.EncodedBatch{Public: delivery.Encoded, SkippedCount: skippedCount})
 		leader.pendingBytes += batchOverheadBytes + len(delivery.Encoded)
 		if len(delivery.Batch.Entries) > 0 || m.isCrossRegion() {
 			leader.recordSeenAt = now
@@ -228,7 +232,7 @@ func (leader *leaderState) appendPending(now txn.Time) error {
 	batchCount, entryBytes := 0, 0
 	for _, batch := range leader.pending {
 		cost := batchOverheadBytes + len(batch.Public)
-		if batchCount > 0 && entryBytes+cost > maxEntryBytes {
+		if batchCount > 0 && (entryBytes+cost > maxEntryBytes || batch.SkippedCount > 0) {
 			break
 		}
 		batchCount, entryBytes = batchCount+1, entryBytes+cost

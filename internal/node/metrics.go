@@ -49,6 +49,7 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return n.transport.GetCounters().DroppedMessages })
 	addCounter("domicile_checkpoints_total", "Checkpoints written.", func() uint64 { return n.executor.GetCheckpointCount() })
 	addCounter("domicile_installed_snapshots_total", "Snapshots taken from another zone.", func() uint64 { return n.executor.GetSnapshotCount() })
+	registry.MustRegister(n.listRetentionMetrics()...)
 	addGauge("domicile_outbox_entries", "Finished transactions whose inputs are retained for other nodes.", nil,
 		func() float64 { return float64(getStatistics().OutboxCount) })
 	addCounter("domicile_executed_commits_total", "Transactions that this node executed and that committed.",

@@ -182,7 +182,12 @@ func (s *Store) FinishJob(job *Job) {
 
 func (s *Store) isSegmentFull() bool {
 	active := s.segments[len(s.segments)-1]
-	return max(active.public.length, active.personal.length) >= s.config.SegmentBytes
+	// Each segment starts with the snapshots, so large ones must be a small part of it.
+	limit := s.config.SegmentBytes
+	for _, log := range s.logs {
+		limit += 4 * len(log.snapshot.Data)
+	}
+	return max(active.public.length, active.personal.length) >= limit
 }
 
 func (s *Store) isBacklogged() bool { return s.pendingBytes+s.runningBytes >= maxBacklogBytes }

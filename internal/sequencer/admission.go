@@ -46,7 +46,7 @@ func (s *Sequencer) judgeRecord(now txn.Time, seal txn.Seal, header *txn.Header)
 	case s.isGlobal():
 		return verdictAccept
 	case header.IsCrossBorder():
-		if s.leader.tail.Seal.Covers(header.Position) || header.Position.Time > latest {
+		if s.leader.tail.Seal.Covers(header.Position) || header.Position.Time > latest || !s.isReplayable(now, header) {
 			return verdictDrop
 		}
 		return verdictAccept

@@ -83,13 +83,16 @@ type Sequencer struct {
 	committedSequence uint64
 	// mirroredSequences is indexed by region. It holds the reports since the start.
 	mirroredSequences []uint64
+	mirroredTimes     []txn.Time
+	gate              replayGate
 	// leader is nil unless the replica leads.
 	leader *leaderState
 }
 
 // New returns a sequencer that is not leading.
 func New(config Config) *Sequencer {
-	return &Sequencer{config: config, mirroredSequences: make([]uint64, config.Topology.Regions().Count())}
+	regionCount := config.Topology.Regions().Count()
+	return &Sequencer{config: config, mirroredSequences: make([]uint64, regionCount), mirroredTimes: make([]txn.Time, regionCount)}
 }
 
 func (s *Sequencer) isGlobal() bool { return s.config.Stream.Home == txn.Global }
@@ -226,8 +229,8 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	}
 	batch := txn.Batch{
 		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self,
-		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()),
-		Certificates:     leader.certificates, Entries: make([]txn.Entry, len(accepted)),
+		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
+		Certificates: leader.certificates, Entries: make([]txn.Entry, len(accepted)),
 	}
 	sections := make([][]byte, len(accepted))
 	for i, item := range accepted {

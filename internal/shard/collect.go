@@ -89,7 +89,7 @@ func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
 	if oldestSnapshot != 0 {
 		horizon = min(horizon, max(oldestSnapshot-1, frontier.Add(-MaxSnapshotAge)))
 	}
-	return horizon
+	return e.homes[home].transfer.limitHorizon(horizon)
 }
 
 // collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and evicts

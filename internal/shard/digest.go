@@ -93,6 +93,9 @@ func (e *Engine) CollectDigests() []Digest {
 	}
 	digests := make([]Digest, len(e.homes))
 	for home := range e.homes {
+		if e.IsImporting(txn.Home(home)) {
+			continue
+		}
 		digest := &e.homes[home].digest
 		for len(digest.Windows) > maxFinalWindowCount && digest.Windows[maxFinalWindowCount].Start.Less(digest.FinalBelow) {
 			digest.Base = DigestWindow{Start: digest.Windows[1].Start, Sum: digest.Base.Sum + digest.Windows[0].Sum}

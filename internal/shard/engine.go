@@ -81,6 +81,7 @@ type homeState struct {
 	seals       []txn.Seal // by partition
 	digest      digestHistory
 	eraHorizon  eraHorizon
+	transfer    transferState
 }
 
 // Engine is the shards of one node. Only the Try and Get methods may run concurrently, and only

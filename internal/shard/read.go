@@ -146,6 +146,9 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	if e.isUnreadable {
 		return ReadResult{Status: ReadFailed}, true
 	}
+	if result, isAnswered := e.checkImportedRead(request); isAnswered {
+		return result, result.Status == ReadTooOld
+	}
 	page := pageBuilder{request: request, rows: e.rows}
 	if request.Mode != ReadGuessing {
 		if e.isBehind(request) {

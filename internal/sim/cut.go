@@ -23,6 +23,10 @@ const (
 	RegionCuts
 	// LinkCuts cuts the link between one pair of regions at a time.
 	LinkCuts
+	// LongCut cuts off or stops one region, or cuts all, once and for half a minute. Two regions are enough.
+	LongCut
+	// FullDisks fails the log writes of a node, a zone or a region at a time.
+	FullDisks
 	// QuorumLosses crashes two zones around the leader of home world.
 	QuorumLosses
 	// SlowLeaders delays the links of one log's leader at a time.

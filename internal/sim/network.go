@@ -52,7 +52,9 @@ func (w *network) send(m message.Message) {
 		delay += w.slowNodeDelay
 	}
 	if m.Kind == message.MirrorBatches {
-		s.check(s.observer.observe(s.now, m))
+		if s.check(s.observer.observe(s.now, m)); s.isForObserver(m) {
+			return
+		}
 	}
 	if s.options.Defect == LeakPersonalSection && m.Kind == message.Submit && len(m.Personal) > 0 {
 		abroad := s.topology.ListRegionNodes((source.Region + 1) % txn.Home(s.options.RegionCount))[0]

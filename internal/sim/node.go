@@ -34,7 +34,9 @@ type node struct {
 	clock                   *clock.Clock
 	// logFiles loses unsynced writes in a crash. A checkpoint in flight is lost whole.
 	logFiles *vfs.MemFS
-	storage  storagetest.Memory
+	// remainingWriteCount, unless 0, counts the operations on logFiles up to the first that finds it full.
+	remainingWriteCount int
+	storage             storagetest.Memory
 	// hasLostCheckpoint is set from the loss until the node has caught up and checkpointed.
 	hasLostCheckpoint bool
 	transfers         transferState
@@ -100,17 +102,18 @@ func (n *node) start() {
 		IsClockUsable: n.clock.IsUsable,
 		Self:          n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
-		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(), CacheBytes: n.getCacheBytes(),
+		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
+		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{
-		Self: n.id, Topology: s.topology, FS: n.logFiles, Directory: "data", Rand: newRandom(), Send: n.send, IsRemote: n.router.IsRemote,
+		Self: n.id, Topology: s.topology, FS: n.openLogFiles(), Directory: "data", Rand: newRandom(), Send: n.send, IsRemote: n.router.IsRemote,
 		Storage: raftlog.Options{
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
 		},
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
-		IsClockUsable: n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention},
+		IsClockUsable: n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention, MaxRegionBytes: s.options.RegionRetentionBytes},
 	})
 	if n.check(err); s.failure != nil {
 		return
@@ -128,6 +131,7 @@ func (n *node) crash() {
 		return
 	}
 	s.summary.CrashCount++
+	s.summary.HomeTransferCount += int(n.executor.GetHomeTransferCount())
 	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 	n.logs, n.executor, n.logFiles = nil, nil, n.logFiles.CrashClone(vfs.CrashCloneCfg{})
 	n.bootCount++
@@ -180,12 +184,13 @@ func (n *node) driveLogs(now txn.Time) {
 		var delay time.Duration
 		for _, write := range writes {
 			delay += s.drawDelay()
-			n.schedule(delay, func(txn.Time) { n.check(write()) })
+			n.schedule(delay, func(txn.Time) { n.checkLogWrite(write()) })
 		}
 		n.schedule(delay+s.drawDelay(), func(now txn.Time) {
 			n.logs.FinishJob(job)
-			n.check(job.RemoveObsoleteFiles())
-			n.driveLogs(now)
+			if n.checkLogWrite(job.RemoveObsoleteFiles()); n.logs != nil {
+				n.driveLogs(now)
+			}
 		})
 	}
 	sleep := max(n.logs.NextDeadline(), now.Add(100*time.Microsecond)).Sub(now)

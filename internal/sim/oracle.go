@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/commit"
 	"github.com/domicile-db/domicile/internal/feed"
+	"github.com/domicile-db/domicile/internal/hometransfer"
 	"github.com/domicile-db/domicile/internal/kv"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/placement"
@@ -30,14 +31,17 @@ type logObserver struct {
 	subscribers map[txn.Stream]*feed.Subscriber
 	records     map[txn.ID]*loggedRecord
 	fences      fenceOracle
+	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
+	send message.Sender
 }
 
 func newLogObserver(topology *placement.Topology) *logObserver {
 	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}}
 	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.Regions()}}
+	observer.send = func(message.Message) {}
 	for _, stream := range topology.ListStreams() {
 		observer.subscribers[stream] = feed.NewSubscriber(feed.SubscriberConfig{
-			Self: 1, Stream: stream, Sources: topology.ListSequencers(stream), Send: func(message.Message) {},
+			Self: 1, Stream: stream, Sources: topology.ListSequencers(stream), Send: func(m message.Message) { observer.send(m) },
 		})
 	}
 	return observer
@@ -52,6 +56,9 @@ func (o *logObserver) observe(now txn.Time, m message.Message) error {
 	deliveries, err := o.subscribers[stream].Receive(now, m)
 	for _, delivery := range deliveries {
 		for _, entry := range delivery.Batch.Entries {
+			if hometransfer.IsCommand(entry.Record) {
+				continue
+			}
 			record, err := txn.DecodeRecord(entry.Record)
 			if err != nil {
 				return err

@@ -53,6 +53,8 @@ const (
 	DropDetours
 	// TrustOwnClock makes each node use its wall clock without the correction.
 	TrustOwnClock
+	// IgnoreFullDisk makes a node acknowledge a log write that failed.
+	IgnoreFullDisk
 	// AcknowledgeBeforeSync reports each write job as finished before its files are written.
 	AcknowledgeBeforeSync
 )
@@ -66,7 +68,11 @@ type Options struct {
 	Scenario     Scenario
 	// LogRetention is logserver.Retention.MaxAge.
 	LogRetention time.Duration
-	Defect       Defect
+	// RegionRetentionBytes is logserver.Retention.MaxRegionBytes.
+	RegionRetentionBytes uint64
+	// HasUnequalRegions gives each zone of the first region one more node.
+	HasUnequalRegions bool
+	Defect            Defect
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
 	OutageNode txn.NodeID
@@ -102,6 +108,10 @@ type Summary struct {
 	WipedLogCount, RestoredLogCount int
 	// SnapshotCount is the number of snapshots that nodes installed.
 	SnapshotCount int
+	// HomeTransferCount is the number of times that a node completed a copy of other homes' rows.
+	HomeTransferCount int
+	// FullDiskCount is the number of times that a node stopped because a log write failed.
+	FullDiskCount int
 	// UnansweredCount is the number of records whose node is still waiting for their outcome.
 	UnansweredCount int
 	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
@@ -171,7 +181,10 @@ type simulation struct {
 // Run simulates a cluster under load and faults, heals it, and returns the first broken promise.
 func Run(options Options) (Summary, error) {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, trace: xxhash.New()}
-	s.topology = placement.NewUniformTopology([]string{"eu", "us", "br", "in", "jp", "au"}[:options.RegionCount], options.PartitionCount, options.NodesPerZone)
+	var err error
+	if s.topology, err = options.buildTopology(); err != nil {
+		return Summary{}, err
+	}
 	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
 	for range options.RegionCount {
 		s.acknowledged = append(s.acknowledged, make([]txn.Position, s.topology.Homes().Count()))
@@ -184,6 +197,11 @@ func Run(options Options) (Summary, error) {
 	s.schedule(time.Second, s.runClient)
 	if options.Scenario == MixedFaults {
 		s.schedule(2*time.Second, s.injectFaults)
+	} else if options.Scenario == FullDisks {
+		s.schedule(2*time.Second, s.injectFullDisk)
+	} else if options.Scenario == LongCut {
+		s.followHomeLogs()
+		s.schedule(2*time.Second, s.injectLongCut)
 	} else {
 		// Round trips of up to 300 ms, as between the farthest real regions.
 		s.network.wideAreaDelay *= 2
@@ -249,7 +267,7 @@ func (s *simulation) runClient() {
 	} else if n.executor != nil {
 		s.startTransaction(n)
 	}
-	s.schedule(s.drawDuration(2*clientInterval), s.runClient)
+	s.schedule(s.drawDuration(2*s.getClientInterval()), s.runClient)
 }
 
 // awaitQuiescence runs the healed cluster until every node has executed everything.
@@ -305,6 +323,7 @@ func (s *simulation) summarize() Summary {
 	}
 	for _, n := range s.nodes {
 		if n.executor != nil {
+			summary.HomeTransferCount += int(n.executor.GetHomeTransferCount())
 			summary.UnansweredCount += n.unansweredCount
 			summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 		}

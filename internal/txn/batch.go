@@ -49,6 +49,9 @@ type Batch struct {
 	Leader NodeID
 	// MirroredSequence is the highest batch that every region is known to store durably.
 	MirroredSequence uint64
+	// MirroredTimes holds, by region, the seal time of the highest batch that it is known to store durably.
+	// It is empty in the global log.
+	MirroredTimes []Time
 	// Certificates holds the highest certificate of each witness that the leader has received.
 	Certificates []Certificate
 	Entries      []Entry
@@ -70,6 +73,7 @@ func (b *Batch) Encode(w *codec.Writer) {
 	w.PutFixed64(b.PreviousHash)
 	w.PutUint(uint64(b.Leader))
 	w.PutUint(b.MirroredSequence)
+	codec.PutList(w, b.MirroredTimes, func(t Time, w *codec.Writer) { w.PutInt(int64(b.Seal.Time - t)) })
 	codec.PutList(w, b.Certificates, Certificate.Encode)
 	codec.PutList(w, b.Entries, func(entry Entry, w *codec.Writer) {
 		w.PutUint(uint64(entry.Index))
@@ -85,10 +89,14 @@ func DecodeBatch(data []byte) (Batch, error) {
 	}
 	batch := Batch{
 		Sequence: r.GetUint(), Seal: DecodeSeal(&r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()),
-		MirroredSequence: r.GetUint(), Certificates: codec.GetList(&r, DecodeCertificate),
+		MirroredSequence: r.GetUint(), MirroredTimes: codec.GetList(&r, func(r *codec.Reader) Time { return Time(r.GetInt()) }),
+		Certificates: codec.GetList(&r, DecodeCertificate),
 		Entries: codec.GetList(&r, func(r *codec.Reader) Entry {
 			return Entry{Index: uint32(r.GetUint()), Record: r.GetBytes()}
 		}),
+	}
+	for region, age := range batch.MirroredTimes {
+		batch.MirroredTimes[region] = batch.Seal.Time - age
 	}
 	return batch, r.Finish()
 }

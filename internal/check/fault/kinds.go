@@ -41,6 +41,8 @@ var kinds = []kind{
 	{name: "wipe", build: buildWipe},
 	{name: "restore-disk", build: buildDiskRestore},
 	{name: "corrupt-file", build: buildFileCorruption},
+	{name: "full-disk", build: buildFullDisk},
+	{name: "past-retention", build: buildCutPastRetention},
 }
 
 // newProcessAction returns the action that applies a process command to each of selectors.

@@ -1,0 +1,44 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/sim"
+)
+
+var fullDiskSeedCount = flag.Uint64("full-disk-seeds", 2, "the number of seeds with full disks, from -first-seed")
+
+func deriveFullDiskOptions(seed uint64) sim.Options {
+	options := sim.DeriveOptions(seed)
+	options.Scenario, options.LoadDuration = sim.FullDisks, 10*time.Second
+	return options
+}
+
+func TestFullDiskLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*fullDiskSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			summary, err := sim.Run(deriveFullDiskOptions(seed))
+			require.NoError(t, err)
+			require.Positive(t, summary.FullDiskCount)
+		})
+	}
+}
+
+func TestIgnoringAFullDiskIsCaught(t *testing.T) {
+	t.Parallel()
+	var err error
+	for seed := uint64(0); seed < 8 && err == nil; seed++ {
+		options := deriveFullDiskOptions(6 * seed)
+		options.Defect = sim.IgnoreFullDisk
+		_, err = sim.Run(options)
+	}
+	require.Error(t, err)
+	t.Log(err)
+}

@@ -1,0 +1,44 @@
+package sim_test
+
+import (
+	"flag"
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/sim"
+)
+
+var longCutSeedCount = flag.Uint64("long-cut-seeds", 3, "the number of seeds with a cut past retention, from -first-seed")
+
+func deriveLongCutOptions(seed uint64) sim.Options {
+	return sim.Options{
+		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed%7/6), PartitionCount: 1 + int(seed%5/3),
+		HasUnequalRegions: seed%3 == 2, HasClientTimeouts: seed%4 >= 2,
+		LoadDuration: 48 * time.Second, Scenario: sim.LongCut, RegionRetentionBytes: 64 << 10,
+	}
+}
+
+func TestRegionThatIsCutOffPastRetentionCopiesTheOtherHomes(t *testing.T) {
+	t.Parallel()
+	for seed := *firstSeed; seed < *firstSeed+*longCutSeedCount; seed++ {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			summary, err := sim.Run(deriveLongCutOptions(seed))
+			t.Logf("%+v", summary)
+			require.NoError(t, err)
+			require.Positive(t, summary.HomeTransferCount)
+		})
+	}
+}
+
+func TestCutWithinRetentionHealsByReplay(t *testing.T) {
+	t.Parallel()
+	options := deriveLongCutOptions(1)
+	options.RegionRetentionBytes, options.LoadDuration = 0, 34*time.Second
+	summary, err := sim.Run(options)
+	require.NoError(t, err)
+	require.Zero(t, summary.HomeTransferCount)
+}

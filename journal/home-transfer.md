@@ -1,0 +1,66 @@
+# The path past log retention
+
+## Problem
+
+Every log kept each batch until all regions had mirrored it, so a region that was cut off or down made every
+disk grow without bound, and the index in memory with it. The cut region's own log grew too.
+
+Copying rows is the easy half. A cross-border transaction X that was in flight at the cut may be pending on
+one side or on both, with local transactions queued behind it. To execute X, a region needs the other home's
+rows as of X's position, which a later copy does not have. If X is pending on both sides, neither can produce
+a copy above X at all.
+
+## Options
+
+None but the last was built, so these are arguments and not measurements.
+
+| Option | Why not |
+|---|---|
+| Take a whole foreign checkpoint, and execute the own log again from the cut | Needs the whole own log and its old personal values, so it bounds one direction only |
+| Merge a foreign node's checkpoint into the local one | Nodes checkpoint at different positions and rely on each other's outboxes. Needs equal numbers of nodes |
+| Only the majority truncates, once its fence has closed, and it keeps X's writes | The cut side never learns of the fence, and two regions have none |
+| Keep the inputs of each cross-border transaction until all its regions have checkpointed it, and exchange them | General, and what the first design said. It adds work to every cross-border commit and a second way to execute one. "No inputs retained" would have to mean "aborted", so a mistake in retention would be a wrong answer |
+| **Keep the start of what a region lacks, and drop the middle** | Chosen |
+
+## Decision
+
+All transactions that join a cut-off region with another lie within seconds of the cut. So a log keeps an
+*excerpt*, the first 10 s that the region lacks. Replaying it settles them by the ordinary commit rule, on both
+sides and with or without a fence. After that the two sides share nothing, and each can copy the other's homes
+as plain rows at one seal.
+
+- **The excerpt is in the Raft snapshot.** A separate file would be lost by wiping one replica after another.
+- **A gate makes the 10 s a fact.** A home log drops a fragment unless its region has replayed the other named homes
+  to within 4 s. Without it, a gateway in a cluster of two regions could commit with a region that is still in its
+  gap. The gate also drops a fragment of an unknown era, which would sort above hours of local commits.
+- **Homes are copied in closed sets**, at one seal. Each node notes the newest executed transaction of each pair of
+  homes. The set grows until it shares nothing unfinished with any other home, and the source's notes are checked
+  again at the seal. So a broken assumption stops the copy, and cannot make it wrong.
+- **Pages go through the region's own log**, in the section that is never mirrored. The first idea was that each node
+  fetches its own buckets. But nodes exchange inputs, so all must use one seal, also after a crash in the middle, and
+  that is consensus. The log has it already, and the number of nodes on either side stops mattering.
+- **A node that is not ready skips a round**, and takes a replica's snapshot if that commits. Making it wait would stall
+  its own home. Two zones must have checkpointed the begin command first, so there is such a replica.
+- **The mirror skips by itself**, to 15 s before the log's end. Replay drops the records that the copy covers, so the copy
+  need not name a batch. A mirror thereby certifies batches that it lacks. That is safe: the fence only needs its reports
+  to reach whatever it has certified.
+- **A stream waits for a home that its records need.** Catching up used to replay each log at its own speed, and held
+  every record whose other home was further behind.
+
+## Wrong guesses
+
+- Excerpts made a segment's first frame larger than the segment limit, so every write started a new segment with another
+  copy of them. The simulation, with segments of 16 KiB, reached 32 GB in two minutes. The limit now grows with the snapshots.
+- Noting pairs of homes when a record is *logged* would block the copy for good: a fragment that the gate dropped is still in the
+  other home's log. Only executed transactions count.
+- Closing the gate for all homes during a copy would stop the majority's own cross-border work while it copies one region.
+  The returning region delays its readmission instead. That was not enough where the view never changed: in 3 of the first 20
+  seeds, a region committed with a third home just after the heal, behind a new transaction of the home that it had yet to copy,
+  and waited forever. The gate now closes for all homes while a *member* of the view is awaited, and for `world` while one lags.
+- The simulation found that `domicile.transaction_status` called an erasure aborted which its home had executed inside the gap.
+  Such a record is not cross-border, but its gateway is foreign. Its status is now reported as no longer known.
+
+## Not done
+
+[docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. Resending changed rows, as snapshots within a region do,
+would remove the pinned versions and the 15 minutes. Pages could name their buckets, so that each node gets only its own.
