@@ -22,5 +22,4 @@ For the same reason the byte limit leaves at least 10 s.
 
 ## Not done
 
-Snapshots do not cross regions, so a region that is cut off still holds back truncation everywhere, and
-with it the deletion of personal sections. The index of a retained entry takes 56 bytes of memory.
+The bound for a whole region that is cut off came later: see [home-transfer.md](home-transfer.md).

@@ -50,6 +50,7 @@ func newCheckCommand() *cobra.Command {
 	flags.StringVar((*string)(&f.settings.RTT), "rtt", string(devcluster.RTTZalenta), "round trips between zones and regions: zalenta or none")
 	flags.DurationVar(&f.settings.PurgeDeadline, "purge-deadline", time.Minute, "time within which erased values leave every file")
 	flags.DurationVar(&f.settings.CheckpointInterval, "checkpoint-interval", 2*time.Second, "time between checkpoints")
+	flags.Int32Var(&f.settings.RegionRetentionMiB, "region-retention-mib", 1, "how much of each log is kept for a region that is cut off")
 	flags.StringVar(&f.directory, "dir", "", "new directory in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
 	return command
 }

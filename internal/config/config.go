@@ -27,6 +27,8 @@ type Cluster struct {
 	// in size. 0 means the default.
 	LogRetentionS   int32 `json:"log_retention_s,omitempty"`
 	LogRetentionMiB int32 `json:"log_retention_mib,omitempty"`
+	// RegionRetentionMiB bounds what each log keeps for a region that is cut off or down. 0 means the default.
+	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
 	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
 	SecurityDirectory string `json:"security_dir,omitempty"`
 	// MemoryMiB is the memory that each node aims to use. 0 means half of the machine's or the container's,

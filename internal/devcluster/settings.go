@@ -48,6 +48,8 @@ type Settings struct {
 	CheckpointInterval time.Duration `json:"checkpoint_interval_ns"`
 	// LogRetention is how long logs keep batches for a node that is down. 0 means the nodes' default.
 	LogRetention time.Duration `json:"log_retention_ns"`
+	// RegionRetentionMiB is config.Cluster.RegionRetentionMiB.
+	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
 	// PurgeDeadline is the time within which erased values leave every file. 0 means the nodes' default.
 	PurgeDeadline time.Duration `json:"purge_deadline_ns,omitempty"`
 }
@@ -107,6 +109,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--log-retention is %s, expected at least 1s", s.LogRetention)
 	case s.PurgeDeadline != 0 && s.PurgeDeadline < config.MinPurgeDeadlineS*time.Second:
 		return fmt.Errorf("--purge-deadline is %s, expected at least %ds", s.PurgeDeadline, config.MinPurgeDeadlineS)
+	case s.RegionRetentionMiB < 0:
+		return fmt.Errorf("--region-retention-mib is %d, expected a positive number", s.RegionRetentionMiB)
 	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
 		return fmt.Errorf("--checkpoint-interval is %s, expected at least 1ms", s.CheckpointInterval)
 	}
@@ -134,6 +138,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
 		LogRetentionS:           int32(s.LogRetention / time.Second),
 		PurgeDeadlineS:          int32(s.PurgeDeadline / time.Second),
+		RegionRetentionMiB:      s.RegionRetentionMiB,
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}
 	if s.Secure {

@@ -82,7 +82,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	}
 	own := cluster.Nodes[n.self-1]
 	defer func() {
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) {
+		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 			err = fmt.Errorf("the disk of %s is full; free some space and start the node again: %w", own.DataDirectory, err)
 		}
 	}()
@@ -231,6 +231,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
 			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
+			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,
 			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
 		Storage:       raftlog.Options{SegmentAge: n.getPurgeDeadline().GetSegmentAge()},
