@@ -18,12 +18,12 @@ var overloadsByName = indexFunctions(slices.Concat(
 
 // unsupportedNames are common PostgreSQL functions and operators that get 0A000 instead of 42883.
 var unsupportedNames = strings.Fields(`#> #>> #- ?| ?& @? @@ && |/ ||/ ^@
-	acos age asin atan atan2 bit_and bit_or cbrt clock_timestamp cos current_time currval
+	acos age asin atan atan2 bit_and bit_or cbrt clock_timestamp cos current_time
 	date_bin degrees div factorial gcd json_agg jsonb_agg jsonb_extract_path
 	jsonb_extract_path_text jsonb_insert jsonb_object_agg jsonb_pretty jsonb_set jsonb_strip_nulls justify_days
-	justify_hours justify_interval lastval lcm localtime log log10 make_date make_interval make_timestamp nextval
-	overlaps overlay pg_sleep radians regexp_matches
-	row_to_json setseed setval similar_to_escape sin statement_timestamp stddev stddev_pop stddev_samp
+	justify_hours justify_interval lcm localtime log log10 make_date make_interval make_timestamp
+	overlaps overlay radians regexp_matches
+	row_to_json setseed similar_to_escape sin statement_timestamp stddev stddev_pop stddev_samp
 	tan timeofday to_char to_date to_json to_number var_pop var_samp variance
 	width_bucket`)
 
