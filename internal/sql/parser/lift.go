@@ -41,7 +41,8 @@ type lifter struct {
 	// syntactic holds the constants that select a column or a field, and so are not values.
 	syntactic map[*pg_query.A_Const]bool
 	// parents is a union-find forest over the locations of constants that share a parameter.
-	parents map[int32]int32
+	parents          map[int32]int32
+	comparesLiterals bool
 }
 
 // liftLiterals sets the Text, ParameterCount and Literals of statement.
@@ -51,7 +52,7 @@ func liftLiterals(statement *Statement, text string, tokens []Token) error {
 	if l.parameterCount > MaxParameterCount {
 		return sqlerr.New(sqlerr.UndefinedParameter, "parameter numbers must be from 1 to %d", MaxParameterCount)
 	}
-	statement.ParameterCount = l.parameterCount
+	statement.ParameterCount, statement.comparesLiterals = l.parameterCount, l.comparesLiterals
 	slices.SortFunc(l.constants, func(a, b *pg_query.A_Const) int { return cmp.Compare(a.Location, b.Location) })
 	replacements := make([]string, len(tokens))
 	parameters := map[int32]string{}
@@ -118,6 +119,11 @@ func convertConstant(constant *pg_query.A_Const) Literal {
 			text = integer.String()
 		}
 	}
+	return convertNumber(text)
+}
+
+// convertNumber types a number in decimal notation.
+func convertNumber(text string) Literal {
 	switch integer, err := strconv.ParseInt(text, 10, 64); {
 	case err != nil:
 		return Literal{Type: NumericLiteral, Text: text}
@@ -167,6 +173,7 @@ func (l *lifter) shareParameters(query *pg_query.SelectStmt) {
 	if len(keys) == 0 {
 		return
 	}
+	l.comparesLiterals = true
 	var pairs []constantPair
 	matchKeys := func(message proto.Message) bool {
 		if node, isNode := message.(*pg_query.Node); isNode {

@@ -7,6 +7,7 @@ package parser
 
 import (
 	"errors"
+	"slices"
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -30,7 +31,7 @@ const (
 // Statement is one parsed statement. It is immutable and may be shared between goroutines.
 type Statement struct {
 	Kind Kind
-	// Node is the tree of the client's text, literals included.
+	// Node is the tree of the client's text, literals included. It may be nil for the kind Query.
 	Node *pg_query.Node
 	// Text is the canonical text. It has no comments, and for the kinds Query and Explain each
 	// literal is replaced by a parameter.
@@ -41,6 +42,8 @@ type Statement struct {
 	Literals []Literal
 	// IsInternal marks a statement of the server's own, which may call internal system routines.
 	IsInternal bool
+	// comparesLiterals is set if Text may depend on which literals are equal.
+	comparesLiterals bool
 }
 
 func (s *Statement) mayHoldPersonalLiteral() bool {
@@ -57,22 +60,32 @@ func Parse(text string) ([]*Statement, error) {
 	if statements, isCached := statementCache.Get(text); isCached {
 		return statements, nil
 	}
+	shape := extractShape(text)
+	if statement := shape.findStatement(); statement != nil {
+		return []*Statement{statement}, nil
+	}
+	statements, err := parseStatements(text)
+	if err != nil {
+		return nil, err
+	}
+	if shape.saveTemplate(statements); !slices.ContainsFunc(statements, (*Statement).mayHoldPersonalLiteral) {
+		statementCache.Put(strings.Clone(text), statements, len(text)+cacheEntryOverhead)
+	}
+	return statements, nil
+}
+
+func parseStatements(text string) ([]*Statement, error) {
 	tokens, trees, err := parseBounded(text)
 	if err != nil {
 		return nil, err
 	}
 	statements := make([]*Statement, len(trees))
-	isCacheable := true
 	for i, tree := range trees {
 		var own []Token
 		own, tokens = splitTokens(tokens, tree)
 		if statements[i], err = buildStatement(text, own, tree.Stmt); err != nil {
 			return nil, err
 		}
-		isCacheable = isCacheable && !statements[i].mayHoldPersonalLiteral()
-	}
-	if isCacheable {
-		statementCache.Put(strings.Clone(text), statements, len(text)+cacheEntryOverhead)
 	}
 	return statements, nil
 }
