@@ -42,7 +42,8 @@ type cleaner struct {
 	candidateHashes []Hash
 }
 
-// RequestSweep makes Clean drop, within a few minutes, every segment that exists now.
+// RequestSweep makes Clean drop, within a few minutes, every segment that exists now. Superseding
+// a version that has personal values does so too.
 func (l *Log) RequestSweep() { l.isSweepRequested = true }
 
 // IsFull reports whether l is so far above its capacity that it should get no optional fills.

@@ -128,6 +128,7 @@ func (l *Log) appendEntry(key txn.Key, version *storage.Version, previous *Entry
 		} else if l.follow(previousAddress, previous.skip) != nil {
 			entry.skip = entry.previous + previous.skip
 		}
+		l.isSweepRequested = l.isSweepRequested || previous.personalLength > 0
 		previous.flags, previous.link = previous.flags|flagSuperseded, uint32(max(entry.time, 0)/second+1)
 	}
 	return entry, a

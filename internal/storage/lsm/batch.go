@@ -90,7 +90,10 @@ func (s *Store) Commit(batch *Batch) error {
 	if len(paths) == 0 {
 		return nil
 	}
-	return s.logger.runUnlessFailed(func() error { return s.database.Ingest(context.Background(), paths) })
+	return s.logger.runUnlessFailed(func() error {
+		defer s.cursors.invalidate()
+		return s.database.Ingest(context.Background(), paths)
+	})
 }
 
 // writeTable sorts writes into a synced table file.

@@ -1,43 +1,102 @@
 package lsm
 
-import "github.com/cockroachdb/pebble/v2"
+import (
+	"sync"
 
-// Cursor looks up several keys as of the instant of its first Get. It keeps the blocks of the previous
-// lookup open, so adjacent keys cost much less than a Store.Get each. It is not goroutine-safe.
-type Cursor struct {
-	store *Store
-	// iterator is nil until the first Get.
-	iterator *pebble.Iterator
+	"github.com/cockroachdb/pebble/v2"
+)
+
+const (
+	// localityLength is the length of the key prefix by which cursors are pooled: a home and a relation.
+	localityLength = 5
+	// maxIdleCursorCount bounds the pool. Each cursor holds a few blocks of each level.
+	maxIdleCursorCount = 256
+)
+
+type locality [localityLength]byte
+
+// cursor is an iterator that is reused for nearby keys, because opening a table in each level costs as
+// much as the seek.
+type cursor struct {
+	*pebble.Iterator
+	locality  locality
+	hasBounds bool
+	// generation is that of the pool before the iterator was opened.
+	generation uint64
 }
 
-// NewCursor returns a Cursor, which the caller must close.
-func (s *Store) NewCursor() Cursor { return Cursor{store: s} }
-
-// Get returns the value at key, or nil if there is none. It is valid until the next Get or Close.
-func (c *Cursor) Get(key []byte) ([]byte, error) {
-	if c.iterator == nil {
-		if err := c.store.beginOperation(); err != nil {
-			return nil, err
-		}
-		// Unlike DB.Get, an iterator can use the last level's bloom filters, which most absent keys reach.
-		iterator, err := c.store.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
-		if err != nil {
-			c.store.endOperation()
-			return nil, err
-		}
-		c.iterator = iterator
-	}
-	if !c.iterator.SeekPrefixGE(key) {
-		return nil, c.iterator.Error()
-	}
-	return c.iterator.ValueAndErr()
+// cursorPool holds idle cursors. An iterator sees one instant and keeps its files on disk, so each Commit
+// starts a new generation.
+type cursorPool struct {
+	mutex      sync.Mutex
+	idle       map[locality][]*cursor
+	idleCount  int
+	generation uint64
 }
 
-// Close releases c.
-func (c *Cursor) Close() error {
-	if c.iterator == nil {
+// acquireCursor returns a cursor for keys near key, which sees every Commit that has returned. The caller
+// must pass it to releaseCursor.
+func (s *Store) acquireCursor(key []byte) (*cursor, error) {
+	if err := s.beginOperation(); err != nil {
+		return nil, err
+	}
+	var near locality
+	copy(near[:], key)
+	c, generation := s.cursors.takeIdle(near)
+	if c != nil {
+		return c, nil
+	}
+	// Unlike DB.Get, an iterator can use the last level's bloom filters, which most absent keys reach.
+	iterator, err := s.database.NewIter(&pebble.IterOptions{UseL6Filters: true})
+	if err != nil {
+		s.endOperation()
+		return nil, err
+	}
+	return &cursor{Iterator: iterator, locality: near, generation: generation}, nil
+}
+
+// releaseCursor returns the error that c has met.
+func (s *Store) releaseCursor(c *cursor) error {
+	defer s.endOperation()
+	if c.Error() == nil && s.cursors.putIdle(c) {
 		return nil
 	}
-	defer c.store.endOperation()
-	return c.iterator.Close()
+	return c.Close()
+}
+
+func (p *cursorPool) takeIdle(near locality) (_ *cursor, generation uint64) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	idle := p.idle[near]
+	if len(idle) == 0 {
+		return nil, p.generation
+	}
+	p.idle[near], p.idleCount = idle[:len(idle)-1], p.idleCount-1
+	return idle[len(idle)-1], p.generation
+}
+
+func (p *cursorPool) putIdle(c *cursor) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if c.generation != p.generation || p.idleCount == maxIdleCursorCount {
+		return false
+	}
+	if p.idle == nil {
+		p.idle = map[locality][]*cursor{}
+	}
+	p.idle[c.locality], p.idleCount = append(p.idle[c.locality], c), p.idleCount+1
+	return true
+}
+
+// invalidate closes the idle cursors, and keeps those in use from becoming idle.
+func (p *cursorPool) invalidate() {
+	p.mutex.Lock()
+	idle := p.idle
+	p.idle, p.idleCount, p.generation = nil, 0, p.generation+1
+	p.mutex.Unlock()
+	for _, cursors := range idle {
+		for _, c := range cursors {
+			_ = c.Close() // an idle cursor has met no error
+		}
+	}
 }

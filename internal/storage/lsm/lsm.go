@@ -48,6 +48,7 @@ type Store struct {
 	// stagingDirectory holds the tables of the Commit in progress.
 	stagingDirectory string
 
+	cursors        cursorPool
 	isClosed       atomic.Bool
 	operationCount atomic.Int64
 }
@@ -140,11 +141,20 @@ func (s *Store) beginOperation() error {
 func (s *Store) endOperation() { s.operationCount.Add(-1) }
 
 // Get returns a copy of the value at key, or nil if there is none.
-func (s *Store) Get(key []byte) ([]byte, error) {
-	cursor := s.NewCursor()
-	value, err := cursor.Get(key)
-	value = bytes.Clone(value)
-	return value, errors.Join(err, cursor.Close())
+func (s *Store) Get(key []byte) (value []byte, err error) {
+	c, err := s.acquireCursor(key)
+	if err != nil {
+		return nil, err
+	}
+	if c.hasBounds {
+		c.SetBounds(nil, nil)
+		c.hasBounds = false
+	}
+	if c.SeekPrefixGE(key) {
+		value, err = c.ValueAndErr()
+		value = bytes.Clone(value)
+	}
+	return value, errors.Join(err, s.releaseCursor(c))
 }
 
 // GetRecord returns the value of a named record, or nil if there is none.
@@ -153,15 +163,14 @@ func (s *Store) GetRecord(name string) ([]byte, error) { return s.Get([]byte(rec
 // Scan calls visit for the entries from start up to but excluding end, as of one instant, until
 // visit returns false or an error. The arguments of visit are valid only during the call.
 func (s *Store) Scan(start, end []byte, reverse bool, visit func(key, value []byte) (bool, error)) (err error) {
-	if err := s.beginOperation(); err != nil {
-		return err
-	}
-	defer s.endOperation()
-	iterator, err := s.database.NewIter(&pebble.IterOptions{LowerBound: start, UpperBound: end})
+	c, err := s.acquireCursor(start)
 	if err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, iterator.Close()) }()
+	defer func() { err = errors.Join(err, s.releaseCursor(c)) }()
+	c.SetBounds(start, end)
+	c.hasBounds = true
+	iterator := c.Iterator
 	seek, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if reverse {
 		seek, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
@@ -196,5 +205,8 @@ func (s *Store) Close() error {
 		time.Sleep(time.Millisecond)
 	}
 	defer close(s.logger.released)
-	return s.logger.runUnlessFailed(s.database.Close)
+	return s.logger.runUnlessFailed(func() error {
+		s.cursors.invalidate()
+		return s.database.Close()
+	})
 }
