@@ -57,13 +57,14 @@ func (d *decoder) decode(ctx *eval.Context, key txn.Key, stored row.Row, values 
 	}
 	var field row.Field
 	for _, ordinal := range d.fieldColumns {
-		encoded := stored
-		stored = stored.DecodeNext(&field)
 		switch {
 		case ordinal == nullField:
-		case field.Tag == row.TagReference:
-			values[ordinal] = ctx.Arena.NewStoredReference(encoded[:len(encoded)-len(stored)], key, definition.Subject)
+			stored = stored[stored.MeasureField():]
+		case len(stored) > 0 && row.Tag(stored[0]) == row.TagReference:
+			length := stored.MeasureField()
+			values[ordinal], stored = ctx.Arena.NewStoredReference(stored[:length], key, definition.Subject), stored[length:]
 		default:
+			stored = stored.DecodeNext(&field)
 			values[ordinal] = value.FromField(definition.Columns[ordinal].Type, &field)
 		}
 	}
@@ -133,9 +134,8 @@ func splitField(stored row.Row) (first, rest row.Row) {
 	if len(stored) == 0 {
 		return encodedNull, nil
 	}
-	var field row.Field
-	rest = stored.DecodeNext(&field)
-	return stored[:len(stored)-len(rest)], rest
+	length := stored.MeasureField()
+	return stored[:length], stored[length:]
 }
 
 func getField(stored row.Row, number int) row.Field {
