@@ -87,8 +87,8 @@ var euZones = []string{"eu-a", "eu-b", "eu-c"}
 func TestPurgeRemovesEveryDeadValueFromEveryFile(t *testing.T) {
 	t.Parallel()
 	c := startPurgeCluster(t, "eu")
-	c.writer.query("CREATE TABLE dropped (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
-	c.writer.query("INSERT INTO dropped VALUES ('eu', 1, 'canary-dropped')")
+	c.writer.query("CREATE TABLE dropped (home region, id bigint, name personal.text, nickname personal.text, PRIMARY KEY (home, id))")
+	c.writer.query("INSERT INTO dropped VALUES ('eu', 1, 'canary-dropped', 'canary-nickname')")
 	erased, changed := c.insertPerson(1), c.insertPerson(2, euZones...)
 
 	// An open transaction and a suspended portal hold a snapshot from before the erasure.
@@ -106,10 +106,21 @@ func TestPurgeRemovesEveryDeadValueFromEveryFile(t *testing.T) {
 	reader.query("ROLLBACK")
 	c.writer.requireCode("0A000", "UPDATE people SET score = (SELECT count(*) FROM domicile.erasures) WHERE home = 'eu' AND id = 1")
 
-	c.writer.query("DROP TABLE dropped")
+	c.writer.query("ALTER TABLE dropped DROP COLUMN nickname")
 	for _, zone := range euZones {
-		waitUntil(t, "the dropped table's value is gone", func() bool { return len(c.findCanaries(zone, "canary-dropped")) == 0 })
+		waitUntil(t, "the dropped column's value is gone", func() bool { return len(c.findCanaries(zone, "canary-nickname")) == 0 })
 	}
+
+	// A snapshot keeps the dropped table, which may hold values of the subject that is erased next.
+	reader.query("BEGIN")
+	reader.requireRows("canary-dropped", "SELECT name FROM dropped WHERE home = 'eu'")
+	c.writer.query("DROP TABLE dropped")
+	c.erase(9)
+	waitForCheckpoints(t, c.Cluster, 5)
+	c.waitForErasure(9, "f|eu-a-1,eu-b-1,eu-c-1")
+	reader.query("ROLLBACK")
+	c.waitForErasure(9, "t|")
+	c.requirePurged([]string{"canary-dropped"}, euZones...)
 
 	// Every node crashes after the acknowledgement, at whichever step of the purge it has reached.
 	erased = c.insertPerson(3, euZones...)

@@ -82,7 +82,10 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	if err != nil {
 		return fmt.Errorf("write checkpoint: %w", err)
 	}
-	r.Update(func(x *Executor, _ txn.Time) { x.FinishCheckpoint(checkpoint) })
+	r.Update(func(x *Executor, _ txn.Time) {
+		x.FinishCheckpoint(checkpoint)
+		x.advanceDroppedPurgePoint()
+	})
 	r.checkpointCount.Add(1)
 	return nil
 }

@@ -3,6 +3,7 @@ package executor
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/purge"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -26,6 +27,8 @@ type droppedRelations struct {
 	known      map[homedRelation]bool
 	// spans holds the parts of those relations that may still have stored rows.
 	spans []txn.Span
+	// purgePoint is that of the newest checkpoint that held no row of a dropped relation of the region's home.
+	purgePoint purge.Point
 }
 
 // queueDroppedRelations adds the relations that nothing can read any more to x.dropped.spans.

@@ -31,6 +31,10 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 		config.NodeNames = append(config.NodeNames, peer.Name)
 	}
 	tracker := purge.NewTracker(executor.ReadClock(), config)
+	tracker.AddHolder(func() (point purge.Point) {
+		n.executor.View(func(x *executor.Executor) { point = x.GetDroppedPurgePoint() })
+		return point
+	})
 	addGauge := func(name, help string, read func() float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
@@ -40,10 +44,7 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 		func() float64 { return tracker.GetBacklog().GetAge(executor.ReadClock()).Seconds() })
 	addGauge("domicile_purge_deadline_seconds", "The configured purge deadline.", time.Duration(config.Deadline).Seconds)
 	addGauge("domicile_purged_through_timestamp_seconds", "Time through which this node's files hold no erased, deleted or overwritten value.",
-		func() float64 {
-			state := n.readPurgeState()
-			return txn.MinSeal(state.Checkpoint.Through, state.LogsPurgedThrough).Time.Sub(0).Seconds()
-		})
+		func() float64 { return tracker.ReadOwnPoint().Through.Time.Sub(0).Seconds() })
 	return tracker
 }
 

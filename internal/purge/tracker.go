@@ -99,10 +99,9 @@ func (t *Tracker) AddHolder(getPoint func() Point) {
 // GetDeadline returns Config.Deadline.
 func (t *Tracker) GetDeadline() Deadline { return t.config.Deadline }
 
-// Tick reports this node's Point to its region.
-func (t *Tracker) Tick(now txn.Time) {
+// ReadOwnPoint returns the erasures whose values no file of this node holds.
+func (t *Tracker) ReadOwnPoint() Point {
 	state := t.config.ReadLocalState()
-	t.gate.update(now, state)
 	point := state.Checkpoint.Intersect(Point{Through: state.LogsPurgedThrough})
 	t.mutex.Lock()
 	holders := t.holders
@@ -110,7 +109,13 @@ func (t *Tracker) Tick(now txn.Time) {
 	for _, getPoint := range holders {
 		point = point.Intersect(getPoint())
 	}
-	encoded := point.encode()
+	return point
+}
+
+// Tick reports this node's Point to its region.
+func (t *Tracker) Tick(now txn.Time) {
+	t.gate.update(now, t.config.ReadLocalState())
+	encoded := t.ReadOwnPoint().encode()
 	for _, node := range t.nodes {
 		t.config.Send(message.Message{To: node, Kind: message.PurgeReport, Public: encoded})
 	}
