@@ -13,7 +13,7 @@ import (
 )
 
 // readMetric returns the value of a metric that has no labels.
-func readMetric(t *testing.T, node devcluster.Node, name string) float64 {
+func readMetric(t testing.TB, node devcluster.Node, name string) float64 {
 	t.Helper()
 	number, err := check.ReadMetric(t.Context(), node, name)
 	require.NoError(t, err)
