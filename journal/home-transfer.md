@@ -46,9 +46,13 @@ as plain rows at one seal.
   to reach whatever it has certified.
 - **A stream waits for a home that its records need.** Catching up used to replay each log at its own speed, and held
   every record whose other home was further behind.
+- **A backlog gets a window of 128 KiB** where it had 8 MiB, since an executor has one queue for all streams. The effect on local
+  latency was not measured.
 
 ## Wrong guesses
 
+- A page first spanned a whole home. Once the recent versions were listed by relation, such a scan silently returned only stored rows,
+  and 17 of 23 seeds failed. A page now ends with its relation.
 - Excerpts made a segment's first frame larger than the segment limit, so every write started a new segment with another
   copy of them. The simulation, with segments of 16 KiB, reached 32 GB in two minutes. The limit now grows with the snapshots.
 - Noting pairs of homes when a record is *logged* would block the copy for good: a fragment that the gate dropped is still in the

@@ -54,11 +54,14 @@ type subscription struct {
 	caughtUpAt   txn.Time
 	inFlight     []sentMessage
 	inFlightCost int
+	// isForeignSlice is set for an executor outside the stream's home.
+	isForeignSlice bool
 }
 
 // canSend reports whether the source has the subscription's next batch and the window has room.
 func (s *subscription) canSend(state SourceState) bool {
-	return state.FirstSequence <= s.nextSequence && s.nextSequence <= state.LastSequence && s.inFlightCost < windowBytes
+	maxInFlightCost, _ := s.selectLimits(state)
+	return state.FirstSequence <= s.nextSequence && s.nextSequence <= state.LastSequence && s.inFlightCost < maxInFlightCost
 }
 
 // getSendTime returns the earliest time at which the next batches may be sent.
@@ -132,6 +135,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	s := p.subscriptions[index]
 	if s.subscriber == 0 || s.session != request.session {
 		*s = subscription{subscriber: request.subscriber, isSliced: request.IsSliced, session: request.session}
+		s.isForeignSlice = s.isSliced && p.topology.GetLocation(s.subscriber).Region != p.stream.Home
 	}
 	s.heardAt, s.nextSequence = now, max(s.nextSequence, request.nextSequence)
 	for len(s.inFlight) > 0 && s.inFlight[0].lastSequence < request.nextSequence {
@@ -183,7 +187,8 @@ func (p *Publisher) NextDeadline() txn.Time {
 // addBatches puts the next batches of s in reply. It reuses run if that starts at the same batch.
 func (p *Publisher) addBatches(reply *response, s *subscription, run *batchRun) error {
 	if run.startSequence != s.nextSequence {
-		batches, err := p.source.ReadBatches(s.nextSequence, readBytes)
+		_, maxReadBytes := s.selectLimits(reply.source)
+		batches, err := p.source.ReadBatches(s.nextSequence, maxReadBytes)
 		if err != nil {
 			return err
 		}

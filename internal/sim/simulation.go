@@ -195,14 +195,15 @@ func Run(options Options) (Summary, error) {
 	s.startClockFaults()
 	s.startAllNodes()
 	s.schedule(time.Second, s.runClient)
-	if options.Scenario == MixedFaults {
+	switch options.Scenario {
+	case MixedFaults:
 		s.schedule(2*time.Second, s.injectFaults)
-	} else if options.Scenario == FullDisks {
+	case FullDisks:
 		s.schedule(2*time.Second, s.injectFullDisk)
-	} else if options.Scenario == LongCut {
+	case LongCut:
 		s.followHomeLogs()
 		s.schedule(2*time.Second, s.injectLongCut)
-	} else {
+	default:
 		// Round trips of up to 300 ms, as between the farthest real regions.
 		s.network.wideAreaDelay *= 2
 		s.schedule(2*time.Second, s.injectCut)
