@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"bytes"
 	"fmt"
 	"os"
+	"path/filepath"
 	"slices"
 	"strings"
 	"testing"
@@ -14,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/audit"
 	"github.com/domicile-db/domicile/internal/devcluster"
 	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/raftlog"
 )
 
 const (
@@ -67,6 +70,19 @@ func (c purgeCluster) requirePurged(canaries []string, nodes ...string) {
 		require.Empty(c.t, c.findCanaries(node, canaries...), node)
 		require.NotEmpty(c.t, c.findCanaries(node, liveCanary), node)
 	}
+}
+
+// countPersonalBytes returns the number of bytes other than zero in a node's personal store.
+func (c purgeCluster) countPersonalBytes(selector string) (count int) {
+	paths, err := filepath.Glob(filepath.Join(c.GetNode(selector).DataDirectory, "personal", "*.values"))
+	require.NoError(c.t, err)
+	for _, path := range paths {
+		if data, err := os.ReadFile(path); !os.IsNotExist(err) {
+			require.NoError(c.t, err)
+			count += len(data) - bytes.Count(data, []byte{0})
+		}
+	}
+	return count
 }
 
 func (c purgeCluster) erase(id int) {
@@ -123,46 +139,60 @@ func TestPurgeRemovesEveryDeadValueFromEveryFile(t *testing.T) {
 	c.requirePurged([]string{"canary-dropped"}, euZones...)
 
 	// Every node crashes after the acknowledgement, at whichever step of the purge it has reached.
+	byteCount := c.countPersonalBytes("eu-a")
 	erased = c.insertPerson(3, euZones...)
 	c.erase(3)
 	time.Sleep(purgeDeadline / 10)
 	restartAllNodes(t, c.Cluster)
 	c.writer = connect(t, c.Cluster, "eu-a")
 	c.waitForErasure(3, "t|")
+	waitUntil(t, "the keyed hash of the phone is gone too", func() bool { return c.countPersonalBytes("eu-a") <= byteCount })
 	c.requirePurged(erased, euZones...)
 	c.writer.requireRows(liveCanary+"|NULL;NULL|canary-later-phone;canary-new-name|NULL;NULL|NULL", "SELECT name, phone FROM people WHERE home = 'eu' ORDER BY id")
 }
 
 func TestNodeThatMissesTheDeadlineIsReportedAndPurgesBeforeItServes(t *testing.T) {
 	t.Parallel()
-	c := startPurgeCluster(t, "eu")
-	victim, survivor := c.GetNode("eu-c"), c.GetNode("eu-a")
-	for id, absence := range []struct{ begin, end func() }{
-		{func() { applyFault(t, c.Kill, victim.Name) }, func() { applyFault(t, c.Start, victim.Name) }},
-		{func() { applyFault(t, c.Pause, victim.Name) }, func() { applyFault(t, c.Resume, victim.Name) }},
+	const victim = "eu-c-1"
+	kill := func(c purgeCluster) { applyFault(c.t, c.Kill, victim) }
+	for name, absence := range map[string]struct{ begin, end func(purgeCluster) }{
+		"killed":   {kill, func(c purgeCluster) { applyFault(c.t, c.Start, victim) }},
+		"paused":   {func(c purgeCluster) { applyFault(c.t, c.Pause, victim) }, func(c purgeCluster) { applyFault(c.t, c.Resume, victim) }},
+		"isolated": {func(c purgeCluster) { require.NoError(c.t, c.Cut(c.t.Context(), victim, "")) }, func(c purgeCluster) { require.NoError(c.t, c.Heal(c.t.Context())) }},
+		"log set aside": {kill, func(c purgeCluster) {
+			paths, err := filepath.Glob(filepath.Join(c.GetNode(victim).DataDirectory, raftlog.PublicDirectory, "*.log"))
+			require.NoError(c.t, err)
+			for _, path := range paths {
+				require.NoError(c.t, os.Truncate(path, 10))
+			}
+			applyFault(c.t, c.Start, victim)
+		}},
 	} {
-		id++
-		erased := c.insertPerson(id, euZones...)
-		absence.begin()
-		c.erase(id)
-		c.waitForErasure(id, "f|"+victim.Name)
-		c.requirePurged(erased, "eu-a", "eu-b")
-		require.NotEmpty(t, c.findCanaries(victim.Name, erased...))
-		waitUntil(t, "the deadline has passed", func() bool {
-			return readMetric(t, survivor, "domicile_oldest_unpurged_erasure_seconds") > purgeDeadline.Seconds()
-		})
-		require.EqualValues(t, 1, readMetric(t, survivor, "domicile_unpurged_erasures"))
-		log, err := os.ReadFile(survivor.LogFile)
-		require.NoError(t, err)
-		require.Regexp(t, "an erasure is not purged yet.*"+victim.Name, string(log))
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			c := startPurgeCluster(t, "eu")
+			survivor, erased := c.GetNode("eu-a"), c.insertPerson(1, euZones...)
+			absence.begin(c)
+			c.erase(1)
+			c.waitForErasure(1, "f|"+victim)
+			c.requirePurged(erased, "eu-a", "eu-b")
+			require.NotEmpty(t, c.findCanaries(victim, erased...))
+			waitUntil(t, "the deadline has passed", func() bool {
+				return readMetric(t, survivor, "domicile_oldest_unpurged_erasure_seconds") > purgeDeadline.Seconds()
+			})
+			require.EqualValues(t, 1, readMetric(t, survivor, "domicile_unpurged_erasures"))
+			log, err := os.ReadFile(survivor.LogFile)
+			require.NoError(t, err)
+			require.Regexp(t, "an erasure is not purged yet.*"+victim, string(log))
 
-		absence.end()
-		waitUntilHealthy(t, victim)
-		c.requirePurged(erased, victim.Name)
-		connect(t, c.Cluster, victim.Name).requireRows(liveCanary, "SELECT name FROM people WHERE name IS NOT NULL")
-		c.waitForErasure(id, "t|")
+			absence.end(c)
+			waitUntilHealthy(t, c.GetNode(victim))
+			c.requirePurged(erased, victim)
+			connect(t, c.Cluster, victim).requireRows(liveCanary, "SELECT name FROM people WHERE name IS NOT NULL")
+			c.waitForErasure(1, "t|")
+			requireEqualDigests(t, c.Cluster)
+		})
 	}
-	requireEqualDigests(t, c.Cluster)
 }
 
 // The cut leaves a transaction in doubt that has read subject 1, and keeps eu's log from being truncated.
