@@ -15,14 +15,17 @@ import (
 var (
 	firstSeed = flag.Uint64("first-seed", 0, "the first seed that TestClusterMatchesSerialExecution runs")
 	// Twelve consecutive seeds cover every cluster shape.
-	seedCount = flag.Uint64("seeds", 12, "the number of seeds that TestClusterMatchesSerialExecution runs")
+	seedCount         = flag.Uint64("seeds", 12, "the number of seeds that TestClusterMatchesSerialExecution runs")
+	hasClientTimeouts = flag.Bool("client-timeouts", false, "make the clients of TestClusterMatchesSerialExecution abandon some records")
 )
 
 func TestClusterMatchesSerialExecution(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			summary, err := sim.Run(sim.DeriveOptions(seed))
+			options := sim.DeriveOptions(seed)
+			options.HasClientTimeouts = *hasClientTimeouts
+			summary, err := sim.Run(options)
 			t.Logf("%+v", summary)
 			require.NoError(t, err)
 			require.Positive(t, summary.OutcomeCounts[shard.StatusCommitted])
