@@ -75,7 +75,12 @@ SELECT rank() OVER missing FROM nodes
 -- Scalar functions
 SELECT format('%s|%5s|%-4s|%L|%I|%%|%1$s', {text}, {int4}, {bool}, {text}, 'a b'), quote_ident({text}), quote_ident('user'), quote_literal({text}), quote_nullable({date})
 SELECT regexp_replace({text}, '(a|abc)(b?)', '<\2\&\\>', 'gi'), regexp_replace({text}, 'b*', '-', 'g'), regexp_replace(' a b ', '^\s*|(\s*)$', '[\1]', 'g'), regexp_match({text}, '(a)|(b)'), substring({text} FROM '.+?b'), initcap({text}), translate({text}, 'abë', 'é')
+SELECT to_char({timestamptz}, 'YYYY-MM-DD"T"HH24:MI:SS.US'), to_char({timestamp}, 'FMDay, Dy FMDD Month MON YY, FMHH12:MI:SS.MS am'), to_char({date}, 'day 1 HH PM'), make_date(2024, {int2}, 29)
+SELECT d #> '{b, -1}', d #>> ARRAY['a', {text}], d #>> '{ }', d ?| ARRAY['a', NULL], d ?& '{a, b}' FROM (VALUES ({jsonb}), ('{"a": {"": 1, "b": "x"}, "b": [1, [2]]}')) v (d)
+SELECT jsonb_set(d, '{b, 9}', {jsonb}), jsonb_set(d, '{b, -9}', '0'), jsonb_set(d, '{a, c}', '0', {bool}), jsonb_set(d, '{x, y}', '0'), jsonb_set(d, '{ a }', '[]') FROM (VALUES ('{"a": {"b": "x"}, "b": [1, [2]]}'::jsonb)) v (d)
+SELECT jsonb_set({jsonb}, ARRAY[{text}], '1')
 -- The catalog
+SELECT o.position, p.partstrat, count(i.inhparent) FROM pg_class c JOIN pg_namespace n ON n.oid = relnamespace CROSS JOIN LATERAL (SELECT array_position(current_schemas(true), nspname)) o (position) LEFT JOIN pg_partitioned_table p ON partrelid = c.oid LEFT JOIN pg_inherits i ON inhparent = c.oid WHERE relname = 'edges' GROUP BY 1, 2
 SELECT 'nodes'::regclass::text, 'public.EDGES'::regclass::text, 'int8'::regtype::text, 'varchar(3)[]'::regtype::oid, 23::regtype::text, pg_typeof({numeric})::text, 'sum_elements'::regproc::regprocedure::text
 SELECT 'missing'::regclass
 SELECT (-1)::oid, 4000000000::oid::int, 'abc'::"char", repeat('é', 40)::name, '1 2'::int2vector, ('1 2'::int2vector)[0], '1 2'::int2vector::int2[], to_regtype('missing')::text

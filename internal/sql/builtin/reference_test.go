@@ -183,7 +183,7 @@ func listComparableFunctions() []*Function {
 	var functions []*Function
 	for _, name := range slices.Sorted(maps.Keys(overloadsByName)) {
 		for _, f := range overloadsByName[name] {
-			hasLiterals := !slices.ContainsFunc(f.Parameters, func(t value.Type) bool { return t.Kind == value.Record || t.Kind == missingKind })
+			hasLiterals := !slices.ContainsFunc(f.Parameters, func(t value.Type) bool { return t.Kind == value.Record || t.Kind == missingKind || t.Kind.IsArray() })
 			if len(f.Parameters) > 0 && hasLiterals {
 				functions = append(functions, f)
 			}

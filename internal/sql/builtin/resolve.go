@@ -13,18 +13,18 @@ import (
 var overloadsByName = indexFunctions(slices.Concat(
 	listComparisons(), listIntegerFunctions(), listFloatFunctions(), listNumericFunctions(), listTextFunctions(),
 	listByteaFunctions(), listPatternFunctions(), listDatetimeFunctions(), listJSONBFunctions(), listSessionFunctions(),
-	listFormattingFunctions(), listRegexpFunctions(), listJSONFunctions(),
+	listFormattingFunctions(), listRegexpFunctions(), listJSONFunctions(), listJSONBPathFunctions(), listDatetimeFormatFunctions(),
 ))
 
 // unsupportedNames are common PostgreSQL functions and operators that get 0A000 instead of 42883.
-var unsupportedNames = strings.Fields(`#> #>> #- ?| ?& @? @@ && |/ ||/ ^@
+var unsupportedNames = strings.Fields(`#- @? @@ && |/ ||/ ^@
 	acos age asin atan atan2 bit_and bit_or cbrt clock_timestamp cos current_time
 	date_bin degrees div factorial gcd json_agg jsonb_agg jsonb_extract_path
-	jsonb_extract_path_text jsonb_insert jsonb_object_agg jsonb_pretty jsonb_set jsonb_strip_nulls justify_days
-	justify_hours justify_interval lcm localtime log log10 make_date make_interval make_timestamp
+	jsonb_extract_path_text jsonb_insert jsonb_object_agg jsonb_pretty jsonb_strip_nulls justify_days
+	justify_hours justify_interval lcm localtime log log10 make_interval make_timestamp
 	overlaps overlay radians regexp_matches
 	row_to_json setseed similar_to_escape sin statement_timestamp stddev stddev_pop stddev_samp
-	tan timeofday to_char to_date to_json to_number var_pop var_samp variance
+	tan timeofday to_date to_json to_number var_pop var_samp variance
 	width_bucket`)
 
 func indexFunctions(functions []*Function) map[string][]*Function {
@@ -43,11 +43,12 @@ func indexFunctions(functions []*Function) map[string][]*Function {
 // Errors are 42883, 42725 and 0A000.
 func ResolveOperator(name string, left, right value.Type) (*Function, error) {
 	if left.Kind.IsArray() || right.Kind.IsArray() {
-		// No other operator takes an array, although `text || anyKind` would accept one.
 		if f := resolvePolymorphic(name, []value.Type{left, right}); f != nil {
 			return f, nil
 		}
-		return nil, newUndefinedOperatorError(left.Kind.String() + " " + name + " " + right.Kind.String())
+		if name == "||" { // `text || anyKind` takes no array
+			return nil, newUndefinedOperatorError(left.Kind.String() + " || " + right.Kind.String())
+		}
 	}
 	// An Unknown operand first takes the type of the other one.
 	for _, operands := range [...][2]value.Type{{left, right}, {right, left}} {
