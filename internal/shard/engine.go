@@ -247,12 +247,14 @@ func (e *Engine) advanceHome(home txn.Home) error {
 	state := &e.homes[home]
 	if frontier := e.limitFrontier(home, e.evidence.GetFrontier(home)); frontier.Era <= e.Eras.GetNewestEra() {
 		for len(state.held) > 0 && frontier.Covers(state.held[0].position) {
-			if err := e.release(state.held.pop(), home); err != nil {
-				return err
-			}
-			// Executing now keeps the chains of hot rows short.
-			if err := e.runReady(); err != nil {
-				return err
+			for _, t := range e.takeCovered(&state.held, frontier) {
+				if err := e.release(t, home); err != nil {
+					return err
+				}
+				// Executing now keeps the chains of hot rows short.
+				if err := e.runReady(); err != nil {
+					return err
+				}
 			}
 		}
 		state.frontier = frontier

@@ -58,6 +58,9 @@ type fetcher struct {
 	unchecked       []uncheckedKey
 	uncheckedHashes []versionlog.Hash
 	fetches         []*Fetch
+	// covered and coveredHashes are the buffers of takeCovered.
+	covered       []*transaction
+	coveredHashes []versionlog.Hash
 }
 
 type uncheckedKey struct {
@@ -142,6 +145,24 @@ func (e *Engine) FinishFetch(fetch *Fetch) {
 			e.rows.fillIfMissing(&fetch.rows[i])
 		}
 	}
+}
+
+// takeCovered removes the next few transactions that frontier covers from held, and brings their rows into
+// the processor's cache. The result is valid until the next call.
+func (e *Engine) takeCovered(held *transactionHeap, frontier txn.Seal) []*transaction {
+	clear(e.covered)
+	e.covered, e.coveredHashes = e.covered[:0], e.coveredHashes[:0]
+	for len(*held) > 0 && frontier.Covers((*held)[0].position) && len(e.coveredHashes) < prefetchKeyCount {
+		t := held.pop()
+		e.covered = append(e.covered, t)
+		for i := range min(len(t.keys), prefetchKeyCount) {
+			if t.keys[i].owner == e.Self {
+				e.coveredHashes = append(e.coveredHashes, t.keys[i].hash)
+			}
+		}
+	}
+	e.rows.log.Prefetch(e.coveredHashes)
+	return e.covered
 }
 
 // limitFrontier returns the highest seal up to frontier that home can reach without a Fetch in progress.
