@@ -33,5 +33,5 @@ func testRaisedErrors(t *testing.T, open func(*testing.T, string) client) {
 		require.Equal(t, []string{"before", "before", "before"}, notices, code)
 	}
 	listener.requireRows("", "SELECT id FROM tickets WHERE home = 'eu' AND id = -1")
-	listener.requireCode("42501", "CALL domicile.finish_index(1025, true)")
+	listener.requireCode("42501", "CALL domicile.finish_change(1, 1)")
 }
