@@ -47,6 +47,9 @@ A first version advanced the store's checkpoint number before the rows were comm
 the first checkpoint showed that this looks like a crash, and recovery then zeroed live values. The number now advances
 after the commit.
 
+The checksum of a slot first covered only the row's key. A scan that spanned two checkpoints then met a slot that the same row
+had taken again, and returned the old row without values. It now covers the number of the writing checkpoint too.
+
 On six nodes with the default deadline, 200 transactions and 100 erasures a second for 44 s, the 4,400 erasures were reported
 purged after 18 s on average and 24 s at most. A scan of 435 MB then found none of their 38,730 canaries, in 2.4 s.
 

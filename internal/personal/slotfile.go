@@ -45,9 +45,10 @@ func computeSlotBytes(contentBytes int) int {
 	return (size + step - 1) / step * step
 }
 
-// computeChecksum covers the key, so a slot that has been reused for another row is invalid for this one.
-func computeChecksum(key, lengthAndContents []byte) uint32 {
-	return crc32.Update(crc32.Checksum(key, checksumTable), checksumTable, lengthAndContents)
+// computeChecksum covers the key and the generation, so a slot that has been reused, even for the same
+// row, is invalid for a reader of the earlier entry.
+func computeChecksum(generation uint32, key, lengthAndContents []byte) uint32 {
+	return crc32.Update(crc32.Update(generation, checksumTable, key), checksumTable, lengthAndContents)
 }
 
 // slotFile is an array of equal slots. Between checkpoints, every byte outside its used slots is zero.
@@ -81,7 +82,7 @@ func (f *slotFile) isFull() bool {
 func (f *slotFile) isEmpty() bool { return len(f.freeSlots) == int(f.slotCount) }
 
 // addEntry takes the lowest unused slot, and queues the write of contents to it.
-func (f *slotFile) addEntry(key, contents []byte) (slot uint32) {
+func (f *slotFile) addEntry(key, contents []byte, generation uint32) (slot uint32) {
 	if len(f.freeSlots) > 0 {
 		slot, f.freeSlots = f.freeSlots[0], f.freeSlots[1:]
 	} else {
@@ -95,18 +96,18 @@ func (f *slotFile) addEntry(key, contents []byte) (slot uint32) {
 	encoded := write.data[len(write.data)-f.slotBytes:][:slotHeaderBytes+len(contents)]
 	binary.BigEndian.PutUint32(encoded[4:], uint32(len(contents)))
 	copy(encoded[slotHeaderBytes:], contents)
-	binary.BigEndian.PutUint32(encoded, computeChecksum(key, encoded[4:]))
+	binary.BigEndian.PutUint32(encoded, computeChecksum(generation, key, encoded[4:]))
 	return slot
 }
 
 // readEntry returns the contents that were stored for key in slot, or ErrInvalidSlot.
-func (f *slotFile) readEntry(key []byte, slot uint32) ([]byte, error) {
+func (f *slotFile) readEntry(key []byte, slot, generation uint32) ([]byte, error) {
 	encoded := make([]byte, f.slotBytes)
 	if _, err := f.handle.ReadAt(encoded, f.getOffset(slot)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
 	end := slotHeaderBytes + int(binary.BigEndian.Uint32(encoded[4:]))
-	if end == slotHeaderBytes || end > len(encoded) || binary.BigEndian.Uint32(encoded) != computeChecksum(key, encoded[4:end]) {
+	if end == slotHeaderBytes || end > len(encoded) || binary.BigEndian.Uint32(encoded) != computeChecksum(generation, key, encoded[4:end]) {
 		return nil, fmt.Errorf("slot %d of %s: %w", slot, formatFileName(f.number), ErrInvalidSlot)
 	}
 	return encoded[slotHeaderBytes:end:end], nil

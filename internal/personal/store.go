@@ -36,19 +36,24 @@ func formatAllocationRecord(number uint32) string { return fmt.Sprintf("personal
 type relationPrefix = [txn.KeyPrefixLength]byte
 
 // Locator is the address of an entry. The zero Locator means that there is none.
-type Locator struct{ file, slot uint32 }
+type Locator struct {
+	file, slot uint32
+	// generation is the low bits of the number of the checkpoint that wrote the entry.
+	generation uint32
+}
 
 // Encode appends l.
 func (l Locator) Encode(w *codec.Writer) {
 	if w.PutUint(uint64(l.file)); l.file != 0 {
 		w.PutUint(uint64(l.slot))
+		w.PutUint(uint64(l.generation))
 	}
 }
 
 // DecodeLocator consumes a Locator.
 func DecodeLocator(r *codec.Reader) (l Locator) {
 	if l.file = uint32(r.GetUint()); l.file != 0 {
-		l.slot = uint32(r.GetUint())
+		l.slot, l.generation = uint32(r.GetUint()), uint32(r.GetUint())
 	}
 	return l
 }
@@ -233,7 +238,7 @@ func (s *Store) readEntry(key []byte, locator Locator) ([]byte, error) {
 	if f == nil {
 		return nil, fmt.Errorf("%s does not exist: %w", formatFileName(locator.file), ErrInvalidSlot)
 	}
-	return f.readEntry(key, locator.slot)
+	return f.readEntry(key, locator.slot, locator.generation)
 }
 
 // Get returns the values of the row r at key, which was stored with locator. ErrInvalidSlot means

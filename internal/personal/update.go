@@ -83,7 +83,7 @@ func (u *Update) replaceEntry(key, contents []byte, previous Locator) (Locator, 
 		}
 		u.available[target], u.hasNewFile = files, true
 	}
-	locator := Locator{file: files[0].number, slot: files[0].addEntry(key, contents)}
+	locator := Locator{file: files[0].number, slot: files[0].addEntry(key, contents, uint32(u.number)), generation: uint32(u.number)}
 	if files[0].isFull() {
 		u.available[target] = files[1:]
 	}
