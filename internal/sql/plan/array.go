@@ -214,3 +214,32 @@ func (b *compiler) newNamedRecord(columns []namedExpr) *expr {
 	}
 	return &record
 }
+
+// elementsPerStep converts the elements that a function may visit to steps.
+const elementsPerStep = 16
+
+// visitsElements reports whether e, a call, takes time in proportion to the length of an array.
+func (e *expr) visitsElements() bool {
+	return slices.ContainsFunc(e.args, func(arg *expr) bool { return arg.typ.Kind.IsArray() }) &&
+		!slices.Contains([]string{"[]", "cardinality", "array_length", "array_lower", "array_upper"}, e.name)
+}
+
+// generateArrayCall charges steps for the arrays among the arguments of e. The length of a personal
+// array is not public, and a replica never visits it, so it is not charged.
+func (b *compiler) generateArrayCall(e *expr) eval.Expr {
+	args, function := b.generateAll(e.args), e.function
+	call := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+		for _, argument := range arguments {
+			if argument.Kind() != value.Array || c.HasPersonalArguments {
+				continue
+			}
+			for range argument.Length() / elementsPerStep {
+				if err := c.ChargeStep(); err != nil {
+					return value.Null, err
+				}
+			}
+		}
+		return function.Call(&c.Environment, arguments)
+	}
+	return func(c *eval.Context) (value.Value, error) { return callRoutine(c, args, call) }
+}

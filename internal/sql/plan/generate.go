@@ -50,6 +50,9 @@ func (b *compiler) generateNode(e *expr) eval.Expr {
 		register := e.column.register
 		return func(c *eval.Context) (value.Value, error) { return c.Row[register], nil }
 	case opFunction:
+		if e.visitsElements() {
+			return b.generateArrayCall(e)
+		}
 		return b.generateCall(e)
 	case opAnd, opOr:
 		return generateConnective(b.generateAll(e.args), e.op == opOr)

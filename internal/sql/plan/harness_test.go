@@ -95,10 +95,14 @@ func (d *database) compile(text string) (*statement, error) {
 		return nil, err
 	}
 	scope := &plan.Scope{Catalog: d.catalog, IsDefinition: d.keepsLiterals, ResolveRoutine: d.resolveRoutine}
-	node, literals := parsed[0].Node, parsed[0].Literals
+	literals := parsed[0].Literals
 	if d.keepsLiterals {
 		literals = nil
-	} else if node, err = parser.ParseTree(parsed[0].Text); err != nil {
+	} else {
+		text = parsed[0].Text
+	}
+	node, err := parser.ParseTree(text)
+	if err != nil {
 		return nil, err
 	}
 	for _, literal := range literals {
