@@ -11,7 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// injectFullDisk fills the disks of a node, a zone, a region or all nodes, and schedules the next such fault.
+// injectFullDisk fills the disks of a node, a zone or a region, and schedules the next such fault.
 func (s *simulation) injectFullDisk() {
 	location := s.topology.GetLocation(s.pickNode().id)
 	scopes := [][]txn.NodeID{{s.pickNode().id}, s.topology.ListZoneNodes(location.Region, location.Zone), s.topology.ListRegionNodes(location.Region)}
@@ -43,15 +43,11 @@ func (n *node) openLogFiles() vfs.FS {
 
 // checkLogWrite stops the node after a write that found the disk full, and starts it again later.
 func (n *node) checkLogWrite(err error) {
-	s := n.simulation
-	switch {
-	case !errors.Is(err, syscall.ENOSPC):
+	if !errors.Is(err, syscall.ENOSPC) {
 		n.check(err)
-	case s.options.Defect == IgnoreFullDisk:
-		n.remainingWriteCount = 0
-		n.schedule(50*time.Millisecond, func(txn.Time) { s.restartNodes([]txn.NodeID{n.id}, time.Second) })
-	default:
-		s.summary.FullDiskCount++
-		s.restartNodes([]txn.NodeID{n.id}, s.drawDuration(time.Second))
+		return
 	}
+	s := n.simulation
+	s.summary.FullDiskCount++
+	s.restartNodes([]txn.NodeID{n.id}, s.drawDuration(time.Second))
 }

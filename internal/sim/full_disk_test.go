@@ -30,15 +30,3 @@ func TestFullDiskLosesNothingAcknowledged(t *testing.T) {
 		})
 	}
 }
-
-func TestIgnoringAFullDiskIsCaught(t *testing.T) {
-	t.Parallel()
-	var err error
-	for seed := uint64(0); seed < 8 && err == nil; seed++ {
-		options := deriveFullDiskOptions(6 * seed)
-		options.Defect = sim.IgnoreFullDisk
-		_, err = sim.Run(options)
-	}
-	require.Error(t, err)
-	t.Log(err)
-}

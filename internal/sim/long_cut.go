@@ -29,13 +29,25 @@ func (s *simulation) injectLongCut() {
 		s.schedule(delay-s.drawDuration(2*s.network.wideAreaDelay), func() { s.startWrite(s.pickNode(), region) })
 	}
 	s.schedule(delay, func() {
-		switch s.random.IntN(5) {
+		others := s.topology.Regions().Without(region)
+		switch s.random.IntN(8) {
 		case 0:
 			s.restartNodes(s.topology.ListRegionNodes(region), longCutDuration)
 		case 1:
 			s.network.isBlocked = func(m message.Message) bool {
 				return s.topology.GetLocation(m.From).Region != s.topology.GetLocation(m.To).Region
 			}
+		case 2:
+			s.cutLinks(txn.NewHomeSet(region), others, false)
+		case 3:
+			s.cutLinks(others, txn.NewHomeSet(region), false)
+		case 4:
+			// A second, short cut interrupts the copies.
+			s.cutRegion(region)
+			s.scheduleUnlessDraining(longCutDuration+s.drawDuration(7*time.Second), func() {
+				s.cutRegion(s.pickRegion(s.topology.Regions()))
+				s.schedule(s.drawDuration(8*time.Second), func() { s.network.isBlocked = nil })
+			})
 		default:
 			s.cutRegion(region)
 		}

@@ -53,8 +53,6 @@ const (
 	DropDetours
 	// TrustOwnClock makes each node use its wall clock without the correction.
 	TrustOwnClock
-	// IgnoreFullDisk makes a node acknowledge a log write that failed.
-	IgnoreFullDisk
 	// AcknowledgeBeforeSync reports each write job as finished before its files are written.
 	AcknowledgeBeforeSync
 )

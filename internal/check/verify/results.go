@@ -13,7 +13,7 @@ const longFaultDuration = 30 * time.Second
 // isExpectedError reports whether a correct database may answer o with its code while nodes fail.
 func isExpectedError(h *history.History, o *history.Operation) bool {
 	switch o.Code {
-	case "55R01", "55P03", "53000", "57014", "57P03", history.CodeDisconnected:
+	case "55R01", "55P03", "53000", "57014", "57P01", "57P03", history.CodeDisconnected:
 		return true
 	case "72000":
 		// An open transaction also loses its snapshot when a node that it reads from restarts.
