@@ -86,7 +86,11 @@ func (s *fakeSession) recordEvent(event string) {
 }
 
 func (s *fakeSession) Describe(statement *gateway.Statement) error {
-	node, prepared := statement.Parsed.Node, &sql.Prepared{Statement: statement.Parsed}
+	node, err := parser.ParseTree(statement.Parsed.Text)
+	if err != nil {
+		return err
+	}
+	prepared := &sql.Prepared{Statement: statement.Parsed}
 	if query := node.GetSelectStmt(); query != nil {
 		if table := query.FromClause[0].GetRangeVar().Relname; table != "t" && (table != "u" || !s.hasTableU) {
 			return sqlerr.New(sqlerr.UndefinedTable, "relation %q does not exist", table)
@@ -135,7 +139,7 @@ func (s *fakeSession) runCall(call gateway.Call) (*sql.Result, error) {
 	case parsed.Kind == parser.DDL:
 		s.hasTableU = true
 		return &sql.Result{Tag: "CREATE TABLE"}, nil
-	case parsed.Node.GetInsertStmt() != nil:
+	case strings.HasPrefix(strings.ToUpper(parsed.Text), "INSERT"):
 		return s.insertRow(call)
 	case strings.Contains(parsed.Text, "block"):
 		s.gateway.blocked <- struct{}{}
