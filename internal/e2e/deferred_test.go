@@ -27,7 +27,7 @@ func (c client) awaitEmptyQueues() {
 }
 
 // sumMetric adds up a metric over all nodes.
-func sumMetric(t *testing.T, cluster *devtest.Cluster, name string) (sum float64) {
+func sumMetric(t testing.TB, cluster *devtest.Cluster, name string) (sum float64) {
 	t.Helper()
 	for _, node := range cluster.ReadManifest().Nodes {
 		sum += readMetric(t, node, name)

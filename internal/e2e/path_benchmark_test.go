@@ -93,7 +93,7 @@ func BenchmarkPaths(b *testing.B) {
 					many = openConnections(b, cluster, manyConnectionCount)
 				}
 				measurePath(b, cluster, many, readItem)
-				b.ReportMetric(sumNodeMetric(b, cluster, "process_resident_memory_bytes")/(1<<20), "server-MiB")
+				b.ReportMetric(sumMetric(b, cluster, "process_resident_memory_bytes")/(1<<20), "server-MiB")
 			})
 		})
 	}
@@ -114,13 +114,6 @@ func openConnections(b *testing.B, cluster *devtest.Cluster, count int) []*pgx.C
 	return connections
 }
 
-func sumNodeMetric(b *testing.B, cluster *devtest.Cluster, name string) (sum float64) {
-	for _, node := range cluster.ReadManifest().Nodes {
-		sum += readMetric(b, node, name)
-	}
-	return sum
-}
-
 // measurePath runs b.N operations, up to busyConnectionCount at once, on each of connections in turn.
 func measurePath(b *testing.B, cluster *devtest.Cluster, connections []*pgx.Conn, operation pathOperation) {
 	idle := make(chan *pgx.Conn, len(connections))
@@ -129,7 +122,7 @@ func measurePath(b *testing.B, cluster *devtest.Cluster, connections []*pgx.Conn
 	}
 	var startedCount atomic.Int64
 	var group errgroup.Group
-	startSeconds := sumNodeMetric(b, cluster, "process_cpu_seconds_total")
+	startSeconds := sumMetric(b, cluster, "process_cpu_seconds_total")
 	b.ResetTimer()
 	for range min(len(connections), busyConnectionCount) {
 		group.Go(func() (err error) {
@@ -143,5 +136,5 @@ func measurePath(b *testing.B, cluster *devtest.Cluster, connections []*pgx.Conn
 	}
 	require.NoError(b, group.Wait())
 	b.StopTimer()
-	b.ReportMetric((sumNodeMetric(b, cluster, "process_cpu_seconds_total")-startSeconds)*1e6/float64(b.N), "server-µs/op")
+	b.ReportMetric((sumMetric(b, cluster, "process_cpu_seconds_total")-startSeconds)*1e6/float64(b.N), "server-µs/op")
 }

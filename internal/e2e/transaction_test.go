@@ -50,6 +50,7 @@ func TestTransactions(t *testing.T) {
 		"an index is built under concurrent writes":   testIndexBuild,
 		"a prepared statement follows schema changes": testSchemaChange,
 		"a raised error is an ordinary result":        testRaisedErrors,
+		"an index scan prefetches its rows":           testIndexScanPrefetch,
 	} {
 		t.Run(name, func(t *testing.T) { test(t, open) })
 	}

@@ -36,7 +36,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		if err != nil {
 			return nil, err
 		}
-		p.covered, p.plans = 0, p.plans[:0]
+		p.covered, p.plans = 0, p.inlinePlans[:0]
 		for _, call := range calls {
 			prepared, err := s.prepare(era.catalog, call.Statement)
 			if err != nil {

@@ -33,7 +33,8 @@ type snapshot struct {
 	// isFixed is set if a client has seen results, so that no restart is possible.
 	isFixed bool
 	// plans is the statements that are running.
-	plans []*sql.Prepared
+	plans       []*sql.Prepared
+	inlinePlans [1]*sql.Prepared
 }
 
 func (p *snapshot) restartBelow(position txn.Position) error {

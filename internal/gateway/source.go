@@ -39,6 +39,10 @@ type source struct {
 	recordOrigins bool
 	// samples is nil outside an interactive transaction.
 	samples *valueSamples
+	// nextLookups is for the next Scan. prefetched holds their rows by key until that scan ends, so no
+	// personal value outlasts its statement there.
+	nextLookups kv.Lookups
+	prefetched  map[string]*speculativeRead
 }
 
 // newRequest returns the request for span, once the snapshot is valid for its home.
@@ -85,8 +89,7 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	}
 	found, isKnown := src.guesses.find(&request, flags)
 	if !isKnown {
-		g := src.session.gateway
-		page, err := src.readPage(g.Topology.GetBucketOwner(g.Self, key.Bucket()), &request)
+		page, err := src.readPoint(&request)
 		if err != nil {
 			return nil, err
 		}
@@ -107,10 +110,29 @@ type scanCursor struct {
 	request     shard.ReadRequest
 	rows        []storage.KeyVersion
 	isExhausted bool
+	// prefetchedCount is the leading rows whose lookups have been prefetched.
+	prefetchedCount int
+}
+
+func (cursor *scanCursor) acceptPage(page *shard.ReadResult) {
+	cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
+	switch {
+	case page.Resume == nil:
+		cursor.isExhausted = true
+	case cursor.request.IsReverse:
+		cursor.request.Span.End = page.Resume.Next()
+	default:
+		cursor.request.Span.Start = page.Resume
+	}
 }
 
 // Scan implements workspace.Source by merging the rows of the nodes that own part of span.
 func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	lookups := src.nextLookups
+	if lookups.BuildKey != nil {
+		src.nextLookups = kv.Lookups{}
+		defer func() { src.prefetched = nil }()
+	}
 	if span.Start.Home() == txn.Global {
 		if err := src.examineGlobal(span.Start); err != nil {
 			return err
@@ -121,10 +143,19 @@ func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 	if err != nil {
 		return err
 	}
-	var cursors []scanCursor
+	cursors := make([]scanCursor, 0, 1)
 	for _, owner := range src.session.gateway.Topology.ListSpanOwners(src.session.gateway.Self, span) {
 		cursors = append(cursors, scanCursor{owner: owner, request: request})
 	}
+	if len(cursors) > 1 {
+		if err := src.prefetchFirstPages(cursors); err != nil {
+			return err
+		}
+	}
+	return src.mergeCursors(cursors, lookups, flags, visit)
+}
+
+func (src *source) mergeCursors(cursors []scanCursor, lookups kv.Lookups, flags kv.Flags, visit workspace.Visitor) error {
 	for {
 		var next *scanCursor
 		for i := range cursors {
@@ -132,12 +163,21 @@ func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 			if err := src.fillCursor(cursor); err != nil {
 				return err
 			}
-			if len(cursor.rows) > 0 && (next == nil || (bytes.Compare(cursor.rows[0].Key, next.rows[0].Key) < 0) != request.IsReverse) {
+			if len(cursor.rows) > 0 && (next == nil || (bytes.Compare(cursor.rows[0].Key, next.rows[0].Key) < 0) != cursor.request.IsReverse) {
 				next = cursor
 			}
 		}
 		if next == nil {
 			return nil
+		}
+		if lookups.BuildKey != nil {
+			if next.prefetchedCount == 0 {
+				next.prefetchedCount = min(len(next.rows), maxPrefetchCount)
+				if err := src.prefetchRows(lookups, next.rows[:next.prefetchedCount]); err != nil {
+					return err
+				}
+			}
+			next.prefetchedCount--
 		}
 		found := &next.rows[0]
 		next.rows = next.rows[1:]
@@ -155,16 +195,7 @@ func (src *source) fillCursor(cursor *scanCursor) error {
 		if err != nil {
 			return err
 		}
-		cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
-		switch {
-		case page.Resume == nil:
-			cursor.isExhausted = true
-		case cursor.request.IsReverse:
-			cursor.request.Span.End = page.Resume.Next()
-		default:
-			cursor.request.Span.Start = page.Resume
-		}
-		if !cursor.isExhausted {
+		if cursor.acceptPage(&page); !cursor.isExhausted {
 			if err := src.session.checkDeadline(); err != nil {
 				return err
 			}

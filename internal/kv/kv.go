@@ -71,6 +71,21 @@ type Store interface {
 	Probe(run func() error) error
 }
 
+// Prefetcher is implemented by the Stores of a gateway, whose rows may be on other nodes. It affects no result.
+type Prefetcher interface {
+	// IsPrefetching reports whether AnnounceLookups is worth calling.
+	IsPrefetching() bool
+	// AnnounceLookups applies to the next Scan.
+	AnnounceLookups(lookups Lookups)
+}
+
+// Lookups says that the visitor of a Scan will call Get with Flags, and with the key that BuildKey gives for
+// each row. The zero value announces nothing.
+type Lookups struct {
+	BuildKey func(txn.Key, row.Row) txn.Key
+	Flags    Flags
+}
+
 // Decision is the outcome of a bounded add's guard and constraints over an interval of values.
 type Decision uint8
 

@@ -2,8 +2,11 @@ package personal
 
 import "github.com/domicile-db/domicile/internal/txn"
 
-// maxLinearLookupCount is the number of lookups after which an Index builds a hash table.
+// maxLinearLookupCount is the number of searches of all lists after which an Index builds a hash table.
 const maxLinearLookupCount = 16
+
+// maxShortListBytes bounds a list that is cheaper to search than to hash.
+const maxShortListBytes = 512
 
 // Index finds values in a growing set of lists. Most transactions look up a few values, for which a
 // linear search is cheapest. The zero value is empty.
@@ -12,6 +15,8 @@ type Index struct {
 	lists       []Values
 	table       map[txn.Reference][]byte
 	lookupCount int
+	// lastIndex is the list of the last hit. Values are mostly looked up in the order of their rows.
+	lastIndex int
 }
 
 // NewIndex returns an Index of lists, which it does not modify.
@@ -26,9 +31,16 @@ func (x *Index) Add(values Values) {
 
 // Find returns the value of reference.
 func (x *Index) Find(reference txn.Reference) ([]byte, bool) {
+	for index := x.lastIndex; index < min(x.lastIndex+2, len(x.lists)) && len(x.lists[index]) <= maxShortListBytes; index++ {
+		if value, isFound := x.lists[index].Find(reference); isFound {
+			x.lastIndex = index
+			return value, true
+		}
+	}
 	if x.lookupCount++; x.lookupCount <= maxLinearLookupCount {
-		for _, values := range x.lists {
+		for index, values := range x.lists {
 			if value, isFound := values.Find(reference); isFound {
+				x.lastIndex = index
 				return value, true
 			}
 		}
@@ -42,7 +54,7 @@ func (x *Index) Find(reference txn.Reference) ([]byte, bool) {
 			x.table[reference] = value
 		}
 	}
-	x.lists = nil
+	x.lists, x.lastIndex = nil, 0
 	value, isFound := x.table[reference]
 	return value, isFound
 }

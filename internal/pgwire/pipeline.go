@@ -107,7 +107,7 @@ func (c *connection) runPipeline() error {
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	results, err := c.session.Execute(p.calls)
 	c.settings.setTimeoutExemption(false)
-	entries, changes, staged := p.entries, p.statementChanges, c.output.buffer
+	calls, entries, changes, staged := p.calls, p.entries, p.statementChanges, c.output.buffer
 	c.output.buffer, c.output.completionStart, c.output.completionEnd = p.spareBuffer, 0, 0
 	*p = pipeline{spareBuffer: recycleBuffer(staged)}
 
@@ -137,7 +137,8 @@ func (c *connection) runPipeline() error {
 	const maxRetainedEntryCount = 64
 	if cap(entries) <= maxRetainedEntryCount {
 		clear(entries)
-		p.entries = entries[:0]
+		clear(calls)
+		p.calls, p.entries = calls[:0], entries[:0]
 	}
 	return err
 }

@@ -13,7 +13,8 @@ const (
 	// checks its deadline and asks again, so abandoned reads do not accumulate.
 	maxParkedTime = 200 * time.Millisecond
 	// maxPageBytes ends a page early.
-	maxPageBytes = 1 << 20
+	maxPageBytes        = 1 << 20
+	typicalPageRowCount = 12
 )
 
 // ReadMode says what a read does about a pending version.
@@ -149,7 +150,7 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	if result, isAnswered := e.checkImportedRead(request); isAnswered {
 		return result, result.Status == ReadTooOld
 	}
-	page := pageBuilder{request: request, rows: e.rows}
+	page := pageBuilder{request: *request, rows: e.rows}
 	if request.Mode != ReadGuessing {
 		if e.isBehind(request) {
 			return ReadResult{Status: ReadBehind}, false
@@ -169,7 +170,7 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 		}
 		page.add(newest, stored)
 	} else if page.examine(e.rows.getTombstone(key)) {
-		err = e.rows.scan(request.Span, request.IsReverse, request.WithPersonal, page.add)
+		page.result, err = page.scanSpan()
 	}
 	if err != nil {
 		return ReadResult{Status: ReadFailed}, true
@@ -182,10 +183,16 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 
 // pageBuilder accumulates the result of one request.
 type pageBuilder struct {
-	request             *ReadRequest
+	request             ReadRequest
 	rows                *versionStore
 	result              ReadResult
 	keyCount, byteCount int
+}
+
+// scanSpan takes p by value, so that only a scan moves it to the heap.
+func (p pageBuilder) scanSpan() (ReadResult, error) {
+	err := p.rows.scan(p.request.Span, p.request.IsReverse, p.request.WithPersonal, p.add)
+	return p.result, err
 }
 
 func (p *pageBuilder) block(writer *transaction) {
@@ -241,6 +248,9 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 			found.Personal = nil
 		}
 		p.byteCount += len(found.Key) + len(found.Row) + len(found.Personal)
+		if p.result.Rows == nil && p.request.Span.End != nil {
+			p.result.Rows = make([]storage.KeyVersion, 0, min(p.request.Limit, typicalPageRowCount))
+		}
 		p.result.Rows = append(p.result.Rows, found)
 	}
 	return true

@@ -37,6 +37,17 @@ func (r *Resolver) Resolve(reference txn.Reference) ([]byte, bool) {
 	return r.personalSource.Resolve(reference)
 }
 
+// IsPrefetching implements kv.Prefetcher.
+func (r *Resolver) IsPrefetching() bool {
+	prefetcher, isPrefetcher := r.personalSource.(kv.Prefetcher)
+	return isPrefetcher && prefetcher.IsPrefetching()
+}
+
+// AnnounceLookups implements kv.Prefetcher. IsPrefetching must be true.
+func (r *Resolver) AnnounceLookups(lookups kv.Lookups) {
+	r.personalSource.(kv.Prefetcher).AnnounceLookups(lookups)
+}
+
 // Define implements kv.Store.
 func (r *Resolver) Define(reference txn.Reference, value []byte) {
 	if r.defined == nil {

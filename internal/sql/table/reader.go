@@ -142,6 +142,9 @@ func (r *Reader) scanHome(ctx *eval.Context, home txn.Home, keys *Range, flags k
 	if span.IsEmpty() {
 		return true, nil
 	}
+	if r.index != nil && (!r.isCovering || flags&kv.ForWrite != 0) {
+		r.announceLookups(ctx, flags, len(values))
+	}
 	continues := true
 	err := ctx.Store.Scan(span, flags&^kv.ForWrite, func(key txn.Key, encoded row.Row) (bool, error) {
 		stored := Stored{key, encoded}
@@ -158,6 +161,24 @@ func (r *Reader) scanHome(ctx *eval.Context, home txn.Home, keys *Range, flags k
 		return continues, err
 	})
 	return continues, err
+}
+
+// announceLookups lets a gateway fetch the rows of many index entries in one round trip.
+func (r *Reader) announceLookups(ctx *eval.Context, flags kv.Flags, columnCount int) {
+	prefetcher, isPrefetcher := ctx.Store.(kv.Prefetcher)
+	if !isPrefetcher || !prefetcher.IsPrefetching() {
+		return
+	}
+	values := make([]value.Value, columnCount)
+	prefetcher.AnnounceLookups(kv.Lookups{Flags: flags &^ kv.Reverse, BuildKey: func(entryKey txn.Key, entry row.Row) txn.Key {
+		return r.decodeEntry(ctx, entryKey, entry, values)
+	}})
+}
+
+// decodeEntry sets the elements of values that an index entry holds, and returns the key of its row.
+func (r *Reader) decodeEntry(ctx *eval.Context, entryKey txn.Key, entry row.Row, values []value.Value) txn.Key {
+	r.entryDecoder.decode(ctx, entryKey, entry, values)
+	return buildColumnsKey(ctx, entryKey.Home(), r.table.Definition.ID, values, r.table.keyColumns)
 }
 
 func (r *Reader) getRelation() txn.RelationID {
@@ -188,8 +209,7 @@ func (r *Reader) fetchIndexedRow(ctx *eval.Context, key txn.Key, flags kv.Flags,
 
 // followEntry reads the row of an index entry. It also sets the primary key columns of values.
 func (r *Reader) followEntry(ctx *eval.Context, entryKey txn.Key, entry row.Row, flags kv.Flags, values []value.Value) (Stored, error) {
-	r.entryDecoder.decode(ctx, entryKey, entry, values)
-	key := buildColumnsKey(ctx, entryKey.Home(), r.table.Definition.ID, values, r.table.keyColumns)
+	key := r.decodeEntry(ctx, entryKey, entry, values)
 	if r.isCovering && flags&kv.ForWrite == 0 {
 		return Stored{Key: key}, nil
 	}
