@@ -13,8 +13,10 @@ import (
 
 const (
 	defaultPageKeyCount = 4096
-	// maxExportAge bounds the versions that an export keeps in memory.
-	maxExportAge = 15 * time.Minute
+	// An export keeps versions in memory. It ends at maxExportAge, or when the row cache has exceeded its
+	// capacity by that capacity plus exportSlackBytes.
+	maxExportAge     = 15 * time.Minute
+	exportSlackBytes = 512 << 20
 )
 
 // export is a home whose versions this node keeps for another region. It is not checkpointed, because a
@@ -93,8 +95,9 @@ func (e *Endpoint) tickExports(now txn.Time) {
 	if len(e.exports) == 0 {
 		return
 	}
+	isMemoryExhausted := e.Shards.GetStatistics().CacheBytes > 2*cmp.Or(e.Shards.CacheBytes, shard.DefaultCacheBytes)+exportSlackBytes
 	e.exports = slices.DeleteFunc(e.exports, func(x *export) bool {
-		return now.HasElapsed(x.requestedAt, progressTimeout) || now.HasElapsed(x.startedAt, maxExportAge) ||
+		return isMemoryExhausted || now.HasElapsed(x.requestedAt, progressTimeout) || now.HasElapsed(x.startedAt, maxExportAge) ||
 			e.Shards.IsImporting(x.request.home) || !e.trySummarize(x)
 	})
 	pinnedTimes := make([]txn.Time, e.homeCount)
