@@ -125,6 +125,8 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 		state.frontier = txn.DecodeSeal(r)
 		state.digest.Base, state.digest.Windows = DecodeDigestWindow(r), codec.GetList(r, DecodeDigestWindow)
 	}
+	// The checkpoint omits personal values of superseded versions, so no snapshot may read those.
+	e.rows.homes[e.region].collectedTime = e.homes[e.region].frontier.Time
 	for range r.GetCount() {
 		relation := e.rows.openRelation(txn.DecodeKey(r))
 		relation.deletion = txn.DecodePosition(r)

@@ -154,7 +154,6 @@ func (s *versionStore) erasePersonal(span txn.Span, position txn.Position) {
 	for cursor := s.openCursor(span, false); cursor.current != nil; cursor.advance() {
 		s.log.ErasePersonal(cursor.current.GetKey(), position)
 	}
-	s.log.RequestSweep()
 }
 
 // takeFree returns an element of a free list, or a new one.

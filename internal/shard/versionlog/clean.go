@@ -1,6 +1,7 @@
 package versionlog
 
 import (
+	"sync"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/txn"
@@ -38,12 +39,15 @@ type cleaner struct {
 	isSweepRequested  bool
 	sweepStartedAt    txn.Time
 
+	scrubs []scrub
+
 	candidates      []address
 	candidateHashes []Hash
+	// obsolete is the entries with personal values in the segment that is being dropped.
+	obsolete []*Entry
 }
 
-// RequestSweep makes Clean drop, within a few minutes, every segment that exists now. Superseding
-// a version that has personal values does so too.
+// RequestSweep makes Clean drop, within a few minutes, every segment that exists now.
 func (l *Log) RequestSweep() { l.isSweepRequested = true }
 
 // IsFull reports whether l is so far above its capacity that it should get no optional fills.
@@ -60,13 +64,11 @@ func (l *Log) Clean(now txn.Time, durableEpoch uint64, getRetention func() *Rete
 		l.closeSegment()
 		l.isSweepRequested, l.sweptSegmentCount, l.sweepStartedAt = false, len(l.segments), now
 	}
-	var retention *Retention
+	getRetention = sync.OnceValue(getRetention)
+	l.scrubValues(durableEpoch, getRetention)
 	count := min(1+cleaningRateFactor*int((l.next-l.cleanedAt)>>l.shift)+len(l.segments)/sweepCallCount, len(l.segments))
 	for ; count > 0 && len(l.segments) > 0 && l.epochs[0] <= durableEpoch && (l.sweptSegmentCount > 0 || l.isOversized()); count-- {
-		if retention == nil {
-			retention = getRetention()
-		}
-		if !l.cleanSegment(retention) {
+		if !l.cleanSegment(getRetention()) {
 			break
 		}
 	}
@@ -80,12 +82,15 @@ func (l *Log) cleanSegment(retention *Retention) bool {
 	if count == len(l.segments) {
 		l.closeSegment()
 	}
-	l.candidates, l.candidateHashes = l.candidates[:0], l.candidateHashes[:0]
+	l.candidates, l.candidateHashes, l.obsolete = l.candidates[:0], l.candidateHashes[:0], l.obsolete[:0]
 	for offset := 0; len(data)-offset >= measureEntry(txn.KeyPrefixLength); {
 		a := l.first + address(offset/unitSize)
 		entry := l.getEntry(a)
 		if entry.keyLength == 0 {
 			break
+		}
+		if entry.personalLength > 0 {
+			l.obsolete = append(l.obsolete, entry)
 		}
 		if offset += entry.getSize(); entry.flags&flagMoved == 0 && (entry.flags&flagSuperseded == 0 || retention.needsSuperseded(entry)) {
 			l.candidates, l.candidateHashes = append(l.candidates, a), append(l.candidateHashes, l.ComputeHash(entry.GetKey()))
@@ -103,6 +108,10 @@ func (l *Log) cleanSegment(retention *Retention) bool {
 			l.moveOrEvict(entry, a, l.candidateHashes[i], retention)
 		}
 	}
+	for _, entry := range l.obsolete {
+		entry.zeroPersonal()
+	}
+	clear(l.obsolete)
 	clear(l.segments[:count])
 	l.segments, l.epochs, l.first = l.segments[count:], l.epochs[count:], l.first+address(count)<<l.shift
 	l.sweptSegmentCount = max(l.sweptSegmentCount-count, 0)
@@ -149,10 +158,11 @@ func (l *Log) moveEntries(slot *uint64, history []*Entry) {
 	var moved *Entry
 	var a address
 	for i := len(history) - 1; i >= 0; i-- {
-		version := history[i].GetVersion()
+		version := history[i].getUnerasedVersion()
 		moved, a = l.appendEntry(newest.GetKey(), &version, moved, a)
 		history[i].flags |= flagMoved
 	}
+	l.queueScrub(newest, source)
 	moved.flags, l.newestBytes = newest.flags&flagPending, l.newestBytes-newest.getSize()+moved.getSize()
 	*slot = *slot>>32<<32 | uint64(a)
 	if isDirty {

@@ -1,6 +1,7 @@
 package versionlog
 
 import (
+	"slices"
 	"time"
 	"unsafe"
 
@@ -9,7 +10,7 @@ import (
 )
 
 // Entry is the header of one version in a segment. The key, the row and the personal values follow it.
-// Those and the position never change, so they may be read without the Log's lock.
+// Those and the position change only when a superseded version's personal values are zeroed.
 type Entry struct {
 	time     txn.Time
 	tieBreak uint64
@@ -56,7 +57,7 @@ func (e *Entry) getPayload(offset, length uint32) []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(e), headerSize+int(offset))), length)
 }
 
-// GetKey returns the key. Like the version's slices, it keeps the whole segment in memory.
+// GetKey returns the key. Like a row, it keeps the whole segment in memory.
 func (e *Entry) GetKey() txn.Key { return e.getPayload(0, e.keyLength) }
 
 // GetPosition returns the position of the version.
@@ -72,12 +73,18 @@ func (e *Entry) getWrittenVersion() storage.Version {
 	}
 }
 
-// GetVersion returns the version, without personal values if they have been erased.
-func (e *Entry) GetVersion() storage.Version {
+func (e *Entry) getUnerasedVersion() storage.Version {
 	version := e.getWrittenVersion()
 	if e.flags&flagErased != 0 {
 		version.Personal = nil
 	}
+	return version
+}
+
+// GetVersion returns the version, with a copy of its personal values unless they have been erased.
+func (e *Entry) GetVersion() storage.Version {
+	version := e.getUnerasedVersion()
+	version.Personal = slices.Clone(version.Personal)
 	return version
 }
 

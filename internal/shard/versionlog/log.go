@@ -128,7 +128,7 @@ func (l *Log) appendEntry(key txn.Key, version *storage.Version, previous *Entry
 		} else if l.follow(previousAddress, previous.skip) != nil {
 			entry.skip = entry.previous + previous.skip
 		}
-		l.isSweepRequested = l.isSweepRequested || previous.personalLength > 0
+		l.queueScrub(previous, previousAddress)
 		previous.flags, previous.link = previous.flags|flagSuperseded, uint32(max(entry.time, 0)/second+1)
 	}
 	return entry, a
@@ -235,8 +235,8 @@ func (l *Log) ListVersions(key txn.Key, position txn.Position) (entries []*Entry
 	return entries
 }
 
-// ErasePersonal removes the personal values of the superseded versions of key below position. A sweep
-// then frees their bytes.
+// ErasePersonal removes the personal values of the superseded versions of key below position. Clean
+// zeroes them after the next checkpoint.
 func (l *Log) ErasePersonal(key txn.Key, position txn.Position) {
 	for _, entry := range l.ListVersions(key, txn.Position{}) {
 		if entry.flags&flagSuperseded != 0 && entry.GetPosition().Less(position) {
@@ -267,6 +267,7 @@ func (c *Changes) ListRows() []storage.KeyVersion {
 	for i, a := range c.addresses {
 		entry := c.getEntry(a)
 		rows[i] = storage.KeyVersion{Key: entry.GetKey(), Version: entry.getWrittenVersion()}
+		rows[i].Personal = slices.Clone(rows[i].Personal)
 	}
 	return rows
 }

@@ -131,22 +131,42 @@ func TestCleaningKeepsWhatSnapshotsPinsAndCheckpointsNeed(t *testing.T) {
 	}
 }
 
-func TestSweepFreesErasedValues(t *testing.T) {
-	m, key, value := newModel(t, 1, 1<<20), txn.NewKey(0, 1), []byte("erased value")
-	isInMemory := func() bool { return bytes.Contains(bytes.Join(m.log.segments, nil), value) }
+func TestReplacedValuesAreZeroedOnceNothingMayReadThem(t *testing.T) {
+	m, key, value := newModel(t, 1, 1<<20), txn.NewKey(0, 1), []byte("replaced value")
+	isInMemoryAfterCheckpoint := func() bool {
+		m.store(m.log.TakeChanges())
+		m.clean()
+		return bytes.Contains(bytes.Join(m.log.segments, nil), value)
+	}
 	m.write(key, storage.Version{Row: []byte{1}, Personal: value})
 	before := txn.Position{Time: m.now}
 	m.write(key, storage.Version{Row: []byte{2}})
-	m.log.ErasePersonal(key, txn.Position{Time: m.now})
-	m.store(m.log.TakeChanges())
-	m.clean()
-	require.True(t, isInMemory())
-
-	m.now = m.now.Add(sweepInterval)
+	require.True(t, isInMemoryAfterCheckpoint(), "a snapshot may read it")
+	m.now += 10 * second
 	m.retention.Pins[string(key)] = before
-	m.log.RequestSweep()
-	m.clean()
-	require.False(t, isInMemory())
+	require.True(t, isInMemoryAfterCheckpoint(), "a pending transaction may read it")
+
+	m.log.ErasePersonal(key, txn.Position{Time: m.now})
+	require.False(t, isInMemoryAfterCheckpoint())
 	found, _ := m.log.FindVersion(key, before)
 	require.Equal(t, storage.Version{Position: before, Row: []byte{1}}, found.GetVersion())
+
+	clear(m.retention.Pins)
+	m.write(key, storage.Version{Row: []byte{3}, Personal: value})
+	m.write(key, storage.Version{Row: []byte{4}})
+	m.now += 10 * second
+	require.False(t, isInMemoryAfterCheckpoint())
+}
+
+func TestSweepEvictsDiscardedRows(t *testing.T) {
+	m, key := newModel(t, 1, 1<<20), txn.NewKey(0, 1)
+	m.write(key, storage.Version{Row: []byte{1}})
+	m.store(m.log.TakeChanges())
+	m.retention.IsDiscarded = func(txn.Key) bool { return true }
+	m.clean()
+	require.NotNil(t, m.log.Find(key, m.log.ComputeHash(key)))
+	m.now = m.now.Add(sweepInterval)
+	m.log.RequestSweep()
+	m.clean()
+	require.Nil(t, m.log.Find(key, m.log.ComputeHash(key)))
 }
