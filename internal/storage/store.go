@@ -207,7 +207,9 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 
 	update := s.personal.NewUpdate(number)
 	var value codec.Writer
-	for _, changed := range checkpoint.Rows {
+	// In key order the reads of the previous rows share blocks, and a subject's values get adjacent slots.
+	for _, index := range lsm.SortKeys(len(checkpoint.Rows), func(index int) []byte { return checkpoint.Rows[index].Key }) {
+		changed := &checkpoint.Rows[index]
 		var locator personal.Locator
 		var err error
 		if update.MayHaveEntry(changed.Key) {

@@ -24,9 +24,6 @@ type Batch struct {
 
 // write locates a key, followed by its value, in Batch.data.
 type write struct {
-	// keyPrefix is the first 16 bytes of the key, zero-padded. It decides most comparisons of a sort
-	// without a cache miss in data.
-	keyPrefix              [2]uint64
 	offset                 int
 	keyLength, valueLength uint32
 }
@@ -45,28 +42,45 @@ func (b *Batch) SetRecord(name string, value []byte) {
 }
 
 func (b *Batch) appendData(key, value []byte) write {
-	var prefix [16]byte
-	copy(prefix[:], key)
 	offset := len(b.data)
 	b.data = append(append(b.data, key...), value...)
-	return write{
-		keyPrefix: [2]uint64{binary.BigEndian.Uint64(prefix[:]), binary.BigEndian.Uint64(prefix[8:])},
-		offset:    offset, keyLength: uint32(len(key)), valueLength: uint32(len(value)),
-	}
+	return write{offset: offset, keyLength: uint32(len(key)), valueLength: uint32(len(value))}
 }
 
 func (b *Batch) getKey(w write) []byte { return b.data[w.offset:][:w.keyLength] }
 
 func (b *Batch) getValue(w write) []byte { return b.data[w.offset+int(w.keyLength):][:w.valueLength] }
 
-func (b *Batch) compareKeys(x, y write) int {
-	if x.keyPrefix[0] != y.keyPrefix[0] {
-		return cmp.Compare(x.keyPrefix[0], y.keyPrefix[0])
+func (b *Batch) compareKeys(x, y write) int { return bytes.Compare(b.getKey(x), b.getKey(y)) }
+
+// SortKeys returns the indexes below count in the order of their keys. A Batch that is filled in that
+// order needs no further sorting.
+func SortKeys(count int, getKey func(index int) []byte) []int {
+	// The start of a key, zero-padded, decides most comparisons without a cache miss.
+	type item struct {
+		high, low uint64
+		index     int
 	}
-	if x.keyPrefix[1] != y.keyPrefix[1] {
-		return cmp.Compare(x.keyPrefix[1], y.keyPrefix[1])
+	items := make([]item, count)
+	for index := range items {
+		var start [16]byte
+		copy(start[:], getKey(index))
+		items[index] = item{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), index}
 	}
-	return bytes.Compare(b.getKey(x), b.getKey(y))
+	slices.SortFunc(items, func(x, y item) int {
+		if x.high != y.high {
+			return cmp.Compare(x.high, y.high)
+		}
+		if x.low != y.low {
+			return cmp.Compare(x.low, y.low)
+		}
+		return bytes.Compare(getKey(x.index), getKey(y.index))
+	})
+	indexes := make([]int, count)
+	for i := range items {
+		indexes[i] = items[i].index
+	}
+	return indexes
 }
 
 // Commit applies batch atomically and durably. After an error it may or may not have been applied.

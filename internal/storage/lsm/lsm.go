@@ -16,6 +16,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/bloom"
+	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
@@ -82,8 +83,8 @@ func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       256 << 10,
 		// Each batch spans the key space, so an L0 compaction rewrites all of the base level. This
-		// threshold starts one after about four batches.
-		L0CompactionThreshold: 8,
+		// threshold starts one after about eight batches.
+		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 1000,
 		// Pebble's default handler ends the process. The failed read also returns the error.
 		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
@@ -102,6 +103,8 @@ func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 		compression = pebble.DBCompressionNone
 	}
 	result.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return compression })
+	// A batch is read the most and soon compacted, so compressing it is not worth the time.
+	result.Levels[0].Compression = func() *sstable.CompressionProfile { return sstable.NoCompression }
 	result.EnsureDefaults()
 	return result
 }
