@@ -18,7 +18,7 @@ import (
 type Snapshot struct {
 	changes         versionlog.Changes
 	public, private codec.Writer
-	outbox          []*outboxEntry
+	encodeOutbox    func(*codec.Writer)
 	epoch           uint64
 	notice          checkpointNotice
 }
@@ -26,7 +26,7 @@ type Snapshot struct {
 // TakeSnapshot starts a checkpoint, in time proportional to the pending transactions. The caller
 // stores it and calls FinishCheckpoint before it takes another.
 func (e *Engine) TakeSnapshot() *Snapshot {
-	snapshot := &Snapshot{outbox: e.outboxOrder, epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
+	snapshot := &Snapshot{encodeOutbox: e.outbox.capture(), epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
 	e.rows.sealGenerations()
 	snapshot.changes = e.rows.log.TakeChanges()
 
@@ -103,10 +103,7 @@ func (s *Snapshot) ListRows() []storage.KeyVersion { return s.changes.ListRows()
 // goroutine. It returns the part of the state that holds personal values.
 func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 	*w = append(*w, s.public...)
-	codec.PutList(w, s.outbox, func(entry *outboxEntry, w *codec.Writer) {
-		entry.inputs.encode(w)
-		codec.PutList(w, entry.writers, func(index int, w *codec.Writer) { w.PutCount(index) })
-	})
+	s.encodeOutbox(w)
 	return s.private
 }
 
@@ -140,11 +137,7 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 			return err
 		}
 	}
-	for range r.GetCount() {
-		entry := &outboxEntry{inputs: decodeSharedInputs(r, e.Self)}
-		entry.writers = codec.GetList(r, func(r *codec.Reader) int { return int(r.GetUint()) })
-		e.addOutboxEntry(entry)
-	}
+	e.outbox.restore(r)
 	if err := errors.Join(r.Err(), private.Finish()); err != nil {
 		return fmt.Errorf("shard checkpoint: %w", err)
 	}

@@ -146,7 +146,7 @@ func (e *Engine) GetFrontier(home txn.Home) txn.Seal { return e.homes[home].fron
 // GetStatistics returns the current counters.
 func (e *Engine) GetStatistics() Statistics {
 	statistics := e.statistics
-	statistics.PendingCount, statistics.OutboxCount = e.pending.count, len(e.outbox)
+	statistics.PendingCount, statistics.OutboxCount = e.pending.count, e.outbox.entryCount
 	statistics.ChainCount, statistics.DirtyCount = len(e.rows.chains), e.rows.log.GetDirtyCount()
 	statistics.CacheBytes, statistics.UnsavedShare = e.rows.log.GetByteCount(), e.rows.log.GetUnsavedShare()
 	return statistics

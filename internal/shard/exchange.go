@@ -30,8 +30,10 @@ type exchange struct {
 	responder txn.NodeID
 	// sent is this node's inputs, once they are complete. This node executes on exactly these.
 	sent *sharedInputs
+	// own is the memory of sent.
+	own sharedInputs
 	// received holds the newest inputs from each of the other readers.
-	received []*sharedInputs
+	received []sharedInputs
 	// wasWaiting is set by one request round and acted on by the next.
 	wasWaiting bool
 	// discardedBy is a reader that reported that it no longer has its inputs, or 0. discardedRoundCount
@@ -52,7 +54,11 @@ type sharedInputs struct {
 }
 
 // itemBatch accumulates one message. Each item has one length-prefixed field in personal.
-type itemBatch struct{ public, personal codec.Writer }
+type itemBatch struct {
+	public, personal codec.Writer
+	// previousLength is the length of the last message, up to maxBufferBytes.
+	previousLength int
+}
 
 // addPosition appends an item that names a transaction.
 func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
@@ -83,7 +89,7 @@ type exchanger struct {
 	// peerStates is indexed by zone, then by index in the zone. A zone with another number of nodes
 	// divides the buckets differently, and is empty.
 	peerStates  [placement.ZonesPerRegion][]peerState
-	earlyInputs map[txn.Position][]*sharedInputs
+	earlyInputs map[txn.Position][]sharedInputs
 	requestedAt txn.Time
 	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
 	hasLostInputs bool
@@ -91,7 +97,7 @@ type exchanger struct {
 }
 
 func newExchanger(topology *placement.Topology, self txn.NodeID) exchanger {
-	x := exchanger{earlyInputs: map[txn.Position][]*sharedInputs{}, outboxState: outboxState{outbox: map[txn.Position]*outboxEntry{}}}
+	x := exchanger{earlyInputs: map[txn.Position][]sharedInputs{}, outboxState: outboxState{outboxValues: map[txn.Position]personal.Values{}}}
 	for _, replica := range append(topology.ListBucketReplicas(self), self) {
 		location := topology.GetLocation(replica)
 		for _, node := range topology.ListZoneNodes(location.Region, location.Zone) {
@@ -129,7 +135,8 @@ func (e *Engine) findLocalReplica(node txn.NodeID) txn.NodeID {
 
 // planExchange assigns the roles of t. Every node of the zone computes the same ones.
 func (e *Engine) planExchange(t *transaction) *exchange {
-	plan := &exchange{}
+	plan := &t.exchangeBuffer
+	*plan = exchange{readers: plan.readers[:0], writers: plan.writers[:0], received: plan.received[:0], own: sharedInputs{payload: plan.own.payload}}
 	assign := func(node txn.NodeID, mode txn.Mode) {
 		if !slices.Contains(plan.readers, node) {
 			plan.readers = append(plan.readers, node)
@@ -147,7 +154,7 @@ func (e *Engine) planExchange(t *transaction) *exchange {
 		}
 	}
 	if len(plan.writers) == 0 {
-		plan.writers = plan.readers[:min(1, len(plan.readers))]
+		plan.writers = append(plan.writers, plan.readers[:min(1, len(plan.readers))]...)
 	}
 	if origin := e.findLocalReplica(t.record.ID.Origin); slices.Contains(plan.writers, origin) {
 		plan.responder = origin
@@ -162,18 +169,20 @@ func (e *Engine) shareInputs(t *transaction) {
 	if t.exchange.sent != nil {
 		return
 	}
-	var payload codec.Writer
+	payload := codec.Writer(t.exchange.own.payload[:0])
 	for i, input := range t.inputs.Keys {
 		if t.keys[i].owner == e.Self {
 			payload.PutBytes(input.Row)
 			payload.PutBytes(input.High)
 		}
 	}
-	codec.PutList(&payload, t.spanRows, func(input workspace.Write, w *codec.Writer) {
-		w.PutBytes(input.Key)
-		w.PutBytes(input.Row)
-	})
-	t.exchange.sent = &sharedInputs{from: e.Self, position: t.position, homes: t.record.Homes, payload: payload}
+	payload.PutCount(len(t.spanRows))
+	for _, input := range t.spanRows {
+		payload.PutBytes(input.Key)
+		payload.PutBytes(input.Row)
+	}
+	t.exchange.own = sharedInputs{from: e.Self, position: t.position, homes: t.record.Homes, payload: payload}
+	t.exchange.sent = &t.exchange.own
 	if t.record.ReturnsPersonal {
 		t.exchange.sent.values = slices.Concat(t.values...)
 	}
@@ -192,6 +201,9 @@ func (e *Engine) shareInputs(t *transaction) {
 
 func (e *Engine) sendInputs(to txn.NodeID, inputs *sharedInputs) {
 	pending := &e.getPeer(to).inputs
+	if pending.public == nil {
+		pending.public = make(codec.Writer, 0, pending.previousLength+len(inputs.payload)+64)
+	}
 	inputs.encode(&pending.public)
 	pending.personal.PutBytes(inputs.values)
 	if len(pending.public) >= messageFlushBytes {
@@ -205,8 +217,8 @@ func (s *sharedInputs) encode(w *codec.Writer) {
 	w.PutBytes(s.payload)
 }
 
-func decodeSharedInputs(r *codec.Reader, from txn.NodeID) *sharedInputs {
-	return &sharedInputs{from: from, position: txn.DecodePosition(r), homes: txn.HomeSet(r.GetUint()), payload: r.GetBytes()}
+func decodeSharedInputs(r *codec.Reader, from txn.NodeID) sharedInputs {
+	return sharedInputs{from: from, position: txn.DecodePosition(r), homes: txn.HomeSet(r.GetUint()), payload: r.GetBytes()}
 }
 
 // assembleInputs fills in the inputs of the other readers. It returns false if one is missing.
@@ -236,12 +248,12 @@ func (t *transaction) assembleInputs() bool {
 	return true
 }
 
-func findInputs(list []*sharedInputs, from txn.NodeID) int {
-	return slices.IndexFunc(list, func(inputs *sharedInputs) bool { return inputs.from == from })
+func findInputs(list []sharedInputs, from txn.NodeID) int {
+	return slices.IndexFunc(list, func(inputs sharedInputs) bool { return inputs.from == from })
 }
 
 // replaceInputs puts inputs in list, and reports whether it had none from that reader.
-func replaceInputs(list []*sharedInputs, inputs *sharedInputs) (_ []*sharedInputs, isFirst bool) {
+func replaceInputs(list []sharedInputs, inputs sharedInputs) (_ []sharedInputs, isFirst bool) {
 	index := findInputs(list, inputs.from)
 	if index < 0 {
 		return append(list, inputs), true
@@ -251,7 +263,7 @@ func replaceInputs(list []*sharedInputs, inputs *sharedInputs) (_ []*sharedInput
 }
 
 func (x *exchange) forgetInputs(from txn.NodeID) {
-	x.received = slices.DeleteFunc(x.received, func(inputs *sharedInputs) bool { return inputs.from == from })
+	x.received = slices.DeleteFunc(x.received, func(inputs sharedInputs) bool { return inputs.from == from })
 }
 
 // Step handles a message from the Engine of another node of this region. Run then executes what has
@@ -306,7 +318,7 @@ func decodePositions(m message.Message, visit func(txn.Position, txn.HomeSet)) e
 }
 
 // receiveInputs keeps inputs if they may be needed, and reports whether they were missing.
-func (e *Engine) receiveInputs(inputs *sharedInputs) (isFirst bool) {
+func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
 	if t := e.transactions[inputs.position]; t != nil {
 		t.exchange.received, isFirst = replaceInputs(t.exchange.received, inputs)
 		// A transaction that is still gathering is scheduled by its blocker.
@@ -330,10 +342,10 @@ func (e *Engine) claimEarlyInputs(t *transaction) {
 	if t.exchange == nil {
 		return
 	}
-	for _, inputs := range e.earlyInputs[t.position] {
-		e.receiveInputs(inputs)
+	if early := e.earlyInputs[t.position]; early != nil {
+		t.exchange.received = append(t.exchange.received, early...)
+		delete(e.earlyInputs, t.position)
 	}
-	delete(e.earlyInputs, t.position)
 }
 
 func (e *Engine) flushMessages() {
@@ -348,6 +360,6 @@ func (e *Engine) flushMessages() {
 func (e *Engine) flushBatch(to txn.NodeID, kind message.Kind, batch *itemBatch) {
 	if len(batch.public) > 0 {
 		e.Send(message.Message{To: to, Kind: kind, Public: batch.public, Personal: batch.personal})
-		*batch = itemBatch{}
+		*batch = itemBatch{previousLength: min(len(batch.public), maxBufferBytes)}
 	}
 }

@@ -71,8 +71,9 @@ func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position, hom
 		}
 		return
 	}
-	if entry := e.outbox[position]; entry != nil {
-		e.sendInputs(from, entry.inputs)
+	if inputs, isRetained := e.outbox.find(position); isRetained {
+		inputs.values = e.outboxValues[position]
+		e.sendInputs(from, &inputs)
 		return
 	}
 	for home := range homes.All() {

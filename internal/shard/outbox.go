@@ -2,11 +2,13 @@ package shard
 
 import (
 	"cmp"
+	"maps"
 	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/purge"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -22,23 +24,11 @@ const (
 	// Above laggingOutboxFactor times Config.OutboxBytes, inputs are not retained for a lagging node
 	// either. Above fullOutboxFactor times, the node takes no batches.
 	laggingOutboxFactor, fullOutboxFactor = 4, 8
-	// outboxEntryOverhead estimates the memory of an entry apart from its payload.
-	outboxEntryOverhead = 200
+	// Every chunk of the outbox is examined at least once in this many sweeps, and in each if there are fewer.
+	outboxSweepPeriod = 16
 	// outboxValueLifetime is how long an entry keeps personal values, which only an outcome needs.
 	outboxValueLifetime = 30 * time.Second
 )
-
-// outboxEntry is the inputs that this node sent for a transaction that it has finished. Nodes
-// checkpoint independently, so a writer that restarts may execute the transaction again after this
-// node's rows have moved on, and a writer in another zone asks if its own reader is down. The entry
-// lasts until every other writer has checkpointed its result in every zone.
-type outboxEntry struct {
-	inputs *sharedInputs
-	// writers holds the indexes in the zone of the other writers, so the entry is valid on any replica.
-	writers []int
-}
-
-func (entry *outboxEntry) measureBytes() int { return outboxEntryOverhead + len(entry.inputs.payload) }
 
 // checkpointNotice says which transactions a node's durable checkpoint has finished: those that the
 // frontiers cover in all their homes, other than the pending ones.
@@ -50,41 +40,37 @@ type checkpointNotice struct {
 }
 
 type outboxState struct {
-	outbox map[txn.Position]*outboxEntry
-	// outboxOrder holds the same entries. Its elements are never overwritten, so a checkpoint that
-	// is being written can share them.
-	outboxOrder     []*outboxEntry
-	outboxByteCount int
-	hasNewNotice    bool
-	sweptAt         txn.Time
+	outbox outboxChunks
+	// outboxValues holds the personal values of the few entries that have any.
+	outboxValues map[txn.Position]personal.Values
+	sweptAt      txn.Time
+	sweepCount   int
 }
 
 func (e *Engine) retainInputs(t *transaction) {
 	if t.exchange.sent == nil {
 		return
 	}
-	var writers []int
+	var buffer [8]int
+	entry := outboxEntry{inputs: *t.exchange.sent, writers: buffer[:0]}
 	for _, writer := range t.exchange.writers {
 		if writer != e.Self {
-			writers = append(writers, e.Topology.GetLocation(writer).Index)
+			entry.writers = append(entry.writers, e.Topology.GetLocation(writer).Index)
 		}
 	}
-	if writers != nil {
-		e.addOutboxEntry(&outboxEntry{inputs: t.exchange.sent, writers: writers})
+	if len(entry.writers) == 0 {
+		return
 	}
-}
-
-func (s *outboxState) addOutboxEntry(entry *outboxEntry) {
-	s.outbox[entry.inputs.position] = entry
-	s.outboxOrder = append(s.outboxOrder, entry)
-	s.outboxByteCount += entry.measureBytes()
+	if e.outbox.add(&entry); len(t.exchange.sent.values) > 0 {
+		e.outboxValues[t.position] = t.exchange.sent.values
+	}
 }
 
 func (e *Engine) getOutboxLimit() int { return cmp.Or(e.OutboxBytes, DefaultOutboxBytes) }
 
 // IsOutboxFull reports whether the caller should stop appending batches, because two replicas of some
 // buckets have stopped checkpointing and the inputs that they need cannot be discarded.
-func (e *Engine) IsOutboxFull() bool { return e.outboxByteCount > fullOutboxFactor*e.getOutboxLimit() }
+func (e *Engine) IsOutboxFull() bool { return e.outbox.byteCount > fullOutboxFactor*e.getOutboxLimit() }
 
 // buildNotice describes a checkpoint of the current state.
 func (e *Engine) buildNotice() checkpointNotice {
@@ -119,7 +105,6 @@ func (e *Engine) receiveNotice(m message.Message) error {
 		return err
 	}
 	peer := e.getPeer(m.From)
-	e.hasNewNotice = e.hasNewNotice || !slices.Equal(peer.notice.frontiers, notice.frontiers) || len(peer.notice.pending) != len(notice.pending)
 	peer.notice, peer.silentSweepCount = notice, 0
 	return nil
 }
@@ -140,23 +125,15 @@ func (e *Engine) maintainOutbox(now txn.Time) {
 			e.Send(message.Message{To: peer.node, Kind: message.CheckpointNotice, Public: w})
 		}
 	}
-	if !e.hasNewNotice && e.outboxByteCount <= e.getOutboxLimit() {
-		return
-	}
-	e.hasNewNotice = false
-	var retained []*outboxEntry
+	maps.DeleteFunc(e.outboxValues, func(position txn.Position, _ personal.Values) bool {
+		return now.Sub(position.Time) > outboxValueLifetime
+	})
+	e.sweepCount++
+	isSmall := len(e.outbox.chunks) < outboxSweepPeriod
 	// The oldest go first, so a node that installs a recent snapshot finds the inputs that follow it.
-	for _, entry := range e.outboxOrder {
-		if !slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, entry.inputs) }) {
-			delete(e.outbox, entry.inputs.position)
-			e.outboxByteCount -= entry.measureBytes()
-			continue
-		}
-		if retained = append(retained, entry); now.Sub(entry.inputs.position.Time) > outboxValueLifetime {
-			entry.inputs.values = nil
-		}
-	}
-	e.outboxOrder = retained
+	e.outbox.sweep(func(chunkIndex int) bool { return isSmall || (chunkIndex+e.sweepCount)%outboxSweepPeriod == 0 }, func(entry *outboxEntry) bool {
+		return slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
+	})
 }
 
 // isRetainedFor reports whether inputs must be kept for the writers at index in their zones. A large
@@ -178,7 +155,7 @@ func (e *Engine) isRetainedFor(index int, inputs *sharedInputs) bool {
 		return unfinished != nil
 	}
 	if unfinished.silentSweepCount > maxSilentSweepCount {
-		return e.outboxByteCount <= e.getOutboxLimit()
+		return e.outbox.byteCount <= e.getOutboxLimit()
 	}
-	return e.outboxByteCount <= laggingOutboxFactor*e.getOutboxLimit()
+	return e.outbox.byteCount <= laggingOutboxFactor*e.getOutboxLimit()
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/workspace"
 )
 
 // maxReusedKeyCount is the size of a footprint above which its transaction's memory is not reused.
@@ -12,7 +13,8 @@ const maxReusedKeyCount = 64
 type transactionBuffers struct {
 	decoder txn.RecordDecoder
 	// intervalRows holds the inputs that are intervals.
-	intervalRows row.Row
+	intervalRows   row.Row
+	exchangeBuffer exchange
 }
 
 // pendingList is the unfinished transactions in the order of their arrival.
@@ -41,16 +43,18 @@ func (e *Engine) decodeTransaction(encoded []byte) (*transaction, error) {
 
 // reuse puts t, to which nothing refers, on the free list.
 func (e *Engine) reuse(t *transaction) {
-	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 || cap(t.intervalRows) > maxBufferBytes {
+	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 ||
+		cap(t.intervalRows)+cap(t.exchangeBuffer.own.payload) > maxBufferBytes {
 		return
 	}
 	// A stale slice would keep its batch or its segment in memory.
 	clear(t.record.Footprint.Keys)
 	clear(t.inputs.Keys)
+	clear(t.exchangeBuffer.received)
+	t.exchangeBuffer.own.values = nil
 	clear(t.values[:cap(t.values)])
-	keys, inputs, values, buffers := t.keys[:0], t.inputs.Keys[:0], t.values[:0], t.transactionBuffers
-	*t = transaction{}
-	t.keys, t.inputs.Keys, t.values, t.transactionBuffers = keys, inputs, values, buffers
+	t.transactionState = transactionState{keys: t.keys[:0], inputs: workspace.Inputs{Keys: t.inputs.Keys[:0]}, values: t.values[:0]}
+	t.record.Program = nil
 	t.intervalRows = t.intervalRows[:0]
 	putFree(&e.free, t)
 }

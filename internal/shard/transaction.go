@@ -15,8 +15,14 @@ const MaxSpanRowCount = 1_000_000
 
 // transaction is a record that this node has a part in and has not finished.
 type transaction struct {
+	record txn.Record
+	transactionState
+	transactionBuffers
+}
+
+// transactionState is the part of a transaction that starts from zero when it is reused.
+type transactionState struct {
 	position txn.Position
-	record   txn.Record
 	encoded  []byte
 	// section is the personal section, which only nodes of the record's PersonalHome have.
 	section personal.Values
@@ -43,8 +49,6 @@ type transaction struct {
 	values []personal.Values
 	// exchange is nil if this node owns the whole footprint.
 	exchange *exchange
-
-	transactionBuffers
 }
 
 type keyState struct {
