@@ -7,8 +7,12 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// outboxChunkBytes is the size above which a chunk takes no more entries.
-const outboxChunkBytes = 32 << 10
+const (
+	// outboxChunkBytes is the size above which a chunk takes no more entries.
+	outboxChunkBytes = 32 << 10
+	// outboxEntryOverhead estimates an entry's part of its chunk's index, and its copies in a checkpoint.
+	outboxEntryOverhead = 180
+)
 
 // outboxEntry is the inputs that this node sent for a transaction that it has finished. Nodes
 // checkpoint independently, so a writer that restarts may execute the transaction again after this
@@ -58,6 +62,8 @@ type outboxChunks struct {
 	chunks                []outboxChunk
 	entryCount, byteCount int
 }
+
+func (o *outboxChunks) measureBytes() int { return o.byteCount + outboxEntryOverhead*o.entryCount }
 
 func (o *outboxChunks) add(entry *outboxEntry) {
 	position := entry.inputs.position
