@@ -14,8 +14,9 @@ func listJSONBPathFunctions() []*Function {
 	const document, path = value.JSONB, value.Array + value.Text
 	defineAccessor := func(name string, result value.Kind, convert func(jsonb.Node) (value.Value, error)) *Function {
 		return defineBinary(name, document, path, result, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			node, isFound := a.JSONB(), true
+			node := a.JSONB()
 			for _, step := range b.Elements() {
+				var isFound bool
 				if node, isFound = followStep(node, step); !isFound {
 					return value.Null, nil
 				}

@@ -2,6 +2,7 @@ package value
 
 import (
 	"encoding/binary"
+	"slices"
 	"unsafe"
 
 	"github.com/domicile-db/domicile/internal/codec"
@@ -90,6 +91,9 @@ func NewBoundedArray(elements []Value, lowerBound int32) (Value, error) {
 
 // NewVector returns a value of kind Int2Vector or OIDVector, whose first subscript is 0.
 func NewVector(elements []Value) (Value, error) {
+	if slices.Contains(elements, Null) {
+		return Null, sqlerr.New(sqlerr.NullValueNotAllowed, "an element of a vector must not be null")
+	}
 	vector, err := NewArray(elements)
 	vector.kind, vector.extra = Int2Vector, 0
 	return vector, err

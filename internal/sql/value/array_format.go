@@ -54,7 +54,7 @@ func parseVector(t Type, text string) (Value, error) {
 	return NewVector(array.Elements())
 }
 
-var arrayBoundsPattern = regexp.MustCompile(`^\[(?:([-+]?[0-9]{1,9}):)?([-+]?[0-9]{1,9})\]\s*=\s*`)
+var arrayBoundsPattern = regexp.MustCompile(`^\[(?:([-+]?[0-9]{1,10}):)?([-+]?[0-9]{1,10})\]\s*=\s*`)
 
 // parseArray ignores the modifier of t.
 func parseArray(t Type, text string, zone *time.Location) (Value, error) {
@@ -94,7 +94,7 @@ func parseArray(t Type, text string, zone *time.Location) (Value, error) {
 		}
 	}
 	array := builder.Build(int32(lowerBound))
-	if declaredLength >= 0 && declaredLength != array.Length() {
+	if declaredLength >= 0 && declaredLength != array.Length() || lowerBound < math.MinInt32 || lowerBound+array.Length() > math.MaxInt32 {
 		return malformed()
 	}
 	return array, nil

@@ -8,7 +8,7 @@ import (
 
 // An array that either format accepts survives both formats unchanged.
 func FuzzArrayFormats(f *testing.F) {
-	for _, seed := range []string{`{}`, `{a, "b c", NULL, "NULL", x\,y}`, `[-1:0]={1,2}`, `{{1}}`, `{"a`, `{1,}`, "1 2",
+	for _, seed := range []string{`{}`, `{a, "b c", NULL, "NULL", x\,y}`, `[-1:0]={1,2}`, `{{1}}`, `{"a`, `{1,}`, "1 2", "NULL", `[2147483646:2147483646]={1}`, `[2147483648:2147483648]={1}`,
 		"\x00\x00\x00\x01\x00\x00\x00\x00\x00\x00\x00\x19\x00\x00\x00\x01\x00\x00\x00\x01\x00\x00\x00\x01a"} {
 		f.Add(seed)
 	}
