@@ -28,19 +28,19 @@ const (
 
 // benchFlags holds the command line of domicile bench.
 type benchFlags struct {
-	directory     string
-	gateways      []string
-	metricsURLs   []string
-	rttProfile    string
-	postmasterPID int
-	riderCount    int64
-	phases        []string
-	historyPaths  []string
-	startAt       string
-	canariesPath  string
-	printsJSON    bool
-	target        workload.Target
-	options       workload.RunOptions
+	directory      string
+	gateways       []string
+	metricsURLs    []string
+	rttProfile     string
+	postmasterPIDs []int
+	riderCount     int64
+	phases         []string
+	historyPaths   []string
+	startAt        string
+	canariesPath   string
+	printsJSON     bool
+	target         workload.Target
+	options        workload.RunOptions
 }
 
 func newBenchCommand() *cobra.Command {
@@ -86,7 +86,7 @@ func newBenchCommand() *cobra.Command {
 	flags.StringVar(&bench.startAt, "start-at", "", "RFC 3339 time at which the warmup starts, to align several drivers")
 	flags.BoolVar(&bench.target.IsPostgres, "postgres", false, "the gateways are one stock PostgreSQL database")
 	flags.StringVar(&bench.target.Isolation, "isolation", "serializable", "with --postgres: serializable, repeatable-read or read-committed")
-	flags.IntVar(&bench.postmasterPID, "postmaster-pid", 0, "with --postgres: the process whose tree's CPU time is measured")
+	flags.IntSliceVar(&bench.postmasterPIDs, "postmaster-pid", nil, "with --postgres: the processes whose trees' CPU time is measured")
 	flags.BoolVar(&bench.printsJSON, "json", false, "print the report as one JSON object")
 	return command
 }
@@ -137,7 +137,7 @@ func (b *benchFlags) resolveTarget() error {
 		return errors.New("give either --dir or --gateway")
 	case b.directory != "" && (b.target.IsPostgres || len(b.metricsURLs) > 0):
 		return errors.New("--postgres and --metrics need --gateway instead of --dir")
-	case !b.target.IsPostgres && (b.postmasterPID != 0 || b.target.Isolation != "serializable"):
+	case !b.target.IsPostgres && (len(b.postmasterPIDs) > 0 || b.target.Isolation != "serializable"):
 		return errors.New("--postmaster-pid and --isolation need --postgres")
 	}
 	resolveGateways := b.parseGateways
@@ -207,8 +207,8 @@ func (b *benchFlags) parseGateways() error {
 		base := strings.TrimSuffix(strings.TrimSuffix(url, "/"), "/metrics")
 		servers = append(servers, workload.Server{Name: base, MetricsURL: base + "/metrics"})
 	}
-	if b.postmasterPID != 0 {
-		servers = append(servers, workload.Server{Name: "postgres", PID: b.postmasterPID})
+	for _, pid := range b.postmasterPIDs {
+		servers = append(servers, workload.Server{Name: fmt.Sprintf("postgres-%d", pid), PID: pid})
 	}
 	b.options.ListServers = func() ([]workload.Server, error) { return servers, nil }
 	if b.rttProfile == "" {
