@@ -41,3 +41,9 @@ The price is that small jobs write each block twice. Jobs of 64 KiB or more skip
   rejoins if another node remembers the acknowledgement (`log-rejoin.md`).
 - The location of every retained entry is in memory (32 bytes, plus 24 in `batchlog`), so memory grows
   slowly while a region that is down prevents truncation.
+
+## Relocation, after all
+
+The list of segments was not enough. With one global write a second, a cut left an entry that may not be truncated in
+every segment, so the bound on the other logs freed nothing. Relocation turned out to need no second write path: the
+log's entries are marked unwritten at a segment start, and the checkpoint says that its earlier frames are void.

@@ -145,6 +145,8 @@ type groupSnapshot struct {
 	snapshot Snapshot
 	// purgedIndex is the entry through which personal sections may have been deleted.
 	purgedIndex uint64
+	// firstSegment is the segment of the group's last relocation. Its updates in earlier ones are void.
+	firstSegment uint32
 }
 
 func (c *checkpoint) encode(w *codec.Writer) {
@@ -157,6 +159,7 @@ func (c *checkpoint) encode(w *codec.Writer) {
 		w.PutUint(uint64(item.group))
 		item.snapshot.encode(w)
 		w.PutUint(item.purgedIndex)
+		w.PutUint(uint64(item.firstSegment))
 	})
 }
 
@@ -167,7 +170,7 @@ func decodeCheckpoint(r *codec.Reader) checkpoint {
 			return segmentExtent{number: uint32(r.GetUint()), length: int(r.GetUint())}
 		}),
 		snapshots: codec.GetList(r, func(r *codec.Reader) groupSnapshot {
-			return groupSnapshot{group: GroupID(r.GetUint()), snapshot: decodeSnapshot(r), purgedIndex: r.GetUint()}
+			return groupSnapshot{group: GroupID(r.GetUint()), snapshot: decodeSnapshot(r), purgedIndex: r.GetUint(), firstSegment: uint32(r.GetUint())}
 		}),
 	}
 }

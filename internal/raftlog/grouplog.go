@@ -68,6 +68,8 @@ type groupLog struct {
 	snapshot Snapshot
 	// purgedIndex is the entry through which personal sections are no longer read from the files.
 	purgedIndex uint64
+	// firstSegment is as in groupSnapshot.
+	firstSegment uint32
 	// records describes the entries after the snapshot.
 	records []entryRecord
 	// cache holds the last len(cache) entries. It includes every entry that is not durable.

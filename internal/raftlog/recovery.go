@@ -113,7 +113,7 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 			newest.node, groups, s.config.Self, s.config.Groups)
 	}
 	for i, item := range newest.snapshots {
-		s.logs[i].snapshot, s.logs[i].purgedIndex = item.snapshot, item.purgedIndex
+		s.logs[i].snapshot, s.logs[i].purgedIndex, s.logs[i].firstSegment = item.snapshot, item.purgedIndex, item.firstSegment
 	}
 	for _, extent := range newest.segments {
 		_, frames, endOffset, err := s.readFrames(extent.number)
@@ -139,6 +139,9 @@ func (s *Store) replaySegment(number uint32, frames []publicFrame) error {
 		}
 		for _, update := range frame.updates {
 			logIndex := s.findLog(update.group)
+			if logIndex >= 0 && number < s.logs[logIndex].firstSegment {
+				continue
+			}
 			if logIndex < 0 || update.firstIndex > s.logs[logIndex].getLastIndex()+1 {
 				return s.public.newCorruptionError(number, frame.offset)
 			}

@@ -209,9 +209,12 @@ func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 	job.obsoleteDirectories = s.takeObsoleteDirectories()
 	first := &checkpoint{node: s.config.Self}
 	number := uint32(1)
+	if len(s.segments) > 0 {
+		number = s.segments[len(s.segments)-1].number + 1
+	}
+	s.relocateSparseLogs(number)
 	var retained []*segment
 	for _, old := range s.segments {
-		number = old.number + 1
 		if old.personal.length > 0 && !s.isPersonalNeeded(&old.personal) {
 			job.obsoletePersonal, old.personal.length = append(job.obsoletePersonal, old.number), 0
 		}
@@ -223,7 +226,7 @@ func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 		}
 	}
 	for _, log := range s.logs {
-		first.snapshots = append(first.snapshots, groupSnapshot{group: log.id, snapshot: log.snapshot, purgedIndex: log.purgedIndex})
+		first.snapshots = append(first.snapshots, groupSnapshot{group: log.id, snapshot: log.snapshot, purgedIndex: log.purgedIndex, firstSegment: log.firstSegment})
 		log.isChanged = true
 	}
 	s.segments, s.segmentStartedAt, s.needsCheckpoint, s.hasNewSnapshot = retained, now, false, false
