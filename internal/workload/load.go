@@ -19,10 +19,11 @@ const (
 	ridersPerBlock = 250
 	rowsPerInsert  = 250
 	// Concurrent inserts into a personal unique index conflict when they share one of its coarse buckets,
-	// so riders are inserted in small transactions, few at a time.
-	ridersPerInsert        = 25
-	concurrentRiderInserts = 4
-	loadSessionsPerRegion  = 10
+	// so riders are inserted in small transactions. All drivers together run about totalRiderInsertCount at a time.
+	ridersPerInsert       = 25
+	totalRiderInsertCount = 16
+	minRiderInsertCount   = 4
+	loadSessionsPerRegion = 24
 	// ridersPerRound bounds how far the foreign copies fall behind: a region never applies backpressure to
 	// another, so the loader waits for all regions between rounds.
 	ridersPerRound = 50_000
@@ -141,7 +142,7 @@ func loadHomes(ctx context.Context, target *Target, data dataset, token string) 
 	for round := range roundCount {
 		group, groupContext := errgroup.WithContext(ctx)
 		for _, home := range data {
-			loader := &homeLoader{homeDataset: home, riderInserts: make(chan struct{}, concurrentRiderInserts)}
+			loader := &homeLoader{homeDataset: home, riderInserts: make(chan struct{}, max(totalRiderInsertCount/target.DriverCount, minRiderInsertCount))}
 			var tasks []sessionTask
 			if round == 0 {
 				// Every driver inserts these, because waitForReplay needs the cities.
@@ -174,7 +175,7 @@ func loadHomes(ctx context.Context, target *Target, data dataset, token string) 
 // homeLoader inserts the rows of one home.
 type homeLoader struct {
 	homeDataset
-	// riderInserts is a semaphore of capacity concurrentRiderInserts.
+	// riderInserts is a semaphore.
 	riderInserts chan struct{}
 }
 
