@@ -11,12 +11,19 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// readQueueCapacity bounds the reads of other nodes that wait for a goroutine. Further ones are dropped.
-const readQueueCapacity = 1 << 14
+const (
+	// maxQueuedReadCount bounds the reads of other nodes that wait for a goroutine. Further ones are dropped.
+	maxQueuedReadCount = 1 << 14
+	// maxReadBatchSize bounds the reads that one goroutine serves before it sends their replies together.
+	maxReadBatchSize = 8
+)
 
 // gatewayQueues keeps the requests of gateways off a Runner's exclusive lock, which stops every read.
 type gatewayQueues struct {
-	reads chan queuedRead
+	readMutex sync.Mutex
+	reads     []queuedRead
+	// readWakeup has capacity 1. It wakes one goroutine, which wakes the next if it leaves reads behind.
+	readWakeup chan struct{}
 
 	submissionMutex sync.Mutex
 	// submissions has at most one element for each session.
@@ -32,7 +39,7 @@ type queuedRead struct {
 }
 
 func newGatewayQueues() gatewayQueues {
-	return gatewayQueues{reads: make(chan queuedRead, readQueueCapacity), submissionWakeup: make(chan struct{}, 1)}
+	return gatewayQueues{readWakeup: make(chan struct{}, 1), submissionWakeup: make(chan struct{}, 1)}
 }
 
 // Submit calls Executor.Submit soon, and before any later Update. It never waits for the Executor.
@@ -40,8 +47,12 @@ func (r *Runner) Submit(request *Submission) {
 	r.submissionMutex.Lock()
 	defer r.submissionMutex.Unlock()
 	r.submissions = append(r.submissions, request)
+	signalWakeup(r.submissionWakeup)
+}
+
+func signalWakeup(wakeup chan<- struct{}) {
 	select {
-	case r.submissionWakeup <- struct{}{}:
+	case wakeup <- struct{}{}:
 	default:
 	}
 }
@@ -61,22 +72,42 @@ func (r *Runner) submitQueuedLocked(now txn.Time) {
 }
 
 func (r *Runner) queueRead(read queuedRead) {
-	select {
-	case r.reads <- read:
-	default:
+	r.readMutex.Lock()
+	defer r.readMutex.Unlock()
+	if len(r.reads) < maxQueuedReadCount {
+		r.reads = append(r.reads, read)
 	}
+	if len(r.reads) == 1 {
+		signalWakeup(r.readWakeup)
+	}
+}
+
+// takeReads moves the oldest queued reads to batch.
+func (r *Runner) takeReads(batch []queuedRead) []queuedRead {
+	r.readMutex.Lock()
+	defer r.readMutex.Unlock()
+	count := copy(batch, r.reads)
+	if clear(r.reads[:count]); count == len(r.reads) {
+		r.reads = r.reads[:0]
+	} else {
+		r.reads = r.reads[count:]
+		signalWakeup(r.readWakeup)
+	}
+	return batch[:count]
 }
 
 // startReadServers answers the reads of other nodes until ctx ends.
 func (r *Runner) startReadServers(ctx context.Context, group *errgroup.Group) {
 	// The spare goroutines keep the processors busy while some wait for the disk.
 	const serversPerProcessor = 2
+	var send message.Sender
+	r.View(func(x *Executor) { send = x.config.Send })
 	for range serversPerProcessor * runtime.GOMAXPROCS(0) {
 		group.Go(func() error {
 			for {
 				select {
-				case read := <-r.reads:
-					r.serveRead(read)
+				case <-r.readWakeup:
+					r.serveReads(send)
 				case <-ctx.Done():
 					return nil
 				}
@@ -85,14 +116,22 @@ func (r *Runner) startReadServers(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
-func (r *Runner) serveRead(read queuedRead) {
-	var wake func()
-	if read.mayPark {
-		wake = func() { r.queueRead(queuedRead{message: read.message}) }
-	}
-	r.View(func(x *Executor) {
-		if err := x.shards.TryServeRead(read.message, wake); err != nil {
-			x.config.Logger.Warn("dropped a malformed message", "kind", read.message.Kind, "from", read.message.From, "error", err)
+func (r *Runner) serveReads(send message.Sender) {
+	replies := make([]message.Message, 0, maxReadBatchSize)
+	for _, read := range r.takeReads(make([]queuedRead, maxReadBatchSize)) {
+		var wake func()
+		if read.mayPark {
+			wake = func() { r.queueRead(queuedRead{message: read.message}) }
 		}
-	})
+		r.View(func(x *Executor) {
+			if reply, hasReply, err := x.shards.TryServeRead(read.message, wake); hasReply {
+				replies = append(replies, reply)
+			} else if err != nil {
+				x.config.Logger.Warn("dropped a malformed message", "kind", read.message.Kind, "from", read.message.From, "error", err)
+			}
+		})
+	}
+	for _, reply := range replies {
+		send(reply)
+	}
 }

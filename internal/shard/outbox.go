@@ -70,7 +70,9 @@ func (e *Engine) getOutboxLimit() int { return cmp.Or(e.OutboxBytes, DefaultOutb
 
 // IsOutboxFull reports whether the caller should stop appending batches, because two replicas of some
 // buckets have stopped checkpointing and the inputs that they need cannot be discarded.
-func (e *Engine) IsOutboxFull() bool { return e.outbox.measureBytes() > fullOutboxFactor*e.getOutboxLimit() }
+func (e *Engine) IsOutboxFull() bool {
+	return e.outbox.measureBytes() > fullOutboxFactor*e.getOutboxLimit()
+}
 
 // buildNotice describes a checkpoint of the current state.
 func (e *Engine) buildNotice() checkpointNotice {

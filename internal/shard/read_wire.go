@@ -24,8 +24,8 @@ func EncodeReadRequest(to txn.NodeID, id uint64, request *ReadRequest) message.M
 	return message.Message{To: to, Kind: message.ReadRequest, Public: w}
 }
 
-// decodeReadRequest returns the request in m, and the function that answers it.
-func (e *Engine) decodeReadRequest(m message.Message) (ReadRequest, func(ReadResult), error) {
+// decodeReadRequest returns the request in m, and the ID for its reply.
+func (e *Engine) decodeReadRequest(m message.Message) (uint64, ReadRequest, error) {
 	r := codec.NewReader(m.Public)
 	id := r.GetFixed64()
 	request := ReadRequest{
@@ -33,41 +33,47 @@ func (e *Engine) decodeReadRequest(m message.Message) (ReadRequest, func(ReadRes
 		Mode: ReadMode(r.GetByte()), IsReverse: r.GetBool(), WithPersonal: r.GetBool(), Limit: int(r.GetUint()),
 	}
 	if err := r.Finish(); err != nil {
-		return request, nil, err
+		return id, request, err
 	}
 	if home := request.Span.Start.Home(); int(home) >= len(e.homes) || e.Topology.GetLocation(m.From).Region != e.region {
-		return request, nil, fmt.Errorf("read of home %d by node %d is outside this region's homes or nodes", home, m.From)
+		return id, request, fmt.Errorf("read of home %d by node %d is outside this region's homes or nodes", home, m.From)
 	}
-	return request, func(result ReadResult) { e.Send(encodeReadReply(m.From, id, result)) }, nil
+	return id, request, nil
 }
 
-// TryServeRead answers a message of kind ReadRequest if TryRead can. Otherwise it parks the read as
-// TryReadOrPark does, or if wake is nil, answers with the reason.
-func (e *Engine) TryServeRead(m message.Message, wake func()) error {
-	request, reply, err := e.decodeReadRequest(m)
+// TryServeRead returns the reply to a message of kind ReadRequest if TryRead has a final answer. Otherwise it
+// parks the read as TryReadOrPark does, or if wake is nil, replies with the reason.
+func (e *Engine) TryServeRead(m message.Message, wake func()) (reply message.Message, hasReply bool, err error) {
+	id, request, err := e.decodeReadRequest(m)
 	if err != nil {
-		return err
+		return reply, false, err
 	}
+	var result ReadResult
 	if wake == nil {
-		result, _ := e.TryRead(&request)
-		reply(result)
-	} else if result, isFinal := e.TryReadOrPark(&request, wake); isFinal {
-		reply(result)
+		result, _ = e.TryRead(&request)
+	} else if result, hasReply = e.TryReadOrPark(&request, wake); !hasReply {
+		return reply, false, nil
 	}
-	return nil
+	return encodeReadReply(m.From, id, result), true, nil
 }
 
 // ServeRead answers a message of kind ReadRequest, now or from a later Run.
 func (e *Engine) ServeRead(now txn.Time, m message.Message) error {
-	request, reply, err := e.decodeReadRequest(m)
+	id, request, err := e.decodeReadRequest(m)
 	if err == nil {
-		e.Read(now, request, reply)
+		e.Read(now, request, func(result ReadResult) { e.Send(encodeReadReply(m.From, id, result)) })
 	}
 	return err
 }
 
 func encodeReadReply(to txn.NodeID, id uint64, result ReadResult) message.Message {
-	public, private := make(codec.Writer, 0, 64+64*len(result.Rows)), codec.Writer(nil)
+	const maxLengthBytes = 5
+	publicSize, privateSize := 64+len(result.Resume), 0
+	for i := range result.Rows {
+		publicSize += 2*maxLengthBytes + len(result.Rows[i].Key) + len(result.Rows[i].Row)
+		privateSize += maxLengthBytes + len(result.Rows[i].Personal)
+	}
+	public, private := make(codec.Writer, 0, publicSize), make(codec.Writer, 0, privateSize)
 	public.PutFixed64(id)
 	public.PutByte(byte(result.Status))
 	result.Position.Encode(&public)

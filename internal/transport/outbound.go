@@ -5,6 +5,7 @@ import (
 	"errors"
 	"net"
 	"os"
+	"runtime"
 	"sync"
 	"time"
 
@@ -57,6 +58,12 @@ func (p *peer) enqueueMessage(m message.Message) bool {
 		}
 	}
 	return hasCapacity
+}
+
+func (p *peer) isNextMessage(kind message.Kind) bool {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return len(p.queue) > 0 && p.queue[0].Kind == kind
 }
 
 // swapQueue returns the queued messages, and reuses the array of previous for the next ones.
@@ -160,6 +167,10 @@ func (c *outboundConnection) writeQueuedMessages() error {
 		clear(batch)
 		select {
 		case <-c.peer.wakeup:
+			// This goroutine would run before the other sessions that one read index has woken.
+			if c.peer.isNextMessage(message.ReadRequest) {
+				runtime.Gosched()
+			}
 		case <-c.ended:
 			return net.ErrClosed
 		}
