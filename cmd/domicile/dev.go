@@ -36,6 +36,7 @@ func newDevCommand() *cobra.Command {
 		newClusterCommand("cut --dir D A [B]", "Cut A from everything else, or from B", 1, 2, runCut),
 		newClusterCommand("delay --dir D A DURATION", "Add one-way delay to A's links", 2, 2, runDelay),
 		newClusterCommand("heal --dir D", "Remove all cuts and delays", 0, 0, runHeal),
+		newProcessCommand("stop", "Send SIGTERM to A's nodes, and wait until they have drained", "stopped", (*devcluster.Cluster).Stop),
 		newProcessCommand("kill", "Send SIGKILL to A's nodes", "killed", (*devcluster.Cluster).Kill),
 		newProcessCommand("pause", "Send SIGSTOP to A's nodes", "paused", (*devcluster.Cluster).Pause),
 		newProcessCommand("resume", "Send SIGCONT to A's nodes", "resumed", (*devcluster.Cluster).Resume),

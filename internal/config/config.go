@@ -29,6 +29,9 @@ type Cluster struct {
 	LogRetentionMiB int32 `json:"log_retention_mib,omitempty"`
 	// RegionRetentionMiB bounds what each log keeps for a region that is cut off or down. 0 means the default.
 	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
+	// ConnectionDrainS is how long a stopping node keeps serving its busy connections, so that their pools can
+	// retire them. 0 means the default.
+	ConnectionDrainS int32 `json:"connection_drain_s,omitempty"`
 	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
 	SecurityDirectory string `json:"security_dir,omitempty"`
 	// MemoryMiB is the memory that each node aims to use. 0 means half of the machine's or the container's,

@@ -38,6 +38,8 @@ func (c *Cluster) Validate() error {
 		return fmt.Errorf("partitions_per_home is %d, expected 1 to %d", c.PartitionsPerHome, MaxPartitionsPerHome)
 	case c.IdempotencyKeyLifetimeS < 0:
 		return fmt.Errorf("idempotency_key_lifetime_s is %d, expected a positive number", c.IdempotencyKeyLifetimeS)
+	case c.ConnectionDrainS < 0:
+		return fmt.Errorf("connection_drain_s is %d, expected a positive number", c.ConnectionDrainS)
 	case c.CheckpointIntervalMS < 0:
 		return fmt.Errorf("checkpoint_interval_ms is %d, expected a positive number", c.CheckpointIntervalMS)
 	case c.LogRetentionS < 0:

@@ -90,6 +90,10 @@ func (c *Cluster) Wipe(selector string) ([]string, error) {
 }
 
 func (c *Cluster) signalNodes(selector string, signal syscall.Signal, expected State) ([]string, error) {
+	return c.signalNodesWithTimeout(selector, signal, expected, signalTimeout)
+}
+
+func (c *Cluster) signalNodesWithTimeout(selector string, signal syscall.Signal, expected State, timeout time.Duration) ([]string, error) {
 	nodes, err := c.selectNodes(selector)
 	if err != nil {
 		return nil, err
@@ -98,7 +102,7 @@ func (c *Cluster) signalNodes(selector string, signal syscall.Signal, expected S
 	err = c.updateProcesses(func(processes processTable) error {
 		var selected []process
 		names, selected = processes.selectNodes(nodes)
-		return signalAndWait(selected, signal, expected, signalTimeout)
+		return signalAndWait(selected, signal, expected, timeout)
 	})
 	return names, err
 }

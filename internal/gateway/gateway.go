@@ -47,8 +47,9 @@ type Gateway struct {
 	// nextReferenceSerial starts at a random value, so references stay unique across restarts.
 	nextReferenceSerial atomic.Uint64
 	// newestEra caches the most recently used era.
-	newestEra atomic.Pointer[eraState]
-	limiter   *admission.Limiter
+	newestEra       atomic.Pointer[eraState]
+	limiter         *admission.Limiter
+	attemptCounters attemptCounters
 	// sequences is keyed by the key of a counter in home Global.
 	sequences *cache.Cache[*reservedValues]
 
@@ -60,7 +61,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
 	g.sequences = cache.New[*reservedValues](sequenceCacheCapacity)
-	g.limiter = admission.NewLimiter()
+	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.nextReferenceSerial.Store(rand.Uint64())
 	return g
 }

@@ -68,7 +68,7 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 		return err
 	}
 	if g.isHiddenByCut(quarantine) {
-		g.Attempts.WithLabelValues(g.getPathName(footprint.CollectHomes()), "quarantined").Inc()
+		g.Attempts.WithLabelValues(pathNames[g.getPath(footprint.CollectHomes())], "quarantined").Inc()
 		return g.newQuarantineError(conflict.Home())
 	}
 	if err := s.poll(func() bool { return g.Runner.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {

@@ -130,27 +130,11 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 		g.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.AbandonSubmission(request.Record.ID) })
 		outcome = <-outcomes
 	}
-	g.Attempts.WithLabelValues(g.getPathName(homes), statusNames[outcome.Status]).Inc()
+	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
 	if outcome.Status == executor.StatusUnknown {
 		return outcome, newUnknownOutcomeError(executor.NewTicket(&request.Record), "the outcome of the transaction is not known yet")
 	}
 	return outcome, nil
-}
-
-var statusNames = map[shard.Status]string{
-	executor.StatusUnknown: "unknown", shard.StatusCommitted: "committed", shard.StatusFailed: "failed",
-	shard.StatusStaleGuess: "stale_guess", shard.StatusTooLarge: "failed", shard.StatusNotSequenced: "late",
-}
-
-func (g *Gateway) getPathName(homes txn.HomeSet) string {
-	switch homes {
-	case txn.NewHomeSet(g.region):
-		return "local"
-	case txn.NewHomeSet(txn.Global):
-		return "global"
-	default:
-		return "cross_border"
-	}
 }
 
 // finishWrite returns the client's results for a final outcome.

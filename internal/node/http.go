@@ -15,9 +15,9 @@ import (
 
 func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux := http.NewServeMux()
-	own := txn.NewHomeSet(n.topology.GetLocation(n.self).Region)
-	mux.HandleFunc("GET /healthz", n.newHealthHandler(own))
-	mux.HandleFunc("GET /readyz", n.newHealthHandler(n.topology.Homes().With(txn.Global)))
+	mux.HandleFunc("GET /healthz", newProbeHandler(n.checkServing))
+	mux.HandleFunc("GET /readyz", newProbeHandler(n.checkReady))
+	mux.HandleFunc("GET /status", n.serveStatus)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /digests", n.serveDigests)
 	// Profiles hold call stacks and counts, never data.
@@ -27,22 +27,11 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	return mux
 }
 
-// newHealthHandler answers 200 if this node is current with the logs of homes, and otherwise 503.
-func (n *node) newHealthHandler(homes txn.HomeSet) http.HandlerFunc {
+// newProbeHandler answers 200 if check returns nil, and otherwise 503 with its error.
+func newProbeHandler(check func() error) http.HandlerFunc {
 	return func(w http.ResponseWriter, _ *http.Request) {
-		if err := n.gateway.CheckCaughtUp(); err != nil {
+		if err := check(); err != nil {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
-			return
-		}
-		for home := range homes.All() {
-			if !n.gateway.IsHomeCurrent(home) {
-				http.Error(w, fmt.Sprintf("the log of %s is not current", n.topology.GetHomeName(home)), http.StatusServiceUnavailable)
-				return
-			}
-		}
-		// An operator waits for this before taking another zone down.
-		if count := n.logs.GetStatus().CountRejoiningReplicas(homes.Contains(txn.Global)); count > 0 {
-			http.Error(w, fmt.Sprintf("%d log replicas are rejoining", count), http.StatusServiceUnavailable)
 			return
 		}
 		_, _ = fmt.Fprintln(w, "ok")

@@ -35,14 +35,6 @@ func newMetrics(n *node) *metrics {
 		return statistics
 	}
 
-	for home := range n.topology.Homes().All() {
-		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", prometheus.Labels{"home": n.topology.GetHomeName(home)},
-			func() float64 {
-				var health executor.HomeHealth
-				n.executor.View(func(x *executor.Executor) { health = x.GetHomeHealth(executor.ReadClock(), home) })
-				return max(health.Lag, health.Silence).Seconds()
-			})
-	}
 	addCounter("domicile_wan_sent_bytes_total", "Bytes sent to other regions.",
 		func() uint64 { return n.transport.GetCounters().WideAreaSentBytes })
 	addCounter("domicile_dropped_messages_total", "Messages that the transport could not send.",

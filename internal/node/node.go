@@ -31,9 +31,11 @@ import (
 	"github.com/domicile-db/domicile/internal/raftlog"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/relay"
+	"github.com/domicile-db/domicile/internal/release"
 	"github.com/domicile-db/domicile/internal/security"
 	"github.com/domicile-db/domicile/internal/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/status"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/transport"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -63,15 +65,19 @@ type node struct {
 	reads     *readclient.Client
 	gateway   *gateway.Gateway
 	purge     *purge.Tracker
+	statuses  *status.Collector
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled atomic.Bool
 	clock       atomic.Pointer[clock.Clock]
+
+	sqlServer  *pgwire.Server
+	isDraining atomic.Bool
 }
 
-// Run runs the node with the given name until ctx ends or the node fails.
+// Run runs the node with the given name until it fails, or until ctx ends and the node has drained.
 func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) {
 	n := &node{cluster: cluster}
-	if n.logger, err = newLogger(); err != nil {
+	if n.logger, err = newLogger(name); err != nil {
 		return err
 	}
 	if n.topology, err = cluster.BuildTopology(); err != nil {
@@ -115,6 +121,10 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		return err
 	}
 
+	// The parts outlive the request to stop, since the drain needs them.
+	stopRequested := ctx.Done()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	metrics := newMetrics(n)
 	if err := n.assemble(own.DataDirectory, ctx.Done(), metrics); err != nil {
@@ -127,7 +137,11 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	defer func() { err = errors.Join(err, poller.Close()) }()
 	sqlServer := pgwire.NewServer(n.gateway, n.logger)
 	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
-	httpServer := &http.Server{Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second}
+	n.sqlServer = sqlServer
+	n.registerStatusMetrics(metrics.registry)
+	httpServer := &http.Server{
+		Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
+	}
 	listeners[2] = n.secureServers(sqlServer, httpServer, listeners[2], metrics)
 	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
@@ -142,6 +156,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
+	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
 	group.Go(func() error {
 		if err := httpServer.Serve(listeners[2]); !errors.Is(err, http.ErrServerClosed) {
@@ -149,11 +164,16 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 		}
 		return nil
 	})
-	group.Go(func() error {
-		<-ctx.Done()
-		return errors.Join(sqlServer.Close(), httpServer.Close())
+	group.Go(func() (err error) {
+		select {
+		case <-stopRequested:
+			err = n.drain(ctx)
+		case <-ctx.Done():
+		}
+		stop()
+		return errors.Join(err, sqlServer.Close(), httpServer.Close())
 	})
-	n.logger.Info("node started", "name", name, "sql_address", own.SQLAddress, "http_address", own.HTTPAddress)
+	n.logger.Info("node started", "release", release.GetVersion(), "sql_address", own.SQLAddress, "http_address", own.HTTPAddress)
 	return group.Wait()
 }
 
@@ -174,21 +194,24 @@ func (n *node) deliver(m message.Message) {
 		n.deliverToClock(m)
 	case !n.isAssembled.Load():
 	case relay.IsRouterKind(m.Kind):
-		if err := n.router.Receive(executor.ReadClock(), m, n.deliver); err != nil {
-			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
-		}
+		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
 	case m.Kind == message.PurgeReport:
-		if err := n.purge.Receive(executor.ReadClock(), m); err != nil {
-			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
-		}
+		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
+	case m.Kind == message.StatusRequest || m.Kind == message.StatusReply:
+		n.logMalformedMessage(m, n.statuses.Receive(m))
 	case m.Kind.IsForLogServer():
 		n.logs.Deliver(m)
 	case m.Kind.IsForReadClient():
-		if err := n.reads.Step(executor.ReadClock(), m); err != nil {
-			n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
-		}
+		n.logMalformedMessage(m, n.reads.Step(executor.ReadClock(), m))
 	default:
 		n.executor.Deliver(m)
+	}
+}
+
+// logMalformedMessage logs err, the result of handling m, unless it is nil.
+func (n *node) logMalformedMessage(m message.Message, err error) {
+	if err != nil {
+		n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
 	}
 }
 
@@ -243,6 +266,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
 	engine.ListPendingNodes = func(startedAt txn.Time) []string { return n.purge.ListPendingNodes(executor.ReadClock(), startedAt) }
+	n.statuses = status.NewCollector(n.transport.Send)
 	n.isAssembled.Store(true)
 	return nil
 }

@@ -12,6 +12,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/gateway"
 	"github.com/domicile-db/domicile/internal/netbatch"
+	"github.com/domicile-db/domicile/internal/requeststats"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -38,8 +39,8 @@ func isConnectionError(err error) bool {
 	return isFatal || errors.Is(err, errDisconnected)
 }
 
-// connection is the state of one client. Apart from isCancelRequested and session.Cancel, only its
-// own goroutine uses it.
+// connection is the state of one client. Apart from isCancelRequested, session.Cancel and what Drain
+// touches, only its own goroutine uses it.
 type connection struct {
 	server  *Server
 	socket  net.Conn
@@ -60,12 +61,17 @@ type connection struct {
 	transaction transaction
 	// isSkippingToSync is set by an error in the extended protocol.
 	isSkippingToSync bool
+	boundary         boundary
+
+	statistics *requeststats.Stripe
+	// failedClass is the class of the request whose error has not been sent yet.
+	failedClass requeststats.Class
 }
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
 		server: server, socket: socket, backend: pgproto3.NewBackend(socket, nil), output: output{writer: socket},
-		statements: map[string]*statement{}, portals: map[string]*portal{},
+		statements: map[string]*statement{}, portals: map[string]*portal{}, statistics: server.Statistics.AssignStripe(),
 	}
 	c.marks, _ = socket.(netbatch.MarkedSocket)
 	return c
@@ -95,8 +101,10 @@ func (c *connection) serveClient() {
 		if len(c.pipeline.entries) > 0 {
 			c.output.buffer = c.output.buffer[:c.pipeline.entries[0].outputOffset]
 		}
-		c.output.appendMessage(newErrorResponse("FATAL", fatal.cause))
-		c.output.flushBuffer()
+		c.appendError("FATAL", fatal.cause)
+		if c.output.flushBuffer(); fatal == errDrained {
+			c.discardInput()
+		}
 	}
 }
 
@@ -142,6 +150,9 @@ func (c *connection) runProtocol() error {
 func (c *connection) handleMessages() error {
 	for {
 		message, err := c.receiveMessage()
+		if !c.leaveBoundary() {
+			return errDrained
+		}
 		if err == nil {
 			err = c.handleMessage(message)
 		}
@@ -247,7 +258,9 @@ func (c *connection) finishExchange(err error) error {
 func (c *connection) sendReadyForQuery() {
 	c.settings.reportChanges(&c.output)
 	c.output.appendReadyForQuery(c.transaction.status)
-	c.output.flushBuffer()
+	if c.output.flushBuffer(); c.transaction.status == statusIdle {
+		c.enterBoundary()
+	}
 }
 
 // reportError aborts the transaction. The queued calls precede the message that caused err, so they
@@ -257,7 +270,7 @@ func (c *connection) reportError(err error) {
 		err = earlier
 	}
 	c.abortTransaction()
-	c.output.appendMessage(newErrorResponse("ERROR", sqlerr.Convert(err)))
+	c.appendError("ERROR", sqlerr.Convert(err))
 }
 
 // sendNotice sends a notice unless client_min_messages suppresses it.

@@ -4,6 +4,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/gateway"
+	"github.com/domicile-db/domicile/internal/requeststats"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -105,7 +106,9 @@ func (c *connection) runPipeline() error {
 	}
 	c.settings.setTimeoutExemption(p.hasCopy)
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
+	start := requeststats.ReadClock()
 	results, err := c.session.Execute(p.calls)
+	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
 	c.settings.setTimeoutExemption(false)
 	calls, entries, changes, staged := p.calls, p.entries, p.statementChanges, c.output.buffer
 	c.output.buffer, c.output.completionStart, c.output.completionEnd = p.spareBuffer, 0, 0

@@ -19,6 +19,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/gateway"
+	"github.com/domicile-db/domicile/internal/requeststats"
 	"github.com/domicile-db/domicile/internal/security"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -51,10 +52,14 @@ type Server struct {
 	StartupTimeout time.Duration
 	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
 	AdoptSocket func(net.Conn) net.Conn
+	// Statistics counts the requests and errors of all connections.
+	Statistics requeststats.Counters
 
 	gateway  gateway.SessionOpener
 	logger   *slog.Logger
 	isClosed atomic.Bool
+	// Drain sets isDraining at its start, and refusesTransactions once its connectionWait has passed.
+	isDraining, refusesTransactions atomic.Bool
 
 	mutex     sync.Mutex
 	listeners []net.Listener
@@ -76,12 +81,12 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 	}
 }
 
-// Serve accepts connections until listener is closed. It returns nil if Close closed it.
+// Serve accepts connections until listener is closed. It returns nil if Close or Drain closed it.
 func (s *Server) Serve(listener net.Listener) error {
 	s.mutex.Lock()
 	s.listeners = append(s.listeners, listener)
 	s.mutex.Unlock()
-	if s.isClosed.Load() {
+	if s.isClosed.Load() || s.isDraining.Load() {
 		_ = listener.Close()
 	}
 	for {
@@ -97,7 +102,7 @@ func (s *Server) Serve(listener net.Listener) error {
 			}()
 		case err == nil:
 			_ = socket.Close()
-		case s.isClosed.Load():
+		case s.isClosed.Load() || s.isDraining.Load():
 			return nil
 		case errors.Is(err, net.ErrClosed):
 			return err
@@ -112,17 +117,21 @@ func (s *Server) Serve(listener net.Listener) error {
 // waits until all sessions are closed.
 func (s *Server) Close() error {
 	s.isClosed.Store(true)
+	result := s.closeListeners()
+	// Cancel affects only a call in progress, so it is repeated for calls that were about to start.
+	for deadline := time.Now().Add(shutdownWriteTimeout); s.interruptConnections(deadline) > 0; {
+		time.Sleep(interruptInterval)
+	}
+	return result
+}
+
+func (s *Server) closeListeners() (result error) {
 	s.mutex.Lock()
-	var result error
+	defer s.mutex.Unlock()
 	for _, listener := range s.listeners {
 		if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
 			result = errors.Join(result, err)
 		}
-	}
-	s.mutex.Unlock()
-	// Cancel affects only a call in progress, so it is repeated for calls that were about to start.
-	for deadline := time.Now().Add(shutdownWriteTimeout); s.interruptConnections(deadline) > 0; {
-		time.Sleep(interruptInterval)
 	}
 	return result
 }

@@ -3,6 +3,7 @@ package pgwire
 import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/requeststats"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
@@ -42,7 +43,9 @@ func (c *connection) commitTransaction() error {
 	}
 	if c.transaction.isInteractive {
 		c.settings.setTimeoutExemption(c.transaction.hasCopy)
+		start := requeststats.ReadClock()
 		err = c.session.Commit()
+		c.recordRequest(requeststats.Commit, 1, start, err)
 		c.settings.setTimeoutExemption(false)
 	}
 	if err == nil {

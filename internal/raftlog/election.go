@@ -87,7 +87,7 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 			timer.timeout = interval
 		}
 		g.hasWork = true
-		if g.rejoin.phase != PhaseActive {
+		if !g.mayLead() {
 			return g.node.ForgetLeader()
 		}
 		return g.node.Campaign()

@@ -414,6 +414,7 @@ func (g *Group) Truncate(index uint64, data []byte) bool {
 type GroupStatus struct {
 	// Leader is 0 if the replica has not heard from a leader recently.
 	Leader                                           txn.NodeID
+	IsLeader                                         bool
 	Term                                             uint64
 	FirstIndex, LastIndex, CommitIndex, AppliedIndex uint64
 	// HasAppliedCommits is set on a leader that has applied everything that it knows to be committed,
@@ -426,7 +427,7 @@ type GroupStatus struct {
 // GetStatus returns the replica's status.
 func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
-		Leader: g.leader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
+		Leader: g.leader, IsLeader: g.role == raft.StateLeader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
 		CommitIndex: g.log.state.commit, AppliedIndex: g.appliedIndex, Phase: g.rejoin.phase,
 		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.appliedIndex == g.log.state.commit,
 	}

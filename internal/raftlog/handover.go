@@ -42,6 +42,8 @@ type handoverState struct {
 	distances              []peerDistance
 	round, slowRounds      int
 	probedAt, handedOverAt txn.Time
+	// isResigning is set by the first call of Resign, and hasResigned by one that hands over.
+	isResigning, hasResigned bool
 }
 
 func (g *Group) getProbeDeadline() txn.Time {
@@ -75,7 +77,7 @@ func (g *Group) tickHandover(now txn.Time) {
 	}
 	if state.slowRounds >= slowRoundCount && now.HasElapsed(state.handedOverAt, handoverInterval) {
 		state.slowRounds, state.handedOverAt = 0, now
-		g.handOver(successor)
+		g.handOver(successor, "the leader is slow")
 	}
 }
 
@@ -96,8 +98,8 @@ func (g *Group) findSuccessor() (successor txn.NodeID) {
 
 // handOver ends this replica's term, and asks successor to campaign. Raft's own transfer would refuse
 // proposals for one and a half of the slow round trips. If the notice is lost, the followers time out.
-func (g *Group) handOver(successor txn.NodeID) {
-	g.logger.Info("a slow leader hands over", "successor", successor, "quorum_round_trip", g.measureQuorumRoundTrip())
+func (g *Group) handOver(successor txn.NodeID, reason string) {
+	g.logger.Info("a leader hands over", "reason", reason, "successor", successor, "quorum_round_trip", g.measureQuorumRoundTrip())
 	var w codec.Writer
 	w.PutUint(uint64(g.config.ID))
 	w.PutUint(g.getTerm())
@@ -130,7 +132,7 @@ func (g *Group) receiveDistanceProbe(m message.Message) error {
 		return fmt.Errorf("probe for group %#x: %w", g.config.ID, err)
 	}
 	var quorumRoundTrip time.Duration
-	if g.rejoin.phase == PhaseActive {
+	if g.mayLead() {
 		quorumRoundTrip = g.measureQuorumRoundTrip()
 	}
 	var w codec.Writer

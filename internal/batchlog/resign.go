@@ -1,0 +1,4 @@
+package batchlog
+
+// Resign is raftlog.Group.Resign.
+func (l *Log) Resign() bool { return l.group.Resign() }

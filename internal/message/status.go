@@ -1,0 +1,7 @@
+package message
+
+// Kinds that a node's status.Collector handles.
+const (
+	StatusRequest Kind = 114
+	StatusReply   Kind = 115
+)
