@@ -43,9 +43,12 @@ func TestLoad(t *testing.T) {
 	data, err := json.MarshalIndent(newValidCluster(), "", " ")
 	require.NoError(t, err)
 	valid := string(data)
-	loaded, err := loadText(t, valid)
-	require.NoError(t, err)
-	require.Equal(t, newValidCluster(), loaded)
+	littleEndian := "\xff\xfe" + strings.Join(strings.Split(valid, ""), "\x00") + "\x00"
+	for _, text := range []string{valid, "\uFEFF" + valid, strings.ReplaceAll(valid, "\n", "\r\n"), littleEndian} {
+		loaded, err := loadText(t, text)
+		require.NoError(t, err)
+		require.Equal(t, newValidCluster(), loaded)
+	}
 
 	for _, test := range []struct{ text, expected string }{
 		{"", "empty or truncated"},
@@ -57,7 +60,11 @@ func TestLoad(t *testing.T) {
 		{`{"version": 2, "new_key": true}`, "version is 2"},
 		{`{"version": 1, "regoins": []}`, `unknown key "regoins"`},
 		{strings.Replace(valid, `"data_dir"`, `"datadir"`, 1), `unknown key "datadir"`},
-		{"{\n\"nodes\": [{\"zone\": 1}]}", `line 2: key "nodes.zone": expected string, found number`},
+		{"{\n\"nodes\": [{\"zone\": 1}]}", `line 2: key "nodes[0].zone": expected string, found number`},
+		{`{"nodes": {}}`, `key "nodes": expected array, found object`},
+		{`{"nodes": [{}, {"nmae": ""}]}`, `line 1: unknown key "nmae", at nodes[1].nmae`},
+		{`{"nodes": [{"zone": "a",}]}`, `remove the comma before it, after key "nodes[0].zone"`},
+		{"{\"nodes\": [{\"zone\": \"a\",\r\n\"Zone\": \"b\"}]}", `line 2: key "nodes[0].Zone" is already set on line 1`},
 	} {
 		_, err := loadText(t, test.text)
 		require.ErrorContains(t, err, test.expected)
@@ -117,4 +124,13 @@ func TestBuildTopologyFollowsFileOrder(t *testing.T) {
 	require.Equal(t, placement.Location{Region: 1, Zone: 1, Index: 1}, topology.GetLocation(id))
 	_, err = cluster.FindNode("br-a-3")
 	require.ErrorContains(t, err, `no node named "br-a-3"`)
+}
+
+func FuzzDecodeCluster(f *testing.F) {
+	f.Add([]byte(`{"version": 1, "regions": ["eu"], "nodes": [{"name": "a", "name": 1},]}`))
+	f.Fuzz(func(t *testing.T, data []byte) {
+		if cluster, err := decodeCluster(data); err == nil && cluster.Validate() == nil {
+			require.NotEmpty(t, cluster.ListHTTPURLs())
+		}
+	})
 }

@@ -136,7 +136,7 @@ func (n Node) validateAddresses(prefix string, firstKeys map[string]string) erro
 			return fmt.Errorf("%s: invalid address %q: %w", key, f.address, err)
 		}
 		identity := f.address
-		if host == "" || net.ParseIP(host).IsUnspecified() {
+		if isWildcardHost(host) {
 			if f.key == "peer_address" {
 				return fmt.Errorf("%s: other nodes cannot dial the wildcard address %q; use it as peer_listen_address", key, f.address)
 			}

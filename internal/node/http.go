@@ -8,6 +8,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
+	"github.com/domicile-db/domicile/internal/console"
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -18,6 +19,7 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux.HandleFunc("GET /healthz", newProbeHandler(n.checkServing))
 	mux.HandleFunc("GET /readyz", newProbeHandler(n.checkReady))
 	mux.HandleFunc("GET /status", n.serveStatus)
+	console.Register(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /digests", n.serveDigests)
 	// Profiles hold call stacks and counts, never data.

@@ -1,0 +1,69 @@
+/** @import {Cluster, ClusterNode} from "./types.js" */
+
+/**
+ * The rates of one region or of the cluster, per second. The arrays are latency histograms.
+ * @typedef {{reads: number[], writes: number[], errors: number}} Rates
+ * @typedef {{time: number, byRegion: Map<string, Rates>}} Sample The key "" is the whole cluster.
+ */
+
+export const historyMilliseconds = 300_000;
+
+/** History turns the nodes' cumulative counters into rates, from when the page was opened. */
+export class History {
+  /** @type {Sample[]} */
+  samples = [];
+  /** @type {Map<string, ClusterNode>} */
+  #previousNodes = new Map();
+
+  /**
+   * @param {Cluster} cluster
+   * @param {number} time in milliseconds
+   * @returns {void}
+   */
+  addSample(cluster, time) {
+    /** @type {Map<string, Rates>} */
+    const byRegion = new Map();
+    for (const node of cluster.nodes) {
+      const previous = this.#previousNodes.get(node.name);
+      // A node that has restarted counts from 0 again, and an unreachable one has no counts.
+      if (!node.requests || !previous?.requests || node.uptime_seconds <= previous.uptime_seconds) continue;
+      const [after, before, seconds] = [node.requests, previous.requests, node.uptime_seconds - previous.uptime_seconds];
+      /** @type {(histogram: number[], className: string) => void} */
+      const addRates = (histogram, className) => after[className].forEach((count, bucket) => {
+        histogram[bucket] = (histogram[bucket] ?? 0) + Math.max(count - before[className][bucket], 0) / seconds;
+      });
+      for (const key of [node.region, ""]) {
+        const rates = byRegion.get(key) ?? { reads: [], writes: [], errors: 0 };
+        addRates(rates.reads, "read");
+        addRates(rates.writes, "write");
+        addRates(rates.writes, "commit");
+        rates.errors += Math.max(node.errors - previous.errors, 0) / seconds;
+        byRegion.set(key, rates);
+      }
+    }
+    this.#previousNodes = new Map(cluster.nodes.map((node) => [node.name, node]));
+    this.samples = [...this.samples.filter((sample) => time - sample.time < historyMilliseconds), { time, byRegion }];
+  }
+}
+
+/** @type {(histogram: number[]) => number} */
+export const sumBuckets = (histogram) => histogram.reduce((sum, count) => sum + count, 0);
+
+/**
+ * Interpolates a quantile within its bucket, as Prometheus does. It returns NaN for an empty histogram.
+ * @param {number[]} histogram
+ * @param {number[]} limits the upper limit of each bucket but the last
+ * @param {number} fraction
+ * @returns {number}
+ */
+export function estimateQuantile(histogram, limits, fraction) {
+  let rank = fraction * sumBuckets(histogram);
+  for (const [bucket, count] of histogram.entries()) {
+    if (count > 0 && rank <= count) {
+      const lower = limits[bucket - 1] ?? 0;
+      return lower + ((limits[bucket] ?? lower) - lower) * rank / count;
+    }
+    rank -= count;
+  }
+  return NaN;
+}

@@ -1,0 +1,114 @@
+/** @import {Cluster, ClusterNode, Link, Region} from "./types.js" */
+import { createElement, formatCount, formatDuration, getElement } from "./format.js";
+
+/** A zone with more nodes shows them without names. */
+const maxNamedNodeCount = 2;
+/** The share of the purge deadline from which the nodes log a warning too. */
+const purgeWarningShare = 3 / 5;
+
+/** @type {(...children: (Node | string)[]) => HTMLElement} */
+const createCell = (...children) => createElement("td", "", ...children);
+
+/**
+ * Fills a table that has one row for each region.
+ * @param {string} id
+ * @param {string[]} headings
+ * @param {Region[]} regions
+ * @param {(region: Region) => HTMLElement[]} createCells
+ * @returns {void}
+ */
+function renderTable(id, headings, regions, createCells) {
+  getElement(id).replaceChildren(
+    createElement("thead", "", createElement("tr", "", ...headings.map((heading) => createElement("th", "", heading)))),
+    createElement("tbody", "", ...regions.map((region) => createElement("tr", "", createElement("th", "", region.name), ...createCells(region)))),
+  );
+}
+
+/**
+ * @param {ClusterNode} node
+ * @returns {string}
+ */
+function describeNode(node) {
+  const summary = `${node.name} is ${node.state}${node.problem ? `: ${node.problem}` : ""}`;
+  if (node.state === "unreachable") return summary;
+  return [
+    summary, `${node.connections} connections`, `leads ${node.leaders} logs`, `${(node.disk_available_bytes / 2 ** 30).toFixed(1)} GiB free`,
+    `up ${formatDuration(node.uptime_seconds)}`, node.release,
+  ].join(" · ");
+}
+
+/**
+ * @param {Cluster} cluster
+ * @param {string} selectedName the node whose details are shown, or ""
+ * @returns {void}
+ */
+export function renderRegions(cluster, selectedName) {
+  /** @type {(node: ClusterNode, isCompact: boolean) => HTMLElement} */
+  const createButton = (node, isCompact) => {
+    const button = createElement("button", `node ${node.state}${isCompact ? " compact" : ""}`, isCompact ? "" : node.name);
+    button.title = button.ariaLabel = describeNode(node);
+    button.ariaPressed = String(node.name === selectedName);
+    button.id = `node-${node.name}`;
+    button.dataset.name = node.name;
+    return button;
+  };
+  const focusedID = document.activeElement?.id ?? "";
+  renderTable("regions", ["Region", "Zones", "", "", "Ready", "Connections"], cluster.regions, (region) => {
+    const nodes = cluster.nodes.filter((node) => node.region === region.name);
+    const readyCount = nodes.filter((node) => node.state === "ready").length;
+    const zoneCells = [...new Set(nodes.map((node) => node.zone))].map((zone) => {
+      const members = nodes.filter((node) => node.zone === zone);
+      const buttons = members.map((node) => createButton(node, members.length > maxNamedNodeCount));
+      return createCell(createElement("div", "note", zone), createElement("div", "nodes", ...buttons));
+    });
+    return [
+      ...zoneCells, createElement("td", readyCount < nodes.length ? "warning" : "", `${readyCount}/${nodes.length}`),
+      createCell(region.links.length > 0 ? formatCount(nodes.reduce((sum, node) => sum + node.connections, 0)) : "–"),
+    ];
+  });
+  document.getElementById(focusedID)?.focus({ preventScroll: true });
+  const selected = cluster.nodes.find((node) => node.name === selectedName);
+  getElement("details").textContent = selected ? describeNode(selected) : "";
+}
+
+/**
+ * @param {Link | undefined} link
+ * @returns {HTMLElement}
+ */
+function createLinkCell(link) {
+  if (!link) return createCell(createElement("div", "link", "–", createElement("small", "", "no report")));
+  const note = createElement("small", "", link.is_current ? `⇄ ${formatDuration(link.round_trip_seconds)}` : "not current");
+  return createCell(createElement("div", `link ${link.is_current ? "good" : "bad"}`, formatDuration(link.lag_seconds), note));
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {void}
+ */
+export function renderLinks(cluster) {
+  const homes = [...cluster.regions.map((region) => region.name), "world"];
+  renderTable("links", ["At ↓ from →", ...homes], cluster.regions,
+    (region) => homes.map((home) => createLinkCell(region.links.find((link) => link.home === home))));
+}
+
+/**
+ * @param {Cluster} cluster
+ * @returns {void}
+ */
+export function renderBacklogs(cluster) {
+  /** @type {(region: Region, kind: "in_doubt" | "erasures", tone: string) => HTMLElement[]} */
+  const createBacklogCells = (region, kind, tone) => {
+    const { count, oldest_seconds } = region[kind];
+    if (region.links.length === 0) return [createElement("td", "note", "no report"), createCell("–")];
+    return count > 0 ? [formatCount(count), formatDuration(oldest_seconds)].map((text) => createElement("td", tone, text)) : [createCell("0"), createCell("–")];
+  };
+  renderTable("in-doubt", ["Region", "Transactions", "Oldest"], cluster.regions, (region) => createBacklogCells(region, "in_doubt", "bad"));
+  getElement("deadline").textContent = `the purge deadline is ${formatDuration(cluster.purge_deadline_seconds)}`;
+  renderTable("erasures", ["Region", "Unpurged", "Oldest", "Share of the deadline"], cluster.regions, (region) => {
+    const share = region.erasures.oldest_seconds / cluster.purge_deadline_seconds;
+    const tone = share > 1 ? "bad" : share >= purgeWarningShare ? "warning" : "good";
+    const bar = createElement("div", tone);
+    bar.style.width = `${100 * Math.min(share, 1)}%`;
+    return [...createBacklogCells(region, "erasures", tone), createCell(createElement("div", "meter", bar))];
+  });
+}
