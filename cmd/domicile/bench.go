@@ -77,6 +77,7 @@ func newBenchCommand() *cobra.Command {
 	flags.Float64Var(&bench.options.ExtraHotProfileRate, "extra-hot-profile-rate", 0, "changes a second for each hot-profile rider, on top of --rate")
 	bench.options.ErasureRate = flags.Float64("erasure-rate", workload.ReferenceErasureRate, "erasures a second, over all drivers")
 	flags.StringVar(&bench.canariesPath, "erased-canaries", "", "file that the run phase writes the erased values to, for domicile audit scan --canary-file")
+	flags.StringVar(&bench.options.TimelinePath, "timeline", "", "file that the run phase writes counts, errors and latencies to, by second and pair of regions")
 	flags.Uint64Var(&bench.options.Seed, "seed", 1, "seed of the operations and their keys")
 	flags.IntVar(&bench.options.MaxConnections, "max-connections", 0, "scale the connection pools down to about this total")
 	flags.StringSliceVar(&bench.phases, "phases", nil, "any of load,run,verify (default: all; load,run with several drivers)")

@@ -32,7 +32,9 @@ type operation struct {
 	arguments []any
 	// region indexes the region whose gateway runs the statement.
 	region int
-	class  class
+	// otherRegion indexes the second home of an operation of classCrossBorder or classForeignRead.
+	otherRegion int
+	class       class
 	// roundTrip is the round-trip time from the gateway's region to the farthest home of the operation.
 	roundTrip   time.Duration
 	isCorporate bool
@@ -53,6 +55,7 @@ type pool struct {
 	// connections has one entry for each worker. An entry is nil while its worker is disconnected.
 	connections []*connection
 	statistics  *statistics
+	timeline    *timeline
 	// measured is set before the workers start.
 	measured window
 	// reportError receives the errors of statusFailed.
@@ -182,6 +185,7 @@ func (p *pool) runWorker(ctx context.Context, worker int, isDraining <-chan stru
 
 // execute runs op and reports whether c is still usable.
 func (p *pool) execute(c *connection, op *operation) bool {
+	sentAt := time.Now()
 	for retryCount := int64(0); ; retryCount++ {
 		reply, err := c.execute(op.statement.sql, op.arguments)
 		outcome, isConnected := classifyError(err), true
@@ -192,6 +196,7 @@ func (p *pool) execute(c *connection, op *operation) bool {
 				code = serverError.Code
 			}
 			p.statistics.recordError(code)
+			p.timeline.recordError(op, code, time.Since(sentAt))
 			isConnected = isServerError && !c.pg.IsClosed()
 		}
 		if outcome == statusConflict && isConnected && retryCount < maxConflictRetries {
@@ -211,5 +216,7 @@ func (p *pool) execute(c *connection, op *operation) bool {
 func (p *pool) finish(op *operation, outcome status, reply result, retryCount int64) {
 	endedAt := time.Now()
 	didWork := op.finish(outcome, reply)
-	p.statistics.recordOperation(op, newCounts(outcome, didWork, retryCount), endedAt, p.measured)
+	counts := newCounts(outcome, didWork, retryCount)
+	p.statistics.recordOperation(op, counts, endedAt, p.measured)
+	p.timeline.recordOperation(op, counts, endedAt)
 }

@@ -80,7 +80,7 @@ func (r *readGenerator) generateTripRead() *operation {
 		op = r.newRead(readTripStatement, isPlausibleLoadedTrip, home.name, riderID, getLoadedTripID(riderID, r.IntN(loadedTripsPerRider)))
 	}
 	if isForeign {
-		op.class, op.roundTrip = classForeignRead, r.getRoundTrip(r.home, home)
+		op.class, op.otherRegion, op.roundTrip = classForeignRead, home.index, r.getRoundTrip(r.home, home)
 	}
 	return op
 }

@@ -45,6 +45,8 @@ type RunOptions struct {
 	MaxConnections int
 	// StartAt, if set, delays the first operation, so that several drivers measure the same window.
 	StartAt time.Time
+	// TimelinePath, if set, is the file that receives a TimelineRow for each second, class and pair of regions.
+	TimelinePath string
 	// OnStart, if set, is called just before the first operation.
 	OnStart func()
 	// ListServers, if set, returns the server processes to monitor. It is called for each sample.
@@ -124,6 +126,17 @@ func Run(ctx context.Context, unchecked Target, options RunOptions) (*Measuremen
 			return nil, nil, err
 		}
 	}
+	var timelines []*timeline
+	if options.TimelinePath != "" {
+		// An unwritable path fails before the run.
+		if err := writeTimelines(options.TimelinePath, nil); err != nil {
+			return nil, nil, err
+		}
+		r.forEachPool(func(p *pool) {
+			p.timeline = newTimeline(target)
+			timelines = append(timelines, p.timeline)
+		})
+	}
 	if options.OnStart != nil {
 		options.OnStart()
 	}
@@ -131,7 +144,10 @@ func Run(ctx context.Context, unchecked Target, options RunOptions) (*Measuremen
 	if ctx.Err() != nil {
 		return nil, nil, context.Cause(ctx)
 	}
-	return measurements, r.generator.history, nil
+	if options.TimelinePath != "" {
+		err = writeTimelines(options.TimelinePath, timelines)
+	}
+	return measurements, r.generator.history, err
 }
 
 func (r *runner) forEachPool(visit func(*pool)) {

@@ -64,7 +64,7 @@ func (g *generator) lockAndGenerate(generate func() *operation) func() *operatio
 func (g *generator) newOperation(s *statement, gateway, other homeDataset, arguments []any, finish func(status, result) bool) *operation {
 	op := &operation{statement: s, arguments: arguments, region: gateway.index, roundTrip: g.getRoundTrip(gateway, other)}
 	if gateway.index != other.index {
-		op.class = classCrossBorder
+		op.class, op.otherRegion = classCrossBorder, other.index
 	}
 	op.finish = func(outcome status, reply result) bool {
 		g.mutex.Lock()
