@@ -14,15 +14,17 @@ import (
 
 	"github.com/domicile-db/domicile/internal/check"
 	"github.com/domicile-db/domicile/internal/check/fault"
+	"github.com/domicile-db/domicile/internal/check/verify"
 	"github.com/domicile-db/domicile/internal/devcluster"
 )
 
 const checkStartTimeout = 2 * time.Minute
 
 type checkFlags struct {
-	options   check.Options
-	settings  devcluster.Settings
-	directory string
+	options    check.Options
+	settings   devcluster.Settings
+	directory  string
+	isExternal bool
 }
 
 func newCheckCommand() *cobra.Command {
@@ -35,6 +37,11 @@ func newCheckCommand() *cobra.Command {
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := f.resolveOptions(); err != nil {
 				return addUsageHint(command, err)
+			}
+			if f.isExternal {
+				f.options.Log = command.OutOrStdout()
+				report, err := check.RunExternal(command.Context(), f.directory, f.options)
+				return printVerdict(command.OutOrStdout(), report, err)
 			}
 			return f.runCheck(command.Context(), command.OutOrStdout())
 		},
@@ -52,6 +59,10 @@ func newCheckCommand() *cobra.Command {
 	flags.DurationVar(&f.settings.CheckpointInterval, "checkpoint-interval", 2*time.Second, "time between checkpoints")
 	flags.Int32Var(&f.settings.RegionRetentionMiB, "region-retention-mib", 1, "how much of each log is kept for a region that is cut off")
 	flags.StringVar(&f.directory, "dir", "", "new directory in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
+	flags.BoolVar(&f.isExternal, "external", false, "test the running, empty cluster that cluster.json in --dir describes, and inject no fault")
+	for _, name := range []string{"faults", "regions", "nodes-per-zone", "partitions", "rtt", "purge-deadline", "checkpoint-interval", "region-retention-mib"} {
+		command.MarkFlagsMutuallyExclusive("external", name)
+	}
 	return command
 }
 
@@ -60,6 +71,8 @@ func (f *checkFlags) resolveOptions() error {
 		f.options.Faults = nil
 	}
 	switch {
+	case f.isExternal && f.directory == "":
+		return errors.New("--external needs --dir")
 	case f.options.Duration <= 0:
 		return fmt.Errorf("--duration is %v, expected a positive duration", f.options.Duration)
 	case f.options.MaxFaultDuration <= fault.MinDuration:
@@ -109,6 +122,11 @@ func (f *checkFlags) runOnNewCluster(ctx context.Context, output io.Writer) (err
 		return err
 	}
 	report, err := check.Run(ctx, cluster, f.options)
+	return printVerdict(output, report, err)
+}
+
+// printVerdict prints report unless err is set, and fails if a promise was violated.
+func printVerdict(output io.Writer, report verify.Report, err error) error {
 	if err != nil {
 		return err
 	}

@@ -45,14 +45,17 @@ type Options struct {
 	dropsSessionTokens bool
 }
 
-// run is the state of one call of Run.
+// run is the state of one call of Run or RunExternal.
 type run struct {
 	Options
-	cluster      *devcluster.Cluster
-	manifest     *devcluster.Manifest
-	workload     *client.Workload
-	report       verify.Report
-	longestFault time.Duration
+	// cluster is nil in RunExternal.
+	cluster        *devcluster.Cluster
+	waitUntilReady func(context.Context) error
+	permits        []history.ErrorPermit
+	manifest       *devcluster.Manifest
+	workload       *client.Workload
+	report         verify.Report
+	longestFault   time.Duration
 }
 
 // Run tests cluster, which must be ready, empty, of two regions or more, and capture its links. It
@@ -62,48 +65,69 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	if err != nil {
 		return nil, err
 	}
+	r := newRun(manifest, options)
+	r.cluster, r.waitUntilReady = cluster, cluster.WaitUntilReady
+	h, evidence, err := r.runClients(ctx, r.runSchedule)
+	if h == nil {
+		return nil, err
+	}
+	if err == nil && h.Final != nil {
+		err = r.restartCrashedNodes(ctx, nil)
+	}
+	if err := errors.Join(err, cluster.Down(), r.checkHistory(h, cluster.Directory())); err != nil {
+		return nil, err
+	}
+	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
+	checkPurge(r.report, manifest, evidence)
+	return r.report, nil
+}
+
+func newRun(manifest *devcluster.Manifest, options Options) *run {
 	options.MaxFaultDuration = cmp.Or(options.MaxFaultDuration, fault.DefaultMaxDuration)
 	config := client.Config{Seed: options.Seed, MaxFaultDuration: options.MaxFaultDuration, DropsSessionTokens: options.dropsSessionTokens}
 	for _, node := range manifest.Nodes {
 		config.Gateways = append(config.Gateways, newGateway(node))
 	}
-	r := &run{Options: options, cluster: cluster, manifest: manifest, workload: client.New(config), report: verify.Report{}}
-	if err := callWithTimeout(ctx, r.workload.Setup); err != nil {
-		return nil, fmt.Errorf("create the schema: %w", err)
-	}
+	return &run{Options: options, manifest: manifest, workload: client.New(config), report: verify.Report{}}
+}
 
+// runClients runs the clients until injectFaults has returned and the cluster has recovered, and then reads
+// the final state. The history is nil if the clients never started.
+func (r *run) runClients(ctx context.Context, injectFaults func(context.Context) error) (h *history.History, evidence client.PurgeEvidence, err error) {
+	if err := callWithTimeout(ctx, r.workload.Setup); err != nil {
+		return nil, evidence, fmt.Errorf("create the schema: %w", err)
+	}
 	clientContext, cancelClients := context.WithCancel(ctx)
 	defer cancelClients()
 	r.workload.Start(clientContext)
-	err = r.runSchedule(ctx)
+	err = injectFaults(ctx)
 	isRecovered := err == nil && r.checkRecovery(ctx)
 	if isRecovered {
 		sleepUnlessDone(ctx, healedLoadDuration)
 	} else {
 		cancelClients()
 	}
-	h := r.workload.Stop()
-	h.LongestFault = r.longestFault
-	var evidence client.PurgeEvidence
+	h = r.workload.Stop()
+	h.LongestFault, h.ErrorPermits = r.longestFault, r.permits
 	if isRecovered {
 		r.report.CheckNoError(verify.Recovery, "resolve unknown outcomes", callWithTimeout(ctx, r.workload.ResolveUnknownOutcomes))
 		r.report.CheckNoError(verify.Recovery, "wait for deferred calls", callWithTimeout(ctx, r.workload.WaitForDeferredCalls))
-		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, manifest) }))
+		r.report.CheckNoError(verify.Replicas, "compare digests", callWithTimeout(ctx, func(ctx context.Context) error { return CompareDigests(ctx, r.manifest) }))
 		r.report.CheckNoError(verify.Recovery, "read the final state", callWithTimeout(ctx, r.workload.ReadFinalState))
 		r.report.CheckNoError(verify.Purge, "wait for the purge", callWithTimeout(ctx, func(ctx context.Context) (err error) {
 			evidence, err = r.workload.WaitForPurge(ctx)
 			return err
 		}))
-		err = r.restartCrashedNodes(ctx, nil)
 	}
-	if err := errors.Join(err, ctx.Err(), cluster.Down(), h.Save(filepath.Join(cluster.Directory(), HistoryFileName))); err != nil {
-		return nil, err
-	}
+	return h, evidence, errors.Join(err, ctx.Err())
+}
+
+// checkHistory judges h, and saves it in directory.
+func (r *run) checkHistory(h *history.History, directory string) error {
+	err := h.Save(filepath.Join(directory, HistoryFileName))
 	r.logOutcomes(h)
 	r.report.CheckHistory(h)
-	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
-	checkPurge(r.report, manifest, evidence)
-	return r.report, nil
+	return err
 }
 
 func newGateway(node devcluster.Node) client.Gateway {
@@ -142,6 +166,10 @@ func (r *run) runSchedule(ctx context.Context) error {
 		}
 		r.logEvent(f.Description)
 		startedAt := time.Now()
+		r.permitErrors(codeCatchingUp, slices.Concat(f.Impaired, f.Isolated))
+		if f.StopsNodes {
+			r.permitErrors(codeStopping, f.Impaired)
+		}
 		if err := f.Inject(ctx, r.cluster); err != nil {
 			return fmt.Errorf("%s: %w", f.Description, err)
 		}
@@ -151,6 +179,7 @@ func (r *run) runSchedule(ctx context.Context) error {
 			return fmt.Errorf("repair after %s: %w", f.Description, err)
 		}
 		r.logEvent("  repaired")
+		r.revokePermits(codeStopping)
 		r.longestFault = max(r.longestFault, time.Since(startedAt))
 		if !isAvailable || f.DamagesDisk && !r.checkRecovery(ctx) {
 			break

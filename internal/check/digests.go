@@ -31,6 +31,9 @@ func fetchPage(ctx context.Context, node devcluster.Node, path string) ([]byte, 
 		return nil, err
 	}
 	body, err := io.ReadAll(response.Body)
+	if err == nil && response.StatusCode != http.StatusOK {
+		err = fmt.Errorf("GET %s: %s: %.200s", path, response.Status, body)
+	}
 	return body, errors.Join(err, response.Body.Close())
 }
 

@@ -95,7 +95,7 @@ func (r *run) checkAvailability(ctx context.Context, f fault.Fault) bool {
 
 // checkRecovery reports whether every node has become ready, and commits to all homes.
 func (r *run) checkRecovery(ctx context.Context) bool {
-	if !r.report.CheckNoError(verify.Recovery, "wait until all nodes are ready", callWithTimeout(ctx, r.cluster.WaitUntilReady)) {
+	if !r.report.CheckNoError(verify.Recovery, "wait until all nodes are ready", callWithTimeout(ctx, r.waitUntilReady)) {
 		return false
 	}
 	var probes []probe
@@ -105,6 +105,7 @@ func (r *run) checkRecovery(ctx context.Context) bool {
 	isRecovered := r.runProbes(ctx, verify.Recovery, "after the repair", probes)
 	if isRecovered {
 		r.logEvent("all nodes commit")
+		r.revokePermits(codeCatchingUp)
 	}
 	return isRecovered
 }

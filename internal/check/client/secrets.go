@@ -84,6 +84,7 @@ func (c *client) readSecrets(ctx context.Context, home string, id int64) {
 	case method == 1:
 		// The second statement finds the value in the transaction's own write.
 		write := copySecret
+		o.HasWrite = true
 		if home == c.region && c.drawPercent(50) {
 			write = recomputeCopy
 		}

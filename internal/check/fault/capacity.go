@@ -21,7 +21,7 @@ func buildFullDisk(t targets) Fault {
 	selector, maxBytes := t.chooseScope(), t.random.Uint64N(maxFileLimit)
 	kill := newKill(selector)
 	return Fault{
-		Description: fmt.Sprintf("fail the writes of %s beyond byte %d of a file", selector, maxBytes), Impaired: kill.Impaired,
+		Description: fmt.Sprintf("fail the writes of %s beyond byte %d of a file", selector, maxBytes), Impaired: kill.Impaired, StopsNodes: true,
 		Inject: func(_ context.Context, cluster *devcluster.Cluster) error {
 			return cluster.LimitFileSize(selector, maxBytes)
 		},

@@ -33,6 +33,8 @@ type Fault struct {
 	// DamagesDisk is set if the node must have recovered before the next fault, which might otherwise
 	// destroy a second copy of the same data.
 	DamagesDisk bool
+	// StopsNodes is set if the nodes of Impaired may shut down by themselves, and so end sessions with 57P01.
+	StopsNodes bool
 	// MustSettle is set if the fault takes one region from a cluster that has recovered from all earlier
 	// ones. The majority must then settle every transaction that was in flight.
 	MustSettle bool

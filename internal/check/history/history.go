@@ -141,6 +141,8 @@ type Operation struct {
 	Form  Form `json:"form"`
 	// IsGlobal is set for DDL and for a write to a global table.
 	IsGlobal bool `json:"global,omitempty"`
+	// HasWrite is set for an operation of KindReadSecrets that also writes.
+	HasWrite bool `json:"has_write,omitempty"`
 	Parent   int  `json:"parent,omitempty"`
 	// Session is shared by operations on one connection, or on connections that passed the token on.
 	Session  int64  `json:"session"`
@@ -183,10 +185,19 @@ type FinalState struct {
 	Objects map[string]bool `json:"objects"`
 }
 
+// ErrorPermit is a period in which a fault lets Node return the SQLSTATE Code.
+type ErrorPermit struct {
+	Code  string        `json:"code"`
+	Node  string        `json:"node"`
+	Start time.Duration `json:"start_ns"`
+	End   time.Duration `json:"end_ns"`
+}
+
 // History is a whole run. The operations of one session are in their order.
 type History struct {
 	OpeningBalances map[string]int64 `json:"opening_balances"`
 	LongestFault    time.Duration    `json:"longest_fault_ns"`
+	ErrorPermits    []ErrorPermit    `json:"error_permits"`
 	// Final is nil if the cluster did not recover.
 	Final      *FinalState  `json:"final"`
 	Operations []*Operation `json:"-"`

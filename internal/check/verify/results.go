@@ -1,6 +1,7 @@
 package verify
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -13,13 +14,18 @@ const longFaultDuration = 30 * time.Second
 // isExpectedError reports whether a correct database may answer o with its code while nodes fail.
 func isExpectedError(h *history.History, o *history.Operation) bool {
 	switch o.Code {
-	case "55R01", "55P03", "53000", "57014", "57P01", "57P03", history.CodeDisconnected:
+	case "55R01", "55P03", "53000", "57014", history.CodeDisconnected:
 		return true
+	case "57P01", "57P03":
+		return slices.ContainsFunc(h.ErrorPermits, func(permit history.ErrorPermit) bool {
+			return permit.Code == o.Code && permit.Node == o.Node && permit.Start <= o.End && o.Start <= permit.End
+		})
 	case "72000":
 		// An open transaction also loses its snapshot when a node that it reads from restarts.
 		return o.Form == history.FormInteractive || o.ReadMode == history.ModeStale && h.LongestFault >= longFaultDuration
 	case "40003":
-		isReadOnly := o.Kind == history.KindBalances || o.Kind == history.KindCompare || o.Kind == history.KindLists && !hasAppends(o)
+		isReadOnly := o.Kind == history.KindBalances || o.Kind == history.KindCompare || o.Kind == history.KindLists && !hasAppends(o) ||
+			o.Kind == history.KindReadSecrets && !o.HasWrite
 		return o.Detail != "" && !isReadOnly
 	case "40001":
 		return o.Form == history.FormInteractive
