@@ -37,6 +37,9 @@ func writeTable(t *testing.T, disableCompression bool) (table []byte) {
 	}
 	require.NoError(t, store.Commit(&batch))
 	require.NoError(t, store.Close())
+	if !disableCompression {
+		compactTables(t, directory)
+	}
 	paths, err := filepath.Glob(filepath.Join(directory, "*.sst"))
 	require.NoError(t, err)
 	for _, path := range paths {
@@ -47,6 +50,19 @@ func writeTable(t *testing.T, disableCompression bool) (table []byte) {
 		}
 	}
 	return table
+}
+
+// compactTables rewrites the tables of a closed store, which compresses a batch only when it compacts it.
+func compactTables(t *testing.T, directory string) {
+	options := &pebble.Options{}
+	options.ApplyCompressionSettings(func() pebble.DBCompressionSettings { return pebble.DBCompressionFastest })
+	options.Experimental.EnableColumnarBlocks = func() bool { return false }
+	database, err := pebble.Open(directory, options)
+	require.NoError(t, err)
+	// A table that overlaps no other would be moved and not rewritten.
+	require.NoError(t, database.Delete([]byte(keyCanary[:len(keyCanary)-5]+"02500"), pebble.Sync))
+	require.NoError(t, database.Compact(t.Context(), []byte{0}, []byte{0xff}, false))
+	require.NoError(t, database.Close())
 }
 
 func scanOneFile(t *testing.T, name string, data []byte, canaries ...string) (isFound []bool, err error) {
