@@ -10,7 +10,8 @@ import (
 
 const (
 	// A fetch of at most maxInlineRowCount rows runs on the Executor's goroutine as long as rows take less
-	// than maxInlineRowTime, which means that they come from memory. Waking another would cost more.
+	// than maxInlineRowTime, which means that they come from memory. Waking another, or releasing the lock,
+	// would cost more.
 	maxInlineRowCount = 64
 	maxInlineRowTime  = 100 * time.Microsecond
 	// loaderCount is the number of storage reads that wait for the disk at once.

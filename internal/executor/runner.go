@@ -9,7 +9,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/clock"
-	"github.com/domicile-db/domicile/internal/feed"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/snapshot"
@@ -21,10 +20,6 @@ const (
 	inboxCapacity = 1 << 16
 	// snapshotInboxCapacity does the same for snapshot transfers, each of which has one chunk in flight.
 	snapshotInboxCapacity = 16
-	// deferredInboxCapacity does the same for deferred batches. The Executor is woken before they fill it.
-	deferredInboxCapacity = 1 << 14
-	// maxDeferredBytes is the size of a message above which it is worth a wakeup of its own.
-	maxDeferredBytes = 16 << 10
 	// maxStepCount bounds the messages handled under one hold of the lock.
 	maxStepCount = 256
 )
@@ -38,13 +33,9 @@ type Runner struct {
 	executor *Executor
 	fetches  *fetchPool
 	// failure is the Executor's error, guarded by mutex.
-	failure error
-	inbox   chan message.Message
-	// deferredInbox holds the batches of other homes, which wait for the next message or tick.
-	deferredInbox  chan message.Message
-	deferredWakeup chan struct{}
-	region         txn.Home
-	snapshotInbox  chan message.Message
+	failure       error
+	inbox         chan message.Message
+	snapshotInbox chan message.Message
 	gatewayQueues
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
@@ -57,8 +48,7 @@ type Runner struct {
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
 	return &Runner{
-		executor: executor, region: executor.location.Region, deferredInbox: make(chan message.Message, deferredInboxCapacity),
-		deferredWakeup: make(chan struct{}, 1), fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
+		executor: executor, fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
 }
@@ -72,31 +62,9 @@ func (r *Runner) Deliver(m message.Message) {
 	inbox := r.inbox
 	if m.Kind.IsForSnapshotTransfer() {
 		inbox = r.snapshotInbox
-	} else if r.isForeignBatch(m) {
-		inbox = r.deferredInbox
 	}
 	select {
 	case inbox <- m:
-	default:
-	}
-	if inbox == r.deferredInbox && (len(m.Public) > maxDeferredBytes || len(inbox) > maxStepCount) {
-		r.wakeForDeferred()
-	}
-}
-
-// isForeignBatch reports whether m can wait for this region's next batch, which is at most a tick away.
-// Executing all homes together saves most wakeups, and finds the code in the processor's cache.
-func (r *Runner) isForeignBatch(m message.Message) bool {
-	if m.Kind != message.SliceBatches {
-		return false
-	}
-	stream, err := feed.PeekStream(m)
-	return err == nil && stream.Home != r.region && stream.Home != txn.Global
-}
-
-func (r *Runner) wakeForDeferred() {
-	select {
-	case r.deferredWakeup <- struct{}{}:
 	default:
 	}
 }
@@ -158,14 +126,7 @@ func (r *Runner) processMessages(ctx context.Context) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-r.deferredWakeup:
-			r.processInbox(nil)
 		case <-ticker.C:
-			if len(r.deferredInbox) > 0 {
-				if r.processInbox(nil); r.failure != nil {
-					break
-				}
-			}
 			r.Update(func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
 				r.quarantine.Store(x.GetQuarantine())
@@ -177,39 +138,27 @@ func (r *Runner) processMessages(ctx context.Context) error {
 			r.fetches.runningCount--
 			r.finishFetch(fetch)
 		case m := <-r.inbox:
-			r.processInbox(&m)
+			r.processInbox(m)
 		}
 	}
 	return r.failure
 }
 
-// processInbox handles first, unless it is nil, and the waiting messages, and executes what they make possible.
-func (r *Runner) processInbox(first *message.Message) {
-	var fetch *shard.Fetch
+// processInbox handles first and the messages behind it, and executes what they make possible.
+func (r *Runner) processInbox(first message.Message) {
 	r.Update(func(x *Executor, now txn.Time) {
-		if first != nil {
-			r.failure = x.Step(now, *first)
+		r.failure = x.Step(now, first)
+		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
+			r.failure = x.Step(now, <-r.inbox)
 		}
-		for _, inbox := range [...]chan message.Message{r.inbox, r.deferredInbox} {
-			for count := min(len(inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
-				r.failure = x.Step(now, <-inbox)
-			}
+		if r.failure != nil {
+			return
 		}
-		if len(r.deferredInbox) > maxStepCount {
-			r.wakeForDeferred()
+		if fetch := x.StartFetch(); fetch != nil && r.fetches.load(fetch) {
+			x.FinishFetch(fetch)
 		}
-		if fetch = x.StartFetch(); fetch == nil && r.failure == nil {
-			r.failure = x.Run(now)
-		}
+		r.failure = x.Run(now)
 	})
-	// Reads are served meanwhile.
-	switch {
-	case fetch == nil || r.failure != nil:
-	case r.fetches.load(fetch):
-		r.finishFetch(fetch)
-	default:
-		r.Update(func(x *Executor, now txn.Time) { r.failure = x.Run(now) })
-	}
 }
 
 func (r *Runner) finishFetch(fetch *shard.Fetch) {
