@@ -40,6 +40,7 @@ type benchFlags struct {
 	canariesPath   string
 	printsJSON     bool
 	target         workload.Target
+	scenario       workload.ScenarioOptions
 	options        workload.RunOptions
 }
 
@@ -53,7 +54,7 @@ func newBenchCommand() *cobra.Command {
 		Args: requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
 			bench.target.Progress = command.ErrOrStderr()
-			if err := bench.resolvePhases(); err != nil {
+			if err := cmp.Or(bench.checkScenarioFlags(command.Flags()), bench.resolvePhases()); err != nil {
 				return addUsageHint(command, err)
 			}
 			if err := bench.resolveTarget(); err != nil {
@@ -63,6 +64,7 @@ func newBenchCommand() *cobra.Command {
 		},
 	}
 	flags := command.Flags()
+	bench.bindScenarioFlags(flags)
 	flags.StringVar(&bench.directory, "dir", "", "directory of a cluster that domicile dev up started")
 	flags.StringArrayVar(&bench.gateways, "gateway", nil, "a gateway as REGION=URL, instead of --dir; repeatable")
 	flags.StringArrayVar(&bench.metricsURLs, "metrics", nil, "a node's metrics URL, with --gateway; repeat it for every node")
@@ -261,6 +263,9 @@ func (b *benchFlags) runPhases(ctx context.Context, output io.Writer) error {
 }
 
 func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (err error) {
+	if b.scenario.Name != referenceWorkload {
+		return b.runScenario(ctx, report)
+	}
 	if b.hasPhase(phaseLoad) {
 		if err := workload.Load(ctx, b.target, b.riderCount); err != nil {
 			return fmt.Errorf("load: %w", err)

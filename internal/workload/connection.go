@@ -142,7 +142,8 @@ func (c *connection) prepare(sql string) (*pgconn.StatementDescription, error) {
 	return statement, nil
 }
 
-// execute runs sql, preparing it on first use. arguments are int64, float64, bool, string or time.Time.
+// execute runs sql, preparing it on first use. arguments are nil, int64, float64, bool, string, time.Time, or
+// []int64 for an integer[].
 func (c *connection) execute(sql string, arguments []any) (result, error) {
 	statement, err := c.prepare(sql)
 	if err != nil {
@@ -154,6 +155,10 @@ func (c *connection) execute(sql string, arguments []any) (result, error) {
 	}
 	c.bytes, c.fields, c.rows = c.bytes[:0], c.fields[:0], c.rows[:0]
 	for i, argument := range arguments {
+		if argument == nil {
+			c.fields = append(c.fields, nil)
+			continue
+		}
 		start := len(c.bytes)
 		c.bytes = appendArgument(c.bytes, argument, statement.ParamOIDs[i])
 		c.fields = append(c.fields, c.bytes[start:])
@@ -181,6 +186,15 @@ func appendArgument(buffer []byte, argument any, oid uint32) []byte {
 			return binary.BigEndian.AppendUint32(buffer, uint32(typed))
 		}
 		return binary.BigEndian.AppendUint64(buffer, uint64(typed))
+	case []int64:
+		// The header is: dimension count, null flag, element type, length, lower bound.
+		for _, word := range []uint32{1, 0, pgtype.Int4OID, uint32(len(typed)), 1} {
+			buffer = binary.BigEndian.AppendUint32(buffer, word)
+		}
+		for _, element := range typed {
+			buffer = binary.BigEndian.AppendUint32(binary.BigEndian.AppendUint32(buffer, 4), uint32(element))
+		}
+		return buffer
 	case float64:
 		return binary.BigEndian.AppendUint64(buffer, math.Float64bits(typed))
 	case string:

@@ -31,8 +31,8 @@ const (
 
 var (
 	products                     = []string{"economy", "comfort", "premium", "van"}
-	cityDistribution             = newZipfDistribution(cityCount)
-	corporateAccountDistribution = newZipfDistribution(corporateAccountCount)
+	cityDistribution             = newZipfDistribution(cityCount, 1)
+	corporateAccountDistribution = newZipfDistribution(corporateAccountCount, 1)
 )
 
 // homeDataset describes the rows loaded for one home. IDs start at 1. Every shared column is a pure function

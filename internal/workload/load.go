@@ -90,14 +90,8 @@ func initializeSchema(ctx context.Context, target *Target, riderCount int64) (*l
 // createSchema runs atomic steps and skips those that an earlier attempt committed. The last step publishes the load.
 func createSchema(ctx context.Context, s *session, riderCount int64) error {
 	s.target.printProgress("load: creating the schema")
-	scripts := []string{RidesSQL, loadTableSQL}
-	if s.target.IsPostgres {
-		scripts = slices.Insert(scripts, 0, PostgresShimSQL)
-	}
-	for _, script := range scripts {
-		if err := s.executeScript(ctx, script); err != nil && !hasCode(err, sqlerr.DuplicateTable, sqlerr.DuplicateObject) {
-			return err
-		}
+	if err := executeSchemaScripts(ctx, s, RidesSQL, loadTableSQL); err != nil {
+		return err
 	}
 	var fareRules, loads [][]any
 	for i, product := range products {

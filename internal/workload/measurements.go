@@ -8,6 +8,8 @@ import (
 
 // Measurements is the result of Run. Unless a field says otherwise, it covers the measured window of one driver.
 type Measurements struct {
+	// Workload describes a scenario. It is empty for the reference workload.
+	Workload           string  `json:"workload,omitempty"`
 	Regions            string  `json:"regions"`
 	RiderCount         int64   `json:"riders"`
 	Mix                Mix     `json:"mix"`
@@ -107,15 +109,12 @@ func (s *latencySeries) summarize(hasLimit bool) Latency {
 }
 
 func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySeries) *Measurements {
-	g, seconds := r.generator, r.options.Duration.Seconds()
-	hotRiderCount := float64(len(g.data)) * float64(max(1, g.countOwnedIDs(hotProfileRidersPerRegion)))
+	seconds := r.options.Duration.Seconds()
 	m := &Measurements{
-		Regions: r.target.joinRegionNames(), RiderCount: g.data.countRiders(), Mix: r.options.Mix,
+		Regions: r.target.joinRegionNames(), Mix: r.options.Mix,
 		CrossBorderPercent: r.options.CrossBorderPercent, OfferedRate: r.options.Rate, DurationSeconds: seconds,
 		LatencyLimitsMet: true, Latencies: map[string]Latency{}, SchedulingDelay: schedulingDelays.summarize(false),
 		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{},
-		PaymentCounts: g.paymentCounts, SkippedTripSteps: g.skippedTripStepCount,
-		HotProfileRate: float64(g.hotProfileChangeCount) / hotRiderCount / r.measured.end.Sub(r.start).Seconds(),
 	}
 	for c := range classCount {
 		merged := newStatistics()

@@ -30,6 +30,8 @@ type statement struct{ name, sql string }
 type operation struct {
 	statement *statement
 	arguments []any
+	// runBlock, if set, runs between BEGIN and COMMIT instead of statement. Its result becomes the reply's only value.
+	runBlock func(*transactionBlock) int64
 	// region indexes the region whose gateway runs the statement.
 	region int
 	// otherRegion indexes the second home of an operation of classCrossBorder or classForeignRead.
@@ -113,7 +115,7 @@ func (p *pool) openConnections(ctx context.Context) error {
 			failureCount++
 		}
 	}
-	if failureCount == len(failures) {
+	if failureCount > 0 && failureCount == len(failures) {
 		return fmt.Errorf("region %s: %w", p.region.Name, lastFailure)
 	}
 	if failureCount > 0 {
@@ -187,7 +189,7 @@ func (p *pool) runWorker(ctx context.Context, worker int, isDraining <-chan stru
 func (p *pool) execute(c *connection, op *operation) bool {
 	sentAt := time.Now()
 	for retryCount := int64(0); ; retryCount++ {
-		reply, err := c.execute(op.statement.sql, op.arguments)
+		reply, err := c.executeOperation(op)
 		outcome, isConnected := classifyError(err), true
 		if err != nil {
 			code := "connection_lost"

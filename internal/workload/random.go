@@ -2,6 +2,7 @@ package workload
 
 import (
 	"fmt"
+	"math"
 	"sort"
 )
 
@@ -28,11 +29,11 @@ func newDistribution(weights []float64) distribution {
 	return cumulative
 }
 
-// newZipfDistribution returns Zipf(1.0) over count items. The standard library requires an exponent above 1.
-func newZipfDistribution(count int) distribution {
+// newZipfDistribution returns Zipf(exponent) over count items. The standard library requires an exponent above 1.
+func newZipfDistribution(count int, exponent float64) distribution {
 	weights := make([]float64, count)
 	for i := range weights {
-		weights[i] = 1 / float64(i+1)
+		weights[i] = 1 / math.Pow(float64(i+1), exponent)
 	}
 	return newDistribution(weights)
 }

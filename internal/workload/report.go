@@ -1,6 +1,7 @@
 package workload
 
 import (
+	"cmp"
 	"fmt"
 	"io"
 	"maps"
@@ -45,8 +46,8 @@ func formatVerdict(isMet bool) string {
 }
 
 func (m *Measurements) writeThroughput(w io.Writer) {
-	fmt.Fprintf(w, "Regions %s, %d riders, %s mix, %g%% cross-border, %g transactions/s offered for %g s on %d connections\n\n",
-		m.Regions, m.RiderCount, m.Mix, m.CrossBorderPercent, m.OfferedRate, m.DurationSeconds, m.ConnectionCount)
+	fmt.Fprintf(w, "Regions %s, %s, %g%% cross-border, %g transactions/s offered for %g s on %d connections\n\n",
+		m.Regions, cmp.Or(m.Workload, fmt.Sprintf("%d riders, %s mix", m.RiderCount, m.Mix)), m.CrossBorderPercent, m.OfferedRate, m.DurationSeconds, m.ConnectionCount)
 	fmt.Fprintf(w, "%-14s %10s %10s %10s %8s %8s %8s %8s %8s\n",
 		"", "per second", "completed", "unchanged", "refused", "unknown", "failed", "dropped", "retries")
 	writeCounts := func(name string, rate float64, c Counts) {
@@ -55,6 +56,10 @@ func (m *Measurements) writeThroughput(w io.Writer) {
 	}
 	writeCounts("transactions", m.TransactionsPerSecond, m.Transactions)
 	writeCounts("reads", m.ReadsPerSecond, m.Reads)
+	if m.Workload != "" {
+		fmt.Fprintf(w, "\nCompleted: %s\nErrors: %s\n\n", formatCounters(m.CompletedByName), formatCounters(m.ErrorCounts))
+		return
+	}
 	fmt.Fprintf(w, "\nCompleted: %s\nPayments: %s\nErrors: %s\nTrip steps skipped for lack of an idle rider or driver: %d\n",
 		formatCounters(m.CompletedByName), formatCounters(m.PaymentCounts), formatCounters(m.ErrorCounts), m.SkippedTripSteps)
 	fmt.Fprintf(w, "Changes per hot-profile rider: %.2f/s\n\n", m.HotProfileRate)
@@ -69,10 +74,15 @@ func (m *Measurements) writeLatencies(w io.Writer) {
 		fmt.Fprintf(w, "%-24s %10d %9.2f %9.2f %9.2f%s\n", name, latency.Count, latency.P50MS, latency.P99MS, latency.P999MS, note)
 	}
 	for c, name := range classNames {
+		if m.Workload != "" && m.Latencies[name].Count == 0 {
+			continue
+		}
 		writeLatency(name, m.Latencies[name], "")
 		switch class(c) {
 		case classLocal:
-			writeLatency("  "+corporateClassName, m.Latencies[corporateClassName], "")
+			if m.Workload == "" {
+				writeLatency("  "+corporateClassName, m.Latencies[corporateClassName], "")
+			}
 		case classCrossBorder:
 			fmt.Fprintf(w, "  median of latency minus 1.5 round trips: %+.1f\n", m.CrossBorderExcessP50MS)
 			for _, latency := range m.CrossBorderByRoundTrip {

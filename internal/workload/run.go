@@ -81,56 +81,68 @@ func (o RunOptions) Validate() error {
 	return err
 }
 
-// runner holds the state of one Run.
+// operationSource generates rate operations a second. generate returns nil to skip a slot.
+type operationSource struct {
+	rate     float64
+	generate func() *operation
+}
+
+// traffic is the operations that a workload offers.
+type traffic struct {
+	// token is the session token of every connection.
+	token   string
+	sources []operationSource
+	// rates sizes the pools, by region and class. A class without statements gets no connection.
+	rates      [][classCount]float64
+	statements [classCount][]*statement
+	// isLocalBehindCrossBorder sizes the pools for local transactions that wait for cross-border ones.
+	isLocalBehindCrossBorder bool
+	// reportError receives the errors of statusFailed.
+	reportError func(*operation, error)
+}
+
+// runner holds the state of one run of any workload.
 type runner struct {
-	target    *Target
-	options   RunOptions
-	generator *generator
-	poller    *netbatch.Poller
+	target  *Target
+	options RunOptions
+	traffic *traffic
+	poller  *netbatch.Poller
 	// pools is indexed by region and class.
 	pools    [][classCount]*pool
 	start    time.Time
 	measured window
 }
 
-// Run drives a loaded database open-loop, and returns the measurements and the history that Verify needs.
-// It tolerates faults: connections are reopened, and unknown outcomes are recorded. Cancelling ctx is an error.
-func Run(ctx context.Context, unchecked Target, options RunOptions) (*Measurements, *History, error) {
-	target, err := unchecked.normalize()
-	if err != nil {
-		return nil, nil, err
-	}
-	if options.Mix == "" {
-		options.Mix = MixFull
-	}
-	if err := options.Validate(); err != nil {
-		return nil, nil, err
-	}
+// driveTraffic opens the connections for the result of prepare, and runs it. The context of prepare ends with the connections.
+func driveTraffic(ctx context.Context, target *Target, options RunOptions, prepare func(context.Context) (*traffic, error)) (_ *Measurements, err error) {
 	// The connections close when connectionContext ends.
 	connectionContext, closeConnections := context.WithCancel(ctx)
 	defer closeConnections()
 	r := &runner{target: target, options: options}
 	if r.poller, err = netbatch.NewPoller(netbatch.Config{Interval: replyBatchInterval, DelaysAllSockets: true}); err != nil {
-		return nil, nil, err
+		return nil, err
 	}
 	defer r.poller.Close() //nolint:errcheck // every reply has been read
 	defer r.forEachPool((*pool).closeConnections)
-	if err := r.prepare(connectionContext); err != nil {
-		return nil, nil, err
+	if r.traffic, err = prepare(connectionContext); err != nil {
+		return nil, err
+	}
+	if err := r.openPools(connectionContext); err != nil {
+		return nil, err
 	}
 	if !options.StartAt.IsZero() {
 		if late := time.Since(options.StartAt); late > 0 {
-			return nil, nil, fmt.Errorf("the driver was ready %v after the start time %v", late.Round(time.Millisecond), options.StartAt)
+			return nil, fmt.Errorf("the driver was ready %v after the start time %v", late.Round(time.Millisecond), options.StartAt)
 		}
 		if err := sleep(ctx, time.Until(options.StartAt)); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 	}
 	var timelines []*timeline
 	if options.TimelinePath != "" {
 		// An unwritable path fails before the run.
 		if err := writeTimelines(options.TimelinePath, nil); err != nil {
-			return nil, nil, err
+			return nil, err
 		}
 		r.forEachPool(func(p *pool) {
 			p.timeline = newTimeline(target)
@@ -142,12 +154,12 @@ func Run(ctx context.Context, unchecked Target, options RunOptions) (*Measuremen
 	}
 	measurements := r.run(connectionContext, closeConnections)
 	if ctx.Err() != nil {
-		return nil, nil, context.Cause(ctx)
+		return nil, context.Cause(ctx)
 	}
 	if options.TimelinePath != "" {
 		err = writeTimelines(options.TimelinePath, timelines)
 	}
-	return measurements, r.generator.history, err
+	return measurements, err
 }
 
 func (r *runner) forEachPool(visit func(*pool)) {
@@ -158,42 +170,13 @@ func (r *runner) forEachPool(visit func(*pool)) {
 	}
 }
 
-// prepare reads the opening state and opens every connection.
-func (r *runner) prepare(ctx context.Context) error {
-	data, err := readDataset(ctx, r.target)
-	if err != nil {
-		return err
-	}
-	for _, home := range data {
-		if home.countDrivers() < int64(r.target.DriverCount) {
-			return fmt.Errorf("home %s has %d riders, too few for driver count %d", home.name, home.riderCount, r.target.DriverCount)
-		}
-	}
-	r.target.printProgress("run: reading the opening state of %d riders", data.countRiders())
-	token, err := waitForReplay(ctx, r.target)
-	if err == nil && r.target.DriverCount > 1 {
-		if err = completeSplitTrips(ctx, r.target, data, token); err == nil {
-			token, err = waitForReplay(ctx, r.target)
-		}
-	}
-	if err != nil {
-		return err
-	}
-	history, err := openHistory(ctx, r.target, data, token)
-	if err != nil {
-		return err
-	}
-	mixShares, err := r.options.Mix.computeShares()
-	if err != nil {
-		return err
-	}
-	r.generator = newGenerator(r.target, data, history, r.options, mixShares)
+func (r *runner) openPools(ctx context.Context) (err error) {
 	if r.target.IsPostgres && r.options.MaxConnections == 0 {
 		if r.options.MaxConnections, err = readPostgresConnectionLimit(ctx, r.target); err != nil {
 			return err
 		}
 	}
-	r.createPools(token, mixShares)
+	r.createPools()
 	var group errgroup.Group
 	r.forEachPool(func(p *pool) { group.Go(func() error { return p.openConnections(ctx) }) })
 	return group.Wait()
@@ -213,21 +196,12 @@ func readPostgresConnectionLimit(ctx context.Context, target *Target) (int, erro
 
 // createPools gives each pool enough connections for its rate at several times its latency limit (Little's law),
 // so that operations queue in the generator only when the server is far beyond its limits.
-func (r *runner) createPools(token string, mixShares []float64) {
+func (r *runner) createPools() {
 	var longestRoundTrip time.Duration
-	for _, a := range r.generator.data {
-		for _, b := range r.generator.data {
-			longestRoundTrip = max(longestRoundTrip, r.generator.getRoundTrip(a, b))
+	for i, a := range r.target.Regions {
+		for _, b := range r.target.Regions[:i] {
+			longestRoundTrip = max(longestRoundTrip, r.target.GetRoundTrip(a.Name, b.Name))
 		}
-	}
-	crossBorderShare := (mixShares[writeTripStep] + mixShares[writeTransfer]) * r.generator.crossBorderFraction
-	rates := [classCount]float64{
-		classLocal:       r.options.Rate + r.computeExtraHotProfileRate(),
-		classCrossBorder: r.options.Rate * crossBorderShare,
-		classGlobalWrite: globalWritesPerSecond,
-		classErasure:     r.options.getErasureRate(),
-		classLocalRead:   r.options.Rate * readsPerTransaction,
-		classForeignRead: r.options.Rate * readsPerTransaction * readShares[readTrip] * foreignTripReadFraction,
 	}
 	latencies := [classCount]time.Duration{
 		classLocal:       3 * classLocal.getLatencyLimit(0),
@@ -237,39 +211,35 @@ func (r *runner) createPools(token string, mixShares []float64) {
 		classLocalRead:   3 * classLocalRead.getLatencyLimit(0),
 		classForeignRead: classForeignRead.getLatencyLimit(longestRoundTrip),
 	}
-	shares := r.target.computeShares()
-	sizes := make([][classCount]int, len(shares))
+	if r.traffic.isLocalBehindCrossBorder {
+		latencies[classLocal] = max(latencies[classLocal], classCrossBorder.getLatencyLimit(longestRoundTrip))
+	}
+	rates := r.traffic.rates
+	sizes := make([][classCount]int, len(rates))
 	totalSize := 0
 	for i, region := range r.target.Regions {
 		for c := range classCount {
+			if len(r.traffic.statements[c]) == 0 {
+				continue
+			}
 			// The constant term covers bursts at low rates, and puts a connection on every gateway.
-			sizes[i][c] = int(math.Ceil(shares[i]*rates[c]*latencies[c].Seconds())) + max(3, len(region.GatewayURLs))
+			sizes[i][c] = int(math.Ceil(rates[i][c]*latencies[c].Seconds())) + max(3, len(region.GatewayURLs))
 			totalSize += sizes[i][c]
 		}
 	}
-	poolCount := len(shares) * int(classCount)
-	r.pools = make([][classCount]*pool, len(shares))
+	poolCount := len(rates) * int(classCount)
+	r.pools = make([][classCount]*pool, len(rates))
 	for i, region := range r.target.Regions {
 		for c := range classCount {
 			size := sizes[i][c]
-			if limit := r.options.MaxConnections; limit > 0 && totalSize > limit {
+			if limit := r.options.MaxConnections; limit > 0 && size > 0 && totalSize > limit {
 				size = 1 + size*max(0, limit-poolCount)/totalSize
 			}
-			r.pools[i][c] = &pool{target: r.target, poller: r.poller, region: region, token: token, statements: classStatements[c],
-				queue:       make(chan *operation, 64+int(shares[i]*rates[c]*queueTimeout.Seconds())),
-				connections: make([]*connection, size), statistics: newStatistics(), reportError: r.recordUnexpectedError}
+			r.pools[i][c] = &pool{target: r.target, poller: r.poller, region: region, token: r.traffic.token, statements: r.traffic.statements[c],
+				queue:       make(chan *operation, 64+int(rates[i][c]*queueTimeout.Seconds())),
+				connections: make([]*connection, size), statistics: newStatistics(), reportError: r.traffic.reportError}
 		}
 	}
-}
-
-func (r *runner) computeExtraHotProfileRate() float64 {
-	return r.options.ExtraHotProfileRate * float64(hotProfileRidersPerRegion*len(r.target.Regions)) / float64(r.target.DriverCount)
-}
-
-func (r *runner) recordUnexpectedError(op *operation, err error) {
-	r.generator.mutex.Lock()
-	defer r.generator.mutex.Unlock()
-	r.generator.history.UnexpectedErrors.add("%s at region %s: %v", op.statement.name, r.target.Regions[op.region].Name, err)
 }
 
 func (r *runner) run(ctx context.Context, closeConnections func()) *Measurements {
@@ -282,23 +252,15 @@ func (r *runner) run(ctx context.Context, closeConnections func()) *Measurements
 		workers.Go(func() { p.runWorkers(ctx, isDraining) })
 	})
 
-	g, driverCount := r.generator, float64(r.target.DriverCount)
 	var delayMutex sync.Mutex
 	delays := newLatencySeries()
-	startScheduler := func(rate float64, generate func() *operation) {
+	for _, source := range r.traffic.sources {
 		schedulers.Go(func() {
-			series := r.schedule(ctx, rate, generate)
+			series := r.schedule(ctx, source.rate, source.generate)
 			delayMutex.Lock()
 			defer delayMutex.Unlock()
 			delays.merge(series)
 		})
-	}
-	startScheduler(r.options.Rate, g.lockAndGenerate(g.generateTransaction))
-	startScheduler(globalWritesPerSecond/driverCount, g.lockAndGenerate(g.generateFareRuleChange))
-	startScheduler(r.options.getErasureRate()/driverCount, g.lockAndGenerate(g.generateErasure))
-	startScheduler(r.computeExtraHotProfileRate(), g.lockAndGenerate(g.generateHotProfileChange))
-	for i, share := range r.target.computeShares() {
-		startScheduler(r.options.Rate*readsPerTransaction*share, newReadGenerator(g, g.data[i], r.options.Seed).generateRead)
 	}
 	var resources resourceUsage
 	var observers sync.WaitGroup

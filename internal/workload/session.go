@@ -135,19 +135,38 @@ func (s *session) readTokenAfter(ctx context.Context, statements ...string) (tok
 	return token, err
 }
 
+// replayBarrier holds the statements with which a workload waits for the replay of its writes.
+type replayBarrier struct {
+	// writeFormats run at each home, with its name in place of {home}.
+	writeFormats []string
+	// readSQL reads what they wrote. Its parameter is a home.
+	readSQL string
+}
+
+var ridesBarrier = replayBarrier{
+	writeFormats: []string{"SELECT sum(base_cents) FROM global.fare_rules", "UPDATE cities SET surge_percent = surge_percent WHERE home = '{home}' AND id = 1"},
+	readSQL:      "SELECT count(*) FROM cities WHERE home = $1",
+}
+
+func waitForReplay(ctx context.Context, target *Target) (string, error) {
+	return ridesBarrier.waitForReplay(ctx, target)
+}
+
 // collectToken returns a session token that covers every write acknowledged so far in any region.
 // A read advances a token only to the versions that it examines, so each home gets a write that changes no value:
 // it is sequenced after all the earlier writes of that home.
-func collectToken(ctx context.Context, target *Target) (string, error) {
+func (b replayBarrier) collectToken(ctx context.Context, target *Target) (string, error) {
 	tokens := make([]string, len(target.Regions))
 	group, groupContext := errgroup.WithContext(ctx)
 	for i, region := range target.Regions {
 		group.Go(func() (err error) {
 			s := newSession(target, i, 0, "")
 			defer s.close()
-			tokens[i], err = s.readTokenAfter(groupContext,
-				"SELECT sum(base_cents) FROM global.fare_rules",
-				"UPDATE cities SET surge_percent = surge_percent WHERE home = '"+region.Name+"' AND id = 1")
+			var statements []string
+			for _, format := range b.writeFormats {
+				statements = append(statements, strings.ReplaceAll(format, "{home}", region.Name))
+			}
+			tokens[i], err = s.readTokenAfter(groupContext, statements...)
 			return err
 		})
 	}
@@ -157,8 +176,8 @@ func collectToken(ctx context.Context, target *Target) (string, error) {
 
 // waitForReplay returns once every region has executed every write acknowledged before the call, with the token
 // that covers those writes.
-func waitForReplay(ctx context.Context, target *Target) (string, error) {
-	token, err := collectToken(ctx, target)
+func (b replayBarrier) waitForReplay(ctx context.Context, target *Target) (string, error) {
+	token, err := b.collectToken(ctx, target)
 	if err != nil {
 		return "", err
 	}
@@ -169,7 +188,7 @@ func waitForReplay(ctx context.Context, target *Target) (string, error) {
 				s := newSession(target, regionIndex, gatewayIndex, token)
 				defer s.close()
 				for _, home := range target.Regions {
-					if _, err := s.query(groupContext, "SELECT count(*) FROM cities WHERE home = $1", home.Name); err != nil {
+					if _, err := s.query(groupContext, b.readSQL, home.Name); err != nil {
 						return err
 					}
 				}

@@ -1,0 +1,47 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"runtime"
+	"strings"
+
+	"github.com/spf13/pflag"
+
+	"github.com/domicile-db/domicile/internal/workload"
+)
+
+const referenceWorkload = "rides"
+
+func (b *benchFlags) bindScenarioFlags(flags *pflag.FlagSet) {
+	flags.StringVar(&b.scenario.Name, "workload", referenceWorkload, referenceWorkload+", "+strings.Join(workload.ListScenarios(), ", "))
+	flags.Int64Var(&b.scenario.Size, "size", 0, "wallets or warehouses in each region (default 50000 or 4)")
+	flags.Float64Var(&b.scenario.ZipfExponent, "zipf", 0, "with --workload transfers: the exponent of the wallets' skew; 0 is uniform")
+}
+
+// checkScenarioFlags rejects the flags that the selected workload would ignore.
+func (b *benchFlags) checkScenarioFlags(flags *pflag.FlagSet) error {
+	if b.scenario.Name == referenceWorkload {
+		if flags.Changed("size") || flags.Changed("zipf") {
+			return errors.New("--size and --zipf do not apply to --workload " + referenceWorkload)
+		}
+		return nil
+	}
+	if err := b.scenario.Validate(); err != nil {
+		return err
+	}
+	for _, name := range []string{"riders", "mix", "extra-hot-profile-rate", "erasure-rate", "erased-canaries", "phases", "history", "driver-index", "driver-count"} {
+		if flags.Changed(name) {
+			return fmt.Errorf("--%s does not apply to --workload %s", name, b.scenario.Name)
+		}
+	}
+	return nil
+}
+
+func (b *benchFlags) runScenario(ctx context.Context, report *workload.Report) (err error) {
+	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
+	b.options.OnStart = b.limitProcessors
+	*report, err = workload.RunScenario(ctx, b.target, b.scenario, b.options)
+	return err
+}
