@@ -25,7 +25,10 @@ gateways of a large cluster hold no replica, and an idle log sends too rarely.
 | The generator reads replies through `netbatch` | 1.97 to 2.12 cores | 1.58 to 1.65 cores | 3 each |
 | A link's writer yields before it sends reads or replies (one region, 9 nodes, 10,000 a second) | 1,617 µs; read p99 13.7 ms | 1,498 µs; 10.3 ms | 1 each |
 | Templates for statements with literals | 90 µs in the parser | 1.4 µs | `BenchmarkParseWithLiterals`, on a busy machine |
-RESULTS
+| That yield, and serving up to 8 reads of other nodes before their replies are sent (same cluster) | 1,503 to 1,608 µs; read p99 12 to 18 ms | 1,420 to 1,488 µs; 12 to 14 ms | 3 each, which include the next two rows |
+| Prefetching the rows of an index scan (20 rows, 3 nodes a zone) | 1,361 to 1,528 µs | 636 to 695 µs | 3 each |
+| Asking all nodes for a scan's first page together (100 rows) | 855 to 913 µs | 761 to 885 µs | 3 each |
+| The loader runs 16 rider inserts at once instead of 4 (100,000 riders, one region, 9 nodes) | 36 s | 20 s | 1 each |
 
 The poller reads the bytes itself, and then takes a *mark*: the number of the newest round. Any later round is valid
 for all of those requests, whenever their goroutines run. Without the mark, the first goroutine would start a round
@@ -44,7 +47,10 @@ previous reply within 4 ms is not delayed, nor is any request that follows an id
   because the network is not polled while the executor runs. Two gave 2,888 µs and 78 ms, and 39 ms when pinned.
 - **The kernel's time slices cause the tail.** Slices of 0.3 ms, with or without `SCHED_BATCH`, changed nothing beyond
   the noise. Neither did eight threads. Without the timer slack, context switches rose by half.
-- **Loading is bound by replay.** It was bound by the latency of four concurrent inserts of 25 riders in each region.
+- **The generator would gain from sending on a grid of 0.4 ms, with fewer threads.** It went from 2.95 to 3.12 cores to
+  2.88 to 2.97 at 85,000 operations a second, and added 0.27 ms to every latency, so this was dropped. A third of its
+  time is `sendto`.
+- **Loading is bound by replay alone.** In one region it was bound by the latency of four concurrent inserts of 25 riders.
 
 ## What a read costs now
 
@@ -63,6 +69,8 @@ would close more of the gap:
 
 - Running a batch on one thread, with the connections as coroutines. Every blocking call would then need a hand-off.
 - A store with one lookup for a point read or a short scan.
+- With several nodes a zone, letting a row's owner wait for the read index, so that the two round trips overlap.
+  Reconnaissance still reads one row at a time: about 2.3 reads a transaction in the reference workload.
 - Reading storage outside the executor's lock. That matters once reads wait for a disk.
 - Reading below a pending cross-border version. With 20 riders for each transaction a second, 0.4% of reads wait 80 ms
   for one, which sets the p99.9.
