@@ -35,7 +35,10 @@ func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	query, err := c.prepareGeneratedStatement(queryText)
+	query, err := c.prepareGeneratedStatement(queryText, nil)
+	if err == nil {
+		err = format.bindColumns(node, query.Prepared.Columns)
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -49,16 +52,20 @@ func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
 	return nil, nil
 }
 
+func deparseStatement(node *pg_query.Node) (string, error) {
+	// Deparse requires the parser's version number, which only a parse result provides.
+	tree, err := pg_query.Parse("")
+	if err != nil {
+		return "", err
+	}
+	tree.Stmts = []*pg_query.RawStmt{{Stmt: node}}
+	return pg_query.Deparse(tree)
+}
+
 // formatCopyQuery returns a query whose columns are those that node copies.
 func formatCopyQuery(node *pg_query.CopyStmt) (string, error) {
 	if node.Query != nil {
-		// Deparse requires the parser's version number, which only a parse result provides.
-		tree, err := pg_query.Parse("")
-		if err != nil {
-			return "", err
-		}
-		tree.Stmts = []*pg_query.RawStmt{{Stmt: node.Query}}
-		return pg_query.Deparse(tree)
+		return deparseStatement(node.Query)
 	}
 	var names []string
 	for _, column := range node.Attlist {
@@ -80,10 +87,10 @@ func formatTableName(relation *pg_query.RangeVar) string {
 	return strings.Join(parts, ".")
 }
 
-func (c *connection) prepareGeneratedStatement(text string) (*statement, error) {
+func (c *connection) prepareGeneratedStatement(text string, parameterOIDs []uint32) (*statement, error) {
 	parsed, err := parser.Parse(text)
 	if err == nil {
-		s := newStatement(parsed[0], nil)
+		s := newStatement(parsed[0], parameterOIDs)
 		if err = c.describeStatement(s); err == nil {
 			return s, nil
 		}
@@ -102,7 +109,7 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	for index, column := range columns {
 		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
 	}
-	insert, err := c.prepareGeneratedStatement(fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", table, strings.Join(names, ", "), strings.Join(parameters, ", ")))
+	insert, err := c.prepareGeneratedStatement(fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", table, strings.Join(names, ", "), strings.Join(parameters, ", ")), nil)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +118,7 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	c.output.flushBuffer()
 
 	decoder := copyDecoder{format: format, input: bufio.NewReader(&copyDataReader{connection: c})}
-	if err := decoder.skipHeader(); err != nil {
+	if err := decoder.readHeader(columns); err != nil {
 		return nil, err
 	}
 	for rowCount := 0; ; rowCount++ {
@@ -124,13 +131,19 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 		case isConnectionError(err):
 			return nil, err
 		case err != nil:
-			return nil, addErrorDetail(err, "COPY failed at row %d.", rowCount+1)
+			return nil, addCopyRowDetail(err, rowCount+1)
 		}
 		c.enqueueCall(gateway.Call{Statement: &insert.Statement, Arguments: arguments}, nil, 0)
+		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber = rowCount + 1
 		if err := c.enforcePipelineBounds(); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// addCopyRowDetail names the row in the error of a COPY FROM. 'domicile import' parses the sentence.
+func addCopyRowDetail(err error, rowNumber int) error {
+	return addErrorDetail(err, "COPY failed at row %d.", rowNumber)
 }
 
 // readCopyArguments returns the values of the next row, or io.EOF.
@@ -209,12 +222,12 @@ func (c *connection) sendCopyRows(format *copyFormat, result *sql.Result) {
 		// The signature is followed by zero flags and an empty extension area.
 		o.appendMessage(&pgproto3.CopyData{Data: append([]byte(binaryCopySignature), 0, 0, 0, 0, 0, 0, 0, 0)})
 	}
-	for _, row := range rows {
+	for index, row := range rows {
 		if isBinary {
 			o.appendRow(typeCopyData, row, result.Columns, formatCodes{pgproto3.BinaryFormat}, zone)
 		} else {
 			offset := o.beginMessage(typeCopyData)
-			o.buffer = format.appendLine(o.buffer, row, zone)
+			o.buffer = format.appendLine(o.buffer, row, zone, format.hasHeader && index == 0)
 			o.endMessage(offset)
 		}
 		o.flushIfFull()

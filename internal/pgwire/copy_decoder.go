@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
@@ -41,10 +42,15 @@ func refuseEOF(err error) error {
 	return err
 }
 
-func (d *copyDecoder) skipHeader() error {
+func (d *copyDecoder) readHeader(columns []sql.Column) error {
 	if d.format.hasHeader {
-		if _, err := d.readRow(); !errors.Is(err, io.EOF) {
+		headerFormat := *d.format
+		headerFormat.columnOptions = nil
+		fields, err := (&copyDecoder{format: &headerFormat, input: d.input}).readRow()
+		if err != nil && !errors.Is(err, io.EOF) {
 			return err
+		} else if d.format.matchesHeader {
+			return checkHeader(fields, columns)
 		}
 	}
 	if d.format.code != pgproto3.BinaryFormat {
@@ -80,10 +86,15 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 			return nil, err
 		case isLast && len(fields) == 0 && string(raw) == endMarker:
 			return nil, io.EOF
-		case string(raw) == d.format.nullText:
+		case string(raw) == d.format.nullText && !d.format.hasColumnOption(len(fields), forceNotNull):
 			fields = append(fields, nil)
 		case d.format.isCSV:
-			fields = append(fields, d.format.unquoteCSVField(raw))
+			isQuoted := string(raw) != d.format.nullText
+			field := d.format.unquoteCSVField(raw)
+			if isQuoted && string(field) == d.format.nullText && d.format.hasColumnOption(len(fields), forceNull) {
+				field = nil
+			}
+			fields = append(fields, field)
 		default:
 			fields = append(fields, unescapeTextField(raw))
 		}

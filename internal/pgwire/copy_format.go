@@ -27,13 +27,15 @@ type copyFormat struct {
 	isCSV, hasHeader         bool
 	delimiter, quote, escape byte
 	nullText                 string
+	matchesHeader            bool
+	columnOptions            []columnOptions
 }
 
 // copyOptionFormats lists, for each supported option, the formats that it applies to.
 var copyOptionFormats = map[string][]string{
 	"format": {"text", "csv", "binary"}, "freeze": {"text", "csv", "binary"}, "encoding": {"text", "csv", "binary"},
 	"delimiter": {"text", "csv"}, "null": {"text", "csv"}, "header": {"text", "csv"},
-	"quote": {"csv"}, "escape": {"csv"},
+	"quote": {"csv"}, "escape": {"csv"}, "force_quote": {"csv"}, "force_not_null": {"csv"}, "force_null": {"csv"},
 }
 
 func parseCopyOptions(nodes []*pg_query.Node) (*copyFormat, error) {
@@ -47,7 +49,7 @@ func parseCopyOptions(nodes []*pg_query.Node) (*copyFormat, error) {
 		if slices.ContainsFunc(options, func(earlier assignment) bool { return earlier.name == option.name }) {
 			return nil, sqlerr.New(sqlerr.SyntaxError, "COPY option %q is repeated", option.name)
 		}
-		if argument := node.GetDefElem().GetArg(); argument != nil {
+		if argument := node.GetDefElem().GetArg(); argument != nil && columnOptionsByName[option.name] == 0 {
 			var err error
 			if option.text, err = formatConstant(argument); err != nil {
 				return nil, err
@@ -91,8 +93,9 @@ func (f *copyFormat) applyOption(option assignment) bool {
 		return err == nil
 	case "header":
 		normalized, err := normalizeBool(option.text)
-		f.hasHeader = normalized == "on"
-		return err == nil
+		f.matchesHeader = strings.EqualFold(option.text, "match")
+		f.hasHeader = normalized == "on" || f.matchesHeader
+		return err == nil || f.matchesHeader
 	case "delimiter", "quote", "escape":
 		if len(option.text) != 1 || option.text == "\r" || option.text == "\n" {
 			return false
@@ -122,7 +125,7 @@ func (f *copyFormat) listColumnCodes(columnCount int) []uint16 {
 }
 
 // appendLine appends a row in the text or CSV format.
-func (f *copyFormat) appendLine(buffer []byte, row []value.Value, zone *time.Location) []byte {
+func (f *copyFormat) appendLine(buffer []byte, row []value.Value, zone *time.Location, isHeader bool) []byte {
 	for index, field := range row {
 		if index > 0 {
 			buffer = append(buffer, f.delimiter)
@@ -131,7 +134,8 @@ func (f *copyFormat) appendLine(buffer []byte, row []value.Value, zone *time.Loc
 		case field.IsNull():
 			buffer = append(buffer, f.nullText...)
 		case f.isCSV:
-			buffer = f.appendCSVField(buffer, field.FormatText(zone), len(row) == 1)
+			text := field.FormatText(zone)
+			buffer = f.appendCSVField(buffer, text, len(row) == 1 && text == endMarker || !isHeader && f.hasColumnOption(index, forceQuote))
 		default:
 			buffer = f.appendTextField(buffer, field.FormatText(zone))
 		}
@@ -152,9 +156,9 @@ func (f *copyFormat) appendTextField(buffer []byte, text string) []byte {
 	return buffer
 }
 
-func (f *copyFormat) appendCSVField(buffer []byte, text string, isWholeLine bool) []byte {
+func (f *copyFormat) appendCSVField(buffer []byte, text string, needsQuotes bool) []byte {
 	hasSpecialCharacter := strings.ContainsAny(text, string([]byte{f.delimiter, f.quote, '\r', '\n'}))
-	if !hasSpecialCharacter && text != f.nullText && (!isWholeLine || text != endMarker) {
+	if !hasSpecialCharacter && text != f.nullText && !needsQuotes {
 		return append(buffer, text...)
 	}
 	buffer = append(buffer, f.quote)

@@ -21,10 +21,15 @@ const (
 )
 
 // statement is a prepared statement of any kind. Parsed is nil for an empty query.
-type statement struct{ gateway.Statement }
+type statement struct {
+	gateway.Statement
+	// cursorQuery is the query of a DECLARE, and fetchedColumns describes the cursor of a FETCH.
+	cursorQuery    *statement
+	fetchedColumns []sql.Column
+}
 
 func newStatement(parsed *parser.Statement, parameterOIDs []uint32) *statement {
-	return &statement{gateway.Statement{Parsed: parsed, ParameterOIDs: parameterOIDs}}
+	return &statement{Statement: gateway.Statement{Parsed: parsed, ParameterOIDs: parameterOIDs}}
 }
 
 // isForGateway reports whether the gateway, rather than this package, executes s.
@@ -33,6 +38,9 @@ func (s *statement) isForGateway() bool {
 }
 
 func (s *statement) getParameterTypes() []value.Type {
+	if s.cursorQuery != nil {
+		return s.cursorQuery.getParameterTypes()
+	}
 	if s.Prepared == nil {
 		return nil
 	}
@@ -46,7 +54,7 @@ func (s *statement) getColumns() (columns []sql.Column, returnsRows bool) {
 	case s.Parsed != nil && s.Parsed.Kind == parser.Show:
 		return getShowColumns(s.Parsed.Node.GetVariableShowStmt().Name), true
 	default:
-		return nil, false
+		return s.fetchedColumns, s.fetchedColumns != nil
 	}
 }
 
@@ -96,6 +104,8 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 	}
 	if err = c.checkNotFailed(s); err == nil && s.isForGateway() {
 		err = c.describeStatement(s)
+	} else if err == nil {
+		err = c.prepareCursorStatement(s)
 	}
 	if err != nil {
 		return err
@@ -113,7 +123,7 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 	if err = c.checkBind(m, s); err != nil {
 		return err
 	}
-	p := &portal{statement: s, arguments: make([]value.Value, len(m.Parameters))}
+	p := &portal{statement: s, arguments: make([]value.Value, len(m.Parameters)), savepointSerial: c.transaction.savepointSerial}
 	p.formats = append(p.inlineFormats[:0], m.ResultFormatCodes...)
 	for index, parameterType := range s.getParameterTypes() {
 		format := formatCodes(m.ParameterFormatCodes).getFormat(index)
@@ -126,11 +136,21 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 	return nil
 }
 
-func (c *connection) checkBind(m *pgproto3.Bind, s *statement) error {
-	if name := m.DestinationPortal; name != "" && c.portals[name] != nil {
+func (c *connection) checkNewPortal(name string) error {
+	if name != "" && c.portals[name] != nil {
 		return sqlerr.New(sqlerr.DuplicateCursor, "portal %q already exists", name)
 	} else if name != "" && len(c.portals) >= maxPortalCount {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a transaction can have at most %d portals", maxPortalCount)
+	}
+	return nil
+}
+
+func (c *connection) checkBind(m *pgproto3.Bind, s *statement) error {
+	if err := c.checkNewPortal(m.DestinationPortal); err != nil {
+		return err
+	}
+	if err := c.prepareCursorStatement(s); err != nil {
+		return err
 	}
 	if expected := len(s.getParameterTypes()); len(m.Parameters) != expected {
 		return sqlerr.New(sqlerr.ProtocolViolation, "bind message supplies %d parameters, but prepared statement %q requires %d",

@@ -35,6 +35,8 @@ type pipelineEntry struct {
 	rowLimit uint32
 	// outputOffset is where the response belongs in the output buffer.
 	outputOffset int
+	// copyRowNumber counts from 1 for a row of COPY FROM.
+	copyRowNumber int
 }
 
 // statementChange can undo a change of connection.statements.
@@ -118,6 +120,10 @@ func (c *connection) runPipeline() error {
 	if err != nil {
 		succeededCount = min(len(results), len(entries)-1)
 		stagedEnd = entries[succeededCount].outputOffset
+		// Classes 22 and 23 are errors of one row. Others may concern the whole transaction.
+		if number, class := entries[succeededCount].copyRowNumber, sqlerr.Convert(err).Code[:2]; number > 0 && (class == "22" || class == "23") {
+			err = addCopyRowDetail(err, number)
+		}
 		for _, change := range slices.Backward(changes) {
 			if change.precedingCallCount > succeededCount {
 				c.setStatement(change.name, change.previous)
@@ -152,6 +158,8 @@ func (c *connection) sendResult(entry pipelineEntry, result *sql.Result) {
 	}
 	switch {
 	case entry.portal == nil:
+	case entry.portal.isCursor:
+		entry.portal.result = result
 	case entry.portal.copyFormat != nil:
 		c.sendCopyRows(entry.portal.copyFormat, result)
 	default:

@@ -26,6 +26,10 @@ type portal struct {
 	isSimpleQuery bool
 	// copyFormat is set if the rows are the output of COPY TO.
 	copyFormat *copyFormat
+	// isCursor is set if DECLARE created the portal, whose result then awaits FETCH.
+	isCursor bool
+	// savepointSerial is transaction.savepointSerial at the portal's creation.
+	savepointSerial int
 
 	isStarted    bool
 	result       *sql.Result
@@ -49,7 +53,7 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 		c.enqueueCall(gateway.Call{Statement: &s.Statement, Arguments: p.arguments}, p, rowLimit)
 		return nil
 	}
-	result, err := c.runUtility(s.Parsed)
+	result, err := c.runUtility(p)
 	c.consumeArrivalMark()
 	if err == nil && result != nil {
 		c.startPortalResult(p, result, rowLimit)
@@ -62,19 +66,37 @@ func (c *connection) resumePortal(p *portal, rowLimit uint32) error {
 	if _, returnsRows := p.statement.getColumns(); !returnsRows {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal has already been run")
 	}
+	if err := c.checkNotFailed(p.statement); err != nil {
+		return err
+	}
+	if err := c.checkHeldRows(p, rowLimit); err != nil {
+		return err
+	}
+	c.sendPortalRows(p, rowLimit)
+	return nil
+}
+
+// checkHeldRows returns nil if the next rowLimit rows of p's result may still be sent.
+func (c *connection) checkHeldRows(p *portal, rowLimit uint32) error {
 	if !p.suspensionTime.IsZero() && time.Since(p.suspensionTime) > maxPortalAge {
 		return sqlerr.New(sqlerr.SnapshotTooOld, "portal has been suspended for more than %v", maxPortalAge)
 	}
 	if err := c.drainPipeline(); err != nil {
 		return err
 	}
-	if origins := p.listNextOrigins(rowLimit); len(origins) > 0 {
-		if err := c.session.CheckErasures(origins); err != nil {
-			return err
-		}
+	if p.result == nil {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal has failed, and cannot be run again")
 	}
-	c.sendPortalRows(p, rowLimit)
+	if origins := p.listNextOrigins(rowLimit); len(origins) > 0 {
+		return c.session.CheckErasures(origins)
+	}
 	return nil
+}
+
+func (p *portal) markSuspended() {
+	if p.suspensionTime.IsZero() {
+		p.suspensionTime = time.Now()
+	}
 }
 
 // listNextOrigins returns the origins of the personal values in the rows that the next Execute sends.
@@ -114,9 +136,7 @@ func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
 	}
 	p.sentRowCount += len(rows)
 	if isSuspended {
-		if p.suspensionTime.IsZero() {
-			p.suspensionTime = time.Now()
-		}
+		p.markSuspended()
 		c.output.appendEmptyMessage(typePortalSuspended)
 		return
 	}

@@ -11,6 +11,8 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgproto3"
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/pgtest"
 )
 
 const testTimeout = 20 * time.Second
@@ -142,12 +144,9 @@ func TestScripts(t *testing.T) {
 	}
 }
 
-// TestScriptsOnPostgreSQL checks the expected responses themselves. It replaces the tables t and u.
+// TestScriptsOnPostgreSQL checks the expected responses themselves.
 func TestScriptsOnPostgreSQL(t *testing.T) {
-	url := os.Getenv("PGWIRE_TEST_POSTGRES_URL")
-	if url == "" {
-		t.Skip("PGWIRE_TEST_POSTGRES_URL does not name a scratch PostgreSQL database")
-	}
+	url := pgtest.Start(t).CreateEmptyDatabase()
 	forEachScript(t, "testdata/postgres_compatible.txt", func(t *testing.T, script string) {
 		connection, err := pgconn.Connect(t.Context(), url)
 		require.NoError(t, err)

@@ -18,6 +18,7 @@ const (
 // savepoint is a name and the settings that ROLLBACK TO restores. The gateway keeps the rows.
 type savepoint struct {
 	name              string
+	serial            int
 	current, onCommit settingValues
 }
 
@@ -33,7 +34,8 @@ func (c *connection) runSavepointControl(node *pg_query.TransactionStmt) (string
 		}
 		err := c.runInternalCall(sql.NewSavepoint())
 		if err == nil {
-			t.savepoints = append(t.savepoints, savepoint{node.SavepointName, s.current, s.onCommit})
+			t.savepointSerial++
+			t.savepoints = append(t.savepoints, savepoint{node.SavepointName, t.savepointSerial, s.current, s.onCommit})
 		}
 		return "SAVEPOINT", err
 	}
@@ -58,6 +60,7 @@ func (c *connection) runSavepointControl(node *pg_query.TransactionStmt) (string
 	t.status, t.savepoints = statusInBlock, t.savepoints[:index+1]
 	s.current, s.onCommit = t.savepoints[index].current, t.savepoints[index].onCommit
 	s.deriveEffectiveSettings()
+	c.closePortalsSince(t.savepoints[index])
 	return "ROLLBACK", nil
 }
 

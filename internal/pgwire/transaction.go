@@ -26,6 +26,8 @@ type transaction struct {
 	isMultiStatementQuery bool
 	hasCopy               bool
 	savepoints            []savepoint
+	// savepointSerial counts the savepoints so far, released ones included.
+	savepointSerial int
 }
 
 func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }
@@ -79,7 +81,6 @@ func (c *connection) resetTransaction() {
 func (c *connection) abortTransaction() {
 	if len(c.transaction.savepoints) > 0 {
 		c.transaction.status = statusFailed
-		clear(c.portals)
 		return
 	}
 	status := c.transaction.status

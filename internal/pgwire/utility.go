@@ -17,7 +17,8 @@ import (
 
 // runUtility runs a statement that is not for the gateway. Without an error, the result is nil only
 // for COPY TO, which responds through the pipeline.
-func (c *connection) runUtility(parsed *parser.Statement) (*sql.Result, error) {
+func (c *connection) runUtility(p *portal) (*sql.Result, error) {
+	parsed := p.statement.Parsed
 	node := parsed.Node
 	// The queued calls must run before the session changes. COMMIT runs them itself, in one shot.
 	if node.GetTransactionStmt().GetKind() != pg_query.TransactionStmtKind_TRANS_STMT_COMMIT {
@@ -26,7 +27,10 @@ func (c *connection) runUtility(parsed *parser.Statement) (*sql.Result, error) {
 		}
 	}
 	var tag string
-	var err error
+	err := c.prepareCursorStatement(p.statement)
+	if err != nil {
+		return nil, err
+	}
 	switch parsed.Kind {
 	case parser.Transaction:
 		tag, err = c.runTransactionControl(node.GetTransactionStmt())
@@ -41,10 +45,26 @@ func (c *connection) runUtility(parsed *parser.Statement) (*sql.Result, error) {
 	case parser.Copy:
 		return c.runCopy(node.GetCopyStmt())
 	default:
-		if vacuum := node.GetVacuumStmt(); vacuum != nil {
-			tag, err = c.runVacuum(vacuum)
-			break
-		}
+		return c.runOtherStatement(p)
+	}
+	return &sql.Result{Tag: tag}, err
+}
+
+// runOtherStatement runs a statement of the kind parser.Other.
+func (c *connection) runOtherStatement(p *portal) (_ *sql.Result, err error) {
+	parsed, tag := p.statement.Parsed, ""
+	switch node := parsed.Node; {
+	case node.GetDeclareCursorStmt() != nil:
+		return c.declareCursor(p)
+	case node.GetFetchStmt() != nil:
+		return c.runFetch(node.GetFetchStmt())
+	case node.GetClosePortalStmt() != nil:
+		tag, err = c.closeCursor(node.GetClosePortalStmt().Portalname)
+	case node.GetVacuumStmt() != nil:
+		tag, err = c.runVacuum(node.GetVacuumStmt())
+	case node.GetUnlistenStmt() != nil:
+		tag = "UNLISTEN" // pools send it, and no session listens
+	default:
 		nodeType := strings.TrimPrefix(fmt.Sprintf("%T", node.GetNode()), "*pg_query.Node_")
 		keyword, _, _ := strings.Cut(parsed.Text, " ")
 		err = sqlerr.NewUnsupported("statement %s (%s)", strings.ToUpper(keyword), nodeType)

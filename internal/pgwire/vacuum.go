@@ -15,7 +15,7 @@ func (c *connection) runVacuum(node *pg_query.VacuumStmt) (string, error) {
 	for _, relation := range node.Rels {
 		query, err := formatCopyQuery(&pg_query.CopyStmt{Relation: relation.GetVacuumRelation().Relation, Attlist: relation.GetVacuumRelation().VaCols})
 		if err == nil {
-			_, err = c.prepareGeneratedStatement(query)
+			_, err = c.prepareGeneratedStatement(query, nil)
 		}
 		if err != nil {
 			return "", err

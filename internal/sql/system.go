@@ -18,7 +18,7 @@ import (
 var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
-	systemRoutines = slices.Concat(tableRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines,
+	systemRoutines = slices.Concat(tableRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines,
 		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 

@@ -59,7 +59,8 @@ func (c *Context) ChargeRow() error {
 // ChargeWrite counts one written row or index entry of byteCount bytes, its key included.
 func (c *Context) ChargeWrite(byteCount int) error {
 	if c.WrittenBytes += byteCount; c.WrittenBytes > MaxWrittenBytes {
-		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction writes more than %d MiB", MaxWrittenBytes>>20)
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "transaction writes more than %d MiB", MaxWrittenBytes>>20).
+			WithHint("Divide the rows among several transactions. 'domicile import' does so for a CSV file.")
 	}
 	return c.ChargeRow()
 }

@@ -1,0 +1,207 @@
+package csvimport
+
+import (
+	"cmp"
+	"crypto/sha256"
+	"encoding/hex"
+	"errors"
+	"fmt"
+	"io"
+	"math"
+	"slices"
+	"strings"
+
+	"golang.org/x/text/encoding"
+	"golang.org/x/text/encoding/htmlindex"
+	"golang.org/x/text/encoding/unicode"
+	"golang.org/x/text/transform"
+)
+
+// A chunk ends at each multiple of chunkLineCount lines, and once it has maxChunkBytes. Both constants
+// and the digest are part of the ledger's format: an import resumes only if it finds the same chunks.
+const (
+	chunkLineCount = 2000
+	maxChunkBytes  = 2 << 20
+)
+
+// chunk is the rows of one transaction.
+type chunk struct {
+	// lines holds the line of each row, and copyData the rows in COPY's text format.
+	lines    []int
+	copyData []byte
+	// home is that of the first row. The chunk's ledger entry is stored there, so it adds no home to the
+	// transaction, and is the same row through whichever gateway the chunk is sent.
+	home string
+	// digest covers the column names and the shared values. The ledger is stored in every region, so of
+	// a personal value it covers only whether it is NULL.
+	digest string
+}
+
+// file is a CSV file with its layout.
+type file struct {
+	input     io.ReaderAt
+	options   *Options
+	target    *target
+	encoding  encoding.Encoding
+	delimiter rune
+	// columns has a column for each field, and then the home column if Options.Home supplies it.
+	columns    []column
+	fieldCount int
+}
+
+func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err error) {
+	f = &file{input: input, options: options, target: t, encoding: encoding.Nop, delimiter: cmp.Or(options.Delimiter, ',')}
+	if options.Encoding != "" {
+		if f.encoding, err = htmlindex.Get(options.Encoding); err != nil {
+			return nil, fmt.Errorf("--encoding %q is unknown; examples are windows-1252, shift_jis and utf-16le", options.Encoding)
+		} else if f.encoding == unicode.UTF8 {
+			f.encoding = encoding.Nop // that decoder would replace invalid bytes
+		}
+	}
+	if options.Columns == nil {
+		err = f.readHeader()
+	} else if f.columns, err = t.resolveColumns(options.Columns); err != nil {
+		err = fmt.Errorf("--columns: %w", err)
+	}
+	if err != nil {
+		return nil, err
+	}
+	f.fieldCount = len(f.columns)
+	homeIndex := slices.IndexFunc(t.columns, func(c column) bool { return c.isHome })
+	switch needsHome := homeIndex >= 0 && !slices.Contains(f.columns, t.columns[homeIndex]); {
+	case needsHome && options.Home == "":
+		return nil, fmt.Errorf("the file has no column %q; add it, or give the home of all rows with --home", t.columns[homeIndex].name)
+	case needsHome:
+		f.columns = append(f.columns, t.columns[homeIndex])
+	case options.Home != "":
+		return nil, errors.New("--home applies only if the table has a home column and the file lacks it")
+	}
+	return f, nil
+}
+
+func (f *file) openRecords(delimiter rune) *recordReader {
+	decoded := transform.NewReader(io.NewSectionReader(f.input, 0, math.MaxInt64), unicode.BOMOverride(f.encoding.NewDecoder()))
+	return newRecordReader(decoded, delimiter, f.options.NullText)
+}
+
+func listTexts(r record) (texts []string) {
+	for _, each := range r.fields {
+		texts = append(texts, each.text)
+	}
+	return texts
+}
+
+// readHeader sets the columns, and the delimiter with which the header names only columns.
+func (f *file) readHeader() (failure error) {
+	delimiters := []rune{',', ';', '\t', '|'}
+	if f.options.Delimiter != 0 {
+		delimiters = []rune{f.options.Delimiter}
+	}
+	maxFieldCount := -1
+	for _, delimiter := range delimiters {
+		header, err := f.openRecords(delimiter).readRecord()
+		if errors.Is(err, io.EOF) {
+			return errors.New("line 1: the file is empty; expected a header that names columns")
+		} else if err == nil {
+			if f.columns, err = f.target.resolveColumns(listTexts(header)); err == nil {
+				f.delimiter = delimiter
+				return nil
+			}
+			err = fmt.Errorf("line %d: %w; the first line must be a header, unless --columns is given", header.line, err)
+		}
+		if len(header.fields) > maxFieldCount {
+			failure, maxFieldCount = err, len(header.fields)
+		}
+	}
+	return failure
+}
+
+// readChunks calls visit for each chunk, in order. No chunk holds a row that fails checkRecord.
+func (f *file) readChunks(visit func(*chunk) error) error {
+	records, pending, sharedData := f.openRecords(f.delimiter), &chunk{}, []byte(nil)
+	finishChunk := func() error {
+		if len(pending.lines) == 0 {
+			return nil
+		}
+		finished, digest := pending, sha256.Sum256(append(sharedData, formatColumnList(f.columns)...))
+		finished.digest, pending, sharedData = ledgerVersion+hex.EncodeToString(digest[:16]), &chunk{}, sharedData[:0]
+		return visit(finished)
+	}
+	for isFirst := true; ; isFirst = false {
+		r, err := records.readRecord()
+		switch {
+		case errors.Is(err, io.EOF):
+			return finishChunk()
+		case err != nil:
+			return err
+		case isFirst && f.options.Columns == nil:
+			continue
+		case isFirst && slices.EqualFunc(listTexts(r), f.options.Columns, strings.EqualFold):
+			return fmt.Errorf("line %d is a header, but --columns is for a file without one", r.line)
+		}
+		home, err := f.checkRecord(&r)
+		if err != nil {
+			return fmt.Errorf("line %d: %w", r.line, err)
+		}
+		if len(pending.copyData) >= maxChunkBytes || len(pending.lines) > 0 && pending.lines[0]/chunkLineCount != r.line/chunkLineCount {
+			if err := finishChunk(); err != nil {
+				return err
+			}
+		}
+		pending.lines, pending.home = append(pending.lines, r.line), cmp.Or(pending.home, home)
+		for index, each := range r.fields {
+			pending.copyData = appendCopyField(pending.copyData, each)
+			if f.columns[index].isPersonal {
+				each.text = ""
+			}
+			sharedData = appendCopyField(sharedData, each)
+		}
+		pending.copyData[len(pending.copyData)-1] = '\n'
+	}
+}
+
+var copyEscaper = strings.NewReplacer(`\`, `\\`, "\t", `\t`, "\n", `\n`, "\r", `\r`)
+
+// appendCopyField appends f in COPY's text format, and a tab.
+func appendCopyField(buffer []byte, f field) []byte {
+	if f.isNull {
+		return append(buffer, "\\N\t"...)
+	}
+	return append(append(buffer, copyEscaper.Replace(f.text)...), '\t')
+}
+
+// checkRecord validates r, adds Options.Home to it, and returns its home.
+func (f *file) checkRecord(r *record) (home string, err error) {
+	if len(r.fields) != f.fieldCount {
+		return "", fmt.Errorf("found %d fields, expected %d separated by %q", len(r.fields), f.fieldCount, f.delimiter)
+	}
+	if r.followsEmptyLine && f.fieldCount == 1 && f.options.NullText == "" {
+		return "", errors.New("an empty line precedes it, which in a file of one column may mean NULL; remove it, or mark NULL with --null")
+	}
+	if f.options.Home != "" {
+		r.fields = append(r.fields, field{text: f.options.Home})
+	}
+	home, personalColumn := f.target.home, ""
+	for index, each := range r.fields {
+		c := &f.columns[index]
+		if err := c.checkField(each); err != nil {
+			return "", err
+		}
+		if c.isHome {
+			home = each.text
+		} else if c.isPersonal && !each.isNull {
+			personalColumn = c.name
+		}
+	}
+	if personalColumn != "" && home != f.target.gatewayRegion {
+		return "", fmt.Errorf("column %q is personal, and the row's home is not the gateway's region %q; import it through a gateway of its home",
+			personalColumn, f.target.gatewayRegion)
+	}
+	return home, nil
+}
+
+// isIdentifiedByDigests reports whether files with equal digests conflict or hold equal rows.
+func (f *file) isIdentifiedByDigests() bool {
+	return !slices.ContainsFunc(f.columns, func(c column) bool { return c.isPersonal }) ||
+		!slices.ContainsFunc(f.target.columns, func(c column) bool { return c.isKey && !slices.Contains(f.columns, c) })
+}
