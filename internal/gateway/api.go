@@ -37,6 +37,8 @@ type Settings struct {
 	// ArrivalMark, unless it is 0, is a readclient.Client.TakeMark from after the next call had arrived and
 	// the previous one had ended. That call resets it.
 	ArrivalMark uint64
+	// Access is nil in a session without a client.
+	Access SettingAccess
 }
 
 // Statement is a parsed statement of kind Query, DDL or Explain, for use by one session.

@@ -201,7 +201,7 @@ func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 		return s.read(calls)
 	}
 	if s.settings.IsReadOnly {
-		return nil, newReadOnlyError()
+		return s.refuseWrites(calls)
 	}
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal

@@ -80,6 +80,8 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 			return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 		}
 		return f.lastValue, nil
+	case "current_setting", "set_config":
+		return s.runSettingFunction(call)
 	case "pg_sleep":
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].Float(); seconds > 0 {

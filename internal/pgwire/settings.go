@@ -119,6 +119,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 	zone, _ := value.LoadTimeZone(s.current[timeZoneIndex])
 	lockTimeout, _ := parseDuration(s.current[lockTimeoutIndex])
 	s.effective = gateway.Settings{
+		Access:           s.effective.Access,
 		LockTimeout:      lockTimeout,
 		ReadMode:         readModes[s.current[readModeIndex]],
 		StatementTimeout: s.statementTimeout,

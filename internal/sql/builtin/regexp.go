@@ -29,6 +29,8 @@ type regexpKey struct {
 type compiledRegexp struct {
 	*regexp.Regexp
 	instructionCount int
+	// ambiguousTree is nil unless matches need divideMatches.
+	ambiguousTree *syntax.Regexp
 }
 
 // regexpCache is emptied when it is full.
@@ -103,7 +105,10 @@ func compileRegexp(pattern string, isCaseInsensitive bool) (compiledRegexp, erro
 		return compiledRegexp{}, limitError
 	}
 	compiled, err := regexp.Compile(translated)
-	return compiledRegexp{Regexp: compiled, instructionCount: len(program.Inst)}, err
+	if !mayDivideDifferently(tree) {
+		tree = nil
+	}
+	return compiledRegexp{Regexp: compiled, instructionCount: len(program.Inst), ambiguousTree: tree}, err
 }
 
 // regexpToken splits a pattern into the constructs that translateRegexp treats as units.

@@ -63,7 +63,13 @@ func findMatches(env *Environment, text, pattern string, flags []value.Value) ([
 		return nil, newMatchLimitError()
 	}
 	if matchCount > 1 && (matcher.MatchString("") || strings.Contains(strings.ToLower(pattern), `\y`)) {
-		return addAdjacentMatches(&matcher, text, matches)
+		matches, err = addAdjacentMatches(&matcher, text, matches)
+	}
+	if err == nil && compiled.ambiguousTree != nil {
+		err = divideMatches(compiled.ambiguousTree, text, matches, hasLazyQuantifier(pattern))
+	}
+	if err != nil {
+		return nil, err
 	}
 	return matches, nil
 }

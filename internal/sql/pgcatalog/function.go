@@ -120,7 +120,6 @@ func indexFunctions() map[string][]*Function {
 	define("pg_client_encoding getdatabaseencoding", value.Name, returnField("UTF8"), "")
 	define("current_schemas", value.Array+value.Name, listCurrentSchemas, "bool")
 	define("current_setting", text, getSetting, "text", "text bool")
-	define("set_config", text, confirmSetting, "text text bool")
 	define("has_table_privilege", value.Bool, hasTablePrivilege, "regclass text", "name regclass text")
 	for _, kind := range []value.Kind{value.RegClass, value.RegType, value.RegProc, value.RegNamespace, value.RegRole} {
 		define("to_"+kind.Name(), kind, func(c *call) (any, error) {

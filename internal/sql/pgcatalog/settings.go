@@ -3,12 +3,11 @@ package pgcatalog
 import (
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
 // fixedSettings holds the name and value of the settings that are the same in every session. The
-// others are not in the log, so a replica could not evaluate a query that reads them.
+// gateway supplies the others.
 var fixedSettings = [][2]string{
 	{"bytea_output", "hex"}, {"client_encoding", "UTF8"}, {"default_transaction_isolation", "serializable"}, {"integer_datetimes", "on"},
 	{"IntervalStyle", "postgres"}, {"jit", "off"}, {"lc_collate", "C"}, {"lc_ctype", "C"}, {"max_identifier_length", "63"}, {"max_index_keys", "32"},
@@ -40,14 +39,5 @@ func getSetting(c *call) (any, error) {
 	if setting := findFixedSetting(name); setting != "" {
 		return setting, nil
 	}
-	return nil, sqlerr.NewUnsupported("current_setting of %q", name).WithHint("Use SHOW.")
-}
-
-// confirmSetting implements set_config for a value that the setting has already.
-func confirmSetting(c *call) (any, error) {
-	name, setting := c.arguments[0].Text(), c.arguments[1]
-	if setting.Text() == "" || setting != value.NewText(findFixedSetting(name)) {
-		return nil, sqlerr.NewUnsupported("set_config of %q", name).WithHint("Use SET.")
-	}
-	return setting, nil
+	return c.context.CallGateway(eval.GatewayCall{Function: "current_setting", Arguments: c.arguments})
 }

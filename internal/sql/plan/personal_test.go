@@ -80,7 +80,7 @@ func TestPersonalTypeCheck(t *testing.T) {
 		"WITH RECURSIVE t (s) AS (SELECT note FROM people UNION ALL SELECT name FROM t, people) SELECT s FROM t",
 		"SELECT lag(id, length(name)) OVER () FROM people",
 		"SELECT unnest(ARRAY[name]) FROM people",
-		"SELECT name = s FROM people, unnest('{a}'::text[]) WITH ORDINALITY t (s, n)",
+		"SELECT name = s FROM people, unnest(string_to_array('a', ',')) WITH ORDINALITY t (s, n)",
 		"SELECT to_regclass(name) FROM people",
 		"INSERT INTO visits SELECT home, id, low FROM people",
 		"SELECT 1 FROM people p, LATERAL (SELECT 1 LIMIT p.low) t",

@@ -22,6 +22,10 @@ func (b *compiler) bindSetFunction(call *functionCall, outer []*column) *fromIte
 	function := abortOnError(builtin.ResolveSetFunction(call.name, listTypes(call.args)))
 	args, columns := make([]*expr, len(call.args)), make([]Column, len(function.ColumnNames))
 	for i, arg := range call.args {
+		if call.name == "unnest" && isPersonalArrayParameter(arg) {
+			args[i], function.ColumnTypes[i].IsPersonal, b.summary.UsesPersonal = arg, true, true
+			continue
+		}
 		// The number of rows would disclose the length of a personal array.
 		args[i] = b.assign(arg, "parameter", Column{call.name, function.Parameters[i]}, builtin.Implicit)
 	}
@@ -29,8 +33,10 @@ func (b *compiler) bindSetFunction(call *functionCall, outer []*column) *fromIte
 		columns[i] = Column{name, function.ColumnTypes[i]}
 	}
 	r := b.newRelation(call.name, columns)
-	for _, output := range r.columns {
-		output.origins = args
+	for i, output := range r.columns {
+		if output.origins = args; call.name == "unnest" {
+			output.origins = args[i : i+1]
+		}
 	}
 	return &fromItem{relation: r, outer: outer, build: func() *operator {
 		evaluators := b.generateAll(args)
@@ -39,10 +45,14 @@ func (b *compiler) bindSetFunction(call *functionCall, outer []*column) *fromIte
 			if err := evaluateAll(c, evaluators, arguments); err != nil {
 				return err
 			}
-			return function.Produce(arguments, func(row ...value.Value) error {
+			emit := func(row ...value.Value) error {
 				copy(r.getValues(c), row)
 				return produceRow(c, next)
-			})
+			}
+			if slices.ContainsFunc(arguments, value.Value.IsReference) {
+				return producePersonalElements(c, arguments, emit)
+			}
+			return function.Produce(arguments, emit)
 		})
 	}}
 }
