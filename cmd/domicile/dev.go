@@ -43,6 +43,7 @@ func newDevCommand() *cobra.Command {
 		newProcessCommand("wipe", "Kill A's nodes and delete their data", "wiped", (*devcluster.Cluster).Wipe),
 		newProcessCommand("start", "Launch A's stopped nodes, without waiting for a quorum", "started", (*devcluster.Cluster).Start),
 	)
+	dev.AddCommand(newDevMemberCommands()...)
 	return dev
 }
 
@@ -53,7 +54,7 @@ func getClusterLocation(command *cobra.Command) (string, devcluster.Options, err
 		return "", devcluster.Options{}, addUsageHint(command, errors.New("--dir is required"))
 	}
 	executable, err := os.Executable()
-	return directory, devcluster.Options{Executable: executable}, err
+	return directory, devcluster.Options{Executable: executable, OnProgress: newProgressPrinter(command)}, err
 }
 
 type clusterAction func(command *cobra.Command, cluster *devcluster.Cluster, arguments []string) error
@@ -132,6 +133,8 @@ func printStatus(output io.Writer, status *devcluster.Status) error {
 		state, pid := string(node.State), "-"
 		if node.IsReady {
 			state = "ready"
+		} else if node.IsSpare {
+			state = "spare"
 		} else if node.State == devcluster.StateRunning {
 			notes = append(notes, node.Name+": "+node.Reason)
 		}

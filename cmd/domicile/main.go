@@ -31,7 +31,7 @@ func newRootCommand() *cobra.Command {
 		SilenceErrors: true,
 	}
 	root.SetFlagErrorFunc(addUsageHint)
-	root.AddCommand(newDemoCommand(), newNodeCommand(), newStatusCommand(), newVersionCommand(), newCertCommand(), newDevCommand(), newBenchCommand(), newCheckCommand(), newAuditCommand(), newImportCommand())
+	root.AddCommand(newDemoCommand(), newNodeCommand(), newMemberCommand(), newStatusCommand(), newVersionCommand(), newCertCommand(), newDevCommand(), newBenchCommand(), newCheckCommand(), newAuditCommand(), newImportCommand())
 	return root
 }
 

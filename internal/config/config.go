@@ -1,14 +1,16 @@
 // Package config defines the cluster configuration file that every node reads.
 package config
 
+import "github.com/domicile-db/domicile/internal/txn"
+
 // FormatVersion is the value of Cluster.Version that this release reads and writes.
 const FormatVersion = 1
 
 // MinPurgeDeadlineS is the lowest Cluster.PurgeDeadlineS. Some steps of a purge take a second each.
 const MinPurgeDeadlineS = 10
 
-// Cluster is the JSON configuration file. The order of Regions and of Nodes assigns the home and
-// node IDs that are stored on disk, so neither may change once the cluster has data.
+// Cluster is the JSON configuration file. The order of Regions, and of the Nodes without an ID, assigns
+// the IDs that are stored on disk, so neither may change once the cluster has data.
 type Cluster struct {
 	Version int      `json:"version"`
 	Regions []string `json:"regions"`
@@ -34,6 +36,12 @@ type Cluster struct {
 	ConnectionDrainS int32 `json:"connection_drain_s,omitempty"`
 	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
 	SecurityDirectory string `json:"security_dir,omitempty"`
+	// VirtualNodesPerZone is the number of nodes over which each zone can ever spread its buckets. A region
+	// has at least as many as its largest zone has initial nodes. It never changes.
+	VirtualNodesPerZone int `json:"virtual_nodes_per_zone,omitempty"`
+	// RebuildAfterS is how long a node may be dead, in seconds, before its zone takes over its virtual
+	// nodes. 0 means 600, and a negative number never.
+	RebuildAfterS int32 `json:"rebuild_after_s,omitempty"`
 	// MemoryMiB is the memory that each node aims to use. 0 means half of the machine's or the container's,
 	// divided among the nodes on that host.
 	MemoryMiB int    `json:"memory_mib,omitempty"`
@@ -42,9 +50,12 @@ type Cluster struct {
 
 // Node describes one node. Addresses are host:port.
 type Node struct {
-	Name   string `json:"name"`
-	Region string `json:"region"`
-	Zone   string `json:"zone"`
+	// ID is set for exactly the nodes that were added after the first start. They follow the initial ones,
+	// whose IDs are their numbers in Cluster.Nodes.
+	ID     txn.NodeID `json:"id,omitempty"`
+	Name   string     `json:"name"`
+	Region string     `json:"region"`
+	Zone   string     `json:"zone"`
 	// PeerAddress is the address that other nodes dial.
 	PeerAddress string `json:"peer_address"`
 	// PeerListenAddress is the address that the node binds, if it differs from PeerAddress.

@@ -8,12 +8,13 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// BuildTopology returns the layout of c. Node i of c.Nodes has ID i+1, and the zones of a region are
+// BuildTopology returns the layout of the virtual nodes of c (see ListInitialHosts). The zones of a region are
 // numbered in the order in which they first appear in c.Nodes.
 func (c *Cluster) BuildTopology() (*placement.Topology, error) {
 	zoneNames := make([][]string, len(c.Regions))
-	locations := make([]placement.Location, len(c.Nodes))
-	for i, node := range c.Nodes {
+	var locations []placement.Location
+	for _, i := range c.ListInitialHosts() {
+		node := c.Nodes[i]
 		region := slices.Index(c.Regions, node.Region)
 		if region < 0 {
 			return nil, fmt.Errorf("nodes[%d].region: %q is not in regions %q", i, node.Region, c.Regions)
@@ -21,7 +22,7 @@ func (c *Cluster) BuildTopology() (*placement.Topology, error) {
 		if !slices.Contains(zoneNames[region], node.Zone) {
 			zoneNames[region] = append(zoneNames[region], node.Zone)
 		}
-		locations[i] = placement.Location{Region: txn.Home(region), Zone: slices.Index(zoneNames[region], node.Zone)}
+		locations = append(locations, placement.Location{Region: txn.Home(region), Zone: slices.Index(zoneNames[region], node.Zone)})
 	}
 	for region, names := range zoneNames {
 		if len(names) != placement.ZonesPerRegion {
@@ -32,7 +33,7 @@ func (c *Cluster) BuildTopology() (*placement.Topology, error) {
 	return placement.NewTopology(c.Regions, max(c.PartitionsPerHome, 1), locations)
 }
 
-// FindNode returns the ID of the node with the given name. Its entry is c.Nodes[id-1].
+// FindNode returns the number of the node with the given name. Its entry is c.Nodes[number-1].
 func (c *Cluster) FindNode(name string) (txn.NodeID, error) {
 	index := slices.IndexFunc(c.Nodes, func(node Node) bool { return node.Name == name })
 	if index < 0 {

@@ -58,6 +58,9 @@ func (c *Cluster) Validate() error {
 	if err := c.validateNodes(); err != nil {
 		return err
 	}
+	if err := c.validateVirtualNodes(); err != nil {
+		return err
+	}
 	_, err := c.BuildTopology()
 	return err
 }

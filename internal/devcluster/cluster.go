@@ -11,8 +11,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
-
-	"github.com/domicile-db/domicile/internal/config"
+	"sync/atomic"
 )
 
 // proxyName names the proxy in the process table and the log directory. A node's name has hyphens.
@@ -26,14 +25,17 @@ type Options struct {
 	Environment []string
 	// KillOnParentExit makes the kernel kill launched processes when the calling process exits.
 	KillOnParentExit bool
+	// OnProgress is membership.Client.OnProgress for the changes of the nodes.
+	OnProgress func(string)
 }
 
 // Cluster controls the cluster in one directory. Its methods are safe for concurrent use.
 type Cluster struct {
 	directory string // absolute, without symbolic links
 	settings  Settings
-	config    *config.Cluster
-	options   Options
+	// changes is the last content of nodes.json that could be read.
+	changes *atomic.Pointer[nodeChanges]
+	options Options
 }
 
 // processTable maps a node's name, or proxyName, to its process.
@@ -73,7 +75,7 @@ func saveSettings(directory string, settings Settings) error {
 		return err
 	}
 	defer unlock()
-	for _, name := range []string{settingsFileName, manifestFileName, configFileName, processesFileName, securityDirectoryName, dataDirectoryName} {
+	for _, name := range []string{settingsFileName, manifestFileName, configFileName, processesFileName, nodesFileName, securityDirectoryName, dataDirectoryName} {
 		if _, err := os.Lstat(filepath.Join(directory, name)); err == nil {
 			return fmt.Errorf("cannot create a cluster in %s: it already contains %q", directory, name)
 		}
@@ -93,7 +95,12 @@ func Open(directory string, options Options) (*Cluster, error) {
 	if directory, err = filepath.EvalSymlinks(directory); err != nil {
 		return nil, err
 	}
-	return &Cluster{directory: directory, settings: settings, config: settings.buildConfig(directory), options: options}, nil
+	cluster, changes := &Cluster{directory: directory, settings: settings, changes: new(atomic.Pointer[nodeChanges]), options: options}, new(nodeChanges)
+	if err := readClusterFile(directory, nodesFileName, changes); err != nil && !errors.Is(err, ErrNoCluster) {
+		return nil, err
+	}
+	cluster.changes.Store(changes)
+	return cluster, nil
 }
 
 // WithEnvironment returns a Cluster for the same directory that also gives launched processes entries.
@@ -121,7 +128,7 @@ func (c *Cluster) getLogPath(name string) string {
 
 func (c *Cluster) buildManifest(processes processTable) *Manifest {
 	manifest := &Manifest{}
-	for _, node := range c.config.Nodes {
+	for _, node := range c.listNodes() {
 		manifest.Nodes = append(manifest.Nodes, Node{
 			Name: node.Name, Region: node.Region, Zone: node.Zone,
 			SQLURL:        c.formatSQLURL(node),

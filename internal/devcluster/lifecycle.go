@@ -25,7 +25,7 @@ const (
 // Up launches the processes that are not running, and waits until every node is ready. If a process
 // exits or ctx ends first, Up stops the processes that it launched and returns the reason.
 func (c *Cluster) Up(ctx context.Context) error {
-	launched, err := c.launchNodes(c.config.Nodes)
+	launched, err := c.launchNodes(c.listNodes())
 	if err == nil {
 		err = c.WaitUntilReady(ctx)
 	}
@@ -110,8 +110,9 @@ func (c *Cluster) signalNodesWithTimeout(selector string, signal syscall.Signal,
 func (c *Cluster) selectNodes(selector string) ([]config.Node, error) {
 	ids, err := c.selectNodeIDs(selector)
 	var nodes []config.Node
+	listed := c.loadConfig().Nodes
 	for _, id := range ids {
-		nodes = append(nodes, c.config.Nodes[id-1])
+		nodes = append(nodes, listed[id-1])
 	}
 	return nodes, err
 }
@@ -168,7 +169,7 @@ func (c *Cluster) launchNodes(nodes []config.Node) (processTable, error) {
 		if err := os.MkdirAll(filepath.Join(c.directory, logDirectoryName), 0o755); err != nil {
 			return err
 		}
-		if err := writeClusterFile(c.directory, configFileName, c.config); err != nil {
+		if err := writeClusterFile(c.directory, configFileName, c.loadConfig()); err != nil {
 			return err
 		}
 		for _, node := range nodes {
@@ -199,11 +200,11 @@ func (c *Cluster) buildLaunchSpecs(nodes []config.Node) []launchSpec {
 		name: proxyName, arguments: []string{"dev", "proxy", "--dir", c.directory},
 		addresses: []string{c.settings.getControlAddress()},
 	}
-	for _, node := range c.config.Nodes {
+	for _, node := range c.loadConfig().Nodes {
 		proxy.addresses = append(proxy.addresses, node.PeerAddress)
 	}
 	specs := []launchSpec{proxy}
-	maxProcs := chooseMaxProcs(runtime.GOMAXPROCS(0), len(c.config.Nodes))
+	maxProcs := chooseMaxProcs(runtime.GOMAXPROCS(0), len(c.listNodes()))
 	for _, node := range nodes {
 		specs = append(specs, launchSpec{
 			name:        node.Name,

@@ -76,7 +76,7 @@ func (c *Cluster) selectSide(selector string) (ids []txn.NodeID, err error) {
 	if selector != "" {
 		return c.selectNodeIDs(selector)
 	}
-	for i := range c.config.Nodes {
+	for i := range c.loadConfig().Nodes {
 		ids = append(ids, txn.NodeID(i+1))
 	}
 	return ids, nil
@@ -87,9 +87,9 @@ func (c *Cluster) selectNodeIDs(selector string) ([]txn.NodeID, error) {
 	if err != nil {
 		return nil, err
 	}
-	ids := make([]txn.NodeID, len(nodes))
+	ids, cluster := make([]txn.NodeID, len(nodes)), c.loadConfig()
 	for i, node := range nodes {
-		if ids[i], err = c.config.FindNode(node.Name); err != nil {
+		if ids[i], err = cluster.FindNode(node.Name); err != nil {
 			return nil, err
 		}
 	}

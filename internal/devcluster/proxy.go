@@ -6,10 +6,13 @@ import (
 	"log/slog"
 	"net"
 	"net/http"
+	"slices"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/config"
 	"github.com/domicile-db/domicile/internal/linkproxy"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -25,18 +28,21 @@ func (c *Cluster) RunProxy(ctx context.Context, logger *slog.Logger) error {
 			_ = listener.Close()
 		}
 	}()
-	proxyConfig := linkproxy.Config{GetDelay: c.getLinkDelay, Logger: logger}
+	var cluster atomic.Pointer[config.Cluster]
+	cluster.Store(c.loadConfig())
+	proxyConfig := linkproxy.Config{Logger: logger, GetDelay: func(source, destination txn.NodeID) time.Duration {
+		nodes := cluster.Load().Nodes
+		return c.getLinkDelay(nodes[source-1], nodes[destination-1])
+	}}
 	if c.settings.Capture {
 		proxyConfig.CaptureDirectory = c.CaptureDirectory()
 	}
-	for _, node := range c.config.Nodes {
-		listener, err := net.Listen("tcp", node.PeerAddress)
+	for _, node := range cluster.Load().Nodes {
+		proxied, err := listenForNode(node)
 		if err != nil {
 			return err
 		}
-		listeners = append(listeners, listener)
-		proxyConfig.Nodes = append(proxyConfig.Nodes,
-			linkproxy.Node{Region: node.Region, Listener: listener, ForwardAddress: node.PeerListenAddress})
+		listeners, proxyConfig.Nodes = append(listeners, proxied.Listener), append(proxyConfig.Nodes, proxied)
 	}
 	controlListener, err := net.Listen("tcp", c.settings.getControlAddress())
 	if err != nil {
@@ -47,7 +53,7 @@ func (c *Cluster) RunProxy(ctx context.Context, logger *slog.Logger) error {
 	if err != nil {
 		return err
 	}
-	logger.Info("link proxy started", "nodes", len(c.config.Nodes), "rtt", c.settings.RTT, "capture", c.settings.Capture)
+	logger.Info("link proxy started", "nodes", len(proxyConfig.Nodes), "rtt", c.settings.RTT, "capture", c.settings.Capture)
 
 	group, ctx := errgroup.WithContext(ctx)
 	// Nothing waits for this goroutine: it may be blocked on the lock that Down holds until this process exits.
@@ -55,6 +61,7 @@ func (c *Cluster) RunProxy(ctx context.Context, logger *slog.Logger) error {
 	server := &http.Server{Handler: linkproxy.NewControlHandler(proxy), ReadHeaderTimeout: probeTimeout}
 	context.AfterFunc(ctx, func() { _ = server.Close() })
 	group.Go(func() error { return proxy.Run(ctx) })
+	group.Go(func() error { return c.proxyAddedNodes(ctx, proxy, &cluster) })
 	group.Go(func() error {
 		if err := server.Serve(controlListener); !errors.Is(err, http.ErrServerClosed) {
 			return err
@@ -64,8 +71,28 @@ func (c *Cluster) RunProxy(ctx context.Context, logger *slog.Logger) error {
 	return group.Wait()
 }
 
-func (c *Cluster) getLinkDelay(source, destination txn.NodeID) time.Duration {
-	from, to := c.config.Nodes[source-1], c.config.Nodes[destination-1]
+func listenForNode(node config.Node) (linkproxy.Node, error) {
+	listener, err := net.Listen("tcp", node.PeerAddress)
+	return linkproxy.Node{Region: node.Region, Listener: listener, ForwardAddress: node.PeerListenAddress}, err
+}
+
+// proxyAddedNodes gives proxy the nodes that are added after those of known, until ctx ends.
+func (c *Cluster) proxyAddedNodes(ctx context.Context, proxy *linkproxy.Proxy, known *atomic.Pointer[config.Cluster]) error {
+	for ; ctx.Err() == nil; sleepUnlessDone(ctx, manifestRefreshInterval) {
+		current := c.loadConfig()
+		for index := len(known.Swap(current).Nodes); index < len(current.Nodes); index++ {
+			proxied, err := listenForNode(current.Nodes[index])
+			if err != nil {
+				return err
+			}
+			zonePeers, _ := c.selectNodeIDs(current.Nodes[index].Zone)
+			proxy.AddNode(proxied, slices.DeleteFunc(zonePeers, func(id txn.NodeID) bool { return int(id) > index }))
+		}
+	}
+	return nil
+}
+
+func (c *Cluster) getLinkDelay(from, to config.Node) time.Duration {
 	if from.Zone == to.Zone {
 		return 0
 	}

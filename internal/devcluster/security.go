@@ -31,11 +31,8 @@ func (c *Cluster) createCredentials() error {
 	if err := directory.Initialize(security.DefaultAuthorityLifetime); err != nil {
 		return err
 	}
-	for _, node := range c.config.Nodes {
-		if err := directory.IssueNodeCertificate(security.Identity{Region: node.Region, Name: node.Name}, security.DefaultLifetime); err != nil {
-			return err
-		}
-		if err := directory.IssueServerCertificate(node.Name, []string{"127.0.0.1", "localhost"}, security.DefaultLifetime); err != nil {
+	for _, node := range c.listNodes() {
+		if err := c.issueCertificates(node.Region, node.Name); err != nil {
 			return err
 		}
 	}
@@ -44,6 +41,16 @@ func (c *Cluster) createCredentials() error {
 		return err
 	}
 	return os.WriteFile(directory.GetPath(passwordFileName), []byte("*:*:*:domicile:"+adminPassword+"\n"), 0o600)
+}
+
+func (c *Cluster) issueCertificates(region, name string) error {
+	if !c.settings.Secure {
+		return nil
+	}
+	if err := c.SecurityDirectory().IssueNodeCertificate(security.Identity{Region: region, Name: name}, security.DefaultLifetime); err != nil {
+		return err
+	}
+	return c.SecurityDirectory().IssueServerCertificate(name, []string{"127.0.0.1", "localhost"}, security.DefaultLifetime)
 }
 
 func (c *Cluster) formatSQLURL(node config.Node) string {

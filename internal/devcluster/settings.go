@@ -21,7 +21,7 @@ const (
 )
 
 // A cluster's ports are one run of consecutive ports for each kind, with one port for each node, and
-// then the proxy's control port.
+// then the proxy's control port. Each added node takes the next ports, one of each kind.
 const (
 	portKindSQL = iota
 	portKindHTTP
@@ -50,6 +50,10 @@ type Settings struct {
 	LogRetention time.Duration `json:"log_retention_ns"`
 	// RegionRetentionMiB is config.Cluster.RegionRetentionMiB.
 	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
+	// VirtualNodesPerZone is config.Cluster.VirtualNodesPerZone.
+	VirtualNodesPerZone int `json:"virtual_nodes_per_zone,omitempty"`
+	// RebuildAfter is how long a node may be dead before its zone takes over. 0 means the nodes' default.
+	RebuildAfter time.Duration `json:"rebuild_after_ns,omitempty"`
 	// PurgeDeadline is the time within which erased values leave every file. 0 means the nodes' default.
 	PurgeDeadline time.Duration `json:"purge_deadline_ns,omitempty"`
 }
@@ -109,6 +113,10 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--log-retention is %s, expected at least 1s", s.LogRetention)
 	case s.PurgeDeadline != 0 && s.PurgeDeadline < config.MinPurgeDeadlineS*time.Second:
 		return fmt.Errorf("--purge-deadline is %s, expected at least %ds", s.PurgeDeadline, config.MinPurgeDeadlineS)
+	case s.VirtualNodesPerZone != 0 && (s.VirtualNodesPerZone < s.NodesPerZone || s.VirtualNodesPerZone > config.MaxVirtualNodesPerZone):
+		return fmt.Errorf("--virtual-nodes-per-zone is %d, expected %d to %d", s.VirtualNodesPerZone, s.NodesPerZone, config.MaxVirtualNodesPerZone)
+	case s.RebuildAfter != 0 && s.RebuildAfter < time.Second:
+		return fmt.Errorf("--rebuild-after is %s, expected at least 1s", s.RebuildAfter)
 	case s.RegionRetentionMiB < 0:
 		return fmt.Errorf("--region-retention-mib is %d, expected a positive number", s.RegionRetentionMiB)
 	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
@@ -123,6 +131,11 @@ func (s Settings) CountNodes() int { return len(s.Regions) * placement.ZonesPerR
 // CountPorts returns the number of consecutive ports, from BasePort, that the cluster listens on.
 func (s Settings) CountPorts() int { return portKindCount*s.CountNodes() + 1 }
 
+// CountPortsWithAddedNodes is CountPorts once addedCount nodes have been added.
+func (s Settings) CountPortsWithAddedNodes(addedCount int) int {
+	return s.CountPorts() + addedCount*portKindCount
+}
+
 func (s Settings) getAddress(portKind, nodeIndex int) string {
 	return formatLoopbackAddress(s.BasePort + portKind*s.CountNodes() + nodeIndex)
 }
@@ -131,13 +144,23 @@ func (s Settings) getControlAddress() string { return s.getAddress(portKindCount
 
 func formatLoopbackAddress(port int) string { return net.JoinHostPort("127.0.0.1", strconv.Itoa(port)) }
 
-// buildConfig returns the nodes' configuration for a cluster in directory.
+func newNodeEntry(directory, name, region, zone string, getAddress func(portKind int) string) config.Node {
+	return config.Node{
+		Name: name, Region: region, Zone: zone, DataDirectory: filepath.Join(directory, dataDirectoryName, name),
+		PeerAddress: getAddress(portKindProxy), PeerListenAddress: getAddress(portKindPeer),
+		SQLAddress: getAddress(portKindSQL), HTTPAddress: getAddress(portKindHTTP),
+	}
+}
+
+// buildConfig returns the initial nodes' configuration for a cluster in directory.
 func (s Settings) buildConfig(directory string) *config.Cluster {
 	cluster := &config.Cluster{
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
 		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
 		LogRetentionS:           int32(s.LogRetention / time.Second),
 		PurgeDeadlineS:          int32(s.PurgeDeadline / time.Second),
+		VirtualNodesPerZone:     s.VirtualNodesPerZone,
+		RebuildAfterS:           int32(s.RebuildAfter / time.Second),
 		RegionRetentionMiB:      s.RegionRetentionMiB,
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}
@@ -149,14 +172,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 			zone := fmt.Sprintf("%s-%c", region, 'a'+zoneIndex)
 			for number := 1; number <= s.NodesPerZone; number++ {
 				name, index := fmt.Sprintf("%s-%d", zone, number), len(cluster.Nodes)
-				cluster.Nodes = append(cluster.Nodes, config.Node{
-					Name: name, Region: region, Zone: zone,
-					PeerAddress:       s.getAddress(portKindProxy, index),
-					PeerListenAddress: s.getAddress(portKindPeer, index),
-					SQLAddress:        s.getAddress(portKindSQL, index),
-					HTTPAddress:       s.getAddress(portKindHTTP, index),
-					DataDirectory:     filepath.Join(directory, dataDirectoryName, name),
-				})
+				cluster.Nodes = append(cluster.Nodes, newNodeEntry(directory, name, region, zone, func(portKind int) string { return s.getAddress(portKind, index) }))
 			}
 		}
 	}

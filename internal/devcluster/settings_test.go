@@ -36,13 +36,13 @@ func TestLargestClusterHasValidConfig(t *testing.T) {
 func TestLinkDelayIsHalfTheRoundTrip(t *testing.T) {
 	settings := NewDefaultSettings()
 	settings.NodesPerZone = 2
-	cluster := &Cluster{settings: settings, config: settings.buildConfig("/cluster")}
+	cluster, config := &Cluster{settings: settings}, settings.buildConfig("/cluster")
 	getDelay := func(from, to string) time.Duration {
-		source, err := cluster.config.FindNode(from)
+		source, err := config.FindNode(from)
 		require.NoError(t, err)
-		destination, err := cluster.config.FindNode(to)
+		destination, err := config.FindNode(to)
 		require.NoError(t, err)
-		return cluster.getLinkDelay(source, destination)
+		return cluster.getLinkDelay(config.Nodes[source-1], config.Nodes[destination-1])
 	}
 	require.Zero(t, getDelay("eu-a-1", "eu-a-2"))
 	require.Equal(t, 500*time.Microsecond, getDelay("eu-a-1", "eu-c-1"))

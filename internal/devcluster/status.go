@@ -9,6 +9,8 @@ import (
 	"strings"
 	"sync"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/membership"
 )
 
 const (
@@ -32,6 +34,8 @@ type NodeStatus struct {
 	// IsReady reports whether /readyz returned 200. If not, Reason says why.
 	IsReady bool
 	Reason  string
+	// IsSpare is set for a running node without a virtual node, which serves no client.
+	IsSpare bool
 }
 
 // GetStatus inspects every process, and probes the running ones.
@@ -84,13 +88,13 @@ func probeNode(ctx context.Context, client *http.Client, node Node, state State)
 	defer func() { _ = response.Body.Close() }()
 	body, _ := io.ReadAll(io.LimitReader(response.Body, maxProbeBodyBytes))
 	status.IsReady, status.Reason = response.StatusCode == http.StatusOK, ""
-	if !status.IsReady {
+	if status.IsSpare = strings.HasPrefix(string(body), membership.ErrSpare.Error()); !status.IsReady {
 		status.Reason = fmt.Sprintf("/readyz returned %d: %s", response.StatusCode, strings.Join(strings.Fields(string(body)), " "))
 	}
 	return status
 }
 
-// WaitUntilReady returns once /readyz is 200 on every node. It fails at once, with the end of the log,
+// WaitUntilReady returns once /readyz is 200 on every node but the spares. It fails at once, with the end of the log,
 // if a process is not running. If ctx ends first, the error lists the nodes that were not ready.
 func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 	var obstacles []string
@@ -110,7 +114,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 			if node.State == StateStopped {
 				return c.newExitError(node.Name)
 			}
-			if !node.IsReady {
+			if !node.IsReady && !node.IsSpare {
 				obstacles = append(obstacles, fmt.Sprintf("\n  %s: %s", node.Name, node.Reason))
 			}
 		}

@@ -33,7 +33,10 @@ type purgeCluster struct {
 }
 
 func startPurgeCluster(t *testing.T, regions ...string) purgeCluster {
-	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions, PurgeDeadline: purgeDeadline}})
+	return createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: regions, PurgeDeadline: purgeDeadline}}))
+}
+
+func createPurgeSchema(t *testing.T, cluster *devtest.Cluster) purgeCluster {
 	c := purgeCluster{Cluster: cluster, t: t, writer: connect(t, cluster, "eu-a")}
 	c.writer.query(`CREATE TABLE people (home region, id bigint, name personal.text NOT NULL, phone personal.text, score bigint,
 		PRIMARY KEY (home, id), UNIQUE (home, phone))`)

@@ -36,6 +36,22 @@ func openPool(t *testing.T, cluster *devtest.Cluster, first devcluster.Node, opt
 	return pool
 }
 
+// createCounters creates what runRestartStep needs in eu and us, and waits until every node has it.
+func createCounters(t *testing.T, cluster *devtest.Cluster, count int) {
+	nodes, setup := cluster.ReadManifest().Nodes, connect(t, cluster, "eu")
+	setup.query("CREATE TABLE counters (home region, id int, n int NOT NULL, PRIMARY KEY (home, id))")
+	setup.query(`CREATE FUNCTION add_in_both_regions(p_home text, p_id int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE result int; BEGIN
+		UPDATE counters SET n = n + 1 WHERE home = CASE p_home WHEN 'eu' THEN 'us' ELSE 'eu' END AND id = p_id;
+		UPDATE counters SET n = n + 1 WHERE home = p_home AND id = p_id RETURNING n INTO result;
+		RETURN result; END $$`)
+	for id := range count {
+		setup.query(fmt.Sprintf("INSERT INTO counters VALUES ('eu', %d, 0), ('us', %[1]d, 0)", id))
+	}
+	for _, node := range nodes {
+		connect(t, cluster, node.Name).continueSession(setup)
+	}
+}
+
 // runRestartStep increments the counter id of home, in a form that depends on expected, its value afterwards.
 // So a write that is lost, or applied despite an error, fails the next step.
 func runRestartStep(ctx context.Context, pool *pgxpool.Pool, home string, id, expected int) error {
@@ -67,18 +83,8 @@ func runRestartStep(ctx context.Context, pool *pgxpool.Pool, home string, id, ex
 // 57P01 for a statement that did not run.
 func TestRollingRestartFailsNoTransaction(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
-	nodes, setup := cluster.ReadManifest().Nodes, connect(t, cluster, "eu")
-	setup.query("CREATE TABLE counters (home region, id int, n int NOT NULL, PRIMARY KEY (home, id))")
-	setup.query(`CREATE FUNCTION add_in_both_regions(p_home text, p_id int) RETURNS int LANGUAGE plpgsql AS $$ DECLARE result int; BEGIN
-		UPDATE counters SET n = n + 1 WHERE home = CASE p_home WHEN 'eu' THEN 'us' ELSE 'eu' END AND id = p_id;
-		UPDATE counters SET n = n + 1 WHERE home = p_home AND id = p_id RETURNING n INTO result;
-		RETURN result; END $$`)
-	for id := range 2 * len(nodes) {
-		setup.query(fmt.Sprintf("INSERT INTO counters VALUES ('eu', %d, 0), ('us', %[1]d, 0)", id))
-	}
-	for _, node := range nodes {
-		connect(t, cluster, node.Name).continueSession(setup)
-	}
+	nodes := cluster.ReadManifest().Nodes
+	createCounters(t, cluster, 2*len(nodes))
 
 	var workers sync.WaitGroup
 	var isFinished atomic.Bool

@@ -47,7 +47,7 @@ func (p *Proxy) AddFault(fault Fault) error {
 	}
 	for _, node := range slices.Concat(fault.SideA, fault.SideB) {
 		if !p.hasNode(node) {
-			return fmt.Errorf("node ID is %d, expected 1 to %d", node, len(p.config.Nodes))
+			return fmt.Errorf("node ID is %d, expected 1 to %d", node, len(p.listNodes()))
 		}
 	}
 	p.mutex.Lock()

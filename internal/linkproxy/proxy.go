@@ -51,7 +51,7 @@ type Config struct {
 	Logger           *slog.Logger
 }
 
-// link is an ordered pair of nodes.
+// link is an ordered pair of nodes, with the virtual nodes that one connection joins.
 type link = transport.Preamble
 
 // Proxy forwards peer connections. Its methods are safe for concurrent use.
@@ -59,6 +59,9 @@ type Proxy struct {
 	config   Config
 	captures captureFiles
 	loops    []*eventLoop
+	// nodes is Config.Nodes and those of AddNode, which signals nodeAdded.
+	nodes     atomic.Pointer[[]Node]
+	nodeAdded chan struct{}
 
 	mutex  sync.Mutex // acquired before any eventLoop.mutex
 	faults []Fault
@@ -72,7 +75,8 @@ func New(config Config) (*Proxy, error) {
 	if err != nil {
 		return nil, err
 	}
-	p := &Proxy{config: config, captures: captures, parked: map[link]net.Conn{}}
+	p := &Proxy{config: config, captures: captures, parked: map[link]net.Conn{}, nodeAdded: make(chan struct{}, 1)}
+	p.nodes.Store(&config.Nodes)
 	totalQueuedBytes := new(atomic.Int64)
 	for range min(1+(runtime.GOMAXPROCS(0)-1)/coresPerEventLoop, maxEventLoopCount) {
 		loop, err := newEventLoop(totalQueuedBytes)
@@ -91,11 +95,17 @@ func (p *Proxy) Run(ctx context.Context) error {
 	for _, loop := range p.loops {
 		group.Go(loop.run)
 	}
-	for i := range p.config.Nodes {
-		group.Go(func() error { return p.acceptConnections(ctx, group, txn.NodeID(i+1)) })
+	for acceptingCount := 0; ctx.Err() == nil; {
+		for ; acceptingCount < len(p.listNodes()); acceptingCount++ {
+			destination := txn.NodeID(acceptingCount + 1)
+			group.Go(func() error { return p.acceptConnections(ctx, group, destination) })
+		}
+		select {
+		case <-ctx.Done():
+		case <-p.nodeAdded:
+		}
 	}
-	<-ctx.Done()
-	for _, node := range p.config.Nodes {
+	for _, node := range p.listNodes() {
 		_ = node.Listener.Close()
 	}
 	for _, loop := range p.loops {
@@ -124,7 +134,7 @@ func (p *Proxy) closeParkedLocked() {
 
 func (p *Proxy) acceptConnections(ctx context.Context, group *errgroup.Group, destination txn.NodeID) error {
 	for {
-		connection, err := p.config.Nodes[destination-1].Listener.Accept()
+		connection, err := p.listNodes()[destination-1].Listener.Accept()
 		if err != nil {
 			if ctx.Err() != nil {
 				return nil
@@ -161,7 +171,7 @@ func (p *Proxy) openStream(ctx context.Context, source net.Conn, destination txn
 		return nil
 	}
 
-	from, to := p.config.Nodes[preamble.Source-1], p.config.Nodes[destination-1]
+	from, to := p.listNodes()[preamble.Source-1], p.listNodes()[destination-1]
 	target, err := new(net.Dialer).DialContext(ctx, "tcp", to.ForwardAddress)
 	if err != nil {
 		return err
@@ -190,4 +200,4 @@ func (p *Proxy) parkIfCut(l link, source net.Conn) bool {
 	return true
 }
 
-func (p *Proxy) hasNode(node txn.NodeID) bool { return node >= 1 && int(node) <= len(p.config.Nodes) }
+func (p *Proxy) hasNode(node txn.NodeID) bool { return node >= 1 && int(node) <= len(p.listNodes()) }

@@ -17,9 +17,10 @@ import (
 func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux := http.NewServeMux()
 	mux.HandleFunc("GET /healthz", newProbeHandler(n.checkServing))
-	mux.HandleFunc("GET /readyz", newProbeHandler(n.checkReady))
+	mux.HandleFunc("GET /readyz", newProbeHandler(n.host.checkReady))
 	mux.HandleFunc("GET /status", n.serveStatus)
 	console.Register(mux)
+	n.host.coordinator.RegisterHandlers(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	mux.HandleFunc("GET /digests", n.serveDigests)
 	// Profiles hold call stacks and counts, never data.
@@ -40,14 +41,24 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 	}
 }
 
-// serveDigests answers with this node's digest of each home, by name.
+// serveDigests answers with the digest of each home, by name, over all virtual nodes of the process.
 func (n *node) serveDigests(w http.ResponseWriter, _ *http.Request) {
 	digests := map[string]shard.Digest{}
-	n.executor.Update(func(x *executor.Executor, _ txn.Time) {
-		for home, digest := range x.CollectDigests() {
-			digests[n.topology.GetHomeName(txn.Home(home))] = digest
+	for i, hosted := range n.host.listNodes() {
+		if !hosted.isAssembled.Load() {
+			http.Error(w, "a virtual node is starting", http.StatusServiceUnavailable)
+			return
 		}
-	})
+		hosted.executor.Update(func(x *executor.Executor, _ txn.Time) {
+			for home, digest := range x.CollectDigests() {
+				name := n.topology.GetHomeName(txn.Home(home))
+				if sum := digests[name]; i > 0 {
+					digest = sum.Add(&digest)
+				}
+				digests[name] = digest
+			}
+		})
+	}
 	w.Header().Set("Content-Type", "application/json")
 	_ = json.NewEncoder(w).Encode(digests)
 }

@@ -73,7 +73,7 @@ func newMetrics(n *node) *metrics {
 		})
 	addGauge("domicile_version_chains", "Keys with versions in memory.", nil, func() float64 { return float64(getStatistics().ChainCount) })
 	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
-		func() float64 { return float64(measureDirectory(n.cluster.Nodes[n.self-1].DataDirectory)) })
+		func() float64 { return float64(measureDirectory(n.own.DataDirectory)) })
 
 	expiredRows := factory.NewCounter(prometheus.CounterOpts{Name: "domicile_expired_rows_total", Help: "Expired system rows that this gateway deleted."})
 	deferredSteps := factory.NewCounterVec(prometheus.CounterOpts{

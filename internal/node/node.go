@@ -1,5 +1,5 @@
-// Package node assembles one Domicile process: transport, log server, executor, gateway, and the SQL
-// and HTTP listeners. No lower package imports it.
+// Package node assembles one Domicile process: the SQL and HTTP listeners, and for each of its virtual
+// nodes a transport, log server, executor and gateway. No lower package imports it.
 package node
 
 import (
@@ -12,7 +12,6 @@ import (
 	"net"
 	"net/http"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -23,6 +22,7 @@ import (
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/gateway"
 	"github.com/domicile-db/domicile/internal/logserver"
+	"github.com/domicile-db/domicile/internal/membership"
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/netbatch"
 	"github.com/domicile-db/domicile/internal/pgwire"
@@ -47,8 +47,19 @@ const (
 	requestBatchInterval = 2 * time.Millisecond
 )
 
-// node holds the parts of a running node.
+// node holds the parts of a running virtual node.
 type node struct {
+	host       *host
+	assignment membership.Assignment
+	// isPrimary is set for the one virtual node of the process that has its clock, and its SQL and HTTP ports.
+	isPrimary bool
+	// own is the entry of the process, and directory holds the files of this virtual node.
+	own       config.Node
+	directory string
+	// requestStop starts the drain. hasClock and stopped are closed as run proceeds.
+	requestStop       context.CancelFunc
+	hasClock, stopped chan struct{}
+
 	cluster  *config.Cluster
 	self     txn.NodeID
 	topology *placement.Topology
@@ -67,59 +78,49 @@ type node struct {
 	purge     *purge.Tracker
 	statuses  *status.Collector
 	// isAssembled is set once the fields above are, and messages can be delivered.
-	isAssembled atomic.Bool
-	clock       atomic.Pointer[clock.Clock]
+	isAssembled, hasTransport atomic.Bool
+	clock                     atomic.Pointer[clock.Clock]
 
 	sqlServer  *pgwire.Server
 	isDraining atomic.Bool
 }
 
-// Run runs the node with the given name until it fails, or until ctx ends and the node has drained.
-func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) {
-	n := &node{cluster: cluster}
-	if n.logger, err = newLogger(name); err != nil {
-		return err
-	}
-	if n.topology, err = cluster.BuildTopology(); err != nil {
-		return err
-	}
-	if n.self, err = cluster.FindNode(name); err != nil {
-		return err
-	}
-	own := cluster.Nodes[n.self-1]
-	defer func() {
-		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
-			err = fmt.Errorf("the disk of %s is full; free some space and start the node again: %w", own.DataDirectory, err)
-		}
-	}()
-	if err := n.loadCredentials(); err != nil {
-		return err
-	}
-	var listeners [3]net.Listener
-	for i, address := range [...]string{own.GetPeerListenAddress(), own.SQLAddress, own.HTTPAddress} {
-		if listeners[i], err = new(net.ListenConfig).Listen(ctx, "tcp", address); err != nil {
+// run returns when the virtual node fails, or when ctx has ended and it has drained.
+func (n *node) run(ctx context.Context) (err error) {
+	own := n.own
+	var sqlListener, httpListener net.Listener
+	if n.isPrimary {
+		if sqlListener, err = new(net.ListenConfig).Listen(ctx, "tcp", own.SQLAddress); err != nil {
 			return err
 		}
-		defer listeners[i].Close() //nolint:errcheck // its server may have closed it already
+		defer sqlListener.Close() //nolint:errcheck // its server may have closed it already
+		if httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", own.HTTPAddress); err != nil {
+			return err
+		}
+		defer httpListener.Close() //nolint:errcheck // its server may have closed it already
 	}
-	n.memory = findMemoryBudget(cluster, own)
-	adviseHugePages(min(n.memory.getShare(heapPercent), maxHugePageBytes))
+	if err := n.assignment.CreateDirectory(own.DataDirectory); err != nil {
+		return err
+	}
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
-		Directory: own.DataDirectory, DisableCompression: cluster.DisableCompression,
+		Directory: n.directory, DisableCompression: n.cluster.DisableCompression,
 		CacheBytes: n.memory.getShare(blockCachePercent), Logger: n.logger,
 	})
 	if err != nil {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
-	if n.transport, err = n.startTransport(listeners[0]); err != nil {
+	if n.transport, err = n.startTransport(); err != nil {
 		return err
 	}
-	defer func() { err = errors.Join(err, n.transport.Close()) }()
-	if err := n.startClock(ctx, name); err != nil {
-		return err
+	defer n.transport.Close()
+	if n.hasTransport.Store(true); n.isPrimary {
+		if err := n.startClock(ctx, own.Name); err != nil {
+			return err
+		}
 	}
+	close(n.hasClock)
 
 	// The parts outlive the request to stop, since the drain needs them.
 	stopRequested := ctx.Done()
@@ -127,7 +128,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	defer stop()
 	group, ctx := errgroup.WithContext(ctx)
 	metrics := newMetrics(n)
-	if err := n.assemble(own.DataDirectory, ctx.Done(), metrics); err != nil {
+	if err := n.assemble(n.directory, ctx.Done(), metrics); err != nil {
 		return err
 	}
 	poller, err := netbatch.NewPoller(netbatch.Config{Interval: requestBatchInterval, TakeMark: n.reads.TakeMark})
@@ -139,16 +140,11 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
 	n.sqlServer = sqlServer
 	n.registerStatusMetrics(metrics.registry)
-	httpServer := &http.Server{
-		Handler: n.newHTTPHandler(metrics), ReadHeaderTimeout: 10 * time.Second, ErrorLog: slog.NewLogLogger(n.logger.Handler(), slog.LevelWarn),
-	}
-	listeners[2] = n.secureServers(sqlServer, httpServer, listeners[2], metrics)
-	checkpointInterval := time.Duration(cmp.Or(cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
+	httpServer := n.host.newHTTPServer(n.newHTTPHandler(metrics))
+	checkpointInterval := time.Duration(cmp.Or(n.cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
 	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
 	group.Go(func() error { return n.logs.Run(ctx) })
 	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
-	group.Go(func() error { return n.tickClock(ctx) })
-	group.Go(func() error { return n.memory.paceCollector(ctx) })
 	group.Go(func() error {
 		n.gateway.RunBackgroundWork(ctx)
 		return nil
@@ -157,17 +153,23 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
-	group.Go(func() error { return sqlServer.Serve(listeners[1]) })
-	group.Go(func() error {
-		if err := httpServer.Serve(listeners[2]); !errors.Is(err, http.ErrServerClosed) {
-			return err
-		}
-		return nil
-	})
+	if n.isPrimary {
+		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)
+		group.Go(func() error { return n.tickClock(ctx) })
+		group.Go(func() error { return sqlServer.Serve(sqlListener) })
+		group.Go(func() error {
+			if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
+	}
 	group.Go(func() (err error) {
 		select {
 		case <-stopRequested:
-			err = n.drain(ctx)
+			if !n.isSuperseded() {
+				err = n.drain(ctx)
+			}
 		case <-ctx.Done():
 		}
 		stop()
@@ -177,14 +179,10 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	return group.Wait()
 }
 
-func (n *node) startTransport(listener net.Listener) (*transport.Transport, error) {
-	addresses := map[txn.NodeID]string{}
-	for i, peer := range n.cluster.Nodes {
-		addresses[txn.NodeID(i+1)] = peer.PeerAddress
-	}
+func (n *node) startTransport() (*transport.Transport, error) {
 	return transport.New(transport.Config{
-		Self: n.self, Topology: n.topology, Addresses: addresses, Listener: listener, Deliver: n.deliver, Logger: n.logger,
-		NewTLSConfig: n.getPeerTLS(),
+		Self: n.self, Topology: n.topology, Directory: n.host.directory, Deliver: n.deliver, Logger: n.logger,
+		Endpoint: transport.Endpoint{Host: n.assignment.Host, Incarnation: n.assignment.Incarnation}, NewTLSConfig: n.host.getPeerTLS(),
 	})
 }
 

@@ -26,9 +26,8 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 			return frontier
 		},
 		RequestCheckpoint: func() { n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() }) },
-	}
-	for _, peer := range n.cluster.Nodes {
-		config.NodeNames = append(config.NodeNames, peer.Name)
+		GetNodeName:       func(id txn.NodeID) string { return n.host.directory.GetHost(id).Name },
+		ListRetiredHosts:  n.host.coordinator.ListUnpurgedNodes,
 	}
 	tracker := purge.NewTracker(executor.ReadClock(), config)
 	tracker.AddHolder(func() (point purge.Point) {

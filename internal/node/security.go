@@ -5,45 +5,57 @@ import (
 	"fmt"
 	"net"
 	"net/http"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/domicile-db/domicile/internal/membership"
 	"github.com/domicile-db/domicile/internal/pgwire"
 	"github.com/domicile-db/domicile/internal/security"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// maxHTTPHeaderBytes bounds what an unauthenticated client can make the node buffer.
-const maxHTTPHeaderBytes = 16 << 10
+// These bound what an unauthenticated client can make the node hold.
+const (
+	maxHTTPHeaderBytes = 16 << 10
+	httpHeaderTimeout  = 10 * time.Second
+)
 
-func (n *node) getIdentity(id txn.NodeID) security.Identity {
-	entry := n.cluster.Nodes[id-1]
-	return security.Identity{Region: entry.Region, Name: entry.Name}
-}
-
-// loadCredentials leaves n.credentials nil if the cluster runs without TLS and authentication.
-func (n *node) loadCredentials() (err error) {
-	if n.cluster.SecurityDirectory == "" {
+// loadCredentials leaves h.credentials nil if the cluster runs without TLS and authentication.
+func (h *host) loadCredentials() (err error) {
+	if h.cluster.SecurityDirectory == "" {
 		return nil
 	}
-	if n.credentials, err = security.Directory(n.cluster.SecurityDirectory).LoadCredentials(n.getIdentity(n.self)); err != nil {
+	if h.credentials, err = security.Directory(h.cluster.SecurityDirectory).LoadCredentials(security.Identity{Region: h.own.Region, Name: h.own.Name}); err != nil {
 		return fmt.Errorf("security_dir: %w", err)
 	}
 	return nil
 }
 
-// getPeerTLS returns the value of transport.Config.NewTLSConfig.
-func (n *node) getPeerTLS() func(txn.NodeID) *tls.Config {
-	if n.credentials == nil {
+// getMemberTLS returns the value of membership.Coordinator.NewTLSConfig.
+func (h *host) getMemberTLS() func(membership.Member) *tls.Config {
+	if h.credentials == nil {
 		return nil
 	}
-	return func(peer txn.NodeID) *tls.Config { return n.credentials.NewPeerConfig(n.getIdentity(peer)) }
+	return func(member membership.Member) *tls.Config {
+		return h.credentials.NewPeerConfig(security.Identity{Region: member.Region, Name: member.Name})
+	}
+}
+
+// getPeerTLS returns the value of transport.Config.NewTLSConfig.
+func (h *host) getPeerTLS() func(txn.NodeID) *tls.Config {
+	if h.credentials == nil {
+		return nil
+	}
+	return func(id txn.NodeID) *tls.Config {
+		member, _ := h.directory.FindMember(id) // every host of a route is known
+		return h.coordinator.NewTLSConfig(member)
+	}
 }
 
 // secureServers applies the credentials to both servers, and returns the listener for httpServer.
 func (n *node) secureServers(sqlServer *pgwire.Server, httpServer *http.Server, httpListener net.Listener, metrics *metrics) net.Listener {
 	sqlServer.LoadCatalog = n.gateway.LoadFreshCatalog
-	httpServer.MaxHeaderBytes, httpServer.IdleTimeout = maxHTTPHeaderBytes, httpServer.ReadHeaderTimeout
 	if n.credentials == nil {
 		return httpListener
 	}

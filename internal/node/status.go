@@ -79,7 +79,7 @@ func (n *node) measureInDoubt() status.Backlog {
 // measureDisk returns zeros if the file system of the data directory does not answer.
 func (n *node) measureDisk() (availableBytes, capacityBytes uint64) {
 	var disk unix.Statfs_t
-	_ = unix.Statfs(n.cluster.Nodes[n.self-1].DataDirectory, &disk)
+	_ = unix.Statfs(n.own.DataDirectory, &disk)
 	return disk.Bavail * uint64(disk.Bsize), disk.Blocks * uint64(disk.Bsize)
 }
 
@@ -111,15 +111,15 @@ func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	reports := n.statuses.CollectReports(ids)
 	nodes := make([]status.Node, len(ids))
 	for i, id := range ids {
-		entry := n.cluster.Nodes[id-1]
-		nodes[i] = status.Node{Name: entry.Name, Region: entry.Region, Zone: entry.Zone, Report: status.Report{State: status.Unreachable}}
+		entry := n.host.directory.GetHost(id)
+		nodes[i] = status.Node{Name: n.host.formatNodeName(id), Region: entry.Region, Zone: entry.Zone, Report: status.Report{State: status.Unreachable}}
 		if report, hasAnswered := reports[id]; hasAnswered {
 			nodes[i].Report = report
 		}
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	_ = json.NewEncoder(w).Encode(status.Summarize(n.cluster.Nodes[n.self-1].Name, nodes, time.Duration(n.getPurgeDeadline())))
+	_ = json.NewEncoder(w).Encode(status.Summarize(n.own.Name, nodes, time.Duration(n.getPurgeDeadline())))
 }
 
 // registerStatusMetrics exports what a status.Report holds and no other metric does. It needs the SQL server.
@@ -128,7 +128,7 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
 	}
-	own := n.cluster.Nodes[n.self-1]
+	own := n.own
 	addGauge("domicile_node_info", "The identity and the release of this node. Always 1.",
 		prometheus.Labels{"node": own.Name, "region": own.Region, "zone": own.Zone, "release": release.GetVersion()}, func() float64 { return 1 })
 	for name, check := range map[string]func() error{"healthz": n.checkServing, "readyz": n.checkReady} {

@@ -38,11 +38,14 @@ type LocalState struct {
 type Config struct {
 	Self     txn.NodeID
 	Topology *placement.Topology
-	// NodeNames is indexed by node ID - 1.
-	NodeNames []string
-	Deadline  Deadline
-	Send      message.Sender
-	Logger    *slog.Logger
+	// GetNodeName returns the name of the process that runs a virtual node.
+	GetNodeName func(txn.NodeID) string
+	// ListRetiredHosts returns the processes that may still have files of a virtual node that has moved
+	// away. No purge is confirmed while there is one.
+	ListRetiredHosts func() []string
+	Deadline         Deadline
+	Send             message.Sender
+	Logger           *slog.Logger
 
 	ReadLocalState func() LocalState
 	// ReadFrontier returns the node's frontier of its own home.
@@ -80,9 +83,7 @@ type Tracker struct {
 func NewTracker(now txn.Time, config Config) *Tracker {
 	t := &Tracker{config: config, nodes: config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)}
 	t.hasReported = make([]bool, len(t.nodes))
-	for _, node := range t.nodes {
-		t.statuses = append(t.statuses, NodeStatus{Name: config.NodeNames[node-1]})
-	}
+	t.statuses = make([]NodeStatus, len(t.nodes))
 	t.gate.config = &t.config
 	t.gate.start(now, config.ReadLocalState())
 	return t
@@ -148,6 +149,9 @@ func (t *Tracker) Receive(now txn.Time, m message.Message) error {
 func (t *Tracker) GetConfirmedPoint() Point {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
+	if len(t.config.ListRetiredHosts()) > 0 {
+		return Point{}
+	}
 	return t.confirmed
 }
 
@@ -155,19 +159,23 @@ func (t *Tracker) GetConfirmedPoint() Point {
 func (t *Tracker) ListNodeStatuses() []NodeStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	return slices.Clone(t.statuses)
+	statuses := slices.Clone(t.statuses)
+	for i, node := range t.nodes {
+		statuses[i].Name = t.config.GetNodeName(node)
+	}
+	return statuses
 }
 
 // ListPendingNodes returns the names of the nodes that the purge of an erasure may be waiting for.
 // startedAt is the start time of its transaction, which precedes its position.
-func (t *Tracker) ListPendingNodes(now, startedAt txn.Time) (names []string) {
-	t.mutex.Lock()
-	defer t.mutex.Unlock()
-	for _, status := range t.statuses {
+func (t *Tracker) ListPendingNodes(now, startedAt txn.Time) []string {
+	names := t.config.ListRetiredHosts()
+	for _, status := range t.ListNodeStatuses() {
 		mayBePending := slices.ContainsFunc(status.Point.Pending, func(position txn.Position) bool {
 			return startedAt <= position.Time && position.Time.Sub(startedAt) < maxSequencingDelay
 		})
-		if mayBePending || status.Point.Through.Time <= startedAt || now.HasElapsed(status.ReportedAt, silenceTimeout) {
+		isPending := mayBePending || status.Point.Through.Time <= startedAt || now.HasElapsed(status.ReportedAt, silenceTimeout)
+		if isPending && !slices.Contains(names, status.Name) {
 			names = append(names, status.Name)
 		}
 	}

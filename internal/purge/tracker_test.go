@@ -36,7 +36,8 @@ func newTestNode(t *testing.T, state LocalState) *testNode {
 	require.NoError(t, err)
 	n := &testNode{t: t, now: startTime, state: state, frontier: state.Checkpoint.Through}
 	n.Tracker = NewTracker(n.now, Config{
-		Self: 1, Topology: topology, NodeNames: []string{"a", "b", "c"}, Deadline: DefaultDeadline, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),
+		Self: 1, Topology: topology, GetNodeName: func(id txn.NodeID) string { return string(rune('a' + id - 1)) },
+		ListRetiredHosts: func() []string { return nil }, Deadline: DefaultDeadline, Logger: slog.New(slog.NewTextHandler(&n.log, nil)),
 		Send: func(m message.Message) {
 			if m.From = 1; m.To == 1 {
 				require.NoError(t, n.Receive(n.now, m))

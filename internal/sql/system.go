@@ -19,7 +19,7 @@ var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
 	systemRoutines = slices.Concat(tableRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines,
-		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
+		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, placementRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 
 // These routines find their table when they run, in the catalog of the transaction's

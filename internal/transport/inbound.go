@@ -7,68 +7,33 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"time"
+
+	"github.com/domicile-db/domicile/internal/message"
 )
 
-const (
-	preambleTimeout  = 30 * time.Second
-	acceptRetryDelay = 50 * time.Millisecond
-	readBufferSize   = 64 << 10
-	// spareConnectionCount bounds the inbound connections in excess of two per peer.
-	spareConnectionCount = 64
-)
+const readBufferSize = 64 << 10
 
-func (t *Transport) acceptConnections() {
-	slots := make(chan struct{}, 2*len(t.peers)+spareConnectionCount)
-	for {
-		connection, err := t.config.Listener.Accept()
-		if err != nil {
-			if errors.Is(err, net.ErrClosed) || !t.waitForDelay(acceptRetryDelay) {
-				return
-			}
-			t.config.Logger.Warn("failed to accept a peer connection", "error", err)
-			continue
-		}
-		select {
-		case slots <- struct{}{}:
-			t.goroutines.Go(func() {
-				t.serveConnection(connection)
-				<-slots
-			})
-		default:
-			_ = connection.Close()
-		}
+// Serve delivers the messages of an accepted connection until it fails or the Transport is closed.
+func (t *Transport) Serve(connection net.Conn, preamble Preamble) {
+	t.serving.RLock()
+	defer t.serving.RUnlock()
+	if t.lifetime.Err() != nil {
+		return
+	}
+	defer context.AfterFunc(t.lifetime, func() { _ = connection.Close() })()
+	if err := t.receiveMessages(connection, preamble); errors.Is(err, errProtocol) {
+		t.refusals.report(t.config.Logger, connection, err)
 	}
 }
 
-// waitForDelay returns false if the Transport is closed before delay has passed.
-func (t *Transport) waitForDelay(delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-t.lifetime.Done():
-		return false
-	}
-}
-
-func (t *Transport) serveConnection(connection net.Conn) {
-	deregister := context.AfterFunc(t.lifetime, func() { _ = connection.Close() })
-	defer deregister()
-	if err := t.receiveMessages(connection); errors.Is(err, errProtocol) {
-		t.reportRefusal(connection, err)
-	}
-	_ = connection.Close()
-}
-
-// receiveMessages delivers the messages of connection until it fails.
-func (t *Transport) receiveMessages(connection net.Conn) error {
-	source, err := t.identifyPeer(connection)
+func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) error {
+	source, err := t.identifyPeer(preamble)
 	if err != nil {
 		return err
 	}
 	var input io.Reader = connection
 	if t.config.NewTLSConfig != nil {
-		if input, err = t.acceptTLS(connection, source); err != nil {
+		if input, err = t.acceptTLS(connection, preamble.Source); err != nil {
 			return err
 		}
 	}
@@ -76,31 +41,36 @@ func (t *Transport) receiveMessages(connection net.Conn) error {
 	reader := bufio.NewReaderSize(input, readBufferSize)
 	for {
 		m, err := readFrame(reader, !source.isWideArea)
-		if err != nil {
+		switch {
+		case err != nil:
 			return fmt.Errorf("node %d: %w", source.node, err)
+		case !source.isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
+			return errSuperseded
+		case m.Kind != message.Placements:
+			m.From, m.To = source.node, t.config.Self
+			t.config.Deliver(m)
+		default:
+			if err := t.config.Directory.Merge(m.Public); err != nil {
+				return fmt.Errorf("%w: placements of node %d: %w", errProtocol, source.node, err)
+			}
 		}
-		m.From, m.To = source.node, t.config.Self
-		t.config.Deliver(m)
 	}
 }
 
-func (t *Transport) identifyPeer(connection net.Conn) (*peer, error) {
-	if err := connection.SetReadDeadline(time.Now().Add(preambleTimeout)); err != nil {
-		return nil, err
-	}
-	preamble, err := ReadPreamble(connection)
-	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.EOF) {
-		return nil, err
-	}
+func (t *Transport) identifyPeer(preamble Preamble) (*peer, error) {
+	from := preamble.SourceVirtualNode
 	switch {
-	case err != nil:
-		return nil, fmt.Errorf("%w: %w", errProtocol, err)
-	case preamble.Destination != t.config.Self:
-		return nil, fmt.Errorf("%w: destination is node %d, expected %d", errProtocol, preamble.Destination, t.config.Self)
-	case int(preamble.Source) >= len(t.peers) || t.peers[preamble.Source] == nil:
-		return nil, fmt.Errorf("%w: source %d is not a peer", errProtocol, preamble.Source)
+	case preamble.Destination != t.config.Endpoint.Host || preamble.DestinationVirtualNode != t.config.Self:
+		return nil, fmt.Errorf("%w: destination is virtual node %d of node %d, expected %d of %d", errProtocol,
+			preamble.DestinationVirtualNode, preamble.Destination, t.config.Self, t.config.Endpoint.Host)
+	case int(from) >= len(t.peers) || t.peers[from] == nil:
+		return nil, fmt.Errorf("%w: source %d is not a peer", errProtocol, from)
+	case preamble.DestinationIncarnation != t.config.Endpoint.Incarnation ||
+		!t.peers[from].isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
+		// Whichever end has the older placement learns the newer one from another node.
+		return nil, errSuperseded
 	}
-	return t.peers[preamble.Source], connection.SetReadDeadline(time.Time{})
+	return t.peers[from], nil
 }
 
 // replaceInbound closes the peer's previous connection, which may be half-open after a partition.

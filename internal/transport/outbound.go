@@ -32,7 +32,6 @@ const (
 type peer struct {
 	transport  *Transport
 	node       txn.NodeID
-	address    string
 	isWideArea bool
 	wakeup     chan struct{} // signalled when queue becomes non-empty
 
@@ -94,7 +93,7 @@ func (p *peer) runWriter() {
 				backoff = minBackoff
 			}
 		}
-		if !t.waitForDelay(backoff) {
+		if !waitForDelay(t.lifetime, backoff) {
 			return
 		}
 		backoff = min(2*backoff, maxBackoff)
@@ -125,19 +124,31 @@ type outboundConnection struct {
 	ended    chan struct{} // closed once the socket is
 	deadline time.Time
 	buffer   []byte
+	endpoint Endpoint
+	// sentRoutes is the view whose placements the peer has been sent.
+	sentRoutes *Routes
 }
 
 func (p *peer) dialConnection() (*outboundConnection, error) {
 	t := p.transport
+	routes := t.config.Directory.GetRoutes()
+	route := routes.ByVirtualNode[p.node-1]
+	if !p.isCurrent(routes, route.Endpoint) {
+		return nil, errSuperseded
+	}
+	preamble := Preamble{
+		Source: t.config.Endpoint.Host, SourceVirtualNode: t.config.Self, SourceIncarnation: t.config.Endpoint.Incarnation,
+		Destination: route.Host, DestinationVirtualNode: p.node, DestinationIncarnation: route.Incarnation,
+	}
 	dialer := net.Dialer{Timeout: dialTimeout, Control: setRetransmissionTimeout}
-	socket, err := dialer.DialContext(t.lifetime, "tcp", p.address)
+	socket, err := dialer.DialContext(t.lifetime, "tcp", route.Address)
 	if err != nil {
 		return nil, err
 	}
-	c := &outboundConnection{peer: p, socket: socket, ended: make(chan struct{})}
+	c := &outboundConnection{peer: p, socket: socket, ended: make(chan struct{}), endpoint: route.Endpoint}
 	if t.config.NewTLSConfig == nil {
-		c.buffer = Preamble{Source: t.config.Self, Destination: p.node}.Append(nil)
-	} else if c.socket, err = p.dialTLS(socket); err != nil {
+		c.buffer = preamble.Append(nil)
+	} else if c.socket, err = p.dialTLS(socket, preamble); err != nil {
 		return nil, err
 	}
 	// The peer never writes, so Read returns when the connection ends. Without it, the first batch
@@ -177,7 +188,16 @@ func (c *outboundConnection) writeQueuedMessages() error {
 	}
 }
 
+// writeBatch reads the routes after batch was taken, so they are as new as those that its senders knew.
 func (c *outboundConnection) writeBatch(batch []message.Message) error {
+	if routes := c.peer.transport.config.Directory.GetRoutes(); routes != c.sentRoutes {
+		if !c.peer.isCurrent(routes, c.endpoint) {
+			return errSuperseded
+		}
+		if c.sentRoutes = routes; len(routes.Placements) > 0 {
+			batch = append([]message.Message{{Kind: message.Placements, Public: routes.Placements}}, batch...)
+		}
+	}
 	for _, m := range batch {
 		c.buffer = appendFrameHeader(c.buffer, m)
 		for _, part := range [...][]byte{m.Public, m.Personal} {

@@ -10,7 +10,7 @@ import (
 
 const (
 	// PreambleSize is the encoded size of a Preamble in bytes.
-	PreambleSize = 12
+	PreambleSize = 24
 	// WireVersion is the version of the preamble, the framing and the message payloads.
 	WireVersion = 1
 
@@ -19,8 +19,15 @@ const (
 
 // Preamble is the first thing that the dialer writes on a peer connection.
 type Preamble struct {
-	Source      txn.NodeID
-	Destination txn.NodeID
+	// Source and Destination are processes.
+	Source, Destination txn.NodeID
+	// The other fields are 0 on a connection between the processes themselves.
+	SourceVirtualNode, DestinationVirtualNode txn.NodeID
+	SourceIncarnation, DestinationIncarnation uint32
+}
+
+func (p Preamble) getSourceEndpoint() Endpoint {
+	return Endpoint{Host: p.Source, Incarnation: p.SourceIncarnation}
 }
 
 // Append appends the PreambleSize bytes of p to buffer.
@@ -29,7 +36,11 @@ func (p Preamble) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, WireVersion)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Source))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Destination))
-	return binary.BigEndian.AppendUint16(buffer, 0)
+	buffer = binary.BigEndian.AppendUint16(buffer, 0)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.SourceVirtualNode))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.DestinationVirtualNode))
+	buffer = binary.BigEndian.AppendUint32(buffer, p.SourceIncarnation)
+	return binary.BigEndian.AppendUint32(buffer, p.DestinationIncarnation)
 }
 
 // ReadPreamble reads exactly PreambleSize bytes from reader and validates them.
@@ -50,5 +61,10 @@ func ReadPreamble(reader io.Reader) (Preamble, error) {
 	return Preamble{
 		Source:      txn.NodeID(binary.BigEndian.Uint16(data[6:])),
 		Destination: txn.NodeID(binary.BigEndian.Uint16(data[8:])),
+
+		SourceVirtualNode:      txn.NodeID(binary.BigEndian.Uint16(data[12:])),
+		DestinationVirtualNode: txn.NodeID(binary.BigEndian.Uint16(data[14:])),
+		SourceIncarnation:      binary.BigEndian.Uint32(data[16:]),
+		DestinationIncarnation: binary.BigEndian.Uint32(data[20:]),
 	}, nil
 }

@@ -9,6 +9,8 @@ import (
 	"net"
 	"os"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // With TLS the Preamble stays in clear, so that a proxy can route by it. The handshake follows, in
@@ -18,19 +20,19 @@ import (
 const handshakeTimeout = 5 * time.Second
 
 // dialTLS sends the preamble and performs the handshake. It closes socket if it fails.
-func (p *peer) dialTLS(socket net.Conn) (net.Conn, error) {
+func (p *peer) dialTLS(socket net.Conn, preamble Preamble) (net.Conn, error) {
 	t := p.transport
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
 	records := &recordBuffer{Conn: socket}
-	session := tls.Client(records, t.config.NewTLSConfig(p.node))
-	_, err := socket.Write(Preamble{Source: t.config.Self, Destination: p.node}.Append(nil))
+	session := tls.Client(records, t.config.NewTLSConfig(preamble.Destination))
+	_, err := socket.Write(preamble.Append(nil))
 	if err == nil {
 		err = session.HandshakeContext(ctx)
 	}
 	if err != nil {
 		if ctx.Err() == nil && !isConnectionLoss(err) {
-			t.reportRefusal(socket, fmt.Errorf("node %d: %w", p.node, err))
+			t.refusals.report(t.config.Logger, socket, fmt.Errorf("node %d: %w", p.node, err))
 		}
 		return nil, errors.Join(err, socket.Close())
 	}
@@ -39,13 +41,13 @@ func (p *peer) dialTLS(socket net.Conn) (net.Conn, error) {
 }
 
 // acceptTLS performs the handshake with source, and returns the reader of its frames.
-func (t *Transport) acceptTLS(socket net.Conn, source *peer) (io.Reader, error) {
+func (t *Transport) acceptTLS(socket net.Conn, source txn.NodeID) (io.Reader, error) {
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
-	session := tls.Server(socket, t.config.NewTLSConfig(source.node))
+	session := tls.Server(socket, t.config.NewTLSConfig(source))
 	err := session.HandshakeContext(ctx)
 	if err != nil && ctx.Err() == nil && !isConnectionLoss(err) {
-		err = fmt.Errorf("%w: TLS handshake with node %d: %w", errProtocol, source.node, err)
+		err = fmt.Errorf("%w: TLS handshake with node %d: %w", errProtocol, source, err)
 	}
 	return session, err
 }
@@ -53,14 +55,6 @@ func (t *Transport) acceptTLS(socket net.Conn, source *peer) (io.Reader, error) 
 func isConnectionLoss(err error) bool {
 	_, isNetworkError := errors.AsType[net.Error](err)
 	return isNetworkError || errors.Is(err, io.EOF) || errors.Is(err, io.ErrUnexpectedEOF)
-}
-
-// reportRefusal logs at most once a second, because a refused node dials again at once.
-func (t *Transport) reportRefusal(socket net.Conn, err error) {
-	t.refusedConnections.Add(1)
-	if second := time.Now().Unix(); t.lastRefusalSecond.Swap(second) != second {
-		t.config.Logger.Error("refused a peer connection", "address", socket.RemoteAddr().String(), "error", err)
-	}
 }
 
 // recordBuffer collects TLS records, which crypto/tls would write with one system call for each 16 KiB.

@@ -35,14 +35,7 @@ func issueCredentials(t *testing.T, directory security.Directory, identity secur
 }
 
 func (c *testCluster) startTLSNode(node txn.NodeID, newConfig func(txn.NodeID) *tls.Config) (*Transport, chan message.Message) {
-	inbox := make(chan message.Message, 64)
-	transport, err := New(Config{
-		Self: node, Topology: c.topology, Addresses: c.addresses, Listener: c.listeners[node],
-		Deliver: func(m message.Message) { inbox <- m }, NewTLSConfig: newConfig,
-	})
-	require.NoError(c.t, err)
-	c.t.Cleanup(func() { require.NoError(c.t, transport.Close()) })
-	return transport, inbox
+	return c.startTransport(Config{Self: node, Directory: c.newDirectory(), NewTLSConfig: newConfig})
 }
 
 func verifyPeers(credentials *security.Credentials) func(txn.NodeID) *tls.Config {
@@ -114,7 +107,7 @@ func TestTLSEncryptsABatchIntoOneWrite(t *testing.T) {
 	socket, err := net.Dial("tcp", cluster.addresses[2])
 	require.NoError(t, err)
 	log := &writeLog{Conn: socket}
-	connection, err := sender.peers[2].dialTLS(log)
+	connection, err := sender.peers[2].dialTLS(log, newPreamble(1, 2))
 	require.NoError(t, err)
 	log.writes = nil
 	m := message.Message{Personal: bytes.Repeat([]byte("canary"), 30_000)}

@@ -1,5 +1,5 @@
-// Package transport carries messages between nodes over TCP, best-effort. Each ordered pair of
-// nodes has one connection, on which only the dialer writes: a Preamble, then checksummed frames.
+// Package transport carries messages between virtual nodes over TCP, best-effort. Each ordered pair of
+// them has one connection, on which only the dialer writes: a Preamble, then checksummed frames.
 //
 // It is the one place that enforces residency on links: the Personal part of a message is neither
 // sent to nor accepted from another region.
@@ -8,10 +8,8 @@ package transport
 import (
 	"context"
 	"crypto/tls"
-	"errors"
 	"fmt"
 	"log/slog"
-	"net"
 	"sync"
 	"sync/atomic"
 
@@ -24,17 +22,16 @@ import (
 type Config struct {
 	Self     txn.NodeID
 	Topology *placement.Topology
-	// Addresses holds the address at which Self dials each other node.
-	Addresses map[txn.NodeID]string
-	// Listener accepts the connections of other nodes. The Transport closes it.
-	Listener net.Listener
+	// Endpoint is the incarnation of Self. The Transport sends and delivers nothing once Directory has another.
+	Endpoint  Endpoint
+	Directory Directory
 	// Deliver receives each message. It is called concurrently: on one goroutine per inbound
 	// connection, which reads nothing more while Deliver blocks, and inside Send for a message to
 	// Self, where it must not block.
 	Deliver func(message.Message)
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
-	// of peer, as a client and as a server.
-	NewTLSConfig func(peer txn.NodeID) *tls.Config
+	// of the process host, as a client and as a server.
+	NewTLSConfig func(host txn.NodeID) *tls.Config
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }
@@ -60,12 +57,14 @@ type Transport struct {
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
 
-	sentBytes, wideAreaSentBytes, droppedMessages, refusedConnections atomic.Uint64
-	// lastRefusalSecond is the Unix time at which a refusal was last logged.
-	lastRefusalSecond atomic.Int64
+	// serving is held for reading by each call of Serve.
+	serving sync.RWMutex
+
+	sentBytes, wideAreaSentBytes, droppedMessages atomic.Uint64
+	refusals                                      refusalLog
 }
 
-// New starts accepting connections on config.Listener. It dials a peer on the first Send to it.
+// New returns a Transport that dials a peer on the first Send to it. The caller passes it connections with Serve.
 func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
@@ -81,11 +80,8 @@ func New(config Config) (*Transport, error) {
 		if node == config.Self {
 			continue
 		}
-		if config.Addresses[node] == "" {
-			return nil, fmt.Errorf("transport: Addresses has no entry for node %d", node)
-		}
 		t.peers[node] = &peer{
-			transport: t, node: node, address: config.Addresses[node],
+			transport: t, node: node,
 			isWideArea: !config.Topology.MayHoldPersonal(node, region),
 			wakeup:     make(chan struct{}, 1),
 		}
@@ -96,7 +92,6 @@ func New(config Config) (*Transport, error) {
 			t.goroutines.Go(p.runWriter)
 		}
 	}
-	t.goroutines.Go(t.acceptConnections)
 	return t, nil
 }
 
@@ -131,18 +126,15 @@ func (t *Transport) GetCounters() Counters {
 		SentBytes:          t.sentBytes.Load(),
 		WideAreaSentBytes:  t.wideAreaSentBytes.Load(),
 		DroppedMessages:    t.droppedMessages.Load(),
-		RefusedConnections: t.refusedConnections.Load(),
+		RefusedConnections: t.refusals.count.Load(),
 	}
 }
 
-// Close closes the listener and all connections, and waits for the calls of Deliver that they are
+// Close closes all connections, and waits for the calls of Deliver that they are
 // making. Queued messages, and those sent to other nodes afterwards, are lost.
-func (t *Transport) Close() error {
+func (t *Transport) Close() {
 	t.cancel()
-	err := t.config.Listener.Close()
 	t.goroutines.Wait()
-	if errors.Is(err, net.ErrClosed) {
-		return nil
-	}
-	return err
+	t.serving.Lock()
+	defer t.serving.Unlock()
 }

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"net"
 	"slices"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -25,6 +26,8 @@ type testCluster struct {
 	topology  *placement.Topology
 	addresses map[txn.NodeID]string
 	listeners map[txn.NodeID]net.Listener
+	// acceptor is that of the node that started last.
+	acceptor *Acceptor
 }
 
 func newTestCluster(t testing.TB) *testCluster {
@@ -41,14 +44,48 @@ func newTestCluster(t testing.TB) *testCluster {
 	return c
 }
 
+// testDirectory moves virtual node 2 to host 3 on any Merge.
+type testDirectory struct {
+	routes atomic.Pointer[Routes]
+}
+
+func (d *testDirectory) GetRoutes() *Routes { return d.routes.Load() }
+
+func (d *testDirectory) Merge(placements []byte) error {
+	routes := slices.Clone(d.GetRoutes().ByVirtualNode)
+	routes[1] = Route{Endpoint: Endpoint{Host: 3, Incarnation: 1}, Address: routes[2].Address}
+	if d.GetRoutes().Placements == nil {
+		d.routes.Store(&Routes{ByVirtualNode: routes, Placements: placements})
+	}
+	return nil
+}
+
+func (c *testCluster) newDirectory() *testDirectory {
+	routes, directory := &Routes{}, &testDirectory{}
+	for node := txn.NodeID(1); node <= 6; node++ {
+		routes.ByVirtualNode = append(routes.ByVirtualNode, Route{Endpoint: Endpoint{Host: node}, Address: c.addresses[node]})
+	}
+	directory.routes.Store(routes)
+	return directory
+}
+
+func newPreamble(source, destination txn.NodeID) Preamble {
+	return Preamble{Source: source, SourceVirtualNode: source, Destination: destination, DestinationVirtualNode: destination}
+}
+
 func (c *testCluster) startNode(node txn.NodeID) (*Transport, chan message.Message) {
+	return c.startTLSNode(node, nil)
+}
+
+func (c *testCluster) startTransport(config Config) (*Transport, chan message.Message) {
 	inbox := make(chan message.Message, 4096)
-	transport, err := New(Config{
-		Self: node, Topology: c.topology, Addresses: c.addresses, Listener: c.listeners[node],
-		Deliver: func(m message.Message) { inbox <- m },
-	})
+	config.Topology, config.Deliver = c.topology, func(m message.Message) { inbox <- m }
+	config.Endpoint = config.Directory.GetRoutes().ByVirtualNode[config.Self-1].Endpoint
+	transport, err := New(config)
 	require.NoError(c.t, err)
-	c.t.Cleanup(func() { require.NoError(c.t, transport.Close()) })
+	c.acceptor = &Acceptor{Listener: c.listeners[config.Endpoint.Host], MaxConnectionCount: 64, Serve: transport.Serve, Logger: transport.config.Logger}
+	go c.acceptor.Run(transport.lifetime)
+	c.t.Cleanup(transport.Close)
 	return transport, inbox
 }
 
@@ -101,7 +138,7 @@ func TestLargeMessageCrossesRegions(t *testing.T) {
 	payload := bytes.Repeat([]byte("0123456789"), 8<<20)
 	sender.Send(message.Message{To: 4, Public: payload})
 	require.True(t, bytes.Equal(payload, receiveMessage(t, inbox).Public))
-	require.NoError(t, sender.Close())
+	sender.Close()
 	require.EqualValues(t, PreambleSize+frameHeaderSize+len(payload), sender.GetCounters().WideAreaSentBytes)
 }
 
@@ -119,16 +156,16 @@ func TestInvalidConnectionsAreRefused(t *testing.T) {
 	corrupt[len(corrupt)-1]++
 	oversized := slices.Clone(valid)
 	oversized[publicLengthOffset] = 0xFF
-	futureVersion := Preamble{2, 1}.Append(nil)
+	futureVersion := newPreamble(2, 1).Append(nil)
 	futureVersion[5]++
 	for name, input := range map[string][]byte{
-		"personal part from abroad": append(Preamble{4, 1}.Append(nil), encodeFrame(message.Message{Personal: []byte("canary")})...),
-		"checksum mismatch":         append(Preamble{2, 1}.Append(nil), corrupt...),
-		"oversized frame":           append(Preamble{2, 1}.Append(nil), oversized...),
-		"wrong destination":         Preamble{2, 3}.Append(nil),
-		"unknown source":            Preamble{7, 1}.Append(nil),
+		"personal part from abroad": append(newPreamble(4, 1).Append(nil), encodeFrame(message.Message{Personal: []byte("canary")})...),
+		"checksum mismatch":         append(newPreamble(2, 1).Append(nil), corrupt...),
+		"oversized frame":           append(newPreamble(2, 1).Append(nil), oversized...),
+		"wrong destination":         newPreamble(2, 3).Append(nil),
+		"unknown source":            newPreamble(7, 1).Append(nil),
 		"wrong version":             futureVersion,
-		"wrong magic":               []byte("GET / HTTP/1.1\r\n"),
+		"wrong magic":               []byte("GET / HTTP/1.1\r\nHost: example\r\n"),
 	} {
 		t.Run(name, func(t *testing.T) {
 			cluster := newTestCluster(t)
@@ -140,7 +177,7 @@ func TestInvalidConnectionsAreRefused(t *testing.T) {
 			require.NoError(t, err)
 			require.NoError(t, connection.SetReadDeadline(time.Now().Add(testTimeout)))
 			_, _ = io.Copy(io.Discard, connection)
-			require.EqualValues(t, 1, receiver.GetCounters().RefusedConnections)
+			require.EqualValues(t, 1, receiver.GetCounters().RefusedConnections+cluster.acceptor.CountRefusals())
 			require.Empty(t, inbox)
 		})
 	}
@@ -166,7 +203,7 @@ func TestSenderReconnects(t *testing.T) {
 	require.NoError(t, err)
 	preamble, err := ReadPreamble(connection)
 	require.NoError(t, err)
-	require.Equal(t, Preamble{Source: 1, Destination: 2}, preamble)
+	require.Equal(t, newPreamble(1, 2), preamble)
 	require.NoError(t, connection.Close())
 
 	_, inbox := cluster.startNode(2)

@@ -27,6 +27,8 @@ type Options struct {
 	Executable string
 	// Environment holds KEY=value entries for the launched processes.
 	Environment []string
+	// AddedNodeCount is the number of nodes, beyond those of Settings, for which ports are reserved.
+	AddedNodeCount int
 }
 
 // Cluster is a cluster that belongs to one test.
@@ -61,7 +63,7 @@ func Create(t testing.TB, options Options) *Cluster {
 		options.Executable = BuildExecutable(t)
 	}
 	if settings.BasePort == 0 {
-		settings.BasePort = ReservePorts(t, settings.CountPorts())
+		settings.BasePort = ReservePorts(t, settings.CountPortsWithAddedNodes(options.AddedNodeCount))
 	}
 
 	parent, err := createProcessDirectoryOnce()

@@ -1,0 +1,96 @@
+package membership
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+)
+
+// Path is where the HTTP port of a node serves the Status of its region, and takes a Change.
+const Path = "/membership"
+
+const (
+	jsonContentType = "application/json"
+	maxChangeBytes  = 4 << 10
+)
+
+// Status describes the members of one region.
+type Status struct {
+	Region  string         `json:"region"`
+	Version uint32         `json:"version"`
+	Members []MemberStatus `json:"members"`
+}
+
+// MemberStatus is a Member with its virtual nodes.
+type MemberStatus struct {
+	Member
+	IsReachable  bool                `json:"reachable"`
+	VirtualNodes []VirtualNodeReport `json:"virtual_nodes"`
+}
+
+// DescribeState returns a phrase for an operator.
+func (m *MemberStatus) DescribeState() string {
+	incomplete := slices.IndexFunc(m.VirtualNodes, func(r VirtualNodeReport) bool { return r.Problem != "" })
+	switch {
+	case m.UnpurgedVersion != 0 && !m.IsReachable:
+		return "down, with old files that hold back every purge: start it, or remove it with --disk-destroyed"
+	case !m.IsReachable:
+		return "down"
+	case m.UnpurgedVersion != 0:
+		return "deleting old files"
+	case incomplete >= 0:
+		return fmt.Sprintf("virtual node %d: %s", m.VirtualNodes[incomplete].VirtualNode, m.VirtualNodes[incomplete].Problem)
+	case len(m.VirtualNodes) == 0:
+		return "spare"
+	default:
+		return "ready"
+	}
+}
+
+// RegisterHandlers adds Path to mux.
+func (c *Coordinator) RegisterHandlers(mux *http.ServeMux) {
+	mux.HandleFunc("GET "+Path, c.serveStatus)
+	mux.HandleFunc("POST "+Path, c.serveChange)
+}
+
+// serveStatus omits the members that are removed and purged.
+func (c *Coordinator) serveStatus(w http.ResponseWriter, r *http.Request) {
+	current := c.GetPlacement()
+	members := slices.DeleteFunc(slices.Clone(current.Members), func(m Member) bool { return m.IsRemoved && m.UnpurgedVersion == 0 })
+	reports := c.collectReports(r.Context(), members, nil)
+	status := Status{Region: current.Region, Version: current.Version}
+	for _, member := range members {
+		described := MemberStatus{Member: member, IsReachable: reports[member.ID] != nil}
+		for _, a := range current.ListAssignments(member.ID) {
+			described.VirtualNodes = append(described.VirtualNodes, VirtualNodeReport{Assignment: a, Problem: reports[member.ID].findProblem(a)})
+		}
+		status.Members = append(status.Members, described)
+	}
+	w.Header().Set("Content-Type", jsonContentType)
+	_, _ = w.Write(encodeJSON(status))
+}
+
+func (c *Coordinator) serveChange(w http.ResponseWriter, r *http.Request) {
+	// Browsers name the origin of a POST. No page may change a cluster that runs without a token.
+	if r.Header.Get("Origin") != "" || r.Header.Get("Content-Type") != jsonContentType {
+		http.Error(w, fmt.Sprintf("expected Content-Type %s and no Origin", jsonContentType), http.StatusForbidden)
+		return
+	}
+	var change Change
+	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxChangeBytes))
+	decoder.DisallowUnknownFields()
+	err := decoder.Decode(&change)
+	if err == nil {
+		err = c.ApplyChange(r.Context(), change)
+	}
+	switch {
+	case errors.Is(err, ErrRetryable):
+		http.Error(w, err.Error(), http.StatusServiceUnavailable)
+	case err != nil:
+		http.Error(w, err.Error(), http.StatusBadRequest)
+	default:
+		c.serveStatus(w, r)
+	}
+}
