@@ -4,7 +4,6 @@ import (
 	"context"
 	"fmt"
 	"net/url"
-	"os"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -123,10 +122,9 @@ func TestRollingRestartFailsNoTransaction(t *testing.T) {
 		waitUntil(t, node.Name+" serves a client", func() bool { return t.Failed() || readMetric(t, node, "domicile_connections") > 0 })
 		_, err := cluster.Stop(node.Name)
 		require.NoError(t, err)
-		log, err := os.ReadFile(node.LogFile)
-		require.NoError(t, err)
-		require.Regexp(t, `msg=drained .*interrupted_connections=0 .*checkpointed=true`, string(log))
-		logs += string(log)
+		log := readText(t, node.LogFile)
+		require.Regexp(t, `msg=drained .*interrupted_connections=0 .*checkpointed=true`, log)
+		logs += log
 		require.NoError(t, cluster.Up(t.Context()))
 	}
 	require.Contains(t, logs, `reason="the node is stopping"`, "expected a handover")

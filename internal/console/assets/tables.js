@@ -53,16 +53,16 @@ export function renderRegions(cluster, selectedName) {
     return button;
   };
   const focusedID = document.activeElement?.id ?? "";
-  renderTable("regions", ["Region", "Zones", "", "", "Ready", "Connections"], cluster.regions, (region) => {
+  renderTable("regions", ["Region", "Zones", "", "", "Serving", "Connections"], cluster.regions, (region) => {
     const nodes = cluster.nodes.filter((node) => node.region === region.name);
-    const readyCount = nodes.filter((node) => node.state === "ready").length;
+    const servingCount = nodes.filter((node) => node.state === "ready" || node.state === "degraded").length;
     const zoneCells = [...new Set(nodes.map((node) => node.zone))].map((zone) => {
       const members = nodes.filter((node) => node.zone === zone);
       const buttons = members.map((node) => createButton(node, members.length > maxNamedNodeCount));
       return createCell(createElement("div", "note", zone), createElement("div", "nodes", ...buttons));
     });
     return [
-      ...zoneCells, createElement("td", readyCount < nodes.length ? "warning" : "", `${readyCount}/${nodes.length}`),
+      ...zoneCells, createElement("td", servingCount < nodes.length ? "warning" : "", `${servingCount}/${nodes.length}`),
       createCell(region.links.length > 0 ? formatCount(nodes.reduce((sum, node) => sum + node.connections, 0)) : "–"),
     ];
   });
