@@ -1,0 +1,30 @@
+# Request metrics and the cluster's status
+
+## Counting requests
+
+Reads are the most frequent operation, so a counter on their path must cost next to nothing.
+
+| Option | Verdict |
+|---|---|
+| Prometheus vectors | Not built: a label hash, a read lock and cache lines that every core writes |
+| Counters in each connection | Not built: no sharing, but about 1 KiB for each of up to 32,768 sessions, which every scrape would walk under the server's lock |
+| **64 stripes, assigned to connections in turn** | 115 ns for a request with both clock readings, and 106 ns of CPU with 8 cores recording at once. No allocation (`go test ./internal/requeststats -bench .`) |
+
+Buckets double, so the index is one `bits.Len64`. Quantiles are therefore only accurate to a factor of two; `domicile bench` has exact ones.
+Errors go through a mutex and a map, since they are rare and their codes are open-ended.
+
+## Collecting the status
+
+| Option | Verdict |
+|---|---|
+| The browser or the command asks every node over HTTP | Needs a route, a trusted certificate and a login for each node, and cross-origin rules |
+| Nodes gossip their reports | Quadratic traffic that nobody reads most of the time |
+| **The node that is asked asks the others over the peer links** | No work while nobody watches, and the links are already authenticated. The far side of a cut is unknown, and an answer then takes 2 s |
+
+Only replies to the current round count. A cached "ready" of a node that has just been stopped would let a rolling restart take down a second zone.
+
+The browser keeps the plots' history. Sending each node's history would make an answer for 500 nodes several megabytes, and Prometheus
+already keeps one. So the plots start empty.
+
+A wrong first design: the table of regions counted `ready` nodes, which is 0 of 3 everywhere as soon as any region is cut off. It now counts
+those that serve their own region.
