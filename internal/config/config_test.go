@@ -62,7 +62,7 @@ func TestLoad(t *testing.T) {
 		{strings.Replace(valid, `"data_dir"`, `"datadir"`, 1), `unknown key "datadir"`},
 		{"{\n\"nodes\": [{\"zone\": 1}]}", `line 2: key "nodes[0].zone": expected string, found number`},
 		{`{"nodes": {}}`, `key "nodes": expected array, found object`},
-		{`{"nodes": [{}, {"nmae": ""}]}`, `line 1: unknown key "nmae", at nodes[1].nmae`},
+		{`{"nodes": [{}, {"label": ""}]}`, `line 1: unknown key "label", at nodes[1].label`},
 		{`{"nodes": [{"zone": "a",}]}`, `remove the comma before it, after key "nodes[0].zone"`},
 		{"{\"nodes\": [{\"zone\": \"a\",\r\n\"Zone\": \"b\"}]}", `line 2: key "nodes[0].Zone" is already set on line 1`},
 	} {
