@@ -108,7 +108,7 @@ func (q *callQueue) startCall(ctx context.Context, entry storage.KeyVersion) err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if !q.isRunnable() {
+	if !q.isRunnable() || q.gateway.isRestoring() {
 		<-q.slots
 		return errHomeNotCurrent
 	}

@@ -28,6 +28,8 @@ type Config struct {
 	Reads    *readclient.Client
 	// Purge must be set before the Gateway is used.
 	Purge *purge.Tracker
+	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
+	RunBackupCommand func(request string) (string, error)
 	// Stopped is closed when Runner stops.
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".

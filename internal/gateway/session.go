@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/executor"
+	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/readclient"
 	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -230,6 +231,8 @@ type transaction struct {
 	isGlobal, isInteractive bool
 	// isStaged marks a homed record that repeats the DDL of a staged change.
 	isStaged bool
+	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.
+	restoredValues personal.Values
 }
 
 func (s *session) newTransaction() transaction {

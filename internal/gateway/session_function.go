@@ -82,6 +82,8 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 		return f.lastValue, nil
 	case "current_setting", "set_config":
 		return s.runSettingFunction(call)
+	case sql.BackupFunction:
+		return s.runBackupCommand(call.Arguments[0])
 	case "pg_sleep":
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].Float(); seconds > 0 {

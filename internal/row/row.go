@@ -143,6 +143,16 @@ func (r Row) HasReference() bool {
 	return false
 }
 
+// RefersTo reports whether r has reference.
+func (r Row) RefersTo(reference txn.Reference) bool {
+	for candidate := range r.References() {
+		if candidate == reference {
+			return true
+		}
+	}
+	return false
+}
+
 // Delta is an amount to add to the integer field at index Field.
 type Delta struct {
 	Field  int

@@ -43,6 +43,8 @@ type Catalog struct {
 	Version Version
 	// Stage is the schema change in progress, or nil.
 	Stage *Stage
+	// RestoreID names the restore in progress, or is "".
+	RestoreID string
 
 	nextID    txn.RelationID
 	tables    map[txn.RelationID]*Table

@@ -52,8 +52,11 @@ func (t *Table) CheckUnlocked() error {
 	return nil
 }
 
-// CheckUnstaged fails while c has a staged change.
+// CheckUnstaged fails while c has a staged change or is being restored.
 func (c *Catalog) CheckUnstaged() error {
+	if c.RestoreID != "" {
+		return newRestoringError()
+	}
 	if c.Stage != nil {
 		return NewLockedError("the schema")
 	}

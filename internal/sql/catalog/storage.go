@@ -31,8 +31,9 @@ const (
 )
 
 type header struct {
-	NextID txn.RelationID
-	Stage  *Stage `json:",omitempty"`
+	NextID    txn.RelationID
+	Stage     *Stage `json:",omitempty"`
+	RestoreID string `json:",omitempty"`
 }
 
 func newKey(element int64) txn.Key { return txn.NewKey(txn.Global, RelationID).AppendInt(element) }
@@ -91,7 +92,7 @@ func Load(store kv.Store) (*Catalog, error) {
 	if c.Version, err = readHeader(store, &state); err != nil {
 		return nil, err
 	}
-	c.nextID = state.NextID
+	c.nextID, c.RestoreID = state.NextID, state.RestoreID
 	err = loadDefinitions(store, tableElement, func(table *Table, version Version) {
 		table.Version, c.tables[table.ID] = version, table
 	})

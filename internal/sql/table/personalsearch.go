@@ -108,17 +108,23 @@ func (s *personalSearch) computeHash() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	var message txn.Key
-	for _, element := range s.elements {
-		plain, err := s.ctx.Resolve(element)
-		if err != nil {
+	plain := make([]value.Value, len(s.elements))
+	for i, element := range s.elements {
+		if plain[i], err = s.ctx.Resolve(element); err != nil {
 			return nil, err
 		}
-		message = plain.AppendKey(message)
+	}
+	return computeKeyedHash(secret, plain), nil
+}
+
+func computeKeyedHash(secret []byte, plain []value.Value) []byte {
+	var message txn.Key
+	for _, element := range plain {
+		message = element.AppendKey(message)
 	}
 	mac := hmac.New(sha256.New, secret)
 	mac.Write(message)
-	return mac.Sum(nil), nil
+	return mac.Sum(nil)
 }
 
 // resolveRow returns the value that a secret row or an entry refers to.

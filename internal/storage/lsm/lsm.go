@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"log/slog"
 	"strconv"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -50,6 +51,7 @@ type Store struct {
 	stagingDirectory string
 
 	cursors        cursorPool
+	snapshots      sync.Map // of the open *Snapshot
 	isClosed       atomic.Bool
 	operationCount atomic.Int64
 }
@@ -173,7 +175,10 @@ func (s *Store) Scan(start, end []byte, reverse bool, visit func(key, value []by
 	defer func() { err = errors.Join(err, s.releaseCursor(c)) }()
 	c.SetBounds(start, end)
 	c.hasBounds = true
-	iterator := c.Iterator
+	return visitEntries(c.Iterator, reverse, visit)
+}
+
+func visitEntries(iterator *pebble.Iterator, reverse bool, visit func(key, value []byte) (bool, error)) error {
 	seek, advance := (*pebble.Iterator).First, (*pebble.Iterator).Next
 	if reverse {
 		seek, advance = (*pebble.Iterator).Last, (*pebble.Iterator).Prev
@@ -210,6 +215,7 @@ func (s *Store) Close() error {
 	defer close(s.logger.released)
 	return s.logger.runUnlessFailed(func() error {
 		s.cursors.invalidate()
+		s.releaseSnapshots()
 		return s.database.Close()
 	})
 }

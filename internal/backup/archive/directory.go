@@ -1,0 +1,186 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strings"
+)
+
+const regionFileName = ".region"
+
+var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
+
+// ValidateName fails unless name can be that of a backup.
+func ValidateName(name string) error {
+	if !namePattern.MatchString(name) {
+		return fmt.Errorf("backup name %q is invalid: expected up to 63 letters, digits, '_', '.' and '-', starting with a letter or digit", name)
+	}
+	return nil
+}
+
+// Directory holds one region's part of every backup. No name or symbolic link can lead a method out of it.
+type Directory struct{ Path, Region string }
+
+// open fails unless d exists and belongs to its region. An empty mount point thus does not pass for d.
+func (d Directory) open() (*os.Root, error) {
+	if d.Path == "" {
+		return nil, fmt.Errorf("backup_dirs in the cluster file has no entry for region %q", d.Region)
+	}
+	root, err := os.OpenRoot(d.Path)
+	if err != nil {
+		return nil, err
+	}
+	content, err := root.ReadFile(regionFileName)
+	if owner := strings.TrimSpace(string(content)); err != nil {
+		err = fmt.Errorf("%s is not a backup directory: %w", d.Path, err)
+	} else if owner != d.Region {
+		err = fmt.Errorf("%s holds the backups of region %q, which a node of region %q must not use", d.Path, owner, d.Region)
+	}
+	if err != nil {
+		return nil, errors.Join(err, root.Close())
+	}
+	return root, nil
+}
+
+// initialize creates d unless it exists.
+func (d Directory) initialize() error {
+	if err := os.MkdirAll(d.Path, 0o700); err != nil {
+		return err
+	}
+	root, err := os.OpenRoot(d.Path)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeFile(root, temporaryPrefix+d.Region, regionFileName, []byte(d.Region+"\n")), root.Close())
+}
+
+// writeFile makes name appear with all of data, durably, by way of the file temporaryName.
+func writeFile(root *os.Root, temporaryName, name string, data []byte) error {
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = root.Rename(temporaryName, name)
+	}
+	if err != nil {
+		_ = root.Remove(temporaryName) // otherwise the next purge removes it
+		return err
+	}
+	return syncDirectory(root)
+}
+
+func syncDirectory(root *os.Root) error {
+	directory, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// Create starts the backup that header describes. It fails if one has that name.
+func (d Directory) Create(header Header) error {
+	if err := ValidateName(header.Name); err != nil {
+		return err
+	}
+	root, err := d.open()
+	if errors.Is(err, fs.ErrNotExist) {
+		if err = d.initialize(); err == nil {
+			root, err = d.open()
+		}
+	}
+	if err != nil {
+		return err
+	}
+	defer root.Close() //nolint:errcheck // it has no buffered writes
+	if err := root.Mkdir(header.Name, 0o700); errors.Is(err, fs.ErrExist) {
+		return fmt.Errorf("%s already exists", filepath.Join(d.Path, header.Name))
+	} else if err != nil {
+		return err
+	}
+	created, err := root.OpenRoot(header.Name)
+	if err != nil {
+		return err
+	}
+	header.Region = d.Region
+	return errors.Join(writeFile(created, headerFileName+".new", headerFileName, newFileBuilder(header).data), created.Close(), syncDirectory(root))
+}
+
+// Open returns the backup with name, which may be incomplete. Unless id is "", the backup must have that ID.
+// The caller must close it.
+func (d Directory) Open(name, id string) (*Backup, error) {
+	if err := ValidateName(name); err != nil {
+		return nil, err
+	}
+	root, err := d.open()
+	if err != nil {
+		return nil, err
+	}
+	defer root.Close() //nolint:errcheck // it has no buffered writes
+	b := &Backup{}
+	if b.root, err = root.OpenRoot(name); err != nil {
+		return nil, fmt.Errorf("found no backup %q in %s: %w", name, d.Path, err)
+	}
+	switch err = b.readDescription(headerFileName, &b.Header); {
+	case err != nil:
+	case b.Region != d.Region:
+		err = fmt.Errorf("%s holds personal values of region %q, which a node of region %q must not use", b.root.Name(), b.Region, d.Region)
+	case b.Name != name || id != "" && b.ID != id:
+		err = fmt.Errorf("%s holds another backup, with the name %q and the ID %s", b.root.Name(), b.Name, b.ID)
+	}
+	if err != nil {
+		return nil, errors.Join(err, b.root.Close())
+	}
+	return b, nil
+}
+
+// ListNames returns the names of the backups in d, in order.
+func (d Directory) ListNames() (names []string, err error) {
+	root, err := d.open()
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil, nil
+	} else if err != nil {
+		return nil, err
+	}
+	entries, err := fs.ReadDir(root.FS(), ".")
+	for _, entry := range entries {
+		if entry.IsDir() && ValidateName(entry.Name()) == nil {
+			names = append(names, entry.Name())
+		}
+	}
+	return names, errors.Join(err, root.Close())
+}
+
+// Delete removes the backup with name, if d has it. It fails if d cannot be reached, and leaves alone a
+// subdirectory with files that no backup has.
+func (d Directory) Delete(name string) error {
+	if err := ValidateName(name); err != nil {
+		return err
+	}
+	root, err := d.open()
+	if err != nil {
+		return err
+	}
+	defer root.Close() //nolint:errcheck // it has no buffered writes
+	entries, err := fs.ReadDir(root.FS(), name)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		if !filePattern.MatchString(entry.Name()) {
+			return fmt.Errorf("%s holds %q, which is not part of a backup", filepath.Join(d.Path, name), entry.Name())
+		}
+	}
+	// Without its manifest, what an interruption leaves cannot pass for a complete backup.
+	if err := root.RemoveAll(filepath.Join(name, manifestFileName)); err != nil {
+		return err
+	}
+	return errors.Join(root.RemoveAll(name), syncDirectory(root))
+}

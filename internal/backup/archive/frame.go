@@ -1,0 +1,111 @@
+// Package archive is the files of backups. Each region has one directory, with a subdirectory for each backup:
+//
+//	.region              the region's name, so that no other region uses the directory
+//	NAME/header          a Header, written first
+//	NAME/rows-PART-NUMBER  segments: rows in key order, with their personal values
+//	NAME/manifest        a Manifest, written last
+//
+// A header, segment or manifest starts with fileMagic and formatVersion, followed by frames: a length, a
+// CRC-32C of the length and the payload, and the payload. Nothing is compressed or encrypted, so a search of
+// the bytes finds every value. Files never change, except that a purge overwrites values in place.
+package archive
+
+import (
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+)
+
+const (
+	fileMagic = "domicile backup\n"
+	// formatVersion also covers the encodings of keys, rows and personal values.
+	formatVersion     = 1
+	frameHeaderLength = 8
+)
+
+// ErrCorrupt marks a file that is truncated or fails a checksum.
+var ErrCorrupt = errors.New("the file is corrupt or truncated")
+
+var crcTable = crc32.MakeTable(crc32.Castagnoli)
+
+// fileBuilder holds a whole file in memory.
+type fileBuilder struct {
+	data []byte
+	// checksum is a CRC of all frames, and so of everything that a purge leaves unchanged.
+	checksum uint32
+}
+
+// newFileBuilder starts a file whose first frame is description, as JSON.
+func newFileBuilder(description any) *fileBuilder {
+	payload, err := json.Marshal(description)
+	if err != nil {
+		panic(fmt.Sprintf("archive: encode %T: %v", description, err))
+	}
+	b := &fileBuilder{data: binary.BigEndian.AppendUint32([]byte(fileMagic), formatVersion)}
+	b.appendFrame(payload)
+	return b
+}
+
+func computeFrameCRC(length, payload []byte) uint32 {
+	return crc32.Update(crc32.Checksum(length, crcTable), crcTable, payload)
+}
+
+func (b *fileBuilder) appendFrame(payload []byte) {
+	header := binary.BigEndian.AppendUint32(nil, uint32(len(payload)))
+	header = binary.BigEndian.AppendUint32(header, computeFrameCRC(header, payload))
+	b.data, b.checksum = append(append(b.data, header...), payload...), crc32.Update(b.checksum, crcTable, header)
+}
+
+// fileReader reads a file from offset.
+type fileReader struct {
+	file         io.ReaderAt
+	offset, size int64
+	checksum     uint32
+}
+
+func (r *fileReader) readBytes(length int64) ([]byte, error) {
+	if length > r.size-r.offset {
+		return nil, ErrCorrupt
+	}
+	data := make([]byte, length)
+	if count, err := r.file.ReadAt(data, r.offset); count < len(data) {
+		return nil, err
+	}
+	r.offset += length
+	return data, nil
+}
+
+func (r *fileReader) readFrame() ([]byte, error) {
+	header, err := r.readBytes(frameHeaderLength)
+	if err != nil {
+		return nil, err
+	}
+	payload, err := r.readBytes(int64(binary.BigEndian.Uint32(header)))
+	if err == nil && computeFrameCRC(header[:4], payload) != binary.BigEndian.Uint32(header[4:]) {
+		return nil, ErrCorrupt
+	}
+	r.checksum = crc32.Update(r.checksum, crcTable, header)
+	return payload, err
+}
+
+// readDescription consumes what newFileBuilder wrote.
+func (r *fileReader) readDescription(description any) error {
+	start, err := r.readBytes(int64(len(fileMagic)) + 4)
+	if err != nil {
+		return err
+	}
+	if string(start[:len(fileMagic)]) != fileMagic {
+		return errors.New("the file is not part of a Domicile backup")
+	}
+	if version := binary.BigEndian.Uint32(start[len(fileMagic):]); version != formatVersion {
+		return fmt.Errorf("the file has format version %d, and this release reads version %d", version, formatVersion)
+	}
+	payload, err := r.readFrame()
+	if err == nil && json.Unmarshal(payload, description) != nil {
+		return ErrCorrupt
+	}
+	return err
+}
