@@ -30,18 +30,24 @@ func (w *Workload) WaitForPurge(ctx context.Context) (evidence PurgeEvidence, er
 			newStatement(updateSecret, home, 0, erased), newStatement(updateSecret, home, 1, control),
 			newStatement(fmt.Sprintf("CALL domicile.erase('subjects', '%s', 0)", home)),
 			newStatement(selectSubjects, home).withConsumer(collectValues), newStatement(selectCopies, home).withConsumer(collectValues),
-			newStatement("SELECT count(*), count(purged_at), max(pending_nodes) FROM domicile.erasures").withConsumer(func(rows [][]string) error {
-				if total, purged := rows[0][0], rows[0][1]; total == "0" || purged != total {
-					return fmt.Errorf("%s of %s erasures are purged in %s, pending on %q", purged, total, home, rows[0][2])
-				}
-				return nil
-			}),
 		} {
 			if err := w.retryAfterAnyError(ctx, w.gateways[home][0], func(c *connection) error { return c.runStatements(ctx, s) }); err != nil {
 				return PurgeEvidence{}, err
 			}
 		}
 		evidence.Live = append(evidence.Live, control)
+	}
+	// The homes purge concurrently, so the waits start after the last erasure.
+	for _, home := range w.regions {
+		s := newStatement("SELECT count(*), count(purged_at), max(pending_nodes) FROM domicile.erasures").withConsumer(func(rows [][]string) error {
+			if total, purged := rows[0][0], rows[0][1]; total == "0" || purged != total {
+				return fmt.Errorf("%s of %s erasures are purged in %s, pending on %q", purged, total, home, rows[0][2])
+			}
+			return nil
+		})
+		if err := w.retryAfterAnyError(ctx, w.gateways[home][0], func(c *connection) error { return c.runStatements(ctx, s) }); err != nil {
+			return PurgeEvidence{}, err
+		}
 	}
 	for _, o := range w.history.Operations {
 		if o.Kind != history.KindWriteSecret {
