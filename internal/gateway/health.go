@@ -194,6 +194,9 @@ func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error
 		if index != nil || err != nil {
 			return index, err
 		}
+		if err := g.checkReachable(g.region); err != nil {
+			return nil, err
+		}
 		// An overloaded node that still gets its home's batches only takes longer.
 		if time.Since(start) >= unavailableAfter && !g.IsHomeCurrent(g.region) {
 			return nil, g.newUnavailableError(g.region)

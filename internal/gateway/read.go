@@ -50,7 +50,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		}
 		src := &source{session: s, era: era, snapshot: p}
 		results, err := s.runReads(src, calls)
-		if p.covered == 0 && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
+		if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
 			// No row was read, but the definitions that were used must be current too.
 			err = cmp.Or(src.coverHome(txn.Global), err)
 		}
