@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"slices"
 	"testing"
 	"time"
 
@@ -199,12 +200,21 @@ func TestCommitPathsHaveNoAvoidableWaits(t *testing.T) {
 	for _, stream := range c.streams {
 		require.EqualValues(t, 1, c.getReplicaStatus(1, stream).Leader)
 	}
-	c.advance(3*time.Second + 7*time.Millisecond)
+	c.advance(3 * time.Second)
 
-	submittedAt := c.now
-	local := c.submitRecord(c.nodes[1], txn.NewHomeSet(0))
-	c.advance(20 * time.Millisecond)
-	require.LessOrEqual(t, c.history.deliveredAt[homedID{local.ID, 0}].Sub(submittedAt), 3*zoneDelay+syncDelay+time.Millisecond)
+	// At every phase of the grid, a record waits only for the next point.
+	const minLatency = 3*zoneDelay + syncDelay + time.Millisecond
+	var latencies []time.Duration
+	for range txn.BusyAppendInterval / time.Millisecond {
+		submittedAt := c.now
+		local := c.submitRecord(c.nodes[1], txn.NewHomeSet(0))
+		c.advance(4*txn.BusyAppendInterval + time.Millisecond)
+		require.Contains(t, c.history.deliveredAt, homedID{local.ID, 0})
+		latencies = append(latencies, c.history.deliveredAt[homedID{local.ID, 0}].Sub(submittedAt))
+	}
+	require.LessOrEqual(t, slices.Min(latencies), minLatency)
+	require.Less(t, slices.Max(latencies), minLatency+txn.BusyAppendInterval)
+	t.Log(latencies)
 
 	fragment := c.submitRecord(c.nodes[1], txn.NewHomeSet(0, 1))
 	c.advance(3*wideAreaDelay + 20*time.Millisecond + 2*txn.BusyAppendInterval)
