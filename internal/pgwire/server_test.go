@@ -121,6 +121,8 @@ func TestSettingsReachGateway(t *testing.T) {
 	} {
 		require.NoError(t, executeStatement(t, client, step.text))
 		_, settings := server.fake.takeEvents()
+		require.NotNil(t, settings.Access)
+		settings.Access = nil
 		require.Equal(t, step.expected, settings, step.text)
 	}
 
