@@ -13,12 +13,12 @@ import (
 const maxLogWait = time.Minute
 
 // gate keeps a node that was down or isolated from serving until it has purged. Only Tick uses the fields
-// other than isClosed.
+// that are not atomic.
 type gate struct {
 	config   *Config
 	isClosed atomic.Bool
-	// lastActiveAt is the time of the newest checkpoint that the node has had.
-	lastActiveAt txn.Time
+	// lastActiveAt is the txn.Time of the newest checkpoint that the node has had.
+	lastActiveAt atomic.Int64
 	// staleSegment is the newest personal log file from before the absence.
 	staleSegment uint32
 	// returnedAt is when the node had caught up again, or 0.
@@ -31,12 +31,17 @@ func (g *gate) isLongAgo(now, then txn.Time) bool {
 
 // start uses the logs to date the files of a node whose checkpoint is missing or corrupt.
 func (g *gate) start(now txn.Time, state LocalState) {
-	g.lastActiveAt = cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time)
+	g.lastActiveAt.Store(int64(cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time)))
 	g.closeIfAbsent(now, state)
 }
 
+func (g *gate) wasAbsent(now txn.Time) bool {
+	lastActiveAt := txn.Time(g.lastActiveAt.Load())
+	return lastActiveAt != 0 && g.isLongAgo(now, lastActiveAt)
+}
+
 func (g *gate) closeIfAbsent(now txn.Time, state LocalState) {
-	if !g.isClosed.Load() && g.lastActiveAt != 0 && g.isLongAgo(now, g.lastActiveAt) {
+	if !g.isClosed.Load() && g.wasAbsent(now) {
 		g.staleSegment, g.returnedAt = state.NewestSegment, 0
 		g.isClosed.Store(true)
 	}
@@ -46,7 +51,7 @@ func (g *gate) update(now txn.Time, state LocalState) {
 	checkpointTime := state.Checkpoint.Through.Time
 	// A process that was paused may have a new checkpoint already, so the previous one decides.
 	g.closeIfAbsent(now, state)
-	if g.lastActiveAt = max(g.lastActiveAt, checkpointTime); !g.isClosed.Load() {
+	if g.lastActiveAt.Store(max(g.lastActiveAt.Load(), int64(checkpointTime))); !g.isClosed.Load() {
 		return
 	}
 	frontier := g.config.ReadFrontier()
@@ -73,5 +78,7 @@ func (g *gate) update(now txn.Time, state LocalState) {
 // absence and may still store values that were erased meanwhile. While it remains isolated it cannot
 // know of any, and may serve what needs no other node.
 func (t *Tracker) MustPurgeFirst(readClock func() txn.Time) bool {
-	return t.gate.isClosed.Load() && !t.gate.isLongAgo(readClock(), t.config.ReadFrontier().Time)
+	// A process that was paused can catch up before its next Tick closes the gate.
+	now := readClock()
+	return (t.gate.wasAbsent(now) || t.gate.isClosed.Load()) && !t.gate.isLongAgo(now, t.config.ReadFrontier().Time)
 }

@@ -131,6 +131,15 @@ func TestNodeThatWasAwayPurgesBeforeItServes(t *testing.T) {
 	}
 }
 
+func TestPausedNodeRefusesClientsBeforeItsNextTick(t *testing.T) {
+	n := newTestNode(t, LocalState{Checkpoint: Point{Through: txn.Seal{Time: startTime}}, IsCaughtUp: true})
+	n.runRound()
+	require.False(t, n.mustPurgeFirst())
+	n.now = n.now.Add(time.Hour)
+	n.frontier.Time = n.now
+	require.True(t, n.mustPurgeFirst())
+}
+
 func TestWarningPrecedesTheDeadline(t *testing.T) {
 	n := newTestNode(t, LocalState{})
 	backlog := Backlog{Count: 1, OldestAt: startTime}
