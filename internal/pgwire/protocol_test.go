@@ -28,7 +28,7 @@ func connectRaw(t testing.TB, url string) *pgconn.HijackedConn {
 }
 
 // parseFrontendMessage parses a line of a script. The name "-" is the unnamed statement or portal.
-func parseFrontendMessage(t *testing.T, line string) pgproto3.FrontendMessage {
+func parseFrontendMessage(t testing.TB, line string) pgproto3.FrontendMessage {
 	command, rest, _ := strings.Cut(line, " ")
 	words := append(strings.Fields(rest), "", "")
 	getName := func(index int) string { return strings.TrimPrefix(words[index], "-") }

@@ -1,0 +1,122 @@
+package csvimport
+
+import (
+	"bytes"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"golang.org/x/text/encoding/unicode"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+var peopleTarget = &target{name: "people", gatewayRegion: "eu", columns: []column{
+	{name: "home", valueType: value.NewType(value.Text), isHome: true, isKey: true, isNotNull: true},
+	{name: "id", valueType: value.NewType(value.Int8), isKey: true, isNotNull: true},
+	{name: "name", valueType: value.NewType(value.Text), isPersonal: true},
+	{name: "born", valueType: value.NewType(value.Date), isPersonal: true},
+}}
+
+func listChunks(content string, options Options) (chunks []*chunk, err error) {
+	f, err := openFile(strings.NewReader(content), &options, peopleTarget)
+	if err == nil {
+		err = f.readChunks(func(c *chunk) error { chunks = append(chunks, c); return nil })
+	}
+	return chunks, err
+}
+
+const cleanFile = "home,id,name,born\neu,1,\"Zoë \"\"Z\"\"\nsecond\\line\",1990-01-31\neu,2,\"\",\nus,3,,\n"
+
+func TestVariantsGiveTheSameRows(t *testing.T) {
+	encodeUTF16 := func(order unicode.Endianness) string {
+		encoded, err := unicode.UTF16(order, unicode.UseBOM).NewEncoder().String(cleanFile)
+		require.NoError(t, err)
+		return encoded
+	}
+	_, rows, _ := strings.Cut(cleanFile, "\n")
+	for name, variant := range map[string]struct {
+		content string
+		options Options
+	}{
+		"clean":            {content: cleanFile},
+		"byte-order mark":  {content: "\ufeff" + cleanFile},
+		"UTF-16LE":         {content: encodeUTF16(unicode.LittleEndian)},
+		"UTF-16BE":         {content: encodeUTF16(unicode.BigEndian)},
+		"CRLF":             {content: strings.ReplaceAll(cleanFile, "\n", "\r\n")},
+		"semicolons":       {content: strings.ReplaceAll(cleanFile, ",", ";")},
+		"tabs":             {content: strings.ReplaceAll(cleanFile, ",", "\t")},
+		"no final newline": {content: strings.TrimSuffix(cleanFile, "\n")},
+		"empty lines":      {content: "\n" + strings.ReplaceAll(cleanFile, "\nus", "\n\n\nus") + "\n"},
+		"header spelling":  {content: "\"Home\", ID ,name,BORN\n" + rows},
+		"no header":        {rows, Options{Columns: []string{"home", "id", "name", "born"}}},
+		"windows-1252":     {strings.ReplaceAll(cleanFile, "ë", "\xeb"), Options{Encoding: "windows-1252"}},
+		"null marker":      {strings.NewReplacer(",,\n", ",-,-\n", ",\n", ",-\n").Replace(cleanFile), Options{NullText: "-"}},
+	} {
+		chunks, err := listChunks(variant.content, variant.options)
+		require.NoError(t, err, name)
+		require.Equal(t, "eu\t1\tZoë \"Z\"\\nsecond\\\\line\t1990-01-31\neu\t2\t\t\\N\nus\t3\t\\N\t\\N\n", string(chunks[0].copyData), name)
+	}
+}
+
+func TestCarriageReturnInQuotesIsKeptIfLinesEndWithLF(t *testing.T) {
+	chunks, err := listChunks("home,id,name\neu,1,\"a\r\nb\nc\"\n", Options{})
+	require.NoError(t, err)
+	require.Equal(t, "eu\t1\ta\\r\\nb\\nc\n", string(chunks[0].copyData))
+}
+
+func TestErrorsNameTheLineAndNoValue(t *testing.T) {
+	for content, expected := range map[string]string{
+		"":                                     "line 1: the file is empty",
+		"eu,1,canary,\n":                       "line 1: field 1 names no column",
+		"home;id;canary\n":                     "line 1: field 3 names no column",
+		"home,id,id\n":                         `line 1: field 3 repeats column "id"`,
+		"id,name\n1,canary\n":                  `the file has no column "home"`,
+		"home,id\reu,canary\r":                 "line 1: field 2 has an unquoted carriage return",
+		cleanFile + "eu,4,canary, Jr,\n":       "line 6: found 5 fields, expected 4",
+		cleanFile + "eu,4,\"canary\neu,5,x,\n": `line 6: extraneous or missing " in quoted-field`,
+		cleanFile + "eu,4,5\" canary,\n":       `line 6: bare " in non-quoted-field`,
+		cleanFile + "eu,4,canary\xeb,\n":       "line 6: field 3 is not UTF-8",
+		cleanFile + "eu,canary,4,\n":           `line 6: column "id" has an invalid value for type bigint`,
+		cleanFile + "eu,4,canary,01/02/2003\n": `line 6: column "born" needs a date that starts with its year`,
+		cleanFile + ",,,\n":                    `line 6: column "home" must not be NULL`,
+		cleanFile + "us,4,canary,\n":           `line 6: column "name" is personal`,
+		cleanFile + "canary,4,\"\",\n":         `line 6: column "name" is personal`,
+		cleanFile + "eu,4,\"" + strings.Repeat("canary\n", maxRecordBytes/6): "line 6: the row exceeds 32 MiB",
+	} {
+		_, err := listChunks(content, Options{})
+		require.ErrorContains(t, err, expected)
+		require.NotContains(t, err.Error(), "canary")
+	}
+}
+
+// Another digest would keep an import that an earlier release began from resuming.
+func TestDigestCoversOnlySharedValues(t *testing.T) {
+	computeDigest := func(old, replacement string) string {
+		chunks, err := listChunks(strings.Replace(cleanFile, old, replacement, 1), Options{})
+		require.NoError(t, err)
+		return chunks[0].digest
+	}
+	const expected = "1:0e8360b56bf6908b66ab3a61fb7ffcf3"
+	require.Equal(t, expected, computeDigest("", ""))
+	require.Equal(t, expected, computeDigest("Zoë", "Ada"))
+	require.NotEqual(t, expected, computeDigest("us,3", "us,4"))
+}
+
+// Any file gives an error, or chunks whose rows have one field for each column and no foreign personal value.
+func FuzzFile(f *testing.F) {
+	f.Add(cleanFile)
+	f.Add("\ufeffhome;id;name;born\r\n\r\neu;1;\"a\r\nb\";\r")
+	f.Fuzz(func(t *testing.T, content string) {
+		chunks, _ := listChunks(content, Options{})
+		for _, c := range chunks {
+			require.Equal(t, len(c.lines), bytes.Count(c.copyData, []byte("\n")))
+			for line := range strings.Lines(string(c.copyData)) {
+				require.Equal(t, bytes.Count(c.copyData, []byte("\t"))/len(c.lines), strings.Count(line, "\t"))
+				if strings.HasPrefix(content, "home,id,name,born\n") && !strings.HasPrefix(line, "eu\t") {
+					require.True(t, strings.HasSuffix(line, "\t\\N\t\\N\n"), line)
+				}
+			}
+		}
+	})
+}

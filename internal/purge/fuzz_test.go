@@ -1,0 +1,13 @@
+package purge
+
+import (
+	"testing"
+
+	"github.com/domicile-db/domicile/internal/codec/codectest"
+)
+
+func FuzzPoint(f *testing.F) {
+	codectest.Fuzz(f, nil,
+		func(data []byte) { _, _ = decodePoint(data) },
+	)
+}
