@@ -13,9 +13,7 @@ import (
 
 // newProgramRunner returns a function that runs name and returns its output. It skips t without name.
 func newProgramRunner(t *testing.T, name string, commonArguments ...string) func(...string) string {
-	if _, err := exec.LookPath(name); err != nil {
-		t.Skipf("%s is not installed", name)
-	}
+	requireInstalled(t, name, "--version")
 	return func(arguments ...string) string {
 		output, err := exec.CommandContext(t.Context(), name, slices.Concat(commonArguments, arguments)...).CombinedOutput()
 		require.NoError(t, err, "%s", output)

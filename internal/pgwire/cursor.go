@@ -46,7 +46,14 @@ func (c *connection) prepareCursorStatement(s *statement) error {
 	return err
 }
 
-// declareCursor runs the whole query of p's statement, and keeps the rows in a portal.
+// startCursor runs the whole query of cursor, which keeps the rows.
+func (c *connection) startCursor(cursor *portal) error {
+	cursor.isStarted, cursor.isCursor = true, true
+	cursor.markSuspended()
+	c.enqueueCall(gateway.Call{Statement: &cursor.statement.Statement, Arguments: cursor.arguments}, cursor, 0)
+	return c.drainPipeline()
+}
+
 func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 	name, query := p.statement.Parsed.Node.GetDeclareCursorStmt().Portalname, p.statement.cursorQuery
 	if !c.transaction.isBlock() {
@@ -55,18 +62,16 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 	if err := c.checkNewPortal(name); err != nil {
 		return nil, err
 	}
-	cursor := &portal{statement: query, isStarted: true, isCursor: true, savepointSerial: c.transaction.savepointSerial}
-	c.enqueueCall(gateway.Call{Statement: &query.Statement, Arguments: p.arguments}, cursor, 0)
-	if err := c.drainPipeline(); err != nil {
+	cursor := &portal{statement: query, arguments: p.arguments, savepointSerial: c.transaction.savepointSerial}
+	if err := c.startCursor(cursor); err != nil {
 		return nil, err
 	}
-	cursor.markSuspended()
 	c.portals[name] = cursor
 	return &sql.Result{Tag: "DECLARE CURSOR"}, nil
 }
 
 // runFetch runs FETCH or MOVE. The result is itself that of a portal, which may be suspended.
-func (c *connection) runFetch(node *pg_query.FetchStmt) (*sql.Result, error) {
+func (c *connection) runFetch(node *pg_query.FetchStmt, formats formatCodes) (*sql.Result, error) {
 	cursor, err := c.findPortal(node.Portalname)
 	if err != nil {
 		return nil, err
@@ -74,8 +79,17 @@ func (c *connection) runFetch(node *pg_query.FetchStmt) (*sql.Result, error) {
 	if node.Direction != pg_query.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
 		return nil, sqlerr.NewUnsupported("moving a cursor in any direction but forward")
 	}
+	if _, returnsRows := cursor.statement.getColumns(); returnsRows && !cursor.isStarted && cursor.statement.isForGateway() {
+		if err := c.startCursor(cursor); err != nil {
+			return nil, err
+		}
+	}
 	if cursor.result == nil {
 		return nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q has no rows to fetch", node.Portalname)
+	}
+	// The name may have meant another cursor at Bind.
+	if err := checkFormats(formats, len(cursor.result.Columns), "result"); err != nil && !node.Ismove {
+		return nil, err
 	}
 	rows := cursor.result.Rows[cursor.sentRowCount:]
 	rows = rows[:min(int64(len(rows)), node.HowMany)]

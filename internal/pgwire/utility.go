@@ -57,7 +57,7 @@ func (c *connection) runOtherStatement(p *portal) (_ *sql.Result, err error) {
 	case node.GetDeclareCursorStmt() != nil:
 		return c.declareCursor(p)
 	case node.GetFetchStmt() != nil:
-		return c.runFetch(node.GetFetchStmt())
+		return c.runFetch(node.GetFetchStmt(), p.formats)
 	case node.GetClosePortalStmt() != nil:
 		tag, err = c.closeCursor(node.GetClosePortalStmt().Portalname)
 	case node.GetVacuumStmt() != nil:
