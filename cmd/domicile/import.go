@@ -78,7 +78,7 @@ func runImport(ctx context.Context, output io.Writer, path string, options csvim
 	options.FileName = filepath.Base(path)
 	prepared, err := csvimport.Prepare(ctx, input, options)
 	if err != nil {
-		return fmt.Errorf("%s: %w\nThis run sent no row", path, err)
+		return fmt.Errorf("%s: %w (no row was sent)", path, err)
 	}
 	remainingRowCount := prepared.RowCount - prepared.CommittedRowCount
 	if prepared.CommittedRowCount > 0 {

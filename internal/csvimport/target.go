@@ -54,14 +54,17 @@ func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*targe
 	return &t, err
 }
 
-// resolveColumns returns the column for each of names, ignoring case and surrounding spaces unless a
-// name matches exactly. Its error does not quote a name, which is a value if the file has no header.
+// resolveColumns returns the column for each of names, ignoring case unless a name
+// matches exactly. Its error does not quote a name, which is a value if the file has no header.
 func (t *target) resolveColumns(names []string) ([]column, error) {
 	var columns []column
 	for position, name := range names {
 		index := slices.IndexFunc(t.columns, func(c column) bool { return c.name == name })
 		if index < 0 {
-			index = slices.IndexFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, strings.TrimSpace(name)) })
+			index = slices.IndexFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) })
+		}
+		if index < 0 && name != strings.TrimSpace(name) {
+			return nil, fmt.Errorf("field %d has surrounding spaces, which in CSV are part of a field", position+1)
 		}
 		if index < 0 {
 			return nil, fmt.Errorf("field %d names no column of %s (%s)", position+1, t.name, formatColumnList(t.columns))

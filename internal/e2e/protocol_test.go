@@ -40,6 +40,10 @@ var protocolQueries = []string{
 	"SELECT set_config('application_name', 'b', false); SELECT 1 / 0", "SHOW application_name",
 	"INSERT INTO items (id, label) VALUES (9, set_config('application_name', 'c', false)) RETURNING label, current_setting('application_name')",
 	"SHOW application_name; RESET ALL; SHOW application_name",
+	// A transaction that writes may change its time zone.
+	"BEGIN; INSERT INTO items (id, sold) VALUES (20, '2024-01-01') RETURNING sold::text",
+	"SET LOCAL TIME ZONE 'Asia/Tokyo'; INSERT INTO items (id, sold) VALUES (21, '2024-01-01') RETURNING sold::text, current_setting('TimeZone')",
+	"SET LOCAL TIME ZONE 'UTC'; UPDATE items SET tags = ARRAY[sold::text] WHERE id >= 20; COMMIT; SELECT sold, tags FROM items WHERE id >= 20 ORDER BY id",
 	// A cursor survives the rollback of a later savepoint only.
 	"BEGIN; DECLARE early CURSOR FOR SELECT generate_series(1, 5) AS n; SAVEPOINT s; DECLARE late CURSOR FOR SELECT 1; FETCH 2 early; SELECT 1 / 0",
 	"FETCH early", "ROLLBACK TO s; FETCH early; FETCH late", "ROLLBACK", "DROP TABLE items",

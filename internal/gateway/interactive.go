@@ -95,6 +95,7 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	t := s.interactive
 	t.sql.SetRole(s.settings.Role)
+	t.sql.SetTimeZone(s.settings.TimeZone)
 	if t.source == nil {
 		if err := s.openSnapshot(t, calls); err != nil {
 			return nil, err

@@ -20,10 +20,11 @@ import (
 //	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
 //	the memo of personal computations
 //	the number of calls, and for each:
-//	    statement index << 2 | has principal << 1 | has digest
+//	    statement index << 3 | has time zone << 2 | has principal << 1 | has digest
 //	    its descriptor, if the index is that of a statement not seen before
 //	    the digest, if it has one
 //	    the principal of this and later calls, if it has one
+//	    the time zone of this and later calls, if it has one
 //	    one value for each parameter
 const programVersion = 1
 
@@ -31,7 +32,8 @@ const programVersion = 1
 const (
 	callHasDigest    = 1
 	callHasPrincipal = 2
-	callFlagCount    = 2
+	callHasTimeZone  = 4
+	callFlagCount    = 3
 )
 
 // EncodeProgram returns the public program of calls, with the memo of the dry run since Restart.
@@ -42,15 +44,11 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	w.PutInt(int64(environment.Now))
 	w.PutFixed64(environment.Seed)
 	w.PutByte(byte(environment.Home))
-	if environment.TimeZone == nil || environment.TimeZone == time.UTC {
-		w.PutString("")
-	} else {
-		w.PutString(environment.TimeZone.String())
-	}
-	role := environment.Role
+	role, zone := environment.Role, environment.TimeZone
 	if len(calls) > 0 {
-		role = calls[0].role
+		role, zone = calls[0].role, calls[0].zone
 	}
+	encodeTimeZone(&w, zone)
 	w.PutString(role)
 	t.oracle.Encode(&w)
 
@@ -71,6 +69,9 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 		if call.role != role {
 			header |= callHasPrincipal
 		}
+		if call.zone != zone {
+			header |= callHasTimeZone
+		}
 		w.PutUint(header)
 		if !isSeen {
 			w.PutBytes(source)
@@ -82,9 +83,29 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 			role = call.role
 			w.PutString(role)
 		}
+		if call.zone != zone {
+			zone = call.zone
+			encodeTimeZone(&w, zone)
+		}
 		encodeRow(&w, call.arguments)
 	}
 	return w
+}
+
+func encodeTimeZone(w *codec.Writer, zone *time.Location) {
+	if zone == nil || zone == time.UTC {
+		w.PutString("")
+	} else {
+		w.PutString(zone.String())
+	}
+}
+
+// decodeTimeZone returns nil for UTC.
+func decodeTimeZone(r *codec.Reader) (*time.Location, error) {
+	if name := r.GetString(); name != "" {
+		return value.LoadTimeZone(name)
+	}
+	return nil, nil
 }
 
 // Replay executes program on store. If encodeResults is set it returns the input of DecodeResults.
@@ -128,6 +149,11 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		if header&callHasPrincipal != 0 {
 			x.Role = r.GetString()
 		}
+		if header&callHasTimeZone != 0 {
+			if x.TimeZone, err = decodeTimeZone(&r); err != nil {
+				return err
+			}
+		}
 		arguments := x.PushValues(len(s.parameterTypes))
 		for i := range arguments {
 			arguments[i] = x.Arena.Decode(&r)
@@ -168,9 +194,7 @@ func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 	x.Now = txn.Time(r.GetInt())
 	x.SetSeed(r.GetFixed64())
 	x.Home = txn.Home(r.GetByte())
-	if zone := r.GetString(); zone != "" {
-		x.TimeZone, err = value.LoadTimeZone(zone)
-	}
+	x.TimeZone, err = decodeTimeZone(r)
 	if role := r.GetBytes(); string(role) != x.previousRole {
 		x.previousRole = string(role)
 	}

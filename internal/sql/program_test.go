@@ -203,7 +203,7 @@ func TestEnvironmentTravelsInProgram(t *testing.T) {
 	d := newTestDatabase(t)
 	run := d.startTransaction("SELECT now()::text, current_user", Reconnaissance)
 	var err error
-	run.environment.TimeZone, err = value.LoadTimeZone("Asia/Tokyo")
+	run.calls[0].zone, err = value.LoadTimeZone("Asia/Tokyo")
 	require.NoError(t, err)
 	_, results, err := d.replayRun(run)
 	require.Contains(t, formatOutcome(run, results, err), "> 2026-01-01 09:00:00+09 | tester")

@@ -73,6 +73,7 @@ type Call struct {
 	transaction *Transaction
 	arguments   []value.Value
 	role        string
+	zone        *time.Location
 	hasDigest   bool
 	digest      uint64
 }
@@ -85,6 +86,9 @@ func (e *Engine) NewTransaction(environment Environment) *Transaction {
 // SetRole replaces Environment.Role for the calls that are bound afterwards.
 func (t *Transaction) SetRole(role string) { t.environment.Role = role }
 
+// SetTimeZone replaces Environment.TimeZone for the calls that are bound afterwards.
+func (t *Transaction) SetTimeZone(zone *time.Location) { t.environment.TimeZone = zone }
+
 // Bind returns the call of p with arguments, which are plain values of p.ParameterTypes. Personal
 // arguments and literals become references.
 func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) {
@@ -92,7 +96,7 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 		return nil, sqlerr.New(sqlerr.UndefinedParameter, "statement has %d parameters, but %d values were supplied", len(p.ParameterTypes), len(arguments))
 	}
 	types, clientCount := p.argumentTypes, p.Statement.ParameterCount
-	call := &Call{Prepared: p, transaction: t, role: t.environment.Role, arguments: make([]value.Value, len(types))}
+	call := &Call{Prepared: p, transaction: t, role: t.environment.Role, zone: t.environment.TimeZone, arguments: make([]value.Value, len(types))}
 	copy(call.arguments, arguments[:clientCount])
 	for i, literal := range p.Statement.Literals {
 		var err error
@@ -118,7 +122,7 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 // acquireExecution returns an execution that continues the current attempt with call.
 func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call *Call, mode eval.Mode) *execution {
 	x, environment := t.engine.acquireExecution(c, store, mode), &t.environment
-	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, environment.TimeZone, call.role, environment.Home
+	x.Now, x.TimeZone, x.Role, x.Home = environment.Now, call.zone, call.role, environment.Home
 	x.Interrupt, x.Oracle, x.Slots = environment.Interrupt, &t.oracle, call.arguments
 	x.FetchTransactionStatus, x.RunAtGateway = environment.FetchTransactionStatus, environment.RunAtGateway
 	if x.Savepoints = t.attempt.savepoints; x.Savepoints != nil {
