@@ -9,8 +9,8 @@ import (
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
-// maxSummedAmount is the largest amount in a chain's running sums, which therefore cannot overflow.
-const maxSummedAmount = 1 << 32
+// maxSummedWeight is the weight of a chain up to which no sum of its amounts overflows.
+const maxSummedWeight = 1<<31 - 1
 
 // pendingVersion is a placeholder if writer is set, and otherwise an executed bounded add whose row is
 // unknown because a placeholder lies below it.
@@ -22,19 +22,19 @@ type pendingVersion struct {
 	deltas []row.Delta
 }
 
-// isSummable reports whether v is an add whose amounts are within maxSummedAmount.
-func (v *pendingVersion) isSummable() bool {
+// computeWeight returns an upper bound on the sum of v's absolute amounts, in units of 1<<32. A placeholder that is not an
+// add exceeds maxSummedWeight by itself.
+func (v *pendingVersion) computeWeight() (weight int64) {
+	if v.writer != nil && v.bounds == nil {
+		return maxSummedWeight + 1
+	}
 	for _, bound := range v.bounds {
-		if bound.Min < -maxSummedAmount || bound.Max > maxSummedAmount {
-			return false
-		}
+		weight += 1 + max(^bound.Min, bound.Max)>>32
 	}
 	for _, delta := range v.deltas {
-		if delta.Amount < -maxSummedAmount || delta.Amount > maxSummedAmount {
-			return false
-		}
+		weight += 1 + max(^delta.Amount, delta.Amount)>>32
 	}
-	return v.writer == nil || v.bounds != nil
+	return weight
 }
 
 // addSums is the lowest and the highest effect of some pending adds, and that of the executed ones.
@@ -50,7 +50,7 @@ func (s *addSums) accumulate(sums *[]row.Delta, field int, amount int64) {
 	}
 }
 
-// include adds v if sign is 1, and takes a summable v out again if it is -1.
+// include adds v if sign is 1, and takes it out again if it is -1.
 func (s *addSums) include(v *pendingVersion, sign int64) {
 	for _, bound := range v.bounds {
 		s.accumulate(&s.low, bound.Field, sign*bound.Min)
@@ -72,11 +72,12 @@ type chain struct {
 	key      txn.Key
 	hash     versionlog.Hash
 	versions []pendingVersion
-	// sums covers the summable versions, so that an add to a hot row does not visit the whole chain.
-	sums          addSums
-	unsummedCount int
-	scratch       addSums
-	inline        [2]pendingVersion
+	// sums covers all adds, so that an add to a hot row does not visit the whole chain. It wraps around, and is exact
+	// whenever weight is at most maxSummedWeight.
+	sums    addSums
+	weight  int64
+	scratch addSums
+	inline  [2]pendingVersion
 }
 
 // countThrough returns the number of versions at or below position.
@@ -94,11 +95,8 @@ func (c *chain) countThrough(position txn.Position) int {
 }
 
 func (c *chain) updateSums(v *pendingVersion, sign int64) {
-	if v.isSummable() {
-		c.sums.include(v, sign)
-	} else {
-		c.unsummedCount += int(sign)
-	}
+	c.sums.include(v, sign)
+	c.weight += sign * v.computeWeight()
 }
 
 func (c *chain) insert(v pendingVersion) {
@@ -142,7 +140,7 @@ func (c *chain) guess(base row.Row) row.Row {
 		return base
 	}
 	sums := c.sums
-	if c.unsummedCount > 0 {
+	if c.weight > maxSummedWeight {
 		sums = addSums{}
 		for i := range c.versions {
 			sums.include(&c.versions[i], 1)
@@ -158,7 +156,7 @@ func (c *chain) guess(base row.Row) row.Row {
 // known row. It fails if a placeholder other than a bounded add lies in the way, or if a bound overflows.
 func (c *chain) readInterval(base row.Row, position txn.Position, buffer *row.Row) (interval workspace.KeyInput, isBounded bool) {
 	count, sums := c.countThrough(position), &c.scratch
-	if sums.reset(); c.unsummedCount == 0 && 2*count > len(c.versions) {
+	if sums.reset(); c.weight <= maxSummedWeight && 2*count > len(c.versions) {
 		sums.low, sums.high = append(sums.low, c.sums.low...), append(sums.high, c.sums.high...)
 		for i := count; i < len(c.versions); i++ {
 			sums.include(&c.versions[i], -1)

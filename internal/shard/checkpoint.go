@@ -35,6 +35,7 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 	for home := range e.homes {
 		state := &e.homes[home]
 		state.frontier.Encode(w)
+		w.PutInt(int64(e.rows.homes[home].foldedTime))
 		state.digest.Base.Encode(w)
 		codec.PutList(w, state.digest.Windows, DigestWindow.Encode)
 	}
@@ -120,6 +121,9 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	for home := range e.homes {
 		state := &e.homes[home]
 		state.frontier = txn.DecodeSeal(r)
+		versions := &e.rows.homes[home]
+		versions.foldedTime = txn.Time(r.GetInt())
+		versions.collectedTime = versions.foldedTime
 		state.digest.Base, state.digest.Windows = DecodeDigestWindow(r), codec.GetList(r, DecodeDigestWindow)
 	}
 	// The checkpoint omits personal values of superseded versions, so no snapshot may read those.

@@ -136,6 +136,7 @@ func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
 	state.collectedTime = max(state.collectedTime, oldest.newestTime)
 	pins := e.findPins(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) })
 	state.dropOldestGeneration()
+	e.foldAdds(home)
 	for key := range pins {
 		if txn.Home(key[0]) == home {
 			rows.listKey(txn.Key(key))

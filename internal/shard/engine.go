@@ -76,8 +76,7 @@ type homeState struct {
 	held transactionHeap
 	// uncertified is the installed cross-border transactions that await the home's certificate.
 	uncertified []*transaction
-	// spanWriters is the installed transactions that may still write anywhere in some span.
-	spanWriters []*transaction
+	spanWriters spanWriters
 	seals       []txn.Seal // by partition
 	digest      digestHistory
 	eraHorizon  eraHorizon

@@ -85,9 +85,11 @@ func newHarness(t *testing.T) *harness {
 	return h
 }
 
-func (h *harness) start() {
+func (h *harness) start() { h.startAs(1) }
+
+func (h *harness) startAs(self txn.NodeID) {
 	h.engine = shard.NewEngine(shard.Config{
-		Self: 1, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Storage: &h.storage, Eras: singleEra{},
+		Self: self, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Storage: &h.storage, Eras: singleEra{},
 		Evaluate: evaluateStep, OnOutcome: func(outcome shard.Outcome) { h.outcomes[outcome.ID.Serial] = outcome.Status },
 	})
 	if h.storage.State != nil {

@@ -52,6 +52,8 @@ type homeVersions struct {
 	sealed  []generation
 	// collectedTime is the time through which superseded versions are readable only by pending transactions.
 	collectedTime txn.Time
+	// foldedTime is the time through which some adds have no version of their own. It is at most collectedTime.
+	foldedTime txn.Time
 }
 
 func (s *versionStore) openRelation(key txn.Key) *relationState {

@@ -109,27 +109,7 @@ func (e *Engine) install(t *transaction, home txn.Home) error {
 		t.keys[i].chain = e.rows.openChain(access.Key, t.keys[i].hash, newest)
 		t.keys[i].chain.insert(pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
 	}
-	if slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool {
-		return access.Mode == txn.Write && access.Start.Home() == home && e.ownsPartOf(access.Span)
-	}) {
-		e.homes[home].spanWriters = append(e.homes[home].spanWriters, t)
-	}
-	return nil
-}
-
-// findSpanWriter returns the newest pending transaction at or below position that may write
-// anywhere in a span that overlaps span. If span.End is nil, span is the single key span.Start.
-func (e *Engine) findSpanWriter(span txn.Span, position txn.Position) *transaction {
-	for _, writer := range slices.Backward(e.homes[span.Start.Home()].spanWriters) {
-		if position.Less(writer.position) {
-			continue
-		}
-		for _, access := range writer.record.Footprint.Spans {
-			if access.Mode == txn.Write && (access.Contains(span.Start) || span.End != nil && access.Overlaps(span)) {
-				return writer
-			}
-		}
-	}
+	e.installSpanWriter(t, home)
 	return nil
 }
 
@@ -253,12 +233,7 @@ func (e *Engine) finish(t *transaction) {
 			e.rows.resolveChain(c)
 		}
 	}
-	if len(t.record.Footprint.Spans) > 0 {
-		for home := range t.installed.All() {
-			state := &e.homes[home]
-			state.spanWriters = slices.DeleteFunc(state.spanWriters, func(writer *transaction) bool { return writer == t })
-		}
-	}
+	e.removeSpanWriter(t)
 	for _, waiter := range t.waiters {
 		e.schedule(waiter)
 	}

@@ -91,6 +91,7 @@ func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Posit
 	}
 	if c := s.findChain(newest); c.isPendingAt(position) {
 		c.insert(pendingVersion{position: position, deltas: slices.Clone(deltas)})
+		s.noteWriteTime(key, position.Time)
 	} else {
 		s.writeSum(newest, hash, position, deltas)
 	}
