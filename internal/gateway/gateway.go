@@ -54,6 +54,9 @@ type Gateway struct {
 	attemptCounters attemptCounters
 	// sequences is keyed by the key of a counter in home Global.
 	sequences *cache.Cache[*reservedValues]
+	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
+	counterHints    *cache.Cache[*counterHint]
+	hasCounterHints atomic.Bool
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -63,6 +66,7 @@ type Gateway struct {
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
 	g.sequences = cache.New[*reservedValues](sequenceCacheCapacity)
+	g.counterHints = cache.New[*counterHint](counterHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.nextReferenceSerial.Store(rand.Uint64())
 	return g

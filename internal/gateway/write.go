@@ -13,26 +13,19 @@ import (
 	"github.com/domicile-db/domicile/internal/workspace"
 )
 
-// The numbers of stale guesses after which a retry widens its footprint further.
-const (
-	widenTailAfter       = 2
-	crossPartitionsAfter = 4
-	widenPrefixAfter     = 6
-)
-
 // cancelGrace is how long a canceled statement still waits for the outcome of a submitted record.
 const cancelGrace = time.Second
 
 // write sequences t, retrying until one attempt has a final outcome. At most one attempt takes effect,
 // because the next starts only once the previous is known to have changed nothing.
 func (s *session) write(t *transaction) ([]*sql.Result, error) {
-	var declared workspace.Accesses
-	staleCount, lateCount := 0, 0
+	var footprint footprintState
+	lateCount := 0
 	for {
 		if err := s.checkDeadline(); err != nil {
 			return nil, err
 		}
-		guess, err := s.reconnoiter(t, staleCount > 0)
+		guess, err := s.reconnoiter(t, footprint.staleCount > 0)
 		if errors.Is(err, errRestart) {
 			continue
 		} else if err != nil {
@@ -46,7 +39,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		if t.isGlobal {
 			request.Record.Homes = homes
 		} else {
-			request.Record.Footprint = s.declareFootprint(&declared, guess.recorder.GetAccesses(), staleCount)
+			request.Record.Footprint = s.declareFootprint(t, &footprint, guess.recorder.GetAccesses())
 			homes = request.Record.Footprint.CollectHomes()
 		}
 		if guess.erases && homes.Count() > 1 {
@@ -65,7 +58,8 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		case shard.StatusNotSequenced:
 			lateCount++
 		case shard.StatusStaleGuess:
-			staleCount++
+			footprint.stale = guess.recorder.GetAccesses()
+			footprint.staleCount++
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})
 		default:
@@ -73,27 +67,6 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			return s.finishWrite(t, outcome, guess.recorder)
 		}
 	}
-}
-
-// declareFootprint adds the latest guess to declared, which covers the earlier attempts, and returns
-// the footprint of the next attempt.
-func (s *session) declareFootprint(declared, latest *workspace.Accesses, staleCount int) txn.Footprint {
-	region := s.gateway.region
-	if staleCount >= widenTailAfter {
-		level := workspace.WidenTail
-		if staleCount >= widenPrefixAfter {
-			level = workspace.WidenPrefix
-		}
-		isLocal := declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(region)
-		declared.Widen(latest, level, isLocal && staleCount >= crossPartitionsAfter)
-	}
-	declared.Unite(latest)
-	footprint := declared.BuildFootprint()
-	if len(footprint.Keys)+len(footprint.Spans) == 0 {
-		// Some shard must execute the record. This key belongs to no relation.
-		footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(region, 0)}}
-	}
-	return footprint
 }
 
 // submit sends one attempt and waits for its outcome.

@@ -49,6 +49,21 @@ func (k Key) AppendInt(v int64) Key {
 	return k
 }
 
+// DecodeIntElement returns the first element of elements, and false if that is not a whole integer.
+func DecodeIntElement(elements []byte) (v int64, isInt bool) {
+	length := MeasureElement(elements)
+	if length == 0 || elements[0] > tagZero+8 {
+		return 0, false
+	}
+	if elements[0] < tagZero {
+		v = -1
+	}
+	for _, digit := range elements[1:length] {
+		v = v<<8 | int64(digit)
+	}
+	return v, true
+}
+
 // AppendString appends a byte-string element. Zero bytes are escaped as 00 FF, and 00 01 ends it.
 func (k Key) AppendString(v string) Key {
 	k = append(k, tagBytes)

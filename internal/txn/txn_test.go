@@ -36,6 +36,9 @@ func TestKeysSortLikeTheirElements(t *testing.T) {
 		require.Equal(t, a == b, txn.NewPrefixSpan(prefix).Contains(right))
 		number := txn.NewKey(1, 2).AppendInt(x)
 		require.Equal(t, number, txn.NewKey(1, 2).AppendInt(x).AppendNull().PartitionPrefix())
+		decoded, isInt := txn.DecodeIntElement(number.PartitionValue())
+		require.True(t, isInt)
+		require.Equal(t, x, decoded)
 	}
 	require.Negative(t, bytes.Compare(txn.NewKey(1, 2).AppendInt(math.MaxInt64), txn.NewKey(1, 2).AppendNull()))
 }

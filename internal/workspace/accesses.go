@@ -92,6 +92,9 @@ func (a *Accesses) declareSpan(span txn.Span, mode txn.Mode) {
 // CollectHomes returns the homes that a touches.
 func (a *Accesses) CollectHomes() txn.HomeSet { return a.homes }
 
+// CountKeys returns the number of single keys in a.
+func (a *Accesses) CountKeys() int { return len(a.keys) }
+
 // Unite makes a cover everything that other covers.
 func (a *Accesses) Unite(other *Accesses) {
 	for _, access := range other.keys {

@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -12,9 +13,10 @@ type Widening uint8
 
 const (
 	// WidenTail turns bounded adds into writes, and covers everything from a moved key to the end of
-	// the prefix that it shares with its earlier guess. That suffices for keys drawn from a counter.
+	// the prefix that it shares with its nearest earlier guess. That suffices for keys drawn from a counter.
+	// It covers all of that prefix if the key has moved backwards.
 	WidenTail Widening = iota + 1
-	// WidenPrefix covers all of that prefix.
+	// WidenPrefix covers the prefix that a moved key shares with all earlier guesses in its relation.
 	WidenPrefix
 )
 
@@ -22,31 +24,29 @@ const (
 // have yet. Unless mayCrossPartitions is set, no new span covers more than one partition value.
 func (a *Accesses) Widen(latest *Accesses, level Widening, mayCrossPartitions bool) {
 	// Earlier guesses that latest no longer makes, by relation. Each is where a key moved from.
-	abandoned := map[string][]txn.Key{}
-	abandon := func(key txn.Key) {
-		relation := string(key[:txn.KeyPrefixLength])
-		abandoned[relation] = append(abandoned[relation], key)
-	}
-	for _, access := range a.sortKeys() {
-		if _, isKept := latest.keys[string(access.Key)]; !isKept {
-			abandon(access.Key)
-		}
-	}
+	abandoned := a.listKeysMissingFrom(latest)
 	earlier := a.BuildFootprint()
 	for _, access := range earlier.Spans {
-		abandon(access.Start)
+		relation := string(access.Start[:txn.KeyPrefixLength])
+		abandoned[relation] = append(abandoned[relation], access.Start)
+	}
+	for _, origins := range abandoned {
+		slices.SortFunc(origins, compareKeys)
 	}
 	widenAround := func(key txn.Key, mode txn.Mode) {
 		origins := abandoned[string(key[:txn.KeyPrefixLength])]
 		if len(origins) == 0 {
 			return
 		}
-		prefix := findWidestSharedPrefix(key, origins)
+		prefix, isTail := findWidestSharedPrefix(key, origins), false
+		if level == WidenTail {
+			prefix, isTail = findNearestSharedPrefix(key, origins)
+		}
 		if !mayCrossPartitions && len(prefix) == txn.KeyPrefixLength {
 			prefix = key.PartitionPrefix()
 		}
 		span := txn.NewPrefixSpan(prefix)
-		if level == WidenTail {
+		if isTail {
 			span.Start = key
 		}
 		a.declareSpan(span, mode)
@@ -65,6 +65,23 @@ func (a *Accesses) Widen(latest *Accesses, level Widening, mayCrossPartitions bo
 			widenAround(access.Start, access.Mode)
 		}
 	}
+}
+
+func compareKeys(a, b txn.Key) int { return bytes.Compare(a, b) }
+
+// findNearestSharedPrefix returns the most whole elements that key shares with one of others, which is sorted, and
+// whether that one is at or below key.
+func findNearestSharedPrefix(key txn.Key, others []txn.Key) (prefix txn.Key, isForward bool) {
+	above, _ := slices.BinarySearchFunc(others, key.Next(), compareKeys)
+	if above > 0 {
+		prefix, isForward = findWidestSharedPrefix(key, others[above-1:above]), true
+	}
+	if above < len(others) {
+		if other := findWidestSharedPrefix(key, others[above:above+1]); len(other) > len(prefix) {
+			return other, false
+		}
+	}
+	return prefix, isForward
 }
 
 // findWidestSharedPrefix returns the whole elements that key shares with the first and the last of

@@ -1,0 +1,17 @@
+package sql
+
+import (
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/sqlerr"
+)
+
+// NewTrial returns a transaction with t's environment whose runs affect only their Store: the functions of
+// eval.GatewayCall, such as nextval, fail in it.
+func (t *Transaction) NewTrial() *Transaction {
+	environment := t.environment
+	environment.RunAtGateway = func(call *eval.GatewayCall) (value.Value, error) {
+		return value.Null, sqlerr.NewUnsupported("%s in a trial run", call.Function)
+	}
+	return t.engine.NewTransaction(environment)
+}
