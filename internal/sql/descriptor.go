@@ -16,6 +16,8 @@ import (
 //	rest     the canonical text
 type descriptor []byte
 
+const fingerprintBytes = 8
+
 func newDescriptor(kinds []value.Kind, literalCount int, text string) descriptor {
 	w := make(codec.Writer, 0, 16+len(kinds)+len(text))
 	w.PutFixed64(0)

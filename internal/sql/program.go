@@ -213,7 +213,7 @@ func (e *Engine) decodeStatement(x *execution, r *codec.Reader, index uint64) (*
 		return nil, kv.ErrStaleGuess
 	}
 	source := descriptor(r.GetBytes())
-	if index > seenCount || r.Err() != nil {
+	if index > seenCount || len(source) < fingerprintBytes {
 		return nil, newCorruptError("program")
 	}
 	s, isCached := e.statements.GetBytes(source)

@@ -3,16 +3,17 @@ package codectest
 
 import (
 	"bytes"
-	"runtime"
+	"runtime/metrics"
 	"testing"
 
 	"github.com/domicile-db/domicile/internal/codec"
 	"github.com/domicile-db/domicile/internal/message"
 )
 
-// A decoder may allocate maxFixedBytes, and maxBytesPerInputByte for each byte of its input.
+// A decoder may allocate maxFixedBytes, and maxBytesPerInputByte for each byte of its input. The
+// former also covers the runtime's delay in counting small allocations.
 const (
-	maxFixedBytes        = 4 << 20
+	maxFixedBytes        = 16 << 20
 	maxBytesPerInputByte = 2048
 )
 
@@ -31,19 +32,24 @@ func Fuzz(f *testing.F, seeds [][]byte, decoders ...Decoder) {
 	}
 	f.Fuzz(func(t *testing.T, data []byte) {
 		for index, decode := range decoders {
-			var before, after runtime.MemStats
 			input := bytes.Clone(data)
-			runtime.ReadMemStats(&before)
+			before := countAllocatedBytes()
 			decode(input[:len(input):len(input)])
-			runtime.ReadMemStats(&after)
+			byteCount := countAllocatedBytes() - before
 			if !bytes.Equal(input, data) {
 				t.Fatalf("decoder %d modified its input", index)
 			}
-			if byteCount := after.TotalAlloc - before.TotalAlloc; byteCount > uint64(maxFixedBytes+maxBytesPerInputByte*len(data)) {
+			if byteCount > uint64(maxFixedBytes+maxBytesPerInputByte*len(data)) {
 				t.Fatalf("decoder %d allocated %d bytes for %d bytes of input", index, byteCount, len(data))
 			}
 		}
 	})
+}
+
+func countAllocatedBytes() uint64 {
+	samples := []metrics.Sample{{Name: "/gc/heap/allocs:bytes"}}
+	metrics.Read(samples)
+	return samples[0].Value.Uint64()
 }
 
 // AdaptReader returns the Decoder of a function that takes a codec.Reader.

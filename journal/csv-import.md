@@ -1,0 +1,34 @@
+# Resuming a CSV import exactly
+
+## Problem
+
+A `COPY` is one transaction of at most 64 MiB. A larger file needs several, and a kill between them must neither repeat
+nor omit a row, also in a table without a key and days later.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| A progress file beside the CSV | Not atomic with the commit: a kill between the two repeats a chunk |
+| `ON CONFLICT DO NOTHING` | Needs a key, and hides real duplicates in the file |
+| An idempotency key for each chunk | Expires after 24 hours, and belongs to one region |
+| One progress row, chunks committed in order | Exact, and lines could be deleted freely. But commits cannot overlap. Not built; `--jobs 1` below approximates it |
+| A ledger row for each chunk, in the chunk's transaction | Chosen. The primary key excludes a second commit, and chunks are independent |
+
+Details that the first design had wrong:
+
+- The ledger row was to live in the gateway's home. A resume through another region could then miss a chunk that was
+  still in flight. It now lives in the home of the chunk's first row, which is a function of the file.
+- The import was to be identified by a hash of the file. Correcting a refused row would then start a new import and
+  repeat every earlier chunk. It is now a name, and each chunk has a digest. Chunks end at fixed line numbers, so
+  emptying a line changes only its own chunk.
+- The digest was to cover whole rows. The ledger is stored in every region, and the hash of a one-row chunk can be
+  reversed by guessing a phone number. It now omits personal values, and a file that only they distinguish needs `--name`.
+- The header's names were trimmed. A file with a space after each comma then imported `" Bob"` silently. It is now refused.
+
+`COPY ...; INSERT INTO domicile_imports` is sent as one query with the `INSERT` last. In the other order the gateway
+would open an interactive transaction, and run every row once more.
+
+## Numbers
+
+See docs/import.md.
