@@ -1,6 +1,6 @@
 // Package audit searches files for canaries: known values that must, or must not, be stored there.
 //
-// Every file is searched as it is. That covers log segments, the personal store, text logs and link
+// Every file is searched as it is. That covers log segments, the personal store, backups, text logs and link
 // captures, none of which compresses or splits a value. Pebble's tables and manifests do, and are also
 // decoded. Files are found by listing directories, so obsolete, unfinished and set-aside ones count too.
 package audit

@@ -35,9 +35,8 @@ const (
 type Config struct {
 	Self     txn.NodeID
 	Topology *placement.Topology
-	// Name is this node's, and RegionNodeNames is those of all nodes of its region.
-	Name            string
-	RegionNodeNames []string
+	// ListLocalAgents returns the agents of all virtual nodes of this process. Only one of them has a SQL port.
+	ListLocalAgents func() []*Agent
 	// Path is the backup directory of the node's region, or "".
 	Path     string
 	Deadline purge.Deadline
@@ -108,7 +107,9 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case AwaitToken:
 		err = a.awaitEra(request.Token.Era)
 	case Export:
-		response.Seal, err = a.startExport(request)
+		return a.startExport(request)
+	case ListParts:
+		response.Parts = listParts(a.ListLocalAgents())
 	case Verify:
 		err = a.startJob(request, verifyBackup)
 	case Import:
@@ -170,6 +171,9 @@ func (a *Agent) listBackups() (Response, error) {
 		response.Registered[name] = entry.id
 	}
 	names, err := a.directory.ListNames()
+	if err != nil {
+		response.DirectoryError = err.Error()
+	}
 	for _, name := range names {
 		summary := Summary{Header: archive.Header{Name: name}}
 		if err := a.useBackup(&Request{Name: name}, summary.load); err != nil {
@@ -177,7 +181,7 @@ func (a *Agent) listBackups() (Response, error) {
 		}
 		response.Backups = append(response.Backups, summary)
 	}
-	return response, err
+	return response, nil
 }
 
 func (s *Summary) load(b *archive.Backup) error {

@@ -7,6 +7,8 @@ import (
 	"fmt"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"github.com/domicile-db/domicile/internal/backup/archive"
 	"github.com/domicile-db/domicile/internal/executor"
 	"github.com/domicile-db/domicile/internal/globallog"
@@ -52,28 +54,70 @@ type export struct {
 	queued      []archive.Row
 	queuedBytes int
 	startedAt   time.Time
+	segments    []archive.Segment
 }
 
-// startExport returns the lowest seal at which the export can run.
-func (a *Agent) startExport(request *Request) (txn.Seal, error) {
+func listParts(agents []*Agent) (parts []Part) {
+	for _, a := range agents {
+		location := a.Topology.GetLocation(a.Self)
+		parts = append(parts, Part{Index: location.Index, Count: len(a.Topology.ListZoneNodes(a.region, location.Zone))})
+	}
+	return parts
+}
+
+// startExport starts one export for each virtual node of the process.
+func (a *Agent) startExport(request *Request) (response Response, err error) {
+	agents := a.ListLocalAgents()
+	var exports []*export
+	releaseAll := func() {
+		for _, e := range exports {
+			e.release()
+		}
+	}
+	for i := 0; i < len(agents) && err == nil; i++ {
+		exports = append(exports, agents[i].newExport())
+		err = exports[i].openSnapshot(request.Token)
+		response.Seal = txn.MaxSeal(response.Seal, exports[i].minSeal)
+	}
+	if err == nil {
+		err = a.jobs.startJob(request, func(ctx context.Context, j *job) error {
+			defer releaseAll()
+			return a.useBackup(request, func(b *archive.Backup) error { return runExports(ctx, j, b, exports) })
+		})
+	}
+	if response.Parts = listParts(agents); err != nil {
+		releaseAll()
+	}
+	return response, err
+}
+
+func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*export) error {
+	var seal txn.Seal
+	select {
+	case seal = <-j.seals:
+	case <-ctx.Done():
+		return context.Cause(ctx)
+	}
+	group, ctx := errgroup.WithContext(ctx)
+	for _, e := range exports {
+		e.job, e.backup, e.seal = j, b, seal
+		group.Go(func() error { return e.run(ctx) })
+	}
+	err := group.Wait()
+	for _, e := range exports {
+		j.segments = append(j.segments, e.segments...)
+	}
+	return err
+}
+
+func (a *Agent) newExport() *export {
 	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index}
 	if a.region == 0 {
 		e.homes = e.homes.With(a.Topology.World())
 	}
 	// A seal of a later era can have a slightly lower time.
 	e.releaseSnapshot = a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))
-	err := e.openSnapshot(request.Token)
-	if err == nil {
-		err = a.jobs.startJob(request, func(ctx context.Context, j *job) error {
-			defer e.release()
-			e.job = j
-			return a.useBackup(request, func(b *archive.Backup) error { return e.run(ctx, b) })
-		})
-	}
-	if err != nil {
-		e.release()
-	}
-	return e.minSeal, err
+	return e
 }
 
 func (e *export) release() {
@@ -103,8 +147,7 @@ func (e *export) openSnapshot(token txn.Position) (err error) {
 	return nil
 }
 
-func (e *export) run(ctx context.Context, b *archive.Backup) error {
-	e.backup = b
+func (e *export) run(ctx context.Context) error {
 	if err := e.captureChanges(ctx); err != nil {
 		return err
 	}
@@ -131,15 +174,10 @@ func getHomeSpan(home txn.Home) txn.Span {
 	return txn.Span{Start: txn.NewKey(home, 0), End: txn.NewKey(home+1, 0)}
 }
 
-// captureChanges waits for the seal, and sets everything that depends on it.
+// captureChanges waits until the seal is checkpointed, and sets everything that depends on it.
 func (e *export) captureChanges(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeoutCause(ctx, shard.MaxSnapshotAge, errSealNotReached)
 	defer cancel()
-	select {
-	case e.seal = <-e.job.seals:
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
 	if e.seal.Less(e.minSeal) {
 		return fmt.Errorf("seal %v is below this node's %v", e.seal, e.minSeal)
 	}
@@ -240,7 +278,7 @@ func (e *export) writeQueuedRows() (err error) {
 func (e *export) writeSegment(rows []archive.Row) ([]archive.Row, error) {
 	e.segmentMutex.Lock()
 	defer e.segmentMutex.Unlock()
-	builder := e.backup.NewSegment(e.part, len(e.job.segments), e.seal)
+	builder := e.backup.NewSegment(e.part, len(e.segments), e.seal)
 	for ; len(rows) > 0 && builder.CountBytes() < targetSegmentBytes; rows = rows[1:] {
 		next := rows[0]
 		if next.Key.Home() == e.region && next.Row.HasReference() {
@@ -256,7 +294,7 @@ func (e *export) writeSegment(rows []archive.Row) ([]archive.Row, error) {
 		}
 		builder.Add(next)
 	}
-	segment, err := builder.Write(e.Name)
-	e.job.segments = append(e.job.segments, segment)
+	segment, err := builder.Write(e.Self)
+	e.segments = append(e.segments, segment)
 	return rows, err
 }

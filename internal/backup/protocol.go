@@ -15,8 +15,10 @@ type Command string
 
 // The commands that return when they are done.
 const (
-	// List returns Response.Backups, Response.Registered and Response.CatalogError.
+	// List returns the fields of Response from Backups on.
 	List Command = "list"
+	// ListParts returns Response.Parts.
+	ListParts Command = "list_parts"
 	// Create makes the region's directory for Name, ID and CreatedAt.
 	Create Command = "create"
 	// Register puts Name and ID under the cluster's purge, and returns Response.Token.
@@ -41,7 +43,7 @@ const (
 
 // The commands that start the job JobID. A node runs one at a time.
 const (
-	// Export returns the lowest Response.Seal at which the node can write its rows, and writes them after SetSeal.
+	// Export returns Response.Parts and the lowest Response.Seal at which the node can write them, and writes them after SetSeal.
 	Export Command = "export"
 	// Verify reads the region's files.
 	Verify Command = "verify"
@@ -73,6 +75,7 @@ type Request struct {
 type Response struct {
 	Token txn.Position
 	Seal  txn.Seal
+	Parts []Part
 
 	IsDone   bool
 	RowCount int64
@@ -80,6 +83,8 @@ type Response struct {
 	Segments []archive.Segment
 
 	Backups []Summary
+	// DirectoryError says why the region's backup directory cannot be listed, or is "".
+	DirectoryError string
 	// Registered maps the names of the backups that the cluster purges to their IDs.
 	Registered map[string]string
 	// CatalogError says why the cluster cannot take a restore, or is "".
@@ -88,6 +93,9 @@ type Response struct {
 	Region  string
 	Regions []string
 }
+
+// Part is the rows of one virtual node: share Index of the Count that make up a zone.
+type Part struct{ Index, Count int }
 
 // Summary describes one region's part of a backup.
 type Summary struct {

@@ -208,8 +208,8 @@ func (p *purger) listSegmentNames(b *archive.Backup) ([]string, error) {
 	a := p.agent
 	a.segmentMutex.Lock()
 	defer a.segmentMutex.Unlock()
-	return b.ListSegmentNames(func(writer string, modifiedAt time.Time) bool {
-		return writer == a.Name || !slices.Contains(a.RegionNodeNames, writer) || time.Since(modifiedAt) > abandonedSegmentAge
+	return b.ListSegmentNames(func(writer txn.NodeID, modifiedAt time.Time) bool {
+		return writer == a.Self || !slices.Contains(a.Topology.ListRegionNodes(a.region), writer) || time.Since(modifiedAt) > abandonedSegmentAge
 	})
 }
 

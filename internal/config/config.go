@@ -34,6 +34,8 @@ type Cluster struct {
 	// ConnectionDrainS is how long a stopping node keeps serving its busy connections, so that their pools can
 	// retire them. 0 means the default.
 	ConnectionDrainS int32 `json:"connection_drain_s,omitempty"`
+	// BackupDirectories maps a region to the directory for its backups, which all of its nodes must share.
+	BackupDirectories map[string]string `json:"backup_dirs,omitempty"`
 	// SecurityDirectory holds the files of 'domicile cert'. If it is set, every port uses TLS and authentication.
 	SecurityDirectory string `json:"security_dir,omitempty"`
 	// VirtualNodesPerZone is the number of nodes over which each zone can ever spread its buckets. A region

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -55,7 +56,7 @@ func (c *Cluster) Validate() error {
 	case len(c.Nodes) > MaxNodeCount:
 		return fmt.Errorf("nodes has %d entries, the limit is %d", len(c.Nodes), MaxNodeCount)
 	}
-	if err := c.validateNodes(); err != nil {
+	if err := cmp.Or(c.validateNodes(), c.validateBackupDirectories()); err != nil {
 		return err
 	}
 	if err := c.validateVirtualNodes(); err != nil {

@@ -96,6 +96,7 @@ func TestUpWritesManifestAndConfig(t *testing.T) {
 	loaded.Nodes = nil
 	require.Equal(t, &config.Cluster{
 		Version: 1, Regions: []string{"eu"}, PartitionsPerHome: 3, DisableCompression: true, CheckpointIntervalMS: 1000,
+		BackupDirectories: map[string]string{"eu": filepath.Join(cluster.Directory(), "backups", "eu")},
 	}, loaded)
 }
 

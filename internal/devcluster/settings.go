@@ -1,6 +1,7 @@
 package devcluster
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"math"
@@ -56,6 +57,8 @@ type Settings struct {
 	RebuildAfter time.Duration `json:"rebuild_after_ns,omitempty"`
 	// PurgeDeadline is the time within which erased values leave every file. 0 means the nodes' default.
 	PurgeDeadline time.Duration `json:"purge_deadline_ns,omitempty"`
+	// BackupDirectory gets a subdirectory for the backups of each region. "" means backups in the cluster's directory.
+	BackupDirectory string `json:"backup_dir,omitempty"`
 }
 
 type settingsFile struct {
@@ -117,6 +120,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--virtual-nodes-per-zone is %d, expected %d to %d", s.VirtualNodesPerZone, s.NodesPerZone, config.MaxVirtualNodesPerZone)
 	case s.RebuildAfter != 0 && s.RebuildAfter < time.Second:
 		return fmt.Errorf("--rebuild-after is %s, expected at least 1s", s.RebuildAfter)
+	case s.BackupDirectory != "" && !filepath.IsAbs(s.BackupDirectory):
+		return fmt.Errorf("--backup-dir is %q, expected an absolute path", s.BackupDirectory)
 	case s.RegionRetentionMiB < 0:
 		return fmt.Errorf("--region-retention-mib is %d, expected a positive number", s.RegionRetentionMiB)
 	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
@@ -163,6 +168,10 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 		RebuildAfterS:           int32(s.RebuildAfter / time.Second),
 		RegionRetentionMiB:      s.RegionRetentionMiB,
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
+	}
+	cluster.BackupDirectories = map[string]string{}
+	for _, region := range s.Regions {
+		cluster.BackupDirectories[region] = filepath.Join(cmp.Or(s.BackupDirectory, filepath.Join(directory, "backups")), region)
 	}
 	if s.Secure {
 		cluster.SecurityDirectory = filepath.Join(directory, securityDirectoryName)

@@ -17,6 +17,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/backup"
 	"github.com/domicile-db/domicile/internal/clock"
 	"github.com/domicile-db/domicile/internal/config"
 	"github.com/domicile-db/domicile/internal/executor"
@@ -76,6 +77,7 @@ type node struct {
 	reads     *readclient.Client
 	gateway   *gateway.Gateway
 	purge     *purge.Tracker
+	backups   *backup.Agent
 	statuses  *status.Collector
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled, hasTransport atomic.Bool
@@ -153,6 +155,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
+	group.Go(func() error { return n.backups.Run(ctx) })
 	if n.isPrimary {
 		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)
 		group.Go(func() error { return n.tickClock(ctx) })
@@ -263,7 +266,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
-	engine.ListPendingNodes = func(startedAt txn.Time) []string { return n.purge.ListPendingNodes(executor.ReadClock(), startedAt) }
+	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
 	n.statuses = status.NewCollector(n.transport.Send)
 	n.isAssembled.Store(true)
 	return nil

@@ -31,7 +31,7 @@ func IsBackedUp(c *catalog.Catalog, relation txn.RelationID) bool {
 	if _, index := c.GetIndex(relation); index != nil {
 		return !index.IsPersonal
 	}
-	return relation != advisoryLockRelation && relation != BackupRelation && !c.IsDropped(relation)
+	return relation != advisoryLockRelation && relation != placementRelation && relation != BackupRelation && !c.IsDropped(relation)
 }
 
 var (

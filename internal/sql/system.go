@@ -18,7 +18,7 @@ import (
 var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
-	systemRoutines = slices.Concat(tableRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines,
+	systemRoutines = slices.Concat(tableRoutines, backupRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines,
 		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, placementRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 

@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"regexp"
+	"strconv"
 	"strings"
 	"time"
 
@@ -17,7 +18,7 @@ const (
 	headerFileName   = "header"
 	manifestFileName = "manifest"
 	segmentPrefix    = "rows-"
-	// temporaryPrefix and the name of a node is the segment that it is writing.
+	// temporaryPrefix and the ID of a node is the segment that it is writing.
 	temporaryPrefix = ".writing-"
 )
 
@@ -110,14 +111,15 @@ func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 
 // ListSegmentNames returns the segments that b has now. It deletes each unfinished one for which isAbandoned
 // holds, since that may have personal values too.
-func (b *Backup) ListSegmentNames(isAbandoned func(writer string, modifiedAt time.Time) bool) (names []string, err error) {
+func (b *Backup) ListSegmentNames(isAbandoned func(writer txn.NodeID, modifiedAt time.Time) bool) (names []string, err error) {
 	entries, err := fs.ReadDir(b.root.FS(), ".")
 	for _, entry := range entries {
 		if strings.HasPrefix(entry.Name(), segmentPrefix) {
 			names = append(names, entry.Name())
-		} else if writer, isTemporary := strings.CutPrefix(entry.Name(), temporaryPrefix); isTemporary {
+		} else if suffix, isTemporary := strings.CutPrefix(entry.Name(), temporaryPrefix); isTemporary {
+			writer, _ := strconv.ParseUint(suffix, 10, 16) // 0 is no node
 			// Info fails if the writer has finished meanwhile.
-			if info, infoErr := entry.Info(); infoErr == nil && isAbandoned(writer, info.ModTime()) {
+			if info, infoErr := entry.Info(); infoErr == nil && isAbandoned(txn.NodeID(writer), info.ModTime()) {
 				err = errors.Join(err, b.root.RemoveAll(entry.Name()), syncDirectory(b.root))
 			}
 		}

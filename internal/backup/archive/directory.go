@@ -142,9 +142,7 @@ func (d Directory) Open(name, id string) (*Backup, error) {
 // ListNames returns the names of the backups in d, in order.
 func (d Directory) ListNames() (names []string, err error) {
 	root, err := d.open()
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil, nil
-	} else if err != nil {
+	if err != nil {
 		return nil, err
 	}
 	entries, err := fs.ReadDir(root.FS(), ".")

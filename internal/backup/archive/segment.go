@@ -79,12 +79,12 @@ func (s *SegmentBuilder) finishBlock() {
 // CountBytes returns about the size of the segment so far.
 func (s *SegmentBuilder) CountBytes() int { return len(s.file.data) + len(s.rows) + len(s.slots) }
 
-// Write stores the segment durably. writer is the name of this node.
-func (s *SegmentBuilder) Write(writer string) (Segment, error) {
+// Write stores the segment durably. writer is this node.
+func (s *SegmentBuilder) Write(writer txn.NodeID) (Segment, error) {
 	s.finishBlock()
 	s.file.appendFrame(nil)
 	s.segment.ByteCount, s.segment.Checksum = int64(len(s.file.data)), s.file.checksum
-	return s.segment, writeFile(s.backup.root, temporaryPrefix+writer, s.segment.Name, s.file.data)
+	return s.segment, writeFile(s.backup.root, fmt.Sprint(temporaryPrefix, writer), s.segment.Name, s.file.data)
 }
 
 // slot is the location of one personal value.

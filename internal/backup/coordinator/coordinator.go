@@ -3,6 +3,7 @@
 package coordinator
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -12,7 +13,6 @@ import (
 	"time"
 
 	"github.com/jackc/pgx/v5"
-	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/backup"
@@ -129,44 +129,63 @@ func (c *Cluster) awaitJobs(ctx context.Context, s clientSet, request backup.Req
 	}
 }
 
-// connectToRegions returns, for each region, the first group of its nodes that all accept a connection. The
-// groups are zones if needsZone is set, and otherwise single nodes.
-func (c *Cluster) connectToRegions(ctx context.Context, needsZone bool) (groups []clientSet, err error) {
+// connectToRegions returns the result of connect for the nodes of each region.
+func (c *Cluster) connectToRegions(ctx context.Context, connect func(context.Context, []Node) (clientSet, error)) (groups []clientSet, err error) {
 	for _, nodes := range groupNodes(c.Nodes, func(node Node) string { return node.Region }) {
-		candidates := groupNodes(nodes, func(node Node) string {
-			if needsZone {
-				return node.Zone
-			}
-			return node.Name
-		})
-		group, err := connectToFirst(ctx, candidates)
+		group, err := connect(ctx, nodes)
 		if err != nil {
 			slices.Concat(groups...).close()
-			return nil, fmt.Errorf("cannot reach region %q: %w", nodes[0].Region, err)
+			return nil, fmt.Errorf("region %q: %w", nodes[0].Region, err)
 		}
 		groups = append(groups, group)
 	}
 	return groups, nil
 }
 
-func connectToFirst(ctx context.Context, candidates [][]Node) (_ clientSet, err error) {
-	for _, nodes := range candidates {
-		var group clientSet
-		err = nil
-		for i := 0; i < len(nodes) && err == nil; i++ {
-			group = append(group, &client{Node: nodes[i]})
-			err = group[i].connect(ctx)
-		}
-		if err == nil {
-			return group, nil
-		}
-		const authorizationClass = "28"
-		group.close()
-		if refusal, isRefusal := errors.AsType[*pgconn.PgError](err); isRefusal && refusal.Code[:2] == authorizationClass {
-			break
+// connectToNode returns the first of nodes that accepts a connection.
+func connectToNode(ctx context.Context, nodes []Node) (_ clientSet, err error) {
+	for _, node := range nodes {
+		c := &client{Node: node}
+		if err = c.connect(ctx); err == nil {
+			return clientSet{c}, nil
 		}
 	}
 	return nil, err
+}
+
+// connectToZone returns the nodes of the first zone whose reachable nodes have all of its rows. Those that it
+// cannot reach may be spares, or have been removed.
+func connectToZone(ctx context.Context, nodes []Node) (clientSet, error) {
+	var failure error
+	for _, zone := range groupNodes(nodes, func(node Node) string { return node.Zone }) {
+		var reached clientSet
+		for i := range zone {
+			connected, err := connectToNode(ctx, zone[i:i+1])
+			reached, failure = append(reached, connected...), cmp.Or(failure, err)
+		}
+		responses, err := reached.runCommand(ctx, backup.ListParts, backup.Request{})
+		if err == nil && hasAllParts(responses) {
+			return reached, nil
+		}
+		reached.close()
+		failure = cmp.Or(err, failure)
+	}
+	return nil, errors.Join(errors.New("found no zone whose nodes all answer"), failure)
+}
+
+// hasAllParts reports whether the responses of one zone name each of its parts exactly once.
+func hasAllParts(responses []backup.Response) bool {
+	var parts []backup.Part
+	for _, response := range responses {
+		parts = append(parts, response.Parts...)
+	}
+	slices.SortFunc(parts, func(a, b backup.Part) int { return cmp.Compare(a.Index, b.Index) })
+	for i, part := range parts {
+		if part != (backup.Part{Index: i, Count: len(parts)}) {
+			return false
+		}
+	}
+	return len(parts) > 0
 }
 
 // groupNodes keeps the order of first occurrence.

@@ -19,7 +19,7 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecon
 	if err := archive.ValidateName(name); err != nil {
 		return Backup{}, err
 	}
-	zones, err := c.connectToRegions(ctx, true)
+	zones, err := c.connectToRegions(ctx, connectToZone)
 	if err != nil {
 		return Backup{}, err
 	}
@@ -58,18 +58,15 @@ func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders cl
 	}
 	request.Token = registered.Token
 	writers := slices.Concat(zones...)
-	responses, err := writers.runCommand(ctx, backup.Export, request)
-	if err == nil {
-		for _, response := range responses {
-			request.Seal = txn.MaxSeal(request.Seal, response.Seal)
-		}
+	if request.Seal, err = startExports(ctx, zones, request); err == nil {
 		_, err = writers.runCommand(ctx, backup.SetSeal, request)
 	}
 	if err != nil {
 		writers.cancelJobs(ctx, request)
 		return err
 	}
-	if responses, err = c.awaitJobs(ctx, writers, request, "writing"); err != nil {
+	responses, err := c.awaitJobs(ctx, writers, request, "writing")
+	if err != nil {
 		return err
 	}
 	for _, zone := range zones {
@@ -83,6 +80,21 @@ func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders cl
 		responses = responses[len(zone):]
 	}
 	return nil
+}
+
+// startExports returns the lowest seal at which every node can write its rows.
+func startExports(ctx context.Context, zones []clientSet, request backup.Request) (seal txn.Seal, err error) {
+	responses, err := slices.Concat(zones...).runCommand(ctx, backup.Export, request)
+	for _, response := range responses {
+		seal = txn.MaxSeal(seal, response.Seal)
+	}
+	for i := 0; i < len(zones) && err == nil; i++ {
+		if !hasAllParts(responses[:len(zones[i])]) {
+			err = fmt.Errorf("rows are moving between the nodes of zone %q; take the backup afterwards", zones[i][0].Zone)
+		}
+		responses = responses[len(zones[i]):]
+	}
+	return seal, err
 }
 
 // deleteOwnBackup deletes only what has the ID of request. It connects again, since a node may have failed.

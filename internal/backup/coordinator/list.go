@@ -38,7 +38,7 @@ func listBackups(ctx context.Context, regions clientSet) (listing, error) {
 
 // useRegions calls use with a connection to one node of each region.
 func (c *Cluster) useRegions(ctx context.Context, use func(clientSet, listing) error) error {
-	groups, err := c.connectToRegions(ctx, false)
+	groups, err := c.connectToRegions(ctx, connectToNode)
 	if err != nil {
 		return err
 	}
@@ -59,7 +59,7 @@ func (l listing) findBackup(name string) (Backup, error) {
 	registeredID, exists := l[0].Registered[name]
 	for _, region := range l {
 		index := slices.IndexFunc(region.Backups, func(summary backup.Summary) bool { return summary.Name == name })
-		problem := "the backup directory has no part of it"
+		problem := cmp.Or(region.DirectoryError, "the backup directory has no part of it")
 		if index >= 0 {
 			part := region.Backups[index]
 			if problem, exists = part.Error, true; found.ID == "" {
@@ -74,7 +74,7 @@ func (l listing) findBackup(name string) (Backup, error) {
 		}
 	}
 	if !exists {
-		return Backup{}, fmt.Errorf("no region has a backup %q", name)
+		return Backup{}, fmt.Errorf("no region has a backup %q (%s)", name, firstError)
 	}
 	found.Name, found.RowCount, found.ByteCount, found.Error = name, rowCount, byteCount, firstError
 	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID)
@@ -117,9 +117,14 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 		if _, err := existing.findBackup(name); err != nil {
 			return err
 		}
+		for _, region := range existing {
+			if region.DirectoryError != "" && !isForced {
+				return fmt.Errorf("region %s: %s\nif you have destroyed these files yourself, repeat with --force", region.Region, region.DirectoryError)
+			}
+		}
 		request := backup.Request{Name: name}
 		if _, err := regions.runCommand(ctx, backup.Delete, request); err != nil && !isForced {
-			return fmt.Errorf("%w\nif you have destroyed these files yourself, repeat with --force", err)
+			return err
 		}
 		_, err := regions[0].runCommand(ctx, backup.Unregister, request)
 		return err

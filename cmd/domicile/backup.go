@@ -1,0 +1,145 @@
+package main
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"text/tabwriter"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"github.com/domicile-db/domicile/internal/backup/coordinator"
+	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/devcluster"
+)
+
+// clusterFlags selects the cluster of 'domicile backup' and 'domicile restore'.
+type clusterFlags struct{ directory, configPath, connection string }
+
+func (f *clusterFlags) register(command *cobra.Command) {
+	flags := command.PersistentFlags()
+	flags.StringVar(&f.directory, "dir", "", "the `DIRECTORY` of a cluster of 'domicile dev up'")
+	flags.StringVar(&f.configPath, "config", "", "the cluster's JSON configuration `FILE`")
+	flags.StringVar(&f.connection, "connection", "", "with --config: libpq `SETTINGS` for a superuser, such as 'user=domicile sslrootcert=ca.crt'")
+}
+
+func (f *clusterFlags) loadCluster(command *cobra.Command) (*coordinator.Cluster, error) {
+	cluster := &coordinator.Cluster{Progress: command.ErrOrStderr()}
+	if (f.directory == "") == (f.configPath == "") || f.directory != "" && f.connection != "" {
+		return nil, addUsageHint(command, errors.New("expected either --dir, or --config and optionally --connection"))
+	}
+	if f.directory != "" {
+		manifest, err := devcluster.ReadManifest(f.directory)
+		if err != nil {
+			return nil, err
+		}
+		for _, node := range manifest.Nodes {
+			cluster.Nodes = append(cluster.Nodes, coordinator.Node{Name: node.Name, Region: node.Region, Zone: node.Zone, ConnectionString: node.SQLURL})
+		}
+		return cluster, nil
+	}
+	loaded, err := config.Load(f.configPath)
+	if err != nil {
+		return nil, err
+	}
+	sslMode := "disable"
+	if loaded.SecurityDirectory != "" {
+		sslMode = "verify-full"
+	}
+	for _, node := range loaded.Nodes {
+		// config.Load has validated both addresses.
+		host, port, _ := net.SplitHostPort(node.SQLAddress)
+		if host == "" || net.ParseIP(host).IsUnspecified() {
+			host, _, _ = net.SplitHostPort(node.PeerAddress)
+		}
+		// A later setting overrides an earlier one.
+		settings := fmt.Sprintf("user=domicile dbname=domicile sslmode=%s %s host=%s port=%s", sslMode, f.connection, host, port)
+		cluster.Nodes = append(cluster.Nodes, coordinator.Node{Name: node.Name, Region: node.Region, Zone: node.Zone, ConnectionString: settings})
+	}
+	return cluster, nil
+}
+
+// newSubcommand returns a command that calls run with the cluster, and with its argument or "".
+func (f *clusterFlags) newSubcommand(use, short string, minCount, maxCount int, run func(*cobra.Command, *coordinator.Cluster, string) error) *cobra.Command {
+	return &cobra.Command{
+		Use: use + " (--dir D | --config FILE)", Short: short, Args: requireArguments(minCount, maxCount),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			cluster, err := f.loadCluster(command)
+			if err != nil {
+				return err
+			}
+			return run(command, cluster, cmp.Or(arguments...))
+		},
+	}
+}
+
+func newBackupCommand() *cobra.Command {
+	var flags clusterFlags
+	var name string
+	var maxRowsPerSecond uint32
+	var isForced bool
+	command := flags.newSubcommand("backup [--name NAME]", "Back up a running cluster at one position, each region to its own directory", 0, 0,
+		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
+			created, err := cluster.CreateBackup(command.Context(), cmp.Or(name, time.Now().UTC().Format("20060102-150405")), int(maxRowsPerSecond))
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "created backup %s: %d rows, %d bytes\n", created.Name, created.RowCount, created.ByteCount)
+			}
+			return err
+		})
+	flags.register(command)
+	command.Flags().StringVar(&name, "name", "", "the `NAME` of the backup (default: the time in UTC)")
+	command.Flags().Uint32Var(&maxRowsPerSecond, "max-rows-per-second", 0, "limit the rate at which each node reads (default: no limit)")
+	deletion := flags.newSubcommand("delete NAME", "Delete a backup in every region", 1, 1,
+		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
+			err := cluster.DeleteBackup(command.Context(), name, isForced)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "deleted backup %s\n", name)
+			}
+			return err
+		})
+	deletion.Flags().BoolVar(&isForced, "force", false, "stop purging the backup even if its files cannot be reached")
+	command.AddCommand(deletion, flags.newSubcommand("list", "List the backups, oldest first", 0, 0,
+		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
+			backups, err := cluster.ListBackups(command.Context())
+			if err != nil {
+				return err
+			}
+			return printBackups(command.OutOrStdout(), backups)
+		}))
+	return command
+}
+
+func printBackups(output io.Writer, backups []coordinator.Backup) error {
+	table := tabwriter.NewWriter(output, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, "NAME\tCREATED\tROWS\tBYTES\tPURGED BY\tSTATUS")
+	for _, found := range backups {
+		createdAt, purger := "unknown", "another cluster"
+		if !found.CreatedAt.IsZero() {
+			createdAt = found.CreatedAt.Format(time.RFC3339)
+		}
+		if found.IsRegistered {
+			purger = "this cluster"
+		}
+		fmt.Fprintf(table, "%s\t%s\t%d\t%d\t%s\t%s\n", found.Name, createdAt, found.RowCount, found.ByteCount, purger, cmp.Or(found.Error, "complete"))
+	}
+	return table.Flush()
+}
+
+func newRestoreCommand() *cobra.Command {
+	var flags clusterFlags
+	var purgesNewer bool
+	command := flags.newSubcommand("restore NAME", "Load a backup into a new, running cluster with the same regions", 1, 1,
+		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
+			restored, err := cluster.Restore(command.Context(), name, purgesNewer)
+			if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
+			}
+			return err
+		})
+	flags.register(command)
+	command.Flags().BoolVar(&purgesNewer, "purge-newer", false, "restore although newer backups then lose the personal values that this one lacks")
+	return command
+}
