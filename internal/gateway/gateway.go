@@ -57,6 +57,7 @@ type Gateway struct {
 	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
 	counterHints    *cache.Cache[*counterHint]
 	hasCounterHints atomic.Bool
+	retryGates      retryGates
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}

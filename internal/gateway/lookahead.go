@@ -8,7 +8,7 @@ import (
 )
 
 // lookaheadRunCounts is how many consecutive runs the retry after each stale guess covers.
-var lookaheadRunCounts = [...]int{4, 12, 36}
+var lookaheadRunCounts = [...]int{4, 16, 32}
 
 // maxLookaheadKeyCount ends a lookahead early.
 const maxLookaheadKeyCount = 4096

@@ -20,7 +20,8 @@ const cancelGrace = time.Second
 // because the next starts only once the previous is known to have changed nothing.
 func (s *session) write(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
-	lateCount := 0
+	lateCount, leaveGate := 0, func() {}
+	defer func() { leaveGate() }()
 	for {
 		if err := s.checkDeadline(); err != nil {
 			return nil, err
@@ -59,7 +60,9 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			lateCount++
 		case shard.StatusStaleGuess:
 			footprint.stale = guess.recorder.GetAccesses()
-			footprint.staleCount++
+			if footprint.staleCount++; footprint.staleCount == gateRetriesAfter && !t.isGlobal {
+				leaveGate = s.enterRetryGate(t, &request.Record.Footprint)
+			}
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})
 		default:
