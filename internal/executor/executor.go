@@ -72,6 +72,7 @@ type Executor struct {
 	dropped     droppedRelations
 	quarantines quarantineExchange
 	backlog     backlogState
+	departure   departureState
 }
 
 // New returns an Executor that continues from the checkpoint in config.
@@ -148,6 +149,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.stepTransfer(now, m)
+	case message.Departure:
+		x.receiveDeparture(now, m.From)
 	case message.ShardStatus:
 		err = x.receiveStatus(now, m)
 	default:
@@ -194,6 +197,7 @@ func (x *Executor) Tick(now txn.Time) error {
 		return err
 	}
 	x.tickFollowers(now)
+	x.tickDeparture(now)
 	x.probeClocks(now)
 	x.monitorRegions(now)
 	x.requestFreezes(now)

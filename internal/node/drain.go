@@ -14,10 +14,11 @@ import (
 const (
 	defaultConnectionDrainS = 5
 	// transactionDrainTimeout is the default statement_timeout.
-	transactionDrainTimeout = 10 * time.Second
-	handoverTimeout         = 2 * time.Second
-	checkpointTimeout       = 10 * time.Second
-	drainPollInterval       = 10 * time.Millisecond
+	transactionDrainTimeout              = 10 * time.Second
+	handoverTimeout                      = 2 * time.Second
+	checkpointTimeout                    = 10 * time.Second
+	minDepartureDelay, maxDepartureDelay = 100 * time.Millisecond, time.Second
+	drainPollInterval                    = 10 * time.Millisecond
 )
 
 // drain prepares the node for a stop that no client notices. No step is needed for safety, so each is
@@ -31,6 +32,9 @@ func (n *node) drain(ctx context.Context) error {
 		err = n.sqlServer.Close()
 	}
 	hasHandedOver := waitUntil(ctx, handoverTimeout, n.logs.Resign)
+	// Other regions need a round trip to learn the new leaders, and one to subscribe to them.
+	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.AnnounceDeparture() })
+	waitUntil(ctx, min(minDepartureDelay+2*n.executor.GetMaxRoundTrip(), maxDepartureDelay), func() bool { return false })
 	// A node that has not caught up may be unable to take a checkpoint.
 	checkpointCount := n.executor.GetCheckpointCount()
 	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() })

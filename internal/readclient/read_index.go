@@ -156,6 +156,7 @@ func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRo
 	round.sentAt = now
 	asked := make([]txn.NodeID, 0, 8)
 	for i, s := range r.streams {
+		asksAllZones := asksAllZones || c.failures.hasAnyFailed(s.replicas)
 		for zone, node := range s.replicas {
 			if r.isAwaited(round, i) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
 				asked = append(asked, node)
