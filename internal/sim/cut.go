@@ -31,6 +31,8 @@ const (
 	QuorumLosses
 	// SlowLeaders delays the links of one log's leader at a time.
 	SlowLeaders
+	// Moves replaces one node at a time by an empty incarnation, while the old one keeps running.
+	Moves
 )
 
 const (

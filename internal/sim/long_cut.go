@@ -83,7 +83,7 @@ func (s *simulation) followHomeLogs() {
 	s.observer.send = func(m message.Message) {
 		if stream := txn.DecodeStream(new(codec.NewReader(m.Public))); !s.topology.IsCrossRegion(stream.Home) {
 			m.From = m.To
-			s.network.send(m)
+			s.network.send(m, s.nodes[m.To-1].receive)
 		}
 	}
 	for _, stream := range s.topology.ListStreams() {

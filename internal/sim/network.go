@@ -38,7 +38,7 @@ func newNetwork(s *simulation) network {
 
 func (w *network) heal() { w.isolated, w.isBlocked, w.slowNode, w.disorderRate = nil, nil, 0, 0 }
 
-func (w *network) send(m message.Message) {
+func (w *network) send(m message.Message, receive func(message.Message)) {
 	s := w.simulation
 	source, destination := s.topology.GetLocation(m.From), s.topology.GetLocation(m.To)
 	delay := s.drawDuration(300 * time.Microsecond)
@@ -58,23 +58,23 @@ func (w *network) send(m message.Message) {
 	}
 	if s.options.Defect == LeakPersonalSection && m.Kind == message.Submit && len(m.Personal) > 0 {
 		abroad := s.topology.ListRegionNodes((source.Region + 1) % txn.Home(s.options.RegionCount))[0]
-		w.send(message.Message{From: m.From, To: abroad, Kind: message.ClockProbe, Public: slices.Concat(m.Public, m.Personal)})
+		w.send(message.Message{From: m.From, To: abroad, Kind: message.ClockProbe, Public: slices.Concat(m.Public, m.Personal)}, s.nodes[abroad-1].receive)
 	}
 	if m.From != m.To {
 		if w.isolated[m.From] != w.isolated[m.To] || w.isBlocked != nil && w.isBlocked(m) || s.random.Float64() < w.disorderRate {
 			return
 		}
 		if s.random.Float64() < w.disorderRate {
-			w.deliverAfter(delay+s.drawDuration(100*time.Millisecond), m)
+			w.deliverAfter(delay+s.drawDuration(100*time.Millisecond), m, receive)
 		}
 		if s.random.Float64() < w.disorderRate {
-			w.deliverAfter(delay+s.drawDuration(30*time.Millisecond), m)
+			w.deliverAfter(delay+s.drawDuration(30*time.Millisecond), m, receive)
 			return
 		}
 	}
 	link := [2]txn.NodeID{m.From, m.To}
 	w.arrivals[link] = max(w.arrivals[link], s.now.Add(delay))
-	w.deliverAfter(w.arrivals[link].Sub(s.now), m)
+	w.deliverAfter(w.arrivals[link].Sub(s.now), m, receive)
 }
 
 func (w *network) checkResidency(m message.Message, home txn.Home) {
@@ -83,7 +83,7 @@ func (w *network) checkResidency(m message.Message, home txn.Home) {
 	}
 }
 
-func (w *network) deliverAfter(delay time.Duration, m message.Message) {
+func (w *network) deliverAfter(delay time.Duration, m message.Message, receive func(message.Message)) {
 	s := w.simulation
 	s.schedule(delay, func() {
 		var header codec.Writer
@@ -92,6 +92,6 @@ func (w *network) deliverAfter(delay time.Duration, m message.Message) {
 		for _, part := range [][]byte{header, m.Public, m.Personal} {
 			_, _ = s.trace.Write(part)
 		}
-		s.nodes[m.To-1].receive(m)
+		receive(m)
 	})
 }

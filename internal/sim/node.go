@@ -40,6 +40,10 @@ type node struct {
 	// hasLostCheckpoint is set from the loss until the node has caught up and checkpointed.
 	hasLostCheckpoint bool
 	transfers         transferState
+	// predecessor is the incarnation that this one has replaced, or nil.
+	predecessor *node
+	incarnation int
+	moves       knownMoves
 	// token is the session token of the node's client.
 	token txn.Position
 
@@ -85,7 +89,7 @@ func (n *node) send(m message.Message) { n.router.Send(m) }
 
 func (n *node) sendDirectly(m message.Message) {
 	m.From = n.id
-	n.simulation.network.send(m)
+	n.simulation.network.send(m, n.route(m.To))
 }
 
 func (n *node) start() {

@@ -55,6 +55,8 @@ const (
 	TrustOwnClock
 	// AcknowledgeBeforeSync reports each write job as finished before its files are written.
 	AcknowledgeBeforeSync
+	// KeepSupersededNode lets the old incarnation of a moved node talk to nodes that know of the move.
+	KeepSupersededNode
 )
 
 // Options determines a run.
@@ -122,6 +124,7 @@ type Summary struct {
 	CheckedCutCount int
 	MaxSettleTime   time.Duration
 	ClockFaultCount int
+	MoveCount       int
 }
 
 type event struct {
@@ -172,6 +175,8 @@ type simulation struct {
 	isDraining   bool
 	// isRestoringLogs is set while a zone is given old log files, which no other fault may overlap.
 	isRestoringLogs bool
+	// isolatedProcesses is a cut that tells the incarnations of one node apart.
+	isolatedProcesses map[*node]bool
 	// finalSeal lies above every record, and every node has executed through it.
 	finalSeal txn.Seal
 }
@@ -198,6 +203,8 @@ func Run(options Options) (Summary, error) {
 		s.schedule(2*time.Second, s.injectFaults)
 	case FullDisks:
 		s.schedule(2*time.Second, s.injectFullDisk)
+	case Moves:
+		s.schedule(2*time.Second, s.injectMove)
 	case LongCut:
 		s.followHomeLogs()
 		s.schedule(2*time.Second, s.injectLongCut)
