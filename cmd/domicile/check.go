@@ -53,6 +53,7 @@ func newCheckCommand() *cobra.Command {
 	flags.StringSliceVar(&f.options.Faults, "faults", fault.ListKinds(), "kinds of fault, or none")
 	flags.StringSliceVar(&f.settings.Regions, "regions", []string{"eu", "us", "br"}, "region names, at least two")
 	flags.IntVar(&f.settings.NodesPerZone, "nodes-per-zone", 1, "nodes in each zone")
+	flags.IntVar(&f.settings.VirtualNodesPerZone, "virtual-nodes-per-zone", 0, "virtual nodes in each zone (default: --nodes-per-zone)")
 	flags.IntVar(&f.settings.Partitions, "partitions", 1, "log partitions of each home")
 	flags.StringVar((*string)(&f.settings.RTT), "rtt", string(devcluster.RTTZalenta), "round trips between zones and regions: zalenta or none")
 	flags.DurationVar(&f.settings.PurgeDeadline, "purge-deadline", time.Minute, "time within which erased values leave every file")
@@ -60,7 +61,7 @@ func newCheckCommand() *cobra.Command {
 	flags.Int32Var(&f.settings.RegionRetentionMiB, "region-retention-mib", 1, "how much of each log is kept for a region that is cut off")
 	flags.StringVar(&f.directory, "dir", "", "new directory in which to keep the cluster and the history (default: a temporary one, kept only after a failure)")
 	flags.BoolVar(&f.isExternal, "external", false, "test the running, empty cluster that cluster.json in --dir describes, and inject no fault")
-	for _, name := range []string{"faults", "regions", "nodes-per-zone", "partitions", "rtt", "purge-deadline", "checkpoint-interval", "region-retention-mib"} {
+	for _, name := range []string{"faults", "regions", "nodes-per-zone", "virtual-nodes-per-zone", "partitions", "rtt", "purge-deadline", "checkpoint-interval", "region-retention-mib"} {
 		command.MarkFlagsMutuallyExclusive("external", name)
 	}
 	return command
@@ -104,7 +105,7 @@ func (f *checkFlags) runOnNewCluster(ctx context.Context, output io.Writer) (err
 	if err != nil {
 		return err
 	}
-	basePort, releasePorts, err := devcluster.ReservePorts(f.settings.CountPorts())
+	basePort, releasePorts, err := devcluster.ReservePorts(f.settings.CountPortsWithAddedNodes(fault.EstimateAddedNodes(f.options.Duration, len(f.options.Faults))))
 	if err != nil {
 		return err
 	}

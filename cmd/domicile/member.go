@@ -38,6 +38,7 @@ func newMemberCommand() *cobra.Command {
 	remove := newChangeCommand("remove --config FILE OLD", "Move OLD's virtual nodes to the rest of its zone, and remove it", &change, true, false)
 	for _, command := range []*cobra.Command{replace, remove} {
 		command.Flags().BoolVar(&change.IsDiskDestroyed, "disk-destroyed", false, diskDestroyedUsage)
+		command.Flags().BoolVar(&change.KeepsAsSpare, "keep", false, "keep OLD as a spare, to which 'add' can move virtual nodes again")
 	}
 	member.AddCommand(add, replace, remove, &cobra.Command{
 		Use: "list --config FILE", Short: "Show each node with its virtual nodes", Args: requireArguments(0, 0), RunE: runMemberList,

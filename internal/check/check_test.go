@@ -29,10 +29,11 @@ func TestFixedSchedulesKeepEveryPromise(t *testing.T) {
 	}{
 		{devcluster.Settings{RTT: devcluster.RTTZalenta}, []string{"cut-region", "kill-all", "cut-one-way"}},
 		{devcluster.Settings{Regions: []string{"eu", "br"}, NodesPerZone: 2, Partitions: 2}, []string{"kill-node", "pause", "cut-zone"}},
+		{devcluster.Settings{Regions: []string{"eu", "us"}, VirtualNodesPerZone: 2}, []string{"add-node", "replace-node"}},
 	} {
 		t.Run(strings.Join(test.faults, ","), func(t *testing.T) {
 			test.settings.Capture, test.settings.CheckpointInterval, test.settings.PurgeDeadline = true, 2*time.Second, time.Minute
-			cluster := devtest.Start(t, devtest.Options{Settings: test.settings})
+			cluster := devtest.Start(t, devtest.Options{Settings: test.settings, AddedNodeCount: fault.EstimateAddedNodes(13*time.Second, len(test.faults))})
 			report, err := Run(t.Context(), cluster.Cluster, Options{Seed: 1, Duration: 13 * time.Second, Faults: test.faults, Log: t.Output()})
 			require.NoError(t, err)
 			report.Print(t.Output())

@@ -138,6 +138,11 @@ func (c *Cluster) ReplaceNode(ctx context.Context, name string) (string, error) 
 	return successor, err
 }
 
+// EvacuateNode moves everything from a node, running or not, to successor, and keeps it as a spare.
+func (c *Cluster) EvacuateNode(ctx context.Context, name, successor string) error {
+	return c.joinNode(ctx, successor, membership.Change{Leave: name, KeepsAsSpare: true})
+}
+
 func (c *Cluster) joinNode(ctx context.Context, name string, change membership.Change) error {
 	member, err := membership.NewMember(c.loadConfig(), name)
 	if err != nil {

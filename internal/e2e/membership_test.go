@@ -3,6 +3,8 @@ package e2e
 import (
 	"context"
 	"os"
+	"path/filepath"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -13,6 +15,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/devcluster"
 	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/membership"
 )
 
 func newProgressContext(t *testing.T) context.Context {
@@ -110,9 +113,10 @@ func TestAddingReplacingAndRemovingNodesFailsNoTransaction(t *testing.T) {
 	stopWorkers()
 	requireEqualDigests(t, cluster)
 
-	// The cluster file alone would send this node's messages to eu-c-1, which no longer exists.
+	// The cluster file alone would send eu-b-1's messages to eu-c-1, and would give eu-c-2 nothing to run.
 	_, err = cluster.Wipe("eu-b-1")
 	require.NoError(t, err)
+	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetNode("eu-c").DataDirectory, "membership"), []byte("corrupt"), 0o600))
 	restartAllNodes(t, cluster)
 	for _, zone := range euZones {
 		connect(t, cluster, zone).requireRows(liveCanary, "SELECT name FROM people WHERE home = 'eu' AND id = 0")
@@ -157,8 +161,16 @@ func TestCutOffRegionRebuildsADeadNodeWhichLaterPurges(t *testing.T) {
 	rebuilt.requireRows(liveCanary+";;later", "SELECT coalesce(name, '') FROM people WHERE home = 'eu' ORDER BY id")
 
 	// With eu-b down, a move out of eu-c would leave one replica.
-	ctx, cancel := context.WithTimeout(t.Context(), 3*time.Second)
+	client, err := cluster.NewMembershipClient()
+	require.NoError(t, err)
+	ctx, cancel := context.WithCancel(newProgressContext(t))
 	defer cancel()
-	require.Error(t, cluster.RemoveNode(ctx, spare))
+	client.OnProgress = func(progress string) {
+		if strings.Contains(progress, "on eu-b-1, but its node does not answer") {
+			cancel()
+		}
+	}
+	_, err = client.ApplyChange(ctx, membership.Change{Leave: spare})
+	require.ErrorIs(t, err, context.Canceled)
 	waitForMember(t, cluster, spare, memberState{1, "ready"})
 }

@@ -20,7 +20,9 @@ type Change struct {
 	Leave string `json:"leave,omitempty"`
 	// IsDiskDestroyed declares that the files of Leave no longer exist, so erasures do not wait for it.
 	IsDiskDestroyed bool `json:"disk_destroyed,omitempty"`
-	// isRebuild keeps Leave as a spare.
+	// KeepsAsSpare leaves Leave a member.
+	KeepsAsSpare bool `json:"keep,omitempty"`
+	// isRebuild refuses the change if Leave answers.
 	isRebuild bool
 }
 
@@ -116,7 +118,7 @@ func (p *Placement) evacuateMember(change Change, isReachable func(Member) bool)
 	for _, a := range hosted {
 		p.moveVirtualNode(a.VirtualNode, slices.MinFunc(targets, p.compareLoads).ID)
 	}
-	if leaving.IsRemoved = leaving.IsRemoved || !change.isRebuild; change.IsDiskDestroyed {
+	if leaving.IsRemoved = leaving.IsRemoved || !change.KeepsAsSpare; change.IsDiskDestroyed {
 		leaving.UnpurgedVersion = 0
 	}
 	return nil

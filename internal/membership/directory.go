@@ -19,7 +19,8 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-const directoryFileName = "membership.json"
+// directoryFileName is a file of two lines: the checksum of the second, and a directoryFile.
+const directoryFileName = "membership"
 
 type directoryFile struct {
 	Format int `json:"format"`
@@ -50,6 +51,8 @@ type Directory struct {
 
 	mutex   sync.Mutex // serializes adoptions
 	current atomic.Pointer[view]
+	// isCorrupt keeps the file as it is until Coordinator.RecoverDirectory has finished.
+	isCorrupt atomic.Bool
 }
 
 // OpenDirectory reads or creates the file in the data directory of own.
@@ -58,11 +61,11 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 		cluster: cluster, initial: buildInitialPlacements(cluster),
 		name: own.Name, path: filepath.Join(own.DataDirectory, directoryFileName), Changed: make(chan struct{}, 1),
 	}
-	layout := xxhash.New()
+	var layout []byte
 	for _, index := range cluster.ListInitialHosts() {
-		_, _ = fmt.Fprintln(layout, cluster.Nodes[index].Name, cluster.Nodes[index].Region, cluster.Nodes[index].Zone)
+		layout = fmt.Appendln(layout, cluster.Nodes[index].Name, cluster.Nodes[index].Region, cluster.Nodes[index].Zone)
 	}
-	d.layout = fmt.Sprintf("%016x", layout.Sum64())
+	d.layout = formatChecksum(layout)
 	d.current.Store(d.buildView(d.initial))
 	data, err := os.ReadFile(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
@@ -71,13 +74,18 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 		}
 		return d, d.saveFile(nil)
 	}
-	var file directoryFile
-	if err == nil {
-		err = json.Unmarshal(data, &file)
+	if err != nil {
+		return nil, err
 	}
-	switch {
+	checksum, content, _ := bytes.Cut(data, []byte("\n"))
+	if string(checksum) != formatChecksum(content) {
+		d.isCorrupt.Store(true)
+		return d, nil
+	}
+	var file directoryFile
+	switch err := json.Unmarshal(content, &file); {
 	case err != nil:
-		return nil, fmt.Errorf("read %s (if you delete it, the node asks the others): %w", d.path, err)
+		return nil, fmt.Errorf("read %s: %w", d.path, err)
 	case file.Format != formatVersion:
 		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", d.path, file.Format, formatVersion)
 	case file.Node != own.Name:
@@ -134,8 +142,10 @@ func (d *Directory) adoptPlacements(received ...*Placement) error {
 	if err != nil || !isChanged {
 		return err
 	}
-	if err := d.saveFile(listChanged(placements)); err != nil {
-		return err
+	if !d.isCorrupt.Load() {
+		if err := d.saveFile(listChanged(placements)); err != nil {
+			return err
+		}
 	}
 	d.current.Store(d.buildView(placements))
 	select {
@@ -217,12 +227,22 @@ func encodeJSON(value any) []byte {
 	return data
 }
 
+func formatChecksum(data []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(data)) }
+
+func (d *Directory) replaceCorruptFile() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isCorrupt.Store(false)
+	return d.saveFile(listChanged(d.current.Load().placements))
+}
+
 func (d *Directory) saveFile(placements []*Placement) error {
 	file, err := os.OpenFile(d.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
 	if err != nil {
 		return err
 	}
-	_, err = file.Write(encodeJSON(directoryFile{Format: formatVersion, Node: d.name, Layout: d.layout, Placements: placements}))
+	content := encodeJSON(directoryFile{Format: formatVersion, Node: d.name, Layout: d.layout, Placements: placements})
+	_, err = fmt.Fprintf(file, "%s\n%s", formatChecksum(content), content)
 	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
 		return err
 	}

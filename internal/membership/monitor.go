@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -29,7 +30,8 @@ func (c *Coordinator) Run(ctx context.Context) {
 		targets := slices.DeleteFunc(slices.Clone(current.Members), func(m Member) bool { return m.UnpurgedVersion == 0 || !isServing })
 		if targets = append(targets, watched...); !isServing || len(rebuildAt) > 0 {
 			// The watched members may all have been replaced without this process knowing.
-			targets = append(targets, c.selectRandomMember(current))
+			known := c.listKnownMembers()
+			targets = append(targets, known[rand.N(len(known))])
 		}
 		reports := c.collectReports(ctx, targets, nil)
 		if isServing {
@@ -43,6 +45,28 @@ func (c *Coordinator) Run(ctx context.Context) {
 	}
 }
 
+// RecoverDirectory returns once a Directory whose file was corrupt has heard from both other zones, or
+// ctx has ended. One of them knows of every incarnation that has voted.
+func (c *Coordinator) RecoverDirectory(ctx context.Context) error {
+	if !c.Directory.isCorrupt.Load() {
+		return nil
+	}
+	c.Logger.Error("the stored placement is corrupt; this node starts once both other zones have answered", "file", c.Directory.path)
+	for answeredZones := map[string]bool{c.Self.Zone: true}; len(answeredZones) < placement.ZonesPerRegion; time.Sleep(clientPollInterval) {
+		if ctx.Err() != nil {
+			return nil //nolint:nilerr // The node is stopping.
+		}
+		members := slices.DeleteFunc(c.listKnownMembers(), func(m Member) bool { return answeredZones[m.Zone] })
+		reports := c.collectReports(ctx, members, nil)
+		for _, member := range members {
+			if reports[member.ID] != nil && len(reports[member.ID].Running) > 0 {
+				answeredZones[member.Zone] = true
+			}
+		}
+	}
+	return c.Directory.replaceCorruptFile()
+}
+
 // listWatchedMembers returns the hosts of the next zone's replicas of this process's virtual nodes.
 func (c *Coordinator) listWatchedMembers(current *Placement) (watched []Member) {
 	for _, a := range current.ListAssignments(c.Self.ID) {
@@ -53,15 +77,15 @@ func (c *Coordinator) listWatchedMembers(current *Placement) (watched []Member) 
 	return watched
 }
 
-// selectRandomMember also considers the cluster file, whose added nodes an empty disk knows from nowhere else.
-func (c *Coordinator) selectRandomMember(current *Placement) Member {
-	var candidates []Member
+// listKnownMembers returns the other nodes of the region. It includes those of the cluster file, since
+// an empty disk knows the added ones from nowhere else.
+func (c *Coordinator) listKnownMembers() (members []Member) {
 	for _, member := range c.Directory.current.Load().members {
-		if member.Region == current.Region && member.ID != c.Self.ID && !member.IsRemoved {
-			candidates = append(candidates, member)
+		if member.Region == c.Self.Region && member.ID != c.Self.ID && !member.IsRemoved {
+			members = append(members, member)
 		}
 	}
-	return candidates[rand.N(len(candidates))]
+	return members
 }
 
 // recordPurges clears Member.UnpurgedVersion where reports allow it. The next round repeats a failure.
@@ -85,7 +109,7 @@ func (c *Coordinator) rebuildSilentMembers(ctx context.Context, silent []Member,
 		if !wasSilent {
 			dueAt = time.Now().Add(c.RebuildAfter)
 		} else if c.RebuildAfter >= 0 && time.Now().After(dueAt) {
-			if err := c.ApplyChange(ctx, Change{Leave: member.Name, isRebuild: true}); err != nil {
+			if err := c.ApplyChange(ctx, Change{Leave: member.Name, KeepsAsSpare: true, isRebuild: true}); err != nil {
 				c.Logger.Warn("cannot rebuild the virtual nodes of a dead node", "node", member.Name, "error", err)
 			} else {
 				c.Logger.Warn("rebuilding the virtual nodes of a dead node in its zone", "node", member.Name)

@@ -43,6 +43,8 @@ var kinds = []kind{
 	{name: "corrupt-file", build: buildFileCorruption},
 	{name: "full-disk", build: buildFullDisk},
 	{name: "past-retention", build: buildCutPastRetention},
+	{name: "add-node", build: buildNodeAddition},
+	{name: "replace-node", build: buildNodeReplacement},
 }
 
 // newProcessAction returns the action that applies a process command to each of selectors.
