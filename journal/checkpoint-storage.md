@@ -15,7 +15,8 @@ call `Get` for every key of every transaction.
   that lost their references. The first step stores the list of changed rows. Recovery filters each
   listed entry by the committed row, which finishes the checkpoint or undoes it with the same code.
 - **A row cache without pointers.** 64 shards, each a ring of 32 KiB segments and a map from hash to
-  offset. It caches absence. A fill is dropped if a checkpoint touched its shard since the miss.
+  offset. It caches absence. A fill is dropped if a checkpoint touched its shard since the miss. The
+  [version log](version-log.md) has since replaced it.
 
 ## Measurements
 
