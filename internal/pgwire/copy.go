@@ -117,7 +117,7 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(columns))})
 	c.output.flushBuffer()
 
-	decoder := copyDecoder{format: format, input: bufio.NewReader(&copyDataReader{connection: c})}
+	decoder := copyDecoder{format: format, input: bufio.NewReader(format.decodeInput(&copyDataReader{connection: c}))}
 	if err := decoder.readHeader(columns); err != nil {
 		return nil, err
 	}
@@ -149,6 +149,9 @@ func addCopyRowDetail(err error, rowNumber int) error {
 // readCopyArguments returns the values of the next row, or io.EOF.
 func (c *connection) readCopyArguments(decoder *copyDecoder, columns []sql.Column, types []value.Type) ([]value.Value, error) {
 	fields, err := decoder.readRow()
+	if err == nil {
+		err = decoder.format.checkDecodedFields(fields)
+	}
 	if err != nil {
 		return nil, err
 	}

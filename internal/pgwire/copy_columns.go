@@ -26,8 +26,8 @@ func (f *copyFormat) hasColumnOption(index int, option columnOptions) bool {
 
 // bindColumns applies the options of node that depend on its direction and on its columns.
 func (f *copyFormat) bindColumns(node *pg_query.CopyStmt, columns []sql.Column) error {
-	if f.matchesHeader && !node.IsFrom {
-		return sqlerr.NewUnsupported("HEADER MATCH in COPY TO")
+	if (f.matchesHeader || f.charmap != nil) && !node.IsFrom {
+		return sqlerr.NewUnsupported("HEADER MATCH, or an ENCODING other than UTF-8, in COPY TO")
 	}
 	f.columnOptions = make([]columnOptions, len(columns))
 	for _, each := range node.Options {

@@ -7,6 +7,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"golang.org/x/text/encoding/charmap"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
@@ -28,7 +29,9 @@ type copyFormat struct {
 	delimiter, quote, escape byte
 	nullText                 string
 	matchesHeader            bool
-	columnOptions            []columnOptions
+	// charmap is nil for UTF-8.
+	charmap       *charmap.Charmap
+	columnOptions []columnOptions
 }
 
 // copyOptionFormats lists, for each supported option, the formats that it applies to.
@@ -90,7 +93,8 @@ func (f *copyFormat) applyOption(option assignment) bool {
 		f.nullText = option.text
 	case "encoding":
 		_, err := normalizeEncoding(option.text)
-		return err == nil
+		f.charmap = findCharmap(option.text)
+		return err == nil || f.charmap != nil && f.code != pgproto3.BinaryFormat
 	case "header":
 		normalized, err := normalizeBool(option.text)
 		f.matchesHeader = strings.EqualFold(option.text, "match")
