@@ -22,6 +22,8 @@ Details that the first design had wrong:
 - The import was to be identified by a hash of the file. Correcting a refused row would then start a new import and
   repeat every earlier chunk. It is now a name, and each chunk has a digest. Chunks end at fixed line numbers, so
   emptying a line changes only its own chunk.
+- A chunk also ended after 2 MiB. With wide rows, emptying a line then moved later boundaries, and the resume was
+  refused. The line count is now chosen once for the whole file.
 - The digest was to cover whole rows. The ledger is stored in every region, and the hash of a one-row chunk can be
   reversed by guessing a phone number. It now omits personal values, and a file that only they distinguish needs `--name`.
 - The header's names were trimmed. A file with a space after each comma then imported `" Bob"` silently. It is now refused.

@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"cmp"
+	"context"
 	"crypto/sha256"
 	"encoding/hex"
 	"errors"
@@ -17,12 +18,14 @@ import (
 	"golang.org/x/text/transform"
 )
 
-// A chunk ends at each multiple of chunkLineCount lines, and once it has maxChunkBytes. Both constants
+// A chunk ends at each multiple of a line count, so that an edited row changes no other chunk. The count
+// is the first of chunkLineCounts with which no chunk of several rows exceeds maxChunkBytes. These values
 // and the digest are part of the ledger's format: an import resumes only if it finds the same chunks.
-const (
-	chunkLineCount = 2000
-	maxChunkBytes  = 2 << 20
-)
+var chunkLineCounts = []int{2000, 200, 20, 1}
+
+const maxChunkBytes = 4 << 20
+
+var errChunkTooLarge = errors.New("the file changed during the import: a chunk has become too large")
 
 // chunk is the rows of one transaction.
 type chunk struct {
@@ -47,6 +50,8 @@ type file struct {
 	// columns has a column for each field, and then the home column if Options.Home supplies it.
 	columns    []column
 	fieldCount int
+	// chunkLineCount is set by validate.
+	chunkLineCount int
 }
 
 func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err error) {
@@ -116,6 +121,26 @@ func (f *file) readHeader() (failure error) {
 	return failure
 }
 
+// chunkSummary is what validation retains of a chunk.
+type chunkSummary struct {
+	digest   string
+	rowCount int
+}
+
+// validate checks every row, chooses f.chunkLineCount, and returns the chunks by their first lines.
+func (f *file) validate(ctx context.Context) (summaries map[int]chunkSummary, err error) {
+	for _, f.chunkLineCount = range chunkLineCounts {
+		summaries = map[int]chunkSummary{}
+		if err = f.readChunks(func(c *chunk) error {
+			summaries[c.lines[0]] = chunkSummary{c.digest, len(c.lines)}
+			return ctx.Err()
+		}); !errors.Is(err, errChunkTooLarge) {
+			break
+		}
+	}
+	return summaries, err
+}
+
 // readChunks calls visit for each chunk, in order. No chunk holds a row that fails checkRecord.
 func (f *file) readChunks(visit func(*chunk) error) error {
 	records, pending, sharedData := f.openRecords(f.delimiter), &chunk{}, []byte(nil)
@@ -143,7 +168,7 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 		if err != nil {
 			return fmt.Errorf("line %d: %w", r.line, err)
 		}
-		if len(pending.copyData) >= maxChunkBytes || len(pending.lines) > 0 && pending.lines[0]/chunkLineCount != r.line/chunkLineCount {
+		if len(pending.lines) > 0 && pending.lines[0]/f.chunkLineCount != r.line/f.chunkLineCount {
 			if err := finishChunk(); err != nil {
 				return err
 			}
@@ -156,7 +181,9 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 			}
 			sharedData = appendCopyField(sharedData, each)
 		}
-		pending.copyData[len(pending.copyData)-1] = '\n'
+		if pending.copyData[len(pending.copyData)-1] = '\n'; len(pending.copyData) > maxChunkBytes && len(pending.lines) > 1 {
+			return errChunkTooLarge
+		}
 	}
 }
 

@@ -2,6 +2,7 @@ package csvimport
 
 import (
 	"bytes"
+	"context"
 	"strings"
 	"testing"
 
@@ -20,6 +21,9 @@ var peopleTarget = &target{name: "people", gatewayRegion: "eu", columns: []colum
 
 func listChunks(content string, options Options) (chunks []*chunk, err error) {
 	f, err := openFile(strings.NewReader(content), &options, peopleTarget)
+	if err == nil {
+		_, err = f.validate(context.Background())
+	}
 	if err == nil {
 		err = f.readChunks(func(c *chunk) error { chunks = append(chunks, c); return nil })
 	}
@@ -63,6 +67,17 @@ func TestCarriageReturnInQuotesIsKeptIfLinesEndWithLF(t *testing.T) {
 	chunks, err := listChunks("home,id,name\neu,1,\"a\r\nb\nc\"\n", Options{})
 	require.NoError(t, err)
 	require.Equal(t, "eu\t1\ta\\r\\nb\\nc\n", string(chunks[0].copyData))
+}
+
+func TestEmptyingAWideRowChangesOnlyItsChunk(t *testing.T) {
+	row := "eu,1," + strings.Repeat("x", 10_000) + "\n"
+	before, err := listChunks("home,id,name\n"+strings.Repeat(row, 900), Options{})
+	require.NoError(t, err)
+	after, err := listChunks("home,id,name\n\n"+strings.Repeat(row, 899), Options{})
+	require.NoError(t, err)
+	require.Len(t, before, 5)
+	require.NotEqual(t, before[0].digest, after[0].digest)
+	require.Equal(t, before[1:], after[1:])
 }
 
 func TestErrorsNameTheLineAndNoValue(t *testing.T) {

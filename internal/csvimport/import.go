@@ -72,13 +72,12 @@ func Prepare(ctx context.Context, input io.ReaderAt, options Options) (*Import, 
 		return nil, errors.New("--name is required, and must be new for each new file: this one has personal columns but not the primary key, " +
 			"so its shared values do not distinguish it from another")
 	}
-	rowCounts := map[int]int{}
-	if err := p.file.readChunks(func(c *chunk) error {
-		p.digests[c.lines[0]], rowCounts[c.lines[0]] = c.digest, len(c.lines)
-		p.RowCount += len(c.lines)
-		return ctx.Err()
-	}); err != nil {
+	summaries, err := p.file.validate(ctx)
+	if err != nil {
 		return nil, err
+	}
+	for line, summary := range summaries {
+		p.digests[line], p.RowCount = summary.digest, p.RowCount+summary.rowCount
 	}
 	if err := s.runWithRetries(ctx, p.ledger.createTable); err != nil {
 		return nil, err
@@ -87,7 +86,7 @@ func Prepare(ctx context.Context, input io.ReaderAt, options Options) (*Import, 
 		return nil, err
 	}
 	for line := range p.committed {
-		p.CommittedRowCount += rowCounts[line]
+		p.CommittedRowCount += summaries[line].rowCount
 	}
 	return p, nil
 }
