@@ -39,6 +39,7 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 	if err != nil {
 		results, err = c.retryForSchemaChange(calls, results, err)
 	}
+	c.finishCopy(err)
 	c.releaseTransactionLocks()
 	return results, err
 }
@@ -46,12 +47,20 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 // Commit implements Session.
 func (c clientSession) Commit() error {
 	defer c.releaseTransactionLocks()
-	return c.session.Commit()
+	err := c.checkResentValues()
+	if err == nil {
+		err = c.session.Commit()
+	} else {
+		c.session.Rollback()
+	}
+	c.finishCopy(err)
+	return err
 }
 
 // Rollback implements Session.
 func (c clientSession) Rollback() {
 	c.session.Rollback()
+	c.finishCopy(nil)
 	c.releaseTransactionLocks()
 }
 

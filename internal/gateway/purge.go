@@ -45,6 +45,9 @@ func (g *Gateway) reportPurges(ctx context.Context) {
 func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	var backlog purge.Backlog
 	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), time.Now(), g.IsHomeCurrent(g.region)
+	if !g.areDroppedColumnsPurged(confirmed) {
+		confirmed = purge.Point{}
+	}
 	var writeDuration time.Duration
 	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []storage.KeyVersion) error {
 		var keys []txn.Key

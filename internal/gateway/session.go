@@ -28,7 +28,9 @@ type session struct {
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
 	// snapshotTime is the time of the open snapshot, or 0.
-	snapshotTime          atomic.Int64
+	snapshotTime atomic.Int64
+	// copyFloor is set from beginCopy until finishCopy.
+	copyFloor             atomic.Pointer[txn.Seal]
 	hasUsedIdempotencyKey bool
 	// functions is nil until the first call of onFunctionCall, which is runFunction, bound once.
 	functions      *functionState

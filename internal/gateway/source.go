@@ -275,6 +275,8 @@ func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {
 		src.values.Add(found.Personal)
 		if src.samples != nil {
 			src.samples.addRow(found)
+		} else if src.snapshot == nil && len(found.Personal) > 0 {
+			src.session.beginCopy()
 		}
 	}
 	if src.recordOrigins {

@@ -20,7 +20,7 @@ func (n *node) getPurgeDeadline() purge.Deadline {
 func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 	config := purge.Config{
 		Self: n.self, Topology: n.topology, Deadline: n.getPurgeDeadline(), Send: n.transport.Send, Logger: n.logger,
-		ReadLocalState: n.readPurgeState,
+		ReadLocalState: n.readPurgeState, FindOldestCopy: n.gateway.FindOldestCopy,
 		ReadFrontier: func() (frontier txn.Seal) {
 			n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(n.topology.GetLocation(n.self).Region) })
 			return frontier

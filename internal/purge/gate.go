@@ -8,9 +8,9 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// maxLogWait bounds the wait for the deletion of log files. It depends on the checkpoints of other nodes,
-// and if too few of those are up, refusing clients here removes nothing.
-const maxLogWait = time.Minute
+// logWarningInterval is the time between warnings while the log files cannot be deleted. While two replicas
+// of some rows are down, those files are the second copy of their values, so the node must keep them and wait.
+const logWarningInterval = time.Minute
 
 // gate keeps a node that was down or isolated from serving until it has purged. Only Tick uses the fields
 // that are not atomic.
@@ -22,7 +22,7 @@ type gate struct {
 	// staleSegment is the newest personal log file from before the absence.
 	staleSegment uint32
 	// returnedAt is when the node had caught up again, or 0.
-	returnedAt txn.Time
+	returnedAt, warnedAt txn.Time
 }
 
 func (g *gate) isLongAgo(now, then txn.Time) bool {
@@ -68,9 +68,9 @@ func (g *gate) update(now txn.Time, state LocalState) {
 	case state.OldestSegment > g.staleSegment:
 		g.config.Logger.Info("this node has purged what was erased while it was away")
 		g.isClosed.Store(false)
-	case now.HasElapsed(g.returnedAt, maxLogWait):
-		g.config.Logger.Warn("this node serves although its log keeps personal sections, which too few nodes have checkpointed")
-		g.isClosed.Store(false)
+	case now.HasElapsed(max(g.returnedAt, g.warnedAt), logWarningInterval):
+		g.warnedAt = now
+		g.config.Logger.Warn("this node refuses clients until its log can drop old personal sections; start the region's other nodes, with empty disks if need be")
 	}
 }
 

@@ -68,15 +68,16 @@ func (p Point) Intersect(other Point) Point {
 	return NewPoint(txn.MinSeal(p.Through, other.Through), slices.Compact(pending))
 }
 
-func (p Point) encode() []byte {
+func encodeReport(p Point, copyFloor txn.Seal) []byte {
 	var w codec.Writer
 	p.Through.Encode(&w)
 	codec.PutList(&w, p.Pending, txn.Position.Encode)
+	copyFloor.Encode(&w)
 	return w
 }
 
-func decodePoint(encoded []byte) (Point, error) {
+func decodeReport(encoded []byte) (point Point, copyFloor txn.Seal, err error) {
 	r := codec.NewReader(encoded)
-	point := NewPoint(txn.DecodeSeal(&r), codec.GetList(&r, txn.DecodePosition))
-	return point, r.Finish()
+	point, copyFloor = NewPoint(txn.DecodeSeal(&r), codec.GetList(&r, txn.DecodePosition)), txn.DecodeSeal(&r)
+	return point, copyFloor, r.Finish()
 }

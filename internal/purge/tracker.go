@@ -51,12 +51,16 @@ type Config struct {
 	// ReadFrontier returns the node's frontier of its own home.
 	ReadFrontier      func() txn.Seal
 	RequestCheckpoint func()
+	// FindOldestCopy returns the lowest Copy.From of the transactions in progress, or the zero Seal.
+	FindOldestCopy func() txn.Seal
 }
 
 // NodeStatus is the newest report of one node.
 type NodeStatus struct {
 	Name  string
 	Point Point
+	// CopyFloor, unless it is zero, is the seal above which the node's transactions may have copied erased values.
+	CopyFloor txn.Seal
 	// ReportedAt is 0 if the node has not reported since this node started.
 	ReportedAt txn.Time
 }
@@ -75,6 +79,7 @@ type Tracker struct {
 	// One round is too few: after reporting, a node can lose its disk and copy a peer that has not purged yet.
 	lastRound, confirmed Point
 	holders              []func() Point
+	copies               copyQueue
 	backlog              Backlog
 	warnedAt             txn.Time
 }
@@ -116,7 +121,7 @@ func (t *Tracker) ReadOwnPoint() Point {
 // Tick reports this node's Point to its region.
 func (t *Tracker) Tick(now txn.Time) {
 	t.gate.update(now, t.config.ReadLocalState())
-	encoded := t.ReadOwnPoint().encode()
+	encoded := encodeReport(t.ReadOwnPoint(), t.findCopyFloor())
 	for _, node := range t.nodes {
 		t.config.Send(message.Message{To: node, Kind: message.PurgeReport, Public: encoded})
 	}
@@ -128,16 +133,19 @@ func (t *Tracker) Receive(now txn.Time, m message.Message) error {
 	if index < 0 {
 		return fmt.Errorf("node %d is not in the region of node %d", m.From, t.config.Self)
 	}
-	point, err := decodePoint(m.Public)
+	point, copyFloor, err := decodeReport(m.Public)
 	if err != nil {
 		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.statuses[index].Point, t.statuses[index].ReportedAt, t.hasReported[index] = point, now, true
+	t.statuses[index].CopyFloor = copyFloor
 	if !slices.Contains(t.hasReported, false) {
 		for _, status := range t.statuses {
-			point = point.Intersect(status.Point)
+			if point = point.Intersect(status.Point); status.CopyFloor != (txn.Seal{}) {
+				point.Through = txn.MinSeal(point.Through, status.CopyFloor)
+			}
 		}
 		t.lastRound, t.confirmed = point, point.Intersect(t.lastRound)
 		clear(t.hasReported)
@@ -178,6 +186,9 @@ func (t *Tracker) ListPendingNodes(now, startedAt txn.Time) []string {
 		if isPending && !slices.Contains(names, status.Name) {
 			names = append(names, status.Name)
 		}
+	}
+	if len(names) == 0 {
+		return t.listCopyingNodes(startedAt)
 	}
 	return names
 }

@@ -25,6 +25,7 @@ type testNode struct {
 	frontier     txn.Seal
 	log          strings.Builder
 	requestCount int
+	oldestCopy   txn.Seal
 }
 
 func newTestNode(t *testing.T, state LocalState) *testNode {
@@ -44,7 +45,7 @@ func newTestNode(t *testing.T, state LocalState) *testNode {
 			}
 		},
 		ReadLocalState: func() LocalState { return n.state }, ReadFrontier: func() txn.Seal { return n.frontier },
-		RequestCheckpoint: func() { n.requestCount++ },
+		RequestCheckpoint: func() { n.requestCount++ }, FindOldestCopy: func() txn.Seal { return n.oldestCopy },
 	})
 	return n
 }
@@ -54,7 +55,7 @@ func (n *testNode) runRound(points ...Point) {
 	n.now = n.now.Add(TickInterval)
 	n.Tick(n.now)
 	for i, point := range points {
-		require.NoError(n.t, n.Receive(n.now, message.Message{From: txn.NodeID(i + 2), Public: point.encode()}))
+		require.NoError(n.t, n.Receive(n.now, message.Message{From: txn.NodeID(i + 2), Public: encodeReport(point, txn.Seal{})}))
 	}
 }
 
@@ -86,8 +87,28 @@ func TestErasureIsConfirmedOnlyOnceEveryNodeAndHolderHasPurgedIt(t *testing.T) {
 	requirePending("c", purged)
 	n.runRound(purged, purged)
 	require.True(t, n.GetConfirmedPoint().Covers(erasure))
-	require.Error(t, n.Receive(n.now, message.Message{From: 4, Public: purged.encode()}))
+	require.Error(t, n.Receive(n.now, message.Message{From: 4, Public: encodeReport(purged, txn.Seal{})}))
 	require.Error(t, n.Receive(n.now, message.Message{From: 2, Public: []byte{0xFF}}))
+}
+
+func TestErasureWaitsForTheRecordOfATransactionThatReadItsValue(t *testing.T) {
+	erasure, read, sequenced := txn.Position{Time: startTime - 10, TieBreak: 1}, txn.Seal{Time: startTime - 20}, txn.Seal{Time: startTime + 10}
+	early, late := Point{Through: txn.Seal{Time: startTime}}, Point{Through: sequenced}
+	n := newTestNode(t, LocalState{Checkpoint: late, LogsPurgedThrough: sequenced})
+	isConfirmed := func(points ...Point) bool {
+		for range 4 {
+			n.runRound(points...)
+		}
+		require.True(t, n.GetConfirmedPoint().Covers(read.LastPosition()))
+		return n.GetConfirmedPoint().Covers(erasure)
+	}
+	n.oldestCopy = read
+	require.False(t, isConfirmed(early, early))
+	require.Equal(t, []string{"a"}, n.ListPendingNodes(n.now, erasure.Time))
+	n.AddCopy(Copy{From: read, To: sequenced})
+	n.oldestCopy = txn.Seal{}
+	require.False(t, isConfirmed(late, early))
+	require.True(t, isConfirmed(late, late))
 }
 
 func TestPointStaysBoundedAndCoversNoPendingPosition(t *testing.T) {
@@ -126,6 +147,11 @@ func TestNodeThatWasAwayPurgesBeforeItServes(t *testing.T) {
 		require.Positive(t, n.requestCount)
 		n.state.Checkpoint.Through, n.state.OldestSegment = n.frontier, 6
 		require.True(t, runRounds())
+		// Two replicas of some rows are down, so the last old segment stays.
+		for start := n.now; n.now.Sub(start) < 10*time.Minute; n.state.Checkpoint.Through = n.frontier {
+			require.True(t, runRounds())
+		}
+		require.Contains(t, n.log.String(), "refuses clients until")
 		n.state.OldestSegment = math.MaxUint32
 		require.False(t, runRounds())
 	}

@@ -126,7 +126,12 @@ func clearDroppedFields(c *eval.Context, arguments []value.Value) (value.Value, 
 	if t == nil {
 		return value.Null, newCatalogConflictError()
 	}
-	p, err := updateProgress(c, BuildClearingProgressKey(c.Home, t.ID), int64(t.DroppedPersonalCount), func(p *Progress) (err error) {
+	key := BuildClearingProgressKey(c.Home, t.ID)
+	// This drops no value. It makes each node's purge.Point list the step while it is pending, like an erasure.
+	if err := c.Store.Erase(txn.NewPrefixSpan(key)); err != nil {
+		return value.Null, err
+	}
+	p, err := updateProgress(c, key, int64(t.DroppedPersonalCount), func(p *Progress) (err error) {
 		if p.cursor, err = table.ClearDroppedFields(c, t, c.Home, p.cursor); p.cursor == nil {
 			p.State = StageDone
 		}
