@@ -148,7 +148,9 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 
 func (x *Executor) tickFollowers(now txn.Time) {
 	for _, f := range x.followers.all {
-		f.isPaused = f.stream.Home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream))
+		home := f.stream.Home
+		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||
+			home != x.location.Region && x.shards.IsFetchBehind(home))
 		f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
 		f.subscriber.Tick(now)
 	}

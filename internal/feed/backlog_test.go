@@ -30,3 +30,21 @@ func TestBacklogOfAnotherHomeHasASmallWindow(t *testing.T) {
 	require.Greater(t, measureQueue(1), windowBytes/2)
 	require.Less(t, measureQueue(7), 2*backlogWindowBytes)
 }
+
+func TestMirrorCatchesUpAtABoundedMultipleOfTheLogsRate(t *testing.T) {
+	const batchCount = 20 * int(time.Second/txn.BusyAppendInterval)
+	measureFirstSecond := func(batchBytes int) int {
+		n := newTestNetwork(t, 7, false)
+		for range batchCount {
+			n.appendBatch(batchBytes, 0)
+		}
+		n.advance(time.Second)
+		count := len(n.delivered)
+		n.advance(20 * time.Second / catchUpSpeedup)
+		require.Len(t, n.delivered, batchCount)
+		return count
+	}
+	const expected = catchUpSpeedup * float64(time.Second/txn.BusyAppendInterval)
+	require.InEpsilon(t, expected, measureFirstSecond(2<<10), 0.2)
+	require.Greater(t, float64(measureFirstSecond(1)), 2*expected, "a log with few records")
+}

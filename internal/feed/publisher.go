@@ -51,11 +51,14 @@ type subscription struct {
 	heardAt      txn.Time
 	sentAt       txn.Time
 	// caughtUpAt is when a message last took a remote subscription to the end of the log, or 0.
-	caughtUpAt   txn.Time
+	caughtUpAt txn.Time
+	// pacedUntil is the end of the pause after the last message to a mirror that is far behind.
+	pacedUntil   txn.Time
 	inFlight     []sentMessage
 	inFlightCost int
 	// isForeignSlice is set for an executor outside the stream's home.
 	isForeignSlice bool
+	isGlobal       bool
 }
 
 // canSend reports whether the source has the subscription's next batch and the window has room.
@@ -67,7 +70,7 @@ func (s *subscription) canSend(state SourceState) bool {
 // getSendTime returns the earliest time at which the next batches may be sent.
 func (s *subscription) getSendTime() txn.Time {
 	if s.caughtUpAt == 0 {
-		return 0
+		return s.pacedUntil
 	}
 	return s.caughtUpAt.NextMultiple(remoteSendInterval)
 }
@@ -135,6 +138,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	s := p.subscriptions[index]
 	if s.subscriber == 0 || s.session != request.session {
 		*s = subscription{subscriber: request.subscriber, isSliced: request.IsSliced, session: request.session}
+		s.isGlobal = p.stream == txn.GlobalStream
 		s.isForeignSlice = s.isSliced && p.topology.GetLocation(s.subscriber).Region != p.stream.Home
 	}
 	s.heardAt, s.nextSequence = now, max(s.nextSequence, request.nextSequence)
@@ -155,9 +159,12 @@ func (p *Publisher) Tick(now txn.Time) error {
 	for _, s := range p.subscriptions {
 		state := states.selectState(s.isSliced)
 		reply := response{stream: p.stream, session: s.session, source: state, startSequence: s.nextSequence}
-		if s.canSend(state) && (now >= s.getSendTime() || now < s.caughtUpAt) {
+		if s.canSend(state) && (now >= s.getSendTime() || now < s.sentAt) {
 			if err := p.addBatches(&reply, s, &run); err != nil {
 				return err
+			}
+			if s.pacedUntil = 0; s.isPaced(state) {
+				s.pacedUntil = now.Add(computeCatchUpPause(reply.batches))
 			}
 			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
 				s.caughtUpAt = now

@@ -16,6 +16,8 @@ const (
 	prefetchKeyCount = 64
 	// maxQueuedFillCount bounds the rows that reads leave for the next Run to cache.
 	maxQueuedFillCount = 4096
+	// maxFetchingCount is the number of a home's records that may wait for a Fetch before IsFetchBehind.
+	maxFetchingCount = 1024
 )
 
 // fillQueue holds the rows that concurrent reads took from storage, since they cannot change the log.
@@ -145,6 +147,12 @@ func (e *Engine) FinishFetch(fetch *Fetch) {
 			e.rows.fillIfMissing(&fetch.rows[i])
 		}
 	}
+}
+
+// IsFetchBehind reports whether so many records of home wait for storage that the caller should append no
+// more for now. Appending is much faster than loading, and every Fetch waits behind the earlier ones.
+func (e *Engine) IsFetchBehind(home txn.Home) bool {
+	return len(e.homes[home].held) > maxFetchingCount && slices.ContainsFunc(e.fetches, func(fetch *Fetch) bool { return fetch.homes.Contains(home) })
 }
 
 // takeCovered removes the next few transactions that frontier covers from held, and brings their rows into
