@@ -13,6 +13,7 @@ Base: type = orm.declarative_base()
 
 class Author(Base):
     __tablename__ = "authors"
+    __allow_unmapped__ = True
     id: int = sa.Column(sa.Integer, primary_key=True)
     handle: str = sa.Column(sa.String(20), nullable=False, unique=True)
     created_at: datetime.datetime = sa.Column(sa.DateTime(timezone=True), server_default=sa.func.now())
@@ -21,6 +22,7 @@ class Author(Base):
 
 class Book(Base):
     __tablename__ = "books"
+    __allow_unmapped__ = True
     id: int = sa.Column(sa.BigInteger, sa.Identity(), primary_key=True)
     author_id: int = sa.Column(sa.ForeignKey("authors.id"), nullable=False, index=True)
     details: dict[str, int] = sa.Column(postgresql.JSONB)
