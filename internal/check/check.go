@@ -48,6 +48,8 @@ type Options struct {
 // run is the state of one call of Run or RunExternal.
 type run struct {
 	Options
+	// fileRestorers holds the RestoreFiles of the faults so far.
+	fileRestorers []func() error
 	// cluster is nil in RunExternal.
 	cluster        *devcluster.Cluster
 	waitUntilReady func(context.Context) error
@@ -76,6 +78,11 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	}
 	if err := errors.Join(err, cluster.Down(), r.checkHistory(h, cluster.Directory())); err != nil {
 		return nil, err
+	}
+	for _, restoreFiles := range slices.Backward(r.fileRestorers) {
+		if err := restoreFiles(); err != nil {
+			return nil, err
+		}
 	}
 	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
 	checkPurge(r.report, manifest, evidence)
@@ -165,6 +172,9 @@ func (r *run) runSchedule(ctx context.Context) error {
 			return err
 		}
 		r.logEvent(f.Description)
+		if f.RestoreFiles != nil {
+			r.fileRestorers = append(r.fileRestorers, f.RestoreFiles)
+		}
 		startedAt := time.Now()
 		r.permitErrors(codeCatchingUp, slices.Concat(f.Impaired, f.Isolated))
 		if f.StopsNodes {

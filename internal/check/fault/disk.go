@@ -1,6 +1,7 @@
 package fault
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -40,14 +41,36 @@ func buildDiskRestore(t targets) Fault {
 
 func buildFileCorruption(t targets) Fault {
 	seed := t.random.Uint64()
-	return newDiskFault(t.node, "corrupt a file of "+t.node.Name, func(context.Context, *devcluster.Cluster) error {
-		return corruptFile(rand.New(rand.NewPCG(seed, 0)), t.node.DataDirectory)
+	var damage corruption
+	f := newDiskFault(t.node, "corrupt a file of "+t.node.Name, func(context.Context, *devcluster.Cluster) error {
+		return damage.corruptFile(rand.New(rand.NewPCG(seed, 0)), t.node.DataDirectory)
 	})
+	f.RestoreFiles = damage.restoreFile
+	return f
+}
+
+// corruption is a file's content after the byte at offset was inverted.
+type corruption struct {
+	path    string
+	content []byte
+	offset  int
+}
+
+// restoreFile inverts the byte again if the file has not changed since.
+func (c *corruption) restoreFile() error {
+	content, err := os.ReadFile(c.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil || !bytes.Equal(content, c.content) {
+		return err
+	}
+	content[c.offset] ^= 0xff
+	return os.WriteFile(c.path, content, 0o600)
 }
 
 // corruptFile inverts one byte of one file below directory. It chooses among the bytes that are not
 // zero, because most of a preallocated file holds no data.
-func corruptFile(random *rand.Rand, directory string) error {
+func (c *corruption) corruptFile(random *rand.Rand, directory string) error {
 	var paths []string
 	err := filepath.WalkDir(directory, func(path string, entry fs.DirEntry, err error) error {
 		if err == nil && entry.Type().IsRegular() {
@@ -73,6 +96,7 @@ func corruptFile(random *rand.Rand, directory string) error {
 		}
 		if chosen >= 0 {
 			data[chosen] ^= 0xff
+			*c = corruption{path: paths[index], content: data, offset: chosen}
 			return os.WriteFile(paths[index], data, 0o600)
 		}
 	}

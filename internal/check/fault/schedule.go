@@ -40,6 +40,9 @@ type Fault struct {
 	MustSettle bool
 	// Inject starts the fault, and Repair ends it.
 	Inject, Repair Action
+	// RestoreFiles, unless nil, undoes the damage that no node has noticed, so that the files of the stopped
+	// cluster can be decoded and searched.
+	RestoreFiles func() error
 }
 
 // Action changes a cluster.
