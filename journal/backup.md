@@ -34,3 +34,23 @@ layout. Transactions get both from the logs. They cost one replay in every zone.
 
 The first plan kept personal index entries in the backup. It fails: an entry and its row are on different nodes and die at different
 times, and `DROP INDEX` or an update of a shared indexed column kills the hash while the value lives. The restore rebuilds the index instead.
+
+## Measurements
+
+One run each on a shared 32-core VM, with two regions and 100,000 riders: 1.22 million rows, 217 MB.
+
+| Step | Result |
+|---|---|
+| Backup at 500 transactions a second, two virtual nodes in a zone | 5.5 s, no failed operation |
+| Restore into one node in a zone, with the verification | 10.3 s. The benchmark's own load takes 47 s |
+| 50 erasures a second for 25 s on the restored cluster, default deadline | `purged_at` within 38 s in the home that was queried. The backup held 0 of 15,958 erased values, and the old cluster's disks 15,506 |
+
+## Gaps of the purge that were closed with it
+
+- **A returning node that cannot purge its log.** Dropping the personal sections once one replica has checkpointed them would leave one copy
+  of acknowledged values. So the log stays, and the node refuses clients for as long as it takes.
+- **Copies in late records.** Freezing a node's own point for such a write would deadlock two nodes, each waiting for the other's point to pass
+  its record. A report therefore has the point and, separately, a floor that only the confirmation uses. Holding the floor for an open
+  transaction would delay every erasure by up to 60 s, so `COMMIT` checks for erasures instead.
+- **Dropped columns.** An erasure already clears the dropped fields of its subject, so the gap opens only once the foreign key is dropped too.
+  The first test of it passed without the fix: 200 steps of the rewrite were faster than one purge. It now delays the zones.

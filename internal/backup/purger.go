@@ -101,7 +101,7 @@ func (p *purger) runPass(ctx context.Context) error {
 	var registrations map[string]registration
 	a.Runner.View(func(x *executor.Executor) {
 		if global := x.GetGlobalSnapshot(x.GetFrontier(a.region).Era); global != nil && x.IsCaughtUp() {
-			point, registrations = x.GetPurgePoint(), listRegistrations(global)
+			point, registrations = x.GetPurgePoint().Intersect(x.GetDroppedPurgePoint()), listRegistrations(global)
 		}
 	})
 	if registrations == nil {

@@ -121,6 +121,7 @@ func TestBackupIsPurgedAndOutlivesItsCluster(t *testing.T) {
 	c.erase(3)
 	waitForCheckpoints(t, c.Cluster, 5)
 	c.waitForErasure(3, "f|eu-a-1,eu-b-1,eu-c-1,backup:newer,backup:older")
+	c.requireRefusal("cannot reach the earlier backups", "backup")
 	c.requireRefusal("--force", "backup", "delete", "older")
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	c.waitForErasure(3, "t|")
@@ -264,6 +265,35 @@ func TestSlowBackupIsConsistentAndCoversErasures(t *testing.T) {
 	c.writer.requireRows("0|t|t", "SELECT sum(balance), sum(call_count) > 20, sum(call_count) < "+finalCount+" FROM wallets")
 	c.writer.requireRows("t", "SELECT score = (SELECT sum(call_count) FROM wallets) FROM people WHERE home = 'us' AND id = 0")
 	c.writer.requireRows("1;9999", "SELECT id FROM people WHERE home = 'eu' AND name IS NULL ORDER BY id")
+}
+
+func TestBackupThatLosesANodeLeavesNothingAndMovesToAnotherZone(t *testing.T) {
+	t.Parallel()
+	c := startBackupCluster(t, devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()})
+	c.writer.query(backupSchema)
+	c.writer.query("INSERT INTO people SELECT 'eu', i, '" + liveCanary + "', NULL, 0 FROM generate_series(1, 1000) i")
+	failures := make(chan error, 1)
+	go func() {
+		_, err := c.tryCommand("backup", "--name", "nightly", "--max-rows-per-second", "1")
+		failures <- err
+	}()
+	waitUntil(t, "the backup has values", func() bool { return len(scanForCanaries(t, c.getBackupPath(), liveCanary)) > 0 })
+	applyFault(t, c.Kill, "eu-a")
+	require.Error(t, <-failures)
+	require.Empty(t, scanForCanaries(t, c.getBackupPath(), liveCanary))
+	require.NotContains(t, c.runCommand("backup", "list"), "nightly")
+
+	// The node that was down learns of the backup, and purges it like the others.
+	c.writer = connect(t, c.Cluster, "eu-b")
+	erased := c.insertPerson(1001)
+	c.runCommand("backup", "--name", "nightly")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), erased...))
+	c.erase(1001)
+	c.waitForErasure(1001, "f|eu-a-1")
+	c.requireBackupsPurged(erased...)
+	applyFault(t, c.Start, "eu-a")
+	c.waitForErasure(1001, "t|")
+	c.requireBackupsPurged(erased...)
 }
 
 func TestBackupUnderTheReferenceLoadKeepsItsInvariants(t *testing.T) {

@@ -42,8 +42,12 @@ func TestPurgedAtCoversCopiesAndDroppedColumns(t *testing.T) {
 
 	// Without its foreign key the erasure does not reach the table, whose rewrite comes to this subject last.
 	c.insertPerson(3)
-	for batch := range 20 {
+	for batch := range 8 {
 		c.writer.query(fmt.Sprintf("INSERT INTO notes SELECT 'eu', 0, %d + i, NULL FROM generate_series(1, 5000) i", 10+5000*batch))
+	}
+	// Each of the rewrite's 80 steps now takes a round trip of at least 120 ms.
+	for _, zone := range euZones[:2] {
+		require.NoError(t, c.Delay(t.Context(), zone, 60*time.Millisecond))
 	}
 	c.writer.query("ALTER TABLE notes DROP COLUMN body; ALTER TABLE notes DROP CONSTRAINT notes_home_person_id_fkey")
 	c.erase(3)

@@ -34,6 +34,12 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecon
 	} else if _, err := existing.findBackup(name); err == nil {
 		return Backup{}, fmt.Errorf("backup %q already exists", name)
 	}
+	for _, region := range existing {
+		// Creating the directory anew would hide that a volume with earlier backups is not mounted.
+		if region.DirectoryError != "" && len(region.Registered) > 0 {
+			return Backup{}, fmt.Errorf("region %s cannot reach the earlier backups: %s", region.Region, region.DirectoryError)
+		}
+	}
 	request := backup.Request{Name: name, ID: rand.Text(), JobID: rand.Text(), CreatedAt: time.Now().UTC(), MaxRowsPerSecond: maxRowsPerSecond}
 	if err := c.writeBackup(ctx, zones, leaders, request); err != nil {
 		if cleanupErr := c.deleteOwnBackup(context.WithoutCancel(ctx), request); cleanupErr != nil {
