@@ -109,7 +109,7 @@ func (p *Placement) evacuateMember(change Change, isReachable func(Member) bool)
 	hosted := p.ListAssignments(leaving.ID)
 	switch {
 	case len(targets) == 0 && change.Join != nil:
-		return fmt.Errorf("node %s must be replaced by another node of zone %s", leaving.Name, leaving.Zone)
+		return newReplacementError(leaving)
 	case len(targets) == 0 && len(hosted) > 0:
 		return fmt.Errorf("no other node of zone %s answers, so none can take the virtual nodes of %s", leaving.Zone, leaving.Name)
 	case (change.IsDiskDestroyed || change.isRebuild) && isReachable(*leaving):
@@ -122,6 +122,10 @@ func (p *Placement) evacuateMember(change Change, isReachable func(Member) bool)
 		leaving.UnpurgedVersion = 0
 	}
 	return nil
+}
+
+func newReplacementError(leaving *Member) error {
+	return fmt.Errorf("node %s must be replaced by another node of zone %s", leaving.Name, leaving.Zone)
 }
 
 func (p *Placement) moveVirtualNode(virtualNode, host txn.NodeID) {

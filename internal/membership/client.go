@@ -2,12 +2,14 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"net/http"
+	"slices"
 	"strings"
 	"time"
 
@@ -95,12 +97,14 @@ func (c *Client) callNode(ctx context.Context, node config.Node, method string, 
 // ApplyChange repeats change until it is committed or refused, and then waits until its zone has caught up.
 func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error) {
 	subject := change.Join
-	if subject == nil {
+	if change.Leave != "" || subject == nil {
 		leaving, err := NewMember(c.cluster, change.Leave)
 		if err != nil {
 			return nil, err
 		}
-		subject = &leaving
+		if subject = cmp.Or(subject, &leaving); subject.Region != leaving.Region || subject.Zone != leaving.Zone {
+			return nil, newReplacementError(&leaving)
+		}
 	}
 	var committedVersion uint32
 	for isCommitted := false; ; {
@@ -113,13 +117,14 @@ func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error
 		if err == nil {
 			err = status.checkSettled(subject.Zone, committedVersion)
 		}
+		if err == nil && change.Join != nil && !change.IsSpare && status.isSpare(subject.Name) {
+			c.reportProgress(subject.Name + " is a spare and serves no client: no node of its zone has a second virtual node (see virtual_nodes_per_zone)")
+		}
 		if err == nil || errors.Is(err, errRefused) {
 			return status, err
 		}
-		if ctx.Err() == nil && err.Error() != c.lastProgress {
-			if c.lastProgress = err.Error(); c.OnProgress != nil {
-				c.OnProgress(c.lastProgress)
-			}
+		if ctx.Err() == nil {
+			c.reportProgress(err.Error())
 		}
 		select {
 		case <-time.After(clientPollInterval):
@@ -127,6 +132,17 @@ func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error
 			return nil, fmt.Errorf("%w; repeat the command to continue: %s", context.Cause(ctx), c.lastProgress)
 		}
 	}
+}
+
+func (c *Client) reportProgress(progress string) {
+	if progress != c.lastProgress && c.OnProgress != nil {
+		c.OnProgress(progress)
+	}
+	c.lastProgress = progress
+}
+
+func (s *Status) isSpare(name string) bool {
+	return slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == name && len(member.VirtualNodes) == 0 })
 }
 
 // checkSettled fails while a member of zone that answers is catching up or has retired files.

@@ -46,6 +46,7 @@ type Directory struct {
 	cluster            *config.Cluster
 	initial            []*Placement
 	name, path, layout string
+	region             txn.Home
 	// Changed is signalled after each adoption.
 	Changed chan struct{}
 
@@ -58,7 +59,7 @@ type Directory struct {
 // OpenDirectory reads or creates the file in the data directory of own.
 func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error) {
 	d := &Directory{
-		cluster: cluster, initial: buildInitialPlacements(cluster),
+		cluster: cluster, initial: buildInitialPlacements(cluster), region: txn.Home(slices.Index(cluster.Regions, own.Region)),
 		name: own.Name, path: filepath.Join(own.DataDirectory, directoryFileName), Changed: make(chan struct{}, 1),
 	}
 	var layout []byte
@@ -122,14 +123,19 @@ func (d *Directory) GetHost(virtualNode txn.NodeID) Member {
 	return current.members[current.routes.ByVirtualNode[virtualNode-1].Host]
 }
 
-// Merge implements transport.Directory.
-func (d *Directory) Merge(encoded []byte) error {
+// Merge implements transport.Directory. A placement makes nodes delete their files, so no region takes its
+// own from another.
+func (d *Directory) Merge(encoded []byte, isForeign bool) error {
 	if len(encoded) == 0 || bytes.Equal(encoded, d.GetRoutes().Placements) {
 		return nil
 	}
 	var received []*Placement
 	if err := json.Unmarshal(encoded, &received); err != nil {
 		return err
+	}
+	own := d.GetPlacement(d.region)
+	if isForeign && slices.ContainsFunc(received, func(p *Placement) bool { return p != nil && p.Region == own.Region && p.Version > own.Version }) {
+		return transport.ErrSuperseded
 	}
 	return d.adoptPlacements(received...)
 }

@@ -4,6 +4,7 @@ import (
 	"context"
 	"crypto/tls"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"io"
 	"net"
@@ -76,13 +77,18 @@ func (c *Coordinator) exchange(ctx context.Context, member Member, suspend []Ass
 		err = fmt.Errorf("node %q answered", reply.Report.Name)
 	}
 	if err == nil {
-		err = c.Directory.Merge(reply.Placements)
+		err = c.Directory.Merge(reply.Placements, c.isForeign(member))
 	}
 	if err != nil {
 		c.Logger.Debug("a membership exchange failed", "node", member.Name, "error", err)
 		return nil
 	}
 	return &reply.Report
+}
+
+// isForeign reports whether member has no authority over this region's placement.
+func (c *Coordinator) isForeign(member Member) bool {
+	return member.Region != c.Self.Region || member.IsRemoved
 }
 
 func (c *Coordinator) callMember(ctx context.Context, member Member, request exchangeRequest, reply *exchangeReply) error {
@@ -119,11 +125,13 @@ func (c *Coordinator) ServeExchange(connection net.Conn, preamble transport.Prea
 	if json.NewDecoder(io.LimitReader(connection, maxExchangeBytes)).Decode(&request) != nil {
 		return
 	}
-	if err := c.Directory.Merge(request.Placements); err != nil {
-		c.Logger.Error("cannot adopt the placements of another node", "node", source.Name, "error", err)
+	if err := c.Directory.Merge(request.Placements, c.isForeign(source)); err != nil {
+		if !errors.Is(err, transport.ErrSuperseded) {
+			c.Logger.Error("cannot adopt the placements of another node", "node", source.Name, "error", err)
+		}
 		return
 	}
-	if source.Region == c.Self.Region && len(request.Suspend) > 0 {
+	if !c.isForeign(source) && len(request.Suspend) > 0 {
 		c.Host.Suspend(request.Suspend)
 	}
 	// The placements are read last, so they are as new as the report.

@@ -14,6 +14,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/transport"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -102,13 +103,15 @@ func TestDirectoryKeepsOnlyNewerValidPlacements(t *testing.T) {
 	require.NoError(t, err)
 	first, err := directory.GetPlacement(0).planChange(Change{Leave: "eu-a-2"}, reachAll)
 	require.NoError(t, err)
-	require.NoError(t, directory.Merge(encodeJSON([]*Placement{first.buildSuccessor(), first})))
+	require.ErrorIs(t, directory.Merge(encodeJSON([]*Placement{first}), true), transport.ErrSuperseded)
+	require.Zero(t, directory.GetPlacement(0).Version)
+	require.NoError(t, directory.Merge(encodeJSON([]*Placement{first.buildSuccessor(), first}), false))
 	require.EqualValues(t, 2, directory.GetPlacement(0).Version)
 
 	for _, relocate := range []func(*Member){func(m *Member) { m.Region = "us" }, func(m *Member) { m.Zone = "b" }} {
 		invalid := directory.GetPlacement(0).buildSuccessor()
 		relocate(&invalid.Members[0])
-		require.ErrorContains(t, directory.Merge(encodeJSON([]*Placement{invalid})), "on a member of zone")
+		require.ErrorContains(t, directory.Merge(encodeJSON([]*Placement{invalid}), false), "on a member of zone")
 	}
 	reopened, err := OpenDirectory(cluster, cluster.Nodes[0])
 	require.NoError(t, err)

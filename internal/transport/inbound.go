@@ -45,12 +45,14 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 		case err != nil:
 			return fmt.Errorf("node %d: %w", source.node, err)
 		case !source.isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
-			return errSuperseded
+			return ErrSuperseded
 		case m.Kind != message.Placements:
 			m.From, m.To = source.node, t.config.Self
 			t.config.Deliver(m)
 		default:
-			if err := t.config.Directory.Merge(m.Public); err != nil {
+			if err := t.config.Directory.Merge(m.Public, source.isWideArea); errors.Is(err, ErrSuperseded) {
+				return err
+			} else if err != nil {
 				return fmt.Errorf("%w: placements of node %d: %w", errProtocol, source.node, err)
 			}
 		}
@@ -68,7 +70,7 @@ func (t *Transport) identifyPeer(preamble Preamble) (*peer, error) {
 	case preamble.DestinationIncarnation != t.config.Endpoint.Incarnation ||
 		!t.peers[from].isCurrent(t.config.Directory.GetRoutes(), preamble.getSourceEndpoint()):
 		// Whichever end has the older placement learns the newer one from another node.
-		return nil, errSuperseded
+		return nil, ErrSuperseded
 	}
 	return t.peers[from], nil
 }

@@ -134,7 +134,7 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 	routes := t.config.Directory.GetRoutes()
 	route := routes.ByVirtualNode[p.node-1]
 	if !p.isCurrent(routes, route.Endpoint) {
-		return nil, errSuperseded
+		return nil, ErrSuperseded
 	}
 	preamble := Preamble{
 		Source: t.config.Endpoint.Host, SourceVirtualNode: t.config.Self, SourceIncarnation: t.config.Endpoint.Incarnation,
@@ -192,7 +192,7 @@ func (c *outboundConnection) writeQueuedMessages() error {
 func (c *outboundConnection) writeBatch(batch []message.Message) error {
 	if routes := c.peer.transport.config.Directory.GetRoutes(); routes != c.sentRoutes {
 		if !c.peer.isCurrent(routes, c.endpoint) {
-			return errSuperseded
+			return ErrSuperseded
 		}
 		if c.sentRoutes = routes; len(routes.Placements) > 0 {
 			batch = append([]message.Message{{Kind: message.Placements, Public: routes.Placements}}, batch...)

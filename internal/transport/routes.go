@@ -10,7 +10,8 @@ import (
 // from a node that knows of the move, directly or through other nodes: each connection carries the sender's
 // placements ahead of the messages that follow their adoption. journal/membership.md has the argument.
 
-var errSuperseded = errors.New("one end of the connection has moved to another host")
+// ErrSuperseded ends a connection on whose placements its two ends differ. That is no protocol violation.
+var ErrSuperseded = errors.New("one end of the connection has an outdated placement")
 
 // Endpoint identifies one incarnation of a virtual node.
 type Endpoint struct {
@@ -39,8 +40,9 @@ type Routes struct {
 type Directory interface {
 	// GetRoutes returns the same pointer until a change.
 	GetRoutes() *Routes
-	// Merge durably adopts those of another process's placements that are newer.
-	Merge(placements []byte) error
+	// Merge durably adopts those of another process's placements that are newer. If that process is
+	// foreign and has a newer one of this process's region, it adopts none and returns ErrSuperseded.
+	Merge(placements []byte, isForeign bool) error
 }
 
 // isCurrent reports whether routes has this Transport's incarnation, and endpoint for p.

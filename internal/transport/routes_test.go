@@ -24,9 +24,9 @@ func TestMoveIsKnownBeforeAnyLaterMessage(t *testing.T) {
 	receiveMessage(t, oldInbox)
 
 	directory := cluster.newDirectory()
-	require.NoError(t, directory.Merge([]byte("move")))
+	require.NoError(t, directory.Merge([]byte("move"), false))
 	successor, successorInbox := cluster.startTransport(Config{Self: 2, Directory: directory})
-	require.NoError(t, informed.config.Directory.Merge([]byte("move")))
+	require.NoError(t, informed.config.Directory.Merge([]byte("move"), false))
 	informed.Send(message.Message{To: 4})
 	receiveMessage(t, otherInbox)
 	require.Equal(t, "move", string(other.config.Directory.GetRoutes().Placements))

@@ -51,7 +51,7 @@ type testDirectory struct {
 
 func (d *testDirectory) GetRoutes() *Routes { return d.routes.Load() }
 
-func (d *testDirectory) Merge(placements []byte) error {
+func (d *testDirectory) Merge(placements []byte, _ bool) error {
 	routes := slices.Clone(d.GetRoutes().ByVirtualNode)
 	routes[1] = Route{Endpoint: Endpoint{Host: 3, Incarnation: 1}, Address: routes[2].Address}
 	if d.GetRoutes().Placements == nil {
