@@ -1,0 +1,61 @@
+# Changing the nodes online
+
+## Problem
+
+Node IDs were positions in the cluster file, and every package read an immutable topology: the bucket of a row, the writers of a
+transaction, the outbox's indexes, the slices of a batch and the voters of each log. Adding, replacing and removing nodes had to
+work online, within the purge deadline, in a cut-off region, and at no cost to replay.
+
+## Options
+
+| Option | Why not |
+|---|---|
+| Move single buckets, with the placement chosen by a transaction's era | Inputs, outbox entries, notices and replicas are keyed by node, so two layouts would be live at once in the scheduler, for hours during a cut. The new owner needs a bucket's state at one position, from nodes that checkpoint independently. It also needs the global log |
+| Build a second set of shards beside the first, then switch | Twice the disk and CPU, a consistent cut over all nodes, and a switch under open sessions |
+| Split a node: clone it as a fourth replica, and let each drop half of the buckets at an era | Needs no transfer at the switch, and is the way to lift the limit below. It cannot remove a node, and it touches about twenty users of the topology. Not built |
+| Raft configuration changes with learners | Keeps three copies throughout, but moves only logs. See log-rejoin.md |
+| **Fixed virtual nodes, several to a process** | Chosen. A move is a lost disk, which the logs, snapshots and simulation already covered. Replay is unchanged, and unequal zones get replicas |
+
+The price is that a zone cannot outgrow its virtual nodes, that unused ones cost CPU, and that a move runs on two copies. The CPU cost could not be
+resolved on the loaded machine: one region at 1,000 transactions a second took 1,875 to 2,877 µs a transaction with one virtual node in each zone, 2,359 to
+2,599 with two, and 2,096 to 3,364 with four.
+
+## Who decides
+
+The first plan was gossip alone: the highest incarnation wins. That is safe for one virtual node, and wrong for two. An isolated node could
+claim every replica and wipe them at the heal, and two concurrent moves in different zones would empty a quorum. Leases from the other two
+replicas still let a decision arrive late. So the placement is a row in the region's log. A change checks that the other replicas are complete
+under version v, and swaps v for v+1. A later change then sees the new incarnation and waits for it. Every node reads the row each second, so a
+change whose coordinator died takes effect while its check is still recent.
+
+Regions are not ordered against each other. With fewer than five regions each has a voter in every zone, and keeps two. With more, a move needs a
+quorum of the other voters, which three simultaneous changes could all observe.
+
+## Fencing
+
+A wiped replica is dead, and a moved one may only be cut off. Refusing an old incarnation's connections is enough for three voters, since the new one
+waits for both peers. It is not for five: voter D, which has not heard of the move, could be elected by the old incarnation and by B, which has.
+
+So a placement precedes every later message on each connection, and is synced before the next frame is delivered. No event of the old incarnation
+then follows, causally, any event of the new one. Every execution therefore equals one in which the old incarnation stopped first and its messages were
+delayed, which the rejoin already tolerates. The simulation agrees over 40 seeds. With the fencing removed it finds a stale read index in its first seed.
+Its first scenario found that only in one seed of eight, because the old incarnation's companion was cut off from the start, so the new one could never vote.
+
+The first version stored the placement as plain JSON. The fault `corrupt-file` would have made a node forget a move while its logs were intact, so
+the file has a checksum, and such a node asks both other zones before it starts.
+
+## Latency
+
+A stop already handed over the logs. The node's zone still waited for timeouts: 500 ms for reads, 200 ms for batches, and 100 to 200 ms for inputs.
+A draining node now announces its departure, and lingers for two round trips. One run without the notice, and three with it, at 300 transactions a
+second on a loaded machine, as the slowest operation in ms:
+
+| Change | Local write, without | With | Local read, without | With |
+|---|---|---|---|---|
+| Add | 556 | 50, 51, 92 | 534 | 126, 166, 183 |
+| Remove | 534 | 88, 52, 123 | 545 | 160, 163, 150 |
+| Replace | 590 | 578, 638, 602 | 147 | 136, 166, 169 |
+
+The p99 over 15 s hardly differed, because a stall of 0.5 s affected under 1% of the operations. Reads took up to about 160 ms without any change too.
+The slowest writes of a replacement did not improve, and only that change moved a replica of eu's own log. The likely cause, which was not confirmed: its rejoin
+re-elects the same leader, so a record that is dropped meanwhile is sent again only after the submitter's 500 ms.
