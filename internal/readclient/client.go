@@ -35,8 +35,9 @@ type Client struct {
 
 	mutex sync.Mutex
 	// outgoing is sent once mutex is released, because a message to this node may be answered inside send.
-	outgoing []message.Message
-	rounds   [roundKindCount]indexRounds
+	outgoing   []message.Message
+	rounds     [roundKindCount]indexRounds
+	delegation delegation
 	// reads holds the unanswered reads by ID. readsSentAt holds the send times of the IDs up to
 	// lastReadID that have not expired, oldest first.
 	reads       map[uint64]pendingRead
@@ -59,7 +60,7 @@ type pendingRead struct {
 func New(self txn.NodeID, topology *placement.Topology, send message.Sender, random *rand.Rand) *Client {
 	c := &Client{
 		topology: topology, location: topology.GetLocation(self), send: send,
-		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(),
+		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(), delegation: delegation{node: selectDelegate(topology, self)},
 	}
 	c.statusRequests, c.lastStatusID = map[uint64]func(txnstatus.Answer){}, c.lastReadID
 	c.rounds[ownHomeRounds] = newIndexRounds(topology, c.location, txn.NewHomeSet(c.location.Region))
@@ -109,6 +110,10 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 	switch m.Kind {
 	case message.ReadIndexReply:
 		return c.receiveIndexLocked(now, m)
+	case message.DelegatedIndexRequest:
+		return c.serveDelegatedRequestLocked(now, m)
+	case message.DelegatedIndexReply:
+		return c.receiveDelegatedIndexLocked(now, m)
 	case message.TransactionStatusReply:
 		return c.receiveStatusLocked(m)
 	case message.ReadReply:

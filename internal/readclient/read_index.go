@@ -112,6 +112,10 @@ func (c *Client) RequestIndex(now txn.Time, homes txn.HomeSet, done func(ReadInd
 func (c *Client) RequestIndexSince(now txn.Time, mark uint64, homes txn.HomeSet, done func(ReadIndex)) {
 	c.mutex.Lock()
 	defer c.unlockAndSend()
+	c.requestIndexLocked(now, mark, homes, done)
+}
+
+func (c *Client) requestIndexLocked(now txn.Time, mark uint64, homes txn.HomeSet, done func(ReadIndex)) {
 	r := &c.rounds[ownHomeRounds]
 	if homes != txn.NewHomeSet(c.location.Region) {
 		r = &c.rounds[anyHomeRounds]
@@ -145,7 +149,9 @@ func (c *Client) startRoundIfDueLocked(now txn.Time, r *indexRounds) {
 	}
 	round.number, round.startedAt = c.lastRound.Add(1), now
 	r.open, r.next = append(r.open, round), nil
-	c.sendRequestsLocked(now, r, round, false)
+	if !c.tryDelegateLocked(now, round) {
+		c.sendRequestsLocked(now, r, round, false)
+	}
 }
 
 func (r *indexRounds) isAwaited(round *indexRound, streamIndex int) bool {
@@ -233,6 +239,10 @@ func (c *Client) completeRoundLocked(now txn.Time, r *indexRounds, round *indexR
 		}
 		index[home].Era = min(index[home].Era, r.mirroredEra)
 	}
+	c.publishIndexLocked(now, r, round, index)
+}
+
+func (c *Client) publishIndexLocked(now txn.Time, r *indexRounds, round *indexRound, index ReadIndex) {
 	round.index, r.finished = index, round
 	// An earlier round may have lost a message.
 	r.closeRounds(index, func(earlier *indexRound) bool { return round.isSufficient(earlier.number-1, earlier.homes) })
@@ -256,7 +266,7 @@ func (r *indexRounds) closeRounds(index ReadIndex, isSelected func(*indexRound) 
 func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
 	r.closeRounds(nil, func(round *indexRound) bool { return now.HasElapsed(round.startedAt, indexTimeout) })
 	for _, round := range r.open {
-		if now.HasElapsed(round.sentAt, indexRetryInterval) {
+		if now.HasElapsed(round.sentAt, c.delegation.getRetryInterval(now)) {
 			c.sendRequestsLocked(now, r, round, true)
 		}
 	}
