@@ -14,6 +14,10 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
+// maxNoticeRecipientCount is the size of the largest region whose nodes get certificates ahead of the log. A
+// notice saves a cross-border commit one batch, and under load costs the leader a message to each node for each batch.
+const maxNoticeRecipientCount = 18
+
 var (
 	regionalTiming = raftlog.Timing{
 		HeartbeatInterval:  50 * time.Millisecond,
@@ -109,12 +113,16 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 
 func (r *replica) createWriter(config Config) batchlog.Writer {
 	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
+		noticeRecipients := config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)
+		if len(noticeRecipients) > maxNoticeRecipientCount {
+			noticeRecipients = nil
+		}
 		r.sequencer = sequencer.New(sequencer.Config{
 			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
 			AnnounceCertificate: func(certificate txn.Certificate) {
 				notice := NewCertify(0, r.stream, certificate)
 				notice.Kind = message.CertificateNotice
-				for _, notice.To = range config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region) {
+				for _, notice.To = range noticeRecipients {
 					config.Send(notice)
 				}
 			},

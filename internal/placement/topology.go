@@ -170,11 +170,17 @@ func (t *Topology) ListStreams() []txn.Stream {
 }
 
 // ListReplicas returns the nodes, indexed by zone, of the Raft group that stores stream in region:
-// the home log if the region is the stream's home, and otherwise a mirror.
+// the home log if the region is the stream's home, and otherwise a mirror. A home log has a node to
+// itself, since it serves every submission and read index. The mirrors of one partition share the next node, and
+// so their syncs and their messages to each executor.
 func (t *Topology) ListReplicas(region txn.Home, stream txn.Stream) []txn.NodeID {
+	index := 2 * int(stream.Partition)
+	if stream.Home != region {
+		index++
+	}
 	replicas := make([]txn.NodeID, ZonesPerRegion)
 	for zone, nodes := range t.zones[region] {
-		replicas[zone] = nodes[(int(stream.Home)*t.partitionCount+int(stream.Partition))%len(nodes)]
+		replicas[zone] = nodes[index%len(nodes)]
 	}
 	return replicas
 }
