@@ -28,26 +28,28 @@ const (
 
 // benchFlags holds the command line of domicile bench.
 type benchFlags struct {
-	directory      string
-	gateways       []string
-	metricsURLs    []string
-	rttProfile     string
-	postmasterPIDs []int
-	riderCount     int64
-	phases         []string
-	historyPaths   []string
-	startAt        string
-	canariesPath   string
-	printsJSON     bool
-	target         workload.Target
-	scenario       workload.ScenarioOptions
-	options        workload.RunOptions
+	directory         string
+	configPath        string
+	securityDirectory string
+	gateways          []string
+	metricsURLs       []string
+	rttProfile        string
+	postmasterPIDs    []int
+	riderCount        int64
+	phases            []string
+	historyPaths      []string
+	startAt           string
+	canariesPath      string
+	printsJSON        bool
+	target            workload.Target
+	scenario          workload.ScenarioOptions
+	options           workload.RunOptions
 }
 
 func newBenchCommand() *cobra.Command {
 	bench := &benchFlags{}
 	command := &cobra.Command{
-		Use:   "bench (--dir D | --gateway REGION=URL...) --rate N",
+		Use:   "bench (--dir D | --config FILE | --gateway REGION=URL...) --rate N",
 		Short: "Load and run the reference workload, and check its invariants",
 		Long: "Loads the reference workload, offers N transactions a second with 7.5 reads each, and checks the\n" +
 			"invariants in every region. Exits 1 if an invariant fails. Progress goes to standard error.",
@@ -66,6 +68,8 @@ func newBenchCommand() *cobra.Command {
 	flags := command.Flags()
 	bench.bindScenarioFlags(flags)
 	flags.StringVar(&bench.directory, "dir", "", "directory of a cluster that domicile dev up started")
+	flags.StringVar(&bench.configPath, "config", "", "configuration file of a deployed cluster, instead of --dir")
+	flags.StringVar(&bench.securityDirectory, "security-dir", "", "directory with ca.crt, http.token and admin.password (default: security_dir of --config)")
 	flags.StringArrayVar(&bench.gateways, "gateway", nil, "a gateway as REGION=URL, instead of --dir; repeatable")
 	flags.StringArrayVar(&bench.metricsURLs, "metrics", nil, "a node's metrics URL, with --gateway; repeat it for every node")
 	flags.StringVar(&bench.rttProfile, "rtt", "", "round trips for the latency limits: zalenta, none, or one duration for all pairs "+
@@ -136,16 +140,22 @@ func (b *benchFlags) resolvePhases() error {
 func (b *benchFlags) resolveTarget() error {
 	b.target.Isolation = strings.ReplaceAll(b.target.Isolation, "-", " ")
 	switch {
-	case (b.directory == "") == (len(b.gateways) == 0):
-		return errors.New("give either --dir or --gateway")
-	case b.directory != "" && (b.target.IsPostgres || len(b.metricsURLs) > 0):
-		return errors.New("--postgres and --metrics need --gateway instead of --dir")
+	case b.configPath != "" && (b.directory != "" || len(b.gateways) > 0):
+		return errors.New("--config excludes --dir and --gateway")
+	case b.configPath == "" && (b.directory == "") == (len(b.gateways) == 0):
+		return errors.New("give either --dir or --gateway, or else --config")
+	case b.configPath == "" && b.securityDirectory != "":
+		return errors.New("--security-dir needs --config")
+	case len(b.gateways) == 0 && (b.target.IsPostgres || len(b.metricsURLs) > 0):
+		return errors.New("--postgres and --metrics need --gateway")
 	case !b.target.IsPostgres && (len(b.postmasterPIDs) > 0 || b.target.Isolation != "serializable"):
 		return errors.New("--postmaster-pid and --isolation need --postgres")
 	}
 	resolveGateways := b.parseGateways
 	if b.directory != "" {
 		resolveGateways = b.readDevCluster
+	} else if b.configPath != "" {
+		resolveGateways = b.readClusterConfig
 	}
 	if err := resolveGateways(); err != nil {
 		return err

@@ -32,6 +32,8 @@ func TestBenchRejectsBadFlags(t *testing.T) {
 		"--dir " + t.TempDir():                             "--rate is required",
 		"--rate 1":                                         "either --dir or --gateway",
 		"--rate 1 --dir " + t.TempDir():                    "no cluster",
+		"--rate 1 --config unused --dir unused":            "--config excludes",
+		"--rate 1 --dir unused --security-dir unused":      "needs --config",
 		"--rate -1":                                        "rate -1 must be above 0",
 		"--rate 1 --mix heavy":                             `mix "heavy"`,
 		"--rate 1 --phases load,check":                     `phase "check"`,

@@ -2,8 +2,7 @@ package config
 
 import "net"
 
-// ListHTTPURLs returns the URL of each node's HTTP port. A node that binds a wildcard address is named by
-// the host of its PeerAddress. c must be valid.
+// ListHTTPURLs returns the URL of each node's HTTP port. c must be valid.
 func (c *Cluster) ListHTTPURLs() []string {
 	scheme := "http://"
 	if c.SecurityDirectory != "" {
@@ -11,13 +10,18 @@ func (c *Cluster) ListHTTPURLs() []string {
 	}
 	var urls []string
 	for _, node := range c.Nodes {
-		host, port, _ := net.SplitHostPort(node.HTTPAddress)
-		if isWildcardHost(host) {
-			host, _, _ = net.SplitHostPort(node.PeerAddress)
-		}
-		urls = append(urls, scheme+net.JoinHostPort(host, port))
+		urls = append(urls, scheme+node.GetDialAddress(node.HTTPAddress))
 	}
 	return urls
+}
+
+// GetDialAddress returns listenAddress, with the host of PeerAddress in place of a wildcard.
+func (n Node) GetDialAddress(listenAddress string) string {
+	host, port, _ := net.SplitHostPort(listenAddress)
+	if isWildcardHost(host) {
+		host, _, _ = net.SplitHostPort(n.PeerAddress)
+	}
+	return net.JoinHostPort(host, port)
 }
 
 func isWildcardHost(host string) bool { return host == "" || net.ParseIP(host).IsUnspecified() }

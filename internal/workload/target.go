@@ -76,6 +76,11 @@ func (t Target) normalize() (*Target, error) {
 		return nil, fmt.Errorf("driver index %d and driver count %d must satisfy 0 <= index < count <= %d",
 			t.DriverIndex, t.DriverCount, maxDriverCount)
 	}
+	// Each driver starts at another gateway, so that small pools and the loader's sessions also spread evenly.
+	for i, region := range t.Regions {
+		first := len(region.GatewayURLs) * t.DriverIndex / t.DriverCount
+		t.Regions[i].GatewayURLs = slices.Concat(region.GatewayURLs[first:], region.GatewayURLs[:first])
+	}
 	if t.Isolation == "" {
 		t.Isolation = "serializable"
 	}
