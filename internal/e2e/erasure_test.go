@@ -46,6 +46,9 @@ func testErasureDuringTransaction(t *testing.T, open func(*testing.T, string) cl
 	for i, test := range []struct{ expression, first, second string }{
 		{"name", "a", "b"},
 		{"upper(name)", "A", "B"},
+		{"max(name) OVER (PARTITION BY id)", "a", "b"},
+		{"(SELECT array_agg(name) FROM people q WHERE q.home = 'eu' AND q.id = p.id)", "{a}", "{b}"},
+		{"string_agg(name, '') OVER (ORDER BY id)", "a", "40001"},
 		{"name || (SELECT name FROM people q WHERE q.home = 'eu' AND q.id = p.id + 1)", "ab", "40001"},
 	} {
 		firstID := 1000 + 10*i
@@ -64,4 +67,32 @@ func testErasureDuringTransaction(t *testing.T, open func(*testing.T, string) cl
 	reader.requireRows("B", "SELECT name FROM people WHERE home = 'eu' AND id = 1101")
 	reader.requireCode("40001", "SELECT name FROM people WHERE home = 'eu' AND id = 1102")
 	reader.query("ROLLBACK")
+
+	// The transaction's memo holds the disclosed value.
+	disclosure := "SELECT domicile.disclose(name) FROM people" + insertPeople(1200) + " AND id = 1200"
+	reader.query("UPDATE people SET name = upper(name) WHERE home = 'eu' AND id = 1200")
+	reader.requireRows("A", disclosure)
+	erase(1200)
+	reader.requireCode("40001", disclosure)
+	reader.query("ROLLBACK")
+}
+
+// An erasure does not reach the rows of a dropped relation, which an older snapshot can still read.
+func testErasureAfterDrop(t *testing.T, open func(*testing.T, string) client) {
+	eraser, reader := open(t, "eu-a-1"), open(t, "eu-b-2")
+	eraser.query(`CREATE TABLE authors (home region, id bigint, PRIMARY KEY (home, id)); INSERT INTO authors VALUES ('eu', 1);
+		CREATE TABLE drafts (home region, author_id bigint, id bigint, body personal.text, PRIMARY KEY (home, author_id, id),
+			CONSTRAINT author_link FOREIGN KEY (home, author_id) REFERENCES authors)`)
+	eraser.requireCode("2BP01", "ALTER TABLE drafts DROP CONSTRAINT author_link")
+	eraser.query("ALTER TABLE drafts DROP CONSTRAINT author_link, ADD FOREIGN KEY (home, author_id) REFERENCES authors ON DELETE CASCADE")
+	for _, removal := range []string{"TRUNCATE drafts", "DROP TABLE drafts"} {
+		eraser.query("INSERT INTO drafts VALUES ('eu', 1, 1, 'secret')")
+		reader.continueSession(eraser)
+		reader.requireRows("1", "BEGIN; SELECT count(*) FROM drafts")
+		eraser.query(removal)
+		eraser.query("CALL domicile.erase('authors', 'eu', 1)")
+		reader.requireRows("1", "SELECT count(*) FROM drafts")
+		reader.requireCode("40001", "SELECT body FROM drafts")
+		reader.query("ROLLBACK")
+	}
 }

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/personal"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sqlerr"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -86,6 +87,17 @@ func (src *source) checkSamples(samples []valueSample) error {
 		}
 	}
 	return nil
+}
+
+// checkNotDropped returns 40001 if relation has been dropped or truncated by the given era. An erasure
+// since then has not reached its rows, so an older snapshot must not read their personal values.
+func (src *source) checkNotDropped(relation txn.RelationID, number txn.Era) error {
+	era, err := src.session.loadEra(number)
+	if err != nil || !era.catalog.IsDropped(relation) {
+		return err
+	}
+	src.session.observe(txn.Position{Era: number})
+	return sqlerr.New(sqlerr.SerializationFailure, "a table with personal values was dropped or truncated during the transaction")
 }
 
 // CheckErasures implements Session.

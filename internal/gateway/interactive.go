@@ -113,7 +113,11 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 		if err == nil {
 			// A value that an earlier statement computed is in no row that this one has read.
 			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
-			err = t.source.checkErasures(result.PersonalOrigins)
+			if result.MayDisclose {
+				err = t.source.checkAllSamples()
+			} else {
+				err = t.source.checkErasures(result.PersonalOrigins)
+			}
 		}
 		if err == nil {
 			err = t.sql.Reveal(result, t.recorder.Resolve)

@@ -59,7 +59,9 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 	request.Position, request.Mode = src.snapshot.position, src.snapshot.mode
 	if request.WithPersonal && flags&kv.WithPersonal != 0 {
 		var err error
-		request.Barrier, err = src.getErasureBarrier()
+		if request.Barrier, err = src.getErasureBarrier(); err == nil && request.Barrier.Era > src.era.number {
+			err = src.checkNotDropped(span.Start.Relation(), request.Barrier.Era)
+		}
 		return request, err
 	}
 	return request, nil

@@ -17,6 +17,8 @@ type Result struct {
 	Tag     string
 	// Notices have the severity WARNING if their code is of class 01, and else NOTICE.
 	Notices []*sqlerr.Error
+	// MayDisclose means that Rows may hold results of domicile.disclose, which have no origin.
+	MayDisclose bool
 	// PersonalOrigins is for the gateway to set, from ListPersonalOrigins, if rows may be sent later.
 	PersonalOrigins []PersonalOrigin
 }
@@ -65,6 +67,7 @@ func (s *compiledStatement) formatTag(tagCount int64, definition *definitionResu
 func (s *compiledStatement) newResult(tagCount int64, definition *definitionResult, rows [][]value.Value, notices []*sqlerr.Error) *Result {
 	return &Result{
 		Columns: s.columns, Rows: rows, Tag: s.formatTag(tagCount, definition), Notices: notices,
+		MayDisclose: s.effects.Discloses,
 	}
 }
 

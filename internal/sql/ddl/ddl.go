@@ -81,6 +81,9 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		err = e.saveChange()
 	}
 	if err == nil {
+		err = checkSubjectsKept(request.Catalog, e.Catalog)
+	}
+	if err == nil {
 		err = e.completeLocalTables()
 	}
 	if err != nil {

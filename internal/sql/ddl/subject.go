@@ -129,3 +129,20 @@ func (e *execution) reassignSubjects() {
 		}
 	}
 }
+
+// checkSubjectsKept refuses a statement after which erasing a subject would miss personal columns that it
+// reached before, unless their table can be a subject itself or the subject's table is gone.
+func checkSubjectsKept(before, after *catalog.Catalog) error {
+	for _, t := range after.ListTables() {
+		previous := before.GetTable(t.ID)
+		if previous == nil || previous.Subject == t.Subject || !t.HasPersonalColumn() || len(t.GetKeyColumns()) == 1 {
+			continue
+		}
+		if subject := after.GetTable(previous.Subject); subject != nil && !slices.Contains(after.ListOwnedTables(subject), t) {
+			return sqlerr.New(sqlerr.DependentObjectsStillExist, `the personal columns of table "%s" would lose their data subject "%s"`, t.Name, subject.Name).
+				WithDetail(`domicile.erase on "%s" would no longer reach them.`, subject.Name).
+				WithHint("Add the replacing foreign key first, or drop the personal columns.")
+		}
+	}
+	return nil
+}

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/txn"
 )
 
 var aggregateSite = eval.NewSite("aggregate")
@@ -157,6 +158,19 @@ type aggregateState struct {
 	accumulator builtin.Accumulator
 	// unsorted holds the inputs of an aggregate with ORDER BY until the group is complete.
 	unsorted [][]value.Value
+	// origin is a reference with the data subject of the personal inputs so far, or NULL.
+	origin value.Value
+}
+
+// resolveInputs replaces the references in inputs by their plain values.
+func (state *aggregateState) resolveInputs(c *eval.Context, inputs []value.Value) (err error) {
+	for i := 0; err == nil && i < len(inputs); i++ {
+		if inputs[i].IsReference() {
+			state.origin = eval.DeriveReference(txn.Reference{}, []value.Value{state.origin, inputs[i]})
+			inputs[i], err = c.Resolve(inputs[i])
+		}
+	}
+	return err
 }
 
 // groupTable is the state of one run of a grouping.
@@ -186,7 +200,10 @@ func (b *compiler) buildGrouping(q *query, input *operator) *operator {
 			function: a.function, order: a.order, filter: b.generateFilter(a.filter), isDistinct: a.isDistinct,
 			isPersonal: a.result.Type.IsPersonal, register: a.result.register,
 		}
-		if aggregators[i].isPersonal || len(a.order) > 0 {
+		if aggregators[i].isPersonal {
+			b.recordResolution()
+		}
+		if !aggregators[i].isPersonal && len(a.order) > 0 {
 			aggregators[i].inputs = b.generateKeys(a.inputs)
 		} else {
 			aggregators[i].inputs = b.generateAll(a.inputs)
@@ -258,6 +275,12 @@ func (t *groupTable) addRow(c *eval.Context, keys []eval.Expr) error {
 }
 
 func (t *groupTable) accumulate(c *eval.Context, a *aggregator, stateIndex int, inputs []value.Value) error {
+	state := &t.states[stateIndex]
+	if a.isPersonal {
+		if err := state.resolveInputs(c, inputs); err != nil {
+			return err
+		}
+	}
 	if a.isDistinct {
 		key := t.distinct.scratch[:0].AppendInt(int64(stateIndex))
 		for _, input := range inputs {
@@ -268,7 +291,6 @@ func (t *groupTable) accumulate(c *eval.Context, a *aggregator, stateIndex int, 
 			return err
 		}
 	}
-	state := &t.states[stateIndex]
 	if len(a.order) > 0 {
 		state.unsorted = append(state.unsorted, slices.Clone(inputs))
 		return t.groups.reserve(c, measureRow(inputs))
@@ -319,5 +341,5 @@ func (a *aggregator) finish(c *eval.Context, state *aggregateState) (value.Value
 		return result, a.redactError(err)
 	}
 	// Only a read-only statement gets here, so the outcome enters no memo and the value no row.
-	return c.Compute(aggregateSite, nil, func() (eval.Outcome, error) { return newPersonalOutcome(result), nil })
+	return c.Compute(aggregateSite, []value.Value{state.origin}, func() (eval.Outcome, error) { return newPersonalOutcome(result), nil })
 }

@@ -98,8 +98,13 @@ func (b *compiler) newPlain(e *expr) *expr {
 	if !e.isPersonal() {
 		return e
 	}
-	b.resolvesPersonal, b.summary.ResolvesPersonal, b.summary.UsesPersonal = true, true, true
+	b.recordResolution()
 	return newNode(expr{op: opPlain, typ: e.typ.Base(), args: []*expr{e}})
+}
+
+// recordResolution notes that the statement resolves references outside a computation.
+func (b *compiler) recordResolution() {
+	b.resolvesPersonal, b.summary.ResolvesPersonal, b.summary.UsesPersonal = true, true, true
 }
 
 // computation is a maximal tree of pure functions over personal values.

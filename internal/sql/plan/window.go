@@ -2,6 +2,7 @@ package plan
 
 import (
 	"math"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -56,11 +57,10 @@ func (b *compiler) buildWindow(q *query, w *window, input *operator) *operator {
 			filter = newConstant(value.NewBool(true), boolType)
 		}
 		addInputs(b.generate(filter))
-		arguments := b.generateAll
 		if isPersonalAggregate {
-			arguments = b.generateKeys
+			b.recordResolution()
 		}
-		for _, evaluate := range arguments(call.args) {
+		for _, evaluate := range b.generateAll(call.args) {
 			// The arguments of a row that FILTER rejects are not evaluated.
 			accepted := registers[functions[i].inputOffset]
 			addInputs(func(c *eval.Context) (value.Value, error) {
@@ -111,6 +111,16 @@ type frameAggregate struct {
 	aggregateState
 	start, end int
 	result     value.Value
+}
+
+func (state *frameAggregate) addRow(c *eval.Context, a *aggregator, arguments []value.Value) error {
+	if a.isPersonal {
+		arguments = slices.Clone(arguments) // later frames need the references
+		if err := state.resolveInputs(c, arguments); err != nil {
+			return err
+		}
+	}
+	return a.redactError(state.accumulator.Add(arguments))
 }
 
 func (p *windowPartition) produceRows(c *eval.Context, functions []windowFunction, order []sortKey, next consumer) error {
@@ -249,7 +259,7 @@ func (p *windowPartition) aggregateFrame(c *eval.Context, f *windowFunction, sta
 	}
 	for ; err == nil && state.end < end; state.end++ {
 		if err = c.ChargeStep(); err == nil && p.rows.getRow(state.end)[f.inputOffset].Bool() {
-			err = f.aggregator.redactError(state.accumulator.Add(p.getArguments(f, state.end)))
+			err = state.addRow(c, &f.aggregator, p.getArguments(f, state.end))
 		}
 	}
 	if err == nil {
