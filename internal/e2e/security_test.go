@@ -181,6 +181,13 @@ func checkRevoke(t *testing.T, cluster *devtest.Cluster, password string) {
 	app.requireCode("40001", "COMMIT")
 	require.Equal(t, "42501", getCode(pay()))
 	admin.requireRows("11", "SELECT balance FROM riders WHERE id = 1")
+
+	// A session of a dropped role does not get the privileges of a new one with the same name.
+	admin.query("CREATE USER replaced PASSWORD '" + password + "'")
+	session := logIn(t, cluster.GetNode("eu-b"), "replaced", password)
+	admin.query("DROP USER replaced; CREATE USER replaced SUPERUSER PASSWORD '" + password + "'")
+	session.requireCode("42501", "SELECT balance FROM riders")
+	logIn(t, cluster.GetNode("eu-b"), "replaced", password).query("SELECT balance FROM riders")
 }
 
 func checkHTTPToken(t *testing.T, cluster *devtest.Cluster, _ string) {

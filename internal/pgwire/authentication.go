@@ -71,7 +71,11 @@ func (c *connection) logIn(user string) error {
 	if role != nil && !role.CanLogin {
 		return sqlerr.New(sqlerr.InvalidAuthorization, `role "%s" is not permitted to log in`, user)
 	}
-	c.settings.loadDefaults(principal.Principal{User: user, IsUnregistered: role == nil}, role == nil || role.IsSuperuser)
+	login := principal.Principal{User: user, IsUnregistered: role == nil}
+	if role != nil {
+		login.UserID = role.ID
+	}
+	c.settings.loadDefaults(login, role == nil || role.IsSuperuser)
 	return nil
 }
 

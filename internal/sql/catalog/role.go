@@ -33,9 +33,11 @@ const (
 
 // Role is a user or a group.
 type Role struct {
-	Name        string
-	IsSuperuser bool `json:",omitzero"`
-	CanLogin    bool `json:",omitzero"`
+	Name string
+	// ID distinguishes the role from dropped ones of the same name. It is "" for a predefined role.
+	ID          string `json:",omitzero"`
+	IsSuperuser bool   `json:",omitzero"`
+	CanLogin    bool   `json:",omitzero"`
 	// IgnoresMemberships is NOINHERIT: the role gets the privileges of MemberOf only through SET ROLE.
 	IgnoresMemberships bool `json:",omitzero"`
 	// Verifier checks the password, or is "". No view may show it.
@@ -120,7 +122,7 @@ func (c *Catalog) ResolvePrincipal(encoded string) (*Role, error) {
 		user = c.roles[AdminRole]
 	}
 	switch role := c.roles[p.Role]; {
-	case user == nil || role == nil && p.Role != "":
+	case user == nil || p.UserID != "" && p.UserID != user.ID || role == nil && p.Role != "":
 		return nil, sqlerr.New(sqlerr.InsufficientPrivilege, `permission denied: role "%s" or its user was dropped`, p.GetCurrentUser())
 	case role == nil:
 		return user, nil

@@ -2,6 +2,7 @@ package ddl
 
 import (
 	"slices"
+	"strconv"
 	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -84,6 +85,7 @@ func (e *execution) createRole(statement *pg_query.CreateRoleStmt) error {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the cluster has reached its limit of %d roles", catalog.MaxRoleCount)
 	}
 	role := &catalog.Role{Name: statement.Role, CanLogin: statement.StmtType == pg_query.RoleStmtType_ROLESTMT_USER}
+	role.ID = strconv.FormatUint(uint64(e.Catalog.Version), 36)
 	return e.defineRole(role, statement.Options, true)
 }
 

@@ -1,5 +1,5 @@
 // Package principal encodes on whose behalf a transaction runs. Programs and deferred calls store the
-// encoding, which for an ordinary session is just the name of its user.
+// encoding, which for a session of the first superuser is just the name of its user.
 package principal
 
 import (
@@ -18,6 +18,8 @@ const (
 type Principal struct {
 	// User is session_user.
 	User string
+	// UserID is the ID of User's role at login, or "". It differs for a later role of the same name.
+	UserID string
 	// Role is the argument of SET ROLE, or "".
 	Role string
 	// IsUnregistered means that a node without authentication admitted User although no role had that
@@ -34,6 +36,8 @@ func (p Principal) Encode() string {
 		return p.User + separator + p.Role + separator + definerMarker
 	case p.IsUnregistered:
 		return p.User + separator + p.Role + separator + unregisteredMarker
+	case p.UserID != "":
+		return p.User + separator + p.Role + separator + separator + p.UserID
 	case p.Role != "":
 		return p.User + separator + p.Role
 	}
@@ -43,8 +47,9 @@ func (p Principal) Encode() string {
 // Decode is the inverse of Encode.
 func Decode(encoded string) Principal {
 	user, rest, _ := strings.Cut(encoded, separator)
-	role, marker, _ := strings.Cut(rest, separator)
-	return Principal{User: user, Role: role, IsUnregistered: marker == unregisteredMarker, IsDefiner: marker == definerMarker}
+	role, rest, _ := strings.Cut(rest, separator)
+	marker, userID, _ := strings.Cut(rest, separator)
+	return Principal{User: user, UserID: userID, Role: role, IsUnregistered: marker == unregisteredMarker, IsDefiner: marker == definerMarker}
 }
 
 // GetCurrentUser returns the role whose privileges apply.
