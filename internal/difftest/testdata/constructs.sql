@@ -46,6 +46,7 @@ SELECT id, unnest(tags), generate_subscripts(scores, 1), generate_series(1, weig
 SELECT n.id, t, s.* FROM nodes n, unnest(n.tags) t LEFT JOIN LATERAL generate_series(1, n.weight) WITH ORDINALITY s ON t IS NULL
 SELECT (e).x, (e).n, (ROW(1, 'a'::text)).f2 FROM (SELECT information_schema._pg_expandarray(scores) AS e FROM nodes) t
 SELECT value, jsonb_array_elements_text('[1, "a", null, [2]]') FROM jsonb_array_elements('[1, {"a": null}]')
+SELECT element ->> 'a', label FROM jsonb_array_elements('[{"a": 1}]') element, jsonb_array_elements_text('["b"]') label
 -- Recursion
 WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < {int4}) SELECT sum(n), count(*) FROM t
 WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t LIMIT 5
@@ -72,6 +73,7 @@ SELECT sum(rank() OVER ()) OVER () FROM nodes
 SELECT rank() OVER (ORDER BY id) FROM nodes GROUP BY weight
 SELECT rank() FROM nodes
 SELECT rank() OVER missing FROM nodes
+SELECT id % 3, sum(count(*)) OVER w, array_agg(DISTINCT id % 2 ORDER BY id % 2) FROM nodes GROUP BY id % 3 WINDOW w AS (ORDER BY id % 3) ORDER BY 1
 -- Scalar functions
 SELECT format('%s|%5s|%-4s|%L|%I|%%|%1$s', {text}, {int4}, {bool}, {text}, 'a b'), quote_ident({text}), quote_ident('user'), quote_literal({text}), quote_nullable({date})
 SELECT regexp_replace({text}, '(a|abc)(b?)', '<\2\&\\>', 'gi'), regexp_replace({text}, 'b*', '-', 'g'), regexp_replace(' a b ', '^\s*|(\s*)$', '[\1]', 'g'), regexp_match({text}, '(a)|(b)'), substring({text} FROM '.+?b'), initcap({text}), translate({text}, 'abë', 'é')

@@ -167,6 +167,21 @@ SELECT m_try(n) FROM (VALUES (1), (19), (20), (21)) v(n)
 SELECT * FROM m_versions; SELECT * FROM m_pets; SELECT * FROM m_new
 ! DO $$ BEGIN RAISE; END $$
 
+-- The inverse of this bounded add overflows.
+CREATE TABLE m_counters (id int PRIMARY KEY, total bigint); INSERT INTO m_counters VALUES (1, 0)
+DO $$ BEGIN UPDATE m_counters SET total = total + (-9223372036854775807 - 1) WHERE id = 1; RAISE 'undo'; EXCEPTION WHEN others THEN NULL; END $$
+SELECT * FROM m_counters
+
+-- The literals of a stored expression keep the time zone in which they were written.
+SET TIME ZONE 'Asia/Tokyo'
+CREATE TABLE m_events (id int PRIMARY KEY, starts_at timestamptz DEFAULT '2020-01-01' CHECK (starts_at <= '2020-01-01'))
+SET TIME ZONE 'UTC'
+INSERT INTO m_events (id) VALUES (1) RETURNING starts_at
+! INSERT INTO m_events VALUES (2, '2019-12-31 23:00')
+SET TIME ZONE 'Asia/Tokyo'
+ALTER TABLE m_events ADD CHECK (starts_at = '2020-01-01')
+SET TIME ZONE 'UTC'
+
 -- Functions of the session
 SELECT pg_sleep(0.01), pg_advisory_lock(1), pg_try_advisory_lock(1), pg_try_advisory_lock_shared(1, 2)
 SELECT pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock(1, 2)

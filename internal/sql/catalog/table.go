@@ -61,6 +61,8 @@ type Column struct {
 	IsNotNull bool
 	// Default is a SQL expression, or "" for NULL.
 	Default string
+	// DefaultTimeZone is the time zone of the literals in Default, or "" for UTC.
+	DefaultTimeZone string `json:",omitempty"`
 	// Field is the column's index in a stored row. It increases with the ordinal, except for a row ID.
 	Field int
 	// Identity is set for an identity column, whose Default draws from the sequence that it owns.
@@ -93,6 +95,8 @@ type Check struct {
 	Name string
 	// Expression is SQL over the table's columns.
 	Expression string
+	// TimeZone is the time zone of the literals in Expression, or "" for UTC.
+	TimeZone string `json:",omitempty"`
 	Validity
 }
 

@@ -101,7 +101,7 @@ func (b *tableBuilder) giveExistingRowsDefault(column *catalog.Column) error {
 	if column.Default == "" {
 		return nil
 	}
-	evaluate, err := compileRowExpression(b.Catalog, b.table, column.Default, column.Type)
+	evaluate, err := compileRowExpression(b.Catalog, b.table, column.Default, column.DefaultTimeZone, column.Type)
 	if err != nil {
 		return err
 	}
@@ -201,6 +201,7 @@ func (b *tableBuilder) refuseIdentity(column *catalog.Column) error {
 func (b *tableBuilder) replaceDefault(command columnCommand) error {
 	if command.column.Default = ""; command.Def != nil {
 		command.column.Default = b.extractExpression(command.start, int32(len(b.Text)), pg_query.Token_DEFAULT)
+		command.column.DefaultTimeZone = b.getTimeZoneName()
 	}
 	return cmp.Or(b.refuseIdentity(command.column), b.addChecks(), b.checkDefaultSequences())
 }

@@ -27,7 +27,10 @@ func (b *tableBuilder) addChecks() error {
 		}
 		name, err := b.chooseConstraintName(definition.Conname, columns, "check")
 		nameError = cmp.Or(nameError, err)
-		t.Checks = append(t.Checks, catalog.Check{Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '('), Validity: definition.getValidity()})
+		t.Checks = append(t.Checks, catalog.Check{
+			Name: name, Expression: b.extractExpression(definition.Location, int32(len(b.Text)), '('),
+			TimeZone: b.getTimeZoneName(), Validity: definition.getValidity(),
+		})
 	}
 	slices.SortFunc(t.Checks, func(x, y catalog.Check) int { return cmp.Compare(x.Name, y.Name) })
 	if err := cmp.Or(plan.ValidateTable(b.Catalog, t), nameError); err != nil {

@@ -3,6 +3,7 @@ package ddl
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -158,7 +159,7 @@ func (b *tableBuilder) applyColumnConstraints(column *catalog.Column, nodes []*p
 			if i+1 < len(nodes) {
 				end = nodes[i+1].GetConstraint().Location
 			}
-			column.Default = b.extractExpression(definition.Location, end, pg_query.Token_DEFAULT)
+			column.Default, column.DefaultTimeZone = b.extractExpression(definition.Location, end, pg_query.Token_DEFAULT), b.getTimeZoneName()
 		case pg_query.ConstrType_CONSTR_IDENTITY:
 			if err := b.queueSequence(column, definition.Options); err != nil {
 				return err
@@ -192,6 +193,14 @@ func (b *tableBuilder) queueConstraint(definition *pg_query.Constraint, columns 
 		clause{len(definition.Including) > 0, "INCLUDE"},
 		clause{definition.Indexname != "" || definition.Indexspace != "", "USING INDEX"},
 	)
+}
+
+// getTimeZoneName returns the session's time zone, in which a stored expression's literals are written.
+func (e *execution) getTimeZoneName() string {
+	if zone := e.ctx.TimeZone; zone != nil && zone != time.UTC {
+		return zone.String()
+	}
+	return ""
 }
 
 // extractExpression returns the text after the first token of kind opener at or after offset start.

@@ -152,6 +152,9 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 		if name == "extract" && node.Funcformat == pg_query.CoercionForm_COERCE_SQL_SYNTAX {
 			l.syntactic[node.Args[0].GetAConst()] = true
 		}
+		if node.AggDistinct && len(node.AggOrder) > 0 {
+			l.shareParameters(slices.Clone(node.Args), node.AggOrder)
+		}
 	case *pg_query.SelectStmt:
 		for _, item := range slices.Concat(node.GroupClause, node.DistinctClause, node.SortClause) {
 			if sortBy := item.GetSortBy(); sortBy != nil {
@@ -159,15 +162,17 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 			}
 			l.syntactic[item.GetAConst()] = true
 		}
-		l.shareParameters(node)
+		l.shareParameters(collectKeyExpressions(node),
+			slices.Concat(node.TargetList, node.SortClause, node.DistinctClause, node.WindowClause, []*pg_query.Node{node.HavingClause}))
 	}
 	return true
 }
 
-// shareParameters gives one parameter to the corresponding constants of expressions that the planner
-// must recognize as equal. No others share one, since that would publish their equality.
-func (l *lifter) shareParameters(query *pg_query.SelectStmt) {
-	keys := slices.DeleteFunc(collectKeyExpressions(query), func(key *pg_query.Node) bool {
+// shareParameters gives one parameter to the corresponding constants of keys and of the expressions in
+// clauses that the planner must recognize as equal to them. No others share one, since that would publish
+// their equality.
+func (l *lifter) shareParameters(keys, clauses []*pg_query.Node) {
+	keys = slices.DeleteFunc(keys, func(key *pg_query.Node) bool {
 		return key.GetAConst() != nil || !containsConstant(key)
 	})
 	if len(keys) == 0 {
@@ -185,10 +190,9 @@ func (l *lifter) shareParameters(query *pg_query.SelectStmt) {
 		}
 		return true
 	}
-	for _, clause := range slices.Concat(query.TargetList, query.SortClause, query.DistinctClause) {
+	for _, clause := range clauses {
 		Walk(clause, matchKeys)
 	}
-	Walk(query.HavingClause, matchKeys)
 }
 
 // collectKeyExpressions returns the expressions that query groups or deduplicates by.

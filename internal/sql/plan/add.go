@@ -210,7 +210,7 @@ func isDataError(err error) bool {
 }
 
 // evaluateDeltas appends to the empty list deltas. It returns nil if an operand fails or is NULL, or
-// if a delta overflows.
+// if a delta or its inverse, which eval.UndoLog needs, overflows.
 func (a *boundedAdd) evaluateDeltas(c *eval.Context, deltas []row.Delta) ([]row.Delta, error) {
 	if err := a.operands.apply(c); err != nil {
 		return nil, err
@@ -224,7 +224,7 @@ func (a *boundedAdd) evaluateDeltas(c *eval.Context, deltas []row.Delta) ([]row.
 		deltas = append(deltas, row.Delta{Field: sum.field})
 		for _, term := range sum.terms {
 			var fits bool
-			if deltas[i].Amount, fits = term.apply(c, deltas[i].Amount); !fits {
+			if deltas[i].Amount, fits = term.apply(c, deltas[i].Amount); !fits || deltas[i].Amount == math.MinInt64 {
 				return nil, nil
 			}
 		}

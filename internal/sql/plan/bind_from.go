@@ -103,7 +103,9 @@ func (b *compiler) bindFromItem(node *pg_query.Node, lateral nameList) (item *fr
 		return item, nameRelation(item.relation, n.RangeSubselect.Alias)
 	case *pg_query.Node_RangeFunction:
 		b.withNames(lateral, func() { item = b.bindFunctionItem(n.RangeFunction) })
-		return item, nameRelation(item.relation, n.RangeFunction.Alias)
+		names = nameRelation(item.relation, n.RangeFunction.Alias)
+		names.entries[0].isScalar = len(names.columns) == 1
+		return item, names
 	case *pg_query.Node_JoinExpr:
 		return b.bindJoin(n.JoinExpr, lateral)
 	}

@@ -37,6 +37,10 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 	if e.op == opConstant && e.typ.Kind == value.Unknown {
 		// A malformed literal is an error even if it is never evaluated.
 		abortOnError(cast.Convert(&builtin.Environment{}, e.constant))
+		if zone := b.scope.LiteralTimeZone; zone != "" && cast.Volatility != builtin.Immutable {
+			converted := abortOnError(cast.Convert(&builtin.Environment{TimeZone: abortOnError(value.LoadTimeZone(zone))}, e.constant))
+			return newNode(expr{op: opConstant, typ: target, constant: converted, isLiteral: e.isLiteral})
+		}
 	}
 	function := &builtin.Function{Result: target, Volatility: cast.Volatility, IsStrict: true, Unary: cast.Convert}
 	return b.newCall(castName, function, e)

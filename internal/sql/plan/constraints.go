@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"cmp"
 	"slices"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -34,14 +35,14 @@ func ValidateTable(c *catalog.Catalog, definition *catalog.Table) error {
 }
 
 // bindStored binds an expression of the catalog, which sees names and nothing of the statement.
-func (b *compiler) bindStored(clause, text string, names nameList, convert func(*expr) *expr) *expr {
+func (b *compiler) bindStored(clause, text, timeZone string, names nameList, convert func(*expr) *expr) *expr {
 	targets := abortOnError(parser.ParseTree("SELECT " + text)).GetSelectStmt().GetTargetList()
 	if len(targets) != 1 {
 		abort(sqlerr.SyntaxError, "%s must be one expression", clause)
 	}
 	scope, outer := b.scope, b.names
 	defer func() { b.scope, b.names = scope, outer }()
-	b.scope = &Scope{Catalog: scope.Catalog, IsDefinition: true}
+	b.scope = &Scope{Catalog: scope.Catalog, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC")}
 	b.names = &namespace{nameList: names, level: &queryLevel{clause: clause}}
 	node := targets[0].GetResTarget().Val
 	if clause == defaultClause && hasColumnReference(node) {
@@ -68,7 +69,7 @@ func (b *compiler) bindDefault(definition *catalog.Table, ordinal int) *expr {
 	if target.Default == "" {
 		return newConstant(value.Null, target.Type)
 	}
-	return b.bindStored(defaultClause, target.Default, nameList{}, func(e *expr) *expr {
+	return b.bindStored(defaultClause, target.Default, target.DefaultTimeZone, nameList{}, func(e *expr) *expr {
 		return b.assignColumn(e, definition, ordinal)
 	})
 }
@@ -95,7 +96,7 @@ func (b *compiler) bindChecks(definition *catalog.Table, assigned []int) *checkS
 	checks := &checkSet{row: b.newTableRelation(definition.Name, definition), conditions: make([]*expr, len(definition.Checks))}
 	names := nameRelation(checks.row, nil)
 	for i, check := range definition.Checks {
-		condition := b.bindStored(checkClause, check.Expression, names, func(e *expr) *expr {
+		condition := b.bindStored(checkClause, check.Expression, check.TimeZone, names, func(e *expr) *expr {
 			return b.coerceForClause(e, boolType, "CHECK")
 		})
 		isAffected := assigned == nil || check.Validity != catalog.Validity{} || condition.contains(func(e *expr) bool {

@@ -26,6 +26,8 @@ type rangeEntry struct {
 	// schema is set for a table without an alias.
 	schema, name string
 	columns      []namedExpr
+	// isScalar is set for a function with one column, whose name stands for that column and not for a row.
+	isScalar bool
 }
 
 // nameList is the names that a FROM item defines.
@@ -40,7 +42,9 @@ type namespace struct {
 	nameList
 	parent       *namespace
 	commonTables []*commonTable
-	level        *queryLevel
+	// laterCommonTables holds the queries of WITH RECURSIVE after the one that is being bound.
+	laterCommonTables []*pg_query.Node
+	level             *queryLevel
 }
 
 // queryLevel is the binding state that the clauses of one query share.
@@ -196,7 +200,9 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	case variable != nil:
 		return b.readVariable(variable)
 	}
-	if entry := b.findEntry(path); entry != nil {
+	if entry := b.findEntry(path); entry != nil && entry.isScalar {
+		return b.recordUse(entry.columns[0].expr)
+	} else if entry != nil {
 		return b.newNamedRecord(entry.columns)
 	}
 	if len(path) == 1 {

@@ -33,6 +33,8 @@ type Scope struct {
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are
 	// public, so one that meets a personal value is refused.
 	IsDefinition bool
+	// LiteralTimeZone names the time zone of the literals of a stored expression. With "" it is the session's.
+	LiteralTimeZone string
 	// ResolveVariable returns the variable that a dotted name such as [v], [record, field] or
 	// [label, v] refers to, or nil. If Parameters is nil, it receives $n as the name ["$n"].
 	ResolveVariable func(names []string) (*Variable, error)

@@ -31,7 +31,7 @@ func (b *compiler) bindWith(clause *pg_query.WithClause) []*commonTable {
 	if b.commonTableCount += len(clause.GetCtes()); b.commonTableCount > maxCommonTableCount {
 		abort(sqlerr.ProgramLimitExceeded, "statement has more than %d WITH queries", maxCommonTableCount)
 	}
-	for _, node := range clause.GetCtes() {
+	for i, node := range clause.GetCtes() {
 		definition := node.GetCommonTableExpr()
 		if definition.Ctequery.GetSelectStmt() == nil {
 			abortUnsupported("a data-modifying statement in WITH")
@@ -46,6 +46,7 @@ func (b *compiler) bindWith(clause *pg_query.WithClause) []*commonTable {
 		earlier := b.names.commonTables
 		if clause.Recursive {
 			common.recursion, b.names.commonTables = &recursion{statement: definition.Ctequery.GetSelectStmt()}, append(earlier, common)
+			b.names.laterCommonTables = clause.Ctes[i+1:]
 		}
 		if common.query = b.bindQuery(definition.Ctequery.GetSelectStmt()); len(common.columnNames) > common.query.columnCount {
 			abort(sqlerr.InvalidColumnReference, `WITH query "%s" has %d columns available but %d columns specified`,
@@ -62,6 +63,9 @@ func (b *compiler) findCommonTable(name *pg_query.RangeVar) *commonTable {
 			if common.name == name.Relname {
 				return common
 			}
+		}
+		if slices.ContainsFunc(names.laterCommonTables, func(later *pg_query.Node) bool { return later.GetCommonTableExpr().Ctename == name.Relname }) {
+			abortUnsupported(`a reference to the later WITH query "%s"`, name.Relname)
 		}
 	}
 	return nil
