@@ -5,15 +5,27 @@ import (
 	"time"
 )
 
-// maxQueueTime is how long a call waits for a slot. The wait absorbs bursts.
-const maxQueueTime = 50 * time.Millisecond
+const (
+	// maxQueueTime is how long a call waits for a slot. The wait absorbs bursts.
+	maxQueueTime = 50 * time.Millisecond
+	// At most limit/queueDivisor calls wait, rounded up. A longer queue only keeps clients from their refusal.
+	queueDivisor = 4
+	// cpuTimePerRefusal is the CPU time of the process that allows one refusal without backoff. A refusal costs
+	// about 35 µs, so these take at most about 15% of a node (journal/admission-control.md).
+	cpuTimePerRefusal = 250 * time.Microsecond
+	// maxRefusalBudget bounds the refusals that may be saved up.
+	maxRefusalBudget = 1024 * int64(cpuTimePerRefusal)
+)
 
 // Limiter counts the calls in flight. Below its limit it takes no lock and allocates nothing. Its
 // methods are goroutine-safe.
 type Limiter struct {
 	inFlightCount, limit atomic.Int64
-	hasWaited            atomic.Bool
-	refusedCount         atomic.Uint64
+	waitingCount         atomic.Int64
+	// refusalBudget is CPU time in nanoseconds.
+	refusalBudget atomic.Int64
+	hasWaited     atomic.Bool
+	refusedCount  atomic.Uint64
 	// handoff passes a slot to the call that has waited longest.
 	handoff chan struct{}
 }
@@ -31,6 +43,24 @@ func (l *Limiter) AcquireSlot() bool {
 		return true
 	}
 	l.hasWaited.Store(true)
+	isAdmitted := l.waitingCount.Add(1) <= (l.limit.Load()+queueDivisor-1)/queueDivisor && l.waitForSlot()
+	if l.waitingCount.Add(-1); !isAdmitted {
+		l.refusedCount.Add(1)
+	}
+	return isAdmitted
+}
+
+// AddRefusalBudget credits the CPU time that the process has used since the last call.
+func (l *Limiter) AddRefusalBudget(cpuTime time.Duration) {
+	l.refusalBudget.Add(min(int64(cpuTime), maxRefusalBudget-l.refusalBudget.Load()))
+}
+
+// TakeRefusalBudget reports whether refusals are still few enough for a refused client to need no backoff.
+func (l *Limiter) TakeRefusalBudget() bool {
+	return l.refusalBudget.Load() >= int64(cpuTimePerRefusal) && l.refusalBudget.Add(-int64(cpuTimePerRefusal)) >= 0
+}
+
+func (l *Limiter) waitForSlot() bool {
 	timer := time.NewTimer(maxQueueTime)
 	defer timer.Stop()
 	select {
@@ -39,11 +69,7 @@ func (l *Limiter) AcquireSlot() bool {
 	case <-timer.C:
 	}
 	// A slot may have become free before the wait began, or through a higher limit.
-	if l.tryAcquireSlot() {
-		return true
-	}
-	l.refusedCount.Add(1)
-	return false
+	return l.tryAcquireSlot()
 }
 
 func (l *Limiter) tryAcquireSlot() bool {

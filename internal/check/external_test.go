@@ -26,9 +26,9 @@ func TestExternalClusterIsCheckedAndLeftRunning(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, PurgeDeadline: 20 * time.Second}})
 	restartZone := logHook{func(line string) {
 		if strings.Contains(line, "the clients are running") {
-			_, err := cluster.Cluster.Kill("eu-a")
+			_, err := cluster.Kill("eu-a")
 			require.NoError(t, err)
-			_, err = cluster.Cluster.Start("eu-a")
+			_, err = cluster.Start("eu-a")
 			require.NoError(t, err)
 		}
 	}}

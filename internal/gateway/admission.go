@@ -4,15 +4,16 @@ import (
 	"context"
 	"math/rand/v2"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/admission"
 	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
-// A refused session's next call starts one to three times minBackoff after the refusal. A refusal costs
-// a round trip's system calls, so clients that retried at once would take the CPU from the admitted
-// calls (journal/admission-control.md).
+// Once the budget of refusals is spent, a refused session's next call starts one to three times minBackoff
+// after the refusal. A refusal costs a round trip's system calls, so clients that retried at once would take
+// the CPU from the admitted calls (journal/admission-control.md).
 const minBackoff = 250 * time.Millisecond
 
 // GetLimiter returns the limiter of clients' calls.
@@ -21,6 +22,7 @@ func (g *Gateway) GetLimiter() *admission.Limiter { return g.limiter }
 // controlAdmission measures this node's queueing delay and sets the limit, until ctx ends.
 func (g *Gateway) controlAdmission(ctx context.Context) {
 	var controller admission.Controller
+	var previousCPUTime time.Duration
 	for sampledAt := time.Now(); ctx.Err() == nil; {
 		time.Sleep(admission.SampleInterval)
 		// A goroutine that a timer wakes runs next, so it must yield to wait as long as a session does.
@@ -33,8 +35,19 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 		if health.Silence < maxSilence {
 			sample.Delay = max(sample.Delay, health.Lag)
 		}
-		g.limiter.SetLimit(controller.Observe(sample))
+		limit := controller.Observe(sample)
+		if g.limiter.SetLimit(limit); limit != admission.NoLimit {
+			cpuTime := readProcessCPUTime()
+			g.limiter.AddRefusalBudget(cpuTime - previousCPUTime)
+			previousCPUTime = cpuTime
+		}
 	}
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
 }
 
 // acquireSlot returns 53000 if the node is overloaded. It admits the gateway's own work, which is bounded,
@@ -49,7 +62,9 @@ func (s *session) acquireSlot() error {
 		}
 	}
 	if s.hasSlot = s.gateway.limiter.AcquireSlot(); !s.hasSlot {
-		s.backoffEnd = time.Now().Add(minBackoff + rand.N(2*minBackoff))
+		if !s.gateway.limiter.TakeRefusalBudget() {
+			s.backoffEnd = time.Now().Add(minBackoff + rand.N(2*minBackoff))
+		}
 		return sqlerr.New(sqlerr.InsufficientResources, "this node is overloaded").WithHint("Retry with backoff.")
 	}
 	return nil
