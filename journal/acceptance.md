@@ -19,7 +19,8 @@ The first guess was skew between the streams. The lags were within 11 s of each 
 
 Now a mirror that is far behind gets five times the log's own rate, and a foreign stream pauses while 1,024 of its records wait for a fetch.
 The two were measured only together. After a cut of 110 s, local p99 in the healed region was 105 to 173 ms for 30 s, against 49 ms before the cut,
-and unchanged elsewhere. The cost is that catching up takes a quarter of the cut's length. A lower multiple was not tried. A fixed multiple
+and unchanged elsewhere. The cost is that catching up takes a quarter of the cut's length. After 15 minutes it was 199 ms against 66 ms, and 1 s for reads, which queued in the generator: p99 still does not hold on nodes whose two cores are
+already 70% busy. A lower multiple was not tried. A fixed multiple
 does not adapt: where replay takes more than a fifth of a core, only the pause protects the own home.
 
 ## Reads without a quorum
@@ -37,7 +38,7 @@ longer, and then again to check its definitions. The generator's pool filled, an
 
 - It waited for six homes' purges in turn, which exceeded its timeout at the default deadline. That was the only violation in the first external run.
 - Sweep seeds 101 to 120 passed, except 111, whose binary I replaced during the run by one with another log format. It passed with one binary.
-  On a later build, seed 118 corrupted `membership.json`, which then had no checksum, and the node refused to start.
+  On a later build, seeds 108 and 118 corrupted `membership.json`, which then had no checksum, and the node refused to start.
 
 ## Review of changed fault tests
 

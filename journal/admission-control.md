@@ -46,7 +46,7 @@ a quiet 8-core VM, whose speed still varied by 20%. Goodput is thousands of tran
 |---|---|---|---|---|
 | Backoff after every refusal | 12.8, 11.7, 12.3 | 3% | 17.2, 16.2 at 9,000 | 5% |
 | Short queue, two refusals without backoff for each finished call | 11.3, 10.5, 15.5 | 90 to 100% | 9.6 at 4,500; 7.3, 9.5 at 9,000 | 100%; 50% |
-| Short queue, one such refusal for 250 µs of CPU time (chosen) | 14.6, 9.7 | 60 to 100% | 18.5, 13.8, 13.9 at 5,500 | 47 to 93% |
+| Short queue, one such refusal for 250 µs of CPU time (chosen) | 14.6, 9.7, 10.9 | 60 to 100% | 18.5, 13.8, 13.9 at 5,500 | 47 to 93% |
 
 A budget by finished calls is right for six regions, where a call is expensive, and loses 40% or more in one region. CPU time
 is the quantity that both compete for, and it needs no knowledge of the host's cores. A target delay of 20 ms changed nothing.
