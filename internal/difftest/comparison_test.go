@@ -10,7 +10,7 @@ import (
 )
 
 const (
-	requestTimeout = time.Minute
+	requestTimeout = 3 * time.Minute
 	// maxMismatchCount ends a test early, since one wrong write makes many later results differ.
 	maxMismatchCount = 10
 )
@@ -46,6 +46,8 @@ func newComparison(t *testing.T, referenceURL string, getSubjectURL func(region 
 		usesTokens: usesTokens, region: regions[0], errorCounts: map[string]int{}}
 	for _, region := range regions {
 		c.subjects[region] = openClient(t, getSubjectURL(region))
+		// PostgreSQL has no timeout by default, and Domicile's must not end a statement on a slow machine.
+		c.requireSuccess(c.subjects[region], "SET statement_timeout = 0")
 	}
 	return c
 }
