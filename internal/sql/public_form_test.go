@@ -13,9 +13,9 @@ import (
 func newNumbersDatabase(t *testing.T) *testDatabase {
 	d := newTestDatabase(t)
 	d.mustExecute(`CREATE TABLE p (id int PRIMARY KEY, i personal.int8, f personal.float8, n personal.numeric,
-			s personal.text, j personal.jsonb, d personal.date);
+			s personal.text, j personal.jsonb, d personal.date, u personal.int8 UNIQUE);
 		CREATE PROCEDURE set_f(v personal.float8) LANGUAGE sql AS 'UPDATE p SET f = v';
-		INSERT INTO p VALUES (1, 7, 7, 7, 'canary', NULL, '2020-01-01')`)
+		INSERT INTO p VALUES (1, 7, 7, 7, 'canary', NULL, '2020-01-01', 7)`)
 	return d
 }
 
@@ -33,11 +33,13 @@ func TestProgramIsIndependentOfPersonalNumber(t *testing.T) {
 		"UPDATE p SET i = # * i WHERE i <> #":                                   numbers,
 		"UPDATE p SET s = NULL WHERE i = # OR i < # OR length(s) > # OR true":   numbers,
 		"DELETE FROM p WHERE i IN (#, 1) OR i NOT IN (#, #) AND false":          numbers,
-		"CALL set_f(#)": quotedNumbers,
-		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":   numbers,
-		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":  quotedIntegers,
-		"DELETE FROM p WHERE length(s) = # OR i IN (#, 1)":          quotedIntegers,
-		"INSERT INTO p (id, i) SELECT 2, CASE WHEN true THEN # END": integers,
+		"UPDATE p SET f = #::float8, n = #::numeric(20, 1), i = #::bigint":      numbers,
+		"DELETE FROM p WHERE u IN (#, 1)":                                       numbers,
+		"CALL set_f(#)":                                                         quotedNumbers,
+		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":               numbers,
+		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":              quotedIntegers,
+		"DELETE FROM p WHERE length(s) = # OR i IN (#, 1)":                      quotedIntegers,
+		"INSERT INTO p (id, i) SELECT 2, CASE WHEN true THEN # END":             integers,
 	} {
 		var expected []byte
 		for _, literal := range literals {
@@ -63,6 +65,20 @@ func TestDescriptorIsIndependentOfDeclaredTypeOfPersonalParameter(t *testing.T) 
 		require.NoError(t, err)
 		require.Equal(t, oid, declared.ParameterTypes[0].OID())
 		require.Equal(t, inferred.compiled.descriptor, declared.compiled.descriptor)
+	}
+}
+
+func TestUniqueLookupIsIndependentOfTypeOfPersonalNumber(t *testing.T) {
+	d := newNumbersDatabase(t)
+	var descriptors []descriptor
+	for literal, expectedTag := range map[string]string{"7": "UPDATE 1", "7.0": "UPDATE 1", "7.4": "UPDATE 0", "8": "UPDATE 0", "1e30": "UPDATE 0"} {
+		update := "UPDATE p SET s = NULL WHERE u = " + literal
+		prepared, err := d.prepareText(update)
+		require.NoError(t, err)
+		descriptors = append(descriptors, prepared.compiled.descriptor)
+		require.Equal(t, descriptors[0], prepared.compiled.descriptor)
+		require.Contains(t, d.mustExecute("EXPLAIN "+update), "Index Lookup using p_u_key")
+		require.Equal(t, expectedTag, d.sequenceScript(update))
 	}
 }
 

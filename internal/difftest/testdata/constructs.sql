@@ -47,6 +47,10 @@ SELECT n.id, t, s.* FROM nodes n, unnest(n.tags) t LEFT JOIN LATERAL generate_se
 SELECT (e).x, (e).n, (ROW(1, 'a'::text)).f2 FROM (SELECT information_schema._pg_expandarray(scores) AS e FROM nodes) t
 SELECT value, jsonb_array_elements_text('[1, "a", null, [2]]') FROM jsonb_array_elements('[1, {"a": null}]')
 SELECT element ->> 'a', label FROM jsonb_array_elements('[{"a": 1}]') element, jsonb_array_elements_text('["b"]') label
+SELECT count(parent), count(parent.*), count(child) FROM nodes child LEFT JOIN nodes parent ON parent.home = child.home AND parent.id = child.parent_id
+SELECT e::text, e IS NULL, e IS NOT NULL FROM edges e RIGHT JOIN nodes n ON e.node_id = n.id
+SELECT -1.5::float8 x, -5::numeric(3, 1), 2 - -5::bigint, -2::float8 ^ 2, -0::float8 y, -(3::float4), - -4::int8
+SELECT -0.0::float8 x, -5::numeric(3, 1), 2 - -5::bigint, -2::float8 ^ 2, -0::float8 y, -(3::float4), - -4::int8
 -- Recursion
 WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t WHERE n < {int4}) SELECT sum(n), count(*) FROM t
 WITH RECURSIVE t (n) AS (SELECT 1 UNION ALL SELECT n + 1 FROM t) SELECT * FROM t LIMIT 5

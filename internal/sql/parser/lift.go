@@ -34,6 +34,12 @@ type Literal struct {
 // String keeps a literal, which may be personal, out of logs.
 func (Literal) String() string { return "<literal>" }
 
+// isPositiveNumber is false for zero, whose negation as a float is not a number's.
+func (l Literal) isPositiveNumber() bool {
+	mantissa, _, _ := strings.Cut(strings.ToLower(l.Text), "e")
+	return l.Type != UnknownLiteral && mantissa[0] != '-' && strings.ContainsAny(mantissa, "123456789")
+}
+
 // lifter collects the constants of one statement that become parameters.
 type lifter struct {
 	constants      []*pg_query.A_Const
@@ -43,11 +49,15 @@ type lifter struct {
 	// parents is a union-find forest over the locations of constants that share a parameter.
 	parents          map[int32]int32
 	comparesLiterals bool
+	// signs maps the constant of each -constant::type to the location of that minus sign.
+	signs map[*pg_query.A_Const]int32
+	// unnamedTarget is the last result column without an alias, if it is an operator. That decides its name.
+	unnamedTarget *pg_query.A_Expr
 }
 
 // liftLiterals sets the Text, ParameterCount and Literals of statement.
 func liftLiterals(statement *Statement, text string, tokens []Token) error {
-	l := lifter{syntactic: map[*pg_query.A_Const]bool{}, parents: map[int32]int32{}}
+	l := lifter{syntactic: map[*pg_query.A_Const]bool{}, parents: map[int32]int32{}, signs: map[*pg_query.A_Const]int32{}}
 	Walk(statement.Node, l.visitMessage)
 	if l.parameterCount > MaxParameterCount {
 		return sqlerr.New(sqlerr.UndefinedParameter, "parameter numbers must be from 1 to %d", MaxParameterCount)
@@ -66,7 +76,12 @@ func liftLiterals(statement *Statement, text string, tokens []Token) error {
 		}
 		root := l.findRoot(constant.Location)
 		if parameters[root] == "" {
-			statement.Literals = append(statement.Literals, convertConstant(constant))
+			literal := convertConstant(constant)
+			// A constant that shares its parameter could have another sign elsewhere.
+			if sign, hasSign := l.signs[constant]; hasSign && !l.comparesLiterals && tokens[index-1].Start == sign && literal.isPositiveNumber() {
+				literal, replacements[index-1] = convertNumber("-"+literal.Text), omittedToken
+			}
+			statement.Literals = append(statement.Literals, literal)
 			parameters[root] = "$" + strconv.Itoa(l.parameterCount+len(statement.Literals))
 		}
 		replacements[index] = parameters[root]
@@ -147,6 +162,12 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 			l.constants = append(l.constants, node)
 		}
 		return false
+	case *pg_query.ResTarget:
+		if node.Name == "" {
+			l.unnamedTarget = node.Val.GetAExpr()
+		}
+	case *pg_query.A_Expr:
+		l.recordSign(node)
 	case *pg_query.FuncCall:
 		name := node.Funcname[len(node.Funcname)-1].GetString_().GetSval()
 		if name == "extract" && node.Funcformat == pg_query.CoercionForm_COERCE_SQL_SYNTAX {
@@ -166,6 +187,19 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 			slices.Concat(node.TargetList, node.SortClause, node.DistinctClause, node.WindowClause, []*pg_query.Node{node.HavingClause}))
 	}
 	return true
+}
+
+// recordSign notes the sign in -5::float8. It is an operator there, which would stay in the public text.
+func (l *lifter) recordSign(node *pg_query.A_Expr) {
+	cast := node.Rexpr.GetTypeCast()
+	if node == l.unnamedTarget || node.Lexpr != nil || len(node.Name) != 1 || node.Name[0].GetString_().GetSval() != "-" || cast.GetArg().GetAConst() == nil {
+		return
+	}
+	names := cast.TypeName.Names
+	switch names[len(names)-1].GetString_().GetSval() {
+	case "float4", "float8", "numeric", "int8":
+		l.signs[cast.Arg.GetAConst()] = node.Location
+	}
 }
 
 // shareParameters gives one parameter to the corresponding constants of keys and of the expressions in

@@ -15,10 +15,11 @@ const maxShapeLength = 8 << 10
 // In a shape each literal is a NUL byte, which no text holds, and one of these classes. The grammar tells
 // the classes apart, and the sign of zero is lost.
 const (
-	stringClass  = 's'
-	zeroClass    = '0'
-	integerClass = 'i'
-	decimalClass = 'd'
+	stringClass      = 's'
+	zeroClass        = '0'
+	integerClass     = 'i'
+	decimalClass     = 'd'
+	decimalZeroClass = 'z'
 )
 
 // template is what the queries of one shape have in common. It holds none of their literals.
@@ -119,7 +120,9 @@ func scanNumber(text string, start int) (end int, class byte) {
 	}
 	switch integer, err := strconv.ParseInt(text[start:end], 10, 64); {
 	case end+1 < len(text) && text[end] == '.' && isDigit(text[end+1]):
-		end, class = skipWhile(text, end+1, isDigit), decimalClass
+		if end, class = skipWhile(text, end+1, isDigit), decimalClass; strings.Trim(text[start:end], "0") == "." {
+			class = decimalZeroClass
+		}
 	case err != nil || integer > math.MaxInt32:
 		class = decimalClass
 	case integer == 0:

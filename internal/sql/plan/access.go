@@ -152,7 +152,7 @@ func newAccessPath(item *fromItem, index *catalog.Index, constraints []*constrai
 	keyColumns := item.table.GetKeyColumns(index)
 	for _, ordinal := range keyColumns {
 		k := findConstraint(constraints, ordinal, "=")
-		if k == nil || k.conjunct.isPersonal() && (!k.isSingleValue() || k.isRounded) {
+		if k == nil || k.conjunct.isPersonal() && !k.isSingleValue() {
 			path.lower, path.upper = findConstraint(constraints, ordinal, ">", ">="), findConstraint(constraints, ordinal, "<", "<=")
 			break
 		}

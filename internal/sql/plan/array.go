@@ -215,31 +215,26 @@ func (b *compiler) newNamedRecord(columns []namedExpr) *expr {
 	return &record
 }
 
-// elementsPerStep converts the elements that a function may visit to steps.
-const elementsPerStep = 16
-
-// visitsElements reports whether e, a call, takes time in proportion to the length of an array.
-func (e *expr) visitsElements() bool {
-	return slices.ContainsFunc(e.args, func(arg *expr) bool { return arg.typ.Kind.IsArray() }) &&
-		!slices.Contains([]string{"[]", "cardinality", "array_length", "array_lower", "array_upper"}, e.name)
-}
-
-// generateArrayCall charges steps for the arrays among the arguments of e. The length of a personal
-// array is not public, and a replica never visits it, so it is not charged.
-func (b *compiler) generateArrayCall(e *expr) eval.Expr {
-	args, function := b.generateAll(e.args), e.function
-	call := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
-		for _, argument := range arguments {
-			if argument.Kind() != value.Array || c.HasPersonalArguments {
-				continue
-			}
-			for range argument.Length() / elementsPerStep {
-				if err := c.ChargeStep(); err != nil {
-					return value.Null, err
-				}
-			}
-		}
-		return function.Call(&c.Environment, arguments)
+// newWholeRow returns the record of entry, which is NULL where an outer join has found no row of it.
+func (b *compiler) newWholeRow(entry *rangeEntry) *expr {
+	record := b.newNamedRecord(entry.columns)
+	if !entry.isNullable {
+		return record
 	}
-	return func(c *eval.Context) (value.Value, error) { return callRoutine(c, args, call) }
+	witness := slices.IndexFunc(record.args, func(field *expr) bool {
+		return field.op == opColumn && !field.isPersonal() && field.column.relation.definition != nil &&
+			field.column.relation.definition.Columns[field.column.getOrdinal()].IsNotNull
+	})
+	if witness < 0 || entry.isJoin {
+		abortUnsupported(`a whole-row reference to "%s", which is outer-joined and is not a table with a NOT NULL column,`, entry.name)
+	}
+	function := *recordFunction
+	function.Variadic = func(environment *builtin.Environment, fields []value.Value) (value.Value, error) {
+		if fields[witness].IsNull() {
+			return value.Null, nil
+		}
+		return recordFunction.Variadic(environment, fields)
+	}
+	record.function = &function
+	return record
 }

@@ -243,8 +243,14 @@ func (b *compiler) bindJoin(node *pg_query.JoinExpr, lateral nameList) (*fromIte
 		names.columns = slices.Concat(b.mergeColumns(item, node.Jointype, merged, leftNames, rightNames),
 			slices.DeleteFunc(names.columns, func(named namedExpr) bool { return slices.Contains(merged, named.name) }))
 	}
+	for i := range names.entries {
+		isRight := i >= len(leftNames.entries)
+		if item.kind == fullJoin || item.kind == leftJoin && isRight == (item.left == left) {
+			names.entries[i].isNullable = true
+		}
+	}
 	if node.Alias != nil {
-		names = nameEntry(rangeEntry{columns: names.columns}, node.Alias)
+		names = nameEntry(rangeEntry{columns: names.columns, isJoin: true}, node.Alias)
 	}
 	return item, names
 }

@@ -50,8 +50,8 @@ func (b *compiler) generateNode(e *expr) eval.Expr {
 		register := e.column.register
 		return func(c *eval.Context) (value.Value, error) { return c.Row[register], nil }
 	case opFunction:
-		if e.visitsElements() {
-			return b.generateArrayCall(e)
+		if e.hasVariableCost() {
+			return b.generateChargedCall(e)
 		}
 		return b.generateCall(e)
 	case opAnd, opOr:

@@ -28,6 +28,8 @@ type rangeEntry struct {
 	columns      []namedExpr
 	// isScalar is set for a function with one column, whose name stands for that column and not for a row.
 	isScalar bool
+	// isNullable is set on the side of an outer join that may have no row, and isJoin for the alias of a join.
+	isNullable, isJoin bool
 }
 
 // nameList is the names that a FROM item defines.
@@ -184,6 +186,11 @@ func endsWithStar(node *pg_query.Node) bool {
 
 func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	if endsWithStar(node) {
+		if fields := node.GetColumnRef().Fields; len(fields) > 1 {
+			if entry := b.findEntry(listStrings(fields[:len(fields)-1])); entry != nil {
+				return b.newWholeRow(entry)
+			}
+		}
 		return b.newNamedRecord(b.findStarColumns(node))
 	}
 	path := listStrings(node.GetColumnRef().Fields)
@@ -203,7 +210,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	if entry := b.findEntry(path); entry != nil && entry.isScalar {
 		return b.recordUse(entry.columns[0].expr)
 	} else if entry != nil {
-		return b.newNamedRecord(entry.columns)
+		return b.newWholeRow(entry)
 	}
 	if len(path) == 1 {
 		abort(sqlerr.UndefinedColumn, `column "%s" does not exist`, path[0])

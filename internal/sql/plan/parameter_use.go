@@ -55,7 +55,7 @@ func isExactAsNumeric(operator string, other *expr) bool {
 	if commutedComparisons[operator] == "" && operator != "<>" || !other.typ.Kind.IsInteger() {
 		return false
 	}
-	if operator != "=" || other.op != opColumn || other.column.relation.definition == nil {
+	if operator != "=" || other.isPersonal() || other.op != opColumn || other.column.relation.definition == nil {
 		return true
 	}
 	return !slices.ContainsFunc(other.column.relation.definition.Indexes, func(index *catalog.Index) bool {

@@ -48,24 +48,28 @@ type keyBound struct {
 
 // generateKeyOperand generates an operand of k in the encoding of its column.
 func (b *compiler) generateKeyOperand(k *constraint, operand *expr) eval.Expr {
+	if k.isRounded {
+		operand = newRounding(operand)
+	}
 	if k.conjunct.isPersonal() {
-		return b.generate(newConcealed(operand))
+		operand = newConcealed(operand)
 	}
-	evaluate := b.generate(operand)
-	if !k.isRounded {
-		return evaluate
-	}
-	round := abortOnError(builtin.ResolveCast(operand.typ, int8Type, builtin.Explicit))
-	return func(c *eval.Context) (value.Value, error) {
-		v, err := evaluate(c)
-		if err != nil {
-			return value.Null, err
-		}
-		if rounded, castErr := round.Apply(&c.Environment, v); castErr == nil {
+	return b.generate(operand)
+}
+
+// newRounding returns the bigint nearest to operand, or NULL if there is none.
+func newRounding(operand *expr) *expr {
+	cast := abortOnError(builtin.ResolveCast(operand.typ.Base(), int8Type, builtin.Explicit))
+	round := func(environment *builtin.Environment, v value.Value) (value.Value, error) {
+		if rounded, err := cast.Apply(environment, v); err == nil {
 			return rounded, nil
 		}
 		return value.Null, nil
 	}
+	return newNode(expr{
+		op: opFunction, typ: value.Type{Kind: value.Int8, IsPersonal: operand.isPersonal()}, name: "round to bigint",
+		function: &builtin.Function{Result: int8Type, Unary: round}, args: []*expr{operand},
+	})
 }
 
 func (b *compiler) generateBound(k *constraint) keyBound {
