@@ -234,4 +234,13 @@ func testSchemaChange(t *testing.T, open func(*testing.T, string) client) {
 		require.NoError(t, user.QueryRow(t.Context(), "SELECT get_answer()").Scan(&answer))
 		require.Equal(t, expected, answer)
 	}
+
+	owner.query("CREATE TABLE widened (home region, id int, label varchar(5), PRIMARY KEY (home, id))")
+	for id, change := range []string{"ALTER id TYPE bigint", "ALTER label TYPE text", "DROP label, ADD label personal.text", "ADD note text"} {
+		user.continueSession(owner)
+		_, err := user.Exec(t.Context(), "INSERT INTO widened (home, id, label) VALUES ($1, $2, $3)", "eu", id, "text") // pgx prepares it once
+		require.NoError(t, err, "before %s", change)
+		owner.query("ALTER TABLE widened " + change)
+	}
+	user.requireRows("3|text", "SELECT id, label FROM widened WHERE home = 'eu' AND label IS NOT NULL")
 }

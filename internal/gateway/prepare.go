@@ -95,10 +95,29 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 	if err != nil || previous == nil {
 		return prepared, err
 	}
-	if !slices.Equal(prepared.Columns, previous.Columns) || !slices.Equal(prepared.ParameterTypes, previous.ParameterTypes) {
-		return nil, sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+	if oids := listParameterOIDs(previous); !slices.Equal(listParameterOIDs(prepared), oids) {
+		// As in PostgreSQL, the parameters keep their types when a column is widened.
+		if prepared, err = s.gateway.Engine.Prepare(c, statement.Parsed, oids); err != nil {
+			return nil, newChangedPlanError()
+		}
+	}
+	if !slices.Equal(prepared.Columns, previous.Columns) {
+		return nil, newChangedPlanError()
 	}
 	return prepared, nil
+}
+
+// newChangedPlanError has the message on which drivers prepare a statement again.
+func newChangedPlanError() error {
+	return sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+}
+
+func listParameterOIDs(prepared *sql.Prepared) []uint32 {
+	oids := make([]uint32, len(prepared.ParameterTypes))
+	for i, parameterType := range prepared.ParameterTypes {
+		oids[i] = parameterType.OID()
+	}
+	return oids
 }
 
 // getCatalog returns the catalog that the next call of t sees: that of era, with t's own DDL.
