@@ -79,7 +79,10 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 		return err
 	}
 	reports := c.collectReports(ctx, probed, nil)
-	next, err := current.planChange(change, func(m Member) bool { return reports[m.ID] != nil })
+	plan := func(base *Placement) (*Placement, error) {
+		return base.planChange(change, func(m Member) bool { return reports[m.ID] != nil })
+	}
+	next, err := plan(current)
 	if next == nil {
 		return err
 	}
@@ -88,10 +91,16 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 		return err
 	}
 	// A stop hands the leadership of the logs over, which an incarnation cannot do once it is superseded.
-	if c.suspendVirtualNodes(ctx, slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil })) {
-		if err := c.checkRedundancy(ctx, moves); err != nil {
-			return err
+	hasSuspended := c.suspendVirtualNodes(ctx, slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil }))
+	if slices.ContainsFunc(moves, func(a Assignment) bool { return c.listPeerVoters(a.VirtualNode) != nil }) {
+		if current, err = c.announceVoterMove(ctx, current, moves); err == nil {
+			next, err = plan(current)
 		}
+	} else if hasSuspended {
+		err = c.checkRedundancy(ctx, moves)
+	}
+	if err != nil {
+		return err
 	}
 	if err := c.commitPlacement(next); err != nil {
 		return err
@@ -122,39 +131,34 @@ func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]
 func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment) error {
 	for _, move := range moves {
 		replicas := c.Topology.ListBucketReplicas(move.VirtualNode)
-		if err := c.requireComplete(ctx, replicas, len(replicas)); err != nil {
+		if _, err := c.requireComplete(ctx, replicas, len(replicas)); err != nil {
 			return err
 		}
-		for _, stream := range []txn.Stream{{Home: c.Topology.World()}, txn.GlobalStream} {
-			// With a voter in each zone, every region keeps two of three by the check above.
-			voters := c.Topology.ListSequencers(stream)
-			if index := slices.Index(voters, move.VirtualNode); index >= 0 && !slices.Contains(voters, replicas[0]) {
-				if err := c.requireComplete(ctx, slices.Concat(voters[:index], voters[index+1:]), len(voters)/2+1); err != nil {
-					return err
-				}
-			}
+		if err := c.checkVoterMove(ctx, move.VirtualNode); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// requireComplete fails unless minCount of virtualNodes have caught up and vote.
-func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID, minCount int) error {
+// requireComplete fails unless minCount of virtualNodes have caught up and vote. It returns the
+// placements by which it has judged them, which include those of every answer.
+func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID, minCount int) (*view, error) {
 	var hosts []Member
 	for _, id := range virtualNodes {
 		hosts = append(hosts, c.Directory.GetHost(id))
 	}
 	reports := c.collectReports(ctx, hosts, nil)
-	completeCount := len(virtualNodes)
+	current, completeCount := c.Directory.current.Load(), len(virtualNodes)
 	for i, id := range virtualNodes {
-		a := *c.Directory.GetPlacement(c.Topology.GetLocation(id).Region).getAssignment(id)
+		a := *current.placements[c.Topology.GetLocation(id).Region].getAssignment(id)
 		if problem := reports[a.Host].findProblem(a); problem != "" {
 			if completeCount--; completeCount < minCount {
-				return fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
+				return nil, fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
 			}
 		}
 	}
-	return nil
+	return current, nil
 }
 
 // suspendVirtualNodes returns once they have stopped or do not answer, and reports whether there were any.

@@ -52,8 +52,10 @@ type Directory struct {
 
 	mutex   sync.Mutex // serializes adoptions
 	current atomic.Pointer[view]
-	// isCorrupt keeps the file as it is until Coordinator.RecoverDirectory has finished.
+	// isCorrupt keeps the file as it is until Coordinator.VerifyDirectory has finished.
 	isCorrupt atomic.Bool
+	// foreignCopy is the newest Placement of the own region that Merge has refused, or nil.
+	foreignCopy atomic.Pointer[Placement]
 }
 
 // OpenDirectory reads or creates the file in the data directory of own.
@@ -134,10 +136,30 @@ func (d *Directory) Merge(encoded []byte, isForeign bool) error {
 		return err
 	}
 	own := d.GetPlacement(d.region)
-	if isForeign && slices.ContainsFunc(received, func(p *Placement) bool { return p != nil && p.Region == own.Region && p.Version > own.Version }) {
-		return transport.ErrSuperseded
+	index := slices.IndexFunc(received, func(p *Placement) bool { return p != nil && p.Region == own.Region && p.Version > own.Version })
+	if !isForeign || index < 0 {
+		return d.adoptPlacements(received...)
 	}
-	return d.adoptPlacements(received...)
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if known := d.foreignCopy.Load(); known == nil || known.Version < received[index].Version {
+		d.foreignCopy.Store(received[index])
+	}
+	return transport.ErrSuperseded
+}
+
+// hasMissedMove reports whether another region has shown a move in the own region that d does not have.
+func (d *Directory) hasMissedMove() bool {
+	own, shown := d.GetPlacement(d.region), d.foreignCopy.Load()
+	return shown != nil && shown.Version > own.Version && !slices.Equal(shown.Assignments, own.Assignments)
+}
+
+// SumIncarnations returns a number that grows whenever d learns of a move in any region.
+func (d *Directory) SumIncarnations() (sum uint64) {
+	for _, route := range d.GetRoutes().ByVirtualNode {
+		sum += uint64(route.Incarnation)
+	}
+	return sum
 }
 
 // adoptPlacements makes the newer ones durable before anything acts on them.

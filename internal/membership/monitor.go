@@ -6,7 +6,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -22,6 +21,7 @@ const (
 // who has deleted retired files, and rebuilds a member that stays silent.
 func (c *Coordinator) Run(ctx context.Context) {
 	rebuildAt := map[txn.NodeID]time.Time{}
+	var announcement observedAnnouncement
 	for ctx.Err() == nil {
 		// The read fails while this process has no gateway. The exchanges then bring the placement.
 		isServing := c.refreshPlacement() == nil
@@ -36,6 +36,7 @@ func (c *Coordinator) Run(ctx context.Context) {
 		reports := c.collectReports(ctx, targets, nil)
 		if isServing {
 			c.recordPurges(current, reports)
+			c.expireAnnouncement(time.Now(), &announcement)
 		}
 		rebuildAt = c.rebuildSilentMembers(ctx, slices.DeleteFunc(watched, func(m Member) bool { return reports[m.ID] != nil }), rebuildAt)
 		select {
@@ -43,28 +44,6 @@ func (c *Coordinator) Run(ctx context.Context) {
 		case <-time.After(monitorInterval):
 		}
 	}
-}
-
-// RecoverDirectory returns once a Directory whose file was corrupt has heard from both other zones, or
-// ctx has ended. One of them knows of every incarnation that has voted.
-func (c *Coordinator) RecoverDirectory(ctx context.Context) error {
-	if !c.Directory.isCorrupt.Load() {
-		return nil
-	}
-	c.Logger.Error("the stored placement is corrupt; this node starts once both other zones have answered", "file", c.Directory.path)
-	for answeredZones := map[string]bool{c.Self.Zone: true}; len(answeredZones) < placement.ZonesPerRegion; time.Sleep(clientPollInterval) {
-		if ctx.Err() != nil {
-			return nil //nolint:nilerr // The node is stopping.
-		}
-		members := slices.DeleteFunc(c.listKnownMembers(), func(m Member) bool { return answeredZones[m.Zone] })
-		reports := c.collectReports(ctx, members, nil)
-		for _, member := range members {
-			if reports[member.ID] != nil && len(reports[member.ID].Running) > 0 {
-				answeredZones[member.Zone] = true
-			}
-		}
-	}
-	return c.Directory.replaceCorruptFile()
 }
 
 // listWatchedMembers returns the hosts of the next zone's replicas of this process's virtual nodes.

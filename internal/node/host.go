@@ -143,7 +143,7 @@ func (h *host) listNodes() []*node {
 // followPlacement runs each virtual node as a goroutine of group, until ctx ends.
 func (h *host) followPlacement(ctx context.Context, group *errgroup.Group) error {
 	defer h.closeSpareServer()
-	if err := h.coordinator.RecoverDirectory(ctx); err != nil || ctx.Err() != nil {
+	if err := h.coordinator.VerifyDirectory(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}
 	for {
