@@ -258,7 +258,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,
 			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
-		Storage:       raftlog.Options{SegmentAge: n.getPurgeDeadline().GetSegmentAge()},
+		Storage:       raftlog.Options{SegmentAge: n.getPurgeDeadline().GetSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations},
 		IsClockUsable: n.clock.Load().IsUsable,
 	}, n.logger)
 	if err != nil {

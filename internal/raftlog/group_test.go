@@ -69,6 +69,7 @@ func newSizedTestCluster(t *testing.T, voterCount int, seed uint64, options Opti
 func (c *testCluster) startReplica(i int, fs *vfs.MemFS) *testReplica {
 	config := newStoreConfig(fs)
 	config.Self, config.Groups, config.UnsafeTrustDisk = txn.NodeID(i+1), []GroupID{7}, c.options.UnsafeTrustDisk
+	config.GetMembershipVersion = c.options.GetMembershipVersion
 	store, err := OpenOrSetAside(c.now, config)
 	require.NoError(c.t, err)
 	r := &testReplica{fs: fs, store: store}

@@ -70,6 +70,8 @@ type rejoinState struct {
 	phase Phase
 	// nonce identifies this phase's queries, so that every counted reply was made after it began.
 	nonce uint64
+	// membershipVersion is Options.GetMembershipVersion as of nonce.
+	membershipVersion uint64
 	// replies has the newest reply of each peer that has replied.
 	replies       []peerReply
 	queriedAt     txn.Time
@@ -85,6 +87,23 @@ type rejoinState struct {
 
 func (g *Group) enterPhase(phase Phase) {
 	g.rejoin = rejoinState{phase: phase, nonce: g.config.Rand.Uint64(), queryInterval: firstQueryInterval / 2}
+	g.rejoin.membershipVersion = g.getMembershipVersion()
+}
+
+func (g *Group) getMembershipVersion() uint64 {
+	if g.store.config.GetMembershipVersion == nil {
+		return 0
+	}
+	return g.store.config.GetMembershipVersion()
+}
+
+// discardSupersededReplies queries the peers again after a move. A replica that had forgotten the move may
+// hold a reply of the old incarnation, which says nothing of the votes and entries of the new one.
+func (g *Group) discardSupersededReplies() {
+	if previous := g.rejoin; previous.phase.isQuerying() && previous.membershipVersion != g.getMembershipVersion() {
+		g.enterPhase(previous.phase)
+		g.rejoin.isWitnessed = previous.isWitnessed
+	}
 }
 
 func (g *Group) startRejoin() {
@@ -207,6 +226,7 @@ func (g *Group) tickRejoin(now txn.Time, elapsed time.Duration) {
 	if g.store.promises.isDiskOld && !g.hasReportedLoss && !g.store.config.UnsafeTrustDisk {
 		g.reportLoss("another log on the same disk has lost data")
 	}
+	g.discardSupersededReplies()
 	switch g.rejoin.phase {
 	case PhaseVerifying:
 		g.tickVerifying(now, elapsed)

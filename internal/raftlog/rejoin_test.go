@@ -102,6 +102,23 @@ func TestWipedReplicaDoesNotFollowADeposedLeader(t *testing.T) {
 	c.requireRecovered("kept")
 }
 
+// Replica 2 stands for a superseded incarnation, of which replica 1 learns only with the reply of replica 0.
+func TestWipedReplicaDiscardsRepliesFromBeforeAMove(t *testing.T) {
+	var membershipVersion uint64
+	c := newSizedTestCluster(t, 3, 0, Options{GetMembershipVersion: func() uint64 { return membershipVersion }})
+	c.advance(20 * time.Millisecond)
+	c.commit("a")
+	c.replicas[0].isCutOff = true
+	c.startReplica(1, vfs.NewCrashableMem())
+	c.advance(time.Second)
+	require.Len(t, c.replicas[1].group.rejoin.replies, 1)
+	membershipVersion++
+	c.replicas[0].isCutOff, c.replicas[2].isCutOff = false, true
+	c.advance(3 * time.Second)
+	require.Equal(t, PhaseFencing, c.replicas[1].getPhase())
+	c.requireRecovered("a")
+}
+
 func TestEachReplicaRejoinsFromAnEmptyOrOldDisk(t *testing.T) {
 	for index := range 3 {
 		for _, isEmpty := range []bool{false, true} {

@@ -32,6 +32,9 @@ type Options struct {
 	// UnsafeTrustDisk lets replicas vote with whatever the disk holds, which loses committed entries. It
 	// exists so that fault tests can show that they detect this (journal/log-rejoin.md).
 	UnsafeTrustDisk bool
+	// GetMembershipVersion, unless nil, returns a number that changes when the node learns that a voter has
+	// moved to another process, before any later message is delivered.
+	GetMembershipVersion func() uint64
 }
 
 // Config configures a Store.
