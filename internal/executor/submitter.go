@@ -175,7 +175,7 @@ func (x *Executor) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Batc
 			x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
 			return true
 		}
-		if !s.header.IsCrossBorder() && batch.Leader != s.sentTo {
+		if !s.header.IsCrossBorder() && (batch.Leader != s.sentTo || batch.StartsTerm) {
 			x.sendSubmission(now, s)
 		}
 		return false

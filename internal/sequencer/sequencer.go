@@ -228,7 +228,7 @@ func (s *Sequencer) Tick(now txn.Time) error {
 		return nil
 	}
 	batch := txn.Batch{
-		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self,
+		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
 		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
 		Certificates: leader.certificates, Entries: make([]txn.Entry, len(accepted)),
 	}

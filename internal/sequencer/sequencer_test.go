@@ -327,3 +327,16 @@ func TestGlobalLogOpensAnEraForEachBatchAndIsOtherwiseIdle(t *testing.T) {
 	require.Equal(t, []txn.Seal{{Era: 2, Time: startTime + 550_000}}, l.findSeals(record))
 	require.Equal(t, 310*time.Millisecond, ComputeEraLead(100*time.Millisecond))
 }
+
+func TestOnlyTheFirstBatchOfALeadershipStartsATerm(t *testing.T) {
+	l := newTestLog(t, 0, 1)
+	l.advance(100 * time.Millisecond)
+	firstTermLength := len(l.committed)
+	l.StopLeading()
+	l.StartLeading(l.now, l, l.tail)
+	l.advance(100 * time.Millisecond)
+	require.Greater(t, len(l.committed), firstTermLength+1)
+	for i, batch := range l.committed {
+		require.Equal(t, i == 0 || i == firstTermLength, batch.StartsTerm, "batch %d", i)
+	}
+}

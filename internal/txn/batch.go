@@ -47,6 +47,9 @@ type Batch struct {
 	PreviousHash uint64
 	// Leader is the node that sealed the batch. Gateways submit to the newest batch's Leader.
 	Leader NodeID
+	// StartsTerm is set in the first batch of a leadership. Leader has dropped the records that it had not
+	// committed before, even if it also sealed the previous batch.
+	StartsTerm bool
 	// MirroredSequence is the highest batch that every region is known to store durably.
 	MirroredSequence uint64
 	// MirroredTimes holds, by region, the seal time of the highest batch that it is known to store durably.
@@ -72,6 +75,7 @@ func (b *Batch) Encode(w *codec.Writer) {
 	b.Seal.Encode(w)
 	w.PutFixed64(b.PreviousHash)
 	w.PutUint(uint64(b.Leader))
+	w.PutBool(b.StartsTerm)
 	w.PutUint(b.MirroredSequence)
 	codec.PutList(w, b.MirroredTimes, func(t Time, w *codec.Writer) { w.PutInt(int64(b.Seal.Time - t)) })
 	codec.PutList(w, b.Certificates, Certificate.Encode)
@@ -88,7 +92,7 @@ func DecodeBatch(data []byte) (Batch, error) {
 		return Batch{}, fmt.Errorf("batch format version %d, expected %d: %w", version, batchVersion, codec.ErrCorrupt)
 	}
 	batch := Batch{
-		Sequence: r.GetUint(), Seal: DecodeSeal(&r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()),
+		Sequence: r.GetUint(), Seal: DecodeSeal(&r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()), StartsTerm: r.GetBool(),
 		MirroredSequence: r.GetUint(), MirroredTimes: codec.GetList(&r, func(r *codec.Reader) Time { return Time(r.GetInt()) }),
 		Certificates: codec.GetList(&r, DecodeCertificate),
 		Entries: codec.GetList(&r, func(r *codec.Reader) Entry {

@@ -93,7 +93,7 @@ func TestRecordsAndBatchesRoundTripAndRejectTruncation(t *testing.T) {
 	require.Equal(t, record, decoded)
 
 	batch := txn.Batch{
-		Sequence: 1, Seal: txn.Seal{Era: 2, Time: 3}, PreviousHash: 4, Leader: 5, MirroredSequence: 6,
+		Sequence: 1, Seal: txn.Seal{Era: 2, Time: 3}, PreviousHash: 4, Leader: 5, StartsTerm: true, MirroredSequence: 6,
 		Certificates: []txn.Certificate{{Witness: 2, FrozenBelow: 3, Seal: txn.Seal{Time: 1}}}, Entries: []txn.Entry{{Index: 3, Record: encoded}},
 	}
 	var w codec.Writer
