@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/filesync"
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -118,7 +119,7 @@ func (s *Store) openStamp(checkpointNumber uint64) (err error) {
 	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
 		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", finished, checkpointNumber)
 	}
-	return errors.Join(s.writeStamp(checkpointNumber), s.syncDirectory(s.fs.PathDir(s.directory)))
+	return errors.Join(s.writeStamp(checkpointNumber), filesync.SyncDirectory(s.fs, s.fs.PathDir(s.directory)))
 }
 
 func (s *Store) writeStamp(checkpointNumber uint64) error {
@@ -127,14 +128,6 @@ func (s *Store) writeStamp(checkpointNumber uint64) error {
 		return err
 	}
 	return s.stamp.SyncData()
-}
-
-func (s *Store) syncDirectory(path string) error {
-	directory, err := s.fs.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
 }
 
 func (s *Store) getFilePath(number uint32) string {
@@ -210,7 +203,7 @@ func (s *Store) removeUnlistedFiles() error {
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
 		}
 	}
-	return errors.Join(err, s.syncDirectory(s.directory))
+	return errors.Join(err, filesync.SyncDirectory(s.fs, s.directory))
 }
 
 func (s *Store) listFiles() []*slotFile {

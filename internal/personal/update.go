@@ -3,6 +3,7 @@ package personal
 import (
 	"bytes"
 
+	"github.com/domicile-db/domicile/internal/filesync"
 	"github.com/domicile-db/domicile/internal/row"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/txn"
@@ -112,7 +113,7 @@ func (u *Update) Prepare(state []byte, batch *lsm.Batch) (err error) {
 	}
 	batch.SetRecord(rootRecord, s.encodeRoot())
 	if u.hasNewFile {
-		return s.syncDirectory(s.directory)
+		return filesync.SyncDirectory(s.fs, s.directory)
 	}
 	return nil
 }
@@ -136,7 +137,7 @@ func (u *Update) Finish() (err error) {
 		}
 	}
 	if s.measureFiles(); hasRemovedFile {
-		return s.syncDirectory(s.directory)
+		return filesync.SyncDirectory(s.fs, s.directory)
 	}
 	return nil
 }

@@ -8,6 +8,8 @@ import (
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/filesync"
 )
 
 // directory is the public or the personal files of all segments.
@@ -38,21 +40,13 @@ func (d *directory) create() error {
 	}
 	for path := d.path; ; path = d.fs.PathDir(path) {
 		// An ancestor that this process cannot read is not one that it created.
-		if err := syncDirectory(d.fs, path); err != nil && !errors.Is(err, fs.ErrPermission) {
+		if err := filesync.SyncDirectory(d.fs, path); err != nil && !errors.Is(err, fs.ErrPermission) {
 			return err
 		}
 		if d.fs.PathDir(path) == path {
 			return nil
 		}
 	}
-}
-
-func syncDirectory(fileSystem vfs.FS, path string) error {
-	file, err := fileSystem.OpenDir(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(file.Sync(), file.Close())
 }
 
 // listSegments returns the numbers of the directory's files in ascending order.
@@ -90,7 +84,7 @@ func (d *directory) writeAndSync(segment uint32, offset int, data []byte) error 
 	if err := d.writer.SyncData(); err != nil || offset > 0 {
 		return err
 	}
-	return syncDirectory(d.fs, d.path)
+	return filesync.SyncDirectory(d.fs, d.path)
 }
 
 // syncSegment syncs a file that an earlier process wrote, if it exists.
@@ -113,7 +107,7 @@ func (d *directory) removeSegments(segments []uint32) error {
 			return err
 		}
 	}
-	return syncDirectory(d.fs, d.path)
+	return filesync.SyncDirectory(d.fs, d.path)
 }
 
 func (d *directory) openReader(segment uint32) error {

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/filesync"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -24,7 +25,7 @@ func OpenOrSetAside(now txn.Time, config Config) (*Store, error) {
 	// The personal directory goes first: if a crash follows, it tells the next start about the loss.
 	for _, name := range []string{PersonalDirectory, PublicDirectory} {
 		path := config.FS.PathJoin(config.Directory, name)
-		if err := errors.Join(config.FS.Rename(path, path+suffix), syncDirectory(config.FS, config.Directory)); err != nil {
+		if err := errors.Join(config.FS.Rename(path, path+suffix), filesync.SyncDirectory(config.FS, config.Directory)); err != nil {
 			return nil, errors.Join(cause, err)
 		}
 	}
@@ -66,7 +67,7 @@ func (s *Store) takeObsoleteDirectories() []string {
 func (job *Job) removeObsoleteDirectories() error {
 	config := &job.store.config
 	for _, path := range job.obsoleteDirectories {
-		if err := errors.Join(config.FS.RemoveAll(path), syncDirectory(config.FS, config.Directory)); err != nil {
+		if err := errors.Join(config.FS.RemoveAll(path), filesync.SyncDirectory(config.FS, config.Directory)); err != nil {
 			return err
 		}
 	}

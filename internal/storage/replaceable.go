@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/filesync"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -161,11 +162,7 @@ func (s *ReplaceableStore) removeSubdirectories() error {
 }
 
 func (s *ReplaceableStore) syncDirectory() error {
-	directory, err := s.options.FS.OpenDir(s.options.Directory)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return filesync.SyncDirectory(s.options.FS, s.options.Directory)
 }
 
 // Close is Store.Close.

@@ -1,10 +1,11 @@
 package lsm
 
 import (
-	"errors"
 	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/filesync"
 )
 
 // markerOrderingFS orders the directory operations with which Pebble switches manifests, as it does on
@@ -34,9 +35,5 @@ func (fs markerOrderingFS) syncDirectoryOfMarker(path string) error {
 	if !strings.HasPrefix(fs.PathBase(path), "marker.") {
 		return nil
 	}
-	directory, err := fs.OpenDir(fs.PathDir(path))
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return filesync.SyncDirectory(fs.FS, fs.PathDir(path))
 }
