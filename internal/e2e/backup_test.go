@@ -301,33 +301,23 @@ func TestBackupUnderTheReferenceLoadKeepsItsInvariants(t *testing.T) {
 	settings := devcluster.Settings{Regions: []string{"eu", "br"}, NodesPerZone: 2, BackupDirectory: t.TempDir()}
 	c := startBackupCluster(t, settings)
 	require.NoError(t, workload.Load(t.Context(), buildTarget(c.Cluster), 2000))
-	var load errgroup.Group
-	started := make(chan struct{})
-	options := workload.RunOptions{Rate: 200, Duration: 10 * time.Second, CrossBorderPercent: 30, Seed: 1, OnStart: func() { close(started) }}
-	load.Go(func() error {
-		_, _, err := workload.Run(t.Context(), buildTarget(c.Cluster), options)
-		return err
-	})
-	<-started
+	options := workload.RunOptions{Rate: 200, Duration: 10 * time.Second, CrossBorderPercent: 30, Seed: 1}
+	run := startWorkload(t, buildTarget(c.Cluster), options)
 	time.Sleep(options.Duration / 3)
 	c.runCommand("backup", "--name", "loaded")
-	require.NoError(t, load.Wait())
+	run.waitForEnd(t)
 	c.destroy()
 
 	settings.NodesPerZone = 1
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "loaded")
 	target := buildTarget(c.Cluster)
-	verification, err := workload.Verify(t.Context(), target)
-	require.NoError(t, err)
-	require.Empty(t, verification.ListViolated())
+	requireInvariants(t, target)
 	c.writer.requireRows("t", "SELECT count(*) > 0 FROM riders WHERE active_trip IS NOT NULL")
 
-	options.OnStart, options.Duration, options.Seed = nil, 3*time.Second, 2
+	options.Duration, options.Seed = 3*time.Second, 2
 	_, history, err := workload.Run(t.Context(), target, options)
 	require.NoError(t, err)
-	verification, err = workload.Verify(t.Context(), target, history)
-	require.NoError(t, err)
-	require.Empty(t, verification.ListViolated())
+	requireInvariants(t, target, history)
 	requireEqualDigests(t, c.Cluster)
 }

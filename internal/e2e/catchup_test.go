@@ -10,7 +10,6 @@ import (
 
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
-	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/devcluster"
 	"github.com/domicile-db/domicile/internal/devcluster/devtest"
@@ -56,41 +55,26 @@ func TestWipedNodeStallsNobodyAndCatchesUpUnderLoad(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: []string{"eu", "br"}, NodesPerZone: 2, RTT: devcluster.RTTZalenta, CheckpointInterval: time.Second,
 	}})
-	victim, target := cluster.GetNode("eu-a-2"), buildTarget(cluster)
+	faultyNode, target := cluster.GetNode("eu-a-2"), buildTarget(cluster)
 	require.NoError(t, workload.Load(t.Context(), target, 3000))
-	survivors := buildTarget(cluster)
-	survivors.Regions[0].GatewayURLs = slices.DeleteFunc(survivors.Regions[0].GatewayURLs, func(url string) bool { return url == victim.SQLURL })
+	healthyTarget := buildTarget(cluster)
+	healthyTarget.Regions[0].GatewayURLs = slices.DeleteFunc(healthyTarget.Regions[0].GatewayURLs, func(url string) bool { return url == faultyNode.SQLURL })
 
-	var measurements *workload.Measurements
-	var history *workload.History
-	var group errgroup.Group
-	started := make(chan struct{})
-	group.Go(func() (err error) {
-		measurements, history, err = workload.Run(t.Context(), survivors, workload.RunOptions{
-			Rate: 100, Duration: 20 * time.Second, CrossBorderPercent: 30, Seed: 1, OnStart: func() { close(started) },
-		})
-		return err
-	})
-	select {
-	case <-started:
-	case <-time.After(progressTimeout):
-		require.NoError(t, group.Wait())
-	}
+	run := startWorkload(t, healthyTarget, workload.RunOptions{Rate: 100, Duration: 20 * time.Second, CrossBorderPercent: 30, Seed: 1})
 	time.Sleep(2 * time.Second)
-	applyFault(t, cluster.Wipe, victim.Name)
+	applyFault(t, cluster.Wipe, faultyNode.Name)
 	// This outlasts the statement timeout, so a transaction that waited for the node would end with 40003.
 	time.Sleep(12 * time.Second)
-	applyFault(t, cluster.Start, victim.Name)
-	waitUntilHealthy(t, victim)
-	require.Positive(t, readMetric(t, victim, snapshotMetric))
-	require.NoError(t, group.Wait())
+	applyFault(t, cluster.Start, faultyNode.Name)
+	waitUntilHealthy(t, faultyNode)
+	require.Positive(t, readMetric(t, faultyNode, snapshotMetric))
+	run.waitForEnd(t)
+	measurements := run.measurements
 	t.Logf("transactions %+v, reads %+v, errors %v, latencies %+v", measurements.Transactions, measurements.Reads, measurements.ErrorCounts, measurements.Latencies)
 	require.Zero(t, measurements.Transactions.Unknown+measurements.Transactions.Failed+measurements.Reads.Failed, "%v", measurements.ErrorCounts)
 
 	requireEqualDigests(t, cluster)
-	verification, err := workload.Verify(t.Context(), target, history)
-	require.NoError(t, err)
-	require.Empty(t, verification.ListViolated(), "%+v", verification)
+	requireInvariants(t, target, run.history)
 }
 
 // A node restarts on a checkpoint that holds an erased value and an overwritten one, and later on a
@@ -99,26 +83,26 @@ func TestOldOrCorruptCheckpointIsNeverRead(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: []string{"eu"}, RTT: devcluster.RTTNone, Capture: true, CheckpointInterval: 300 * time.Millisecond,
 	}})
-	victim, writer := cluster.GetNode("eu-a"), connect(t, cluster, "eu-b")
+	faultyNode, writer := cluster.GetNode("eu-a"), connect(t, cluster, "eu-b")
 	writer.query("CREATE TABLE people (home region, id bigint, name personal.text, score bigint, PRIMARY KEY (home, id))")
 	writer.query("INSERT INTO people VALUES ('eu', 1, 'erased-canary', 1), ('eu', 2, 'kept', 2)")
 	waitForCheckpoints(t, cluster, 3)
-	applyFault(t, cluster.Kill, victim.Name)
+	applyFault(t, cluster.Kill, faultyNode.Name)
 	backup := t.TempDir()
 	for _, name := range checkpointDirectories {
-		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(victim.DataDirectory, name))))
+		require.NoError(t, os.CopyFS(filepath.Join(backup, name), os.DirFS(filepath.Join(faultyNode.DataDirectory, name))))
 	}
 	require.NotEmpty(t, listFilesWith(t, backup, "erased-canary"))
-	applyFault(t, cluster.Start, victim.Name)
-	waitUntilHealthy(t, victim)
+	applyFault(t, cluster.Start, faultyNode.Name)
+	waitUntilHealthy(t, faultyNode)
 	writer.query("CALL domicile.erase('people', 'eu', 1)")
 	writer.query("UPDATE people SET score = 10 WHERE home = 'eu' AND id = 1")
 	waitForCheckpoints(t, cluster, 3)
 
 	requireCurrentRows := func() {
 		var connection *pgx.Conn
-		waitUntil(t, victim.Name+" accepts a connection", func() bool {
-			connection, _ = pgx.Connect(t.Context(), victim.SQLURL+"&statement_timeout=120000")
+		waitUntil(t, faultyNode.Name+" accepts a connection", func() bool {
+			connection, _ = pgx.Connect(t.Context(), faultyNode.SQLURL+"&statement_timeout=120000")
 			return connection != nil
 		})
 		reader := client{t: t, Conn: connection}
@@ -131,21 +115,21 @@ func TestOldOrCorruptCheckpointIsNeverRead(t *testing.T) {
 	}
 
 	// Without the other zones the node cannot learn how old its checkpoint is.
-	applyFault(t, cluster.Kill, victim.Name)
-	removeCheckpoint(t, victim)
-	require.NoError(t, os.CopyFS(victim.DataDirectory, os.DirFS(backup)))
-	require.NoError(t, cluster.Cut(t.Context(), victim.Name, ""))
-	applyFault(t, cluster.Start, victim.Name)
-	waitUntil(t, victim.Name+" listens", func() bool { return getHealthStatus(t, victim) != 0 })
+	applyFault(t, cluster.Kill, faultyNode.Name)
+	removeCheckpoint(t, faultyNode)
+	require.NoError(t, os.CopyFS(faultyNode.DataDirectory, os.DirFS(backup)))
+	require.NoError(t, cluster.Cut(t.Context(), faultyNode.Name, ""))
+	applyFault(t, cluster.Start, faultyNode.Name)
+	waitUntil(t, faultyNode.Name+" listens", func() bool { return getHealthStatus(t, faultyNode) != 0 })
 	time.Sleep(2 * time.Second)
-	require.Equal(t, http.StatusServiceUnavailable, getHealthStatus(t, victim))
-	_, err := pgx.Connect(t.Context(), victim.SQLURL)
+	require.Equal(t, http.StatusServiceUnavailable, getHealthStatus(t, faultyNode))
+	_, err := pgx.Connect(t.Context(), faultyNode.SQLURL)
 	require.Equal(t, "57P03", getCode(err))
 	require.NoError(t, cluster.Heal(t.Context()))
 	requireCurrentRows()
 
-	applyFault(t, cluster.Kill, victim.Name)
-	tables, err := filepath.Glob(filepath.Join(victim.DataDirectory, "rows", "*.sst"))
+	applyFault(t, cluster.Kill, faultyNode.Name)
+	tables, err := filepath.Glob(filepath.Join(faultyNode.DataDirectory, "rows", "*.sst"))
 	require.NoError(t, err)
 	for _, path := range tables {
 		data, err := os.ReadFile(path)
@@ -153,10 +137,10 @@ func TestOldOrCorruptCheckpointIsNeverRead(t *testing.T) {
 		clear(data[:min(16, len(data))])
 		require.NoError(t, os.WriteFile(path, data, 0o600))
 	}
-	applyFault(t, cluster.Start, victim.Name)
+	applyFault(t, cluster.Start, faultyNode.Name)
 	requireCurrentRows()
-	require.Positive(t, readMetric(t, victim, snapshotMetric))
+	require.Positive(t, readMetric(t, faultyNode, snapshotMetric))
 	requireEqualDigests(t, cluster)
-	applyFault(t, cluster.Kill, victim.Name)
-	require.Empty(t, listFilesWith(t, filepath.Join(victim.DataDirectory, "personal"), "erased-canary"))
+	applyFault(t, cluster.Kill, faultyNode.Name)
+	require.Empty(t, listFilesWith(t, filepath.Join(faultyNode.DataDirectory, "personal"), "erased-canary"))
 }

@@ -45,6 +45,18 @@ type incrementCounts struct {
 	lastCode  string
 }
 
+// runIncrements increments account id of eu and us until an error, apart from 55R01 before the cut.
+func (counts *incrementCounts) runIncrements(t *testing.T, c client, id int, isCut *atomic.Bool) {
+	for t.Context().Err() == nil {
+		_, err := c.tryQuery(formatIncrement("eu", "us", id))
+		if counts.lastCode = getCode(err); err == nil {
+			counts.committed.Add(1)
+		} else if counts.lastCode != "55R01" || isCut.Load() {
+			return
+		}
+	}
+}
+
 // Eight clients increment pairs of accounts in eu and us while eu, the global log's preferred leader,
 // is cut off.
 func TestFenceSettlesTransactionsInFlightAcrossACut(t *testing.T) {
@@ -60,14 +72,7 @@ func TestFenceSettlesTransactionsInFlightAcrossACut(t *testing.T) {
 		clients.Go(func() {
 			// Starting at different times puts the clients in different phases of the commit.
 			time.Sleep(time.Duration(i) * 30 * time.Millisecond)
-			for t.Context().Err() == nil {
-				_, err := c.tryQuery(formatIncrement("eu", "us", i+1))
-				if counts[i].lastCode = getCode(err); err == nil {
-					counts[i].committed.Add(1)
-				} else if counts[i].lastCode != "55R01" || isCut.Load() {
-					return
-				}
-			}
+			counts[i].runIncrements(t, c, i+1, &isCut)
 		})
 	}
 	for i := range counts {

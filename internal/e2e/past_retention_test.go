@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -29,35 +30,21 @@ func TestRegionRecoversFromACutPastRetention(t *testing.T) {
 
 	var counts [4]incrementCounts
 	var clients sync.WaitGroup
-	isCut := make(chan struct{})
+	var isCut atomic.Bool
 	for i := range counts {
 		c := connect(t, cluster, "eu")
 		c.continueSession(us)
 		c.query("SET statement_timeout = '8s'")
 		clients.Go(func() {
 			time.Sleep(time.Duration(i) * 40 * time.Millisecond)
-			for t.Context().Err() == nil {
-				_, err := c.tryQuery(formatIncrement("eu", "us", i+1))
-				if counts[i].lastCode = getCode(err); err == nil {
-					counts[i].committed.Add(1)
-					continue
-				}
-				select {
-				case <-isCut:
-					return
-				default:
-					if counts[i].lastCode != "55R01" {
-						return
-					}
-				}
-			}
+			counts[i].runIncrements(t, c, i+1, &isCut)
 		})
 	}
 	for i := range counts {
 		waitUntil(t, "every client has committed", func() bool { return counts[i].committed.Load() >= 2 })
 	}
 	require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
-	close(isCut)
+	isCut.Store(true)
 	clients.Wait()
 	for _, region := range []string{"eu", "us"} {
 		node := cluster.GetNode(region)

@@ -58,7 +58,7 @@ func TestPurgedAtCoversCopiesAndDroppedColumns(t *testing.T) {
 // The source has sent the subject's rows when it is erased, and the slow link keeps the transfer going.
 func TestErasureDuringASnapshotTransferReachesTheReceiver(t *testing.T) {
 	t.Parallel()
-	const victim = "eu-c-1"
+	const faultyNode = "eu-c-1"
 	c := startPurgeCluster(t, "eu")
 	erased := c.insertPerson(1)
 	c.writer.query("CREATE TABLE filler (home region, id bigint, padding text, PRIMARY KEY (home, id))")
@@ -67,13 +67,13 @@ func TestErasureDuringASnapshotTransferReachesTheReceiver(t *testing.T) {
 	}
 	c.erase(9)
 	c.waitForErasure(9, "t|")
-	applyFault(t, c.Wipe, victim)
-	require.NoError(t, c.Delay(t.Context(), victim, 100*time.Millisecond))
-	applyFault(t, c.Start, victim)
-	waitUntil(t, "the receiver has the values", func() bool { return len(c.findCanaries(victim, erased[2])) > 0 })
+	applyFault(t, c.Wipe, faultyNode)
+	require.NoError(t, c.Delay(t.Context(), faultyNode, 100*time.Millisecond))
+	applyFault(t, c.Start, faultyNode)
+	waitUntil(t, "the receiver has the values", func() bool { return len(c.findCanaries(faultyNode, erased[2])) > 0 })
 	c.erase(1)
-	require.Zero(t, readMetric(t, c.GetNode(victim), snapshotMetric), "the transfer must still be running")
+	require.Zero(t, readMetric(t, c.GetNode(faultyNode), snapshotMetric), "the transfer must still be running")
 	c.waitForErasure(1, "t|")
-	require.Positive(t, readMetric(t, c.GetNode(victim), snapshotMetric))
+	require.Positive(t, readMetric(t, c.GetNode(faultyNode), snapshotMetric))
 	c.requirePurged(erased, euZones...)
 }

@@ -156,42 +156,42 @@ func TestPurgeRemovesEveryDeadValueFromEveryFile(t *testing.T) {
 
 func TestNodeThatMissesTheDeadlineIsReportedAndPurgesBeforeItServes(t *testing.T) {
 	t.Parallel()
-	const victim = "eu-c-1"
-	kill := func(c purgeCluster) { applyFault(c.t, c.Kill, victim) }
+	const faultyNode = "eu-c-1"
+	kill := func(c purgeCluster) { applyFault(c.t, c.Kill, faultyNode) }
 	for name, absence := range map[string]struct{ begin, end func(purgeCluster) }{
-		"killed":   {kill, func(c purgeCluster) { applyFault(c.t, c.Start, victim) }},
-		"paused":   {func(c purgeCluster) { applyFault(c.t, c.Pause, victim) }, func(c purgeCluster) { applyFault(c.t, c.Resume, victim) }},
-		"isolated": {func(c purgeCluster) { require.NoError(c.t, c.Cut(c.t.Context(), victim, "")) }, func(c purgeCluster) { require.NoError(c.t, c.Heal(c.t.Context())) }},
+		"killed":   {kill, func(c purgeCluster) { applyFault(c.t, c.Start, faultyNode) }},
+		"paused":   {func(c purgeCluster) { applyFault(c.t, c.Pause, faultyNode) }, func(c purgeCluster) { applyFault(c.t, c.Resume, faultyNode) }},
+		"isolated": {func(c purgeCluster) { require.NoError(c.t, c.Cut(c.t.Context(), faultyNode, "")) }, func(c purgeCluster) { require.NoError(c.t, c.Heal(c.t.Context())) }},
 		"log set aside": {kill, func(c purgeCluster) {
-			paths, err := filepath.Glob(filepath.Join(c.GetNode(victim).DataDirectory, raftlog.PublicDirectory, "*.log"))
+			paths, err := filepath.Glob(filepath.Join(c.GetNode(faultyNode).DataDirectory, raftlog.PublicDirectory, "*.log"))
 			require.NoError(c.t, err)
 			for _, path := range paths {
 				require.NoError(c.t, os.Truncate(path, 10))
 			}
-			applyFault(c.t, c.Start, victim)
+			applyFault(c.t, c.Start, faultyNode)
 		}},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
 			c := startPurgeCluster(t, "eu")
-			survivor, erased := c.GetNode("eu-a"), c.insertPerson(1, euZones...)
+			healthyNode, erased := c.GetNode("eu-a"), c.insertPerson(1, euZones...)
 			absence.begin(c)
 			c.erase(1)
-			c.waitForErasure(1, "f|"+victim)
+			c.waitForErasure(1, "f|"+faultyNode)
 			c.requirePurged(erased, "eu-a", "eu-b")
-			require.NotEmpty(t, c.findCanaries(victim, erased...))
+			require.NotEmpty(t, c.findCanaries(faultyNode, erased...))
 			waitUntil(t, "the deadline has passed", func() bool {
-				return readMetric(t, survivor, "domicile_oldest_unpurged_erasure_seconds") > purgeDeadline.Seconds()
+				return readMetric(t, healthyNode, "domicile_oldest_unpurged_erasure_seconds") > purgeDeadline.Seconds()
 			})
-			require.EqualValues(t, 1, readMetric(t, survivor, "domicile_unpurged_erasures"))
-			log, err := os.ReadFile(survivor.LogFile)
+			require.EqualValues(t, 1, readMetric(t, healthyNode, "domicile_unpurged_erasures"))
+			log, err := os.ReadFile(healthyNode.LogFile)
 			require.NoError(t, err)
-			require.Regexp(t, "an erasure is not purged yet.*"+victim, string(log))
+			require.Regexp(t, "an erasure is not purged yet.*"+faultyNode, string(log))
 
 			absence.end(c)
-			waitUntilHealthy(t, c.GetNode(victim))
-			c.requirePurged(erased, victim)
-			connect(t, c.Cluster, victim).requireRows(liveCanary, "SELECT name FROM people WHERE name IS NOT NULL")
+			waitUntilHealthy(t, c.GetNode(faultyNode))
+			c.requirePurged(erased, faultyNode)
+			connect(t, c.Cluster, faultyNode).requireRows(liveCanary, "SELECT name FROM people WHERE name IS NOT NULL")
 			c.waitForErasure(1, "t|")
 			requireEqualDigests(t, c.Cluster)
 		})

@@ -17,12 +17,12 @@ func TestLogsDropPersonalSectionsWhileANodeIsDown(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: []string{"eu"}, CheckpointInterval: 500 * time.Millisecond, LogRetention: 2 * time.Second,
 	}})
-	victim, survivor := cluster.GetNode("eu-c"), cluster.GetNode("eu-b")
-	writer := connect(t, cluster, survivor.Name)
+	faultyNode, healthyNode := cluster.GetNode("eu-c"), cluster.GetNode("eu-b")
+	writer := connect(t, cluster, healthyNode.Name)
 	writer.query("CREATE TABLE people (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
-	applyFault(t, cluster.Kill, victim.Name)
+	applyFault(t, cluster.Kill, faultyNode.Name)
 	writer.query("INSERT INTO people VALUES ('eu', 1, 'retention-canary')")
-	personalLog := filepath.Join(survivor.DataDirectory, raftlog.PersonalDirectory)
+	personalLog := filepath.Join(healthyNode.DataDirectory, raftlog.PersonalDirectory)
 	countFiles := func() int {
 		paths, err := filepath.Glob(filepath.Join(personalLog, "*.log"))
 		require.NoError(t, err)
@@ -31,9 +31,9 @@ func TestLogsDropPersonalSectionsWhileANodeIsDown(t *testing.T) {
 	require.Positive(t, countFiles())
 	waitUntil(t, "the personal section is deleted", func() bool { return countFiles() == 0 })
 
-	applyFault(t, cluster.Start, victim.Name)
-	waitUntilHealthy(t, victim)
-	require.Positive(t, readMetric(t, victim, snapshotMetric))
-	connect(t, cluster, victim.Name).requireRows("retention-canary", "SELECT name FROM people")
+	applyFault(t, cluster.Start, faultyNode.Name)
+	waitUntilHealthy(t, faultyNode)
+	require.Positive(t, readMetric(t, faultyNode, snapshotMetric))
+	connect(t, cluster, faultyNode.Name).requireRows("retention-canary", "SELECT name FROM people")
 	requireEqualDigests(t, cluster)
 }

@@ -2,7 +2,6 @@ package logserver
 
 import (
 	"bytes"
-	"container/heap"
 	"fmt"
 	"math/rand/v2"
 	"slices"
@@ -18,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/message"
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/raftlog"
+	"github.com/domicile-db/domicile/internal/sim/eventqueue"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -28,28 +28,6 @@ const (
 	syncDelay      = 300 * time.Microsecond
 	clientInterval = 20 * time.Millisecond
 )
-
-type event struct {
-	time   txn.Time
-	serial int
-	run    func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return q[i].time < q[j].time || (q[i].time == q[j].time && q[i].serial < q[j].serial)
-}
-
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
 
 // testNode is a log server and a stand-in for the node's executor, which follows every stream.
 type testNode struct {
@@ -81,9 +59,8 @@ type testCluster struct {
 	nodes    []*testNode
 	history  *history
 
-	now        txn.Time
-	events     eventQueue
-	eventCount int
+	now    txn.Time
+	events eventqueue.Queue
 	// faultPercent is the probability of loss, of duplication and of extra delay for each message.
 	faultPercent int
 	trace        *xxhash.Digest
@@ -115,8 +92,7 @@ func (c *testCluster) check(err error) {
 }
 
 func (c *testCluster) schedule(delay time.Duration, run func()) {
-	c.eventCount++
-	heap.Push(&c.events, event{time: c.now.Add(delay), serial: c.eventCount, run: run})
+	c.events.Push(c.now.Add(delay), run)
 }
 
 // repeat calls run for each node that is up, every interval.
@@ -133,10 +109,10 @@ func (c *testCluster) repeat(interval time.Duration, run func(*testNode)) {
 
 func (c *testCluster) advance(duration time.Duration) {
 	end := c.now.Add(duration)
-	for c.events[0].time <= end {
-		next := heap.Pop(&c.events).(event)
-		c.now = next.time
-		next.run()
+	for c.events.HasEventBy(end) {
+		next := c.events.Pop()
+		c.now = next.Time
+		next.Run()
 	}
 	c.now = end
 }

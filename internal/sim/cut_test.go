@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
@@ -22,15 +21,7 @@ func deriveCutOptions(seed uint64, scenario sim.Scenario, duration time.Duration
 
 func runCutSeeds(t *testing.T, count uint64, scenario sim.Scenario, duration time.Duration, checkSummary func(*testing.T, sim.Summary)) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			summary, err := sim.Run(deriveCutOptions(seed, scenario, duration))
-			t.Logf("%+v", summary)
-			require.NoError(t, err)
-			checkSummary(t, summary)
-		})
-	}
+	runSeeds(t, count, func(seed uint64) sim.Options { return deriveCutOptions(seed, scenario, duration) }, checkSummary)
 }
 
 func TestMajoritySettlesWhileARegionIsCutOff(t *testing.T) {

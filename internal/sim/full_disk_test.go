@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
@@ -21,12 +20,7 @@ func deriveFullDiskOptions(seed uint64) sim.Options {
 
 func TestFullDiskLosesNothingAcknowledged(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*fullDiskSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			summary, err := sim.Run(deriveFullDiskOptions(seed))
-			require.NoError(t, err)
-			require.Positive(t, summary.FullDiskCount)
-		})
-	}
+	runSeeds(t, *fullDiskSeedCount, deriveFullDiskOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.FullDiskCount)
+	})
 }

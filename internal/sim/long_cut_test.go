@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
@@ -23,15 +22,9 @@ func deriveLongCutOptions(seed uint64) sim.Options {
 
 func TestRegionThatIsCutOffPastRetentionCopiesTheOtherHomes(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*longCutSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			summary, err := sim.Run(deriveLongCutOptions(seed))
-			t.Logf("%+v", summary)
-			require.NoError(t, err)
-			require.Positive(t, summary.HomeTransferCount)
-		})
-	}
+	runSeeds(t, *longCutSeedCount, deriveLongCutOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.HomeTransferCount)
+	})
 }
 
 func TestCutWithinRetentionHealsByReplay(t *testing.T) {

@@ -2,7 +2,6 @@ package sim_test
 
 import (
 	"flag"
-	"fmt"
 	"testing"
 	"time"
 
@@ -21,14 +20,9 @@ func deriveMoveOptions(seed uint64) sim.Options {
 
 func TestMovedNodeThatKeepsRunningDoesNoHarm(t *testing.T) {
 	t.Parallel()
-	for seed := *firstSeed; seed < *firstSeed+*moveSeedCount; seed++ {
-		t.Run(fmt.Sprint(seed), func(t *testing.T) {
-			t.Parallel()
-			summary, err := sim.Run(deriveMoveOptions(seed))
-			require.NoError(t, err)
-			require.Positive(t, summary.MoveCount)
-		})
-	}
+	runSeeds(t, *moveSeedCount, deriveMoveOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.MoveCount)
+	})
 }
 
 func TestMoveWithoutFencingIsDetected(t *testing.T) {

@@ -19,18 +19,28 @@ var (
 	hasClientTimeouts = flag.Bool("client-timeouts", false, "make the clients of TestClusterMatchesSerialExecution abandon some records")
 )
 
-func TestClusterMatchesSerialExecution(t *testing.T) {
-	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
+// runSeeds runs count seeds from -first-seed as parallel subtests, and passes the summary of each to checkSummary.
+func runSeeds(t *testing.T, count uint64, deriveOptions func(seed uint64) sim.Options, checkSummary func(*testing.T, sim.Summary)) {
+	for seed := *firstSeed; seed < *firstSeed+count; seed++ {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			options := sim.DeriveOptions(seed)
-			options.HasClientTimeouts = *hasClientTimeouts
-			summary, err := sim.Run(options)
+			summary, err := sim.Run(deriveOptions(seed))
 			t.Logf("%+v", summary)
 			require.NoError(t, err)
-			require.Positive(t, summary.OutcomeCounts[shard.StatusCommitted])
+			checkSummary(t, summary)
 		})
 	}
+}
+
+func TestClusterMatchesSerialExecution(t *testing.T) {
+	deriveOptions := func(seed uint64) sim.Options {
+		options := sim.DeriveOptions(seed)
+		options.HasClientTimeouts = *hasClientTimeouts
+		return options
+	}
+	runSeeds(t, *seedCount, deriveOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.OutcomeCounts[shard.StatusCommitted])
+	})
 }
 
 func TestSeedReplaysExactlyAndReachesTheRarePaths(t *testing.T) {

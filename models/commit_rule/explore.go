@@ -63,15 +63,15 @@ func (x *exploration) checkDecided(index int) {
 			continue
 		}
 		if bits.OnesCount8(s.tag) == 2 && s.tag&^live != 0 {
-			x.recordViolation(stuckWithoutWitness, index)
+			x.recordViolation(blockedWithoutWitness, index)
 		} else {
-			x.recordViolation("STUCK", index)
+			x.recordViolation("BLOCKED", index)
 		}
 	}
 }
 
-// stuckWithoutWitness is the one violation that the design accepts.
-const stuckWithoutWitness = "STUCK(two-region view, no witness left)"
+// blockedWithoutWitness is the one violation that the rule accepts.
+const blockedWithoutWitness = "BLOCKED(two-region view, no witness left)"
 
 // formatTrace returns the steps that lead to a state.
 func (x *exploration) formatTrace(index int) string {

@@ -13,10 +13,10 @@ func newModel(homeCount, partitionCount int) *model {
 	}
 }
 
-func TestRuleIsStuckOnlyInATwoRegionView(t *testing.T) {
+func TestRuleBlocksOnlyInATwoRegionView(t *testing.T) {
 	for _, m := range []*model{newModel(2, 1), newModel(1, 2)} {
 		x := m.explore(false)
-		delete(x.violations, stuckWithoutWitness)
+		delete(x.violations, blockedWithoutWitness)
 		for kind, index := range x.violations {
 			t.Errorf("%s: %s", kind, x.formatTrace(index))
 		}
@@ -26,7 +26,7 @@ func TestRuleIsStuckOnlyInATwoRegionView(t *testing.T) {
 func TestMutantsFail(t *testing.T) {
 	for mutation, expected := range map[string]string{
 		"nocert": "DISAGREE", "nofreeze": "DISAGREE", "late": "DISAGREE(reversed abort)", "outsider": "DISAGREE", "allbutone": "DISAGREE",
-		"minreport": "DISAGREE", "maxofmin": "DISAGREE", "onepartition": "DISAGREE", "norelay": "STUCK",
+		"minreport": "DISAGREE", "maxofmin": "DISAGREE", "onepartition": "DISAGREE", "norelay": "BLOCKED",
 	} {
 		m := newModel(1, 2)
 		m.mutation = mutation
@@ -35,7 +35,7 @@ func TestMutantsFail(t *testing.T) {
 }
 
 func TestOtherRulesFail(t *testing.T) {
-	for rule, expected := range map[string]string{"le": "DISAGREE", "eq": "STUCK", "per-view": "STUCK"} {
+	for rule, expected := range map[string]string{"le": "DISAGREE", "eq": "BLOCKED", "per-view": "BLOCKED"} {
 		m := newModel(2, 1)
 		m.rule = rule
 		require.Contains(t, m.explore(false).violations, expected, rule)

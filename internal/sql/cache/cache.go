@@ -46,11 +46,11 @@ func (c *Cache[V]) Put(key string, value V, cost int) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.deleteLocked(key)
-	for victim := range c.entries {
+	for evictedKey := range c.entries {
 		if c.totalCost+cost <= c.maxCost {
 			break
 		}
-		c.deleteLocked(victim)
+		c.deleteLocked(evictedKey)
 	}
 	c.entries[key] = entry[V]{value: value, cost: cost}
 	c.totalCost += cost
