@@ -4,7 +4,7 @@ Speed is measured against commit `e1ec82b` (tag `baseline`, subject "Fix lint fi
 page"). It is the first commit that was run for the full 60 s on both cluster sizes. Earlier ones had only 12 s runs.
 
 Six regions on one 32-core EPYC VM with nothing else on it, 300,000 riders, 5,000 transactions and 37,500 reads a
-second offered, three runs of each size in turn. The method asks for a million riders at this rate. They fit, but
+second offered, three runs of each size in turn. The benchmark's default is a million riders at this rate. They fit, but
 took 5 to 10 minutes to load for each cluster, so these runs have fewer.
 
 ```sh

@@ -33,6 +33,7 @@ would open an interactive transaction, and run every row once more.
 
 ## Numbers
 
-One million rows on six local nodes, at a load average of 60 to 120 on 32 cores, three alternating runs each:
+One million rows of four columns, one of them personal (28 MB), validation included, on `domicile dev up --regions eu,us`,
+at a load average of 60 to 120 on 32 cores, three alternating runs each:
 `--jobs 1` took 23.8 to 27.0 s, 4 took 14.1 to 19.5 s, and 8 took 11.3 to 13.9 s. So overlapping commits gain about
 1.7 times. The default is 4, because each chunk occupies every zone's executor, which also serves the application.

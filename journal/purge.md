@@ -3,7 +3,7 @@
 ## Problem
 
 An erased value stayed in two places. The personal store was a Pebble instance, which keeps a deleted value until a
-compaction rewrites its table: the design's measurement was that 1,400 scattered deletes rewrite all of a 2 GB store.
+compaction rewrites its table: in an earlier measurement, 1,400 scattered deletes rewrote all of a 2 GB store.
 And a personal log file was deleted only with its public file, which a cut-off region retains without limit.
 
 ## The store

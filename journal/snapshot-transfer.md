@@ -20,8 +20,8 @@ Checkpoints name nodes by their index in the zone, so a replica's checkpoint is 
 
 ## Measurements
 
-`BenchmarkTransfer`, one million rows, both sides on one goroutine, an overloaded machine: the rate is in
-[docs/recovery.md](../docs/recovery.md#snapshots). It was not profiled. Sending table files would be the next thing to try.
+`go test -bench Transfer -benchtime 1x ./internal/snapshot` copies a million rows of about 100 bytes with both sides on one goroutine.
+Three runs on an overloaded 32-core EPYC VM gave 133,000 to 170,000 rows a second. It was not profiled. Sending table files would be the next thing to try.
 
 ## Failures
 

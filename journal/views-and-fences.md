@@ -47,6 +47,9 @@ would step down before its first responses arrived on any link slower than the p
 After that change, 109 seeds with region cuts settled within 3.7 s, and 120 others, with wiped logs and
 clock faults added, within 4.4 s. Sixteen seeds with six regions settled within 3.3 s.
 
+With real processes (eu cut off from us and br with `--rtt zalenta`, on a busy 32-core machine), us committed on the same rows
+after 2.1 s in each of three runs.
+
 Seed 247 found an unrelated defect: a node that started with its clock an hour behind kept its delay samples
 after the correction, and gave its records an expiry an hour ahead. A step of the clock now discards them.
 
