@@ -277,13 +277,16 @@ func TestStoreFailures(t *testing.T) {
 
 func TestInterruptEndsEndlessRead(t *testing.T) {
 	d := newTestDatabase(t)
-	p, err := d.prepareText("DO 'BEGIN LOOP END LOOP; END'")
-	require.NoError(t, err)
-	transaction := d.gateway.NewTransaction(Environment{Interrupt: func() error { return sqlerr.New(sqlerr.QueryCanceled, "canceled") }})
-	call, err := transaction.Bind(p, nil)
-	require.NoError(t, err)
-	_, err = transaction.Run(d.loadCatalog(), d.store, call, ReadOnly)
-	require.True(t, sqlerr.HasCode(err, sqlerr.QueryCanceled), err)
+	// The last two take few steps, but one such call can take a second.
+	for _, text := range []string{"DO 'BEGIN LOOP END LOOP; END'", "SELECT 'a' ~ 'b'", "SELECT exp(1.5)"} {
+		p, err := d.prepareText(text)
+		require.NoError(t, err)
+		transaction := d.gateway.NewTransaction(Environment{Interrupt: func() error { return sqlerr.New(sqlerr.QueryCanceled, "canceled") }})
+		call, err := transaction.Bind(p, nil)
+		require.NoError(t, err)
+		_, err = transaction.Run(d.loadCatalog(), d.store, call, ReadOnly)
+		require.True(t, sqlerr.HasCode(err, sqlerr.QueryCanceled), err)
+	}
 }
 
 func TestConcurrentReplaysAgree(t *testing.T) {

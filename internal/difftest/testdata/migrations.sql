@@ -167,6 +167,11 @@ SELECT m_try(n) FROM (VALUES (1), (19), (20), (21)) v(n)
 SELECT * FROM m_versions; SELECT * FROM m_pets; SELECT * FROM m_new
 ! DO $$ BEGIN RAISE; END $$
 
+-- Widening an identity column widens its sequence.
+CREATE TABLE m_widened (id int GENERATED ALWAYS AS IDENTITY PRIMARY KEY)
+ALTER TABLE m_widened ALTER id TYPE bigint
+SELECT data_type::text, max_value FROM pg_sequences WHERE sequencename = 'm_widened_id_seq'
+
 -- The inverse of this bounded add overflows.
 CREATE TABLE m_counters (id int PRIMARY KEY, total bigint); INSERT INTO m_counters VALUES (1, 0)
 DO $$ BEGIN UPDATE m_counters SET total = total + (-9223372036854775807 - 1) WHERE id = 1; RAISE 'undo'; EXCEPTION WHEN others THEN NULL; END $$

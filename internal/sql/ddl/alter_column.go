@@ -241,6 +241,11 @@ func (b *tableBuilder) widenType(command columnCommand) error {
 		return err
 	}
 	command.column.Type = to
+	if sequence := b.Catalog.FindOwnedSequence(b.table, command.ordinal); sequence != nil && command.column.Identity != "" {
+		widened := *sequence
+		setSequenceKind(&widened, to.Kind)
+		b.change.PutSequence(&widened)
+	}
 	return b.addChecks()
 }
 

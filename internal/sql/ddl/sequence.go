@@ -83,20 +83,24 @@ func (e *execution) putSequence(s *catalog.Sequence, nodes []*pg_query.Node) err
 	return cmp.Or(err, checkSequence(s))
 }
 
-// applySequenceType also moves the bounds that were those of the previous type.
 func applySequenceType(s *catalog.Sequence, node *pg_query.Node) error {
 	if node == nil {
 		return nil
 	}
 	named, err := value.LookupTypeName(node.GetTypeName())
-	previous, next := maxSequenceValues[s.Kind], maxSequenceValues[named.Kind]
-	if s.Kind = named.Kind; s.Max == previous {
+	setSequenceKind(s, named.Kind)
+	return err
+}
+
+// setSequenceKind also moves the bounds that were those of the previous kind.
+func setSequenceKind(s *catalog.Sequence, kind value.Kind) {
+	previous, next := maxSequenceValues[s.Kind], maxSequenceValues[kind]
+	if s.Kind = kind; s.Max == previous {
 		s.Max = next
 	}
 	if s.Min == -previous-1 {
 		s.Min = -next - 1
 	}
-	return err
 }
 
 func (e *execution) applyOwner(s *catalog.Sequence, node *pg_query.Node) error {

@@ -24,6 +24,9 @@ func (e *expr) hasVariableCost() bool {
 	if slices.ContainsFunc(e.args, func(arg *expr) bool { return arg.typ.Kind.IsArray() }) {
 		return !slices.Contains([]string{"[]", "cardinality", "array_length", "array_lower", "array_upper"}, e.name)
 	}
+	if e.typ.Kind == value.Numeric && slices.Contains([]string{"^", "power", "pow", "exp", "ln", "sqrt"}, e.name) {
+		return true
+	}
 	isComparison := commutedComparisons[e.name] != "" || e.name == "<>" || e.name == inListName
 	return !isComparison && (hasUnboundedSize(e) || slices.ContainsFunc(e.args, hasUnboundedSize))
 }
@@ -35,6 +38,10 @@ func (b *compiler) generateChargedCall(e *expr) eval.Expr {
 	args, function := b.generateAll(e.args), e.function
 	call := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		result, err := function.Call(&c.Environment, arguments)
+		if err == nil && c.Interrupt != nil {
+			// One pattern match or power can take a second on small arguments.
+			err = c.Interrupt()
+		}
 		if err != nil || c.HasPersonalArguments {
 			return result, err
 		}
