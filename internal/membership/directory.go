@@ -13,8 +13,10 @@ import (
 	"sync/atomic"
 
 	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/filesync"
 	"github.com/domicile-db/domicile/internal/transport"
 	"github.com/domicile-db/domicile/internal/txn"
 )
@@ -277,13 +279,5 @@ func (d *Directory) saveFile(placements []*Placement) error {
 	if err := os.Rename(file.Name(), d.path); err != nil {
 		return err
 	}
-	return syncDirectory(filepath.Dir(d.path))
-}
-
-func syncDirectory(path string) error {
-	directory, err := os.Open(path)
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return filesync.SyncDirectory(vfs.Default, filepath.Dir(d.path))
 }

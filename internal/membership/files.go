@@ -7,6 +7,10 @@ import (
 	"regexp"
 	"slices"
 	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/filesync"
 )
 
 var (
@@ -29,7 +33,7 @@ func (a Assignment) CreateDirectory(dataDirectory string) error {
 	if err := os.MkdirAll(a.GetDirectory(dataDirectory), 0o700); err != nil {
 		return err
 	}
-	return syncDirectory(dataDirectory)
+	return filesync.SyncDirectory(vfs.Default, dataDirectory)
 }
 
 // DeleteRetiredFiles durably deletes the files of every virtual node in dataDirectory but those of kept,
@@ -56,5 +60,5 @@ func DeleteRetiredFiles(dataDirectory string, kept []Assignment, version uint32)
 			return err
 		}
 	}
-	return syncDirectory(dataDirectory)
+	return filesync.SyncDirectory(vfs.Default, dataDirectory)
 }
