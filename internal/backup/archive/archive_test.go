@@ -24,7 +24,7 @@ type testSegment struct {
 
 func formatValue(index int) []byte { return fmt.Appendf(nil, "value-%06d", index) }
 
-func writeTestSegment(t *testing.T, rowCount int) testSegment {
+func writeTestSegment(t testing.TB, rowCount int) testSegment {
 	directory := Directory{Path: t.TempDir(), Region: "eu"}
 	require.NoError(t, directory.Create(Header{Name: "test", ID: "id"}))
 	b, err := directory.Open("test", "id")
@@ -42,7 +42,7 @@ func writeTestSegment(t *testing.T, rowCount int) testSegment {
 	return s
 }
 
-func (s testSegment) readFile(t *testing.T) []byte {
+func (s testSegment) readFile(t testing.TB) []byte {
 	data, err := os.ReadFile(s.path)
 	require.NoError(t, err)
 	return data
