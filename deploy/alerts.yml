@@ -26,5 +26,7 @@ groups:
         for: 5m
       - alert: DomicileCertificateExpires
         expr: domicile_certificate_expiry_timestamp_seconds - time() < 30 * 86400
+      - alert: DomicileHomeTransferIsBlocked
+        expr: domicile_home_transfer_blocked > 0
       - alert: DomicileDataIsDamaged
         expr: domicile_forked_mirrors > 0 or domicile_missing_personal_values_total > 0

@@ -42,6 +42,9 @@ func (x *Executor) GetHomeTransferCount() uint64 { return x.backlog.transfers.Ge
 // GetAwaitedHomes returns the homes that this node cannot replay until it has copied their rows.
 func (x *Executor) GetAwaitedHomes() txn.HomeSet { return x.backlog.transfers.GetAwaitedHomes() }
 
+// IsHomeTransferBlocked is hometransfer.Endpoint.IsBlocked.
+func (x *Executor) IsHomeTransferBlocked() bool { return x.backlog.transfers.IsBlocked() }
+
 // stepTransfer ignores m on a node that has not caught up, whose answers would mislead a coordinator.
 func (x *Executor) stepTransfer(now txn.Time, m message.Message) error {
 	if !x.IsCaughtUp() {

@@ -25,6 +25,8 @@ const (
 	maxPagesInFlight = 8
 	// warningInterval is the time between log lines while no round can start.
 	warningInterval = 30 * time.Second
+	// blockedTimeout outlasts the replay of the excerpts, which finishes the transactions in flight at a cut.
+	blockedTimeout = time.Minute
 )
 
 // cursor is the progress in the rows of one home on one source node.
@@ -55,6 +57,9 @@ type coordinator struct {
 	surveys                         map[txn.NodeID]*survey
 	startedAt, surveyedAt, warnedAt txn.Time
 	round                           *round
+	// dependentSince is the first of the consecutive times at which selectPlan has returned isDependent, or 0.
+	dependentSince txn.Time
+	isBlocked      bool
 }
 
 func (e *Endpoint) tickCoordinator(now txn.Time) {
@@ -95,12 +100,28 @@ func (e *Endpoint) listHomeNames(homes txn.HomeSet) (names []string) {
 	return names
 }
 
+// IsBlocked reports whether this node coordinates, and no round has been able to start for blockedTimeout
+// because the awaited homes share an unfinished transaction with the region's own.
+func (e *Endpoint) IsBlocked() bool { return e.coordinator.isBlocked }
+
 func (e *Endpoint) tryStartRound(now txn.Time) {
 	c := &e.coordinator
-	if selected := e.selectPlan(now); selected != nil {
+	selected, isDependent := e.selectPlan(now)
+	if !isDependent {
+		c.dependentSince = 0
+	} else if c.dependentSince == 0 {
+		c.dependentSince = now
+	}
+	c.isBlocked = isDependent && now.HasElapsed(c.dependentSince, blockedTimeout)
+	switch {
+	case selected != nil:
 		c.round = &round{plan: selected, number: e.Random.Uint64() | 1, generation: e.generation, advancedAt: now}
 		e.Logger.Info("copying the rows of homes from another region", "homes", e.listHomeNames(selected.homes), "source_nodes", selected.source)
-	} else if isDue(now, &c.warnedAt, warningInterval) {
+	case !isDue(now, &c.warnedAt, warningInterval):
+	case c.isBlocked:
+		e.Logger.Error("the copy of other homes' rows is blocked by a pending transaction of this region's home; "+
+			"it stays blocked if that transaction needs batches that their logs have dropped", "homes", e.listHomeNames(e.GetAwaitedHomes()))
+	default:
 		e.Logger.Warn("this region is past the retention of other homes, and cannot copy their rows yet", "homes", e.listHomeNames(e.GetAwaitedHomes()))
 	}
 }

@@ -75,10 +75,11 @@ func (e *Endpoint) surveyOwnRegion(now txn.Time, isEligible func(*survey) bool) 
 }
 
 // selectPlan returns nil if no zone can supply an awaited home yet. It prefers one round for all of them.
-func (e *Endpoint) selectPlan(now txn.Time) *plan {
+// With nil, isDependent is set if an awaited home shares an unfinished transaction with this region's home.
+func (e *Endpoint) selectPlan(now txn.Time) (selected *plan, isDependent bool) {
 	own := e.surveyOwnRegion(now, func(*survey) bool { return true })
 	if own == nil {
-		return nil
+		return nil, false
 	}
 	seeds := []txn.HomeSet{e.GetAwaitedHomes(), e.detached}
 	for home := range e.GetAwaitedHomes().All() {
@@ -95,13 +96,15 @@ func (e *Endpoint) selectPlan(now txn.Time) *plan {
 	for _, seed := range seeds {
 		for _, zone := range zones {
 			if source := e.mergeSurveys(now, zone); source != nil && seed != 0 {
-				if homes := findClosure(seed|own.detached, own, source); !homes.Contains(e.region) && canSupply(homes, own, source) {
-					return &plan{homes: homes, source: zone, required: listRequiredSeals(homes, source)}
+				if homes := findClosure(seed|own.detached, own, source); homes.Contains(e.region) {
+					isDependent = true
+				} else if canSupply(homes, own, source) {
+					return &plan{homes: homes, source: zone, required: listRequiredSeals(homes, source)}, false
 				}
 			}
 		}
 	}
-	return nil
+	return nil, isDependent
 }
 
 // findClosure adds to homes every home that one of them shares a transaction with which own has not finished.

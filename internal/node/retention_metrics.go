@@ -25,6 +25,14 @@ func (n *node) listRetentionMetrics() []prometheus.Collector {
 		}),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "domicile_awaited_homes", Help: "Homes whose rows this node awaits from another region."},
 			view(func(x *executor.Executor) float64 { return float64(x.GetAwaitedHomes().Count()) })),
+		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
+			Name: "domicile_home_transfer_blocked", Help: "1 if a pending transaction of this region's home has prevented the copy of other homes' rows for a minute.",
+		}, view(func(x *executor.Executor) float64 {
+			if x.IsHomeTransferBlocked() {
+				return 1
+			}
+			return 0
+		})),
 		prometheus.NewCounterFunc(prometheus.CounterOpts{Name: "domicile_home_transfers_total", Help: "Copies of other homes' rows that this node has installed."},
 			view(func(x *executor.Executor) float64 { return float64(x.GetHomeTransferCount()) })),
 	}
