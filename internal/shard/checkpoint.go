@@ -179,11 +179,18 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if err != nil {
 		return fmt.Errorf("pending record at %v in shard checkpoint: %w", position, err)
 	}
+	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.Homes() != 0 || origin < 1 || origin > e.Topology.NodeCount() {
+		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
+	}
 	if t.position = position; !e.planTransaction(t) {
 		return fmt.Errorf("pending record at %v in shard checkpoint belongs to other nodes: the node list changed", position)
 	}
 	t.accepted, t.section = txn.HomeSet(r.GetUint()), private.GetBytes()
-	for home := range txn.HomeSet(r.GetUint()).All() {
+	installed := txn.HomeSet(r.GetUint())
+	if installed&^t.record.Homes != 0 {
+		return fmt.Errorf("pending record at %v in shard checkpoint is installed outside its homes: %w", position, codec.ErrCorrupt)
+	}
+	for home := range installed.All() {
 		if err := e.install(t, home); err != nil {
 			return err
 		}
