@@ -28,8 +28,17 @@ replicas still let a decision arrive late. So the placement is a row in the regi
 under version v, and swaps v for v+1. A later change then sees the new incarnation and waits for it. Every node reads the row each second, so a
 change whose coordinator died takes effect while its check is still recent.
 
-Regions are not ordered against each other. With fewer than five regions each has a voter in every zone, and keeps two. With more, a move needs a
-quorum of the other voters, which three simultaneous changes could all observe.
+With fewer than five regions each has a voter of the cross-region logs in every zone, and keeps two. With more, a move needs a quorum of the other
+voters, which three simultaneous changes could all observe. Suspending the old incarnation before the second check hid that, unless it restarted or was
+unreachable only from its coordinator.
+
+| Option | Why not |
+|---|---|
+| A lock row in the global log | A second row that must agree with the region's, and that only its holder's region can safely release |
+| Leases granted by the voters | Lost at a restart, and a late compare-and-swap outlives one |
+| **Announce the move in the region's own placement, then exchange placements with a quorum of voters** | Chosen. Two quorums intersect, so one region sees the other. The move must directly succeed the announcement, so any node of the region may withdraw it |
+
+The price is that a region which dies between the two commits blocks the other regions' voter moves until it returns.
 
 ## Fencing
 
@@ -44,6 +53,15 @@ Its first scenario found that only in one seed of eight, because the old incarna
 The first version stored the placement as plain JSON. The fault `corrupt-file` would have made a node forget a move while its logs were intact, so
 the file has a checksum, and such a node asks both other zones before it starts.
 
+An empty or old disk breaks the causal argument, since the node forgets what it had heard. That left two holes:
+
+- A wiped replica could count a reply of the old incarnation toward its fence, and learn of the move only with the second reply. It now queries again when it
+  learns of a move. Treating an empty disk like a corrupt file was the first idea. But a first start looks the same, and a node that has no log replica
+  would wait for a zone that it does not need.
+- An old disk and the old incarnation are a quorum. A witness in another region knew better, but its connection was refused, because a region takes its placement only
+  from its own nodes. So the refusal is now remembered, and a starting node waits until its own region has sent that placement. This costs each start one exchange with
+  the nearest region, or 1 s during a cut.
+
 ## Latency
 
 A stop already handed over the logs. The node's zone still waited for timeouts: 500 ms for reads, 200 ms for batches, and 100 to 200 ms for inputs.
@@ -57,20 +75,6 @@ second on a loaded machine, as the slowest operation in ms:
 | Replace | 590 | 578, 638, 602 | 147 | 136, 166, 169 |
 
 The p99 over 15 s hardly differed, because a stall of 0.5 s affected under 1% of the operations. Reads took up to about 160 ms without any change too.
-The slowest writes of a replacement did not improve, and only that change moved a replica of eu's own log. The likely cause, which was not confirmed: its rejoin
-re-elects the same leader, so a record that is dropped meanwhile is sent again only after the submitter's 500 ms.
-
-## Latency during changes
-
-`scripts/measure-membership bin/domicile` runs the reference workload at 300 transactions a second on eu and us, with two virtual nodes in each zone
-and 60,000 riders. It prints eu's latency in the 15 s from the start of each change. These are three runs on a shared 32-core EPYC VM with a load
-average of 60 to 140, as p99 in ms. No operation failed.
-
-| Change | Took | Local writes | Local reads | Cross-border writes |
-|---|---|---|---|---|
-| None | | 29, 47, 42 | 14, 25, 22 | 272, 352, 295 |
-| `add` | 3.3 to 5.2 s | 30, 36, 65 | 15, 19, 36 | 438, 346, 360 |
-| `remove` | 3.1 to 4.8 s | 42, 38, 83 | 20, 20, 46 | 295, 289, 389 |
-| `replace` | 4.4 to 4.9 s | 47, 38, 51 | 23, 19, 25 | 289, 295, 332 |
-
-Other load on the machine causes much of that variation. Adding a node that took 2.1 million rows lasted 14 s there, without client load.
+The slowest writes of a replacement did not improve, and only that change moved a replica of eu's own log. Its rejoin re-elects the same leader, so a record that
+was dropped meanwhile was sent again only after the submitter's 500 ms. The first batch of a leadership now has the flag `StartsTerm`, on which submitters resend.
+In three later runs, at a load average of 40 to 50, the slowest local write of a replacement took 42, 46 and 163 ms. The old version was not run alternately with them.
