@@ -15,6 +15,8 @@ const (
 	delaySampleCount   = 16
 	// minClockStep is the change of the clock between two probes that counts as a step.
 	minClockStep = 2 * time.Second
+	// maxNewestRoundTrip bounds the effect of one sample, which may include a stall of this node.
+	maxNewestRoundTrip = 2 * time.Second
 )
 
 // delaySample is one probe of a home's leader.
@@ -115,11 +117,20 @@ func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 	return err
 }
 
-// GetMaxRoundTrip returns the highest measured round trip to any region.
+// GetMaxRoundTrip returns the highest measured round trip to any region. The estimates take 3 s to follow a
+// rise. If the newest samples of most regions show one, this node's own links are slow, and it counts at once:
+// an era scheduled by the old value would start before any region knows it (journal/slow-region.md).
 func (x *Executor) GetMaxRoundTrip() time.Duration {
 	var highest time.Duration
+	newest := make([]time.Duration, 0, txn.MaxRegionCount)
 	for home := range x.delays.homes {
-		highest = max(highest, x.delays.homes[home].roundTrip)
+		e := &x.delays.homes[home]
+		if highest = max(highest, e.roundTrip); e.sampleCount > 0 && txn.Home(home) != x.location.Region {
+			newest = append(newest, e.samples[(e.sampleCount-1)%delaySampleCount].roundTrip)
+		}
+	}
+	if slices.Sort(newest); len(newest) > 0 {
+		highest = max(highest, min(newest[(len(newest)-1)/2], maxNewestRoundTrip))
 	}
 	return highest
 }

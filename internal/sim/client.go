@@ -84,6 +84,8 @@ type clientTransaction struct {
 	declared workspace.Accesses
 	// staleCount and lateCount are the attempts that ended with StatusStaleGuess and StatusNotSequenced.
 	staleCount, lateCount int
+	// onCommit, unless nil, also lifts the limit on lateCount.
+	onCommit func()
 }
 
 // startTransaction submits a random program through n.
@@ -148,10 +150,13 @@ func (s *simulation) submit(t *clientTransaction) {
 				s.schedule(0, func() { s.submit(t) })
 			}
 		case shard.StatusNotSequenced:
-			if t.lateCount++; t.lateCount < 5 && !s.isDraining {
+			if t.lateCount++; (t.lateCount < 5 || t.onCommit != nil) && !s.isDraining {
 				s.schedule(0, func() { s.submit(t) })
 			}
 		case shard.StatusCommitted, shard.StatusFailed:
+			if t.onCommit != nil {
+				t.onCommit()
+			}
 			n.token = txn.MaxPosition(n.token, outcome.Position)
 			for home := range request.Record.Homes.Without(txn.Global).All() {
 				acknowledged := &s.acknowledged[n.region][home]

@@ -94,6 +94,9 @@ type sealChecker struct {
 func (s *simulation) startClockFaults() {
 	s.seals.sequences = map[txn.Stream]uint64{}
 	s.schedule(sealCheckInterval, s.checkSeals)
+	if s.options.Scenario == SlowRegion {
+		return
+	}
 	for region := range s.topology.Regions().All() {
 		if s.random.IntN(3) == 0 {
 			s.injectClockFault(region)
@@ -114,6 +117,8 @@ func (s *simulation) checkSeals() {
 			delay := s.network.wideAreaDelay + 110*time.Millisecond
 			if s.options.Scenario == SlowLeaders {
 				delay += maxDelayStepCount * delayStep
+			} else if s.options.Scenario == SlowRegion {
+				delay = (maxRealRoundTrip + s.options.AddedRoundTrip) / 2
 			}
 			latest = latest.Add(sequencer.ComputeEraLead(2 * delay))
 		}

@@ -33,6 +33,8 @@ const (
 	SlowLeaders
 	// Moves replaces one node at a time by an empty incarnation, while the old one keeps running.
 	Moves
+	// SlowRegion delays all links of one region, under a load of its own on the round trips of real regions.
+	SlowRegion
 )
 
 const (

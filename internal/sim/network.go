@@ -25,6 +25,8 @@ type network struct {
 	// Each message between slowNode, unless that is 0, and another node takes slowNodeDelay longer.
 	slowNode      txn.NodeID
 	slowNodeDelay time.Duration
+	// slowRegions have Options.AddedRoundTrip added to their links.
+	slowRegions txn.HomeSet
 	// arrivals holds the time of the last in-order arrival on each link.
 	arrivals map[[2]txn.NodeID]txn.Time
 }
@@ -43,7 +45,7 @@ func (w *network) send(m message.Message, receive func(message.Message)) {
 	source, destination := s.topology.GetLocation(m.From), s.topology.GetLocation(m.To)
 	delay := s.drawDuration(300 * time.Microsecond)
 	if source.Region != destination.Region {
-		delay += w.wideAreaDelay
+		delay += w.getWideAreaDelay(source.Region, destination.Region)
 		w.checkResidency(m, source.Region)
 	} else if source.Zone != destination.Zone {
 		delay += 500 * time.Microsecond

@@ -78,6 +78,10 @@ type Options struct {
 	OutageNode txn.NodeID
 	// HasClientTimeouts makes clients abandon some records, and then ask for their status.
 	HasClientTimeouts bool
+	// In the scenario SlowRegion, AddedRoundTrip slows the region that is SlowRegionOffset after that of the
+	// global log's leader.
+	AddedRoundTrip   time.Duration
+	SlowRegionOffset txn.Home
 }
 
 // DeriveOptions returns the cluster shape and duration that a seed is run on.
@@ -125,6 +129,7 @@ type Summary struct {
 	MaxSettleTime   time.Duration
 	ClockFaultCount int
 	MoveCount       int
+	Latencies       []LatencySample
 }
 
 type event struct {
@@ -205,6 +210,9 @@ func Run(options Options) (Summary, error) {
 		s.schedule(2*time.Second, s.injectFullDisk)
 	case Moves:
 		s.schedule(2*time.Second, s.injectMove)
+	case SlowRegion:
+		s.network.disorderRate = 0
+		s.schedule(4*time.Second, s.injectSlowRegion)
 	case LongCut:
 		s.followHomeLogs()
 		s.schedule(2*time.Second, s.injectLongCut)
@@ -265,7 +273,7 @@ func (s *simulation) drawDelay() time.Duration {
 func (s *simulation) pickNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
 
 func (s *simulation) runClient() {
-	if s.isDraining {
+	if s.isDraining || s.options.Scenario == SlowRegion {
 		return
 	}
 	if n := s.pickNode(); n.executor != nil && s.random.IntN(3) == 0 {
