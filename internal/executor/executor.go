@@ -185,6 +185,7 @@ func (x *Executor) Run(now txn.Time) error {
 
 // Tick does the work that depends on time, and then calls Run.
 func (x *Executor) Tick(now txn.Time) error {
+	x.followers.exemptStall(now)
 	if err := x.tickRecovery(now); err != nil {
 		return err
 	}

@@ -14,8 +14,13 @@ import (
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
-// eraScheduleInterval is the time between repeats of the era schedule to this node's home logs.
-const eraScheduleInterval = 250 * time.Millisecond
+const (
+	// eraScheduleInterval is the time between repeats of the era schedule to this node's home logs.
+	eraScheduleInterval = 250 * time.Millisecond
+	// maxTickGap is the time between two ticks beyond which this process was stalled. The excess is not the
+	// silence of a home, whose batches may be in the socket buffers.
+	maxTickGap = 500 * time.Millisecond
+)
 
 // follower is this node's progress in one stream.
 type follower struct {
@@ -25,7 +30,7 @@ type follower struct {
 	sequence uint64
 	seal     txn.Seal
 	leader   txn.NodeID
-	// heardAt is when that batch arrived, or when the node started.
+	// heardAt is when that batch arrived, or when the node started, plus the node's stalls since then.
 	heardAt  txn.Time
 	isHeard  bool
 	isPaused bool
@@ -37,10 +42,25 @@ type followerSet struct {
 	all           []*follower
 	byHome        [txn.Global + 1][]*follower
 	scheduleTimer periodicTimer
+	tickedAt      txn.Time
+}
+
+// measureStall returns how long this process has been stalled since the last tick.
+func (s *followerSet) measureStall(now txn.Time) time.Duration {
+	return max(now.Sub(s.tickedAt)-maxTickGap, 0)
+}
+
+// exemptStall removes a stall since the last tick from the silence of every stream.
+func (s *followerSet) exemptStall(now txn.Time) {
+	stall := s.measureStall(now)
+	for _, f := range s.all {
+		f.heardAt = min(f.heardAt.Add(stall), max(f.heardAt, now))
+	}
+	s.tickedAt = now
 }
 
 func newFollowerSet(now txn.Time, topology *placement.Topology) followerSet {
-	var set followerSet
+	set := followerSet{tickedAt: now}
 	for _, stream := range topology.ListStreams() {
 		f := &follower{stream: stream, heardAt: now}
 		set.all, set.byHome[stream.Home] = append(set.all, f), append(set.byHome[stream.Home], f)
@@ -165,7 +185,7 @@ type HomeHealth struct {
 	// IsKnown is false until the node has caught up, heard from every partition and measured the delay to
 	// the home.
 	IsKnown bool
-	// Silence is the longest time since a partition delivered a batch.
+	// Silence is the longest time since a partition delivered a batch, without this node's own stalls.
 	Silence time.Duration
 	// Lag is the age of the frontier by the home's own clock.
 	Lag time.Duration
@@ -180,7 +200,7 @@ func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
 	for _, f := range x.followers.byHome[home] {
 		health.IsKnown = health.IsKnown && f.isHeard
 		health.IsPaused = health.IsPaused || f.isPaused
-		health.Silence = max(health.Silence, now.Sub(f.heardAt))
+		health.Silence = max(health.Silence, now.Sub(f.heardAt)-x.followers.measureStall(now))
 	}
 	if health.IsKnown {
 		health.Lag = now.Add(estimate.clockOffset).Sub(x.shards.GetFrontier(home).Time)
