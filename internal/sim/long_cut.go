@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/codec"
@@ -58,6 +59,20 @@ func (s *simulation) injectLongCut() {
 		}
 		s.schedule(s.drawDuration(longCutDuration), func() { s.wipeZoneLogs(s.pickRegion(s.topology.Regions())) })
 	})
+}
+
+// removePageRows plants DropCopiedRows in a message.HomePageReply. A refusal or a summary stays as it is.
+func removePageRows(m message.Message) message.Message {
+	const pageKind = 2
+	r := codec.NewReader(m.Public)
+	// The reply starts with the round, home, seal and start key of its request.
+	if _, _, _, _ = r.GetFixed64(), r.GetByte(), txn.DecodeSeal(&r), r.GetBytes(); r.GetByte() == pageKind {
+		txn.DecodeKey(&r)
+		w := codec.Writer(bytes.Clone(m.Public[:len(m.Public)-len(r.Remaining())]))
+		w.PutCount(0)
+		m.Public = w
+	}
+	return m
 }
 
 // restartRandomNodes restarts a node, a zone or a region.

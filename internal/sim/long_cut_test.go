@@ -27,6 +27,15 @@ func TestRegionThatIsCutOffPastRetentionCopiesTheOtherHomes(t *testing.T) {
 	})
 }
 
+func TestCopyThatOmitsRowsIsCaught(t *testing.T) {
+	t.Parallel()
+	options := deriveLongCutOptions(*firstSeed)
+	options.Defect = sim.DropCopiedRows
+	_, err := sim.Run(options)
+	require.Error(t, err)
+	require.Regexp(t, "diverged|serial execution", err.Error())
+}
+
 func TestCutWithinRetentionHealsByReplay(t *testing.T) {
 	t.Parallel()
 	options := deriveLongCutOptions(1)

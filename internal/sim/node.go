@@ -155,6 +155,8 @@ func (n *node) receive(m message.Message) {
 	case m.Kind == message.Detour && defect == DropDetours, m.Kind == message.FreezeReply && defect == DropReports:
 	case m.Kind == message.Freeze && defect == SkipFreeze:
 		n.forgeFreezeReply(m)
+	case m.Kind == message.HomePageReply && defect == DropCopiedRows:
+		n.check(n.executor.Step(now, removePageRows(m)))
 	case relay.IsRouterKind(m.Kind):
 		n.check(n.router.Receive(now, m, n.receive))
 	case m.Kind.IsForClock():

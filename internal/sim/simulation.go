@@ -57,6 +57,8 @@ const (
 	AcknowledgeBeforeSync
 	// KeepSupersededNode lets the old incarnation of a moved node talk to nodes that know of the move.
 	KeepSupersededNode
+	// DropCopiedRows makes the source of a copy past retention omit the rows of each page.
+	DropCopiedRows
 )
 
 // Options determines a run.
