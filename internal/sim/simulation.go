@@ -5,8 +5,6 @@
 package sim
 
 import (
-	"cmp"
-	"container/heap"
 	"errors"
 	"fmt"
 	"math/rand/v2"
@@ -16,6 +14,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/placement"
 	"github.com/domicile-db/domicile/internal/shard"
+	"github.com/domicile-db/domicile/internal/sim/eventqueue"
 	"github.com/domicile-db/domicile/internal/txn"
 	"github.com/domicile-db/domicile/internal/txnstatus"
 )
@@ -134,37 +133,13 @@ type Summary struct {
 	Latencies       []LatencySample
 }
 
-type event struct {
-	time txn.Time
-	// number orders the events of one time.
-	number uint64
-	run    func()
-}
-
-type eventQueue []event
-
-func (q eventQueue) Len() int      { return len(q) }
-func (q eventQueue) Swap(i, j int) { q[i], q[j] = q[j], q[i] }
-func (q *eventQueue) Push(e any)   { *q = append(*q, e.(event)) }
-
-func (q eventQueue) Less(i, j int) bool {
-	return cmp.Or(cmp.Compare(q[i].time, q[j].time), cmp.Compare(q[i].number, q[j].number)) < 0
-}
-
-func (q *eventQueue) Pop() any {
-	last := (*q)[len(*q)-1]
-	*q = (*q)[:len(*q)-1]
-	return last
-}
-
 type simulation struct {
-	options    Options
-	random     *rand.Rand
-	topology   *placement.Topology
-	now        txn.Time
-	events     eventQueue
-	eventCount uint64
-	failure    error
+	options  Options
+	random   *rand.Rand
+	topology *placement.Topology
+	now      txn.Time
+	events   eventqueue.Queue
+	failure  error
 
 	nodes    []*node
 	network  network
@@ -243,16 +218,15 @@ func (s *simulation) check(err error) {
 }
 
 func (s *simulation) schedule(delay time.Duration, run func()) {
-	s.eventCount++
-	heap.Push(&s.events, event{time: s.now.Add(delay), number: s.eventCount, run: run})
+	s.events.Push(s.now.Add(delay), run)
 }
 
 func (s *simulation) runFor(duration time.Duration) {
 	end := s.now.Add(duration)
-	for s.failure == nil && len(s.events) > 0 && s.events[0].time <= end {
-		next := heap.Pop(&s.events).(event)
-		s.now = next.time
-		next.run()
+	for s.failure == nil && s.events.HasEventBy(end) {
+		next := s.events.Pop()
+		s.now = next.Time
+		next.Run()
 	}
 	if s.failure == nil {
 		s.now = end
