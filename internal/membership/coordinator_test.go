@@ -136,6 +136,7 @@ func TestSimultaneousVoterMovesLeaveAQuorum(t *testing.T) {
 				} else if !assert.ErrorIs(t, err, ErrRetryable) {
 					return
 				}
+				time.Sleep(clientPollInterval)
 			}
 		})
 	}

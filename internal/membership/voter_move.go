@@ -61,6 +61,8 @@ func (c *Coordinator) announceVoterMove(ctx context.Context, current *Placement,
 	}
 	// If this fails, expireAnnouncement repeats it.
 	_ = c.commitPlacement(announced.buildSuccessor())
+	// This tells the voters. If only the next attempt did, a region that waits for it would collide with that attempt.
+	_ = c.checkRedundancy(ctx, moves)
 	time.Sleep(rand.N(maxWithdrawalBackoff))
 	return nil, err
 }
