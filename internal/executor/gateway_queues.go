@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/message"
-	"github.com/domicile-db/domicile/internal/shard"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -123,7 +122,6 @@ func (r *Runner) serveReads(send message.Sender) {
 		var wake func()
 		if read.mayPark {
 			wake = func() { r.queueRead(queuedRead{message: read.message}) }
-			r.preloadIfSlow(func(shards *shard.Engine) shard.Preload { return shards.PlanMessagePreload(read.message) })
 		}
 		r.View(func(x *Executor) {
 			if reply, hasReply, err := x.shards.TryServeRead(read.message, wake); hasReply {

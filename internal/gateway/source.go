@@ -262,7 +262,6 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 		g.Reads.Read(executor.ReadClock(), owner, request, s.onReadResult)
 		return receive(s, s.readResults)
 	}
-	g.Runner.PreloadRead(request)
 	var isFinal bool
 	g.Runner.View(func(x *executor.Executor) { page, isFinal = x.TryReadOrPark(request, s.onReadWakeup) })
 	if !isFinal {
