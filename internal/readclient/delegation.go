@@ -15,7 +15,7 @@ const (
 	// In a zone with more than maxDirectNodeCount nodes, each group of at most maxGroupSize gateways gets its
 	// read indexes through one of them. That adds a round trip inside the zone, but a log's leader could not
 	// answer hundreds of rounds a second from every node of a large region (journal/scale-out.md).
-	maxDirectNodeCount = 4
+	maxDirectNodeCount = 6
 	maxGroupSize       = 8
 	// delegateTimeout is how long the delegate may be silent before every round also asks the logs itself.
 	delegateTimeout = 100 * time.Millisecond
