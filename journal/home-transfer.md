@@ -63,6 +63,7 @@ as plain rows at one seal.
   and waited forever. The gate now closes for all homes while a *member* of the view is awaited, and for `world` while one lags.
 - The simulation found that `domicile.transaction_status` called an erasure aborted which its home had executed inside the gap.
   Such a record is not cross-border, but its gateway is foreign. Its status is now reported as no longer known.
+  That first applied to every earlier record too, so `domicile check` once lost the `aborted` of a transaction from a minute before the gap.
 
 ## Not done
 

@@ -26,12 +26,24 @@ type importState struct {
 	detached txn.HomeSet
 	// importedSeals holds, by home, the seal of the last copy.
 	importedSeals []txn.Seal
-	// missedExpiry is the latest expiry of a record of this region's gateways that a copy has replaced.
-	missedExpiry txn.Time
+	// missed holds the expiries of the records of this region's gateways that a copy has replaced.
+	missed timeRange
 
 	durableRound   uint64
 	committedCount uint64
 }
+
+// timeRange is the times from first through last. It is empty while last is 0.
+type timeRange struct{ first, last txn.Time }
+
+func (r *timeRange) extend(first, last txn.Time) {
+	if r.last == 0 {
+		r.first = first
+	}
+	r.first, r.last = min(r.first, first), max(r.last, last)
+}
+
+func (r *timeRange) contains(t txn.Time) bool { return r.first <= t && t <= r.last }
 
 // IsDetached reports whether the caller must append no batch of home.
 func (e *Endpoint) IsDetached(home txn.Home) bool { return e.detached.Contains(home) }
@@ -39,7 +51,7 @@ func (e *Endpoint) IsDetached(home txn.Home) bool { return e.detached.Contains(h
 // MayHaveMissed reports whether a record of this region's gateways may have executed without this node,
 // because a copy took the place of its replay. That never happens to one that names the region's home.
 func (e *Endpoint) MayHaveMissed(header *txn.Header) bool {
-	return header.Expiry <= e.missedExpiry && header.Homes&^e.Topology.Homes().Without(e.region) == 0
+	return e.missed.contains(header.Expiry) && header.Homes&^e.Topology.Homes().Without(e.region) == 0
 }
 
 // GetCommittedCount returns the number of rounds that this node has completed since it started.
@@ -138,13 +150,15 @@ func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error
 	e.detached = homes
 	for home := range homes.All() {
 		e.Shards.SetReadableFrom(home, detachedSeal)
-		e.Shards.DiscardTransactions(home, e.Shards.GetFrontier(home), func(header *txn.Header) {
-			if e.Topology.GetLocation(header.ID.Origin).Region == e.region {
-				e.missedExpiry = max(e.missedExpiry, header.Expiry)
-			}
-		})
+		e.Shards.DiscardTransactions(home, e.Shards.GetFrontier(home), e.noteDiscarded)
 	}
 	return nil
+}
+
+func (e *Endpoint) noteDiscarded(header *txn.Header) {
+	if e.Topology.GetLocation(header.ID.Origin).Region == e.region {
+		e.missed.extend(header.Expiry, header.Expiry)
+	}
 }
 
 // canDetach reports whether this node has finished every transaction that joins homes with another home.
@@ -187,14 +201,16 @@ func (e *Endpoint) applyCommit(r *codec.Reader) error {
 		if seal.Less(executed) {
 			return ErrMissedRound
 		}
+		// A record that this node has not seen was logged after executed, and so expires after it.
+		firstExpiry := executed.Time
+		e.Shards.DiscardTransactions(home, seal, func(header *txn.Header) { firstExpiry = min(firstExpiry, header.Expiry) })
 		if expiry := copied.links.expiries[e.region]; expiry > executed.Time {
-			e.missedExpiry = max(e.missedExpiry, expiry)
+			e.missed.extend(firstExpiry, expiry)
 		}
 		// Only a zone's sum of digests has a meaning.
 		if e.Topology.GetLocation(e.Self).Index != 0 {
 			copied.digest = 0
 		}
-		e.Shards.DiscardTransactions(home, seal, func(*txn.Header) {})
 		e.Shards.ResetDigest(home, seal, copied.digest)
 		e.Shards.AddDeletions(home, copied.deletions)
 		e.Shards.SetReadableFrom(home, seal)
@@ -230,7 +246,8 @@ func (e *Endpoint) Encode(w *codec.Writer) {
 	w.PutBool(e.hasJoined)
 	w.PutUint(uint64(e.detached))
 	codec.PutList(w, e.importedSeals, txn.Seal.Encode)
-	putTime(e.missedExpiry, w)
+	putTime(e.missed.first, w)
+	putTime(e.missed.last, w)
 	codec.PutList(w, e.links, links.encode)
 }
 
@@ -238,7 +255,8 @@ func (e *Endpoint) Encode(w *codec.Writer) {
 func (e *Endpoint) Restore(r *codec.Reader) {
 	e.importState = importState{
 		generation: r.GetUint(), round: r.GetFixed64(), roundHomes: txn.HomeSet(r.GetUint()), hasJoined: r.GetBool(),
-		detached: txn.HomeSet(r.GetUint()), importedSeals: getFixedList(r, e.homeCount, txn.DecodeSeal), missedExpiry: getTime(r),
+		detached: txn.HomeSet(r.GetUint()), importedSeals: getFixedList(r, e.homeCount, txn.DecodeSeal),
+		missed: timeRange{first: getTime(r), last: getTime(r)},
 	}
 	e.links = getFixedList(r, e.homeCount, func(r *codec.Reader) links { return decodeLinks(r, e.homeCount) })
 	e.durableRound = e.GetJoinedRound()
