@@ -32,26 +32,34 @@ func startPoller(t *testing.T, config Config) *Poller {
 
 // connectPair returns the two ends of a connection, the first of which p has adopted.
 func connectPair(t *testing.T, p *Poller) (*socket, net.Conn) {
+	adopted, peer := connectWrappedPair(t, p.Adopt)
+	return adopted.(*socket), peer
+}
+
+func connectWrappedPair(t *testing.T, wrap func(net.Conn) net.Conn) (wrapped, peer net.Conn) {
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	checkNoError(t, err)
-	peer, err := new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
+	peer, err = new(net.Dialer).DialContext(t.Context(), "tcp", listener.Addr().String())
 	checkNoError(t, err)
 	t.Cleanup(func() { _ = peer.Close() })
 	accepted, err := listener.Accept()
 	checkNoError(t, errors.Join(err, listener.Close()))
-	adopted := p.Adopt(accepted)
-	checkNoError(t, errors.Join(adopted.SetDeadline(time.Now().Add(testTimeout)), peer.SetDeadline(time.Now().Add(testTimeout))))
-	return adopted.(*socket), peer
+	wrapped = wrap(accepted)
+	checkNoError(t, errors.Join(wrapped.SetDeadline(time.Now().Add(testTimeout)), peer.SetDeadline(time.Now().Add(testTimeout))))
+	return wrapped, peer
 }
 
 // Writes of random sizes and pauses move the sockets between both sets and fill the kernel's buffers. The
 // end of the input arrives together with its last bytes.
 func TestEchoKeepsEveryByte(t *testing.T) {
-	for _, delaysAllSockets := range []bool{false, true} {
-		p := startPoller(t, Config{Interval: 100 * time.Microsecond, DelaysAllSockets: delaysAllSockets})
+	for _, wrap := range []func(net.Conn) net.Conn{
+		startPoller(t, Config{Interval: 100 * time.Microsecond}).Adopt,
+		startPoller(t, Config{Interval: 100 * time.Microsecond, DelaysAllSockets: true}).Adopt,
+		BypassScheduler,
+	} {
 		var group errgroup.Group
 		for seed := range uint64(8) {
-			adopted, peer := connectPair(t, p)
+			adopted, peer := connectWrappedPair(t, wrap)
 			random := rand.New(rand.NewPCG(seed, 0))
 			expected := make([]byte, 8<<20)
 			_, _ = rand.NewChaCha8([32]byte{byte(seed)}).Read(expected)
@@ -149,5 +157,22 @@ func TestOnlySocketsWithLongWaitsAreDelayed(t *testing.T) {
 		if adopted.set != test.expectedSet {
 			t.Errorf("%s: the socket is in set %d, expected %d", test.name, adopted.set, test.expectedSet)
 		}
+	}
+}
+
+func TestDirectWriteReportsItsProgressAtTheDeadline(t *testing.T) {
+	direct, peer := connectWrappedPair(t, BypassScheduler)
+	var expectedLength int
+	for data := make([]byte, 64<<20); expectedLength == 0; {
+		checkNoError(t, direct.SetWriteDeadline(time.Now().Add(50*time.Millisecond)))
+		var err error
+		if expectedLength, err = direct.Write(data); !errors.Is(err, os.ErrDeadlineExceeded) {
+			t.Fatalf("Write returned %v, expected os.ErrDeadlineExceeded", err)
+		}
+	}
+	checkNoError(t, direct.Close())
+	length, err := io.Copy(io.Discard, peer)
+	if checkNoError(t, err); int(length) != expectedLength {
+		t.Fatalf("the peer received %d bytes, expected %d", length, expectedLength)
 	}
 }

@@ -15,3 +15,6 @@ func (*Poller) Adopt(connection net.Conn) net.Conn { return connection }
 
 // Close does nothing.
 func (*Poller) Close() error { return nil }
+
+// BypassScheduler returns connection.
+func BypassScheduler(connection net.Conn) net.Conn { return connection }

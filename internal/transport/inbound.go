@@ -9,6 +9,7 @@ import (
 	"net"
 
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/netbatch"
 )
 
 const readBufferSize = 64 << 10
@@ -21,7 +22,7 @@ func (t *Transport) Serve(connection net.Conn, preamble Preamble) {
 		return
 	}
 	defer context.AfterFunc(t.lifetime, func() { _ = connection.Close() })()
-	if err := t.receiveMessages(connection, preamble); errors.Is(err, errProtocol) {
+	if err := t.receiveMessages(netbatch.BypassScheduler(connection), preamble); errors.Is(err, errProtocol) {
 		t.refusals.report(t.config.Logger, connection, err)
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/message"
+	"github.com/domicile-db/domicile/internal/netbatch"
 	"github.com/domicile-db/domicile/internal/txn"
 )
 
@@ -145,6 +146,7 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 	if err != nil {
 		return nil, err
 	}
+	socket = netbatch.BypassScheduler(socket)
 	c := &outboundConnection{peer: p, socket: socket, ended: make(chan struct{}), endpoint: route.Endpoint}
 	if t.config.NewTLSConfig == nil {
 		c.buffer = preamble.Append(nil)
