@@ -52,6 +52,8 @@ type subscription struct {
 	sentAt       txn.Time
 	// caughtUpAt is when a message last took a remote subscription to the end of the log, or 0.
 	caughtUpAt txn.Time
+	// remotePhase is common to all messages to one region, which therefore stores and replays them together.
+	remotePhase time.Duration
 	// pacedUntil is the end of the pause after the last message to a mirror that is far behind.
 	pacedUntil   txn.Time
 	inFlight     []sentMessage
@@ -72,7 +74,7 @@ func (s *subscription) getSendTime() txn.Time {
 	if s.caughtUpAt == 0 {
 		return s.pacedUntil
 	}
-	return s.caughtUpAt.NextMultiple(remoteSendInterval)
+	return s.caughtUpAt.NextShiftedMultiple(remoteSendInterval, s.remotePhase)
 }
 
 // getHeartbeatTime leaves time for the next batch of a dormant log, which makes a heartbeat unnecessary.
@@ -138,6 +140,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 	s := p.subscriptions[index]
 	if s.subscriber == 0 || s.session != request.session {
 		*s = subscription{subscriber: request.subscriber, isSliced: request.IsSliced, session: request.session}
+		s.remotePhase = p.topology.GetPhase(p.topology.GetLocation(s.subscriber).Region, remoteSendInterval)
 		s.isGlobal = p.stream == txn.GlobalStream
 		s.isForeignSlice = s.isSliced && p.topology.GetLocation(s.subscriber).Region != p.stream.Home
 	}

@@ -48,6 +48,8 @@ type Config struct {
 // leaderState is what a leader knows beyond the committed log. It ends with the leadership.
 type leaderState struct {
 	log batchlog.Appender
+	// phase is the offset of the appends of this node's region.
+	phase time.Duration
 	// subscriber is nil from a refused batch, at refusedAt, until forkRetryInterval has passed.
 	subscriber *feed.Subscriber
 	refusedAt  txn.Time
@@ -109,6 +111,7 @@ func (m *Mirror) ObserveCommit(batch *txn.Batch) error {
 // StartLeading implements batchlog.Writer.
 func (m *Mirror) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
 	m.leader = &leaderState{log: log, tail: tail, recordSeenAt: now, committedSequence: tail.Sequence}
+	m.leader.phase = m.config.Topology.GetPhase(m.config.Topology.GetLocation(m.config.Self).Region, txn.BusyAppendInterval)
 	// What a cross-region group has committed is durable in several regions already.
 	if !m.isCrossRegion() {
 		m.leader.certifier = certifier{send: m.config.SendCertificate, region: m.getRegion()}
@@ -225,7 +228,7 @@ func (leader *leaderState) getAppendTime() txn.Time {
 	if leader.pendingSince.Sub(leader.recordSeenAt) >= txn.DormancyDelay && leader.pendingBytes < maxEntryBytes {
 		interval = txn.DormantAppendInterval
 	}
-	return leader.pendingSince.NextMultiple(interval)
+	return leader.pendingSince.NextShiftedMultiple(interval, leader.phase)
 }
 
 func (leader *leaderState) appendPending(now txn.Time) error {

@@ -36,6 +36,8 @@ type testLink struct {
 func newTestLink(t *testing.T, stream txn.Stream) *testLink {
 	l := &testLink{t: t, now: 1e15, progress: map[txn.NodeID]uint64{}}
 	topology := placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)
+	// The clock starts at an append time of the mirror's region.
+	l.now = l.now.Add(topology.GetPhase(topology.GetLocation(mirrorLeader).Region, txn.BusyAppendInterval))
 	l.publisher = feed.NewPublisher(topology, stream, l, func(m message.Message) {
 		m.From = homeLeader
 		if err := l.mirror.Receive(l.now, m); err != nil {

@@ -57,7 +57,10 @@ func (s *Sequencer) getMaxInFlight() int {
 	return maxInFlight
 }
 
-func roundDownToGrid(t txn.Time) txn.Time { return t - t%txn.Time(gridInterval.Microseconds()) }
+// findNextMultiple returns the first time above t at which the region's logs that use interval append.
+func (s *Sequencer) findNextMultiple(t txn.Time, interval time.Duration) txn.Time {
+	return t.NextShiftedMultiple(interval, s.config.Topology.GetPhase(s.config.Stream.Home, txn.BusyAppendInterval))
+}
 
 // NextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
 // if that waits for a commit, a record or the clock.
@@ -79,16 +82,16 @@ func (s *Sequencer) NextDeadline() txn.Time {
 	case s.isWideAreaHome():
 		return min(leader.sealedAt.NextMultiple(worldIdleSealInterval), max(s.getWorkTime(), leader.sealedAt.NextMultiple(worldMinSealInterval)))
 	case s.usesGrid():
-		return roundDownToGrid(leader.sealedAt).Add(gridInterval)
+		return s.findNextMultiple(leader.sealedAt, gridInterval)
 	}
-	idleDeadline := leader.sealedAt.NextMultiple(idleSealInterval)
+	idleDeadline := s.findNextMultiple(leader.sealedAt, idleSealInterval)
 	if leader.sealedAt.Sub(leader.demandedAt) >= txn.DormancyDelay {
-		idleDeadline = leader.sealedAt.NextMultiple(txn.DormantAppendInterval)
+		idleDeadline = s.findNextMultiple(leader.sealedAt, txn.DormantAppendInterval)
 	}
 	if !leader.log.CanAppend(maxEarlyInFlight) {
 		return idleDeadline
 	}
-	return min(idleDeadline, max(s.getWorkTime(), leader.sealedAt.NextMultiple(txn.BusyAppendInterval)))
+	return min(idleDeadline, max(s.getWorkTime(), s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval)))
 }
 
 // NoteDemand keeps the log from being dormant. A reader may be about to wait for its frontier.
@@ -139,7 +142,7 @@ func (s *Sequencer) computeSeal(now txn.Time) txn.Seal {
 		return txn.Seal{Era: previous.Era + 1, Time: max(previous.Time+1, now.Add(lead))}
 	}
 	if s.usesGrid() {
-		now = roundDownToGrid(now)
+		now = s.findNextMultiple(now, gridInterval).Add(-gridInterval)
 	}
 	sealTime := max(previous.Time+1, now)
 	return txn.Seal{Era: max(previous.Era, s.eras.findEra(sealTime)), Time: sealTime}

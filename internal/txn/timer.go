@@ -23,6 +23,11 @@ func (t Time) NextMultiple(interval time.Duration) Time {
 	return t - t%step + step
 }
 
+// NextShiftedMultiple returns the first time above t that is phase after a multiple of interval.
+func (t Time) NextShiftedMultiple(interval, phase time.Duration) Time {
+	return t.Add(-phase).NextMultiple(interval).Add(phase)
+}
+
 // HasElapsed reports whether duration has passed between start and t. It is also true if the clock
 // has stepped back to before start, so that a clock step cannot suspend a timer.
 func (t Time) HasElapsed(start Time, duration time.Duration) bool {
