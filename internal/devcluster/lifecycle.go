@@ -216,9 +216,9 @@ func (c *Cluster) buildLaunchSpecs(nodes []config.Node) []launchSpec {
 	return specs
 }
 
-// chooseMaxProcs gives each node twice its share of the cores, since load is uneven, and at least 4,
-// since two log syncs and a checkpoint can each hold one while they block.
+// chooseMaxProcs gives each node twice its share of the cores, since load is uneven, and at least 3,
+// since two log syncs can each hold one while they block.
 // By default every node would run a scheduler thread and a garbage collection worker on every core.
 func chooseMaxProcs(coreCount, nodeCount int) int {
-	return max((2*coreCount+nodeCount-1)/nodeCount, 4)
+	return max(2*coreCount/nodeCount, 3)
 }

@@ -62,7 +62,7 @@ func TestReadLogTail(t *testing.T) {
 }
 
 func TestChooseMaxProcs(t *testing.T) {
-	require.Equal(t, 4, chooseMaxProcs(2, 9))
-	require.Equal(t, 4, chooseMaxProcs(32, 36))
-	require.Equal(t, 8, chooseMaxProcs(32, 9))
+	require.Equal(t, 3, chooseMaxProcs(2, 9))
+	require.Equal(t, 3, chooseMaxProcs(32, 36))
+	require.Equal(t, 7, chooseMaxProcs(32, 9))
 }

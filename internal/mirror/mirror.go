@@ -224,7 +224,7 @@ func (leader *leaderState) canAppend() bool {
 
 // getAppendTime returns the time of the next append, which the node's other logs share.
 func (leader *leaderState) getAppendTime() txn.Time {
-	interval := txn.BusyAppendInterval
+	interval := txn.LoadedAppendInterval
 	if leader.pendingSince.Sub(leader.recordSeenAt) >= txn.DormancyDelay && leader.pendingBytes < maxEntryBytes {
 		interval = txn.DormantAppendInterval
 	}

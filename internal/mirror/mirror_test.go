@@ -141,14 +141,14 @@ func TestGlobalStreamGetsProgressButNoCertificates(t *testing.T) {
 func TestAppendsAreCoalescedAndMoreSoWhenIdle(t *testing.T) {
 	l := newTestLink(t, txn.Stream{})
 	l.sealBatches(1000, 10, time.Millisecond)
-	require.Equal(t, 199, l.appendCount)
+	require.Equal(t, 99, l.appendCount)
 
 	l.sealBatches(300, 0, 10*time.Millisecond)
 	l.appendCount = 0
 	l.sealBatches(100, 0, 10*time.Millisecond)
 	require.Equal(t, 20, l.appendCount)
 
-	l.sealBatches(1, 10, txn.BusyAppendInterval+2*time.Millisecond)
+	l.sealBatches(1, 10, txn.LoadedAppendInterval+2*time.Millisecond)
 	require.Equal(t, l.homeTail, l.committed)
 }
 

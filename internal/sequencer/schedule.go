@@ -9,7 +9,9 @@ import (
 
 const (
 	// idleSealInterval is the longest time between the seals of a home log that is not dormant.
-	idleSealInterval = 2 * txn.BusyAppendInterval
+	idleSealInterval = txn.LoadedAppendInterval
+	// After a batch of loadedRecordCount records the next seal is never early, which halves the syncs under load.
+	loadedRecordCount = 8
 	// A home log seals early for waiting work, but once in each txn.BusyAppendInterval and with fewer
 	// than maxEarlyInFlight batches uncommitted.
 	maxEarlyInFlight = 2
@@ -88,7 +90,7 @@ func (s *Sequencer) NextDeadline() txn.Time {
 	if leader.sealedAt.Sub(leader.demandedAt) >= txn.DormancyDelay {
 		idleDeadline = s.findNextMultiple(leader.sealedAt, txn.DormantAppendInterval)
 	}
-	if !leader.log.CanAppend(maxEarlyInFlight) {
+	if leader.isLoaded || !leader.log.CanAppend(maxEarlyInFlight) {
 		return idleDeadline
 	}
 	return min(idleDeadline, max(s.getWorkTime(), s.findNextMultiple(leader.sealedAt, txn.BusyAppendInterval)))

@@ -59,6 +59,8 @@ type leaderState struct {
 	sealedAt txn.Time
 	// demandedAt is sealedAt as of the last record or reader.
 	demandedAt txn.Time
+	// isLoaded is set if the last batch had at least loadedRecordCount records.
+	isLoaded bool
 
 	// ready is in order of arrival. held has the records whose token the seal had not passed, in
 	// order of token.
@@ -244,6 +246,7 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	if len(accepted) > 0 {
 		s.NoteDemand()
 	}
+	leader.isLoaded = len(accepted) >= loadedRecordCount
 	leader.fragments.observeSeal(seal)
 	if s.isWorld() {
 		// Its commit certifies a batch, so a sealed fragment awaits nothing more.

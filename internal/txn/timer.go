@@ -9,9 +9,11 @@ import (
 const NoDeadline Time = math.MaxInt64
 
 // A node's logs append at common multiples of these intervals, so that they share wake-ups, messages and
-// syncs (journal/log-cadence.md). A log is dormant after DormancyDelay without work.
+// syncs (journal/log-cadence.md). A log is dormant after DormancyDelay without work. Mirrors, and home logs
+// with large batches, use LoadedAppendInterval (journal/region-phases.md).
 const (
 	BusyAppendInterval    = 5 * time.Millisecond
+	LoadedAppendInterval  = 2 * BusyAppendInterval
 	DormantAppendInterval = 50 * time.Millisecond
 	DormancyDelay         = 2 * time.Second
 )
