@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"slices"
@@ -20,6 +21,10 @@ const (
 	// catchUpStallTimeout is how long no transaction below the read index may finish before the rest
 	// count as waiting for another region, as they do on every node.
 	catchUpStallTimeout = 500 * time.Millisecond
+	// A node that has reached a read index keeps replaying until its own home's frontier is at most
+	// maxStartingLag old, for at most startingLagTimeout. Clients would slow that replay, and get 53000 for its lag.
+	maxStartingLag     = 100 * time.Millisecond
+	startingLagTimeout = 3 * time.Second
 )
 
 var (
@@ -42,6 +47,8 @@ type recoveryState struct {
 	// pendingCount is the unfinished transactions below target since advancedAt, or -1 if it is unknown.
 	pendingCount int
 	advancedAt   txn.Time
+	// firstReachedAt is when the node first reached a target, or 0.
+	firstReachedAt txn.Time
 }
 
 // GetSnapshotRole returns this node's role in snapshot transfers. While it is snapshot.Receiver, the
@@ -96,7 +103,7 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 	case x.shards.HasLostInputs():
 		return x.RequireSnapshot(errLostInputs)
 	case r.role != snapshot.Idle || !x.isClockUsable():
-	case r.target != nil && x.hasReachedTarget(now):
+	case r.target != nil && x.hasReachedTarget(now) && x.isHomeLagAcceptable(now):
 		x.recovery = recoveryState{role: snapshot.Source}
 		x.shards.SetReadable(true)
 		x.config.Logger.Info("this node has caught up")
@@ -106,9 +113,16 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 		r.reply, r.target = reply, nil
 		x.config.Reads.RequestIndex(now, x.config.Topology.Homes(), func(index readclient.ReadIndex) { reply.Store(&index) })
 	case r.reply.Load() != nil:
-		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1}
+		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt}
 	}
 	return nil
+}
+
+// isHomeLagAcceptable is called while the node has reached its target.
+func (x *Executor) isHomeLagAcceptable(now txn.Time) bool {
+	r := &x.recovery
+	r.firstReachedAt = cmp.Or(r.firstReachedAt, now)
+	return now.Sub(x.shards.GetFrontier(x.location.Region).Time) <= maxStartingLag || now.HasElapsed(r.firstReachedAt, startingLagTimeout)
 }
 
 func (x *Executor) hasReachedTarget(now txn.Time) bool {

@@ -115,10 +115,12 @@ func (s *simulation) checkSeals() {
 		if stream == txn.GlobalStream {
 			// A measured round trip may include the delay of a reordered message in each direction.
 			delay := s.network.wideAreaDelay + 110*time.Millisecond
-			if s.options.Scenario == SlowLeaders {
+			switch s.options.Scenario {
+			case SlowLeaders:
 				delay += maxDelayStepCount * delayStep
-			} else if s.options.Scenario == SlowRegion {
+			case SlowRegion:
 				delay = (maxRealRoundTrip + s.options.AddedRoundTrip) / 2
+			default:
 			}
 			latest = latest.Add(sequencer.ComputeEraLead(2 * delay))
 		}

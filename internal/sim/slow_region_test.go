@@ -51,8 +51,8 @@ func TestSlowRegionDelaysNoOtherWork(t *testing.T) {
 				computeP99(healthy), computeP99(impaired), slices.Max(impaired), maxLocalLatency, len(retryTimes), retryTimes)
 			// The promise is for 800 ms of round trip. Twice that makes the one late era cost more, and a slow us
 			// moves the nearest witness of br from 150 to 200 ms.
-			p99Percent := time.Duration(110 + 10*(seed%2))
-			require.LessOrEqual(t, computeP99(impaired), computeP99(healthy)*p99Percent/100)
+			maxRatio := 1.1 + 0.1*float64(seed%2)
+			require.LessOrEqual(t, computeP99(impaired).Seconds(), computeP99(healthy).Seconds()*maxRatio)
 			require.LessOrEqual(t, slices.Max(impaired), 3*computeP99(healthy))
 			require.LessOrEqual(t, len(retryTimes), len(impaired)*15/1000)
 			require.Less(t, maxLocalLatency, 100*time.Millisecond)
