@@ -19,6 +19,9 @@ const (
 	// targetDelay is the mean delay above which a window is congested.
 	targetDelay    = 50 * time.Millisecond
 	windowDuration = 200 * time.Millisecond
+	// busyDelay is the mean scheduling delay above which background work should slow down. An idle node has
+	// up to 1 ms, from its timers.
+	busyDelay = 3 * time.Millisecond
 	// burstWindowCount consecutive congested windows set a limit. A stall, however long, is one window.
 	burstWindowCount = 5
 	// recoveryWindowCount consecutive windows with neither congestion nor waiting calls remove it.
@@ -33,6 +36,8 @@ type Sample struct {
 	Elapsed time.Duration
 	// Delay is how long work queues on the node.
 	Delay time.Duration
+	// SchedulingDelay is the wait for a processor and for the executor's lock alone.
+	SchedulingDelay time.Duration
 	// IsPaused is set while the node takes no batches of its own home.
 	IsPaused bool
 	// InFlightCount is the number of admitted calls.
@@ -53,7 +58,11 @@ type Controller struct {
 	limit                                 int
 	window                                window
 	congestedWindowCount, idleWindowCount int
+	hasSchedulingDelay                    bool
 }
+
+// IsBusy reports whether work queued on the node in the last window, even too briefly for a limit.
+func (c *Controller) IsBusy() bool { return c.hasSchedulingDelay || c.congestedWindowCount > 0 }
 
 // Observe takes the next sample and returns the limit.
 func (c *Controller) Observe(sample Sample) int {
@@ -61,7 +70,9 @@ func (c *Controller) Observe(sample Sample) int {
 	w.sampleCount++
 	w.Elapsed, w.Delay, w.InFlightCount = w.Elapsed+sample.Elapsed, w.Delay+sample.Delay, w.InFlightCount+sample.InFlightCount
 	w.IsPaused, w.HasWaited = sample.IsPaused, w.HasWaited || sample.HasWaited
+	w.SchedulingDelay += sample.SchedulingDelay
 	if w.Elapsed >= windowDuration {
+		c.hasSchedulingDelay = w.SchedulingDelay/time.Duration(w.sampleCount) > busyDelay
 		if w.IsPaused || w.Delay/time.Duration(w.sampleCount) > targetDelay {
 			c.lowerLimit(w.InFlightCount / w.sampleCount)
 		} else {

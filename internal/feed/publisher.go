@@ -53,9 +53,8 @@ type subscription struct {
 	// caughtUpAt is when a message last took a remote subscription to the end of the log, or 0.
 	caughtUpAt txn.Time
 	// remotePhase is common to all messages to one region, which therefore stores and replays them together.
-	remotePhase time.Duration
-	// pacedUntil is the end of the pause after the last message to a mirror that is far behind.
-	pacedUntil   txn.Time
+	remotePhase  time.Duration
+	pace         catchUpPace
 	inFlight     []sentMessage
 	inFlightCost int
 	// isForeignSlice is set for an executor outside the stream's home.
@@ -72,7 +71,7 @@ func (s *subscription) canSend(state SourceState) bool {
 // getSendTime returns the earliest time at which the next batches may be sent.
 func (s *subscription) getSendTime() txn.Time {
 	if s.caughtUpAt == 0 {
-		return s.pacedUntil
+		return s.pace.pausedUntil
 	}
 	return s.caughtUpAt.NextShiftedMultiple(remoteSendInterval, s.remotePhase)
 }
@@ -144,6 +143,7 @@ func (p *Publisher) Receive(now txn.Time, request Request) {
 		s.isGlobal = p.stream == txn.GlobalStream
 		s.isForeignSlice = s.isSliced && p.topology.GetLocation(s.subscriber).Region != p.stream.Home
 	}
+	s.pace.adjustSpeedup(now, request.isBusy)
 	s.heardAt, s.nextSequence = now, max(s.nextSequence, request.nextSequence)
 	for len(s.inFlight) > 0 && s.inFlight[0].lastSequence < request.nextSequence {
 		s.inFlightCost -= s.inFlight[0].cost
@@ -166,9 +166,7 @@ func (p *Publisher) Tick(now txn.Time) error {
 			if err := p.addBatches(&reply, s, &run); err != nil {
 				return err
 			}
-			if s.pacedUntil = 0; s.isPaced(state) {
-				s.pacedUntil = now.Add(computeCatchUpPause(reply.batches))
-			}
+			s.startPause(now, state, reply.batches)
 			if s.caughtUpAt = 0; !s.isSliced && s.nextSequence > state.LastSequence && p.IsRemote != nil && p.IsRemote(s.subscriber) {
 				s.caughtUpAt = now
 			}

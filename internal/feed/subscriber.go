@@ -57,6 +57,8 @@ type SubscriberConfig struct {
 	// NextSequence is the first batch to deliver. 0 means 1.
 	NextSequence uint64
 	Send         message.Sender
+	// IsBusy, unless nil, reports whether a whole subscription that is far behind should slow down.
+	IsBusy func() bool
 }
 
 // Subscriber receives one stream. Its owner calls Tick at NextDeadline, or every few milliseconds.
@@ -289,6 +291,6 @@ func (s *Subscriber) sendSubscribe(now txn.Time) {
 func (s *Subscriber) sendRequest(to txn.NodeID, action action) {
 	s.config.Send(Request{
 		Stream: s.config.Stream, IsSliced: s.config.IsSliced,
-		action: action, session: s.session, nextSequence: s.nextSequence,
+		action: action, session: s.session, nextSequence: s.nextSequence, isBusy: s.config.IsBusy != nil && s.config.IsBusy(),
 	}.encode(to))
 }

@@ -42,6 +42,8 @@ type Request struct {
 	action       action
 	session      uint64
 	nextSequence uint64
+	// isBusy is the result of SubscriberConfig.IsBusy.
+	isBusy bool
 }
 
 func (request Request) encode(to txn.NodeID) message.Message {
@@ -51,6 +53,7 @@ func (request Request) encode(to txn.NodeID) message.Message {
 	w.PutByte(byte(request.action))
 	w.PutUint(request.session)
 	w.PutUint(request.nextSequence)
+	w.PutBool(request.isBusy)
 	return message.Message{To: to, Kind: message.Subscribe, Public: w}
 }
 
@@ -59,7 +62,7 @@ func DecodeRequest(m message.Message) (Request, error) {
 	r := codec.NewReader(m.Public)
 	request := Request{
 		Stream: txn.DecodeStream(&r), IsSliced: r.GetBool(),
-		subscriber: m.From, action: action(r.GetByte()), session: r.GetUint(), nextSequence: r.GetUint(),
+		subscriber: m.From, action: action(r.GetByte()), session: r.GetUint(), nextSequence: r.GetUint(), isBusy: r.GetBool(),
 	}
 	if request.action > actionProbe || request.nextSequence == 0 {
 		r.Fail()

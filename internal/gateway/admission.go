@@ -19,6 +19,9 @@ const minBackoff = 250 * time.Millisecond
 // GetLimiter returns the limiter of clients' calls.
 func (g *Gateway) GetLimiter() *admission.Limiter { return g.limiter }
 
+// IsBusy is admission.Controller.IsBusy of this node.
+func (g *Gateway) IsBusy() bool { return g.isBusy.Load() }
+
 // controlAdmission measures this node's queueing delay and sets the limit, until ctx ends.
 func (g *Gateway) controlAdmission(ctx context.Context) {
 	var controller admission.Controller
@@ -27,15 +30,21 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 		time.Sleep(admission.SampleInterval)
 		// A goroutine that a timer wakes runs next, so it must yield to wait as long as a session does.
 		runtime.Gosched()
+		if !g.Runner.IsCaughtUp() {
+			// The delay of a replay without clients must leave no limit for the first of them.
+			controller = admission.Controller{}
+		}
 		health := g.getHomeHealth(g.region)
 		sample := g.limiter.TakeSample()
 		sample.Elapsed, sampledAt = time.Since(sampledAt), time.Now()
-		sample.Delay, sample.IsPaused = sample.Elapsed-admission.SampleInterval, health.IsPaused
+		sample.SchedulingDelay = sample.Elapsed - admission.SampleInterval
+		sample.Delay, sample.IsPaused = sample.SchedulingDelay, health.IsPaused
 		// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
 		if health.Silence < maxSilence {
 			sample.Delay = max(sample.Delay, health.Lag)
 		}
 		limit := controller.Observe(sample)
+		g.isBusy.Store(controller.IsBusy())
 		if g.limiter.SetLimit(limit); limit != admission.NoLimit {
 			cpuTime := readProcessCPUTime()
 			g.limiter.AddRefusalBudget(cpuTime - previousCPUTime)

@@ -51,6 +51,7 @@ type Gateway struct {
 	// newestEra caches the most recently used era.
 	newestEra       atomic.Pointer[eraState]
 	limiter         *admission.Limiter
+	isBusy          atomic.Bool
 	attemptCounters attemptCounters
 	// sequences is keyed by the key of a counter in home Global.
 	sequences *cache.Cache[*reservedValues]

@@ -132,6 +132,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 	}
 	r.mirror = mirror.New(mirror.Config{
 		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send, Logger: config.Logger,
+		IsBusy: func() bool { return config.IsBusy != nil && config.IsBusy() || r.publisher.HasLaggingExecutor() },
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
 			config.Send(NewCertify(to, r.stream, certificate))
 		},

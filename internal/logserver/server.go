@@ -45,6 +45,8 @@ type Config struct {
 	GetEraLead func() time.Duration
 	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
 	IsRemote func(txn.NodeID) bool
+	// IsBusy reports whether the node has no CPU time to spare for a mirror's backlog. Nil means false.
+	IsBusy func() bool
 	// IsClockUsable reports whether the times passed to the server are those of a clock.Clock that is
 	// usable. Until then the server seals nothing and tells nobody its time. Nil means true.
 	IsClockUsable func() bool

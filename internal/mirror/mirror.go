@@ -41,6 +41,8 @@ type Config struct {
 	SendCertificate func(to txn.NodeID, certificate txn.Certificate)
 	// SendProgress tells a sequencer that the region durably stores the stream through sequence.
 	SendProgress func(to txn.NodeID, sequence uint64)
+	// IsBusy is feed.SubscriberConfig.IsBusy.
+	IsBusy func() bool
 	// Logger receives reports of a fork. It may be nil.
 	Logger *slog.Logger
 }
@@ -133,7 +135,7 @@ func (m *Mirror) subscribe() {
 	first := max(slices.Index(m.sequencers, m.leader.tail.Leader), 0)
 	m.leader.subscriber = feed.NewSubscriber(feed.SubscriberConfig{
 		Self: m.config.Self, Stream: m.config.Stream, Sources: slices.Concat(m.sequencers[first:], m.sequencers[:first]),
-		Relays: m.relays, NextSequence: m.leader.tail.Sequence + 1, Send: m.config.Send,
+		Relays: m.relays, NextSequence: m.leader.tail.Sequence + 1, Send: m.config.Send, IsBusy: m.config.IsBusy,
 	})
 }
 
