@@ -30,6 +30,8 @@ longer, and then again to check its definitions. The generator's pool filled, an
 
 ## Not explained
 
+[slow-region.md](slow-region.md) follows up on the first and the last.
+
 - With the global log's leader in a region that became 800 ms slower, cross-border transactions between other regions stalled once for 3.5 s, 9 s into the fault.
 - In one 70 s run with erasures, `in` fell 8 s behind for 40 s. The host was taking 20% of the CPU time of one of its nodes. A run without erasures had a smaller episode.
 - After a paused zone resumed at 70% of the peak, local p99 in its region was 0.5 to 1.8 s, with up to 181 refusals with 55R01. The timeline does not tell gateways apart.
@@ -55,3 +57,12 @@ longer, and then again to check its definitions. The generator's pool filled, an
 | The setup waits for stale reads | As strict. Mode `stale` promises nothing about the opening rows |
 | The trusted-disk test accepts `ErrFork` | As strict. That error is the same contradiction found earlier, and the test with untrusted disks still fails on it |
 | `TestCommitPathsHaveNoAvoidableWaits` and the 5 ms grid | Weaker: it submitted only at the best phase. It now checks every phase. The 10 ms added for two cross-border appends follow from the grid |
+
+A second reader checked the changes that this review led to:
+
+| Change | Verdict |
+|---|---|
+| `d4695a4` ties 57P01, 57P03 and 40003 to their causes | Stricter. A node keeps its permit for 57P03 until the next check of recovery, which may be the end of the run, and `--external` permits both codes everywhere |
+| `1f20483` waits for all purges together | As strict. Every home must meet the same condition within the same timeout |
+| `0ba2e18` checks every phase of the grid | Stricter. The best phase keeps the old bound, and the others now have one |
+| `81b2f3a` undoes unnoticed corruption before the search | As strict. It restores only a file that is unchanged since the fault, and skips none. A file that was renamed or appended to can still fail the search, but cannot pass it wrongly |
