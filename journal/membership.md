@@ -79,3 +79,18 @@ The p99 over 15 s hardly differed, because a stall of 0.5 s affected under 1% of
 The slowest writes of a replacement did not improve, and only that change moved a replica of eu's own log. Its rejoin re-elects the same leader, so a record that
 was dropped meanwhile was sent again only after the submitter's 500 ms. The first batch of a leadership now has the flag `StartsTerm`, on which submitters resend.
 In three later runs, at a load average of 40 to 50, the slowest local write of a replacement took 42, 46 and 163 ms. The old version was not run alternately with them.
+
+## Latency during changes
+
+`scripts/measure-membership bin/domicile` runs the reference workload at 300 transactions a second on eu and us, with two virtual nodes in each zone
+and 60,000 riders. It prints eu's latency in the 15 s from the start of each change. These are three runs on a shared 32-core EPYC VM with a load
+average of 60 to 140, as p99 in ms. No operation failed.
+
+| Change | Took | Local writes | Local reads | Cross-border writes |
+|---|---|---|---|---|
+| None | | 29, 47, 42 | 14, 25, 22 | 272, 352, 295 |
+| `add` | 3.3 to 5.2 s | 30, 36, 65 | 15, 19, 36 | 438, 346, 360 |
+| `remove` | 3.1 to 4.8 s | 42, 38, 83 | 20, 20, 46 | 295, 289, 389 |
+| `replace` | 4.4 to 4.9 s | 47, 38, 51 | 23, 19, 25 | 289, 295, 332 |
+
+Other load on the machine causes much of that variation. Adding a node that took 2.1 million rows lasted 14 s there, without client load.
