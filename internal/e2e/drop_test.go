@@ -60,7 +60,9 @@ func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
 	// Without the open snapshot the rows would be deleted after 3 s.
 	time.Sleep(5 * time.Second)
 	waitForCheckpoints(t, cluster, 2)
-	reader.requireRows("one;two", "SELECT name FROM dropped WHERE home = 'eu' ORDER BY id")
+	reader.requireRows("10;20", "SELECT score FROM dropped WHERE home = 'eu' ORDER BY id")
+	// An erasure no longer reaches the dropped table, so its personal values are not readable.
+	reader.requireError("40001", "SELECT name FROM dropped WHERE home = 'eu' ORDER BY id")
 	reader.query("ROLLBACK")
 
 	node := cluster.GetNode("eu-c")
