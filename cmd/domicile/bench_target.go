@@ -77,7 +77,7 @@ func (b *benchFlags) readDevCluster() error {
 	if err != nil {
 		return err
 	}
-	b.options.MetricsTransport, b.rttProfile = client.Transport, cmp.Or(b.rttProfile, string(cluster.Settings().RTT))
+	b.options.MetricsTransport, b.rttProfile = client.Transport, cmp.Or(b.rttProfile, string(cluster.GetSettings().RTT))
 	return nil
 }
 

@@ -39,7 +39,7 @@ func createUpArguments(t *testing.T) (directory, line string) {
 }
 
 func TestInvalidCommandLinesExitWithStatus1(t *testing.T) {
-	directory := devtest.Create(t, devtest.Options{}).Directory()
+	directory := devtest.Create(t, devtest.Options{}).GetDirectory()
 	for line, expected := range map[string]string{
 		"dev stat --dir $D":                           `unknown command "stat"`,
 		"dev status":                                  "--dir is required",

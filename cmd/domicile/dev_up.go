@@ -73,13 +73,13 @@ func openOrCreateCluster(command *cobra.Command, requested devcluster.Settings) 
 
 // checkFlagsMatch fails if a flag that the user passed contradicts the cluster's saved settings.
 func checkFlagsMatch(command *cobra.Command, cluster *devcluster.Cluster) error {
-	settings, saved := cluster.Settings(), &cobra.Command{}
+	settings, saved := cluster.GetSettings(), &cobra.Command{}
 	bindSettingsFlags(saved, &settings)
 	var errs []error
 	saved.Flags().VisitAll(func(savedFlag *pflag.Flag) {
 		if flag := command.Flag(savedFlag.Name); flag.Changed && flag.Value.String() != savedFlag.Value.String() {
 			errs = append(errs, fmt.Errorf("--%s is %s, but the cluster in %s was created with %s: omit the flag, or use another --dir",
-				flag.Name, flag.Value, cluster.Directory(), savedFlag.Value))
+				flag.Name, flag.Value, cluster.GetDirectory(), savedFlag.Value))
 		}
 	})
 	return errors.Join(errs...)
@@ -97,7 +97,7 @@ func runUp(command *cobra.Command, cluster *devcluster.Cluster, timeout time.Dur
 		return err
 	}
 	if err == nil {
-		fmt.Fprintln(command.OutOrStdout(), "The cluster is running. Press Ctrl-C to stop it; its data stays in", cluster.Directory())
+		fmt.Fprintln(command.OutOrStdout(), "The cluster is running. Press Ctrl-C to stop it; its data stays in", cluster.GetDirectory())
 		err = cluster.WaitUntilDown(ctx)
 	}
 	return errors.Join(err, cluster.Down())

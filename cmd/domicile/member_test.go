@@ -30,7 +30,7 @@ func TestMemberVerbsChangeASecureCluster(t *testing.T) {
 		{line: "member remove eu-a-1 --keep" + file, expectedPattern: `(?s)eu-a-1 +1 +eu-a +- +spare.*eu-a-3 +5 +eu-a +4,1 +ready`},
 		{line: "dev status --dir $D", expectedPattern: `eu-a-1 +spare`},
 	} {
-		output, err := executeCommandLine(t, cluster.Directory(), step.line)
+		output, err := executeCommandLine(t, cluster.GetDirectory(), step.line)
 		require.Equal(t, step.isRefused, err != nil, "%s: %s", step.line, output)
 		require.Regexp(t, step.expectedPattern, output, step.line)
 	}

@@ -145,7 +145,7 @@ func (a *Agent) createBackup(request *Request) error {
 		return err
 	}
 	return a.directory.Create(archive.Header{
-		Name: request.Name, ID: request.ID, Lineage: lineage, CreatedAt: request.CreatedAt, Regions: a.Topology.RegionNames(),
+		Name: request.Name, ID: request.ID, Lineage: lineage, CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
 	})
 }
 
@@ -159,7 +159,7 @@ func (a *Agent) deleteBackup(request *Request) error {
 }
 
 func (a *Agent) listBackups() (Response, error) {
-	response := Response{Region: a.directory.Region, Regions: a.Topology.RegionNames(), Registered: map[string]string{}}
+	response := Response{Region: a.directory.Region, Regions: a.Topology.GetRegionNames(), Registered: map[string]string{}}
 	global, c, err := a.loadFreshEra()
 	if err != nil {
 		return response, err

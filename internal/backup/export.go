@@ -113,7 +113,7 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 func (a *Agent) newExport() *export {
 	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index}
 	if a.region == 0 {
-		e.homes = e.homes.With(a.Topology.World())
+		e.homes = e.homes.With(a.Topology.GetWorld())
 	}
 	// A seal of a later era can have a slightly lower time.
 	e.releaseSnapshot = a.Gateway.HoldSnapshot(executor.ReadClock().Add(-time.Second))
@@ -133,13 +133,13 @@ func (e *export) openSnapshot(token txn.Position) (err error) {
 	if !e.Runner.IsCaughtUp() {
 		return errors.New("this node has not caught up")
 	}
-	index, err := e.Gateway.FetchReadIndex(e.Topology.Homes())
+	index, err := e.Gateway.FetchReadIndex(e.Topology.GetHomes())
 	if err != nil {
 		return err
 	}
-	e.minSeal = token.Seal()
+	e.minSeal = token.GetSeal()
 	e.Runner.View(func(x *executor.Executor) {
-		for home := range e.Topology.Homes().All() {
+		for home := range e.Topology.GetHomes().All() {
 			e.minSeal = txn.MaxSeal(e.minSeal, txn.MaxSeal(index[home], x.GetFrontier(home)))
 		}
 	})
@@ -205,10 +205,10 @@ func (e *export) captureChanges(ctx context.Context) (err error) {
 
 func (e *export) readChangedRows(x *executor.Executor, keys []txn.Key) error {
 	for _, key := range keys {
-		if !sql.IsBackedUp(e.catalog, key.Relation()) {
+		if !sql.IsBackedUp(e.catalog, key.GetRelation()) {
 			continue
 		}
-		result, _ := x.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: e.seal.LastPosition(), Limit: 1})
+		result, _ := x.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: e.seal.GetLastPosition(), Limit: 1})
 		if result.Status != shard.ReadServed {
 			return errors.New("this node can no longer read at the backup's position")
 		}
@@ -229,7 +229,7 @@ func (e *export) exportHome(ctx context.Context, home txn.Home) error {
 			return err
 		}
 		if span.Start = span.End; len(page) > 0 {
-			span.Start = page[len(page)-1].Key.Next()
+			span.Start = page[len(page)-1].Key.GetSuccessor()
 		}
 		for len(page) > 0 || len(e.changed) > 0 && bytes.Compare(e.changed[0].Key, span.Start) < 0 {
 			var next archive.Row
@@ -247,7 +247,7 @@ func (e *export) exportHome(ctx context.Context, home txn.Home) error {
 }
 
 func (e *export) addRow(ctx context.Context, added archive.Row) error {
-	if added.Row == nil || !sql.IsBackedUp(e.catalog, added.Key.Relation()) {
+	if added.Row == nil || !sql.IsBackedUp(e.catalog, added.Key.GetRelation()) {
 		return context.Cause(ctx)
 	}
 	e.queued, e.queuedBytes = append(e.queued, added), e.queuedBytes+len(added.Key)+len(added.Row)
@@ -281,7 +281,7 @@ func (e *export) writeSegment(rows []archive.Row) ([]archive.Row, error) {
 	builder := e.backup.NewSegment(e.part, len(e.segments), e.seal)
 	for ; len(rows) > 0 && builder.CountBytes() < targetSegmentBytes; rows = rows[1:] {
 		next := rows[0]
-		if next.Key.Home() == e.region && next.Row.HasReference() {
+		if next.Key.GetHome() == e.region && next.Row.HasReference() {
 			current, err := e.watcher.Get(next.Key)
 			if err != nil {
 				return nil, err

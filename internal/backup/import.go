@@ -107,7 +107,7 @@ func (m *importer) prepareBatch(ctx context.Context, home txn.Home) error {
 	if isGlobal(home) {
 		factor = globalBatchFactor
 	}
-	if len(m.writes) > 0 && (m.writes[0].Key.Home() != home || len(m.writes) >= factor*maxBatchRowCount || m.byteCount+len(m.values) >= factor*maxBatchBytes) {
+	if len(m.writes) > 0 && (m.writes[0].Key.GetHome() != home || len(m.writes) >= factor*maxBatchRowCount || m.byteCount+len(m.values) >= factor*maxBatchBytes) {
 		m.submitBatch(ctx)
 	}
 	m.job.rowCount.Add(1)
@@ -167,7 +167,7 @@ func (a *Agent) loadCatalog(ctx context.Context, b *archive.Backup) (*catalog.Ca
 // importRows writes the rows of the region's home, and those of home world if b has them. Only this region
 // knows which values are purged, and the others take the resulting rows from its log.
 func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error {
-	if regions := a.Topology.RegionNames(); !slices.Equal(b.Regions, regions) {
+	if regions := a.Topology.GetRegionNames(); !slices.Equal(b.Regions, regions) {
 		return fmt.Errorf("the backup has the regions %v, and the cluster %v", b.Regions, regions)
 	}
 	c, err := a.loadCatalog(ctx, b)
@@ -177,7 +177,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	m, ctx := a.newImporter(ctx, j)
 	restorer := table.NewRestorer(c)
 	return m.finishBatches(ctx, visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
-		if err := m.prepareBatch(ctx, found.Key.Home()); err != nil {
+		if err := m.prepareBatch(ctx, found.Key.GetHome()); err != nil {
 			return err
 		}
 		m.values = append(m.values, found.Values...)
@@ -189,13 +189,13 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup) error {
 	var finalWrites []workspace.Write
 	for _, name := range slices.Sorted(maps.Keys(j.request.Adopted)) {
-		adopted := registration{name: name, id: j.request.Adopted[name], restoredAt: j.request.Token.Seal()}
+		adopted := registration{name: name, id: j.request.Adopted[name], restoredAt: j.request.Token.GetSeal()}
 		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: adopted.encode()})
 	}
 	m, batchCtx := a.newImporter(ctx, j)
 	err := m.finishBatches(batchCtx, visitRows(batchCtx, b, isGlobal, func(found *archive.Row) error {
 		err := m.prepareBatch(batchCtx, txn.Global)
-		if found.Key.Relation() == catalog.RelationID {
+		if found.Key.GetRelation() == catalog.RelationID {
 			finalWrites = append(finalWrites, workspace.Write{Key: found.Key, Row: found.Row})
 		} else {
 			m.Put(found.Key, found.Row)

@@ -234,7 +234,7 @@ func (p *purger) awaitStored(ctx context.Context, b *archive.Backup, name string
 // isDead is an archive.DeathTest. It leaves the buckets of other nodes to those.
 func (p *purger) isDead(key txn.Key, reference txn.Reference) (bool, error) {
 	a := p.agent
-	if a.Topology.GetBucketOwner(a.Self, key.Bucket()) != a.Self {
+	if a.Topology.GetBucketOwner(a.Self, key.GetBucket()) != a.Self {
 		return false, nil
 	}
 	stored, err := p.watcher.GetRow(key)

@@ -77,7 +77,7 @@ func (a *Agent) insertGlobalRow(key txn.Key, stored row.Row) (row.Row, txn.Posit
 	if err != nil {
 		return nil, position, err
 	}
-	return result.Bytes(), position, nil
+	return result.GetBytes(), position, nil
 }
 
 func (a *Agent) registerBackup(name, id string) (txn.Position, error) {

@@ -106,7 +106,7 @@ func decodeSnapshot(data []byte) (Tail, []excerptBatch, error) {
 	excerpts := codec.GetList(&r, func(r *codec.Reader) excerptBatch {
 		return excerptBatch{sequence: r.GetUint(), previousTime: txn.Time(r.GetInt()), sealTime: txn.Time(r.GetInt()), public: r.GetBytes()}
 	})
-	tail, err := decodeTail(r.Remaining())
+	tail, err := decodeTail(r.GetRemaining())
 	return tail, excerpts, err
 }
 

@@ -36,9 +36,9 @@ type Writer interface {
 	StartLeading(now txn.Time, log Appender, tail Tail)
 	// StopLeading discards all uncommitted state. Appended batches may or may not commit later.
 	StopLeading()
-	// Tick and NextDeadline are called only between StartLeading and StopLeading.
+	// Tick and GetNextDeadline are called only between StartLeading and StopLeading.
 	Tick(now txn.Time) error
-	NextDeadline() txn.Time
+	GetNextDeadline() txn.Time
 }
 
 // entryPosition maps an applied entry to the last batch in it.
@@ -126,12 +126,12 @@ func (l *Log) Tick(now txn.Time) error {
 	return l.group.Tick(now)
 }
 
-// NextDeadline returns the time at which Tick next has work. It may be in the past.
-func (l *Log) NextDeadline() txn.Time {
+// GetNextDeadline returns the time at which Tick next has work. It may be in the past.
+func (l *Log) GetNextDeadline() txn.Time {
 	if l.leadershipTerm == 0 {
-		return l.group.NextDeadline()
+		return l.group.GetNextDeadline()
 	}
-	return min(l.group.NextDeadline(), l.writer.NextDeadline())
+	return min(l.group.GetNextDeadline(), l.writer.GetNextDeadline())
 }
 
 // CanAppend implements Appender.

@@ -50,7 +50,7 @@ func (t Tail) encode() []byte {
 func decodeTail(data []byte) (Tail, error) {
 	r := codec.NewReader(data)
 	hash, frozenBelow := r.GetFixed64(), txn.ViewNumber(r.GetUint())
-	batch, err := txn.DecodeBatch(r.Remaining())
+	batch, err := txn.DecodeBatch(r.GetRemaining())
 	batch.FrozenBelow = frozenBelow
 	return Tail{Batch: batch, Hash: hash}, err
 }

@@ -63,7 +63,7 @@ type run struct {
 // Run tests cluster, which must be ready, empty, of two regions or more, and capture its links. It
 // stops the cluster, and saves the history in its directory. An error means that there is no verdict.
 func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (verify.Report, error) {
-	manifest, err := devcluster.ReadManifest(cluster.Directory())
+	manifest, err := devcluster.ReadManifest(cluster.GetDirectory())
 	if err != nil {
 		return nil, err
 	}
@@ -76,7 +76,7 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	if err == nil && h.Final != nil {
 		err = r.restartCrashedNodes(ctx, nil)
 	}
-	if err := errors.Join(err, cluster.Down(), r.checkHistory(h, cluster.Directory())); err != nil {
+	if err := errors.Join(err, cluster.Down(), r.checkHistory(h, cluster.GetDirectory())); err != nil {
 		return nil, err
 	}
 	for _, restoreFiles := range slices.Backward(r.fileRestorers) {

@@ -41,7 +41,7 @@ func TestFixedSchedulesKeepEveryPromise(t *testing.T) {
 			for _, promise := range []verify.Promise{verify.Saved, verify.Serializable, verify.Residency, verify.Purge, verify.Availability, verify.Replicas} {
 				require.Positive(t, report[promise].CheckCount, promise)
 			}
-			require.FileExists(t, filepath.Join(cluster.Directory(), HistoryFileName))
+			require.FileExists(t, filepath.Join(cluster.GetDirectory(), HistoryFileName))
 		})
 	}
 }

@@ -33,15 +33,15 @@ func TestExternalClusterIsCheckedAndLeftRunning(t *testing.T) {
 		}
 	}}
 	options := Options{Seed: 1, Duration: 3 * time.Second, Log: io.MultiWriter(t.Output(), restartZone)}
-	report, err := RunExternal(t.Context(), cluster.Directory(), options)
+	report, err := RunExternal(t.Context(), cluster.GetDirectory(), options)
 	require.NoError(t, err)
 	report.Print(t.Output())
 	require.Empty(t, report.ListViolated())
 	for _, promise := range []verify.Promise{verify.Saved, verify.Serializable, verify.Recovery, verify.Replicas} {
 		require.Positive(t, report[promise].CheckCount, promise)
 	}
-	require.FileExists(t, filepath.Join(cluster.Directory(), HistoryFileName))
+	require.FileExists(t, filepath.Join(cluster.GetDirectory(), HistoryFileName))
 
-	_, err = RunExternal(t.Context(), cluster.Directory(), options)
+	_, err = RunExternal(t.Context(), cluster.GetDirectory(), options)
 	require.ErrorContains(t, err, "already exists", "a cluster that is not empty")
 }

@@ -38,7 +38,7 @@ func newTestCluster(t *testing.T, nodesPerZone int) *testCluster {
 		t: t, topology: placement.NewUniformTopology([]string{"eu", "us"}, 1, nodesPerZone),
 		now: startTime, arrivals: map[txn.Time][]message.Message{},
 	}
-	for range c.topology.NodeCount() {
+	for range c.topology.GetNodeCount() {
 		c.nodes = append(c.nodes, &testNode{})
 	}
 	return c

@@ -95,7 +95,7 @@ func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 		}
 	}
 	if c.state != StateVerified {
-		for region := range topology.Regions().Without(c.location.Region).All() {
+		for region := range topology.GetRegions().Without(c.location.Region).All() {
 			targets = append(targets, selectNode(topology.ListRegionNodes(region)))
 		}
 	}
@@ -106,7 +106,7 @@ func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 
 // Step handles a message whose Kind.IsForClock. An error means that it was invalid and is ignored.
 func (c *Clock) Step(m message.Message) error {
-	if m.From == 0 || int(m.From) > c.config.Topology.NodeCount() {
+	if m.From == 0 || int(m.From) > c.config.Topology.GetNodeCount() {
 		return fmt.Errorf("clock message from unknown node %d", m.From)
 	}
 	r := codec.NewReader(m.Public)

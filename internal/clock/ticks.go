@@ -14,7 +14,7 @@ func IterateTicks(ctx context.Context, interval time.Duration) iter.Seq[txn.Time
 	return func(yield func(txn.Time) bool) {
 		for ctx.Err() == nil && yield(ReadProcessClock()) {
 			now := ReadProcessClock()
-			time.Sleep(now.NextMultiple(interval).Sub(now))
+			time.Sleep(now.GetNextMultiple(interval).Sub(now))
 		}
 	}
 }

@@ -78,8 +78,8 @@ func (r *Reader) Finish() error {
 	return r.Err()
 }
 
-// Remaining returns the unread input without consuming it.
-func (r *Reader) Remaining() []byte { return r.data }
+// GetRemaining returns the unread input without consuming it.
+func (r *Reader) GetRemaining() []byte { return r.data }
 
 // GetRaw consumes length bytes. It returns nil if length is 0.
 func (r *Reader) GetRaw(length int) []byte {

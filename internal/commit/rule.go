@@ -40,7 +40,7 @@ type Evidence struct {
 // NewEvidence returns the evidence that a node in region has before any batch.
 func NewEvidence(topology *placement.Topology, region txn.Home) *Evidence {
 	evidence := &Evidence{region: region, topology: topology, views: NewViews(topology)}
-	for home := range topology.Homes().All() {
+	for home := range topology.GetHomes().All() {
 		evidence.partitions = append(evidence.partitions, make([]partition, topology.GetPartitionCount(home)))
 	}
 	return evidence
@@ -91,7 +91,7 @@ func (e *Evidence) GetFrontier(home txn.Home) txn.Seal {
 func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
 	// No fence can name these homes: a majority of the regions stores what World has committed, and a
 	// view never loses its only region.
-	if home == e.topology.World() || e.topology.Regions().Count() == 1 {
+	if home == e.topology.GetWorld() || e.topology.GetRegions().Count() == 1 {
 		return true
 	}
 	view := e.views.findView(header.View)

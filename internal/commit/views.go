@@ -77,8 +77,8 @@ type Views struct {
 
 // NewViews returns the state before any proposal.
 func NewViews(topology *placement.Topology) *Views {
-	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.Regions()}}}}
-	for home := range topology.Regions().All() {
+	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.GetRegions()}}}}
+	for home := range topology.GetRegions().All() {
 		v.removals = append(v.removals, removal{reported: make([]txn.HomeSet, topology.GetPartitionCount(home))})
 	}
 	return v

@@ -80,7 +80,7 @@ func (s *scenario) startCluster(ctx context.Context) error {
 	if err := s.cluster.Up(ctx); err != nil {
 		return err
 	}
-	manifest, err := devcluster.ReadManifest(s.cluster.Directory())
+	manifest, err := devcluster.ReadManifest(s.cluster.GetDirectory())
 	if err != nil {
 		return err
 	}
@@ -90,7 +90,7 @@ func (s *scenario) startCluster(ctx context.Context) error {
 	if s.br, err = openSession(ctx, manifest, "br"); err != nil {
 		return err
 	}
-	roundTrip, err := s.cluster.Settings().RTT.GetRoundTrip("eu", "br")
+	roundTrip, err := s.cluster.GetSettings().RTT.GetRoundTrip("eu", "br")
 	s.printLine("Ready in %.1f s. A round trip between eu and br takes %d ms.", time.Since(start).Seconds(), roundTrip.Milliseconds())
 	return err
 }

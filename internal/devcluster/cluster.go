@@ -110,17 +110,17 @@ func (c *Cluster) WithEnvironment(entries ...string) *Cluster {
 	return &derived
 }
 
-// Directory returns the absolute path of the cluster's directory.
-func (c *Cluster) Directory() string { return c.directory }
+// GetDirectory returns the absolute path of the cluster's directory.
+func (c *Cluster) GetDirectory() string { return c.directory }
 
-// Settings returns the cluster's settings.
-func (c *Cluster) Settings() Settings { return c.settings }
+// GetSettings returns the cluster's settings.
+func (c *Cluster) GetSettings() Settings { return c.settings }
 
 // CaptureDirectory returns the directory of the <from>-<to>.bin files, which exist if Settings.Capture is set.
 func (c *Cluster) CaptureDirectory() string { return filepath.Join(c.directory, captureDirectoryName) }
 
-// ProxyLogFile returns the path of the link proxy's log.
-func (c *Cluster) ProxyLogFile() string { return c.getLogPath(proxyName) }
+// GetProxyLogFile returns the path of the link proxy's log.
+func (c *Cluster) GetProxyLogFile() string { return c.getLogPath(proxyName) }
 
 func (c *Cluster) getLogPath(name string) string {
 	return filepath.Join(c.directory, logDirectoryName, name+".log")

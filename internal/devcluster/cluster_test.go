@@ -75,7 +75,7 @@ func TestUpWritesManifestAndConfig(t *testing.T) {
 	options := newFakeOptions("GOMAXPROCS=7")
 	options.Settings = devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2, Partitions: 3, Capture: true, CheckpointInterval: time.Second}
 	cluster := devtest.Start(t, options)
-	directory, basePort := cluster.Directory(), cluster.Settings().BasePort
+	directory, basePort := cluster.GetDirectory(), cluster.GetSettings().BasePort
 
 	var manifest map[string][]map[string]any
 	require.NoError(t, json.Unmarshal([]byte(readText(t, directory, "cluster.json")), &manifest))
@@ -96,7 +96,7 @@ func TestUpWritesManifestAndConfig(t *testing.T) {
 	loaded.Nodes = nil
 	require.Equal(t, &config.Cluster{
 		Version: 1, Regions: []string{"eu"}, PartitionsPerHome: 3, DisableCompression: true, CheckpointIntervalMS: 1000,
-		BackupDirectories: map[string]string{"eu": filepath.Join(cluster.Directory(), "backups", "eu")},
+		BackupDirectories: map[string]string{"eu": filepath.Join(cluster.GetDirectory(), "backups", "eu")},
 	}, loaded)
 }
 
@@ -199,7 +199,7 @@ func TestUpFailsWithLogOfExitedNode(t *testing.T) {
 
 func TestWaitUntilReadyNamesTheUnreadyNode(t *testing.T) {
 	cluster := devtest.Create(t, newFakeOptions(neverReadyVariable+"=eu-c-1"))
-	for _, region := range cluster.Settings().Regions {
+	for _, region := range cluster.GetSettings().Regions {
 		_, err := cluster.Start(region)
 		require.NoError(t, err)
 	}
@@ -221,7 +221,7 @@ func TestBusyPortIsReportedBeforeAnyChange(t *testing.T) {
 	require.ErrorContains(t, cluster.Up(t.Context()), "cannot start br-c-1: address "+address+" is in use")
 	require.Equal(t, "ssssss s", getStates(t, cluster.Cluster))
 	directory := filepath.Join(t.TempDir(), "second")
-	_, err = devcluster.Create(directory, cluster.Settings(), devcluster.Options{})
+	_, err = devcluster.Create(directory, cluster.GetSettings(), devcluster.Options{})
 	require.ErrorContains(t, err, "--base-port")
 	require.NoDirExists(t, directory)
 }
@@ -238,7 +238,7 @@ func TestCreateRefusesForeignData(t *testing.T) {
 
 func TestCopiedDirectoryDoesNotControlTheOriginal(t *testing.T) {
 	cluster, directory := devtest.Start(t, newFakeOptions()), t.TempDir()
-	require.NoError(t, os.CopyFS(directory, os.DirFS(cluster.Directory())))
+	require.NoError(t, os.CopyFS(directory, os.DirFS(cluster.GetDirectory())))
 	copied, err := devcluster.Open(directory, devcluster.Options{})
 	require.NoError(t, err)
 	require.NoError(t, copied.Down())
@@ -247,7 +247,7 @@ func TestCopiedDirectoryDoesNotControlTheOriginal(t *testing.T) {
 
 func TestProcessesEndWithTheirParent(t *testing.T) {
 	cluster := devtest.Create(t, newFakeOptions())
-	output, err := exec.Command(os.Args[0], "parent", cluster.Directory()).CombinedOutput()
+	output, err := exec.Command(os.Args[0], "parent", cluster.GetDirectory()).CombinedOutput()
 	require.NoError(t, err, "%s", output)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	defer cancel()

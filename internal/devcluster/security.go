@@ -17,8 +17,8 @@ const (
 	passwordFileName = "pgpass"
 )
 
-// SecurityDirectory returns the certificates and secrets, which exist if Settings.Secure is set.
-func (c *Cluster) SecurityDirectory() security.Directory {
+// GetSecurityDirectory returns the certificates and secrets, which exist if Settings.Secure is set.
+func (c *Cluster) GetSecurityDirectory() security.Directory {
 	return security.Directory(filepath.Join(c.directory, securityDirectoryName))
 }
 
@@ -27,7 +27,7 @@ func (c *Cluster) createCredentials() error {
 	if !c.settings.Secure {
 		return nil
 	}
-	directory := c.SecurityDirectory()
+	directory := c.GetSecurityDirectory()
 	if err := directory.Initialize(security.DefaultAuthorityLifetime); err != nil {
 		return err
 	}
@@ -47,15 +47,15 @@ func (c *Cluster) issueCertificates(region, name string) error {
 	if !c.settings.Secure {
 		return nil
 	}
-	if err := c.SecurityDirectory().IssueNodeCertificate(security.Identity{Region: region, Name: name}, security.DefaultLifetime); err != nil {
+	if err := c.GetSecurityDirectory().IssueNodeCertificate(security.Identity{Region: region, Name: name}, security.DefaultLifetime); err != nil {
 		return err
 	}
-	return c.SecurityDirectory().IssueServerCertificate(name, []string{"127.0.0.1", "localhost"}, security.DefaultLifetime)
+	return c.GetSecurityDirectory().IssueServerCertificate(name, []string{"127.0.0.1", "localhost"}, security.DefaultLifetime)
 }
 
 func (c *Cluster) formatSQLURL(node config.Node) string {
 	options := url.Values{"sslmode": {"disable"}}
-	if directory := c.SecurityDirectory(); c.settings.Secure {
+	if directory := c.GetSecurityDirectory(); c.settings.Secure {
 		options = url.Values{
 			"sslmode": {"verify-full"}, "sslrootcert": {directory.GetPath(security.AuthorityFile)}, "passfile": {directory.GetPath(passwordFileName)},
 		}
@@ -74,7 +74,7 @@ func (c *Cluster) formatHTTPURL(node config.Node) string {
 // NewHTTPClient returns a client for the http_url of the nodes.
 func (c *Cluster) NewHTTPClient() (*http.Client, error) {
 	if c.settings.Secure {
-		return c.SecurityDirectory().NewHTTPClient()
+		return c.GetSecurityDirectory().NewHTTPClient()
 	}
 	return &http.Client{Transport: &http.Transport{DisableKeepAlives: true}}, nil
 }

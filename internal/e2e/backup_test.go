@@ -29,11 +29,11 @@ func startBackupCluster(t *testing.T, settings devcluster.Settings) backupCluste
 }
 
 func (c backupCluster) getBackupPath(elements ...string) string {
-	return filepath.Join(c.Settings().BackupDirectory, filepath.Join(elements...))
+	return filepath.Join(c.GetSettings().BackupDirectory, filepath.Join(elements...))
 }
 
 func (c backupCluster) tryCommand(arguments ...string) (string, error) {
-	output, err := exec.CommandContext(c.t.Context(), devtest.BuildExecutable(c.t), append(arguments, "--dir", c.Directory())...).CombinedOutput()
+	output, err := exec.CommandContext(c.t.Context(), devtest.BuildExecutable(c.t), append(arguments, "--dir", c.GetDirectory())...).CombinedOutput()
 	return string(output), err
 }
 
@@ -53,7 +53,7 @@ func (c backupCluster) requireRefusal(expected string, arguments ...string) {
 
 // destroy loses every node with its disk.
 func (c backupCluster) destroy() {
-	for _, region := range c.Settings().Regions {
+	for _, region := range c.GetSettings().Regions {
 		applyFault(c.t, c.Wipe, region)
 	}
 }
@@ -253,8 +253,8 @@ func TestSlowBackupIsConsistentAndCoversErasures(t *testing.T) {
 	c.requireBackupsPurged(slices.Concat(early, late)...)
 	finalCount := c.writer.query("SELECT sum(call_count) FROM wallets")
 
-	connection := fmt.Sprintf("user=clerk password=clerk sslrootcert=%s", c.SecurityDirectory().GetPath("ca.crt"))
-	output, err := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), "backup", "--config", filepath.Join(c.Directory(), "config.json"), "--connection", connection).CombinedOutput()
+	connection := fmt.Sprintf("user=clerk password=clerk sslrootcert=%s", c.GetSecurityDirectory().GetPath("ca.crt"))
+	output, err := exec.CommandContext(t.Context(), devtest.BuildExecutable(t), "backup", "--config", filepath.Join(c.GetDirectory(), "config.json"), "--connection", connection).CombinedOutput()
 	require.Error(t, err)
 	require.Contains(t, string(output), "42501")
 	c.destroy()

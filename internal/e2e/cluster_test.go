@@ -44,7 +44,7 @@ func requireEqualDigests(t *testing.T, cluster *devtest.Cluster) {
 // restartAllNodes kills every node with SIGKILL and starts it again.
 func restartAllNodes(t *testing.T, cluster *devtest.Cluster) {
 	t.Helper()
-	for _, region := range cluster.Settings().Regions {
+	for _, region := range cluster.GetSettings().Regions {
 		_, err := cluster.Kill(region)
 		require.NoError(t, err)
 	}

@@ -51,7 +51,7 @@ func TestMonitoring(t *testing.T) {
 		output, err := exec.Command(devtest.BuildExecutable(t), append([]string{"status"}, arguments...)...).Output()
 		return string(output), err
 	}
-	configPath := filepath.Join(cluster.Directory(), "config.json")
+	configPath := filepath.Join(cluster.GetDirectory(), "config.json")
 	app.query("CREATE TABLE people (home region, id bigint, name personal.text, n int, PRIMARY KEY (home, id))")
 	app.query("INSERT INTO people VALUES ('eu', 1, '" + canary + "', 0), ('eu', 2, '" + canary + "', 0)")
 	app.query("INSERT INTO people VALUES ('br', 1, NULL, 0)")
@@ -72,7 +72,7 @@ func TestMonitoring(t *testing.T) {
 	require.NoError(t, err, text)
 	require.Regexp(t, `br-c-1 +br +br-c +ready`, text)
 
-	token, err := cluster.SecurityDirectory().ReadSecret(security.HTTPTokenFile)
+	token, err := cluster.GetSecurityDirectory().ReadSecret(security.HTTPTokenFile)
 	require.NoError(t, err)
 	page := consoletest.OpenPage(t, strings.Replace(node.HTTPURL, "://", "://operator:"+token+"@", 1))
 	page.WaitForText("#health", "^Healthy$")
@@ -104,7 +104,7 @@ func TestMonitoring(t *testing.T) {
 	page.WaitForText("#links tbody td:nth-child(2)", "⇄")
 	require.NotContains(t, page.Evaluate("document.documentElement.outerHTML")+fetchPage("/status")+fetchPage("/metrics"), canary)
 
-	text, err = runStatus("--url", node.HTTPURL, "--security-dir", string(cluster.SecurityDirectory()), "--json")
+	text, err = runStatus("--url", node.HTTPURL, "--security-dir", string(cluster.GetSecurityDirectory()), "--json")
 	require.EqualError(t, err, "exit status 1")
 	var summary status.Cluster
 	require.NoError(t, json.Unmarshal([]byte(text), &summary))

@@ -98,7 +98,7 @@ func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
 	block.query("CREATE TABLE applied (name text PRIMARY KEY)")
 	block.query("BEGIN; CREATE TABLE IF NOT EXISTS applied (name text); INSERT INTO applied VALUES ('late')")
 	var workers sync.WaitGroup
-	for _, region := range cluster.Settings().Regions {
+	for _, region := range cluster.GetSettings().Regions {
 		c := connect(t, cluster, region+"-a")
 		workers.Go(func() {
 			for number := range 3 {
@@ -192,7 +192,7 @@ func testAdvisoryLocks(t *testing.T, cluster *devtest.Cluster) {
 	// Without exclusion, or without the previous holder's writes, an update would be lost or get 40001.
 	const roundCount = 4
 	var workers sync.WaitGroup
-	for _, region := range cluster.Settings().Regions {
+	for _, region := range cluster.GetSettings().Regions {
 		c := connect(t, cluster, region+"-b")
 		workers.Go(func() {
 			for range roundCount {

@@ -83,13 +83,13 @@ func TestSecureCluster(t *testing.T) {
 	})
 	t.Run("the administrator's password replaces the first one", func(t *testing.T) {
 		connect(t, cluster, "eu").query("ALTER ROLE domicile PASSWORD 'canary-secret-admin'")
-		first, err := cluster.SecurityDirectory().ReadSecret(security.AdminPasswordFile)
+		first, err := cluster.GetSecurityDirectory().ReadSecret(security.AdminPasswordFile)
 		require.NoError(t, err)
 		requireLoginCode(t, "28P01", cluster.GetNode("eu-b"), "domicile", first)
 		logIn(t, cluster.GetNode("eu-b"), "domicile", "canary-secret-admin")
 	})
 	t.Run("a node with a certificate of another region does not start", func(t *testing.T) {
-		directory := cluster.SecurityDirectory()
+		directory := cluster.GetSecurityDirectory()
 		_, err := cluster.Kill("eu-c-1")
 		require.NoError(t, err)
 		require.NoError(t, os.Remove(directory.GetPath("eu-c-1.node.crt")))
@@ -99,7 +99,7 @@ func TestSecureCluster(t *testing.T) {
 	})
 	require.NoError(t, cluster.Down())
 	require.NotEmpty(t, listFilesWith(t, cluster.GetNode("us").DataDirectory, "SCRAM-SHA-256$4096:"))
-	require.Empty(t, listFilesWith(t, cluster.Directory(), "canary-secret"))
+	require.Empty(t, listFilesWith(t, cluster.GetDirectory(), "canary-secret"))
 }
 
 func checkLogins(t *testing.T, cluster *devtest.Cluster, password string) {
@@ -193,7 +193,7 @@ func checkRevoke(t *testing.T, cluster *devtest.Cluster, password string) {
 func checkHTTPToken(t *testing.T, cluster *devtest.Cluster, _ string) {
 	authorized, err := cluster.NewHTTPClient()
 	require.NoError(t, err)
-	token, err := cluster.SecurityDirectory().ReadSecret(security.HTTPTokenFile)
+	token, err := cluster.GetSecurityDirectory().ReadSecret(security.HTTPTokenFile)
 	require.NoError(t, err)
 	anonymous := &http.Client{Transport: &http.Transport{TLSClientConfig: &tls.Config{InsecureSkipVerify: true}, DisableKeepAlives: true}}
 	address := strings.TrimPrefix(cluster.GetNode("eu").HTTPURL, "https://")

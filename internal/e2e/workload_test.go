@@ -13,7 +13,7 @@ import (
 
 func buildTarget(cluster *devtest.Cluster) workload.Target {
 	var target workload.Target
-	for _, name := range cluster.Settings().Regions {
+	for _, name := range cluster.GetSettings().Regions {
 		region := workload.Region{Name: name}
 		for _, node := range cluster.ReadManifest().Nodes {
 			if node.Region == name {

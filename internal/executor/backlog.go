@@ -103,7 +103,7 @@ func (x *Executor) tickBacklog(now txn.Time) error {
 	b.transfers.Tick(now, x.IsCaughtUp() && x.followers.byHome[x.location.Region][0].leader == x.config.Self)
 	if b.timer.fire(now, backlogInterval) {
 		b.blockedTimes, b.blocked = x.shards.ListBlockedTimes(sequencer.MaxReplayLag), 0
-		for home := range x.config.Topology.Homes().Without(x.location.Region).All() {
+		for home := range x.config.Topology.GetHomes().Without(x.location.Region).All() {
 			if b.blockedTimes[home] != txn.NoDeadline {
 				b.blocked = b.blocked.With(home)
 			}
@@ -132,14 +132,14 @@ func (x *Executor) reportReplay() {
 		// A node that has just started is behind its region.
 		progress.Blocked |= x.backlog.blocked
 	}
-	for home := range x.config.Topology.Homes().All() {
+	for home := range x.config.Topology.GetHomes().All() {
 		progress.Frontiers = append(progress.Frontiers, x.shards.GetFrontier(home).Time)
 	}
 	// The members of the view commit with each other and with home world, so a fragment could come to depend
 	// on a record of one that this region has yet to copy. A region outside the view commits with none.
-	members, world := x.GetNewestView().Members, &progress.Frontiers[x.config.Topology.World()]
+	members, world := x.GetNewestView().Members, &progress.Frontiers[x.config.Topology.GetWorld()]
 	if members&x.GetAwaitedHomes() != 0 {
-		progress.Blocked = x.config.Topology.Homes()
+		progress.Blocked = x.config.Topology.GetHomes()
 	}
 	for member := range members.All() {
 		// When a cut without a majority heals, home world resumes before a gap is known.

@@ -64,7 +64,7 @@ func (x *Executor) isCheckpointOverdue() bool {
 func (x *Executor) describeLayout() string {
 	topology := x.config.Topology
 	return fmt.Sprintf("regions %s, %d partitions a home, node %d of %d in a zone of region %d",
-		strings.Join(topology.RegionNames(), ","), topology.GetPartitionCount(0), x.location.Index+1,
+		strings.Join(topology.GetRegionNames(), ","), topology.GetPartitionCount(0), x.location.Index+1,
 		len(topology.ListZoneNodes(x.location.Region, x.location.Zone)), x.location.Region)
 }
 

@@ -46,7 +46,7 @@ type delayEstimator struct {
 }
 
 func newDelayEstimator(topology *placement.Topology) delayEstimator {
-	return delayEstimator{homes: make([]delayEstimate, topology.Regions().Count())}
+	return delayEstimator{homes: make([]delayEstimate, topology.GetRegions().Count())}
 }
 
 func (e *delayEstimate) addSample(sample delaySample) {
@@ -73,9 +73,9 @@ func (x *Executor) isClockUsable() bool {
 // getDelay returns the estimate of the region that sequences home. For home world that is the region of
 // its newest batch's leader.
 func (x *Executor) getDelay(home txn.Home) *delayEstimate {
-	if topology := x.config.Topology; home == topology.World() {
+	if topology := x.config.Topology; home == topology.GetWorld() {
 		home = x.location.Region
-		if leader := x.followers.byHome[topology.World()][0].leader; leader != 0 {
+		if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 {
 			home = topology.GetLocation(leader).Region
 		}
 	}
@@ -100,7 +100,7 @@ func (x *Executor) probeClocks(now txn.Time) {
 		}
 	}
 	// The leader of home world may be in a region whose own log has none.
-	world := x.config.Topology.World()
+	world := x.config.Topology.GetWorld()
 	if leader := x.followers.byHome[world][0].leader; leader != 0 {
 		if health := x.GetHomeHealth(now, x.config.Topology.GetLocation(leader).Region); !health.IsKnown || health.Silence >= clockProbeInterval {
 			x.config.Send(logserver.NewClockProbe(leader, now))

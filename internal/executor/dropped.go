@@ -16,7 +16,9 @@ type homedRelation struct {
 	relation txn.RelationID
 }
 
-func getHomedRelation(key txn.Key) homedRelation { return homedRelation{key.Home(), key.Relation()} }
+func getHomedRelation(key txn.Key) homedRelation {
+	return homedRelation{key.GetHome(), key.GetRelation()}
+}
 
 // droppedRelations tracks the deletion of the rows of dropped tables and indexes, which DDL cannot
 // touch. Checkpoints delete them like any other row, with their personal values. Nothing of this is

@@ -159,7 +159,7 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 func (x *Executor) sendEraSchedule(now txn.Time) {
 	topology, schedule := x.config.Topology, logserver.NewEraSchedule(x.config.Self, x.history.ListStarts(now))
 	x.config.Send(schedule)
-	if leader := x.followers.byHome[topology.World()][0].leader; leader != 0 && leader != x.config.Self &&
+	if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 && leader != x.config.Self &&
 		slices.Contains(topology.ListReplicas(x.location.Region, txn.GlobalStream), x.config.Self) {
 		schedule.To, schedule.Kind = leader, message.WorldEraSchedule
 		x.config.Send(schedule)

@@ -40,7 +40,7 @@ type regionMonitor struct {
 
 func (x *Executor) observeHomes(now txn.Time) observation {
 	own := observation{view: x.GetNewestView().Number}
-	for home := range x.config.Topology.Regions().All() {
+	for home := range x.config.Topology.GetRegions().All() {
 		switch health := x.GetHomeHealth(now, home); {
 		case health.IsPaused:
 		case health.Silence >= removalSilence:
@@ -61,7 +61,7 @@ func (x *Executor) monitorRegions(now txn.Time) {
 	}
 	own, view := x.observeHomes(now), x.GetNewestView()
 	// A node that does not hear a majority is itself on the wrong side of a cut.
-	if heard := topology.Regions() &^ own.silent; !heard.Contains(region) || 2*heard.Count() <= topology.Regions().Count() {
+	if heard := topology.GetRegions() &^ own.silent; !heard.Contains(region) || 2*heard.Count() <= topology.GetRegions().Count() {
 		return
 	}
 	removable := own.silent & view.Members
@@ -74,7 +74,7 @@ func (x *Executor) monitorRegions(now txn.Time) {
 	if !view.Members.Contains(region) {
 		return
 	}
-	for peer := range topology.Regions().Without(region).All() {
+	for peer := range topology.GetRegions().Without(region).All() {
 		theirs := x.views.monitor.observations[peer]
 		if theirs.view != view.Number || now.HasElapsed(theirs.receivedAt, observationLifetime) {
 			theirs = observation{}

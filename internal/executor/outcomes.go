@@ -57,7 +57,7 @@ func (x *Executor) advanceReportedRange(nextSerial uint64) txn.SerialRange {
 
 func (x *Executor) isOwnRegion(origin txn.NodeID) bool {
 	topology := x.config.Topology
-	return origin != 0 && int(origin) <= topology.NodeCount() && topology.GetLocation(origin).Region == x.location.Region
+	return origin != 0 && int(origin) <= topology.GetNodeCount() && topology.GetLocation(origin).Region == x.location.Region
 }
 
 func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {
@@ -73,7 +73,7 @@ func (x *Executor) GetOutcomeCount() int { return x.outcomes.journal.GetEntryCou
 // GetTransactionStatus returns what this node knows of ticket.
 func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
 	topology := x.config.Topology
-	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.Homes() == 0
+	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.GetHomes() == 0
 	if !hasValidHomes || !x.isOwnRegion(ticket.ID.Origin) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
 		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", x.config.Self, ticket.ID)
 	}

@@ -23,7 +23,7 @@ func (x *Executor) GetDroppedPurgePoint() purge.Point { return x.dropped.purgePo
 // advanceDroppedPurgePoint is called when a checkpoint has become durable.
 func (x *Executor) advanceDroppedPurgePoint() {
 	d, home, point := &x.dropped, x.location.Region, x.GetPurgePoint()
-	if slices.ContainsFunc(d.spans, func(span txn.Span) bool { return span.Start.Home() == home }) {
+	if slices.ContainsFunc(d.spans, func(span txn.Span) bool { return span.Start.GetHome() == home }) {
 		return
 	}
 	if era := point.Through.Era; x.config.ListDroppedRelations != nil && era > d.listedEras[home] {

@@ -111,7 +111,7 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 	case r.reply == nil:
 		reply := new(atomic.Pointer[readclient.ReadIndex])
 		r.reply, r.target = reply, nil
-		x.config.Reads.RequestIndex(now, x.config.Topology.Homes(), func(index readclient.ReadIndex) { reply.Store(&index) })
+		x.config.Reads.RequestIndex(now, x.config.Topology.GetHomes(), func(index readclient.ReadIndex) { reply.Store(&index) })
 	case r.reply.Load() != nil:
 		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt}
 	}

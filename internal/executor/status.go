@@ -74,7 +74,7 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 		sums[home].Start = digests[home].FinalBelow
 		sums[home].Sum, _ = digests[home].SumBelow(sums[home].Start)
 	}
-	differing := x.config.Topology.Homes()
+	differing := x.config.Topology.GetHomes()
 	for _, node := range replicaPeers {
 		send(node, sums)
 		differing &= x.compareDigests(node, digests)

@@ -84,7 +84,7 @@ func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 		if !request.IsHomeSequenced && record.Homes != txn.NewHomeSet(x.location.Region) {
 			seal := x.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), request.Token)
 			view, admitted := x.history.GetViews().SelectTag(seal.Era)
-			if record.Homes&^admitted.With(x.config.Topology.World()) != 0 {
+			if record.Homes&^admitted.With(x.config.Topology.GetWorld()) != 0 {
 				request.Done(shard.Outcome{ID: record.ID, Status: shard.StatusNotSequenced})
 				return record.ID
 			}

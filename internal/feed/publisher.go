@@ -78,7 +78,7 @@ func (s *subscription) getSendTime() txn.Time {
 
 // getHeartbeatTime leaves time for the next batch of a dormant log, which makes a heartbeat unnecessary.
 func (s *subscription) getHeartbeatTime() txn.Time {
-	return s.sentAt.Add(txn.DormantAppendInterval).NextMultiple(txn.DormantAppendInterval)
+	return s.sentAt.Add(txn.DormantAppendInterval).GetNextMultiple(txn.DormantAppendInterval)
 }
 
 // Publisher serves the subscribers of one replica. It holds at most two subscriptions for each node.
@@ -179,8 +179,8 @@ func (p *Publisher) Tick(now txn.Time) error {
 	return nil
 }
 
-// NextDeadline returns the time at which Tick next has work. It may be in the past.
-func (p *Publisher) NextDeadline() txn.Time {
+// GetNextDeadline returns the time at which Tick next has work. It may be in the past.
+func (p *Publisher) GetNextDeadline() txn.Time {
 	states := p.getStates()
 	deadline := txn.NoDeadline
 	for _, s := range p.subscriptions {

@@ -61,7 +61,7 @@ type SubscriberConfig struct {
 	IsBusy func() bool
 }
 
-// Subscriber receives one stream. Its owner calls Tick at NextDeadline, or every few milliseconds.
+// Subscriber receives one stream. Its owner calls Tick at GetNextDeadline, or every few milliseconds.
 type Subscriber struct {
 	config            SubscriberConfig
 	nextSequence      uint64
@@ -242,8 +242,8 @@ func (s *Subscriber) Tick(now txn.Time) {
 	s.tickSearch(now)
 }
 
-// NextDeadline returns the time at which Tick next has work. It may be in the past.
-func (s *Subscriber) NextDeadline() txn.Time {
+// GetNextDeadline returns the time at which Tick next has work. It may be in the past.
+func (s *Subscriber) GetNextDeadline() txn.Time {
 	if s.isPaused {
 		return txn.NoDeadline
 	}

@@ -75,9 +75,9 @@ func (s *session) runLockFunction(name string, arguments []value.Value) (value.V
 		s.releaseLocks(func(held *heldLock) { held.sessionCount = 0 })
 		return value.NewVoid(), nil
 	}
-	id := lockID{sql.LockName{ArgumentCount: int64(len(arguments)), Key: arguments[0].Int()}, !strings.HasSuffix(name, "_shared")}
+	id := lockID{sql.LockName{ArgumentCount: int64(len(arguments)), Key: arguments[0].GetInt()}, !strings.HasSuffix(name, "_shared")}
 	if len(arguments) == 2 {
-		id.Key = id.Key<<32 | int64(uint32(arguments[1].Int()))
+		id.Key = id.Key<<32 | int64(uint32(arguments[1].GetInt()))
 	}
 	held, waits := s.functions.locks.held[id], !strings.Contains(name, "_try_")
 	if strings.Contains(name, "_unlock") {
@@ -117,7 +117,7 @@ func (s *session) acquireLock(id lockID, waits bool) (*heldLock, error) {
 	}
 	for start := time.Now(); ; {
 		held, validUntil := &heldLock{ticket: rand.Int64()}, time.Now().Add(lockValidity)
-		values, err := s.runSideEffect(g.Topology.World(), l.newUpdate(id, held.ticket, sql.AcquireLock))
+		values, err := s.runSideEffect(g.Topology.GetWorld(), l.newUpdate(id, held.ticket, sql.AcquireLock))
 		if err != nil {
 			// The hold may exist. If this release fails too, it expires.
 			go func() {
@@ -125,7 +125,7 @@ func (s *session) acquireLock(id lockID, waits bool) (*heldLock, error) {
 			}()
 			return nil, err
 		}
-		if values[0].Bool() {
+		if values[0].GetBool() {
 			l.addHold(g, id, held, validUntil)
 			return held, nil
 		}
@@ -145,7 +145,7 @@ func (s *session) awaitLockRelease(id lockID, start time.Time) error {
 		if err := cmp.Or(s.pause(lockPollInterval), s.checkLockTimeout(start)); err != nil {
 			return err
 		}
-		if stored, err := g.guessRow(id.BuildKey(g.Topology.World())); err != nil || !holder.HasConflict(stored, executor.ReadClock()) {
+		if stored, err := g.guessRow(id.BuildKey(g.Topology.GetWorld())); err != nil || !holder.HasConflict(stored, executor.ReadClock()) {
 			return err
 		}
 	}
@@ -183,7 +183,7 @@ func (l *sessionLocks) renewHolds(ctx context.Context, g *Gateway) bool {
 		calls = append(calls, l.newUpdate(id, held.ticket, sql.RenewLock))
 	}
 	values, _, err := g.queryInternal(txn.Position{}, lockValidity/2, calls...)
-	if err != nil || slices.ContainsFunc(values, func(isRenewed value.Value) bool { return !isRenewed.Bool() }) {
+	if err != nil || slices.ContainsFunc(values, func(isRenewed value.Value) bool { return !isRenewed.GetBool() }) {
 		return false
 	}
 	l.validUntil.Store(&validUntil)

@@ -31,7 +31,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	workers.Go(func() { g.reportPurges(ctx) })
 	workers.Go(func() { g.runSchemaWork(ctx) })
 	workers.Go(func() { g.settleAbandonedStages(ctx) })
-	for home := range g.Topology.Homes().All() {
+	for home := range g.Topology.GetHomes().All() {
 		workers.Go(func() { g.runCallQueue(ctx, home) })
 	}
 	workers.Wait()

@@ -15,7 +15,7 @@ import (
 // runBackupCommand implements domicile.backup_command.
 func (s *session) runBackupCommand(request value.Value) (value.Value, error) {
 	s.releaseSlot()
-	response, err := s.gateway.RunBackupCommand(request.Text())
+	response, err := s.gateway.RunBackupCommand(request.GetText())
 	return value.NewText(response), err
 }
 

@@ -55,7 +55,7 @@ func (g *Gateway) advanceDeferredCall(entry storage.KeyVersion, awaited txn.Home
 // a cut has left in doubt stays pending until the heal, and every further one would queue behind it.
 func (s *session) isEntryAvailable(key txn.Key) bool {
 	g := s.gateway
-	request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: g.getFrontier(g.region).LastPosition(), Mode: shard.ReadWithoutWaiting}
+	request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: g.getFrontier(g.region).GetLastPosition(), Mode: shard.ReadWithoutWaiting}
 	page, err := s.sendRead(g.Self, &request)
 	return err == nil && page.Status == shard.ReadServed && len(page.Rows) > 0
 }
@@ -123,7 +123,7 @@ func (s *session) newDeferredTransaction(call *sql.DeferredCall, key txn.Key) (*
 // never runs from the region's own queue, so a slow or unreachable home can fill only its own slots.
 func (g *Gateway) selectQueue(homes txn.HomeSet, current txn.Home) txn.Home {
 	target := current
-	for home := range (homes & g.Topology.Homes()).Without(g.region).All() {
+	for home := range (homes & g.Topology.GetHomes()).Without(g.region).All() {
 		if !g.IsHomeCurrent(home) {
 			return home
 		}

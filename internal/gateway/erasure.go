@@ -30,7 +30,7 @@ type valueSample struct {
 
 func (v *valueSamples) addRow(found *storage.KeyVersion) {
 	samples := v.byPartitionValue[string(found.Key.PartitionValue())]
-	if index := slices.IndexFunc(samples, func(s valueSample) bool { return s.key.Relation() == found.Key.Relation() }); index >= 0 {
+	if index := slices.IndexFunc(samples, func(s valueSample) bool { return s.key.GetRelation() == found.Key.GetRelation() }); index >= 0 {
 		if _, isFound := found.Personal.Find(samples[index].reference); isFound {
 			samples[index].requestNumber = v.requestNumber
 		}

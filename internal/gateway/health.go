@@ -46,7 +46,7 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 		return g.isGlobalLogReachable()
 	}
 	health := g.getHomeHealth(home)
-	if home == g.Topology.World() {
+	if home == g.Topology.GetWorld() {
 		return health.IsKnown && health.Silence < maxWorldSilence && health.Lag < maxWorldLag
 	}
 	return health.IsKnown && health.Silence < maxSilence &&
@@ -56,7 +56,7 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 // areHomesAdmitted reports whether a cross-border record may name all of homes now.
 func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) (areAdmitted bool) {
 	g.Runner.View(func(x *executor.Executor) {
-		areAdmitted = homes&g.Topology.Regions()&^x.GetAdmittedHomes(executor.ReadClock()) == 0
+		areAdmitted = homes&g.Topology.GetRegions()&^x.GetAdmittedHomes(executor.ReadClock()) == 0
 	})
 	return areAdmitted
 }
@@ -65,7 +65,7 @@ func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) (areAdmitted bool) {
 func (g *Gateway) checkView(homes txn.HomeSet) error {
 	var members txn.HomeSet
 	g.Runner.View(func(x *executor.Executor) { members = x.GetNewestView().Members })
-	for home := range (homes & g.Topology.Regions() &^ members).All() {
+	for home := range (homes & g.Topology.GetRegions() &^ members).All() {
 		return g.newUnavailableError(home)
 	}
 	return nil
@@ -86,17 +86,17 @@ func (s *session) awaitAdmission(homes txn.HomeSet) error {
 func (g *Gateway) isGlobalLogReachable() bool {
 	var hasLeader bool
 	g.Runner.View(func(x *executor.Executor) { hasLeader = x.HasGlobalLeader() })
-	return hasLeader && g.hearsMajority()
+	return hasLeader && g.canReachMajority()
 }
 
-func (g *Gateway) hearsMajority() bool {
+func (g *Gateway) canReachMajority() bool {
 	heardCount := 0
-	for home := range g.Topology.Regions().All() {
+	for home := range g.Topology.GetRegions().All() {
 		if health := g.getHomeHealth(home); health.IsKnown && (health.Silence < maxSilence || health.IsPaused) {
 			heardCount++
 		}
 	}
-	return 2*heardCount > g.Topology.Regions().Count()
+	return 2*heardCount > g.Topology.GetRegions().Count()
 }
 
 func (g *Gateway) newUnavailableError(home txn.Home) error {
@@ -128,7 +128,7 @@ func (s *session) poll(isDone func() bool, shouldFail func(waited time.Duration)
 // hasWaitedTooLong reports whether waited exceeds any election in the log of home. Home world can elect a
 // leader that this node hears only on the majority side of a cut.
 func (g *Gateway) hasWaitedTooLong(home txn.Home, waited time.Duration) bool {
-	return waited >= unavailableAfter && (home != g.Topology.World() || waited >= worldUnavailableAfter || !g.hearsMajority())
+	return waited >= unavailableAfter && (home != g.Topology.GetWorld() || waited >= worldUnavailableAfter || !g.canReachMajority())
 }
 
 // checkReachable returns 55R01 if home has been silent for so long that waiting is pointless.

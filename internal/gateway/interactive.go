@@ -62,17 +62,17 @@ func (s *session) Commit() error {
 // request, is sure not to wait for another region.
 func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	g := s.gateway
-	p := &snapshot{covered: g.Topology.Homes().With(txn.Global), isFixed: true}
+	p := &snapshot{covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}
 	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
 	homes := txn.NewHomeSet(g.region)
 	if s.settings.ReadMode == ReadFresh {
-		homes = g.Topology.Homes()
+		homes = g.Topology.GetHomes()
 	}
 	if err := src.loadSeals(homes); err != nil {
 		return err
 	}
 	for home := range homes.All() {
-		p.position = txn.MaxPosition(p.position, p.seals[home].LastPosition())
+		p.position = txn.MaxPosition(p.position, p.seals[home].GetLastPosition())
 	}
 	if s.settings.ReadMode != ReadStale {
 		p.position = txn.MaxPosition(p.position, s.token)

@@ -16,7 +16,7 @@ func (g *Gateway) ReadPlacement() ([]byte, error) {
 	key, s := sql.BuildPlacementKey(g.region), newSession(g, &Settings{StatementTimeout: time.Second})
 	s.startCall()
 	request := shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, Limit: 1}
-	page, err := (&source{session: s}).readPage(g.Topology.GetBucketOwner(g.Self, key.Bucket()), &request)
+	page, err := (&source{session: s}).readPage(g.Topology.GetBucketOwner(g.Self, key.GetBucket()), &request)
 	if err != nil || len(page.Rows) == 0 {
 		return nil, err
 	}
@@ -30,5 +30,5 @@ func (g *Gateway) SwapPlacement(expectedVersion uint32, data []byte) ([]byte, er
 	if err != nil {
 		return nil, err
 	}
-	return values[0].Bytes(), nil
+	return values[0].GetBytes(), nil
 }

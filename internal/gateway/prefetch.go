@@ -32,7 +32,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 	for i := range reads {
 		read := &reads[i]
 		if read.request.Mode == shard.ReadWaiting {
-			if read.request.Mode = shard.ReadWithoutWaiting; read.request.Span.Start.Home() != s.gateway.region {
+			if read.request.Mode = shard.ReadWithoutWaiting; read.request.Span.Start.GetHome() != s.gateway.region {
 				s.releaseSlot()
 			}
 		}
@@ -85,7 +85,7 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []storage.KeyVersion
 		if key == nil {
 			continue
 		}
-		if owner := g.Topology.GetBucketOwner(g.Self, key.Bucket()); owner != g.Self {
+		if owner := g.Topology.GetBucketOwner(g.Self, key.GetBucket()); owner != g.Self {
 			request, err := src.newRequest(txn.Span{Start: key}, lookups.Flags)
 			if err != nil {
 				return err
@@ -115,5 +115,5 @@ func (src *source) readPoint(request *shard.ReadRequest) (shard.ReadResult, erro
 		src.newest = txn.MaxPosition(src.newest, read.page.Position)
 		return read.page, nil
 	}
-	return src.readPage(g.Topology.GetBucketOwner(g.Self, key.Bucket()), request)
+	return src.readPage(g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request)
 }

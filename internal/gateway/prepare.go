@@ -122,7 +122,7 @@ func listParameterOIDs(prepared *sql.Prepared) []uint32 {
 
 // getCatalog returns the catalog that the next call of t sees: that of era, with t's own DDL.
 func (t *transaction) getCatalog(era *eraState) *catalog.Catalog {
-	if own := t.sql.Catalog(); own != nil && (t.isGlobal || t.isStaged) {
+	if own := t.sql.GetCatalog(); own != nil && (t.isGlobal || t.isStaged) {
 		return own
 	}
 	return era.catalog

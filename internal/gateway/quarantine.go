@@ -69,7 +69,7 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 	}
 	if g.isHiddenByCut(quarantine) {
 		g.Attempts.WithLabelValues(pathNames[g.getPath(footprint.CollectHomes())], "quarantined").Inc()
-		return g.newQuarantineError(conflict.Home())
+		return g.newQuarantineError(conflict.GetHome())
 	}
 	if err := s.poll(func() bool { return g.Runner.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
 		return err
@@ -84,7 +84,7 @@ func (g *Gateway) isHiddenByCut(quarantine *executor.ZoneQuarantine) bool {
 }
 
 func (g *Gateway) isAnyHomeUnreachable() bool {
-	for home := range g.Topology.Homes().All() {
+	for home := range g.Topology.GetHomes().All() {
 		if g.checkReachable(home) != nil {
 			return true
 		}
@@ -111,7 +111,7 @@ func (s *session) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.Rea
 	}
 	isQuarantined := slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.ContainsPosition(page.Position) })
 	if isQuarantined && g.isHiddenByCut(quarantine) {
-		return page, g.newQuarantineError(request.Span.Start.Home())
+		return page, g.newQuarantineError(request.Span.Start.GetHome())
 	}
 	return s.sendRead(owner, request)
 }

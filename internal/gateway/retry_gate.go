@@ -55,7 +55,7 @@ func (r *retryGates) addUser(key retryGateKey, change int) *retryGate {
 func (s *session) enterRetryGate(t *transaction, footprint *txn.Footprint) (leave func()) {
 	key := retryGateKey{statement: t.getHintKey(), homes: footprint.CollectHomes()}
 	if len(footprint.Keys) > 0 {
-		key.bucket = footprint.Keys[0].Key.Bucket()
+		key.bucket = footprint.Keys[0].Key.GetBucket()
 	}
 	gates := &s.gateway.retryGates
 	gate := gates.addUser(key, 1)

@@ -27,7 +27,7 @@ const (
 // change, has each home do its pending work, sequences the homed record and publishes the change. The
 // results are those of the record that has the calls of t, or nil if there is none.
 func (s *session) commitDefinitions(t *interactiveTransaction) ([]*sql.Result, error) {
-	g, base, next := s.gateway, t.source.era.catalog, t.sql.Catalog()
+	g, base, next := s.gateway, t.source.era.catalog, t.sql.GetCatalog()
 	touchesHomes := t.recorder.GetAccesses().CollectHomes() != 0
 	if s.deadline = (time.Time{}); !touchesHomes && len(next.ListPendingTables()) == 0 {
 		return s.writeOnce(&t.transaction)
@@ -72,10 +72,10 @@ func (s *session) commitDefinitions(t *interactiveTransaction) ([]*sql.Result, e
 // collectCatalogWrites sets stage.Writes, and refuses a transaction that cannot be staged.
 func collectCatalogWrites(t *interactiveTransaction, stage *catalog.Stage) (err error) {
 	t.recorder.VisitWrites(func(write workspace.Write) {
-		if write.Key.Home() != txn.Global {
+		if write.Key.GetHome() != txn.Global {
 			return
 		}
-		if stage.Writes = append(stage.Writes, write); write.Key.Relation() != catalog.RelationID {
+		if stage.Writes = append(stage.Writes, write); write.Key.GetRelation() != catalog.RelationID {
 			err = sqlerr.NewUnsupported("writing rows of a global table in a transaction that uses or validates homed rows")
 		}
 	})
@@ -88,7 +88,7 @@ func collectCatalogWrites(t *interactiveTransaction, stage *catalog.Stage) (err 
 // listWorkingHomes returns the homes in which stage has pending work.
 func (g *Gateway) listWorkingHomes(stage *catalog.Stage) (homes txn.HomeSet) {
 	for _, table := range stage.Next.ListPendingTables() {
-		for home := range g.Topology.Homes().All() {
+		for home := range g.Topology.GetHomes().All() {
 			if table.MayHaveRowsIn(home) {
 				homes = homes.With(home)
 			}
@@ -140,7 +140,7 @@ func (s *session) awaitPendingWork(stage *catalog.Stage) error {
 				remaining = remaining.Without(home)
 			}
 		}
-		if remaining != 0 && !remaining.Contains(g.region) && !remaining.Contains(g.Topology.World()) {
+		if remaining != 0 && !remaining.Contains(g.region) && !remaining.Contains(g.Topology.GetWorld()) {
 			if err := s.pause(pollInterval); err != nil {
 				return err
 			}
@@ -158,7 +158,7 @@ func (s *session) fetchProgress(id int64, home txn.Home) (sql.Progress, error) {
 	if err := cmp.Or(s.checkDeadline(), g.checkReachable(home)); err != nil {
 		return sql.Progress{}, err
 	}
-	if home != g.region && home != g.Topology.World() {
+	if home != g.region && home != g.Topology.GetWorld() {
 		stored, err := g.guessRow(sql.BuildStageProgressKey(home))
 		return sql.DecodeProgress(stored, id), err
 	}
@@ -168,7 +168,7 @@ func (s *session) fetchProgress(id int64, home txn.Home) (sql.Progress, error) {
 	} else if err != nil {
 		return sql.Progress{}, err
 	}
-	return sql.DecodeProgress(values[0].Bytes(), id), nil
+	return sql.DecodeProgress(values[0].GetBytes(), id), nil
 }
 
 // isStepRepeatable reports whether err only says that a step took too long.
@@ -178,7 +178,7 @@ func isStepRepeatable(err error) bool {
 
 // writeHomedRecord sequences all calls of t in their homes, as the commit of the change id.
 func (s *session) writeHomedRecord(t *interactiveTransaction, id int64) ([]*sql.Result, error) {
-	checks, err := s.newInternalTransaction(sql.NewStageEntry(id), sql.NewCatalogCheck(t.source.era.catalog.Version), sql.NewCatalogCheck(t.sql.Catalog().Version))
+	checks, err := s.newInternalTransaction(sql.NewStageEntry(id), sql.NewCatalogCheck(t.source.era.catalog.Version), sql.NewCatalogCheck(t.sql.GetCatalog().Version))
 	if err != nil {
 		return nil, err
 	}

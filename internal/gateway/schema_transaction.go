@@ -28,7 +28,7 @@ type schemaTransaction struct {
 
 // leavesPendingWork reports whether the call at index, which has just run, is the last and leaves pending work.
 func (t *transaction) leavesPendingWork(index int) bool {
-	c := t.sql.Catalog()
+	c := t.sql.GetCatalog()
 	return index == len(t.calls)-1 && c != nil && c.Stage == nil && len(c.ListPendingTables()) > 0
 }
 

@@ -97,7 +97,7 @@ func (w *schemaWorker) advancePass(ctx context.Context, token txn.Position, key 
 		if err != nil {
 			return err
 		}
-		last.stored = values[0].Bytes()
+		last.stored = values[0].GetBytes()
 		last.isDone = sql.DecodeProgress(last.stored, id).State != sql.StageRunning
 		w.observed[string(key)] = last
 	}
@@ -120,7 +120,7 @@ func (g *Gateway) settleAbandonedStages(ctx context.Context) {
 		if stage.Home == g.region {
 			now, _ := g.readTimeBounds()
 			if values, _, err := g.queryInternal(token, internalTimeout, sql.NewStageRenewal(stage.ID, now, 0)); err == nil {
-				state = sql.StageState(values[0].Int())
+				state = sql.StageState(values[0].GetInt())
 			}
 		} else if !stage.HasHomedRecord && g.checkReachable(stage.Home) != nil {
 			// Only the global log decides such a change, so a cut-off gateway need not block other DDL.

@@ -62,7 +62,7 @@ func (s *session) drawValue(sequence *catalog.Sequence) (value.Value, error) {
 			return value.Null, err
 		}
 	}
-	drawn, exists := sequence.FindValue(g.region, g.Topology.Regions().Count(), r.Base, r.SkippedCount, r.Index)
+	drawn, exists := sequence.FindValue(g.region, g.Topology.GetRegions().Count(), r.Base, r.SkippedCount, r.Index)
 	if !exists {
 		return value.Null, sqlerr.New(sequenceLimitExceeded, `nextval: region %q has drawn all its values of sequence "%s"`, g.Topology.GetHomeName(g.region), sequence.Name)
 	}
@@ -96,7 +96,7 @@ func (s *session) reserveValues(r *reservedValues, sequence *catalog.Sequence) e
 	if err != nil {
 		return err
 	}
-	if r.Reservation = sql.DecodeReservation(values[0].Bytes()); r.Generation == 0 {
+	if r.Reservation = sql.DecodeReservation(values[0].GetBytes()); r.Generation == 0 {
 		r.Base = sequence.First
 	}
 	r.remainingCount, r.reservedAt = count, time.Now()

@@ -69,7 +69,7 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 	case "nextval":
 		return s.drawValue(call.Sequence)
 	case "setval":
-		return s.setSequenceValue(call.Sequence, call.Arguments[0].Int(), len(call.Arguments) == 1 || call.Arguments[1].Bool())
+		return s.setSequenceValue(call.Sequence, call.Arguments[0].GetInt(), len(call.Arguments) == 1 || call.Arguments[1].GetBool())
 	case "currval":
 		if current, isDefined := f.currentValues[call.Sequence.CounterID]; isDefined {
 			return value.NewInt(current), nil
@@ -86,7 +86,7 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 		return s.runBackupCommand(call.Arguments[0])
 	case "pg_sleep":
 		const maxSeconds = 1e9
-		if seconds := call.Arguments[0].Float(); seconds > 0 {
+		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
 			return value.NewVoid(), s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
 		}
 		return value.NewVoid(), nil

@@ -14,17 +14,17 @@ type SettingAccess interface {
 
 // runSettingFunction runs current_setting or set_config.
 func (s *session) runSettingFunction(call *eval.GatewayCall) (value.Value, error) {
-	access, name := s.settings.Access, call.Arguments[0].Text()
+	access, name := s.settings.Access, call.Arguments[0].GetText()
 	if access == nil {
 		return value.Null, sqlerr.NewUnsupported("%s of %q outside a client's session", call.Function, name)
 	}
 	if call.Function == "set_config" {
-		if err := access.ChangeSetting(name, call.Arguments[1].Text(), call.Arguments[2].Bool()); err != nil {
+		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {
 			return value.Null, err
 		}
 	}
 	text, err := access.GetSetting(name)
-	if isOptional := len(call.Arguments) == 2 && call.Arguments[1].Bool(); isOptional && sqlerr.HasCode(err, sqlerr.UndefinedObject) {
+	if isOptional := len(call.Arguments) == 2 && call.Arguments[1].GetBool(); isOptional && sqlerr.HasCode(err, sqlerr.UndefinedObject) {
 		return value.Null, nil
 	}
 	return value.NewText(text), err

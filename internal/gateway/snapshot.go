@@ -38,7 +38,7 @@ type snapshot struct {
 }
 
 func (p *snapshot) restartBelow(position txn.Position) error {
-	p.ceiling = position.Previous()
+	p.ceiling = position.GetPredecessor()
 	return errRestart
 }
 
@@ -62,7 +62,7 @@ func (src *source) loadSeals(homes txn.HomeSet) error {
 	}
 	if s.settings.ReadMode != ReadFresh {
 		if p.seals == nil {
-			p.seals = make([]txn.Seal, s.gateway.Topology.Homes().Count())
+			p.seals = make([]txn.Seal, s.gateway.Topology.GetHomes().Count())
 		}
 		for home := range homes.All() {
 			p.seals[home] = s.gateway.getFrontier(home)
@@ -118,12 +118,12 @@ func (src *source) coverHome(home txn.Home) error {
 	var err error
 	switch {
 	case p.mode == shard.ReadWithoutWaiting:
-		err = src.lowerSnapshot(home, seal.LastPosition())
+		err = src.lowerSnapshot(home, seal.GetLastPosition())
 	case home != txn.Global:
-		err = src.raiseSnapshot(seal.LastPosition())
+		err = src.raiseSnapshot(seal.GetLastPosition())
 	case p.covered == 0:
 		// The seal is from the first execution, and this one may read the global rows of a later era.
-		err = src.raiseSnapshot(txn.MaxPosition(seal.LastPosition(), eraStart))
+		err = src.raiseSnapshot(txn.MaxPosition(seal.GetLastPosition(), eraStart))
 	default:
 		err = src.raiseSnapshot(eraStart)
 	}

@@ -48,19 +48,19 @@ type source struct {
 // newRequest returns the request for span, once the snapshot is valid for its home.
 func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest, error) {
 	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, IsReverse: flags&kv.Reverse != 0, Limit: firstPageRowCount}
-	isOwnHome := span.Start.Home() == src.session.gateway.region
+	isOwnHome := span.Start.GetHome() == src.session.gateway.region
 	request.WithPersonal = isOwnHome && (flags&kv.WithPersonal != 0 || src.recordOrigins)
 	if src.snapshot == nil {
 		return request, nil
 	}
-	if err := src.coverHome(span.Start.Home()); err != nil {
+	if err := src.coverHome(span.Start.GetHome()); err != nil {
 		return request, err
 	}
 	request.Position, request.Mode = src.snapshot.position, src.snapshot.mode
 	if request.WithPersonal && flags&kv.WithPersonal != 0 {
 		var err error
 		if request.Barrier, err = src.getErasureBarrier(); err == nil && request.Barrier.Era > src.era.number {
-			err = src.checkNotDropped(span.Start.Relation(), request.Barrier.Era)
+			err = src.checkNotDropped(span.Start.GetRelation(), request.Barrier.Era)
 		}
 		return request, err
 	}
@@ -73,13 +73,13 @@ func (src *source) examineGlobal(key txn.Key) error {
 			return err
 		}
 	}
-	src.newest = txn.MaxPosition(src.newest, src.era.global.GetModifiedAt(key.Relation()))
+	src.newest = txn.MaxPosition(src.newest, src.era.global.GetModifiedAt(key.GetRelation()))
 	return nil
 }
 
 // Get implements workspace.Source.
 func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
-	if key.Home() == txn.Global {
+	if key.GetHome() == txn.Global {
 		if err := src.examineGlobal(key); err != nil {
 			return nil, err
 		}
@@ -122,7 +122,7 @@ func (cursor *scanCursor) acceptPage(page *shard.ReadResult) {
 	case page.Resume == nil:
 		cursor.isExhausted = true
 	case cursor.request.IsReverse:
-		cursor.request.Span.End = page.Resume.Next()
+		cursor.request.Span.End = page.Resume.GetSuccessor()
 	default:
 		cursor.request.Span.Start = page.Resume
 	}
@@ -135,7 +135,7 @@ func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 		src.nextLookups = kv.Lookups{}
 		defer func() { src.prefetched = nil }()
 	}
-	if span.Start.Home() == txn.Global {
+	if span.Start.GetHome() == txn.Global {
 		if err := src.examineGlobal(span.Start); err != nil {
 			return err
 		}
@@ -209,7 +209,7 @@ func (src *source) fillCursor(cursor *scanCursor) error {
 // readPage asks owner until it serves request, or until waiting longer is pointless.
 func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	s, g := src.session, src.session.gateway
-	home := request.Span.Start.Home()
+	home := request.Span.Start.GetHome()
 	if home != g.region && request.Mode == shard.ReadWaiting {
 		s.releaseSlot()
 	}

@@ -61,7 +61,7 @@ func (s *session) checkResentValues() error {
 	if !slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call != nil && call.Prepared.ReturnsPersonal }) {
 		return nil
 	}
-	for range t.recorder.StoredValues {
+	for range t.recorder.IterateStoredValues {
 		return s.CheckErasures([]sql.PersonalOrigin{{}})
 	}
 	return nil

@@ -34,7 +34,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
-		request.Section, request.Record.PersonalSlots = personal.BuildSection(guess.recorder.StoredValues)
+		request.Section, request.Record.PersonalSlots = personal.BuildSection(guess.recorder.IterateStoredValues)
 		request.Section = append(request.Section, t.restoredValues...)
 		homes := txn.NewHomeSet(txn.Global)
 		if t.isGlobal {

@@ -143,7 +143,7 @@ func (h *History) Capture() func(*codec.Writer) {
 		}
 		eras[0].snapshot.rows.Scan(func(key string, value row.Row) bool {
 			write := workspace.Write{Key: txn.Key(key), Row: value}
-			oldest.changes = append(oldest.changes, change{Write: write, position: modifiedAt[write.Key.Relation()]})
+			oldest.changes = append(oldest.changes, change{Write: write, position: modifiedAt[write.Key.GetRelation()]})
 			return true
 		})
 		codec.PutList(w, append([]era{oldest}, eras[1:]...), func(e era, w *codec.Writer) {

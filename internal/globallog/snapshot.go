@@ -27,7 +27,7 @@ func NewHomedAccessError() error {
 
 // Get implements workspace.Source.
 func (s *Snapshot) Get(key txn.Key, _ kv.Flags) (row.Row, error) {
-	if key.Home() != txn.Global {
+	if key.GetHome() != txn.Global {
 		return nil, NewHomedAccessError()
 	}
 	value, _ := s.rows.Get(string(key))
@@ -36,7 +36,7 @@ func (s *Snapshot) Get(key txn.Key, _ kv.Flags) (row.Row, error) {
 
 // Scan implements workspace.Source.
 func (s *Snapshot) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) (err error) {
-	if span.Start.Home() != txn.Global {
+	if span.Start.GetHome() != txn.Global {
 		return NewHomedAccessError()
 	}
 	start, end := string(span.Start), string(span.End)
@@ -76,7 +76,7 @@ func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 	modifiedAt := map[txn.RelationID]txn.Position{}
 	maps.Copy(modifiedAt, b.modifiedAt)
 	for _, c := range changes {
-		if modifiedAt[c.Key.Relation()] = c.position; c.Row == nil {
+		if modifiedAt[c.Key.GetRelation()] = c.position; c.Row == nil {
 			b.rows.Delete(string(c.Key))
 		} else {
 			b.rows.Set(string(c.Key), c.Row)

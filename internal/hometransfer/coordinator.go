@@ -71,7 +71,7 @@ func (e *Endpoint) tickCoordinator(now txn.Time) {
 		var w codec.Writer
 		putTime(now, &w)
 		w.PutUint(uint64(e.GetAwaitedHomes()))
-		for node := range e.Topology.NodeCount() {
+		for node := range e.Topology.GetNodeCount() {
 			e.Send(message.Message{To: txn.NodeID(node + 1), Kind: message.HomeSurveyRequest, Public: w})
 		}
 		if c.round == nil && now.HasElapsed(c.startedAt, startDelay) {

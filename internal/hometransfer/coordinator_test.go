@@ -27,7 +27,7 @@ func TestCopyBehindAPendingTransactionIsReportedAsBlocked(t *testing.T) {
 	advance := func(duration time.Duration, pendingLinks txn.HomeSet) {
 		for end := now.Add(duration); now < end; now = now.Add(surveyInterval) {
 			e.Tick(now, true)
-			for node := range txn.NodeID(e.Topology.NodeCount()) {
+			for node := range txn.NodeID(e.Topology.GetNodeCount()) {
 				reply := &survey{requestedAt: now}
 				for range e.homeCount {
 					reply.homes = append(reply.homes, homeSurvey{frontier: txn.Seal{Time: now}, links: newLinks(e.homeCount)})

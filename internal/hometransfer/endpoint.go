@@ -62,7 +62,7 @@ type Endpoint struct {
 
 // NewEndpoint returns an Endpoint with no history. Restore loads a checkpoint into it.
 func NewEndpoint(config Config) *Endpoint {
-	homeCount := config.Topology.Homes().Count()
+	homeCount := config.Topology.GetHomes().Count()
 	e := &Endpoint{
 		Config: config, region: config.Topology.GetLocation(config.Self).Region, homeCount: homeCount,
 		gapTimes: make([]txn.Time, homeCount), importState: importState{importedSeals: make([]txn.Seal, homeCount)},
@@ -79,8 +79,8 @@ func (e *Endpoint) ObserveExecution(header *txn.Header) {
 	if header.Homes == 1<<origin {
 		return
 	}
-	seal := header.Position.Seal()
-	for home := range (header.Homes & e.Topology.Homes()).All() {
+	seal := header.Position.GetSeal()
+	for home := range (header.Homes & e.Topology.GetHomes()).All() {
 		l := &e.links[home]
 		l.expiries[origin] = max(l.expiries[origin], header.Expiry)
 		for other := range header.Homes.Without(home).All() {

@@ -78,7 +78,7 @@ func (e *Endpoint) appendPage(w *codec.Writer, request pageRequest) {
 	span, err := e.Shards.FindFirstRelation(span)
 	var result shard.ReadResult
 	if !span.IsEmpty() {
-		result, _ = e.Shards.TryRead(&shard.ReadRequest{Span: span, Position: request.seal.LastPosition(), Limit: cmp.Or(e.PageKeyCount, defaultPageKeyCount)})
+		result, _ = e.Shards.TryRead(&shard.ReadRequest{Span: span, Position: request.seal.GetLastPosition(), Limit: cmp.Or(e.PageKeyCount, defaultPageKeyCount)})
 	}
 	if err != nil || result.Status != shard.ReadServed {
 		w.PutByte(replyRefused)

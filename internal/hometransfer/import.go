@@ -51,7 +51,7 @@ func (e *Endpoint) IsDetached(home txn.Home) bool { return e.detached.Contains(h
 // MayHaveMissed reports whether a record of this region's gateways may have executed without this node,
 // because a copy took the place of its replay. That never happens to one that names the region's home.
 func (e *Endpoint) MayHaveMissed(header *txn.Header) bool {
-	return e.missed.contains(header.Expiry) && header.Homes&^e.Topology.Homes().Without(e.region) == 0
+	return e.missed.contains(header.Expiry) && header.Homes&^e.Topology.GetHomes().Without(e.region) == 0
 }
 
 // GetCommittedCount returns the number of rounds that this node has completed since it started.
@@ -109,7 +109,7 @@ func (e *Endpoint) isCovered(stream txn.Stream, seal txn.Seal, record []byte) bo
 	if err != nil || !header.IsCrossBorder() {
 		return !e.importedSeals[stream.Home].Less(seal)
 	}
-	for home := range (header.Homes & e.Topology.Homes()).All() {
+	for home := range (header.Homes & e.Topology.GetHomes()).All() {
 		if e.importedSeals[home].Covers(header.Position) {
 			return true
 		}
@@ -260,7 +260,7 @@ func (e *Endpoint) Restore(r *codec.Reader) {
 	}
 	e.links = getFixedList(r, e.homeCount, func(r *codec.Reader) links { return decodeLinks(r, e.homeCount) })
 	e.durableRound = e.GetJoinedRound()
-	for home := range e.Topology.Homes().All() {
+	for home := range e.Topology.GetHomes().All() {
 		if e.Shards.SetReadableFrom(home, e.importedSeals[home]); e.IsDetached(home) {
 			e.Shards.SetReadableFrom(home, detachedSeal)
 		}

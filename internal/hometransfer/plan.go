@@ -86,7 +86,7 @@ func (e *Endpoint) selectPlan(now txn.Time) (selected *plan, isDependent bool) {
 		seeds = append(seeds, txn.NewHomeSet(home))
 	}
 	var zones [][]txn.NodeID
-	for region := range e.Topology.Regions().Without(e.region).All() {
+	for region := range e.Topology.GetRegions().Without(e.region).All() {
 		for zone := range placement.ZonesPerRegion {
 			zones = append(zones, e.Topology.ListZoneNodes(region, zone))
 		}

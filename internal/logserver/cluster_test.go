@@ -72,7 +72,7 @@ func newTestCluster(t *testing.T, seed uint64, partitionCount int) *testCluster 
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), topology: topology, streams: topology.ListStreams(),
 		history: newHistory(), now: startTime, trace: xxhash.New(),
 	}
-	for i := range topology.NodeCount() {
+	for i := range topology.GetNodeCount() {
 		node := &testNode{id: txn.NodeID(i + 1), fs: vfs.NewCrashableMem()}
 		for _, stream := range c.streams {
 			node.checkpoint = append(node.checkpoint, StreamSequence{Stream: stream})
@@ -177,7 +177,7 @@ func (c *testCluster) scheduleWakeup(node *testNode, at txn.Time) {
 	})
 }
 
-// tickServer runs only after an event or at NextDeadline, so a missing deadline stalls the test.
+// tickServer runs only after an event or at GetNextDeadline, so a missing deadline stalls the test.
 func (c *testCluster) tickServer(node *testNode) {
 	server, clock := node.server, c.getClock(node)
 	c.check(server.Tick(clock))
@@ -192,7 +192,7 @@ func (c *testCluster) tickServer(node *testNode) {
 			}
 		})
 	}
-	c.scheduleWakeup(node, c.now+max(server.NextDeadline()-clock, 1))
+	c.scheduleWakeup(node, c.now+max(server.GetNextDeadline()-clock, 1))
 }
 
 func (c *testCluster) drawFault() bool {
@@ -335,7 +335,7 @@ func (c *testCluster) requireCaughtUp() {
 	c.t.Helper()
 	c.advance(4 * time.Second)
 	var records []txn.Header
-	for region := range c.topology.Regions().All() {
+	for region := range c.topology.GetRegions().All() {
 		node := c.nodes[c.topology.ListRegionNodes(region)[0]-1]
 		records = append(records, c.submitRecord(node, txn.NewHomeSet(region)), c.submitRecord(node, txn.NewHomeSet(txn.Global)))
 	}

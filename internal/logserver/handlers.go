@@ -208,7 +208,7 @@ func (s *Server) handleEraSchedule(m message.Message) error {
 	}
 	// Home world takes any region's schedule, since its leader's region may be the one that cannot mirror.
 	if m.Kind == message.WorldEraSchedule {
-		r, err := s.findSequencer(txn.Stream{Home: s.config.Topology.World()})
+		r, err := s.findSequencer(txn.Stream{Home: s.config.Topology.GetWorld()})
 		if err == nil {
 			r.sequencer.ScheduleEras(starts)
 		}

@@ -18,7 +18,7 @@ func NewSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte) messag
 func decodeSubmit(m message.Message) (stream txn.Stream, record []byte, err error) {
 	r := codec.NewReader(m.Public)
 	stream = txn.DecodeStream(&r)
-	return stream, r.Remaining(), r.Err()
+	return stream, r.GetRemaining(), r.Err()
 }
 
 // StreamSequence names a batch.

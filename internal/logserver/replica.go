@@ -76,7 +76,7 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[leaderZone%len(voters)],
 		})
 	}
-	for _, stream := range []txn.Stream{{Home: topology.World()}, txn.GlobalStream} {
+	for _, stream := range []txn.Stream{{Home: topology.GetWorld()}, txn.GlobalStream} {
 		if voters := topology.ListSequencers(stream); slices.Contains(voters, self) {
 			replicas = append(replicas, &replica{
 				id: newGroupID(stream, true), stream: stream, isCrossRegion: true, voters: voters, preferredLeader: voters[0],
@@ -89,7 +89,7 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
 	group := raftlog.GroupConfig{
 		Timing: regionalTiming, ID: r.id, Voters: r.voters, PreferredLeader: r.preferredLeader,
-		Rand: config.Rand, Send: config.Send, HasWitnesses: !r.isCrossRegion && config.Topology.Regions().Count() > 1,
+		Rand: config.Rand, Send: config.Send, HasWitnesses: !r.isCrossRegion && config.Topology.GetRegions().Count() > 1,
 	}
 	if r.isCrossRegion {
 		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self).Region)

@@ -204,5 +204,5 @@ func (r *Runner) processEvents(messages []message.Message, finishedJob *raftlog.
 	if job := r.server.TakeJob(now); job != nil {
 		jobs <- job
 	}
-	return r.server.NextDeadline(), nil
+	return r.server.GetNextDeadline(), nil
 }

@@ -32,7 +32,7 @@ type runnerCluster struct {
 func startRunnerCluster(t testing.TB, directory string, regionNames ...string) *runnerCluster {
 	c := &runnerCluster{t: t, inbox: make(chan message.Message, 1024)}
 	topology := placement.NewUniformTopology(regionNames, 1, 1)
-	for i := range topology.NodeCount() {
+	for i := range topology.GetNodeCount() {
 		self := txn.NodeID(i + 1)
 		runner, err := NewRunner(Config{
 			Self: self, Topology: topology, FS: vfs.Default, Directory: filepath.Join(directory, strconv.Itoa(i)),

@@ -6,7 +6,7 @@
 //  1. Step for each message that has arrived, and FinishJob if the write job has completed.
 //  2. Tick, which does the work that those calls made possible.
 //  3. TakeJob, and if there is a job, start it.
-//  4. Wait for a message, the job or NextDeadline.
+//  4. Wait for a message, the job or GetNextDeadline.
 //
 // Runner does so with the real clock, and a simulation does so with its own.
 package logserver
@@ -106,7 +106,7 @@ func (s *Server) Close() error { return s.store.Close() }
 // Step handles a message whose Kind.IsForLogServer. An error means that the message was refused; the
 // server remains usable.
 func (s *Server) Step(now txn.Time, m message.Message) error {
-	if m.From == 0 || int(m.From) > s.config.Topology.NodeCount() {
+	if m.From == 0 || int(m.From) > s.config.Topology.GetNodeCount() {
 		return fmt.Errorf("message of kind %d from unknown node %d", m.Kind, m.From)
 	}
 	s.announceStall(m)
@@ -134,11 +134,11 @@ func (s *Server) Tick(now txn.Time) error {
 	return nil
 }
 
-// NextDeadline returns the time at which Tick next has work. It may be in the past.
-func (s *Server) NextDeadline() txn.Time {
+// GetNextDeadline returns the time at which Tick next has work. It may be in the past.
+func (s *Server) GetNextDeadline() txn.Time {
 	deadline := min(s.truncatedAt.Add(truncationInterval), s.promisesReportedAt.Add(promiseReportInterval))
 	for _, r := range s.replicas {
-		deadline = min(deadline, r.log.NextDeadline(), r.publisher.NextDeadline())
+		deadline = min(deadline, r.log.GetNextDeadline(), r.publisher.GetNextDeadline())
 	}
 	return deadline
 }

@@ -68,7 +68,7 @@ func (c *testCluster) getReplicaStatus(node txn.NodeID, stream txn.Stream) Repli
 
 // fetchReadIndex returns the replies of node's replicas, without letting any time pass.
 func (c *testCluster) fetchReadIndex(node *testNode) []ReplicaProgress {
-	request := NewReadIndexRequest(node.id, 1, c.topology.Homes().With(txn.Global))
+	request := NewReadIndexRequest(node.id, 1, c.topology.GetHomes().With(txn.Global))
 	request.From = node.id
 	c.check(node.server.Step(c.getClock(node), request))
 	c.advance(0)
@@ -80,7 +80,7 @@ func (c *testCluster) fetchReadIndex(node *testNode) []ReplicaProgress {
 func (c *testCluster) requireReadIndexesCoverDeliveries() {
 	for deadline := c.now.Add(10 * time.Second); ; c.advance(time.Millisecond) {
 		replyCount := 0
-		for region := range c.topology.Regions().All() {
+		for region := range c.topology.GetRegions().All() {
 			staleCounts := map[txn.Stream]int{}
 			for _, id := range c.topology.ListRegionNodes(region) {
 				delivered := maps.Clone(c.history.regionSeals[region])
@@ -118,7 +118,7 @@ func TestStreamsAgreeUnderFaults(t *testing.T) {
 			require.Greater(t, len(c.history.deliveredAt), 300)
 			for _, node := range c.nodes {
 				require.False(t, c.containsText(node, raftlog.PublicDirectory, []byte(canaryPrefix)))
-				for home := range c.topology.Regions().All() {
+				for home := range c.topology.GetRegions().All() {
 					isFound := c.containsText(node, raftlog.PersonalDirectory, fmt.Append(nil, canaryPrefix, home))
 					require.Equal(t, home == c.getRegion(node.id), isFound, "home %d on node %d", home, node.id)
 				}

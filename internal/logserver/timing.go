@@ -26,7 +26,7 @@ const (
 
 // setCrossRegionTiming configures the timers of the cross-region group of stream on a node in region.
 func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topology, stream txn.Stream, region txn.Home) {
-	regionCount := topology.Regions().Count()
+	regionCount := topology.GetRegions().Count()
 	switch {
 	case stream == txn.GlobalStream && regionCount <= commit.MinMemberCount:
 		group.Timing = crossRegionTiming

@@ -22,7 +22,7 @@ const promiseReportInterval = 200 * time.Millisecond
 func listWitnesses(topology *placement.Topology, node txn.NodeID) []txn.NodeID {
 	location := topology.GetLocation(node)
 	var witnesses []txn.NodeID
-	for region := range topology.Regions().Without(location.Region).All() {
+	for region := range topology.GetRegions().Without(location.Region).All() {
 		nodes := topology.ListZoneNodes(region, location.Zone)
 		witnesses = append(witnesses, nodes[location.Index%len(nodes)])
 	}

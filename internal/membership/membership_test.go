@@ -39,8 +39,8 @@ func reachAll(Member) bool { return true }
 func TestUnequalZonesHaveReplicasOfEveryVirtualNode(t *testing.T) {
 	topology, err := buildCluster(t, 0).BuildTopology()
 	require.NoError(t, err)
-	require.Equal(t, 12, topology.NodeCount())
-	for id := range topology.NodeCount() {
+	require.Equal(t, 12, topology.GetNodeCount())
+	for id := range topology.GetNodeCount() {
 		require.Len(t, topology.ListBucketReplicas(txn.NodeID(id+1)), 2)
 	}
 }

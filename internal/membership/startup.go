@@ -39,7 +39,7 @@ func (c *Coordinator) surveyPlacements(ctx context.Context) {
 			awaitedHosts[c.Directory.GetHost(replica).ID] = true
 		}
 	}
-	for region := range c.Topology.Regions().Without(c.Region).All() {
+	for region := range c.Topology.GetRegions().Without(c.Region).All() {
 		for _, witness := range c.Topology.ListReplicas(region, txn.GlobalStream) {
 			members, isWitnessAwaited = append(members, c.Directory.GetHost(witness)), true
 		}

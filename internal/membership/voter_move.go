@@ -25,7 +25,7 @@ const (
 
 // listPeerVoters returns the other voters of each cross-region log in which virtualNode is the only voter of its region.
 func (c *Coordinator) listPeerVoters(virtualNode txn.NodeID) (groups [][]txn.NodeID) {
-	for _, stream := range []txn.Stream{{Home: c.Topology.World()}, txn.GlobalStream} {
+	for _, stream := range []txn.Stream{{Home: c.Topology.GetWorld()}, txn.GlobalStream} {
 		voters := c.Topology.ListSequencers(stream)
 		if index := slices.Index(voters, virtualNode); index >= 0 && !slices.Contains(voters, c.Topology.ListBucketReplicas(virtualNode)[0]) {
 			groups = append(groups, slices.Concat(voters[:index], voters[index+1:]))

@@ -88,7 +88,7 @@ func New(config Config) *Mirror {
 	m := &Mirror{config: config, sequencers: sequencers}
 	// A cross-region group has sequencers in every region.
 	if !m.isCrossRegion() {
-		for region := range config.Topology.Regions().Without(config.Stream.Home).Without(m.getRegion()).All() {
+		for region := range config.Topology.GetRegions().Without(config.Stream.Home).Without(m.getRegion()).All() {
 			m.relays = append(m.relays, config.Topology.ListReplicas(region, config.Stream)...)
 		}
 	}
@@ -207,8 +207,8 @@ func (m *Mirror) Tick(now txn.Time) error {
 	return nil
 }
 
-// NextDeadline implements batchlog.Writer.
-func (m *Mirror) NextDeadline() txn.Time {
+// GetNextDeadline implements batchlog.Writer.
+func (m *Mirror) GetNextDeadline() txn.Time {
 	leader := m.leader
 	deadline := min(leader.reportedAt.Add(progressInterval), leader.certifier.getDeadline())
 	if leader.canAppend() {
@@ -217,7 +217,7 @@ func (m *Mirror) NextDeadline() txn.Time {
 	if leader.subscriber == nil {
 		return min(deadline, leader.refusedAt.Add(forkRetryInterval))
 	}
-	return min(deadline, leader.subscriber.NextDeadline())
+	return min(deadline, leader.subscriber.GetNextDeadline())
 }
 
 func (leader *leaderState) canAppend() bool {

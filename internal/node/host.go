@@ -118,7 +118,7 @@ func (h *host) assemble(listener net.Listener) (err error) {
 	}
 	h.acceptor = &transport.Acceptor{
 		Listener: listener, Serve: h.serveConnection, Logger: h.logger,
-		MaxConnectionCount: 2*h.topology.NodeCount()*len(h.topology.ListZoneNodes(region, 0)) + spareConnectionCount,
+		MaxConnectionCount: 2*h.topology.GetNodeCount()*len(h.topology.ListZoneNodes(region, 0)) + spareConnectionCount,
 	}
 	return nil
 }

@@ -232,7 +232,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		return err
 	}
 	n.router = relay.NewRouter(n.self, n.topology, n.transport.Send)
-	engine := sql.NewEngine(n.topology.RegionNames())
+	engine := sql.NewEngine(n.topology.GetRegionNames())
 	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		IsClockUsable: n.clock.Load().IsUsable,

@@ -26,7 +26,7 @@ func (n *node) checkServing() error {
 }
 
 // checkReady returns why this node cannot serve every statement, or nil.
-func (n *node) checkReady() error { return n.checkHomes(n.topology.Homes().With(txn.Global)) }
+func (n *node) checkReady() error { return n.checkHomes(n.topology.GetHomes().With(txn.Global)) }
 
 func (n *node) checkHomes(homes txn.HomeSet) error {
 	if n.isDraining.Load() {
@@ -93,7 +93,7 @@ func (n *node) buildReport() status.Report {
 	}
 	report.State, report.Problem = n.measureState()
 	report.DiskAvailableBytes, report.DiskCapacityBytes = n.measureDisk()
-	for home := range n.topology.Homes().All() {
+	for home := range n.topology.GetHomes().All() {
 		report.Links = append(report.Links, n.measureLink(home))
 	}
 	for class := requeststats.Read; class < requeststats.ClassCount; class++ {
@@ -105,7 +105,7 @@ func (n *node) buildReport() status.Report {
 
 func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	var ids []txn.NodeID
-	for region := range n.topology.Regions().All() {
+	for region := range n.topology.GetRegions().All() {
 		ids = append(ids, n.topology.ListRegionNodes(region)...)
 	}
 	reports := n.statuses.CollectReports(ids)
@@ -139,7 +139,7 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 			return 1
 		})
 	}
-	for home := range n.topology.Homes().All() {
+	for home := range n.topology.GetHomes().All() {
 		labels := prometheus.Labels{"home": n.topology.GetHomeName(home)}
 		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", labels, func() float64 { return n.measureLink(home).LagSeconds })
 		addGauge("domicile_home_round_trip_seconds", "Round trip to the leader of a home's log.", labels,

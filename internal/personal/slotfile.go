@@ -204,7 +204,7 @@ func (f *slotFile) encodeAllocation() []byte {
 func (f *slotFile) decodeAllocation(encoded []byte) error {
 	r := codec.NewReader(encoded)
 	f.slotBytes, f.isVolatile, f.slotCount = int(r.GetUint()), r.GetBool(), uint32(r.GetUint())
-	for slot := uint64(0); len(r.Remaining()) > 0; {
+	for slot := uint64(0); len(r.GetRemaining()) > 0; {
 		slot += r.GetUint()
 		end := slot + r.GetUint()
 		if end > uint64(f.slotCount) {

@@ -146,7 +146,7 @@ func (u *Update) Finish() (err error) {
 // of sources that has it.
 func selectReferenced(r row.Row, sources ...Values) Values {
 	var selected Values
-	for reference := range r.References() {
+	for reference := range r.IterateReferences() {
 		if _, isSelected := selected.Find(reference); isSelected {
 			continue
 		}

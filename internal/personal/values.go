@@ -32,7 +32,7 @@ func BuildSection(values iter.Seq2[txn.Reference, []byte]) (section Values, slot
 // All yields each reference and its value. It stops at malformed input.
 func (v Values) All() iter.Seq2[txn.Reference, []byte] {
 	return func(yield func(txn.Reference, []byte) bool) {
-		for r := codec.NewReader(v); len(r.Remaining()) > 0; {
+		for r := codec.NewReader(v); len(r.GetRemaining()) > 0; {
 			reference, value := txn.DecodeReference(&r), r.GetBytes()
 			if r.Err() != nil || !yield(reference, value) {
 				return

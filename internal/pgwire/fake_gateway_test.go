@@ -170,7 +170,7 @@ func (s *fakeSession) insertRow(call gateway.Call) (*sql.Result, error) {
 	if s.settings.IsReadOnly {
 		return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "read-only transaction")
 	}
-	if row[0].Int() == invalidID {
+	if row[0].GetInt() == invalidID {
 		return nil, sqlerr.New(sqlerr.CheckViolation, "check violation")
 	}
 	s.pendingRows = append(s.pendingRows, row)
@@ -181,7 +181,7 @@ func (s *fakeSession) publishRows() error {
 	rows := s.pendingRows
 	s.pendingRows, s.isInteractive = nil, false
 	for _, row := range rows {
-		if id := row[0].Int(); id == conflictingID || id == inDoubtID {
+		if id := row[0].GetInt(); id == conflictingID || id == inDoubtID {
 			return sqlerr.New(sqlerr.Code(fmt.Sprint(id)), "commit failed")
 		}
 	}

@@ -126,8 +126,8 @@ func (o *output) appendRowDescription(columns []sql.Column, formats formatCodes)
 		// The name's terminator is followed by a table OID and a column number of zero.
 		buffer = append(append(buffer, column.Name...), 0, 0, 0, 0, 0, 0, 0)
 		buffer = binary.BigEndian.AppendUint32(buffer, column.Type.OID())
-		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Type.Size()))
-		buffer = binary.BigEndian.AppendUint32(buffer, uint32(column.Type.Typmod()))
+		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Type.GetSize()))
+		buffer = binary.BigEndian.AppendUint32(buffer, uint32(column.Type.GetTypmod()))
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(formats.getFormat(index)))
 	}
 	o.buffer = buffer

@@ -59,7 +59,7 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 		p.argumentBytes += len(literal.Text)
 	}
 	for _, argument := range call.Arguments {
-		p.argumentBytes += argument.Size()
+		p.argumentBytes += argument.GetSize()
 	}
 }
 

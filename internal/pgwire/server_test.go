@@ -248,7 +248,7 @@ func TestCopyRoundTrip(t *testing.T) {
 	require.NoError(t, err)
 	require.EqualValues(t, len(rows), count)
 	for index, row := range source.fake.getRows() {
-		require.Equal(t, rows[index][1], row[1].Text())
+		require.Equal(t, rows[index][1], row[1].GetText())
 	}
 	for _, options := range []string{"", "(DELIMITER ';', HEADER)", "CSV", `CSV HEADER QUOTE '''' ESCAPE '\' NULL 'a'`, "BINARY"} {
 		var dump bytes.Buffer

@@ -152,7 +152,7 @@ func normalizeKeyword(keywords ...string) normalizer {
 
 func normalizeBool(text string) (string, error) {
 	parsed, err := value.ParseText(value.NewType(value.Bool), text, nil)
-	if err == nil && parsed.Bool() {
+	if err == nil && parsed.GetBool() {
 		return "on", nil
 	}
 	return "off", err

@@ -63,36 +63,38 @@ func NewUniformTopology(regionNames []string, partitionCount, nodesPerZone int) 
 	return topology
 }
 
-// RegionNames returns the regions' names, indexed by home.
-func (t *Topology) RegionNames() []string { return t.regionNames }
+// GetRegionNames returns the regions' names, indexed by home.
+func (t *Topology) GetRegionNames() []string { return t.regionNames }
 
-// Regions returns the homes of all regions.
-func (t *Topology) Regions() txn.HomeSet { return 1<<len(t.regionNames) - 1 }
+// GetRegions returns the homes of all regions.
+func (t *Topology) GetRegions() txn.HomeSet { return 1<<len(t.regionNames) - 1 }
 
-// World returns the home that a majority of the regions owns. No node is located in it.
-func (t *Topology) World() txn.Home { return txn.Home(len(t.regionNames)) }
+// GetWorld returns the home that a majority of the regions owns. No node is located in it.
+func (t *Topology) GetWorld() txn.Home { return txn.Home(len(t.regionNames)) }
 
-// Homes returns the homes whose rows the shards store: the regions and World. They are consecutive from 0.
-func (t *Topology) Homes() txn.HomeSet { return t.Regions().With(t.World()) }
+// GetHomes returns the homes whose rows the shards store: the regions and World. They are consecutive from 0.
+func (t *Topology) GetHomes() txn.HomeSet { return t.GetRegions().With(t.GetWorld()) }
 
 // IsCrossRegion reports whether the group that sequences home spans the regions. Such a log has one
 // partition, and a mirror in every region.
-func (t *Topology) IsCrossRegion(home txn.Home) bool { return home == txn.Global || home == t.World() }
+func (t *Topology) IsCrossRegion(home txn.Home) bool {
+	return home == txn.Global || home == t.GetWorld()
+}
 
 // GetHomeName returns the name of a region, "world" or "global".
 func (t *Topology) GetHomeName(home txn.Home) string {
 	switch home {
 	case txn.Global:
 		return "global"
-	case t.World():
+	case t.GetWorld():
 		return txn.WorldName
 	default:
 		return t.regionNames[home]
 	}
 }
 
-// NodeCount returns the highest NodeID.
-func (t *Topology) NodeCount() int { return len(t.locations) }
+// GetNodeCount returns the highest NodeID.
+func (t *Topology) GetNodeCount() int { return len(t.locations) }
 
 // GetLocation returns where node is.
 func (t *Topology) GetLocation(node txn.NodeID) Location { return t.locations[node-1] }
@@ -137,7 +139,7 @@ func (t *Topology) ListBucketReplicas(node txn.NodeID) []txn.NodeID {
 func (t *Topology) ListSpanOwners(node txn.NodeID, span txn.Span) []txn.NodeID {
 	location := t.GetLocation(node)
 	zone := t.zones[location.Region][location.Zone]
-	if bucket, isSingle := span.Bucket(); isSingle {
+	if bucket, isSingle := span.GetBucket(); isSingle {
 		return zone[int(bucket)%len(zone):][:1]
 	}
 	return zone
@@ -161,7 +163,7 @@ func (t *Topology) GetPartitionCount(home txn.Home) int {
 // ListStreams returns every region's log partitions, and then the logs of World and txn.Global.
 func (t *Topology) ListStreams() []txn.Stream {
 	var streams []txn.Stream
-	for home := range t.Homes().With(txn.Global).All() {
+	for home := range t.GetHomes().With(txn.Global).All() {
 		for partition := range t.GetPartitionCount(home) {
 			streams = append(streams, txn.Stream{Home: home, Partition: uint8(partition)})
 		}
@@ -193,7 +195,7 @@ func (t *Topology) ListSequencers(stream txn.Stream) []txn.NodeID {
 		return t.ListReplicas(stream.Home, stream)
 	}
 	var voters []txn.NodeID
-	for region := range t.Regions().All() {
+	for region := range t.GetRegions().All() {
 		replicas := t.ListReplicas(region, stream)
 		if len(t.regionNames) >= 5 {
 			replicas = replicas[int(region)%ZonesPerRegion:][:1]

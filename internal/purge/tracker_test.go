@@ -63,7 +63,7 @@ func (n *testNode) mustPurgeFirst() bool { return n.MustPurgeFirst(func() txn.Ti
 
 func TestErasureIsConfirmedOnlyOnceEveryNodeAndHolderHasPurgedIt(t *testing.T) {
 	erasure, earlier := txn.Position{Time: startTime - 10, TieBreak: 1}, txn.Position{Time: startTime - 20, TieBreak: 1}
-	purged, behind := Point{Through: txn.Seal{Time: startTime}}, Point{Through: earlier.Seal()}
+	purged, behind := Point{Through: txn.Seal{Time: startTime}}, Point{Through: earlier.GetSeal()}
 	waiting := Point{Through: purged.Through, Pending: []txn.Position{erasure}}
 	n, holder := newTestNode(t, LocalState{Checkpoint: purged, LogsPurgedThrough: behind.Through}), purged
 	n.AddHolder(func() Point { return holder })
@@ -99,7 +99,7 @@ func TestErasureWaitsForTheRecordOfATransactionThatReadItsValue(t *testing.T) {
 		for range 4 {
 			n.runRound(points...)
 		}
-		require.True(t, n.GetConfirmedPoint().Covers(read.LastPosition()))
+		require.True(t, n.GetConfirmedPoint().Covers(read.GetLastPosition()))
 		return n.GetConfirmedPoint().Covers(erasure)
 	}
 	n.oldestCopy = read

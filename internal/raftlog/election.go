@@ -73,7 +73,7 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 	timer, interval := &g.timer, g.config.HeartbeatInterval
 	g.tickQuorumTimer(g.measureSilence(now))
 	if g.role == raft.StateLeader {
-		if now < timer.heartbeatAt || now >= timer.heartbeatAt.NextMultiple(interval) {
+		if now < timer.heartbeatAt || now >= timer.heartbeatAt.GetNextMultiple(interval) {
 			timer.heartbeatAt, g.hasWork = now, true
 			g.node.Tick()
 		}
@@ -101,14 +101,14 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 func (g *Group) getElectionDeadline() txn.Time {
 	timer := &g.timer
 	if g.role == raft.StateLeader {
-		return timer.heartbeatAt.NextMultiple(g.config.HeartbeatInterval)
+		return timer.heartbeatAt.GetNextMultiple(g.config.HeartbeatInterval)
 	}
 	limit := timer.timeout
 	if g.leader != 0 {
 		limit = g.config.MinElectionTimeout
 	}
 	// The extra microsecond rounds the remaining time up to the clock's resolution.
-	return min(timer.tickedAt.Add(limit-timer.silence+time.Microsecond), timer.tickedAt.NextMultiple(g.config.HeartbeatInterval))
+	return min(timer.tickedAt.Add(limit-timer.silence+time.Microsecond), timer.tickedAt.GetNextMultiple(g.config.HeartbeatInterval))
 }
 
 // observeRole records a change of role or leader.

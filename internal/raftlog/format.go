@@ -201,7 +201,7 @@ func decodePublicFrame(payload []byte, segment uint32, offset int) (publicFrame,
 		frame.checkpoint = decodeCheckpoint(&r)
 	}
 	frame.promises = codec.GetList(&r, decodePromiseRecord)
-	for len(r.Remaining()) > 0 {
+	for len(r.GetRemaining()) > 0 {
 		frame.updates = append(frame.updates, groupUpdate{
 			group:      GroupID(r.GetUint()),
 			state:      hardState{term: r.GetUint(), vote: r.GetUint(), commit: r.GetUint(), hasLostData: r.GetBool()},
@@ -209,7 +209,7 @@ func decodePublicFrame(payload []byte, segment uint32, offset int) (publicFrame,
 			records: codec.GetList(&r, func(r *codec.Reader) entryRecord {
 				record := entryRecord{segment: segment, term: r.GetUint(), personalOffset: uint32(r.GetUint())}
 				public := r.GetBytes()
-				record.setPublicExtent(public, frame.endOffset-len(r.Remaining()))
+				record.setPublicExtent(public, frame.endOffset-len(r.GetRemaining()))
 				return record
 			}),
 		})

@@ -198,7 +198,7 @@ func (g *Group) recoverReadFailure() {
 }
 
 // Tick runs the timers, sends messages and applies a bounded volume of committed entries. The owner
-// calls it after Step, Propose and Store.FinishJob, and at NextDeadline. After an error the node must
+// calls it after Step, Propose and Store.FinishJob, and at GetNextDeadline. After an error the node must
 // stop.
 func (g *Group) Tick(now txn.Time) error {
 	if g.failure == nil {
@@ -221,8 +221,8 @@ func (g *Group) advance(now txn.Time) {
 	}
 }
 
-// NextDeadline returns the time at which Tick next has work. It may be in the past.
-func (g *Group) NextDeadline() txn.Time {
+// GetNextDeadline returns the time at which Tick next has work. It may be in the past.
+func (g *Group) GetNextDeadline() txn.Time {
 	if g.hasWork || g.failure != nil || g.canReleaseMessage() || g.canSendReply() {
 		return 0
 	}

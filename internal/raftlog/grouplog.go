@@ -35,7 +35,7 @@ func joinSections(public, personal []byte) []byte {
 func splitEntry(entry *raftpb.Entry) Entry {
 	r := codec.NewReader(entry.GetData())
 	public := r.GetBytes()
-	return Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Public: public, Personal: r.Remaining()}
+	return Entry{Index: entry.GetIndex(), Term: entry.GetTerm(), Public: public, Personal: r.GetRemaining()}
 }
 
 func newRaftEntry(index, term uint64, public, personal []byte) *raftpb.Entry {

@@ -48,7 +48,7 @@ type handoverState struct {
 
 func (g *Group) getProbeDeadline() txn.Time {
 	// All groups of a node probe at the same times, so that their messages travel together.
-	return g.handover.probedAt.NextMultiple(probeHeartbeatCount * g.config.HeartbeatInterval)
+	return g.handover.probedAt.GetNextMultiple(probeHeartbeatCount * g.config.HeartbeatInterval)
 }
 
 // measureQuorumRoundTrip returns the time in which this replica hears a quorum, or 0 if it hears none.

@@ -64,7 +64,7 @@ func New(self txn.NodeID, topology *placement.Topology, send message.Sender, ran
 	}
 	c.statusRequests, c.lastStatusID = map[uint64]func(txnstatus.Answer){}, c.lastReadID
 	c.rounds[ownHomeRounds] = newIndexRounds(topology, c.location, txn.NewHomeSet(c.location.Region))
-	c.rounds[anyHomeRounds] = newIndexRounds(topology, c.location, topology.Homes().With(txn.Global))
+	c.rounds[anyHomeRounds] = newIndexRounds(topology, c.location, topology.GetHomes().With(txn.Global))
 	// Marks are compared with round numbers, which therefore must not wrap.
 	c.lastRound.Store(1 + random.Uint64()>>1)
 	return c

@@ -74,7 +74,7 @@ func (d *delegation) getRetryInterval(now txn.Time) time.Duration {
 func (c *Client) serveDelegatedRequestLocked(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	number, homes := r.GetUint(), txn.HomeSet(r.GetUint())
-	if homes == 0 || homes&^c.topology.Homes() != 0 || selectDelegate(c.topology, m.From) != m.To {
+	if homes == 0 || homes&^c.topology.GetHomes() != 0 || selectDelegate(c.topology, m.From) != m.To {
 		r.Fail()
 	}
 	if err := r.Finish(); err != nil {
@@ -99,8 +99,8 @@ func (c *Client) receiveDelegatedIndexLocked(now txn.Time, m message.Message) er
 	if err := reader.Finish(); err != nil {
 		return err
 	}
-	if m.From != c.delegation.node || len(index) != c.topology.Homes().Count() {
-		return fmt.Errorf("node %d sent an index of %d homes, expected %d from node %d", m.From, len(index), c.topology.Homes().Count(), c.delegation.node)
+	if m.From != c.delegation.node || len(index) != c.topology.GetHomes().Count() {
+		return fmt.Errorf("node %d sent an index of %d homes, expected %d from node %d", m.From, len(index), c.topology.GetHomes().Count(), c.delegation.node)
 	}
 	c.delegation.awaitedSince = 0
 	for kind := range c.rounds {

@@ -217,7 +217,7 @@ func (s *streamReplies) add(zone int, reply logserver.ReplicaProgress) {
 
 func (c *Client) completeRoundLocked(now txn.Time, r *indexRounds, round *indexRound) {
 	// A transaction executes only when all partitions have passed it, so the lowest one bounds it.
-	index := make(ReadIndex, c.topology.Homes().Count())
+	index := make(ReadIndex, c.topology.GetHomes().Count())
 	for i, s := range r.streams {
 		switch home, bound := s.stream.Home, round.replies[i].bound; {
 		case !round.homes.Contains(home):

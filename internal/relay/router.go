@@ -54,7 +54,7 @@ type Router struct {
 
 // NewRouter returns the router of node self, which sends through send.
 func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sender) *Router {
-	return &Router{self: self, location: topology.GetLocation(self), topology: topology, send: send, links: make([]link, topology.Regions().Count())}
+	return &Router{self: self, location: topology.GetLocation(self), topology: topology, send: send, links: make([]link, topology.GetRegions().Count())}
 }
 
 // canDetour reports whether messages of kind may take a detour. The global log's Raft messages need
@@ -143,7 +143,7 @@ func (r *Router) Tick(now txn.Time) {
 	if len(r.links) < 3 {
 		return
 	}
-	for region := range r.topology.Regions().Without(r.location.Region).All() {
+	for region := range r.topology.GetRegions().Without(r.location.Region).All() {
 		r.links[region].unansweredCount++
 		nodes := r.topology.ListZoneNodes(region, (r.location.Zone+r.tickCount)%placement.ZonesPerRegion)
 		r.send(message.Message{To: nodes[(r.location.Index+r.tickCount/placement.ZonesPerRegion)%len(nodes)], Kind: message.LinkPing, Public: w})
@@ -205,7 +205,7 @@ func (r *Router) receivePong(now txn.Time, m message.Message) error {
 func (r *Router) receiveDetour(m message.Message, deliver func(message.Message)) error {
 	reader := codec.NewReader(m.Public)
 	origin, destination, kind := reader.GetUint(), reader.GetUint(), message.Kind(reader.GetByte())
-	nodeCount := uint64(r.topology.NodeCount())
+	nodeCount := uint64(r.topology.GetNodeCount())
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
@@ -215,7 +215,7 @@ func (r *Router) receiveDetour(m message.Message, deliver func(message.Message))
 		// The transport has verified only m.From, so a node abroad must not speak for one of this region.
 		return fmt.Errorf("node %d cannot relay a message from node %d", m.From, origin)
 	case txn.NodeID(destination) == r.self:
-		deliver(message.Message{From: txn.NodeID(origin), To: r.self, Kind: kind, Public: reader.Remaining(), Personal: m.Personal})
+		deliver(message.Message{From: txn.NodeID(origin), To: r.self, Kind: kind, Public: reader.GetRemaining(), Personal: m.Personal})
 	case txn.NodeID(origin) == m.From:
 		r.send(message.Message{To: txn.NodeID(destination), Kind: message.Detour, Public: m.Public, Personal: m.Personal})
 	default:

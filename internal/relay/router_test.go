@@ -25,7 +25,7 @@ type testNetwork struct {
 func newTestNetwork(t *testing.T) *testNetwork {
 	n := &testNetwork{t: t, isBlocked: func(_, _ txn.NodeID) bool { return false }}
 	topology := placement.NewUniformTopology([]string{"eu", "us", "br"}, 1, 1)
-	for id := range txn.NodeID(topology.NodeCount()) {
+	for id := range txn.NodeID(topology.GetNodeCount()) {
 		n.routers = append(n.routers, relay.NewRouter(id+1, topology, func(m message.Message) {
 			if m.From = id + 1; !n.isBlocked(m.From, m.To) {
 				n.queue = append(n.queue, m)

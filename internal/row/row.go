@@ -78,7 +78,7 @@ func (r Row) DecodeNext(field *Field) Row {
 	case TagReference:
 		reader := codec.NewReader(r[1:])
 		if field.Reference = txn.DecodeReference(&reader); reader.Err() == nil {
-			return reader.Remaining()
+			return reader.GetRemaining()
 		}
 	}
 	panic("row: malformed field")
@@ -121,8 +121,8 @@ func (r Row) MeasureField() int {
 	panic("row: malformed field")
 }
 
-// References yields the references in r.
-func (r Row) References() iter.Seq[txn.Reference] {
+// IterateReferences yields the references in r.
+func (r Row) IterateReferences() iter.Seq[txn.Reference] {
 	return func(yield func(txn.Reference) bool) {
 		var field Field
 		for rest := r; len(rest) > 0; {
@@ -137,7 +137,7 @@ func (r Row) References() iter.Seq[txn.Reference] {
 
 // HasReference reports whether r refers to any personal value.
 func (r Row) HasReference() bool {
-	for range r.References() {
+	for range r.IterateReferences() {
 		return true
 	}
 	return false
@@ -145,7 +145,7 @@ func (r Row) HasReference() bool {
 
 // RefersTo reports whether r has reference.
 func (r Row) RefersTo(reference txn.Reference) bool {
-	for candidate := range r.References() {
+	for candidate := range r.IterateReferences() {
 		if candidate == reference {
 			return true
 		}

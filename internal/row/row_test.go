@@ -19,7 +19,7 @@ func TestApplyDeltasChangesOnlyIntegerFields(t *testing.T) {
 	updated, fits := build(60).ApplyDeltas([]row.Delta{{Field: 0, Amount: 1}, {Field: 2, Amount: 1 << 40}, {Field: 9, Amount: 1}})
 	require.True(t, fits)
 	require.Equal(t, build(60+1<<40), updated)
-	require.Equal(t, []txn.Reference{reference}, slices.Collect(updated.References()))
+	require.Equal(t, []txn.Reference{reference}, slices.Collect(updated.IterateReferences()))
 
 	_, fits = build(math.MinInt64).ApplyDeltas([]row.Delta{{Field: 2, Amount: -1}})
 	require.False(t, fits)

@@ -32,8 +32,8 @@ const (
 	verdictDrop
 )
 
-// judgeRecord decides whether the batch with seal, which follows the leader's tail, takes a record.
-func (s *Sequencer) judgeRecord(now txn.Time, seal txn.Seal, header *txn.Header) verdict {
+// classifyRecord decides whether the batch with seal, which follows the leader's tail, takes a record.
+func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, header *txn.Header) verdict {
 	// The seals of the global log are in the future, so its records expire by the clock.
 	acceptedAt := seal.Time
 	if s.isGlobal() {
@@ -50,7 +50,7 @@ func (s *Sequencer) judgeRecord(now txn.Time, seal txn.Seal, header *txn.Header)
 			return verdictDrop
 		}
 		return verdictAccept
-	case header.Position.Seal().Less(seal):
+	case header.Position.GetSeal().Less(seal):
 		return verdictAccept
 	default:
 		return verdictHold
@@ -69,7 +69,7 @@ func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
 			break
 		}
 		takenCount++
-		switch verdict := s.judgeRecord(now, seal, &item.header); {
+		switch verdict := s.classifyRecord(now, seal, &item.header); {
 		case verdict == verdictAccept:
 			accepted, batchBytes = append(accepted, item), batchBytes+item.computeCost()
 			leader.queueBytes -= item.computeCost()
@@ -89,7 +89,7 @@ func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
 func (s *Sequencer) releaseHeldRecords(now txn.Time, seal txn.Seal) {
 	var released []*submission
 	s.leader.held = slices.DeleteFunc(s.leader.held, func(item *submission) bool {
-		isDecided := s.judgeRecord(now, seal, &item.header) != verdictHold
+		isDecided := s.classifyRecord(now, seal, &item.header) != verdictHold
 		if isDecided {
 			released = append(released, item)
 		}

@@ -36,7 +36,7 @@ type replayGate struct {
 
 // ReportReplay takes the report of an executor of this region.
 func (s *Sequencer) ReportReplay(now txn.Time, progress ReplayProgress) {
-	g, homes := &s.gate, s.config.Topology.Homes()
+	g, homes := &s.gate, s.config.Topology.GetHomes()
 	if len(progress.Frontiers) != homes.Count() {
 		return
 	}
@@ -61,7 +61,7 @@ func (s *Sequencer) isReplayable(now txn.Time, header *txn.Header) bool {
 	if header.Position.Era > max(g.newestEra, s.leader.tail.Seal.Era) {
 		return false
 	}
-	for home := range (header.Homes & s.config.Topology.Homes()).Without(s.config.Stream.Home).All() {
+	for home := range (header.Homes & s.config.Topology.GetHomes()).Without(s.config.Stream.Home).All() {
 		if header.Position.Time.Sub(g.frontiers[home]) > MaxReplayLag || !now.HasElapsed(g.blockedAt[home], blockLifetime) {
 			return false
 		}

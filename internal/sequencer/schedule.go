@@ -49,7 +49,7 @@ func (s *Sequencer) usesGrid() bool {
 
 // isWideAreaHome reports whether the log is that of home world in a cluster of several regions.
 func (s *Sequencer) isWideAreaHome() bool {
-	return s.isWorld() && s.config.Topology.Regions().Count() > 1
+	return s.isWorld() && s.config.Topology.GetRegions().Count() > 1
 }
 
 func (s *Sequencer) getMaxInFlight() int {
@@ -64,9 +64,9 @@ func (s *Sequencer) findNextMultiple(t txn.Time, interval time.Duration) txn.Tim
 	return t.NextShiftedMultiple(interval, s.config.Topology.GetPhase(s.config.Stream.Home, txn.BusyAppendInterval))
 }
 
-// NextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
+// GetNextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
 // if that waits for a commit, a record or the clock.
-func (s *Sequencer) NextDeadline() txn.Time {
+func (s *Sequencer) GetNextDeadline() txn.Time {
 	leader := s.leader
 	switch {
 	case !leader.log.CanAppend(s.getMaxInFlight()):
@@ -82,7 +82,7 @@ func (s *Sequencer) NextDeadline() txn.Time {
 	case s.isGlobal():
 		return leader.sealedAt.Add(minEraInterval)
 	case s.isWideAreaHome():
-		return min(leader.sealedAt.NextMultiple(worldIdleSealInterval), max(s.getWorkTime(), leader.sealedAt.NextMultiple(worldMinSealInterval)))
+		return min(leader.sealedAt.GetNextMultiple(worldIdleSealInterval), max(s.getWorkTime(), leader.sealedAt.GetNextMultiple(worldMinSealInterval)))
 	case s.usesGrid():
 		return s.findNextMultiple(leader.sealedAt, gridInterval)
 	}
@@ -111,7 +111,7 @@ func (s *Sequencer) getWorkTime() txn.Time {
 	}
 	workTime := txn.NoDeadline
 	if len(leader.held) > 0 {
-		token := leader.held[0].header.Position.Seal()
+		token := leader.held[0].header.Position.GetSeal()
 		token.Time++
 		workTime = s.getTimeToReach(token)
 	}

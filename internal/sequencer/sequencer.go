@@ -93,13 +93,13 @@ type Sequencer struct {
 
 // New returns a sequencer that is not leading.
 func New(config Config) *Sequencer {
-	regionCount := config.Topology.Regions().Count()
+	regionCount := config.Topology.GetRegions().Count()
 	return &Sequencer{config: config, mirroredSequences: make([]uint64, regionCount), mirroredTimes: make([]txn.Time, regionCount)}
 }
 
 func (s *Sequencer) isGlobal() bool { return s.config.Stream.Home == txn.Global }
 
-func (s *Sequencer) isWorld() bool { return s.config.Stream.Home == s.config.Topology.World() }
+func (s *Sequencer) isWorld() bool { return s.config.Stream.Home == s.config.Topology.GetWorld() }
 
 // ObserveCommit implements batchlog.Writer.
 func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
@@ -203,7 +203,7 @@ func (s *Sequencer) ReportMirrored(region txn.Home, sequence uint64) {
 // reported since this replica started.
 func (s *Sequencer) GetMirroredSequence() uint64 {
 	sequence := s.committedSequence
-	for region := range s.config.Topology.Regions().Without(s.config.Stream.Home).All() {
+	for region := range s.config.Topology.GetRegions().Without(s.config.Stream.Home).All() {
 		sequence = min(sequence, s.mirroredSequences[region])
 	}
 	return sequence
@@ -221,7 +221,7 @@ func (s *Sequencer) ScheduleEras(starts []txn.Seal) { s.eras.merge(starts, s.com
 // Tick implements batchlog.Writer. It appends at most one batch.
 func (s *Sequencer) Tick(now txn.Time) error {
 	leader := s.leader
-	if deadline := s.NextDeadline(); deadline == txn.NoDeadline || (leader.sealedAt <= now && now < deadline) {
+	if deadline := s.GetNextDeadline(); deadline == txn.NoDeadline || (leader.sealedAt <= now && now < deadline) {
 		return nil
 	}
 	seal := s.computeSeal(now)
@@ -238,7 +238,7 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	for i, item := range accepted {
 		batch.Entries[i], sections[i] = txn.Entry{Index: uint32(i), Record: item.record}, item.personal
 		if item.header.IsCrossBorder() && !s.isGlobal() {
-			leader.fragments.add(item.header.Position.Seal())
+			leader.fragments.add(item.header.Position.GetSeal())
 		}
 	}
 	encoded := feed.EncodeBatch(&batch, sections)

@@ -134,8 +134,8 @@ func (c *chain) findBlocker(position txn.Position) *transaction {
 	return c.versions[index].writer
 }
 
-// guess returns the newest row, as if every placeholder wrote nothing. base is the newest known row.
-func (c *chain) guess(base row.Row) row.Row {
+// guessRow returns the newest row, as if every placeholder wrote nothing. base is the newest known row.
+func (c *chain) guessRow(base row.Row) row.Row {
 	if c == nil {
 		return base
 	}

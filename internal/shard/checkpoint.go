@@ -160,7 +160,7 @@ func (e *Engine) restoreVersions(r, private *codec.Reader) {
 	for range r.GetCount() {
 		newest = e.rows.log.Fill(key, hash, &storage.Version{Position: txn.DecodePosition(r), Row: r.GetBytes(), Personal: private.GetBytes()})
 	}
-	if newest == nil || int(key.Home()) >= len(e.homes) {
+	if newest == nil || int(key.GetHome()) >= len(e.homes) {
 		r.Fail()
 		return
 	}
@@ -179,7 +179,7 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if err != nil {
 		return fmt.Errorf("pending record at %v in shard checkpoint: %w", position, err)
 	}
-	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.Homes() != 0 || origin < 1 || origin > e.Topology.NodeCount() {
+	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.GetHomes() != 0 || origin < 1 || origin > e.Topology.GetNodeCount() {
 		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
 	}
 	if t.position = position; !e.planTransaction(t) {

@@ -48,12 +48,12 @@ func (e *Engine) findPins(isSelected func(*transaction) bool) map[string]txn.Pos
 		}
 		for i, access := range t.record.Footprint.Keys {
 			if t.keys[i].owner == e.Self {
-				pinKey(e.rows.log.Find(access.Key, t.keys[i].hash), t.position.Previous())
+				pinKey(e.rows.log.Find(access.Key, t.keys[i].hash), t.position.GetPredecessor())
 			}
 		}
 		for _, access := range t.record.Footprint.Spans {
 			for cursor := e.rows.openCursor(access.Span, false); cursor.current != nil; cursor.advance() {
-				pinKey(cursor.current, t.position.Previous())
+				pinKey(cursor.current, t.position.GetPredecessor())
 			}
 		}
 	}
@@ -143,7 +143,7 @@ func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
 		}
 	}
 	for _, c := range rows.chains {
-		if c.key.Home() == home {
+		if c.key.GetHome() == home {
 			rows.listKey(c.key)
 		}
 	}

@@ -66,7 +66,7 @@ func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.R
 	for _, delta := range deltas {
 		fields = binary.AppendVarint(binary.AppendVarint(fields, int64(delta.Field)), delta.Amount)
 	}
-	start := getWindowStart(position.Seal())
+	start := getWindowStart(position.GetSeal())
 	index := len(d.Windows) - 1
 	if index < 0 || d.Windows[index].Start != start {
 		var exists bool
@@ -88,7 +88,7 @@ func (e *Engine) CollectDigests() []Digest {
 	for t := range e.iteratePending {
 		for home := range t.installed.All() {
 			digest := &e.homes[home].digest
-			digest.FinalBelow = txn.MinSeal(digest.FinalBelow, getWindowStart(t.position.Seal()))
+			digest.FinalBelow = txn.MinSeal(digest.FinalBelow, getWindowStart(t.position.GetSeal()))
 		}
 	}
 	digests := make([]Digest, len(e.homes))

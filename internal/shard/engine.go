@@ -128,8 +128,8 @@ func NewEngine(config Config) *Engine {
 		Config: config, region: location.Region,
 		peers:    config.Topology.ListZoneNodes(location.Region, location.Zone),
 		evidence: commit.NewEvidence(config.Topology, location.Region),
-		homes:    make([]homeState, config.Topology.Homes().Count()),
-		rows:     newVersionStore(config.Storage, config.Topology.Homes().Count(), cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		homes:    make([]homeState, config.Topology.GetHomes().Count()),
+		rows:     newVersionStore(config.Storage, config.Topology.GetHomes().Count(), cmp.Or(config.CacheBytes, DefaultCacheBytes)),
 		tracker:  tracker{transactions: map[txn.Position]*transaction{}},
 	}
 	for home := range e.homes {

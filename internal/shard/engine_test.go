@@ -149,7 +149,7 @@ func (h *harness) submitCrossBorder(s step) *txn.Record {
 }
 
 func (h *harness) read(key txn.Key, time txn.Time) shard.ReadResult {
-	result, _ := h.engine.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: txn.Seal{Time: time}.LastPosition(), WithPersonal: true})
+	result, _ := h.engine.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: txn.Seal{Time: time}.GetLastPosition(), WithPersonal: true})
 	return result
 }
 
@@ -160,8 +160,8 @@ func (h *harness) requireBalance(expected int64) {
 	require.Equal(h, expected, getBalance(result.Rows[0].Row))
 }
 
-// age moves eu's log on by duration, and lets the engine checkpoint and collect meanwhile.
-func (h *harness) age(duration time.Duration, oldestSnapshot txn.Time) {
+// advanceTime moves eu's log on by duration, and lets the engine checkpoint and collect meanwhile.
+func (h *harness) advanceTime(duration time.Duration, oldestSnapshot txn.Time) {
 	for end := h.now.Add(duration); h.now < end; h.now = h.now.Add(time.Second) {
 		h.seal(eu, nil, nil)
 		h.checkpoint()
@@ -197,7 +197,7 @@ func TestCheckpointsAndCollectionContinueAroundAPendingTransaction(t *testing.T)
 			h.submitLocal(step{Key: otherAccount, Row: buildBalance(1)})
 			payment := h.submitCrossBorder(step{Key: account, Delta: -60})
 			h.submitLocal(step{Key: account, Delta: -30})
-			h.age(2*time.Minute, 0)
+			h.advanceTime(2*time.Minute, 0)
 			require.Equal(t, 1, h.engine.GetStatistics().ChainCount)
 
 			h.start()
@@ -207,7 +207,7 @@ func TestCheckpointsAndCollectionContinueAroundAPendingTransaction(t *testing.T)
 			}
 			h.seal(br, payment, nil)
 			h.requireBalance(expected)
-			h.age(10*time.Second, 0)
+			h.advanceTime(10*time.Second, 0)
 			require.Zero(t, h.engine.GetStatistics().ChainCount)
 			h.requireBalance(expected)
 		})
@@ -221,9 +221,9 @@ func TestOpenSnapshotKeepsItsVersionsForAMinute(t *testing.T) {
 			h.submitLocal(step{Key: account, Row: buildBalance(1)})
 			snapshot := h.now
 			h.submitLocal(step{Key: account, Row: next})
-			h.age(55*time.Second, snapshot)
+			h.advanceTime(55*time.Second, snapshot)
 			require.Equal(t, buildBalance(1), h.read(account, snapshot).Rows[0].Row)
-			h.age(15*time.Second, snapshot)
+			h.advanceTime(15*time.Second, snapshot)
 			require.Equal(t, shard.ReadTooOld, h.read(account, snapshot).Status)
 		})
 	}

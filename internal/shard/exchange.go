@@ -302,7 +302,7 @@ func (e *Engine) Step(m message.Message) error {
 // decodeItems calls decode for each item of a message built from an itemBatch.
 func decodeItems(m message.Message, decode func(public *codec.Reader, values personal.Values)) error {
 	public, private := codec.NewReader(m.Public), codec.NewReader(m.Personal)
-	for len(public.Remaining()) > 0 {
+	for len(public.GetRemaining()) > 0 {
 		decode(&public, private.GetBytes())
 	}
 	return errors.Join(public.Err(), private.Finish())

@@ -90,7 +90,7 @@ func (e *Engine) applyWrites(t *transaction) (err error) {
 		if effect.IsWritten {
 			err = e.writeRow(t, key, state.hash, effect.Row, &values)
 		} else {
-			e.homes[key.Home()].digest.addWrite(t.position, key, nil, effect.Deltas)
+			e.homes[key.GetHome()].digest.addWrite(t.position, key, nil, effect.Deltas)
 			err = e.rows.add(key, state.hash, t.position, effect.Deltas)
 		}
 		if err != nil {
@@ -106,7 +106,7 @@ func (e *Engine) applyWrites(t *transaction) (err error) {
 		}
 	})
 	for _, span := range e.replay.ErasedSpans {
-		if e.Topology.MayHoldPersonal(e.Self, span.Start.Home()) {
+		if e.Topology.MayHoldPersonal(e.Self, span.Start.GetHome()) {
 			e.rows.erasePersonal(span, t.position)
 		}
 	}
@@ -123,8 +123,8 @@ func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, val
 		return err
 	}
 	version := storage.Version{Position: t.position, Row: value, Personal: e.valueBuffer}
-	if e.Topology.MayHoldPersonal(e.Self, key.Home()) {
-		for reference := range value.References() {
+	if e.Topology.MayHoldPersonal(e.Self, key.GetHome()) {
+		for reference := range value.IterateReferences() {
 			if data, isFound := values.Find(reference); isFound {
 				version.Personal = version.Personal.Append(reference, data)
 			} else {
@@ -132,7 +132,7 @@ func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, val
 			}
 		}
 	}
-	e.homes[key.Home()].digest.addWrite(t.position, key, value, nil)
+	e.homes[key.GetHome()].digest.addWrite(t.position, key, value, nil)
 	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
 		clear(version.Personal)
 		e.valueBuffer = version.Personal[:0]

@@ -113,7 +113,7 @@ func (e *Engine) StartFetch() (fetch *Fetch) {
 			fetch = &Fetch{store: e.rows, epoch: log.GetEpoch(), limits: make([]txn.Seal, len(e.homes))}
 			e.fetches = append(e.fetches, fetch)
 		}
-		home, limit := key.Home(), txn.Seal{Era: t.position.Era, Time: t.position.Time - 1}
+		home, limit := key.GetHome(), txn.Seal{Era: t.position.Era, Time: t.position.Time - 1}
 		if !fetch.homes.Contains(home) || limit.Less(fetch.limits[home]) {
 			fetch.homes, fetch.limits[home] = fetch.homes.With(home), limit
 		}

@@ -13,7 +13,7 @@ import (
 func TestFetchHoldsBackOnlyItsOwnHome(t *testing.T) {
 	h := newHarness(t)
 	h.submitLocal(step{Key: account, Row: buildBalance(100)})
-	h.age(time.Second, 0)
+	h.advanceTime(time.Second, 0)
 	h.start()
 
 	h.now += 10

@@ -17,7 +17,7 @@ func (e *Engine) foldAdds(home txn.Home) {
 	var pending []txn.Position
 	state := &e.rows.homes[home]
 	for _, c := range e.rows.chains {
-		if c.key.Home() != home || len(c.versions) < minFoldedLength || c.versions[0].position.Time > state.collectedTime {
+		if c.key.GetHome() != home || len(c.versions) < minFoldedLength || c.versions[0].position.Time > state.collectedTime {
 			continue
 		}
 		if pending == nil {

@@ -23,7 +23,7 @@ func TestAddsAboveAnInDoubtTransactionTakeBoundedSpace(t *testing.T) {
 		for range addCount {
 			require.Equal(t, shard.StatusCommitted, h.outcomes[h.submitLocal(step{Key: account, Delta: amount})])
 		}
-		h.age(90*time.Second, 0)
+		h.advanceTime(90*time.Second, 0)
 	}
 	addRepeatedly()
 	reader := h.newRecord(step{Key: account})

@@ -54,7 +54,7 @@ type outboxChunk struct {
 func (c *outboxChunk) decodeAt(offset int, entry *outboxEntry) (end int) {
 	r := codec.NewReader(c.data[offset:])
 	entry.decode(&r)
-	return len(c.data) - len(r.Remaining())
+	return len(c.data) - len(r.GetRemaining())
 }
 
 // outboxChunks is the entries, oldest first.

@@ -7,19 +7,19 @@ import "github.com/domicile-db/domicile/internal/txn"
 func SelectExecutingBucket(footprint *txn.Footprint) txn.Bucket {
 	for _, access := range footprint.Keys {
 		if access.Mode != txn.Read {
-			return access.Key.Bucket()
+			return access.Key.GetBucket()
 		}
 	}
 	for _, access := range footprint.Spans {
 		if access.Mode != txn.Read {
-			return access.Start.Bucket()
+			return access.Start.GetBucket()
 		}
 	}
 	if len(footprint.Keys) > 0 {
-		return footprint.Keys[0].Key.Bucket()
+		return footprint.Keys[0].Key.GetBucket()
 	}
 	if len(footprint.Spans) > 0 {
-		if bucket, isSingle := footprint.Spans[0].Bucket(); isSingle {
+		if bucket, isSingle := footprint.Spans[0].GetBucket(); isSingle {
 			return bucket
 		}
 	}

@@ -32,7 +32,7 @@ func (e *Engine) findValueCopiers() valueCopiers {
 	copiers := valueCopiers{}
 	for t := range e.iteratePending {
 		add := func(mode txn.Mode, key txn.Key, partitionValue []byte) {
-			if mode != txn.Read && key.Home() == e.region {
+			if mode != txn.Read && key.GetHome() == e.region {
 				copiers[string(partitionValue)] = append(copiers[string(partitionValue)], t.position)
 			}
 		}
@@ -41,7 +41,7 @@ func (e *Engine) findValueCopiers() valueCopiers {
 		}
 		for _, access := range t.record.Footprint.Spans {
 			var partitionValue []byte
-			if _, isOnePartition := access.Bucket(); isOnePartition {
+			if _, isOnePartition := access.GetBucket(); isOnePartition {
 				partitionValue = access.Start.PartitionValue()
 			}
 			add(access.Mode, access.Start, partitionValue)

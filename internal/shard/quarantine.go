@@ -83,11 +83,11 @@ func (e *Engine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
 		}
 	}
 	for i := range spans {
-		spans[i].End = lastKeys[i].Next()
+		spans[i].End = lastKeys[i].GetSuccessor()
 	}
 	writes.Spans = append(writes.Spans, spans...)
 	for _, access := range t.record.Footprint.Spans {
-		if access.Mode == txn.Write && t.installed.Contains(access.Start.Home()) && e.ownsPartOf(access.Span) {
+		if access.Mode == txn.Write && t.installed.Contains(access.Start.GetHome()) && e.ownsPartOf(access.Span) {
 			writes.Spans = append(writes.Spans, access)
 		}
 	}

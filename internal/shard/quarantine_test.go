@@ -31,7 +31,7 @@ func TestQuarantineFollowsWaitersAndEndsWithTheDecision(t *testing.T) {
 	require.Equal(t, []txn.AddBound{{Min: -110}}, quarantine.FindAddBounds(account), "the ambiguous add is blocked too")
 	require.Nil(t, quarantine.FindConflict(buildKeyFootprint(account, txn.Add)))
 	require.Nil(t, quarantine.FindConflict(buildKeyFootprint(otherAccount, txn.Write)))
-	require.Nil(t, quarantine.FindConflict(buildSpanFootprint(account.Next(), otherAccount)))
+	require.Nil(t, quarantine.FindConflict(buildSpanFootprint(account.GetSuccessor(), otherAccount)))
 	require.Equal(t, account, quarantine.FindConflict(buildKeyFootprint(account, txn.Read)))
 	require.Equal(t, account, quarantine.FindConflict(buildSpanFootprint(txn.NewKey(eu, 1), otherAccount)))
 
@@ -61,7 +61,7 @@ func TestQuarantineCoversWrittenSpans(t *testing.T) {
 	child := txn.NewKey(eu, 1).AppendInt(1).AppendInt(7)
 	require.NotNil(t, quarantine.FindConflict(buildKeyFootprint(child, txn.Add)))
 	require.NotNil(t, quarantine.FindConflict(buildSpanFootprint(txn.NewKey(eu, 1), child)))
-	require.Nil(t, quarantine.FindConflict(buildSpanFootprint(otherAccount, otherAccount.PrefixEnd())))
+	require.Nil(t, quarantine.FindConflict(buildSpanFootprint(otherAccount, otherAccount.GetPrefixEnd())))
 }
 
 func TestQuarantineAdmitsNoAddIfTheBoundsOverflow(t *testing.T) {

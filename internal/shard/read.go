@@ -137,7 +137,7 @@ func (e *Engine) retryParkedReads(now txn.Time) {
 }
 
 func (e *Engine) isBehind(request *ReadRequest) bool {
-	frontier := e.homes[request.Span.Start.Home()].frontier
+	frontier := e.homes[request.Span.Start.GetHome()].frontier
 	return !frontier.Covers(request.Position) || frontier.Less(request.Barrier)
 }
 
@@ -155,8 +155,8 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 		if e.isBehind(request) {
 			return ReadResult{Status: ReadBehind}, false
 		}
-		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.LastPosition())); writer != nil {
-			page.block(writer)
+		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition())); writer != nil {
+			page.markBlocked(writer)
 			// Going below a writer that lies above Position would not get past the barrier.
 			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position)
 		}
@@ -176,7 +176,7 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 		return ReadResult{Status: ReadFailed}, true
 	}
 	if page.result.Status == ReadTooOld {
-		page.result.Position = e.homes[request.Span.Start.Home()].frontier.LastPosition()
+		page.result.Position = e.homes[request.Span.Start.GetHome()].frontier.GetLastPosition()
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting
 }
@@ -195,7 +195,7 @@ func (p pageBuilder) scanSpan() (ReadResult, error) {
 	return p.result, err
 }
 
-func (p *pageBuilder) block(writer *transaction) {
+func (p *pageBuilder) markBlocked(writer *transaction) {
 	p.result = ReadResult{Status: ReadBlocked, Position: writer.position, blocker: writer}
 }
 
@@ -221,12 +221,12 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 	case newest == nil:
 	case p.request.Mode == ReadGuessing:
 		found.Version = newest.GetVersion()
-		found.Row = p.rows.findChain(newest).guess(found.Row)
+		found.Row = p.rows.findChain(newest).guessRow(found.Row)
 	default:
 		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil {
 			// The reader may need only the rows so far.
 			if p.result.Resume = found.Key; p.keyCount == 0 {
-				p.block(blocker)
+				p.markBlocked(blocker)
 			}
 			return false
 		}

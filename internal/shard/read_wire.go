@@ -35,7 +35,7 @@ func (e *Engine) decodeReadRequest(m message.Message) (uint64, ReadRequest, erro
 	if err := r.Finish(); err != nil {
 		return id, request, err
 	}
-	if home := request.Span.Start.Home(); int(home) >= len(e.homes) || e.Topology.GetLocation(m.From).Region != e.region {
+	if home := request.Span.Start.GetHome(); int(home) >= len(e.homes) || e.Topology.GetLocation(m.From).Region != e.region {
 		return id, request, fmt.Errorf("read of home %d by node %d is outside this region's homes or nodes", home, m.From)
 	}
 	return id, request, nil

@@ -77,14 +77,14 @@ func (s *versionStore) getTombstone(key txn.Key) txn.Position {
 func (s *versionStore) listKey(key txn.Key) {
 	relation := s.openRelation(key)
 	if relation.current == nil {
-		current := &s.homes[key.Home()].current
+		current := &s.homes[key.GetHome()].current
 		relation.current, current.relations = &keyset.Set{}, append(current.relations, relation)
 	}
 	relation.current.Add(key)
 }
 
 func (s *versionStore) noteWriteTime(key txn.Key, time txn.Time) {
-	current := &s.homes[key.Home()].current
+	current := &s.homes[key.GetHome()].current
 	current.newestTime = max(current.newestTime, time)
 }
 

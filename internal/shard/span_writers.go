@@ -18,7 +18,7 @@ type spanWriters map[relationKey][]spanWriter
 func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 	state := &e.homes[home]
 	for _, access := range t.record.Footprint.Spans {
-		if access.Mode != txn.Write || access.Start.Home() != home || !e.ownsPartOf(access.Span) {
+		if access.Mode != txn.Write || access.Start.GetHome() != home || !e.ownsPartOf(access.Span) {
 			continue
 		}
 		if state.spanWriters == nil {
@@ -32,7 +32,7 @@ func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 func (e *Engine) removeSpanWriter(t *transaction) {
 	var previous relationKey
 	for _, access := range t.record.Footprint.Spans {
-		home, relation := access.Start.Home(), getRelationKey(access.Start)
+		home, relation := access.Start.GetHome(), getRelationKey(access.Start)
 		if access.Mode != txn.Write || !t.installed.Contains(home) || relation == previous {
 			continue
 		}
@@ -49,7 +49,7 @@ func (e *Engine) removeSpanWriter(t *transaction) {
 // findSpanWriter returns the newest pending transaction at or below position that may write
 // anywhere in a span that overlaps span. If span.End is nil, span is the single key span.Start.
 func (e *Engine) findSpanWriter(span txn.Span, position txn.Position) *transaction {
-	writers := e.homes[span.Start.Home()].spanWriters
+	writers := e.homes[span.Start.GetHome()].spanWriters
 	if len(writers) == 0 {
 		return nil
 	}

@@ -87,7 +87,7 @@ func (e *Engine) getOwner(key txn.Key) txn.NodeID {
 	if len(e.peers) == 1 {
 		return e.Self
 	}
-	return e.Topology.GetBucketOwner(e.Self, key.Bucket())
+	return e.Topology.GetBucketOwner(e.Self, key.GetBucket())
 }
 
 // ownsPartOf reports whether any key of span belongs to this node.
@@ -99,7 +99,7 @@ func (e *Engine) ownsPartOf(span txn.Span) bool {
 func (e *Engine) install(t *transaction, home txn.Home) error {
 	t.installed = t.installed.With(home)
 	for i, access := range t.record.Footprint.Keys {
-		if access.Mode == txn.Read || access.Key.Home() != home || t.keys[i].owner != e.Self {
+		if access.Mode == txn.Read || access.Key.GetHome() != home || t.keys[i].owner != e.Self {
 			continue
 		}
 		newest, err := e.rows.load(access.Key, t.keys[i].hash)
@@ -145,7 +145,7 @@ func (e *Engine) advanceTransaction(t *transaction) error {
 
 // gatherKeys reads t's local keys, or returns the transaction that it must wait for.
 func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
-	position := t.position.Previous()
+	position := t.position.GetPredecessor()
 	for ; t.nextKey < len(t.keys); t.nextKey++ {
 		state, access := &t.keys[t.nextKey], &t.record.Footprint.Keys[t.nextKey]
 		if state.owner != e.Self {
@@ -182,7 +182,7 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 // gatherSpans reads the local rows of t's spans, or returns the transaction that it must wait for.
 // It stops one row past MaxSpanRowCount, so every placement agrees on whether the limit is exceeded.
 func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
-	position := t.position.Previous()
+	position := t.position.GetPredecessor()
 	for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
 		span := spans[t.nextSpan].Span
 		if !e.ownsPartOf(span) {
@@ -194,7 +194,7 @@ func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 		if blocker = e.findSpanWriter(span, position); blocker != nil {
 			return blocker, nil
 		}
-		err = e.rows.scan(span, false, span.Start.Home() == e.region, func(newest *versionlog.Entry, input storage.KeyVersion) bool {
+		err = e.rows.scan(span, false, span.Start.GetHome() == e.region, func(newest *versionlog.Entry, input storage.KeyVersion) bool {
 			if len(t.spanRows) > MaxSpanRowCount {
 				return false
 			}

@@ -137,8 +137,8 @@ func (e *Engine) ResetDigest(home txn.Home, seal txn.Seal, sum uint64) {
 func (e *Engine) ListDeletions(home txn.Home, seal txn.Seal) []RelationDeletion {
 	var deletions []RelationDeletion
 	for _, relation := range slices.Sorted(maps.Keys(e.rows.relations)) {
-		if key, position := relation.buildPrefix(), e.rows.relations[relation].deletion; key.Home() == home && position != (txn.Position{}) {
-			deletions = append(deletions, RelationDeletion{Relation: key.Relation(), Position: txn.MinPosition(position, seal.LastPosition())})
+		if key, position := relation.buildPrefix(), e.rows.relations[relation].deletion; key.GetHome() == home && position != (txn.Position{}) {
+			deletions = append(deletions, RelationDeletion{Relation: key.GetRelation(), Position: txn.MinPosition(position, seal.GetLastPosition())})
 		}
 	}
 	return deletions
@@ -161,7 +161,7 @@ func (e *Engine) FindFirstRelation(span txn.Span) (txn.Span, error) {
 		return false
 	})
 	for relation := range e.rows.relations {
-		if prefix := relation.buildPrefix(); bytes.Compare(prefix.PrefixEnd(), span.Start) > 0 && bytes.Compare(prefix, first) < 0 {
+		if prefix := relation.buildPrefix(); bytes.Compare(prefix.GetPrefixEnd(), span.Start) > 0 && bytes.Compare(prefix, first) < 0 {
 			first = prefix
 		}
 	}
@@ -191,8 +191,8 @@ func (e *Engine) ReplaceRows(span txn.Span, isCovered func(txn.Bucket) bool, sea
 			current.Version = newest.GetVersion()
 		}
 		switch replacement, exists := replacements[string(current.Key)]; {
-		case !exists && current.Row != nil && isCovered(current.Key.Bucket()):
-			changes = append(changes, storage.KeyVersion{Key: current.Key, Version: storage.Version{Position: seal.LastPosition()}})
+		case !exists && current.Row != nil && isCovered(current.Key.GetBucket()):
+			changes = append(changes, storage.KeyVersion{Key: current.Key, Version: storage.Version{Position: seal.GetLastPosition()}})
 		case exists && current.Position == replacement.Position && bytes.Equal(current.Row, replacement.Row):
 			delete(replacements, string(current.Key))
 		}
@@ -220,12 +220,12 @@ func (e *Engine) ReplaceRows(span txn.Span, isCovered func(txn.Bucket) bool, sea
 
 // checkImportedRead answers a read that the rows of an imported home cannot serve, and reports whether it has.
 func (e *Engine) checkImportedRead(request *ReadRequest) (result ReadResult, isAnswered bool) {
-	switch state := &e.homes[request.Span.Start.Home()]; {
+	switch state := &e.homes[request.Span.Start.GetHome()]; {
 	case state.frontier.Less(state.transfer.readableFrom):
 		return ReadResult{Status: ReadBehind}, true
-	case request.Mode != ReadGuessing && request.Position.Seal().Less(state.transfer.readableFrom):
+	case request.Mode != ReadGuessing && request.Position.GetSeal().Less(state.transfer.readableFrom):
 		// The versions in a gap never reached this node.
-		return ReadResult{Status: ReadTooOld, Position: state.frontier.LastPosition()}, true
+		return ReadResult{Status: ReadTooOld, Position: state.frontier.GetLastPosition()}, true
 	}
 	return ReadResult{}, false
 }

@@ -69,7 +69,7 @@ func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Posit
 		return newest.GetVersion(), true
 	}
 	found, successor := s.log.FindVersion(newest.GetKey(), position)
-	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.homes[newest.GetKey().Home()].collectedTime
+	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.homes[newest.GetKey().GetHome()].collectedTime
 }
 
 // write appends version, which it copies. The log has key.

@@ -78,9 +78,9 @@ func compareRows(serial *serialState, read observedRead) error {
 
 // checkZone compares every row in the zone of n. Each reference has its value at home and nowhere else.
 func (s *simulation) checkZone(serial *serialState, n *node) error {
-	for home := range s.topology.Homes().All() {
+	for home := range s.topology.GetHomes().All() {
 		for _, relation := range []txn.RelationID{accounts, items} {
-			read := observedRead{span: txn.NewPrefixSpan(txn.NewKey(home, relation)), position: s.finalSeal.LastPosition()}
+			read := observedRead{span: txn.NewPrefixSpan(txn.NewKey(home, relation)), position: s.finalSeal.GetLastPosition()}
 			var err error
 			if read.rows, err = s.readZone(n, shard.ReadRequest{Span: read.span, Position: read.position, WithPersonal: true}); err != nil {
 				return err
@@ -100,7 +100,7 @@ func (s *simulation) checkZone(serial *serialState, n *node) error {
 
 func checkValues(version storage.KeyVersion, region txn.Home) error {
 	expected := version.Personal[:0:0]
-	if _, reference := parseRow(version.Row); reference != nil && version.Key.Home() == region {
+	if _, reference := parseRow(version.Row); reference != nil && version.Key.GetHome() == region {
 		expected = expected.Append(*reference, getCanary(region, *reference))
 	}
 	if !bytes.Equal(version.Personal, expected) {
@@ -117,7 +117,7 @@ func (s *simulation) checkDigests() error {
 	for _, n := range s.nodes {
 		zone := [2]int{int(n.region), s.topology.GetLocation(n.id).Zone}
 		if sumsByZone[zone] == nil {
-			sumsByZone[zone] = make([]uint64, s.topology.Homes().Count())
+			sumsByZone[zone] = make([]uint64, s.topology.GetHomes().Count())
 		}
 		for home, digest := range n.executor.CollectDigests() {
 			sum, isFinal := digest.SumBelow(limit)

@@ -48,7 +48,7 @@ func (s *simulation) pickAccount(home txn.Home) txn.Key {
 
 func (s *simulation) pickHome(region txn.Home) txn.Home {
 	if s.random.IntN(5) == 0 {
-		return txn.Home(s.random.IntN(s.topology.Homes().Count()))
+		return txn.Home(s.random.IntN(s.topology.GetHomes().Count()))
 	}
 	return region
 }
@@ -57,7 +57,7 @@ func (s *simulation) generateOperation(region txn.Home) operation {
 	account := s.pickAccount(s.pickHome(region))
 	// Low accounts get little but bounded adds, so that adds overtake each other.
 	if s.random.IntN(2) == 0 {
-		key := txn.NewKey(account.Home(), accounts).AppendInt(s.random.Int64N(2))
+		key := txn.NewKey(account.GetHome(), accounts).AppendInt(s.random.Int64N(2))
 		return operation{Kind: addGuarded, Key: key, Amount: s.random.Int64N(21) - 11}
 	}
 	item := buildItemPrefix(account).AppendInt(s.random.Int64N(16))
@@ -70,7 +70,7 @@ func (s *simulation) generateOperation(region txn.Home) operation {
 		{Kind: appendItem, Key: account},
 		{Kind: scanForward, Key: buildItemPrefix(account), Amount: 1 + s.random.Int64N(4)},
 		{Kind: scanReverse, Key: buildItemPrefix(account), Amount: 1 + s.random.Int64N(4)},
-		{Kind: scanReverse, Key: txn.NewKey(account.Home(), items), Amount: 1 + s.random.Int64N(6)},
+		{Kind: scanReverse, Key: txn.NewKey(account.GetHome(), items), Amount: 1 + s.random.Int64N(6)},
 		{Kind: storePersonal, Key: s.pickAccount(region)},
 		{Kind: copyPersonal, Key: account, Amount: s.random.Int64N(16)},
 	}
@@ -123,8 +123,8 @@ func (s *simulation) submit(t *clientTransaction) {
 		Record: txn.Record{ReferenceOwner: t.program.Reference.Owner, Program: encoded},
 		Token:  n.token, IsHomeSequenced: first.Kind == eraseSubject, LateCount: t.lateCount,
 	}
-	request.Section, request.Record.PersonalSlots = personal.BuildSection(recorder.StoredValues)
-	if first.Kind == writeValue && first.Key.Home() == txn.Global {
+	request.Section, request.Record.PersonalSlots = personal.BuildSection(recorder.IterateStoredValues)
+	if first.Kind == writeValue && first.Key.GetHome() == txn.Global {
 		request.Record.Homes = txn.NewHomeSet(txn.Global)
 	} else {
 		if t.staleCount > 0 {
@@ -170,7 +170,7 @@ func (s *simulation) submit(t *clientTransaction) {
 // startRead reads one account's items, or the account, through n as read mode fresh does.
 func (s *simulation) startRead(n *node) {
 	account := s.pickAccount(s.pickHome(n.region))
-	span, home := txn.Span{Start: account}, account.Home()
+	span, home := txn.Span{Start: account}, account.GetHome()
 	if s.random.IntN(2) == 0 {
 		span = txn.NewPrefixSpan(buildItemPrefix(account))
 	}
@@ -182,14 +182,14 @@ func (s *simulation) startRead(n *node) {
 		if !index[home].Covers(acknowledged) {
 			s.check(fmt.Errorf("read index %v of home %d at node %d is below the acknowledged position %v", index[home], home, n.id, acknowledged))
 		}
-		request := shard.ReadRequest{Span: span, Position: index[home].LastPosition(), WithPersonal: true, Limit: 1000}
+		request := shard.ReadRequest{Span: span, Position: index[home].GetLastPosition(), WithPersonal: true, Limit: 1000}
 		n.schedule(s.drawDelay(), func(now txn.Time) {
-			n.reads.Read(now, s.topology.GetBucketOwner(n.id, account.Bucket()), &request, func(result shard.ReadResult) {
+			n.reads.Read(now, s.topology.GetBucketOwner(n.id, account.GetBucket()), &request, func(result shard.ReadResult) {
 				if result.Status != shard.ReadServed {
 					return
 				}
 				if span.End == nil {
-					span.End = account.Next()
+					span.End = account.GetSuccessor()
 				} else if result.Resume != nil {
 					span.End = result.Resume
 				}
@@ -213,7 +213,7 @@ func (s *simulation) readZone(n *node, request shard.ReadRequest) ([]storage.Key
 		}
 		result, _ := x.TryRead(&request)
 		if result.Status != shard.ReadServed || result.Resume != nil {
-			return nil, fmt.Errorf("node %d answers a read of home %d with status %d", owner, request.Span.Start.Home(), result.Status)
+			return nil, fmt.Errorf("node %d answers a read of home %d with status %d", owner, request.Span.Start.GetHome(), result.Status)
 		}
 		rows = append(rows, result.Rows...)
 	}
@@ -229,7 +229,7 @@ type guessSource struct {
 }
 
 func (g guessSource) Get(key txn.Key, flags kv.Flags) (found row.Row, err error) {
-	err = g.Scan(txn.Span{Start: key, End: key.Next()}, flags, func(_ txn.Key, value row.Row) (bool, error) {
+	err = g.Scan(txn.Span{Start: key, End: key.GetSuccessor()}, flags, func(_ txn.Key, value row.Row) (bool, error) {
 		found = value
 		return false, nil
 	})
@@ -237,7 +237,7 @@ func (g guessSource) Get(key txn.Key, flags kv.Flags) (found row.Row, err error)
 }
 
 func (g guessSource) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
-	if span.Start.Home() == txn.Global {
+	if span.Start.GetHome() == txn.Global {
 		return g.global.Scan(span, flags, visit)
 	}
 	versions, err := g.simulation.readZone(g.node, shard.ReadRequest{Span: span, Mode: shard.ReadGuessing})

@@ -97,7 +97,7 @@ func (s *simulation) startClockFaults() {
 	if s.options.Scenario == SlowRegion {
 		return
 	}
-	for region := range s.topology.Regions().All() {
+	for region := range s.topology.GetRegions().All() {
 		if s.random.IntN(3) == 0 {
 			s.injectClockFault(region)
 		} else {
@@ -126,7 +126,7 @@ func (s *simulation) checkSeals() {
 		}
 		previousSequence, isKnown := s.seals.sequences[stream]
 		newSequence := previousSequence + minNewBatchCount
-		if stream.Home == s.topology.World() {
+		if stream.Home == s.topology.GetWorld() {
 			newSequence = previousSequence + minNewWorldBatchCount
 		}
 		isNew := isKnown && sequence >= newSequence && s.seals.guessedAt < previousCheck.Add(-sealCheckInterval)

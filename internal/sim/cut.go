@@ -58,7 +58,7 @@ func (s *simulation) cutLinks(sources, destinations txn.HomeSet, isTwoWay bool) 
 }
 
 func (s *simulation) cutRegion(region txn.Home) {
-	s.cutLinks(txn.NewHomeSet(region), s.topology.Regions().Without(region), true)
+	s.cutLinks(txn.NewHomeSet(region), s.topology.GetRegions().Without(region), true)
 }
 
 func (s *simulation) pickRegion(regions txn.HomeSet) txn.Home {
@@ -78,11 +78,11 @@ func (s *simulation) scheduleUnlessDraining(delay time.Duration, run func()) {
 func (s *simulation) isRecovered() bool {
 	return !slices.ContainsFunc(s.nodes, func(n *node) bool {
 		now := n.readClock(s.now)
-		if n.executor == nil || !n.executor.HasGlobalLeader() || n.executor.GetAdmittedHomes(now) != s.topology.Regions() ||
+		if n.executor == nil || !n.executor.HasGlobalLeader() || n.executor.GetAdmittedHomes(now) != s.topology.GetRegions() ||
 			n.executor.FindOldestUnsettled() < now.Add(-time.Second) {
 			return true
 		}
-		return slices.ContainsFunc(slices.Collect(s.topology.Homes().All()), func(home txn.Home) bool {
+		return slices.ContainsFunc(slices.Collect(s.topology.GetHomes().All()), func(home txn.Home) bool {
 			health := n.executor.GetHomeHealth(now, home)
 			return !health.IsKnown || health.Lag > time.Second
 		})
@@ -102,7 +102,7 @@ func (s *simulation) injectCut() {
 	case s.options.Scenario == SlowLeaders:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowLeader)
 	default:
-		region, delay := s.pickRegion(s.topology.Regions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
+		region, delay := s.pickRegion(s.topology.GetRegions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
 		// The records that a fence decides are those submitted within a round trip of the cut.
 		for range inFlightCount {
 			s.scheduleUnlessDraining(delay-s.drawDuration(2*s.network.wideAreaDelay), func() { s.startWrite(s.pickNode(), region) })
@@ -121,7 +121,7 @@ func (s *simulation) startWrite(n *node, home txn.Home) {
 }
 
 func (s *simulation) injectRegionCut(region txn.Home) {
-	alone, majority := txn.NewHomeSet(region), s.topology.Regions().Without(region)
+	alone, majority := txn.NewHomeSet(region), s.topology.GetRegions().Without(region)
 	s.cutRegion(region)
 	// Cases 4 and up strike between the detection of the cut and the closing of its fence.
 	duration, fenceDelay := regionCutDuration, time.Second+s.drawDuration(2*time.Second)
@@ -146,7 +146,7 @@ func (s *simulation) injectRegionCut(region txn.Home) {
 		s.scheduleUnlessDraining(fenceDelay, func() { s.wipeZoneLogs(s.pickRegion(majority)) })
 	default:
 		for range 1 + s.random.IntN(4) {
-			nodes := s.topology.ListRegionNodes(s.pickRegion(s.topology.Regions()))
+			nodes := s.topology.ListRegionNodes(s.pickRegion(s.topology.GetRegions()))
 			if s.random.IntN(2) == 0 {
 				nodes = nodes[s.random.IntN(len(nodes)):][:1]
 			}
@@ -191,16 +191,16 @@ func (s *simulation) endCut() {
 }
 
 func (s *simulation) injectLinkCut() {
-	source := s.pickRegion(s.topology.Regions())
-	destination := s.pickRegion(s.topology.Regions().Without(source))
+	source := s.pickRegion(s.topology.GetRegions())
+	destination := s.pickRegion(s.topology.GetRegions().Without(source))
 	s.cutLinks(txn.NewHomeSet(source), txn.NewHomeSet(destination), s.random.IntN(3) > 0)
-	s.checkSettling(s.topology.Regions(), s.now.Add(linkCutDuration))
+	s.checkSettling(s.topology.GetRegions(), s.now.Add(linkCutDuration))
 	view := s.nodes[0].executor.GetNewestView().Number
 	s.scheduleUnlessDraining(linkCutDuration/2, func() {
 		s.checkCommits(source, destination, linkCutDuration/2)
 		s.checkCommits(destination, source, linkCutDuration/2)
-		for region := range s.topology.Regions().All() {
-			s.checkCommits(region, s.topology.World(), linkCutDuration/2)
+		for region := range s.topology.GetRegions().All() {
+			s.checkCommits(region, s.topology.GetWorld(), linkCutDuration/2)
 		}
 	})
 	s.scheduleUnlessDraining(linkCutDuration, func() {
@@ -220,7 +220,7 @@ func (s *simulation) checkCut(majority txn.HomeSet, duration time.Duration) {
 	s.checkSettling(majority, s.now.Add(duration))
 	s.scheduleUnlessDraining(settleTimeout, func() {
 		for region := range majority.All() {
-			for home := range majority.Without(region).With(s.topology.World()).All() {
+			for home := range majority.Without(region).With(s.topology.GetWorld()).All() {
 				s.checkCommits(region, home, duration-settleTimeout)
 			}
 		}

@@ -12,7 +12,7 @@ import (
 // mirrored all of it.
 func (n *node) forgeCertificates() {
 	s := n.simulation
-	witness := s.pickRegion(s.topology.Regions().Without(n.region))
+	witness := s.pickRegion(s.topology.GetRegions().Without(n.region))
 	for _, replica := range n.logs.GetStatus().Replicas {
 		if replica.Stream.Home == n.region && replica.Leader == n.id {
 			forged := logserver.NewCertify(n.id, replica.Stream, txn.Certificate{Witness: witness, Seal: replica.Seal})

@@ -43,7 +43,7 @@ func (o *fenceOracle) observe(record *txn.Record) error {
 
 // checkTag requires a cross-border record to name only home world and members of its view.
 func (o *fenceOracle) checkTag(header *txn.Header) error {
-	if header.View > o.getNewestView() || header.Homes.Without(o.topology.World())&^o.members[header.View-txn.InitialView] != 0 {
+	if header.View > o.getNewestView() || header.Homes.Without(o.topology.GetWorld())&^o.members[header.View-txn.InitialView] != 0 {
 		return fmt.Errorf("record %v names homes %b, which are not all in its view %d", header.ID, header.Homes, header.View)
 	}
 	return nil

@@ -23,13 +23,13 @@ func (s *simulation) findLeader(stream txn.Stream) *node {
 // injectQuorumLoss crashes the two other zones in the region of home world's leader. That node keeps its
 // quorum in the other regions, and its own region stops mirroring the global log.
 func (s *simulation) injectQuorumLoss() {
-	location := s.topology.GetLocation(s.findLeader(txn.Stream{Home: s.topology.World()}).id)
+	location := s.topology.GetLocation(s.findLeader(txn.Stream{Home: s.topology.GetWorld()}).id)
 	for _, id := range s.topology.ListRegionNodes(location.Region) {
 		if s.topology.GetLocation(id).Zone != location.Zone {
 			s.nodes[id-1].crash()
 		}
 	}
-	s.checkCut(s.topology.Regions().Without(location.Region), regionCutDuration)
+	s.checkCut(s.topology.GetRegions().Without(location.Region), regionCutDuration)
 	s.scheduleUnlessDraining(regionCutDuration, func() {
 		s.startAllNodes()
 		s.injectCut()
@@ -52,8 +52,8 @@ func (s *simulation) injectSlowLeader() {
 				slow.check(fmt.Errorf("it still leads stream %v with its links delayed by %v", replica.Stream, s.network.slowNodeDelay))
 			}
 		}
-		for region := range s.topology.Regions().All() {
-			for home := range s.topology.Homes().Without(region).All() {
+		for region := range s.topology.GetRegions().All() {
+			for home := range s.topology.GetHomes().Without(region).All() {
 				s.checkCommits(region, home, commitWindow)
 			}
 		}

@@ -25,12 +25,12 @@ func (s *simulation) injectLongCut() {
 		s.scheduleUnlessDraining(cutCheckInterval, s.injectLongCut)
 		return
 	}
-	region, delay := s.pickRegion(s.topology.Regions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
+	region, delay := s.pickRegion(s.topology.GetRegions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
 	for range inFlightCount {
 		s.schedule(delay-s.drawDuration(2*s.network.wideAreaDelay), func() { s.startWrite(s.pickNode(), region) })
 	}
 	s.schedule(delay, func() {
-		others := s.topology.Regions().Without(region)
+		others := s.topology.GetRegions().Without(region)
 		switch s.random.IntN(8) {
 		case 0:
 			s.restartNodes(s.topology.ListRegionNodes(region), longCutDuration)
@@ -46,7 +46,7 @@ func (s *simulation) injectLongCut() {
 			// A second, short cut interrupts the copies.
 			s.cutRegion(region)
 			s.scheduleUnlessDraining(longCutDuration+s.drawDuration(7*time.Second), func() {
-				s.cutRegion(s.pickRegion(s.topology.Regions()))
+				s.cutRegion(s.pickRegion(s.topology.GetRegions()))
 				s.schedule(s.drawDuration(8*time.Second), func() { s.network.isBlocked = nil })
 			})
 		default:
@@ -57,7 +57,7 @@ func (s *simulation) injectLongCut() {
 			s.scheduleUnlessDraining(s.drawDuration(longCutDuration), s.restartRandomNodes)
 			s.scheduleUnlessDraining(longCutDuration+s.drawDuration(10*time.Second), s.restartRandomNodes)
 		}
-		s.schedule(s.drawDuration(longCutDuration), func() { s.wipeZoneLogs(s.pickRegion(s.topology.Regions())) })
+		s.schedule(s.drawDuration(longCutDuration), func() { s.wipeZoneLogs(s.pickRegion(s.topology.GetRegions())) })
 	})
 }
 
@@ -68,7 +68,7 @@ func removePageRows(m message.Message) message.Message {
 	// The reply starts with the round, home, seal and start key of its request.
 	if _, _, _, _ = r.GetFixed64(), r.GetByte(), txn.DecodeSeal(&r), r.GetBytes(); r.GetByte() == pageKind {
 		txn.DecodeKey(&r)
-		w := codec.Writer(bytes.Clone(m.Public[:len(m.Public)-len(r.Remaining())]))
+		w := codec.Writer(bytes.Clone(m.Public[:len(m.Public)-len(r.GetRemaining())]))
 		w.PutCount(0)
 		m.Public = w
 	}

@@ -199,7 +199,7 @@ func (n *node) driveLogs(now txn.Time) {
 			}
 		})
 	}
-	sleep := max(n.logs.NextDeadline(), now.Add(100*time.Microsecond)).Sub(now)
+	sleep := max(n.logs.GetNextDeadline(), now.Add(100*time.Microsecond)).Sub(now)
 	if wakeAt := s.now.Add(min(sleep, logserver.MaxSleep)); n.logsWakeAt <= s.now || wakeAt < n.logsWakeAt {
 		n.logsWakeAt = wakeAt
 		n.schedule(wakeAt.Sub(s.now), func(now txn.Time) {

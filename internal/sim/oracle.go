@@ -37,7 +37,7 @@ type logObserver struct {
 
 func newLogObserver(topology *placement.Topology) *logObserver {
 	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}}
-	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.Regions()}}
+	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.GetRegions()}}
 	observer.send = func(message.Message) {}
 	for _, stream := range topology.ListStreams() {
 		observer.subscribers[stream] = feed.NewSubscriber(feed.SubscriberConfig{

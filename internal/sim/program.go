@@ -78,7 +78,7 @@ func parseRow(encoded row.Row) (number int64, reference *txn.Reference) {
 
 // buildItemPrefix returns the prefix of the items of an account.
 func buildItemPrefix(account txn.Key) txn.Key {
-	return append(txn.NewKey(account.Home(), items), account.PartitionValue()...)
+	return append(txn.NewKey(account.GetHome(), items), account.PartitionValue()...)
 }
 
 // evaluate is the simulation's globallog.Evaluator.

@@ -172,9 +172,9 @@ func Run(options Options) (Summary, error) {
 	}
 	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
 	for range options.RegionCount {
-		s.acknowledged = append(s.acknowledged, make([]txn.Position, s.topology.Homes().Count()))
+		s.acknowledged = append(s.acknowledged, make([]txn.Position, s.topology.GetHomes().Count()))
 	}
-	for id := range s.topology.NodeCount() {
+	for id := range s.topology.GetNodeCount() {
 		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
 	}
 	s.startClockFaults()
@@ -279,10 +279,10 @@ func (s *simulation) awaitQuiescence() {
 func (s *simulation) isQuiescent() bool {
 	for _, n := range s.nodes {
 		if !n.executor.IsCaughtUp() || n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era ||
-			n.executor.GetNewestView().Members != s.topology.Regions() {
+			n.executor.GetNewestView().Members != s.topology.GetRegions() {
 			return false
 		}
-		for home := range s.topology.Homes().All() {
+		for home := range s.topology.GetHomes().All() {
 			if n.executor.GetFrontier(home).Less(s.finalSeal) {
 				return false
 			}

@@ -49,7 +49,7 @@ func (s *simulation) injectSlowRegion() {
 	}
 	leaderRegion := s.findLeader(txn.GlobalStream).region
 	slow := (leaderRegion + s.options.SlowRegionOffset) % txn.Home(s.options.RegionCount)
-	others, delay := s.topology.Regions().Without(slow), healthyDuration+s.drawDuration(time.Second)
+	others, delay := s.topology.GetRegions().Without(slow), healthyDuration+s.drawDuration(time.Second)
 	faultAt := s.now.Add(delay)
 	s.scheduleUnlessDraining(delay, func() { s.network.slowRegions = txn.NewHomeSet(slow) })
 	s.scheduleUnlessDraining(delay+slowDuration, func() { s.network.slowRegions = 0 })

@@ -43,7 +43,7 @@ func (name LockName) BuildKey(world txn.Home) txn.Key {
 }
 
 func (h LockHolder) appendTo(stored row.Row) row.Row {
-	return stored.AppendInt(h.Session).AppendInt(h.Ticket).AppendInt(value.NewBool(h.IsExclusive).Int()).AppendInt(int64(h.Expiry))
+	return stored.AppendInt(h.Session).AppendInt(h.Ticket).AppendInt(value.NewBool(h.IsExclusive).GetInt()).AppendInt(int64(h.Expiry))
 }
 
 func decodeHolders(stored row.Row) (holders []LockHolder) {
@@ -72,8 +72,8 @@ func NewLockUpdate(name LockName, action LockAction, holder LockHolder, now txn.
 }
 
 func updateLock(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	key := LockName{arguments[0].Int(), arguments[1].Int()}.BuildKey(c.GetWorld())
-	action, now, holder := LockAction(arguments[2].Int()), txn.Time(arguments[3].Int()), decodeHolders(arguments[4].Bytes())[0]
+	key := LockName{arguments[0].GetInt(), arguments[1].GetInt()}.BuildKey(c.GetWorld())
+	action, now, holder := LockAction(arguments[2].GetInt()), txn.Time(arguments[3].GetInt()), decodeHolders(arguments[4].GetBytes())[0]
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil || action == AcquireLock && holder.HasConflict(stored, now) {
 		return value.NewBool(false), err

@@ -68,11 +68,11 @@ func NewGlobalInsertion(key txn.Key, stored row.Row) InternalCall {
 }
 
 func insertGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	key := txn.Key(arguments[0].Text())
+	key := txn.Key(arguments[0].GetText())
 	if stored, err := c.Store.Get(key, kv.ForWrite); stored != nil || err != nil {
 		return value.NewBytea(stored), err
 	}
-	return arguments[1], putSystemRow(c, key, row.Row(arguments[1].Text()))
+	return arguments[1], putSystemRow(c, key, row.Row(arguments[1].GetText()))
 }
 
 // NewGlobalDeletion returns the call that deletes the row at key.
@@ -81,7 +81,7 @@ func NewGlobalDeletion(key txn.Key) InternalCall {
 }
 
 func deleteGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return value.Null, putSystemRow(c, txn.Key(arguments[0].Text()), nil)
+	return value.Null, putSystemRow(c, txn.Key(arguments[0].GetText()), nil)
 }
 
 // NewRestoreBeginning returns the call that reserves an empty cluster for the restore id.
@@ -90,7 +90,7 @@ func NewRestoreBeginning(id string) InternalCall {
 }
 
 func beginRestore(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return value.Null, c.Catalog.BeginRestore(c.Store, arguments[0].Text())
+	return value.Null, c.Catalog.BeginRestore(c.Store, arguments[0].GetText())
 }
 
 func newRestoreCall(routine, id string, writes []workspace.Write) InternalCall {
@@ -104,7 +104,7 @@ func newRestoreCall(routine, id string, writes []workspace.Write) InternalCall {
 
 // NewRowRestore returns the call that makes writes, which are at least one and all in one home.
 func NewRowRestore(id string, writes []workspace.Write) InternalCall {
-	if writes[0].Key.Home() == txn.Global {
+	if writes[0].Key.GetHome() == txn.Global {
 		return newRestoreCall("restore_global_rows", id, writes)
 	}
 	return newRestoreCall("restore_rows", id, writes)
@@ -112,10 +112,10 @@ func NewRowRestore(id string, writes []workspace.Write) InternalCall {
 
 // restoreRows checks the ID, so that a delayed duplicate cannot overwrite what clients write after the restore.
 func restoreRows(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if c.Catalog.RestoreID != arguments[0].Text() {
-		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "restore %s is not in progress", arguments[0].Text())
+	if c.Catalog.RestoreID != arguments[0].GetText() {
+		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "restore %s is not in progress", arguments[0].GetText())
 	}
-	r := codec.NewReader([]byte(arguments[1].Text()))
+	r := codec.NewReader([]byte(arguments[1].GetText()))
 	for range r.GetCount() {
 		if err := putSystemRow(c, txn.DecodeKey(&r), r.GetBytes()); err != nil {
 			return value.Null, err

@@ -50,7 +50,7 @@ type code struct {
 func (c *code) setColumns(columns []plan.Column) {
 	c.returnsRows = true
 	for _, column := range columns {
-		c.columns = append(c.columns, Column{Name: column.Name, Type: column.Type.Base()})
+		c.columns = append(c.columns, Column{Name: column.Name, Type: column.Type.GetBase()})
 		c.returnsPersonal = c.returnsPersonal || column.Type.IsPersonal
 	}
 }

@@ -87,7 +87,7 @@ func DecodeDeferredCall(stored row.Row) *DeferredCall {
 	}
 	for len(stored) > 0 {
 		stored = stored.DecodeNext(&field)
-		call.arguments = append(call.arguments, value.FromField(value.NewType(value.Text), &field))
+		call.arguments = append(call.arguments, value.ConvertField(value.NewType(value.Text), &field))
 	}
 	return call
 }
@@ -199,7 +199,7 @@ func deferCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if c.TimeZone != nil && c.TimeZone != time.UTC {
 		call.TimeZone = c.TimeZone.String()
 	}
-	call.schema, call.name = parser.SplitQualifiedName(arguments[0].Text())
+	call.schema, call.name = parser.SplitQualifiedName(arguments[0].GetText())
 	_, converted, err := call.resolveRoutine(c.Catalog, c.TimeZone)
 	if err != nil {
 		return value.Null, err
@@ -227,23 +227,23 @@ func takeEntry(c *eval.Context, key txn.Key) (*DeferredCall, error) {
 }
 
 func dequeueCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	_, err := takeEntry(c, arguments[0].Bytes())
+	_, err := takeEntry(c, arguments[0].GetBytes())
 	return value.Null, err
 }
 
 func requeueCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	call, err := takeEntry(c, arguments[0].Bytes())
+	call, err := takeEntry(c, arguments[0].GetBytes())
 	if err != nil {
 		return value.Null, err
 	}
-	return value.Null, putSystemRow(c, call.buildKey(NewCallQueueSpan(c.Home, txn.Home(arguments[1].Int())).Start), call.encode())
+	return value.Null, putSystemRow(c, call.buildKey(NewCallQueueSpan(c.Home, txn.Home(arguments[1].GetInt())).Start), call.encode())
 }
 
 func failCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	call, err := takeEntry(c, arguments[0].Bytes())
+	call, err := takeEntry(c, arguments[0].GetBytes())
 	if err != nil {
 		return value.Null, err
 	}
-	call.failedAt, call.errorCode, call.errorMessage = c.Now, arguments[1].Text(), arguments[2].Text()
+	call.failedAt, call.errorCode, call.errorMessage = c.Now, arguments[1].GetText(), arguments[2].GetText()
 	return value.Null, putSystemRow(c, call.buildKey(txn.NewKey(c.Home, failedCallRelation)), call.encode())
 }

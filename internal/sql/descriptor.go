@@ -45,5 +45,5 @@ func (d descriptor) decodeSource() (types []value.Type, literalCount int, text s
 			r.Fail()
 		}
 	}
-	return types, literalCount, string(r.Remaining()), r.Err()
+	return types, literalCount, string(r.GetRemaining()), r.Err()
 }

@@ -60,7 +60,7 @@ func (e Erasure) putRow(c *eval.Context, home txn.Home, relation txn.RelationID)
 
 // recordErasure lists an erasure that has succeeded. Home world holds no personal value and has no gateway.
 func recordErasure(c *eval.Context, subject *catalog.Table, homeName, id value.Value) error {
-	home, _ := c.LookupHome(homeName.Text())
+	home, _ := c.LookupHome(homeName.GetText())
 	if home == c.GetWorld() {
 		return nil
 	}
@@ -94,13 +94,13 @@ var erasureRoutines = []plpgsql.SystemRoutine{
 
 // markPurged skips the rows that another gateway has moved already.
 func markPurged(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	r := codec.NewReader(arguments[0].Bytes())
+	r := codec.NewReader(arguments[0].GetBytes())
 	for _, key := range codec.GetList(&r, txn.DecodeKey) {
 		stored, err := c.Store.Get(key, kv.ForWrite)
 		if err == nil && stored != nil {
 			erasure := DecodeErasure(stored)
 			erasure.PurgedAt = c.Now
-			if err = erasure.putRow(c, key.Home(), purgedErasureRelation); err == nil {
+			if err = erasure.putRow(c, key.GetHome(), purgedErasureRelation); err == nil {
 				err = putSystemRow(c, key, nil)
 			}
 		}

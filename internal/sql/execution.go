@@ -115,7 +115,7 @@ func (x *execution) receiveRow(row []value.Value) error {
 	}
 	byteCount := rowOverheadBytes
 	for _, v := range row {
-		byteCount += v.Size()
+		byteCount += v.GetSize()
 	}
 	if err := x.ReserveMemory(byteCount); err != nil {
 		return err
@@ -165,9 +165,9 @@ func (x *execution) checkReferences(row []value.Value) error {
 		if !v.IsReference() {
 			continue
 		}
-		if column, key := x.statement.columns[i], v.Reference().Key; key != nil && key.Home() != x.Home && !column.Type.Kind.IsText() {
+		if column, key := x.statement.columns[i], v.GetReference().Key; key != nil && key.GetHome() != x.Home && !column.Type.Kind.IsText() {
 			return sqlerr.New(sqlerr.InsufficientPrivilege, `column "%s" holds a personal value of home %q, which cannot be read in region %q`,
-				column.Name, x.GetHomeName(key.Home()), x.GetHomeName(x.Home)).WithHint("Select domicile.ref(%s) to get its reference.", column.Name)
+				column.Name, x.GetHomeName(key.GetHome()), x.GetHomeName(x.Home)).WithHint("Select domicile.ref(%s) to get its reference.", column.Name)
 		}
 	}
 	return nil

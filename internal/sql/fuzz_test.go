@@ -57,7 +57,7 @@ func FuzzStatement(f *testing.F) {
 // No text makes domicile.resolve panic.
 func FuzzReference(f *testing.F) {
 	d := newRidesDatabase(f)
-	f.Add(d.startTransaction("SELECT domicile.ref(name) FROM riders", ReadOnly).results[0].Rows[0][0].Text())
+	f.Add(d.startTransaction("SELECT domicile.ref(name) FROM riders", ReadOnly).results[0].Rows[0][0].GetText())
 	f.Fuzz(func(t *testing.T, text string) {
 		d.t = t
 		if _, err := value.ParseText(value.NewType(value.Text), text, nil); err == nil {

@@ -77,7 +77,7 @@ func (d *testDatabase) startTransaction(script string, mode RunMode, arguments .
 	})}
 	var statements []*parser.Statement
 	statements, run.err = parser.Parse(script)
-	for c := d.loadCatalog(); run.err == nil && len(run.calls) < len(statements); c = run.Catalog() {
+	for c := d.loadCatalog(); run.err == nil && len(run.calls) < len(statements); c = run.GetCatalog() {
 		var call *Call
 		if call, run.err = d.bindStatement(run.Transaction, c, statements[len(run.calls)], arguments); run.err != nil {
 			run.isSubmittable = false
@@ -155,7 +155,7 @@ func checkFootprint(declared, actual []kvtest.Access) error {
 			return (other.Mode == access.Mode || other.Mode == txn.Write) &&
 				bytes.Equal(other.Span.Start, access.Span.Start) && bytes.Equal(other.Span.End, access.Span.End)
 		})
-		if !isCovered && access.Span.Start.Home() != txn.Global {
+		if !isCovered && access.Span.Start.GetHome() != txn.Global {
 			return fmt.Errorf("access %v is outside the footprint", access)
 		}
 	}
@@ -215,7 +215,7 @@ func formatResult(result *Result) []string {
 		lines = append(lines, formatReport("NOTICE", notice))
 	}
 	for _, column := range result.Columns {
-		header = append(header, column.Name+":"+column.Type.Kind.Name())
+		header = append(header, column.Name+":"+column.Type.Kind.GetName())
 	}
 	if header != nil {
 		lines = append(lines, strings.Join(header, " | "))

@@ -76,7 +76,7 @@ var idempotencyRoutines = []plpgsql.SystemRoutine{
 }
 
 func buildClaimKey(home txn.Home, hash value.Value) txn.Key {
-	return txn.NewKey(home, idempotencyKeyRelation).AppendString(hash.Text())
+	return txn.NewKey(home, idempotencyKeyRelation).AppendString(hash.GetText())
 }
 
 func checkUnclaimed(c *eval.Context, arguments []value.Value, homes ...txn.Home) error {
@@ -85,7 +85,7 @@ func checkUnclaimed(c *eval.Context, arguments []value.Value, homes ...txn.Home)
 		if err != nil {
 			return err
 		}
-		if stored != nil && !IsExpired(stored, txn.Time(arguments[1].Int())) {
+		if stored != nil && !IsExpired(stored, txn.Time(arguments[1].GetInt())) {
 			failure := sqlerr.New(sqlerr.UniqueViolation, "a transaction with this domicile.idempotency_key has already committed")
 			failure.Constraint = idempotencyKeyConstraint
 			return failure
@@ -99,7 +99,7 @@ func checkKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 }
 
 func putClaim(c *eval.Context, arguments []value.Value, home txn.Home) error {
-	return putSystemRow(c, buildClaimKey(home, arguments[0]), row.Row{}.AppendInt(arguments[2].Int()))
+	return putSystemRow(c, buildClaimKey(home, arguments[0]), row.Row{}.AppendInt(arguments[2].GetInt()))
 }
 
 func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -119,7 +119,7 @@ func claimGlobalKey(c *eval.Context, arguments []value.Value) (value.Value, erro
 	remainingCount := globalSweepRowCount
 	for _, span := range [...]txn.Span{{Start: own, End: relation.End}, {Start: relation.Start, End: own}} {
 		err := c.Store.Scan(span, 0, func(key txn.Key, stored row.Row) (bool, error) {
-			if remainingCount--; remainingCount >= 0 && IsExpired(stored, txn.Time(arguments[1].Int())) {
+			if remainingCount--; remainingCount >= 0 && IsExpired(stored, txn.Time(arguments[1].GetInt())) {
 				expired = append(expired, key)
 			}
 			return remainingCount > 0, nil

@@ -38,11 +38,11 @@ func NewPlacementSwap(region txn.Home, expectedVersion uint32, data []byte) Inte
 }
 
 func swapPlacement(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	key := BuildPlacementKey(txn.Home(arguments[0].Int()))
+	key := BuildPlacementKey(txn.Home(arguments[0].GetInt()))
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	version, data := DecodePlacement(stored)
-	if err != nil || version != arguments[1].Int() {
+	if err != nil || version != arguments[1].GetInt() {
 		return value.NewBytea(data), err
 	}
-	return arguments[2], putSystemRow(c, key, row.Row(nil).AppendInt(version+1).AppendString(string(arguments[2].Bytes())))
+	return arguments[2], putSystemRow(c, key, row.Row(nil).AppendInt(version+1).AppendString(string(arguments[2].GetBytes())))
 }

@@ -37,8 +37,8 @@ func (r *Result) ListPersonalOrigins(home txn.Home) (origins []PersonalOrigin) {
 			if !v.IsReference() {
 				continue
 			}
-			switch reference := v.Reference(); {
-			case reference.Key == nil || reference.Key.Home() != home:
+			switch reference := v.GetReference(); {
+			case reference.Key == nil || reference.Key.GetHome() != home:
 			case reference.Subject == eval.SeveralSubjects:
 				origins = append(origins, PersonalOrigin{RowIndex: i})
 			default:
@@ -107,7 +107,7 @@ func decodeResult(r *codec.Reader, s *compiledStatement) *Result {
 	}
 	// A row may have no column and so no byte, but each value has one.
 	rowCount, width := r.GetUint(), len(s.columns)
-	if rowCount > maxSequencedResultBytes/rowOverheadBytes || int(rowCount)*width > len(r.Remaining()) {
+	if rowCount > maxSequencedResultBytes/rowOverheadBytes || int(rowCount)*width > len(r.GetRemaining()) {
 		r.Fail()
 		return nil
 	}
@@ -128,7 +128,7 @@ func (t *Transaction) DecodeResults(calls []*Call, data []byte) ([]*Result, erro
 	}
 	results := make([]*Result, 0, len(calls))
 	var failure error
-	for failure == nil && len(r.Remaining()) > 0 {
+	for failure == nil && len(r.GetRemaining()) > 0 {
 		switch entry := r.GetByte(); {
 		case entry == entryError:
 			decoded := sqlerr.DecodeError(&r)

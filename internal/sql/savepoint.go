@@ -20,11 +20,11 @@ var savepointRoutines = []plpgsql.SystemRoutine{
 		return value.Null, nil
 	}),
 	defineInternalRoutine("release_savepoint", value.Void, plan.Effects{}, func(c *eval.Context, arguments []value.Value) (value.Value, error) {
-		c.Savepoints.ReleaseMarks(int(arguments[0].Int()))
+		c.Savepoints.ReleaseMarks(int(arguments[0].GetInt()))
 		return value.Null, nil
 	}, "index"),
 	defineInternalRoutine("roll_back_to_savepoint", value.Void, plan.Effects{}, func(c *eval.Context, arguments []value.Value) (value.Value, error) {
-		return value.Null, c.Savepoints.RollBack(c, int(arguments[0].Int()))
+		return value.Null, c.Savepoints.RollBack(c, int(arguments[0].GetInt()))
 	}, "index"),
 }
 

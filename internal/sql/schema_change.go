@@ -78,7 +78,7 @@ func NewStaging(stage *catalog.Stage) (InternalCall, error) {
 
 func stageChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	var stage catalog.Stage
-	if json.Unmarshal(arguments[0].Bytes(), &stage) != nil {
+	if json.Unmarshal(arguments[0].GetBytes(), &stage) != nil {
 		return value.Null, newCorruptError("schema change")
 	}
 	if _, err := verifyCatalog(c, []value.Value{value.NewInt(int64(stage.BaseVersion))}); err != nil {
@@ -104,14 +104,14 @@ func newCatalogConflictError() error {
 }
 
 func verifyCatalog(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if c.Catalog.Version != catalog.Version(arguments[0].Int()) {
+	if c.Catalog.Version != catalog.Version(arguments[0].GetInt()) {
 		return value.Null, newCatalogConflictError()
 	}
 	return value.Null, nil
 }
 
 func findStage(c *eval.Context, id value.Value) (*catalog.Stage, error) {
-	if stage := c.Catalog.Stage; stage != nil && stage.ID == id.Int() {
+	if stage := c.Catalog.Stage; stage != nil && stage.ID == id.GetInt() {
 		return stage, nil
 	}
 	return nil, newCatalogConflictError()
@@ -127,7 +127,7 @@ func finishChange(c *eval.Context, arguments []value.Value) (value.Value, error)
 	if _, err := findStage(c, arguments[0]); err != nil {
 		return value.Null, err
 	}
-	return value.Null, c.Catalog.FinishStage(c.Store, StageState(arguments[1].Int()) == StageDone)
+	return value.Null, c.Catalog.FinishStage(c.Store, StageState(arguments[1].GetInt()) == StageDone)
 }
 
 // NewStageRenewal returns the query for the StageState of the change id, which must run in its Home. A
@@ -167,7 +167,7 @@ func updateDecision(c *eval.Context, id value.Value, update func(expiry int64) (
 
 func renewChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	state, err := updateDecision(c, arguments[0], func(expiry int64) (StageState, int64) {
-		if expiry = max(expiry, arguments[2].Int()); expiry < arguments[1].Int() {
+		if expiry = max(expiry, arguments[2].GetInt()); expiry < arguments[1].GetInt() {
 			return StageFailed, expiry
 		}
 		return StageRunning, expiry
@@ -183,7 +183,7 @@ func NewStageEntry(id int64) InternalCall {
 }
 
 func enterChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if arguments[0].Int() != 0 {
+	if arguments[0].GetInt() != 0 {
 		state, err := updateDecision(c, arguments[0], func(expiry int64) (StageState, int64) { return StageDone, expiry })
 		if err != nil {
 			return value.Null, err
@@ -201,7 +201,7 @@ type globalWriteFilter struct{ kv.Store }
 
 // Put implements kv.Store.
 func (f globalWriteFilter) Put(key txn.Key, stored row.Row) error {
-	if key.Home() == txn.Global {
+	if key.GetHome() == txn.Global {
 		return nil
 	}
 	return f.Store.Put(key, stored)
@@ -221,7 +221,7 @@ func NewTableCompletion(id txn.RelationID) InternalCall {
 }
 
 func completeTable(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	t := c.Catalog.GetTable(txn.RelationID(arguments[0].Int()))
+	t := c.Catalog.GetTable(txn.RelationID(arguments[0].GetInt()))
 	if t == nil {
 		return value.Null, newCatalogConflictError()
 	}

@@ -79,7 +79,7 @@ func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error
 	if err != nil {
 		return value.Null, err
 	}
-	home, visible := txn.Home(arguments[1].Int()), c.Catalog
+	home, visible := txn.Home(arguments[1].GetInt()), c.Catalog
 	c.Catalog = stage.Next
 	defer func() { c.Catalog = visible }()
 	p, err := updateProgress(c, BuildStageProgressKey(home), stage.ID, func(p *Progress) (err error) {
@@ -107,8 +107,8 @@ func NewStageFailure(id int64, home txn.Home, failure *sqlerr.Error) InternalCal
 func failChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	stage, err := findStage(c, arguments[0])
 	if err == nil {
-		_, err = updateProgress(c, BuildStageProgressKey(txn.Home(arguments[1].Int())), stage.ID, func(p *Progress) error {
-			p.State, p.cursor = StageFailed, arguments[2].Bytes()
+		_, err = updateProgress(c, BuildStageProgressKey(txn.Home(arguments[1].GetInt())), stage.ID, func(p *Progress) error {
+			p.State, p.cursor = StageFailed, arguments[2].GetBytes()
 			return nil
 		})
 	}
@@ -122,7 +122,7 @@ func NewClearingStep(id txn.RelationID) InternalCall {
 }
 
 func clearDroppedFields(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	t := c.Catalog.GetTable(txn.RelationID(arguments[0].Int()))
+	t := c.Catalog.GetTable(txn.RelationID(arguments[0].GetInt()))
 	if t == nil {
 		return value.Null, newCatalogConflictError()
 	}

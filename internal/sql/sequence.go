@@ -48,11 +48,11 @@ func NewReservation(counterID, count int64) InternalCall {
 }
 
 func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	global, err := c.Store.Get(BuildCounterKey(txn.Global, arguments[0].Int()), 0)
+	global, err := c.Store.Get(BuildCounterKey(txn.Global, arguments[0].GetInt()), 0)
 	if err != nil {
 		return value.Null, err
 	}
-	reservation, key := DecodeReservation(global), BuildCounterKey(c.Home, arguments[0].Int())
+	reservation, key := DecodeReservation(global), BuildCounterKey(c.Home, arguments[0].GetInt())
 	counter, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil {
 		return value.Null, err
@@ -61,21 +61,21 @@ func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error
 	if decodeIntegers(counter, &generation, &reservation.Index); generation != reservation.Generation {
 		reservation.Index = 0
 	}
-	counter = row.Row{}.AppendInt(reservation.Generation).AppendInt(reservation.Index + arguments[1].Int())
+	counter = row.Row{}.AppendInt(reservation.Generation).AppendInt(reservation.Index + arguments[1].GetInt())
 	return value.NewBytea(reservation.encode()), putSystemRow(c, key, counter)
 }
 
 // NewCounterReset returns the call after which every region continues at or after base, or after it if isDrawn.
 func NewCounterReset(counterID, base int64, isDrawn bool) InternalCall {
-	return newIntegerCall("CALL domicile.set_counter($1, $2, $3)", counterID, base, value.NewBool(isDrawn).Int())
+	return newIntegerCall("CALL domicile.set_counter($1, $2, $3)", counterID, base, value.NewBool(isDrawn).GetInt())
 }
 
 func setCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	key := BuildCounterKey(txn.Global, arguments[0].Int())
+	key := BuildCounterKey(txn.Global, arguments[0].GetInt())
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil {
 		return value.Null, err
 	}
-	next := Reservation{Generation: DecodeReservation(stored).Generation + 1, Base: arguments[1].Int(), SkippedCount: arguments[2].Int()}
+	next := Reservation{Generation: DecodeReservation(stored).Generation + 1, Base: arguments[1].GetInt(), SkippedCount: arguments[2].GetInt()}
 	return value.Null, putSystemRow(c, key, next.encode())
 }

@@ -47,7 +47,7 @@ func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error)
 	if arguments[0].IsNull() {
 		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
 	}
-	subject, err := c.Catalog.ResolveTable(parser.SplitQualifiedName(arguments[0].Text()))
+	subject, err := c.Catalog.ResolveTable(parser.SplitQualifiedName(arguments[0].GetText()))
 	if err != nil {
 		return value.Null, err
 	}

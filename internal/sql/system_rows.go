@@ -55,10 +55,10 @@ var deleteExpiredRoutine = plpgsql.SystemRoutine{
 
 // deleteExpiredRows checks each expiry again, because a row may have been replaced since it was listed.
 func deleteExpiredRows(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	r := codec.NewReader(arguments[0].Bytes())
+	r := codec.NewReader(arguments[0].GetBytes())
 	for _, key := range codec.GetList(&r, txn.DecodeKey) {
 		stored, err := c.Store.Get(key, kv.ForWrite)
-		if err == nil && stored != nil && IsExpired(stored, txn.Time(arguments[1].Int())) {
+		if err == nil && stored != nil && IsExpired(stored, txn.Time(arguments[1].GetInt())) {
 			err = putSystemRow(c, key, nil)
 		}
 		if err != nil {

@@ -61,7 +61,7 @@ func formatArguments(arguments []value.Value) string {
 	literals := make([]string, len(arguments))
 	for i, argument := range arguments {
 		if literals[i] = "NULL"; !argument.IsNull() {
-			literals[i] = "'" + strings.ReplaceAll(argument.Text(), "'", "''") + "'"
+			literals[i] = "'" + strings.ReplaceAll(argument.GetText(), "'", "''") + "'"
 		}
 	}
 	return strings.Join(literals, ", ")

@@ -165,9 +165,9 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	return s.newResult(tagCount, &x.definition, x.takeRows(), x.Notices), nil
 }
 
-// Catalog returns the catalog after the last Run, uncommitted DDL included, or nil if no call has run
+// GetCatalog returns the catalog after the last Run, uncommitted DDL included, or nil if no call has run
 // since NewTransaction or Restart. The next statement must be prepared and run against it.
-func (t *Transaction) Catalog() *catalog.Catalog { return t.attempt.catalog }
+func (t *Transaction) GetCatalog() *catalog.Catalog { return t.attempt.catalog }
 
 // Restart prepares a new dry run of all calls. It resets the random state, the budgets and the set of
 // memo entries in use. The outcome of each personal computation stays fixed.
@@ -195,8 +195,8 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 			if !v.IsReference() {
 				continue
 			}
-			reference := v.Reference()
-			if reference.Key != nil && reference.Key.Home() != t.environment.Home {
+			reference := v.GetReference()
+			if reference.Key != nil && reference.Key.GetHome() != t.environment.Home {
 				// The column is text, or execution would have refused the row.
 				row[i] = value.NewText(plan.FormatReference(t.engine.regionNames, reference))
 				continue

@@ -22,6 +22,6 @@ func fetchTransactionStatus(c *eval.Context, arguments []value.Value) (value.Val
 	if arguments[0].IsNull() {
 		return value.Null, nil
 	}
-	status, err := c.FetchTransactionStatus(arguments[0].Text())
+	status, err := c.FetchTransactionStatus(arguments[0].GetText())
 	return value.NewText(status), err
 }

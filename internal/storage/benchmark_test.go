@@ -31,7 +31,7 @@ func newBenchmarkCheckpoint(random *rand.Rand, indexes []int) Checkpoint {
 			Position: txn.Position{Era: 1, Time: txn.Time(random.Int64N(1 << 50)), TieBreak: random.Uint64N(1 << 50)},
 			Row:      row.Row{}.AppendInt(random.Int64()).AppendInt(random.Int64()).AppendString("a status of typical length").AppendReference(reference),
 		}}
-		if changed.Key.Home() == 0 {
+		if changed.Key.GetHome() == 0 {
 			changed.Personal = changed.Personal.Append(reference, formatValue(reference))
 		}
 		checkpoint.Rows = append(checkpoint.Rows, changed)
@@ -72,7 +72,7 @@ func BenchmarkStore(b *testing.B) {
 	})
 	measureReads("Scan10PersonalRows", benchmarkRowCount, func(key txn.Key) error {
 		// Only the rows of home 0 have personal values.
-		for key.Home() != 0 {
+		for key.GetHome() != 0 {
 			key = newBenchmarkKey(indexes[random.IntN(benchmarkRowCount)])
 		}
 		return store.Scan(txn.NewPrefixSpan(key.PartitionPrefix()), true, true, func(KeyVersion) bool { return true })

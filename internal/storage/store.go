@@ -173,8 +173,8 @@ func appendStoredVersion(w codec.Writer, version Version, locator personal.Locat
 func decodeStoredVersion(key txn.Key, value []byte) (version Version, locator personal.Locator, err error) {
 	reader := codec.NewReader(value)
 	version.Position, locator = txn.DecodePosition(&reader), personal.DecodeLocator(&reader)
-	if version.Row = reader.GetRaw(len(reader.Remaining())); version.Row == nil {
-		return Version{}, personal.Locator{}, fmt.Errorf("row of relation %d: %w", key.Relation(), codec.ErrCorrupt)
+	if version.Row = reader.GetRaw(len(reader.GetRemaining())); version.Row == nil {
+		return Version{}, personal.Locator{}, fmt.Errorf("row of relation %d: %w", key.GetRelation(), codec.ErrCorrupt)
 	}
 	return version, locator, nil
 }

@@ -78,12 +78,12 @@ func (m model) generateCheckpoint(random *rand.Rand) (Checkpoint, model) {
 		delete(next.versions, string(key))
 		if random.IntN(5) > 0 {
 			version.Row = row.Row{}.AppendString(strings.Repeat("x", []int{0, 10, 100, 8 << 10}[random.IntN(4)]))
-			references := slices.DeleteFunc(slices.Collect(m.versions[string(key)].Row.References()), func(txn.Reference) bool { return random.IntN(3) == 0 })
+			references := slices.DeleteFunc(slices.Collect(m.versions[string(key)].Row.IterateReferences()), func(txn.Reference) bool { return random.IntN(3) == 0 })
 			for range random.IntN(3) {
 				references = slices.Insert(references, random.IntN(len(references)+1), txn.Reference{Owner: txn.ID{Origin: 1, Serial: random.Uint64()}})
 			}
 			for _, reference := range references {
-				if version.Row = version.Row.AppendReference(reference); key.Home() == 0 {
+				if version.Row = version.Row.AppendReference(reference); key.GetHome() == 0 {
 					version.Personal = version.Personal.Append(reference, formatValue(reference))
 				}
 			}
@@ -331,7 +331,7 @@ func TestReadsDuringCheckpoints(t *testing.T) {
 				_, err := store.Get(keys[i%len(keys)])
 				assert.NoError(t, err)
 				assert.NoError(t, store.Scan(txn.Span{Start: keys[0], End: keys[31]}, false, true, func(found KeyVersion) bool {
-					for reference := range found.Row.References() {
+					for reference := range found.Row.IterateReferences() {
 						value, _ := found.Personal.Find(reference)
 						assert.Equal(t, formatValue(reference), value)
 					}

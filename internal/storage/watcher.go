@@ -60,7 +60,7 @@ func (s *ReplaceableStore) Watch(options WatchOptions) (*Watcher, error) {
 
 // losesValue reports whether next lacks a reference of previous.
 func losesValue(previous, next row.Row) bool {
-	for reference := range previous.References() {
+	for reference := range previous.IterateReferences() {
 		if !next.RefersTo(reference) {
 			return true
 		}
@@ -76,7 +76,7 @@ func (w *Watcher) recordCheckpoint(rows []KeyVersion, deadKeys []txn.Key) {
 	addKey := func(key txn.Key) {
 		if len(w.keys) == maxWatchedKeyCount {
 			w.keys = nil
-		} else if w.keys != nil && w.options.Homes.Contains(key.Home()) {
+		} else if w.keys != nil && w.options.Homes.Contains(key.GetHome()) {
 			w.keys[string(key)] = struct{}{}
 		}
 	}

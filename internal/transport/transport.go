@@ -69,7 +69,7 @@ func New(config Config) (*Transport, error) {
 	if config.Logger == nil {
 		config.Logger = slog.New(slog.DiscardHandler)
 	}
-	nodeCount := config.Topology.NodeCount()
+	nodeCount := config.Topology.GetNodeCount()
 	if config.Self == 0 || int(config.Self) > nodeCount {
 		return nil, fmt.Errorf("transport: Self is %d, expected 1 to %d", config.Self, nodeCount)
 	}

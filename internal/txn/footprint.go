@@ -75,10 +75,10 @@ func (f *Footprint) FindSpan(key Key) (int, bool) {
 func (f *Footprint) CollectHomes() HomeSet {
 	var homes HomeSet
 	for _, access := range f.Keys {
-		homes = homes.With(access.Key.Home())
+		homes = homes.With(access.Key.GetHome())
 	}
 	for _, access := range f.Spans {
-		homes = homes.With(access.Start.Home())
+		homes = homes.With(access.Start.GetHome())
 	}
 	return homes
 }
@@ -87,10 +87,10 @@ func (f *Footprint) CollectHomes() HomeSet {
 func (f *Footprint) CollectBuckets() []Bucket {
 	buckets := make([]Bucket, 0, len(f.Keys)+len(f.Spans))
 	for _, access := range f.Keys {
-		buckets = append(buckets, access.Key.Bucket())
+		buckets = append(buckets, access.Key.GetBucket())
 	}
 	for _, access := range f.Spans {
-		bucket, isSingle := access.Bucket()
+		bucket, isSingle := access.GetBucket()
 		if !isSingle {
 			return nil
 		}

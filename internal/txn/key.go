@@ -102,11 +102,11 @@ func MeasureElement(elements []byte) int {
 	return length
 }
 
-// Home returns the home that owns k.
-func (k Key) Home() Home { return Home(k[0]) }
+// GetHome returns the home that owns k.
+func (k Key) GetHome() Home { return Home(k[0]) }
 
-// Relation returns the table or index that k belongs to.
-func (k Key) Relation() RelationID { return RelationID(binary.BigEndian.Uint32(k[1:])) }
+// GetRelation returns the table or index that k belongs to.
+func (k Key) GetRelation() RelationID { return RelationID(binary.BigEndian.Uint32(k[1:])) }
 
 // PartitionValue returns k's first element, or nothing if it has none.
 func (k Key) PartitionValue() []byte {
@@ -120,12 +120,12 @@ func (k Key) PartitionPrefix() Key {
 	return k[:length:length]
 }
 
-// PrefixEnd returns a new key above all keys that extend k by whole elements, and below all others
+// GetPrefixEnd returns a new key above all keys that extend k by whole elements, and below all others
 // that are above k.
-func (k Key) PrefixEnd() Key { return append(k[:len(k):len(k)], tagLimit) }
+func (k Key) GetPrefixEnd() Key { return append(k[:len(k):len(k)], tagLimit) }
 
-// Next returns a new key that is the immediate successor of k.
-func (k Key) Next() Key { return append(k[:len(k):len(k)], 0) }
+// GetSuccessor returns a new key that is the immediate successor of k.
+func (k Key) GetSuccessor() Key { return append(k[:len(k):len(k)], 0) }
 
 // Bucket is the unit of placement: rows with equal home and partition value share one.
 type Bucket uint16
@@ -133,9 +133,9 @@ type Bucket uint16
 // BucketCount is fixed by the disk format.
 const BucketCount = 4096
 
-// Bucket returns the bucket of k.
-func (k Key) Bucket() Bucket {
-	return Bucket((xxhash.Sum64(k.PartitionValue()) + uint64(k.Home())*1531) % BucketCount)
+// GetBucket returns the bucket of k.
+func (k Key) GetBucket() Bucket {
+	return Bucket((xxhash.Sum64(k.PartitionValue()) + uint64(k.GetHome())*1531) % BucketCount)
 }
 
 // DecodeKey consumes a length-prefixed Key.
@@ -154,7 +154,7 @@ type Span struct {
 }
 
 // NewPrefixSpan returns the span of prefix and all keys that extend it by whole elements.
-func NewPrefixSpan(prefix Key) Span { return Span{Start: prefix, End: prefix.PrefixEnd()} }
+func NewPrefixSpan(prefix Key) Span { return Span{Start: prefix, End: prefix.GetPrefixEnd()} }
 
 // Contains reports whether key is in s.
 func (s Span) Contains(key Key) bool {
@@ -169,10 +169,10 @@ func (s Span) Overlaps(other Span) bool {
 // IsEmpty reports whether s contains no key.
 func (s Span) IsEmpty() bool { return bytes.Compare(s.Start, s.End) >= 0 }
 
-// Bucket returns the bucket of all keys in s. It returns false if s spans several partition values.
-func (s Span) Bucket() (Bucket, bool) {
+// GetBucket returns the bucket of all keys in s. It returns false if s spans several partition values.
+func (s Span) GetBucket() (Bucket, bool) {
 	prefix := s.Start.PartitionPrefix()
-	return s.Start.Bucket(), len(prefix) > KeyPrefixLength && bytes.HasPrefix(s.End, prefix)
+	return s.Start.GetBucket(), len(prefix) > KeyPrefixLength && bytes.HasPrefix(s.End, prefix)
 }
 
 // Encode appends s.

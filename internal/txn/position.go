@@ -45,10 +45,10 @@ func (s Seal) Compare(other Seal) int {
 func (s Seal) Less(other Seal) bool { return s.Compare(other) < 0 }
 
 // Covers reports whether position is at or below s.
-func (s Seal) Covers(position Position) bool { return !s.Less(position.Seal()) }
+func (s Seal) Covers(position Position) bool { return !s.Less(position.GetSeal()) }
 
-// LastPosition returns the highest position that s covers.
-func (s Seal) LastPosition() Position {
+// GetLastPosition returns the highest position that s covers.
+func (s Seal) GetLastPosition() Position {
 	return Position{Era: s.Era, Time: s.Time, TieBreak: math.MaxUint64}
 }
 
@@ -96,18 +96,18 @@ func NewCrossBorderPosition(seal Seal, id ID) Position {
 	return Position{Era: seal.Era, Time: seal.Time, TieBreak: tieBreak}
 }
 
-// Seal returns the lowest seal that covers p.
-func (p Position) Seal() Seal { return Seal{Era: p.Era, Time: p.Time} }
+// GetSeal returns the lowest seal that covers p.
+func (p Position) GetSeal() Seal { return Seal{Era: p.Era, Time: p.Time} }
 
-// Previous returns the position just below p, which is a transaction's position.
-func (p Position) Previous() Position {
+// GetPredecessor returns the position just below p, which is a transaction's position.
+func (p Position) GetPredecessor() Position {
 	p.TieBreak--
 	return p
 }
 
 // Compare orders positions by era, time and tie-break.
 func (p Position) Compare(other Position) int {
-	if order := p.Seal().Compare(other.Seal()); order != 0 {
+	if order := p.GetSeal().Compare(other.GetSeal()); order != 0 {
 		return order
 	}
 	return cmp.Compare(p.TieBreak, other.TieBreak)
@@ -134,7 +134,7 @@ func MinPosition(a, b Position) Position {
 
 // Encode appends p.
 func (p Position) Encode(w *codec.Writer) {
-	p.Seal().Encode(w)
+	p.GetSeal().Encode(w)
 	w.PutUint(p.TieBreak)
 }
 

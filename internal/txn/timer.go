@@ -18,16 +18,16 @@ const (
 	DormancyDelay         = 2 * time.Second
 )
 
-// NextMultiple returns the first multiple of interval above t. Timers that use it fire together, so
+// GetNextMultiple returns the first multiple of interval above t. Timers that use it fire together, so
 // their messages share a write and their entries share a sync.
-func (t Time) NextMultiple(interval time.Duration) Time {
+func (t Time) GetNextMultiple(interval time.Duration) Time {
 	step := Time(interval.Microseconds())
 	return t - t%step + step
 }
 
 // NextShiftedMultiple returns the first time above t that is phase after a multiple of interval.
 func (t Time) NextShiftedMultiple(interval, phase time.Duration) Time {
-	return t.Add(-phase).NextMultiple(interval).Add(phase)
+	return t.Add(-phase).GetNextMultiple(interval).Add(phase)
 }
 
 // HasElapsed reports whether duration has passed between start and t. It is also true if the clock

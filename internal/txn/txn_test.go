@@ -45,14 +45,14 @@ func TestKeysSortLikeTheirElements(t *testing.T) {
 
 func TestBucketDependsOnlyOnHomeAndPartitionValue(t *testing.T) {
 	subject := txn.NewKey(3, 1).AppendInt(42)
-	require.Equal(t, subject.Bucket(), txn.NewKey(3, 9).AppendInt(42).AppendString("child").Bucket())
+	require.Equal(t, subject.GetBucket(), txn.NewKey(3, 9).AppendInt(42).AppendString("child").GetBucket())
 
-	bucket, isSingle := txn.NewPrefixSpan(subject).Bucket()
+	bucket, isSingle := txn.NewPrefixSpan(subject).GetBucket()
 	require.True(t, isSingle)
-	require.Equal(t, subject.Bucket(), bucket)
-	_, isSingle = txn.Span{Start: subject, End: txn.NewKey(3, 1).AppendInt(43)}.Bucket()
+	require.Equal(t, subject.GetBucket(), bucket)
+	_, isSingle = txn.Span{Start: subject, End: txn.NewKey(3, 1).AppendInt(43)}.GetBucket()
 	require.False(t, isSingle)
-	_, isSingle = txn.NewPrefixSpan(txn.NewKey(3, 1)).Bucket()
+	_, isSingle = txn.NewPrefixSpan(txn.NewKey(3, 1)).GetBucket()
 	require.False(t, isSingle)
 }
 

@@ -12,7 +12,7 @@ import (
 )
 
 // RiderCanaries holds the personal text values that this driver's riders had before a run. It is indexed
-// by home and then by rider ID, and has each value as the number after its CanaryPrefix.
+// by home and then by rider ID, and has each value as the number after its FormatCanaryPrefix.
 type RiderCanaries struct {
 	data   dataset
 	values []map[int64][]uint64
@@ -41,7 +41,7 @@ func ReadRiderCanaries(ctx context.Context, unchecked Target) (*RiderCanaries, e
 				defer mutex.Unlock()
 				for _, row := range append(riders, trips...) {
 					for column, id := 1, row.getInt(0); column < len(row) && isOwnedBy(id, target.DriverIndex, target.DriverCount); column++ {
-						if number, err := strconv.ParseUint(strings.TrimPrefix(row.getText(column), CanaryPrefix(home.name)), 16, 64); err == nil {
+						if number, err := strconv.ParseUint(strings.TrimPrefix(row.getText(column), FormatCanaryPrefix(home.name)), 16, 64); err == nil {
 							values[id] = append(values[id], number)
 						}
 					}

@@ -54,9 +54,9 @@ func mixBits(x uint64) uint64 {
 // convertToFraction maps random bits to [0, 1).
 func convertToFraction(bits uint64) float64 { return float64(bits>>11) / (1 << 53) }
 
-// CanaryPrefix returns the text with which every personal text value of home starts,
+// FormatCanaryPrefix returns the text with which every personal text value of home starts,
 // so that one search finds them in files and link captures.
-func CanaryPrefix(home string) string { return "canary-" + home + "-" }
+func FormatCanaryPrefix(home string) string { return "canary-" + home + "-" }
 
 // canarySource generates unique personal values. Its state starts at a random number that is independent of
 // the run's seed, so that two runs with one seed do not collide in the unique index on riders.phone.
@@ -72,7 +72,7 @@ func (s *canarySource) generateText(home string) string {
 }
 
 func formatCanary(home string, number uint64) string {
-	return fmt.Sprintf("%s%016x", CanaryPrefix(home), number)
+	return fmt.Sprintf("%s%016x", FormatCanaryPrefix(home), number)
 }
 
 func (s *canarySource) generateCoordinate() float64 {

@@ -23,7 +23,7 @@ func newReadGenerator(writes *generator, home homeDataset, seed uint64) *readGen
 		selector:     newSelector(writes.target, writes.data, seed, uint64(1+home.index)),
 		home:         home,
 		writes:       writes,
-		canaryPrefix: []byte(CanaryPrefix(home.name)),
+		canaryPrefix: []byte(FormatCanaryPrefix(home.name)),
 	}
 }
 

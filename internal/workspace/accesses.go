@@ -53,7 +53,7 @@ func uniteBounds(a, b txn.AddBound) (txn.AddBound, bool) {
 }
 
 func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
-	if access.Key.Home() == txn.Global {
+	if access.Key.GetHome() == txn.Global {
 		return
 	}
 	merged, exists := a.keys[string(access.Key)]
@@ -80,12 +80,12 @@ func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
 	if a.keys == nil {
 		a.keys = map[string]txn.KeyAccess{}
 	}
-	a.keys[string(access.Key)], a.homes = merged, a.homes.With(access.Key.Home())
+	a.keys[string(access.Key)], a.homes = merged, a.homes.With(access.Key.GetHome())
 }
 
 func (a *Accesses) declareSpan(span txn.Span, mode txn.Mode) {
-	if span.Start.Home() != txn.Global && !span.IsEmpty() {
-		a.spans, a.homes = append(a.spans, txn.SpanAccess{Span: span, Mode: mode}), a.homes.With(span.Start.Home())
+	if span.Start.GetHome() != txn.Global && !span.IsEmpty() {
+		a.spans, a.homes = append(a.spans, txn.SpanAccess{Span: span, Mode: mode}), a.homes.With(span.Start.GetHome())
 	}
 }
 

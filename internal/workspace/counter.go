@@ -36,10 +36,10 @@ func FindCounter(earlier, latest *Accesses) *Counter {
 			if counter == nil {
 				counter = &Counter{elementIndexes: map[txn.RelationID]int{}, Step: step}
 			}
-			if known := counter.elementIndexes[origin.Relation()]; index == 0 || step != counter.Step || known != 0 && known != index {
+			if known := counter.elementIndexes[origin.GetRelation()]; index == 0 || step != counter.Step || known != 0 && known != index {
 				return nil
 			}
-			counter.elementIndexes[origin.Relation()] = index
+			counter.elementIndexes[origin.GetRelation()] = index
 		}
 	}
 	return counter
@@ -81,7 +81,7 @@ func measureMove(origin, destination txn.Key) (index int, step int64) {
 // CoverCounter extends a by valueCount values of counter, from the one that each key of latest has.
 func (a *Accesses) CoverCounter(latest *Accesses, counter *Counter, valueCount int64) {
 	for _, access := range latest.keys {
-		index, start := counter.elementIndexes[access.Key.Relation()], txn.KeyPrefixLength
+		index, start := counter.elementIndexes[access.Key.GetRelation()], txn.KeyPrefixLength
 		for range index {
 			start += txn.MeasureElement(access.Key[start:])
 		}

@@ -95,7 +95,7 @@ func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 		case flags&kv.Reverse != 0:
 			visited.Start = key
 		default:
-			visited.End = key.Next()
+			visited.End = key.GetSuccessor()
 		}
 		return proceed, err
 	})
@@ -108,11 +108,11 @@ func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 // Put implements kv.Store. It is the gateway's residency check: a value can enter a personal
 // section only by being stored in a row of the gateway's own home.
 func (r *Recorder) Put(key txn.Key, value row.Row) error {
-	for reference := range value.References() {
+	for reference := range value.IterateReferences() {
 		if reference.Owner != r.referenceOwner {
 			continue
 		}
-		if key.Home() != r.home {
+		if key.GetHome() != r.home {
 			return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot write a personal value to a row of another home").
 				WithHint("Send personal values to a gateway in the home region of the row.")
 		}
@@ -137,9 +137,9 @@ func (r *Recorder) Erase(span txn.Span) error {
 	return nil
 }
 
-// StoredValues yields the transaction's own values that it stored, in slot order. Only these enter a
+// IterateStoredValues yields the transaction's own values that it stored, in slot order. Only these enter a
 // log: a value that was merely compared or returned stays at the gateway.
-func (r *Recorder) StoredValues(yield func(txn.Reference, []byte) bool) {
+func (r *Recorder) IterateStoredValues(yield func(txn.Reference, []byte) bool) {
 	bySlot := func(a, b txn.Reference) int { return cmp.Compare(a.Slot, b.Slot) }
 	for _, reference := range slices.SortedFunc(maps.Keys(r.stored), bySlot) {
 		if value, isDefined := r.defined[reference]; isDefined && !yield(reference, value) {

@@ -66,7 +66,7 @@ func (r *Replay) GetEffects() []Effect { return r.declared.effects }
 // Scan implements kv.Store. Only the declared part of span is known, so a scan that does not stop
 // inside that part has left the footprint.
 func (r *Replay) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
-	if span.IsEmpty() || span.Start.Home() == txn.Global {
+	if span.IsEmpty() || span.Start.GetHome() == txn.Global {
 		return r.Buffer.Scan(span, flags, visit)
 	}
 	known, isFound := r.declared.clipSpan(span, flags&kv.Reverse != 0)
@@ -87,11 +87,11 @@ func (r *Replay) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 // areValuesLogged reports whether the home of key receives the value of each reference in written that
 // record created. Only the gateway's own home receives the personal section.
 func areValuesLogged(record *txn.Record, key txn.Key, written row.Row) bool {
-	for reference := range written.References() {
+	for reference := range written.IterateReferences() {
 		if reference.Owner != record.ReferenceOwner {
 			continue
 		}
-		if _, isLogged := slices.BinarySearch(record.PersonalSlots, reference.Slot); !isLogged || key.Home() != record.PersonalHome {
+		if _, isLogged := slices.BinarySearch(record.PersonalSlots, reference.Slot); !isLogged || key.GetHome() != record.PersonalHome {
 			return false
 		}
 	}
@@ -194,7 +194,7 @@ func (d *declaredRows) findSpanRow(key txn.Key) (int, bool) {
 
 // Get implements Source.
 func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
-	if key.Home() == txn.Global {
+	if key.GetHome() == txn.Global {
 		return d.global.Get(key, flags)
 	}
 	footprint := &d.record.Footprint
@@ -241,7 +241,7 @@ func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, bool) 
 
 // Scan implements Source for a span that lies inside a declared one.
 func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
-	if span.Start.Home() == txn.Global {
+	if span.Start.GetHome() == txn.Global {
 		return d.global.Scan(span, flags, visit)
 	}
 	first, _ := d.findSpanRow(span.Start)

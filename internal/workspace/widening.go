@@ -72,7 +72,7 @@ func compareKeys(a, b txn.Key) int { return bytes.Compare(a, b) }
 // findNearestSharedPrefix returns the most whole elements that key shares with one of others, which is sorted, and
 // whether that one is at or below key.
 func findNearestSharedPrefix(key txn.Key, others []txn.Key) (prefix txn.Key, isForward bool) {
-	above, _ := slices.BinarySearchFunc(others, key.Next(), compareKeys)
+	above, _ := slices.BinarySearchFunc(others, key.GetSuccessor(), compareKeys)
 	if above > 0 {
 		prefix, isForward = findWidestSharedPrefix(key, others[above-1:above]), true
 	}

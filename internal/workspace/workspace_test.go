@@ -143,7 +143,7 @@ func TestOnlyValuesStoredAtHomeEnterThePersonalSection(t *testing.T) {
 	err := recorder.Put(txn.NewKey(1, 1).AppendInt(1), row.Row(nil).AppendReference(compared))
 	require.True(t, sqlerr.HasCode(err, sqlerr.InsufficientPrivilege))
 
-	section, slots := personal.BuildSection(recorder.StoredValues)
+	section, slots := personal.BuildSection(recorder.IterateStoredValues)
 	require.Equal(t, []uint32{1}, slots)
 	require.True(t, bytes.Contains(section, []byte("stored")))
 	require.False(t, bytes.Contains(section, []byte("compared")))

@@ -54,7 +54,7 @@ func (b *Backup) NewSegment(part, number int, seal txn.Seal) *SegmentBuilder {
 
 // Add appends a row. Keys must ascend and have one home.
 func (s *SegmentBuilder) Add(added Row) {
-	s.segment.Home = added.Key.Home()
+	s.segment.Home = added.Key.GetHome()
 	s.segment.RowCount++
 	s.rows.PutBytes(added.Key)
 	s.rows.PutBytes(added.Row)
@@ -108,7 +108,7 @@ func (r *fileReader) readBlock() (b block, err error) {
 		return block{}, err
 	}
 	decoder, end := codec.NewReader(payload), r.offset
-	for len(decoder.Remaining()) > 0 {
+	for len(decoder.GetRemaining()) > 0 {
 		b.rows = append(b.rows, Row{Key: txn.DecodeKey(&decoder), Row: decoder.GetBytes()})
 		for decoder.GetBool() {
 			b.slots = append(b.slots, slot{rowIndex: len(b.rows) - 1, reference: txn.DecodeReference(&decoder), offset: end})

@@ -92,7 +92,7 @@ func ReservePorts(t testing.TB, portCount int) int {
 // ReadManifest returns the current content of cluster.json.
 func (c *Cluster) ReadManifest() *devcluster.Manifest {
 	c.t.Helper()
-	manifest, err := devcluster.ReadManifest(c.Directory())
+	manifest, err := devcluster.ReadManifest(c.GetDirectory())
 	require.NoError(c.t, err)
 	return manifest
 }
@@ -107,7 +107,7 @@ func (c *Cluster) GetNode(selector string) devcluster.Node {
 
 func (c *Cluster) stop() {
 	// The data is about to be deleted, so a graceful shutdown would only cost time.
-	for _, region := range c.Settings().Regions {
+	for _, region := range c.GetSettings().Regions {
 		if _, err := c.Kill(region); err != nil {
 			c.t.Errorf("kill %s: %v", region, err)
 		}
@@ -116,7 +116,7 @@ func (c *Cluster) stop() {
 		c.t.Errorf("stop the cluster: %v", err)
 	}
 	if c.t.Failed() {
-		c.t.Logf("log of the link proxy:\n%s", devcluster.ReadLogTail(c.ProxyLogFile()))
+		c.t.Logf("log of the link proxy:\n%s", devcluster.ReadLogTail(c.GetProxyLogFile()))
 		for _, node := range c.ReadManifest().Nodes {
 			c.t.Logf("log of %s:\n%s", node.Name, devcluster.ReadLogTail(node.LogFile))
 		}

@@ -83,7 +83,7 @@ func (s *Store) Restore(snapshot *Store) { *s = *snapshot.Clone() }
 func (s *Store) Begin(home txn.Home) {
 	if len(s.erased) > 0 {
 		for _, stored := range s.All() {
-			for reference := range stored.References() {
+			for reference := range stored.IterateReferences() {
 				delete(s.erased, reference)
 			}
 		}
@@ -138,7 +138,7 @@ func (s *Store) exposeReferences(stored row.Row, flags kv.Flags) {
 	if flags&kv.WithPersonal == 0 {
 		return
 	}
-	for reference := range stored.References() {
+	for reference := range stored.IterateReferences() {
 		if _, exists := s.available[reference]; !exists {
 			s.available[reference] = false
 		}
@@ -186,8 +186,8 @@ func (s *Store) Put(key txn.Key, value row.Row) error {
 	if s.scanDepth > 0 {
 		return errWriteDuringScan
 	}
-	if key.Home() != s.Home {
-		for reference := range value.References() {
+	if key.GetHome() != s.Home {
+		for reference := range value.IterateReferences() {
 			if s.available[reference] {
 				return sqlerr.New(sqlerr.InsufficientPrivilege, "a personal value can be written only at a gateway of its row's home")
 			}
@@ -231,7 +231,7 @@ func (s *Store) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.R
 func (s *Store) Erase(span txn.Span) error {
 	s.recordAccess(span, txn.Write, 0)
 	return s.Scan(span, kv.Untracked, func(_ txn.Key, stored row.Row) (bool, error) {
-		for reference := range stored.References() {
+		for reference := range stored.IterateReferences() {
 			s.erased[reference] = true
 		}
 		return true, nil

@@ -120,7 +120,7 @@ func (l *Log) cleanSegment(retention *Retention) bool {
 
 // protects reports whether a snapshot may read a superseded version.
 func (r *Retention) protects(entry *Entry) bool {
-	return txn.Time(entry.link)*second > r.Horizons[entry.GetKey().Home()]
+	return txn.Time(entry.link)*second > r.Horizons[entry.GetKey().GetHome()]
 }
 
 // needsSuperseded reports whether a snapshot or a pending transaction may read a superseded version.
@@ -181,7 +181,7 @@ func (l *Log) moveOrEvict(entry *Entry, a address, hash Hash, retention *Retenti
 		isUseful = !retention.IsDiscarded(key)
 	}
 	// Evicting a recent deletion would fail the protected snapshots of its whole relation.
-	if isUseful || entry.IsPending() || entry.rowLength == 0 && entry.time > retention.Horizons[key.Home()] {
+	if isUseful || entry.IsPending() || entry.rowLength == 0 && entry.time > retention.Horizons[key.GetHome()] {
 		*slot &^= referencedBit
 		l.moveEntries(slot, []*Entry{entry})
 		return

@@ -77,10 +77,10 @@ func indexAggregates() map[string][]Aggregate {
 		defineFold("sum", kind, getAddition(kind), nil)
 	}
 	defineFold("avg", value.Numeric, getAddition(value.Numeric), func(sum value.Value, count int64) (value.Value, error) {
-		return wrapNumeric(decimal.Divide(sum.Numeric(), decimal.New(count, 0)))
+		return wrapNumeric(decimal.Divide(sum.GetNumeric(), decimal.New(count, 0)))
 	})
 	defineFold("avg", value.Interval, getAddition(value.Interval), func(sum value.Value, count int64) (value.Value, error) {
-		return wrapInterval(sum.Interval().Divide(float64(count)))
+		return wrapInterval(sum.GetInterval().Divide(float64(count)))
 	})
 	for _, kind := range floatKinds {
 		define("avg", value.Float8, func() Accumulator { return new(floatAverageAccumulator) }, kind)
@@ -100,7 +100,7 @@ func indexAggregates() map[string][]Aggregate {
 // PostgreSQL keeps the later one for every type but character.
 func newExtremeSelector(direction int) BinaryFunc {
 	return func(_ *Environment, current, next value.Value) (value.Value, error) {
-		if order := value.Compare(current, next); order == direction || order == 0 && current.Kind() == value.Char {
+		if order := value.Compare(current, next); order == direction || order == 0 && current.GetKind() == value.Char {
 			return current, nil
 		}
 		return next, nil
@@ -157,9 +157,9 @@ func (a *integerAccumulator) Add(arguments []value.Value) (err error) {
 	if arguments[0].IsNull() {
 		return nil
 	}
-	sum, fits := row.AddChecked(a.partial, arguments[0].Int())
+	sum, fits := row.AddChecked(a.partial, arguments[0].GetInt())
 	if !fits {
-		sum = arguments[0].Int()
+		sum = arguments[0].GetInt()
 		a.spilled, err = decimal.Add(a.spilled, decimal.New(a.partial, 0))
 	}
 	a.count, a.partial = a.count+1, sum
@@ -189,7 +189,7 @@ func (a *floatAverageAccumulator) Add(arguments []value.Value) error {
 	if arguments[0].IsNull() {
 		return nil
 	}
-	v := arguments[0].Float()
+	v := arguments[0].GetFloat()
 	hasInfiniteOperand := isInfinite(a.sum) || isInfinite(v)
 	a.count, a.sum = a.count+1, a.sum+v
 	if a.count > 1 {
@@ -223,9 +223,9 @@ func (a *stringAccumulator) Add(arguments []value.Value) error {
 	}
 	if a.hasRows {
 		// The Text of a NULL delimiter is empty.
-		a.text.WriteString(arguments[1].Text())
+		a.text.WriteString(arguments[1].GetText())
 	}
-	a.text.WriteString(arguments[0].Text())
+	a.text.WriteString(arguments[0].GetText())
 	a.hasRows = true
 	return value.CheckSize(int64(a.text.Len()))
 }

@@ -15,50 +15,50 @@ var polymorphicFunctions = indexFunctions(listArrayFunctions())
 
 func listArrayFunctions() []*Function {
 	const array, element, integer, text = anyArrayKind, anyElementKind, value.Int4, value.Text
-	concatenate := defineBinary("|| array_cat", array, array, array, concatenateArrays).acceptingNull()
+	concatenate := defineBinary("|| array_cat", array, array, array, concatenateArrays).acceptNull()
 	functions := []*Function{
 		concatenate,
 		defineBinary("|| array_append", array, element, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBoundedArray(append(a.Elements(), b), getLowerBound(a))
-		}).acceptingNull(),
+			return value.NewBoundedArray(append(a.ListElements(), b), getLowerBound(a))
+		}).acceptNull(),
 		defineBinary("|| array_prepend", element, array, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBoundedArray(slices.Insert(b.Elements(), 0, a), getLowerBound(b))
-		}).acceptingNull(),
+			return value.NewBoundedArray(slices.Insert(b.ListElements(), 0, a), getLowerBound(b))
+		}).acceptNull(),
 		defineBinary("@>", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(countContained(b, a) == b.Length()), nil
+			return value.NewBool(countContained(b, a) == b.GetLength()), nil
 		}),
 		defineBinary("<@", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(countContained(a, b) == a.Length()), nil
+			return value.NewBool(countContained(a, b) == a.GetLength()), nil
 		}),
 		defineBinary("&&", array, array, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			return value.NewBool(countContained(a, b) > 0), nil
 		}),
 		defineUnary("cardinality", array, integer, func(_ *Environment, a value.Value) (value.Value, error) {
-			return value.NewInt(int64(a.Length())), nil
+			return value.NewInt(int64(a.GetLength())), nil
 		}),
 		defineUnary("array_ndims", array, integer, func(_ *Environment, a value.Value) (value.Value, error) {
-			if a.Length() == 0 {
+			if a.GetLength() == 0 {
 				return value.Null, nil
 			}
 			return value.NewInt(1), nil
 		}),
-		defineBound("array_length", func(a value.Value) int { return a.Length() }),
-		defineBound("array_lower", func(a value.Value) int { return int(a.LowerBound()) }),
-		defineBound("array_upper", func(a value.Value) int { return int(a.LowerBound()) + a.Length() - 1 }),
+		defineBound("array_length", func(a value.Value) int { return a.GetLength() }),
+		defineBound("array_lower", func(a value.Value) int { return int(a.GetLowerBound()) }),
+		defineBound("array_upper", func(a value.Value) int { return int(a.GetLowerBound()) + a.GetLength() - 1 }),
 		defineBinary("array_position", array, element, integer, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			if index := slices.IndexFunc(a.Elements(), newEqualityTest(b)); index >= 0 {
-				return value.NewInt(int64(index) + int64(a.LowerBound())), nil
+			if index := slices.IndexFunc(a.ListElements(), newEqualityTest(b)); index >= 0 {
+				return value.NewInt(int64(index) + int64(a.GetLowerBound())), nil
 			}
 			return value.Null, nil
-		}).acceptingNull(),
+		}).acceptNull(),
 		defineBinary("array_remove", array, element, array, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			if a.IsNull() {
 				return a, nil
 			}
-			return value.NewBoundedArray(slices.DeleteFunc(a.Elements(), newEqualityTest(b)), a.LowerBound())
-		}).acceptingNull(),
+			return value.NewBoundedArray(slices.DeleteFunc(a.ListElements(), newEqualityTest(b)), a.GetLowerBound())
+		}).acceptNull(),
 		declare("array_to_string", text, array, text).withVolatility(Stable).withVariadic(joinElements),
-		declare("array_to_string", text, array, text, text).withVolatility(Stable).withVariadic(joinElements).acceptingNull(),
+		declare("array_to_string", text, array, text, text).withVolatility(Stable).withVariadic(joinElements).acceptNull(),
 	}
 	for _, entry := range comparisonTable {
 		functions = append(functions, defineBinary(entry.names, array, array, value.Bool, newComparison(entry.results)))
@@ -66,7 +66,7 @@ func listArrayFunctions() []*Function {
 	return functions
 }
 
-func (f *Function) acceptingNull() *Function {
+func (f *Function) acceptNull() *Function {
 	f.IsStrict = false
 	return f
 }
@@ -80,12 +80,12 @@ func getLowerBound(array value.Value) int32 {
 	if array.IsNull() {
 		return 1
 	}
-	return array.LowerBound()
+	return array.GetLowerBound()
 }
 
 func defineBound(name string, measure func(value.Value) int) *Function {
 	return defineBinary(name, anyArrayKind, value.Int4, value.Int4, func(_ *Environment, array, dimension value.Value) (value.Value, error) {
-		if array.Length() == 0 || dimension.Int() != 1 {
+		if array.GetLength() == 0 || dimension.GetInt() != 1 {
 			return value.Null, nil
 		}
 		return value.NewInt(int64(measure(array))), nil
@@ -96,16 +96,16 @@ func concatenateArrays(_ *Environment, a, b value.Value) (value.Value, error) {
 	switch {
 	case b.IsNull():
 		return a, nil
-	case a.Length() == 0:
+	case a.GetLength() == 0:
 		return b, nil
 	}
-	return value.NewBoundedArray(append(a.Elements(), b.Elements()...), a.LowerBound())
+	return value.NewBoundedArray(append(a.ListElements(), b.ListElements()...), a.GetLowerBound())
 }
 
 // countContained counts the elements of a that equal an element of b. NULL equals nothing.
 func countContained(a, b value.Value) (count int) {
-	sorted := slices.SortedFunc(slices.Values(b.Elements()), value.Compare)
-	for _, element := range a.Elements() {
+	sorted := slices.SortedFunc(slices.Values(b.ListElements()), value.Compare)
+	for _, element := range a.ListElements() {
 		if _, isFound := slices.BinarySearchFunc(sorted, element, value.Compare); isFound && !element.IsNull() {
 			count++
 		}
@@ -118,7 +118,7 @@ func joinElements(env *Environment, arguments []value.Value) (value.Value, error
 		return value.Null, nil
 	}
 	var parts []string
-	for _, element := range arguments[0].Elements() {
+	for _, element := range arguments[0].ListElements() {
 		if element.IsNull() && len(arguments) == 3 {
 			element = arguments[2]
 		}
@@ -126,7 +126,7 @@ func joinElements(env *Environment, arguments []value.Value) (value.Value, error
 			parts = append(parts, element.FormatText(env.getTimeZone()))
 		}
 	}
-	return wrapText(joinStrings(arguments[1].Text(), parts...))
+	return wrapText(joinStrings(arguments[1].GetText(), parts...))
 }
 
 // resolvePolymorphic returns the first polymorphic function of that name that accepts arguments, or nil.
@@ -158,7 +158,7 @@ func inferElement(parameters, arguments []value.Type) (value.Type, bool) {
 		switch parameter := parameters[position].Kind; {
 		case argument.Kind == value.Unknown:
 		case parameter == anyArrayKind && argument.Kind.IsArray():
-			elements = append(elements, value.NewType(argument.Kind.Element()))
+			elements = append(elements, value.NewType(argument.Kind.GetElement()))
 		case parameter == anyElementKind && !argument.Kind.IsArray():
 			elements = append(elements, value.NewType(argument.Kind))
 		case parameter == anyArrayKind || parameter == anyElementKind || !isImplicit(argument.Kind, parameter):
@@ -175,11 +175,11 @@ func splitText(_ *Environment, arguments []value.Value) (value.Value, error) {
 	if text.IsNull() {
 		return value.Null, nil
 	}
-	parts := strings.SplitSeq(text.Text(), delimiter.Text())
-	if text.Text() == "" {
+	parts := strings.SplitSeq(text.GetText(), delimiter.GetText())
+	if text.GetText() == "" {
 		return value.NewArray(nil)
 	} else if delimiter == value.NewText("") {
-		parts = slices.Values([]string{text.Text()})
+		parts = slices.Values([]string{text.GetText()})
 	}
 	var builder value.ArrayBuilder
 	for part := range parts {

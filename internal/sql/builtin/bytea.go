@@ -19,30 +19,30 @@ const base64LineBytes = 57
 func listByteaFunctions() []*Function {
 	const bytea, text, integer = value.Bytea, value.Text, value.Int4
 	computeMD5 := func(_ *Environment, a value.Value) (value.Value, error) {
-		digest := md5.Sum(a.Bytes())
+		digest := md5.Sum(a.GetBytes())
 		return value.NewText(hex.EncodeToString(digest[:])), nil
 	}
 	getSubrange := func(_ *Environment, arguments []value.Value) (value.Value, error) {
-		data := arguments[0].Text()
+		data := arguments[0].GetText()
 		start, end, err := getSubstringBounds(arguments)
 		return value.NewByteaFromString(data[min(int(start), len(data)):min(int(end), len(data))]), err
 	}
 	return []*Function{
 		defineBinary("||", bytea, bytea, bytea, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			data, err := joinStrings("", a.Text(), b.Text())
+			data, err := joinStrings("", a.GetText(), b.GetText())
 			return value.NewByteaFromString(data), err
 		}),
 		defineLength("length octet_length", bytea, countBytes),
 		declare("substr substring", bytea, bytea, integer).withVariadic(getSubrange),
 		declare("substr substring", bytea, bytea, integer, integer).withVariadic(getSubrange),
 		defineBinary("position", bytea, bytea, integer, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewInt(int64(strings.Index(a.Text(), b.Text()) + 1)), nil
+			return value.NewInt(int64(strings.Index(a.GetText(), b.GetText()) + 1)), nil
 		}),
 		declare("btrim ltrim rtrim", bytea, bytea, bytea),
 		defineUnary("md5", text, text, computeMD5),
 		defineUnary("md5", bytea, text, computeMD5),
 		defineUnary("sha256", bytea, bytea, func(_ *Environment, a value.Value) (value.Value, error) {
-			digest := sha256.Sum256(a.Bytes())
+			digest := sha256.Sum256(a.GetBytes())
 			return value.NewBytea(digest[:]), nil
 		}),
 		defineBinary("encode", bytea, text, text, encodeBytea),
@@ -52,17 +52,17 @@ func listByteaFunctions() []*Function {
 
 func encodeBytea(_ *Environment, data, format value.Value) (value.Value, error) {
 	var text []byte
-	switch lowercaseASCII(format.Text()) {
+	switch lowercaseASCII(format.GetText()) {
 	case "hex":
-		text = hex.AppendEncode(nil, data.Bytes())
+		text = hex.AppendEncode(nil, data.GetBytes())
 	case "base64":
-		for line := range slices.Chunk(data.Bytes(), base64LineBytes) {
+		for line := range slices.Chunk(data.GetBytes(), base64LineBytes) {
 			if text = base64.StdEncoding.AppendEncode(text, line); len(line) == base64LineBytes {
 				text = append(text, '\n')
 			}
 		}
 	case "escape":
-		for _, octet := range data.Bytes() {
+		for _, octet := range data.GetBytes() {
 			switch {
 			case octet == 0 || octet >= 0x80:
 				text = fmt.Appendf(text, `\%03o`, octet)
@@ -81,13 +81,13 @@ func encodeBytea(_ *Environment, data, format value.Value) (value.Value, error) 
 var blankRemover = strings.NewReplacer(" ", "", "\t", "")
 
 func decodeBytea(_ *Environment, text, format value.Value) (value.Value, error) {
-	switch lowercaseASCII(format.Text()) {
+	switch lowercaseASCII(format.GetText()) {
 	case "hex":
-		return value.DecodeHex(text.Text())
+		return value.DecodeHex(text.GetText())
 	case "escape":
-		return value.DecodeEscapes(text.Text())
+		return value.DecodeEscapes(text.GetText())
 	case "base64":
-		data, err := base64.StdEncoding.DecodeString(blankRemover.Replace(text.Text()))
+		data, err := base64.StdEncoding.DecodeString(blankRemover.Replace(text.GetText()))
 		if err != nil {
 			return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "invalid base64 sequence")
 		}

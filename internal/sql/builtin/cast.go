@@ -64,7 +64,7 @@ func ResolveCast(from, to value.Type, context CastContext) (Cast, error) {
 	if getLeastContext(from.Kind, to.Kind) <= context {
 		convert = selectConversion(from, to)
 	}
-	if convert == nil && (to.Modifier == 0 || from.Base() == to.Base()) {
+	if convert == nil && (to.Modifier == 0 || from.GetBase() == to.GetBase()) {
 		return cast, nil
 	}
 	cast.Convert = func(env *Environment, v value.Value) (value.Value, error) {
@@ -124,7 +124,7 @@ func selectConversion(fromType, toType value.Type) UnaryFunc {
 	case from == value.JSONB:
 		return newJSONBConversion(to)
 	case to == value.Bool:
-		return func(_ *Environment, v value.Value) (value.Value, error) { return value.NewBool(v.Int() != 0), nil }
+		return func(_ *Environment, v value.Value) (value.Value, error) { return value.NewBool(v.GetInt() != 0), nil }
 	case to.IsInteger():
 		return func(_ *Environment, v value.Value) (value.Value, error) { return castToInteger(v, to) }
 	case to.IsFloat():
@@ -154,7 +154,7 @@ func newJSONBConversion(to value.Kind) UnaryFunc {
 		case node.Kind == jsonb.Boolean && to == value.Bool:
 			return value.NewBool(node.Text == "true"), nil
 		case node.Kind == jsonb.Number && to != value.Bool:
-			return Cast{Convert: fromNumeric}.Apply(env, value.NewNumeric(node.Decimal()))
+			return Cast{Convert: fromNumeric}.Apply(env, value.NewNumeric(node.ToDecimal()))
 		}
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "cannot cast jsonb %s to type %s", node.Kind, to)
 	}
@@ -162,55 +162,55 @@ func newJSONBConversion(to value.Kind) UnaryFunc {
 
 // castToText differs from the text format for booleans and padded characters.
 func castToText(env *Environment, v value.Value) string {
-	switch v.Kind() {
+	switch v.GetKind() {
 	case value.Bool:
-		return strconv.FormatBool(v.Bool())
+		return strconv.FormatBool(v.GetBool())
 	case value.Char:
-		return strings.TrimRight(v.Text(), " ")
+		return strings.TrimRight(v.GetText(), " ")
 	}
 	return v.FormatText(env.getTimeZone())
 }
 
 func castToInteger(v value.Value, to value.Kind) (value.Value, error) {
-	switch v.Kind() {
+	switch v.GetKind() {
 	case value.Numeric:
-		if v.Numeric().Form() != decimal.Finite {
+		if v.GetNumeric().GetForm() != decimal.Finite {
 			return value.Null, sqlerr.New(sqlerr.FeatureNotSupported, "cannot convert %s to %s", v, to)
 		}
-		integer, fits := v.Numeric().Int64()
+		integer, fits := v.GetNumeric().Int64()
 		return newInteger(to, integer, fits)
 	case value.Float4, value.Float8:
-		rounded := math.RoundToEven(v.Float())
+		rounded := math.RoundToEven(v.GetFloat())
 		return newInteger(to, int64(rounded), rounded >= -0x1p63 && rounded < 0x1p63)
 	}
-	return newInteger(to, v.Int(), true)
+	return newInteger(to, v.GetInt(), true)
 }
 
 func castToFloat(v value.Value, to value.Kind) (value.Value, error) {
 	switch {
-	case v.Kind() == value.Numeric:
+	case v.GetKind() == value.Numeric:
 		return value.ParseText(value.NewType(to), v.FormatText(nil), nil)
-	case v.Kind() != value.Int8:
-		return newFloat(to, v.Float(), math.IsInf(v.Float(), 0), v.Float() == 0)
+	case v.GetKind() != value.Int8:
+		return newFloat(to, v.GetFloat(), math.IsInf(v.GetFloat(), 0), v.GetFloat() == 0)
 	case to == value.Float4:
-		return value.NewFloat4(float32(v.Int())), nil
+		return value.NewFloat4(float32(v.GetInt())), nil
 	}
-	return value.NewFloat(float64(v.Int())), nil
+	return value.NewFloat(float64(v.GetInt())), nil
 }
 
 func castToNumeric(_ *Environment, v value.Value) (value.Value, error) {
 	// A float keeps only the decimal digits that its type guarantees.
-	switch v.Kind() {
+	switch v.GetKind() {
 	case value.Float4:
-		return wrapNumeric(decimal.Parse(strconv.FormatFloat(v.Float(), 'g', 6, 64)))
+		return wrapNumeric(decimal.Parse(strconv.FormatFloat(v.GetFloat(), 'g', 6, 64)))
 	case value.Float8:
-		return wrapNumeric(decimal.Parse(strconv.FormatFloat(v.Float(), 'g', 15, 64)))
+		return wrapNumeric(decimal.Parse(strconv.FormatFloat(v.GetFloat(), 'g', 15, 64)))
 	}
-	return value.NewNumeric(decimal.New(v.Int(), 0)), nil
+	return value.NewNumeric(decimal.New(v.GetInt(), 0)), nil
 }
 
 func castDatetime(v value.Value, to value.Kind, zone *time.Location) (value.Value, error) {
-	from := v.Kind()
+	from := v.GetKind()
 	if from != value.Timestamptz && to != value.Timestamptz {
 		zone = nil
 	}
@@ -218,13 +218,13 @@ func castDatetime(v value.Value, to value.Kind, zone *time.Location) (value.Valu
 	var err error
 	switch {
 	case to == value.Date:
-		return value.NewDate(v.Timestamp().ToDate(zone)), nil
+		return value.NewDate(v.GetTimestamp().ToDate(zone)), nil
 	case from == value.Date:
-		timestamp, err = v.Date().ToTimestamp(zone)
+		timestamp, err = v.GetDate().ToTimestamp(zone)
 	case from == value.Timestamp:
-		timestamp, err = v.Timestamp().ToInstant(zone)
+		timestamp, err = v.GetTimestamp().ToInstant(zone)
 	default:
-		timestamp, err = v.Timestamp().ToLocal(zone)
+		timestamp, err = v.GetTimestamp().ToLocal(zone)
 	}
 	return newTimestamp(to, timestamp), err
 }

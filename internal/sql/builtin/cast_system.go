@@ -12,8 +12,8 @@ func isOIDKind(kind value.Kind) bool { return kind == value.OID || kind.IsOIDAli
 // getSystemCastContext is getLeastContext for two different kinds that are both arrays, or OIDs and integers.
 func getSystemCastContext(from, to value.Kind) CastContext {
 	switch {
-	case from.IsArray() && to.IsArray() && to > value.Array && !to.Element().IsOIDAlias():
-		return getLeastContext(from.Element(), to.Element())
+	case from.IsArray() && to.IsArray() && to > value.Array && !to.GetElement().IsOIDAlias():
+		return getLeastContext(from.GetElement(), to.GetElement())
 	case from.IsInteger() && isOIDKind(to), from == value.OID && to.IsOIDAlias(), from.IsOIDAlias() && to == value.OID,
 		from == value.RegProc && to == value.RegProcedure, from == value.RegProcedure && to == value.RegProc,
 		from.IsText() && to == value.RegClass:
@@ -28,13 +28,13 @@ func getSystemCastContext(from, to value.Kind) CastContext {
 // conversion to an OID alias has no name: package plan looks that up in the catalog.
 func selectSystemConversion(from, to value.Kind) UnaryFunc {
 	if from.IsArray() {
-		cast := Cast{Convert: selectConversion(value.NewType(from.Element()), value.NewType(to.Element()))}
+		cast := Cast{Convert: selectConversion(value.NewType(from.GetElement()), value.NewType(to.GetElement()))}
 		return func(env *Environment, v value.Value) (value.Value, error) {
 			return v.MapElements(func(element value.Value) (value.Value, error) { return cast.Apply(env, element) })
 		}
 	}
 	return func(_ *Environment, v value.Value) (value.Value, error) {
-		switch number := v.Int(); {
+		switch number := v.GetInt(); {
 		case from == value.Int8 && (number < 0 || number > math.MaxUint32):
 			return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, "OID out of range")
 		case to == value.Int4:
@@ -50,7 +50,7 @@ func selectSystemConversion(from, to value.Kind) UnaryFunc {
 // dependsOnTimeZone reports whether a conversion from or to kind may read the session's time zone.
 func dependsOnTimeZone(kind value.Kind) bool {
 	if kind.IsArray() {
-		kind = kind.Element()
+		kind = kind.GetElement()
 	}
 	return kind == value.Timestamptz || kind == value.Record
 }

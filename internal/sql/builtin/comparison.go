@@ -22,22 +22,22 @@ var comparisonTable = [...]struct {
 	compareIntegers BinaryFunc
 }{
 	{"=", [3]bool{false, true, false}, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.Int() == b.Int()), nil
+		return value.NewBool(a.GetInt() == b.GetInt()), nil
 	}},
 	{"<> !=", [3]bool{true, false, true}, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.Int() != b.Int()), nil
+		return value.NewBool(a.GetInt() != b.GetInt()), nil
 	}},
 	{"<", [3]bool{true, false, false}, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.Int() < b.Int()), nil
+		return value.NewBool(a.GetInt() < b.GetInt()), nil
 	}},
 	{"<=", [3]bool{true, true, false}, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.Int() <= b.Int()), nil
+		return value.NewBool(a.GetInt() <= b.GetInt()), nil
 	}},
 	{">", [3]bool{false, false, true}, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.Int() > b.Int()), nil
+		return value.NewBool(a.GetInt() > b.GetInt()), nil
 	}},
 	{">=", [3]bool{false, true, true}, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return value.NewBool(a.Int() >= b.Int()), nil
+		return value.NewBool(a.GetInt() >= b.GetInt()), nil
 	}},
 }
 

@@ -35,7 +35,7 @@ func listDatetimeFunctions() []*Function {
 		[]*Function{
 			declare("to_timestamp", value.Timestamptz, value.Text, value.Text),
 			defineUnary("to_timestamp", value.Float8, value.Timestamptz, func(_ *Environment, a value.Value) (value.Value, error) {
-				timestamp, err := datetime.ConvertUnixSeconds(a.Float())
+				timestamp, err := datetime.ConvertUnixSeconds(a.GetFloat())
 				return value.NewTimestamptz(timestamp), err
 			}),
 		})
@@ -44,20 +44,22 @@ func listDatetimeFunctions() []*Function {
 func listDateFunctions() []*Function {
 	const date = value.Date
 	addDays := defineBinary("+", date, value.Int4, date, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return wrapDate(a.Date().AddDays(b.Int()))
+		return wrapDate(a.GetDate().AddDays(b.GetInt()))
 	})
 	functions := []*Function{
 		addDays, commute(addDays),
 		defineBinary("-", date, value.Int4, date, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return wrapDate(a.Date().AddDays(-b.Int()))
+			return wrapDate(a.GetDate().AddDays(-b.GetInt()))
 		}),
 		defineBinary("-", date, date, value.Int4, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			dayCount, err := a.Date().Subtract(b.Date())
+			dayCount, err := a.GetDate().Subtract(b.GetDate())
 			return value.NewInt(dayCount), err
 		}),
-		defineExtract(date, func(_ *Environment, unit string, v value.Value) (datetime.Part, error) { return v.Date().Extract(unit) }),
+		defineExtract(date, func(_ *Environment, unit string, v value.Value) (datetime.Part, error) {
+			return v.GetDate().Extract(unit)
+		}),
 		defineDatePart(date, func(_ *Environment, unit string, v value.Value) (datetime.Part, error) {
-			midnight, err := v.Date().ToTimestamp(nil)
+			midnight, err := v.GetDate().ToTimestamp(nil)
 			if err != nil {
 				return datetime.Part{}, err
 			}
@@ -66,7 +68,7 @@ func listDateFunctions() []*Function {
 	}
 	return append(functions, listIntervalAdditions(date, value.Timestamp, Immutable,
 		func(_ *Environment, v value.Value, interval datetime.Interval) (datetime.Timestamp, error) {
-			midnight, err := v.Date().ToTimestamp(nil)
+			midnight, err := v.GetDate().ToTimestamp(nil)
 			if err != nil {
 				return 0, err
 			}
@@ -79,11 +81,11 @@ func listIntervalAdditions(kind, result value.Kind, volatility Volatility,
 	add func(*Environment, value.Value, datetime.Interval) (datetime.Timestamp, error),
 ) []*Function {
 	addition := defineBinary("+", kind, value.Interval, result, func(env *Environment, a, b value.Value) (value.Value, error) {
-		sum, err := add(env, a, b.Interval())
+		sum, err := add(env, a, b.GetInterval())
 		return newTimestamp(result, sum), err
 	}).withVolatility(volatility)
 	subtraction := defineBinary("-", kind, value.Interval, result, func(env *Environment, a, b value.Value) (value.Value, error) {
-		negated, err := wrapInterval(b.Interval().Negate())
+		negated, err := wrapInterval(b.GetInterval().Negate())
 		if err != nil {
 			return value.Null, err
 		}
@@ -103,25 +105,25 @@ func listTimestampFunctions(kind, otherKind value.Kind, volatility Volatility) [
 		return nil
 	}
 	extract := func(env *Environment, unit string, v value.Value) (datetime.Part, error) {
-		return v.Timestamp().Extract(unit, getZone(env), hasZone)
+		return v.GetTimestamp().Extract(unit, getZone(env), hasZone)
 	}
 	return append(
 		listIntervalAdditions(kind, kind, volatility, func(env *Environment, v value.Value, interval datetime.Interval) (datetime.Timestamp, error) {
-			return v.Timestamp().Add(interval, getZone(env))
+			return v.GetTimestamp().Add(interval, getZone(env))
 		}),
 		defineBinary("-", kind, kind, value.Interval, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return wrapInterval(a.Timestamp().Subtract(b.Timestamp()))
+			return wrapInterval(a.GetTimestamp().Subtract(b.GetTimestamp()))
 		}),
 		defineExtract(kind, extract).withVolatility(volatility),
 		defineDatePart(kind, extract).withVolatility(volatility),
 		defineBinary("date_trunc", value.Text, kind, kind, func(env *Environment, unit, v value.Value) (value.Value, error) {
-			truncated, err := v.Timestamp().Truncate(unit.Text(), getZone(env))
+			truncated, err := v.GetTimestamp().Truncate(unit.GetText(), getZone(env))
 			return newTimestamp(kind, truncated), err
 		}).withVolatility(volatility),
 		declare("timezone", otherKind, value.Interval, kind),
 		defineBinary("timezone", value.Text, kind, otherKind, func(_ *Environment, name, v value.Value) (value.Value, error) {
-			zone, err := datetime.LookupZone(name.Text())
-			if err != nil && v.Timestamp().IsFinite() {
+			zone, err := datetime.LookupZone(name.GetText())
+			if err != nil && v.GetTimestamp().IsFinite() {
 				return value.Null, err
 			}
 			return castDatetime(v, otherKind, zone)
@@ -132,27 +134,27 @@ func listTimestampFunctions(kind, otherKind value.Kind, volatility Volatility) [
 func listIntervalFunctions() []*Function {
 	const interval = value.Interval
 	multiply := defineBinary("*", interval, value.Float8, interval, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return wrapInterval(a.Interval().Multiply(b.Float()))
+		return wrapInterval(a.GetInterval().Multiply(b.GetFloat()))
 	})
 	extract := func(_ *Environment, unit string, v value.Value) (datetime.Part, error) {
-		return v.Interval().Extract(unit)
+		return v.GetInterval().Extract(unit)
 	}
 	return []*Function{
 		multiply, commute(multiply), defineExtract(interval, extract), defineDatePart(interval, extract),
 		defineBinary("+", interval, interval, interval, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return wrapInterval(a.Interval().Add(b.Interval()))
+			return wrapInterval(a.GetInterval().Add(b.GetInterval()))
 		}),
 		defineBinary("-", interval, interval, interval, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return wrapInterval(a.Interval().Subtract(b.Interval()))
+			return wrapInterval(a.GetInterval().Subtract(b.GetInterval()))
 		}),
 		defineBinary("/", interval, value.Float8, interval, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return wrapInterval(a.Interval().Divide(b.Float()))
+			return wrapInterval(a.GetInterval().Divide(b.GetFloat()))
 		}),
 		defineUnary("-", interval, interval, func(_ *Environment, a value.Value) (value.Value, error) {
-			return wrapInterval(a.Interval().Negate())
+			return wrapInterval(a.GetInterval().Negate())
 		}),
 		defineBinary("date_trunc", value.Text, interval, interval, func(_ *Environment, unit, v value.Value) (value.Value, error) {
-			return wrapInterval(v.Interval().Truncate(unit.Text()))
+			return wrapInterval(v.GetInterval().Truncate(unit.GetText()))
 		}),
 	}
 }
@@ -161,17 +163,17 @@ type extractFunc func(env *Environment, unit string, v value.Value) (datetime.Pa
 
 func defineExtract(kind value.Kind, extract extractFunc) *Function {
 	return defineBinary("extract", value.Text, kind, value.Numeric, func(env *Environment, unit, v value.Value) (value.Value, error) {
-		part, err := extract(env, unit.Text(), v)
+		part, err := extract(env, unit.GetText(), v)
 		if err != nil || part.IsNull {
 			return value.Null, err
 		}
-		return wrapNumeric(part.Decimal())
+		return wrapNumeric(part.ToDecimal())
 	})
 }
 
 func defineDatePart(kind value.Kind, extract extractFunc) *Function {
 	return defineBinary("date_part", value.Text, kind, value.Float8, func(env *Environment, unit, v value.Value) (value.Value, error) {
-		part, err := extract(env, unit.Text(), v)
+		part, err := extract(env, unit.GetText(), v)
 		if err != nil || part.IsNull {
 			return value.Null, err
 		}

@@ -18,17 +18,17 @@ func listDatetimeFormatFunctions() []*Function {
 	const text, integer = value.Text, value.Int4
 	functions := []*Function{
 		defineBinary("to_char", value.Timestamp, text, text, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return formatTimestamp(a.Timestamp(), b.Text())
+			return formatTimestamp(a.GetTimestamp(), b.GetText())
 		}),
 		defineBinary("to_char", value.Timestamptz, text, text, func(env *Environment, a, b value.Value) (value.Value, error) {
-			local, err := a.Timestamp().ToLocal(env.TimeZone)
+			local, err := a.GetTimestamp().ToLocal(env.TimeZone)
 			if err != nil {
 				return value.Null, err
 			}
-			return formatTimestamp(local, b.Text())
+			return formatTimestamp(local, b.GetText())
 		}).withVolatility(Stable),
 		declare("make_date", value.Date, integer, integer, integer).withVariadic(func(_ *Environment, fields []value.Value) (value.Value, error) {
-			year, month, day, era := fields[0].Int(), fields[1].Int(), fields[2].Int(), ""
+			year, month, day, era := fields[0].GetInt(), fields[1].GetInt(), fields[2].GetInt(), ""
 			if year < 0 {
 				year, era = -year, " BC"
 			}

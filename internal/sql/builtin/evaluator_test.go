@@ -196,7 +196,7 @@ func describeResult(env *Environment, result typedValue, err error) string {
 	}
 	clientType, _ := value.LookupOID(result.resultType.OID())
 	if result.IsNull() {
-		return clientType.Kind.Name() + ": NULL"
+		return clientType.Kind.GetName() + ": NULL"
 	}
-	return clientType.Kind.Name() + ": " + result.FormatText(env.TimeZone)
+	return clientType.Kind.GetName() + ": " + result.FormatText(env.TimeZone)
 }

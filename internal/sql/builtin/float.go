@@ -27,9 +27,9 @@ func newFloat(kind value.Kind, v float64, mayBeInfinite, mayBeZero bool) (value.
 		result = value.NewFloat4(float32(v))
 	}
 	switch {
-	case isInfinite(result.Float()) && !mayBeInfinite:
+	case isInfinite(result.GetFloat()) && !mayBeInfinite:
 		return value.Null, newFloatRangeError("overflow")
-	case result.Float() == 0 && !mayBeZero:
+	case result.GetFloat() == 0 && !mayBeZero:
 		return value.Null, newFloatRangeError("underflow")
 	}
 	return result, nil
@@ -47,7 +47,7 @@ func getSign(v float64) int { return value.Compare(value.NewFloat(v), value.NewF
 func listFloatFunctions() []*Function {
 	defineExact := func(names string, kind value.Kind, apply func(float64) float64) *Function {
 		return defineUnary(names, kind, kind, func(_ *Environment, a value.Value) (value.Value, error) {
-			return newFloat(kind, apply(a.Float()), true, true)
+			return newFloat(kind, apply(a.GetFloat()), true, true)
 		})
 	}
 	functions := []*Function{
@@ -63,7 +63,7 @@ func listFloatFunctions() []*Function {
 			return float64(getSign(v))
 		}),
 		defineUnary("sqrt", value.Float8, value.Float8, func(_ *Environment, a value.Value) (value.Value, error) {
-			return value.NewFloat(math.Sqrt(a.Float())), decimal.CheckSqrtArgument(getSign(a.Float()))
+			return value.NewFloat(math.Sqrt(a.GetFloat())), decimal.CheckSqrtArgument(getSign(a.GetFloat()))
 		}),
 		defineUnary("exp", value.Float8, value.Float8, computeFloatExp),
 		defineUnary("ln", value.Float8, value.Float8, computeFloatLn),
@@ -84,17 +84,17 @@ func listFloatArithmetic(left, right value.Kind) []*Function {
 	kind := max(left, right)
 	return []*Function{
 		defineBinary("+", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return addFloats(kind, a.Float(), b.Float())
+			return addFloats(kind, a.GetFloat(), b.GetFloat())
 		}),
 		defineBinary("-", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return addFloats(kind, a.Float(), -b.Float())
+			return addFloats(kind, a.GetFloat(), -b.GetFloat())
 		}),
 		defineBinary("*", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			x, y := a.Float(), b.Float()
+			x, y := a.GetFloat(), b.GetFloat()
 			return newFloat(kind, x*y, isInfinite(x) || isInfinite(y), x == 0 || y == 0)
 		}),
 		defineBinary("/", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			x, y := a.Float(), b.Float()
+			x, y := a.GetFloat(), b.GetFloat()
 			if y == 0 && !math.IsNaN(x) {
 				return value.Null, decimal.NewDivisionByZeroError()
 			}
@@ -122,7 +122,7 @@ func computeBigExp(x *big.Float) float64 {
 }
 
 func computeFloatExp(_ *Environment, a value.Value) (value.Value, error) {
-	x := a.Float()
+	x := a.GetFloat()
 	if math.IsNaN(x) {
 		return a, nil
 	}
@@ -130,7 +130,7 @@ func computeFloatExp(_ *Environment, a value.Value) (value.Value, error) {
 }
 
 func computeFloatLn(_ *Environment, a value.Value) (value.Value, error) {
-	x := a.Float()
+	x := a.GetFloat()
 	if err := decimal.CheckLnArgument(getSign(x)); err != nil || math.IsNaN(x) || isInfinite(x) {
 		return a, err
 	}
@@ -139,7 +139,7 @@ func computeFloatLn(_ *Environment, a value.Value) (value.Value, error) {
 }
 
 func computeFloatPower(_ *Environment, a, b value.Value) (value.Value, error) {
-	x, y := a.Float(), b.Float()
+	x, y := a.GetFloat(), b.GetFloat()
 	isNaN, isInteger := math.IsNaN(x) || math.IsNaN(y), y == math.Floor(y)
 	if err := decimal.CheckPowerArguments(getSign(x), getSign(y), !isInteger); err != nil && !isNaN {
 		return value.Null, err

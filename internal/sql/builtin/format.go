@@ -17,7 +17,7 @@ func listFormattingFunctions() []*Function {
 	const text = value.Text
 	formatHexadecimal := func(kind value.Kind, mask uint64) *Function {
 		return defineUnary("to_hex", kind, text, func(_ *Environment, a value.Value) (value.Value, error) {
-			return value.NewText(strconv.FormatUint(uint64(a.Int())&mask, 16)), nil
+			return value.NewText(strconv.FormatUint(uint64(a.GetInt())&mask, 16)), nil
 		})
 	}
 	quote := func(env *Environment, a value.Value) (value.Value, error) {
@@ -28,15 +28,15 @@ func listFormattingFunctions() []*Function {
 	}
 	return []*Function{
 		defineUnary("quote_ident", text, text, func(_ *Environment, a value.Value) (value.Value, error) {
-			return newCheckedText(QuoteIdentifier(a.Text()))
+			return newCheckedText(QuoteIdentifier(a.GetText()))
 		}),
 		defineUnary("quote_literal", anyKind, text, quote).withVolatility(Stable),
-		defineUnary("quote_nullable", anyKind, text, quote).withVolatility(Stable).acceptingNull(),
+		defineUnary("quote_nullable", anyKind, text, quote).withVolatility(Stable).acceptNull(),
 		declare("format", text, text).withVariadic(formatArguments),
 		declare("format", text, text, anyKind).withRepeatedParameter().withVolatility(Stable).withVariadic(formatArguments),
 		declare("translate", text, text, text, text).withVariadic(translateCharacters),
-		declare("string_to_array", value.Array+text, text, text).withVariadic(splitText).acceptingNull(),
-		declare("string_to_array", value.Array+text, text, text, text).withVariadic(splitText).acceptingNull(),
+		declare("string_to_array", value.Array+text, text, text).withVariadic(splitText).acceptNull(),
+		declare("string_to_array", value.Array+text, text, text, text).withVariadic(splitText).acceptNull(),
 		defineTextMapping("initcap", func(s string) string {
 			return wordPattern.ReplaceAllStringFunc(lowercaseASCII(s), func(word string) string { return shiftLetters(word[:1], 'a', 'A') + word[1:] })
 		}),
@@ -80,7 +80,7 @@ func formatArguments(env *Environment, arguments []value.Value) (value.Value, er
 		return value.Null, nil
 	}
 	var result strings.Builder
-	for template, position := arguments[0].Text(), 0; ; {
+	for template, position := arguments[0].GetText(), 0; ; {
 		prefix, rest, hasSpecifier := strings.Cut(template, "%")
 		if result.WriteString(prefix); !hasSpecifier {
 			return newCheckedText(result.String())
@@ -139,8 +139,8 @@ func formatArgument(env *Environment, conversion string, argument value.Value) (
 
 func translateCharacters(_ *Environment, arguments []value.Value) (value.Value, error) {
 	const deleted = -1 // for strings.Map
-	targets, replacements := []rune(arguments[2].Text()), map[rune]rune{}
-	for index, character := range []rune(arguments[1].Text()) {
+	targets, replacements := []rune(arguments[2].GetText()), map[rune]rune{}
+	for index, character := range []rune(arguments[1].GetText()) {
 		if _, isMapped := replacements[character]; isMapped {
 			continue
 		}
@@ -153,16 +153,16 @@ func translateCharacters(_ *Environment, arguments []value.Value) (value.Value, 
 			return replacement
 		}
 		return character
-	}, arguments[0].Text()))
+	}, arguments[0].GetText()))
 }
 
 // formatByteCount implements pg_size_pretty, which rounds halves away from zero.
 func formatByteCount(_ *Environment, a value.Value) (value.Value, error) {
 	const limit = 10 << 10
-	if size := a.Int(); size > -limit && size < limit {
+	if size := a.GetInt(); size > -limit && size < limit {
 		return value.NewText(strconv.FormatInt(size, 10) + " bytes"), nil
 	}
-	halves, units := a.Int()/512, []string{" kB", " MB", " GB", " TB", " PB"}
+	halves, units := a.GetInt()/512, []string{" kB", " MB", " GB", " TB", " PB"}
 	for len(units) > 1 && max(halves, -halves) >= 2*limit-1 {
 		halves, units = halves/1024, units[1:]
 	}

@@ -53,7 +53,7 @@ func formatCast(expression string, kind value.Kind) string {
 	if kind == value.Unknown {
 		return expression
 	}
-	return expression + "::" + kind.Name()
+	return expression + "::" + kind.GetName()
 }
 
 func (g generator) generateOperand(kind value.Kind) string {

@@ -44,25 +44,25 @@ func listIntegerArithmetic(left, right value.Kind) []*Function {
 	kind := max(left, right)
 	return []*Function{
 		defineBinary("+", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			sum, fits := row.AddChecked(a.Int(), b.Int())
+			sum, fits := row.AddChecked(a.GetInt(), b.GetInt())
 			return newInteger(kind, sum, fits)
 		}),
 		defineBinary("-", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			difference := a.Int() - b.Int()
-			return newInteger(kind, difference, (difference < a.Int()) == (b.Int() > 0))
+			difference := a.GetInt() - b.GetInt()
+			return newInteger(kind, difference, (difference < a.GetInt()) == (b.GetInt() > 0))
 		}),
 		defineBinary("*", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			x, y := a.Int(), b.Int()
+			x, y := a.GetInt(), b.GetInt()
 			high, low := bits.Mul64(uint64(x), uint64(y))
 			// The signed product fits if its high word is the sign extension of its low word.
 			signedHigh := int64(high) - x>>63&y - y>>63&x
 			return newInteger(kind, int64(low), signedHigh == int64(low)>>63)
 		}),
 		defineBinary("/", left, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			if b.Int() == 0 {
+			if b.GetInt() == 0 {
 				return value.Null, decimal.NewDivisionByZeroError()
 			}
-			return newInteger(kind, a.Int()/b.Int(), a.Int() != math.MinInt64 || b.Int() != -1)
+			return newInteger(kind, a.GetInt()/b.GetInt(), a.GetInt() != math.MinInt64 || b.GetInt() != -1)
 		}),
 	}
 }
@@ -70,7 +70,7 @@ func listIntegerArithmetic(left, right value.Kind) []*Function {
 func listSingleKindIntegerFunctions(kind value.Kind) []*Function {
 	defineBitwise := func(name string, right value.Kind, apply func(a, b int64) int64) *Function {
 		return defineBinary(name, kind, right, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewInt(wrapInteger(kind, apply(a.Int(), b.Int()))), nil
+			return value.NewInt(wrapInteger(kind, apply(a.GetInt(), b.GetInt()))), nil
 		})
 	}
 	// PostgreSQL leaves an oversized shift count to the processor; x86-64 and ARM64 mask it.
@@ -85,20 +85,20 @@ func listSingleKindIntegerFunctions(kind value.Kind) []*Function {
 		defineBitwise("<<", value.Int4, func(a, b int64) int64 { return a << (b & shiftMask) }),
 		defineBitwise(">>", value.Int4, func(a, b int64) int64 { return a >> (b & shiftMask) }),
 		defineBinary("% mod", kind, kind, kind, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			if b.Int() == 0 {
+			if b.GetInt() == 0 {
 				return value.Null, decimal.NewDivisionByZeroError()
 			}
-			return value.NewInt(a.Int() % b.Int()), nil
+			return value.NewInt(a.GetInt() % b.GetInt()), nil
 		}),
 		defineUnary("+", kind, kind, returnArgument),
 		defineUnary("~", kind, kind, func(_ *Environment, a value.Value) (value.Value, error) {
-			return value.NewInt(^a.Int()), nil
+			return value.NewInt(^a.GetInt()), nil
 		}),
 		defineUnary("-", kind, kind, func(_ *Environment, a value.Value) (value.Value, error) {
-			return newInteger(kind, -a.Int(), a.Int() != math.MinInt64)
+			return newInteger(kind, -a.GetInt(), a.GetInt() != math.MinInt64)
 		}),
 		defineUnary("@ abs", kind, kind, func(_ *Environment, a value.Value) (value.Value, error) {
-			return newInteger(kind, max(a.Int(), -a.Int()), a.Int() != math.MinInt64)
+			return newInteger(kind, max(a.GetInt(), -a.GetInt()), a.GetInt() != math.MinInt64)
 		}),
 	}
 }

@@ -37,14 +37,14 @@ func buildJSONObject(env *Environment, arguments []value.Value) (value.Value, er
 }
 
 func formatJSON(env *Environment, v value.Value) (text string, err error) {
-	if v.Kind() == value.Array || v.Kind() == value.Int2Vector {
-		parts := make([]string, v.Length())
+	if v.GetKind() == value.Array || v.GetKind() == value.Int2Vector {
+		parts := make([]string, v.GetLength())
 		for index := 0; err == nil && index < len(parts); index++ {
-			parts[index], err = formatJSON(env, v.Element(index))
+			parts[index], err = formatJSON(env, v.GetElement(index))
 		}
 		return "[" + strings.Join(parts, ",") + "]", err
 	}
-	if node := convertToNode(env, v); node.Kind != jsonb.Number && v.Kind() != value.JSON {
+	if node := convertToNode(env, v); node.Kind != jsonb.Number && v.GetKind() != value.JSON {
 		return node.Format()
 	}
 	return v.FormatText(nil), nil

@@ -18,8 +18,8 @@ func listJSONBFunctions() []*Function {
 	isContained := commute(contains)
 	isContained.Name = "<@"
 	return slices.Concat(
-		listJSONBAccessors(value.Text, func(node jsonb.Node, key value.Value) (jsonb.Node, bool) { return node.GetMember(key.Text()) }),
-		listJSONBAccessors(value.Int4, func(node jsonb.Node, index value.Value) (jsonb.Node, bool) { return node.GetElement(index.Int()) }),
+		listJSONBAccessors(value.Text, func(node jsonb.Node, key value.Value) (jsonb.Node, bool) { return node.GetMember(key.GetText()) }),
+		listJSONBAccessors(value.Int4, func(node jsonb.Node, index value.Value) (jsonb.Node, bool) { return node.GetElement(index.GetInt()) }),
 		[]*Function{
 			contains, isContained,
 			// The overloads of json, of ranges and of multiranges.
@@ -29,7 +29,7 @@ func listJSONBFunctions() []*Function {
 			declare("-", document, document, value.Text),
 			declare("-", document, document, value.Int4),
 			defineBinary("?", document, value.Text, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-				return value.NewBool(a.JSONB().HasKey(b.Text())), nil
+				return value.NewBool(a.JSONB().HasKey(b.GetText())), nil
 			}),
 			defineBinary("||", document, document, document, func(_ *Environment, a, b value.Value) (value.Value, error) {
 				return value.NewJSONB(jsonb.Concatenate(a.JSONB(), b.JSONB()))
@@ -101,10 +101,10 @@ func convertToMembers(env *Environment, arguments []value.Value) ([]jsonb.Node, 
 	var members []jsonb.Node
 	for index := 0; index < len(nodes); index += 2 {
 		key, member := arguments[index], nodes[index+1]
-		if key.IsNull() || key.Kind() == value.JSONB || key.Kind() == value.JSON || key.Kind() == value.Array {
+		if key.IsNull() || key.GetKind() == value.JSONB || key.GetKind() == value.JSON || key.GetKind() == value.Array {
 			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "argument %d: key must not be null, an array or jsonb", index+1)
 		}
-		if member.Key = nodes[index].Text; key.Kind().IsFloat() {
+		if member.Key = nodes[index].Text; key.GetKind().IsFloat() {
 			member.Key = key.FormatText(nil)
 		}
 		members = append(members, member)
@@ -112,16 +112,16 @@ func convertToMembers(env *Environment, arguments []value.Value) ([]jsonb.Node, 
 	return members, nil
 }
 
-func isRecord(v value.Value) bool { return v.Kind() == value.Record }
+func isRecord(v value.Value) bool { return v.GetKind() == value.Record }
 
 func convertToNodes(env *Environment, values []value.Value) ([]jsonb.Node, error) {
 	nodes := make([]jsonb.Node, len(values))
 	var size int64
 	for index, v := range values {
-		if isRecord(v) || v.Kind() == value.Array && slices.ContainsFunc(v.Elements(), isRecord) {
+		if isRecord(v) || v.GetKind() == value.Array && slices.ContainsFunc(v.ListElements(), isRecord) {
 			return nil, sqlerr.NewUnsupported("conversion of a record to jsonb")
 		}
-		size += int64(len(v.Text()))
+		size += int64(len(v.GetText()))
 		if err := value.CheckSize(size); err != nil {
 			return nil, err
 		}
@@ -131,25 +131,25 @@ func convertToNodes(env *Environment, values []value.Value) ([]jsonb.Node, error
 }
 
 func convertToNode(env *Environment, v value.Value) jsonb.Node {
-	switch kind := v.Kind(); {
+	switch kind := v.GetKind(); {
 	case v.IsNull():
 		return jsonb.Node{}
 	case kind == value.JSONB || kind == value.JSON:
 		return v.JSONB()
 	case kind == value.Array || kind == value.Int2Vector:
 		array := jsonb.Node{Kind: jsonb.Array}
-		for _, element := range v.Elements() {
+		for _, element := range v.ListElements() {
 			array.Children = append(array.Children, convertToNode(env, element))
 		}
 		return array
 	case kind == value.Bool:
 		return jsonb.Node{Kind: jsonb.Boolean, Text: castToText(env, v)}
 	case kind == value.Timestamp:
-		return jsonb.Node{Kind: jsonb.String, Text: string(v.Timestamp().AppendText(nil, datetime.StyleJSON, nil, false))}
+		return jsonb.Node{Kind: jsonb.String, Text: string(v.GetTimestamp().AppendText(nil, datetime.StyleJSON, nil, false))}
 	case kind == value.Timestamptz:
-		return jsonb.Node{Kind: jsonb.String, Text: string(v.Timestamp().AppendText(nil, datetime.StyleJSON, env.TimeZone, true))}
+		return jsonb.Node{Kind: jsonb.String, Text: string(v.GetTimestamp().AppendText(nil, datetime.StyleJSON, env.TimeZone, true))}
 	case kind.IsNumber():
-		if number, err := decimal.Parse(v.FormatText(nil)); err == nil && number.Form() == decimal.Finite {
+		if number, err := decimal.Parse(v.FormatText(nil)); err == nil && number.GetForm() == decimal.Finite {
 			return jsonb.Node{Kind: jsonb.Number, Text: number.String()}
 		}
 	}

@@ -15,7 +15,7 @@ func listJSONBPathFunctions() []*Function {
 	defineAccessor := func(name string, result value.Kind, convert func(jsonb.Node) (value.Value, error)) *Function {
 		return defineBinary(name, document, path, result, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			node := a.JSONB()
-			for _, step := range b.Elements() {
+			for _, step := range b.ListElements() {
 				var isFound bool
 				if node, isFound = followStep(node, step); !isFound {
 					return value.Null, nil
@@ -27,8 +27,8 @@ func listJSONBPathFunctions() []*Function {
 	defineKeyTest := func(name string, isAny bool) *Function {
 		return defineBinary(name, document, path, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			node := a.JSONB()
-			isDecisive := func(key value.Value) bool { return !key.IsNull() && node.HasKey(key.Text()) == isAny }
-			return value.NewBool(slices.ContainsFunc(b.Elements(), isDecisive) == isAny), nil
+			isDecisive := func(key value.Value) bool { return !key.IsNull() && node.HasKey(key.GetText()) == isAny }
+			return value.NewBool(slices.ContainsFunc(b.ListElements(), isDecisive) == isAny), nil
 		})
 	}
 	return []*Function{
@@ -43,10 +43,10 @@ func followStep(node jsonb.Node, step value.Value) (jsonb.Node, bool) {
 	if step.IsNull() {
 		return jsonb.Node{}, false
 	}
-	if index, err := strconv.ParseInt(step.Text(), 10, 32); err == nil && node.Kind == jsonb.Array {
+	if index, err := strconv.ParseInt(step.GetText(), 10, 32); err == nil && node.Kind == jsonb.Array {
 		return node.GetElement(index)
 	}
-	return node.GetMember(step.Text())
+	return node.GetMember(step.GetText())
 }
 
 func setJSONBPath(_ *Environment, arguments []value.Value) (value.Value, error) {
@@ -54,7 +54,7 @@ func setJSONBPath(_ *Environment, arguments []value.Value) (value.Value, error) 
 	if root.IsScalar() {
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "cannot set path in scalar")
 	}
-	if err := replaceNode(&root, arguments[1].Elements(), arguments[2].JSONB(), len(arguments) == 3 || arguments[3].Bool()); err != nil {
+	if err := replaceNode(&root, arguments[1].ListElements(), arguments[2].JSONB(), len(arguments) == 3 || arguments[3].GetBool()); err != nil {
 		return value.Null, err
 	}
 	return value.NewJSONB(root)
@@ -66,9 +66,9 @@ func replaceNode(node *jsonb.Node, path []value.Value, replacement jsonb.Node, c
 		if step.IsNull() {
 			return sqlerr.New(sqlerr.NullValueNotAllowed, "path element at position %d is null", position+1)
 		}
-		index := slices.IndexFunc(node.Children, func(member jsonb.Node) bool { return member.Key == step.Text() })
+		index := slices.IndexFunc(node.Children, func(member jsonb.Node) bool { return member.Key == step.GetText() })
 		if node.Kind == jsonb.Array {
-			number, err := strconv.ParseInt(step.Text(), 10, 32)
+			number, err := strconv.ParseInt(step.GetText(), 10, 32)
 			if err != nil {
 				return sqlerr.New(sqlerr.InvalidTextRepresentation, "path element at position %d is not an integer", position+1)
 			}
@@ -88,7 +88,7 @@ func replaceNode(node *jsonb.Node, path []value.Value, replacement jsonb.Node, c
 		case node.Kind == jsonb.Array:
 			node.Children = slices.Insert(node.Children, min(max(index, 0), len(node.Children)), replacement)
 		default:
-			replacement.Key = step.Text()
+			replacement.Key = step.GetText()
 			node.Children = jsonb.NewObject(append(node.Children, replacement)).Children
 		}
 	}

@@ -25,7 +25,7 @@ func listPatternFunctions() []*Function {
 			isNegated := index == 1
 			functions = append(functions, defineBinary(prefix+name, left, right, value.Bool,
 				func(env *Environment, a, b value.Value) (value.Value, error) {
-					matches, err := match(env, a.Text(), b.Text())
+					matches, err := match(env, a.GetText(), b.GetText())
 					return value.NewBool(matches != isNegated), err
 				}))
 		}
@@ -88,17 +88,17 @@ func matchLike(text, pattern string, isUTF8 bool) (bool, error) {
 
 // rewriteLikeEscape implements the ESCAPE clause: it converts pattern to escape with backslashes.
 func rewriteLikeEscape(_ *Environment, pattern, escape value.Value) (value.Value, error) {
-	if utf8.RuneCountInString(escape.Text()) > 1 {
+	if utf8.RuneCountInString(escape.GetText()) > 1 {
 		return value.Null, sqlerr.New(sqlerr.InvalidEscapeSequence, "invalid escape string").
 			WithHint("Escape string must be empty or one character.")
 	}
 	var rewritten strings.Builder
 	isEscaped := false
-	for _, character := range pattern.Text() {
+	for _, character := range pattern.GetText() {
 		switch {
 		case isEscaped:
 			isEscaped = false
-		case string(character) == escape.Text():
+		case string(character) == escape.GetText():
 			character, isEscaped = '\\', true
 		case character == '\\':
 			rewritten.WriteByte('\\')

@@ -9,13 +9,13 @@ func wrapNumeric(d decimal.Decimal, err error) (value.Value, error) { return val
 
 func defineNumericUnary(names string, apply func(decimal.Decimal) (decimal.Decimal, error)) *Function {
 	return defineUnary(names, value.Numeric, value.Numeric, func(_ *Environment, a value.Value) (value.Value, error) {
-		return wrapNumeric(apply(a.Numeric()))
+		return wrapNumeric(apply(a.GetNumeric()))
 	})
 }
 
 func defineNumericBinary(names string, apply func(a, b decimal.Decimal) (decimal.Decimal, error)) *Function {
 	return defineBinary(names, value.Numeric, value.Numeric, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
-		return wrapNumeric(apply(a.Numeric(), b.Numeric()))
+		return wrapNumeric(apply(a.GetNumeric(), b.GetNumeric()))
 	})
 }
 
@@ -38,16 +38,16 @@ func listNumericFunctions() []*Function {
 		defineNumericUnary("round", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Round(0) }),
 		defineNumericUnary("trunc", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Truncate(0), nil }),
 		defineNumericUnary("sign", func(d decimal.Decimal) (decimal.Decimal, error) {
-			if d.Form() == decimal.NaN {
+			if d.GetForm() == decimal.NaN {
 				return d, nil
 			}
-			return decimal.New(int64(d.Sign()), 0), nil
+			return decimal.New(int64(d.GetSign()), 0), nil
 		}),
 		defineBinary("round", value.Numeric, value.Int4, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return wrapNumeric(a.Numeric().Round(int32(b.Int())))
+			return wrapNumeric(a.GetNumeric().Round(int32(b.GetInt())))
 		}),
 		defineBinary("trunc", value.Numeric, value.Int4, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewNumeric(a.Numeric().Truncate(int32(b.Int()))), nil
+			return value.NewNumeric(a.GetNumeric().Truncate(int32(b.GetInt()))), nil
 		}),
 	}
 }

@@ -54,7 +54,7 @@ func SelectCommonType(construct string, types []value.Type) (value.Type, error) 
 	common := value.Unknown
 	isUniform := true
 	for _, t := range types {
-		isUniform = isUniform && t.Base() == types[0].Base()
+		isUniform = isUniform && t.GetBase() == types[0].GetBase()
 		switch kind := getBaseKind(t); {
 		case kind == value.Unknown || kind == common:
 		case common == value.Unknown:
@@ -72,7 +72,7 @@ func SelectCommonType(construct string, types []value.Type) (value.Type, error) 
 	case common == value.Unknown:
 		return value.NewType(value.Text), nil
 	case isUniform:
-		return types[0].Base(), nil
+		return types[0].GetBase(), nil
 	}
 	return value.NewType(common), nil
 }

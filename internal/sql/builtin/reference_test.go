@@ -71,9 +71,9 @@ func (r reference) query(t *testing.T, expression string, format int16) (*pgconn
 	require.NoError(t, result.Err)
 	resultType, _ := value.LookupOID(result.FieldDescriptions[0].DataTypeOID)
 	if result.Rows[0][0] == nil {
-		return result, resultType.Kind.Name() + ": NULL"
+		return result, resultType.Kind.GetName() + ": NULL"
 	}
-	return result, resultType.Kind.Name() + ": " + string(result.Rows[0][0])
+	return result, resultType.Kind.GetName() + ": " + string(result.Rows[0][0])
 }
 
 // compareExpressions requires PostgreSQL's type and text, or its SQLSTATE, unless the result is 0A000.
@@ -169,8 +169,8 @@ func (r reference) checkBinaryFormat(t *testing.T) {
 		result, _ := r.query(t, expression, 1)
 		require.NoError(t, result.Err, expression)
 		field, data := result.FieldDescriptions[0], result.Rows[0][0]
-		assert.Equal(t, field.DataTypeSize, actual.resultType.Size(), expression)
-		assert.Equal(t, field.TypeModifier, actual.resultType.Typmod(), expression)
+		assert.Equal(t, field.DataTypeSize, actual.resultType.GetSize(), expression)
+		assert.Equal(t, field.TypeModifier, actual.resultType.GetTypmod(), expression)
 		assert.Equal(t, data, actual.AppendBinary([]byte{}, actual.resultType), expression)
 		parsed, err := value.ParseBinary(actual.resultType, data)
 		require.NoError(t, err, expression)
@@ -230,7 +230,7 @@ func generateCallCases(g generator) []string {
 func generateCastCases(g generator) []string {
 	typeNames := slices.Clone(modifiedTypeNames)
 	for _, kind := range listColumnKinds() {
-		typeNames = append(typeNames, kind.Name())
+		typeNames = append(typeNames, kind.GetName())
 	}
 	var expressions []string
 	for _, kind := range listColumnKinds() {

@@ -37,7 +37,7 @@ func listRegexpFunctions() []*Function {
 func findMatches(env *Environment, text, pattern string, flags []value.Value) ([][]int, error) {
 	letters, matchCount := "", 1
 	if len(flags) > 0 {
-		letters = flags[0].Text()
+		letters = flags[0].GetText()
 	}
 	if strings.Trim(letters, "gi") != "" {
 		return nil, sqlerr.NewUnsupported("a regular expression flag other than g and i")
@@ -113,8 +113,8 @@ func hasLazyQuantifier(pattern string) bool {
 
 // findGroups returns the groups of the first match, or the whole match if the pattern has no group.
 func findGroups(env *Environment, arguments []value.Value) (groups []value.Value, err error) {
-	text := arguments[0].Text()
-	matches, err := findMatches(env, text, arguments[1].Text(), arguments[2:])
+	text := arguments[0].GetText()
+	matches, err := findMatches(env, text, arguments[1].GetText(), arguments[2:])
 	if len(matches) == 0 {
 		return nil, err
 	}
@@ -127,7 +127,7 @@ func findGroups(env *Environment, arguments []value.Value) (groups []value.Value
 }
 
 func matchGroups(env *Environment, arguments []value.Value) (value.Value, error) {
-	if len(arguments) == 3 && strings.Contains(arguments[2].Text(), "g") {
+	if len(arguments) == 3 && strings.Contains(arguments[2].GetText(), "g") {
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, `regexp_match() does not support the "global" option`)
 	}
 	groups, err := findGroups(env, arguments)
@@ -141,8 +141,8 @@ func matchGroups(env *Environment, arguments []value.Value) (value.Value, error)
 var replacementToken = regexp.MustCompile(`\\[1-9&\\]|\\|[^\\]+`)
 
 func replaceMatches(env *Environment, arguments []value.Value) (value.Value, error) {
-	text, tokens := arguments[0].Text(), replacementToken.FindAllString(arguments[2].Text(), maxMatchCount)
-	matches, err := findMatches(env, text, arguments[1].Text(), arguments[3:])
+	text, tokens := arguments[0].GetText(), replacementToken.FindAllString(arguments[2].GetText(), maxMatchCount)
+	matches, err := findMatches(env, text, arguments[1].GetText(), arguments[3:])
 	if err == nil && len(matches)*len(tokens) >= maxMatchCount {
 		err = newMatchLimitError()
 	}

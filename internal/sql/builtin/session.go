@@ -14,7 +14,7 @@ func defineNullary(names string, result value.Kind, volatility Volatility, get f
 }
 
 func defineConstant(names string, constant value.Value) *Function {
-	return defineNullary(names, constant.Kind(), Immutable, func(*Environment) (value.Value, error) { return constant, nil })
+	return defineNullary(names, constant.GetKind(), Immutable, func(*Environment) (value.Value, error) { return constant, nil })
 }
 
 func listSessionFunctions() []*Function {

@@ -28,7 +28,7 @@ func ResolveSetFunction(name string, arguments []value.Type) (*SetFunction, erro
 	var elements []value.Type
 	for _, argument := range arguments {
 		if argument.Kind.IsArray() {
-			f.Parameters, elements = append(f.Parameters, value.NewType(argument.Kind)), append(elements, value.NewType(argument.Kind.Element()))
+			f.Parameters, elements = append(f.Parameters, value.NewType(argument.Kind)), append(elements, value.NewType(argument.Kind.GetElement()))
 		}
 	}
 	switch name {
@@ -55,10 +55,10 @@ func ResolveSetFunction(name string, arguments []value.Type) (*SetFunction, erro
 // produceElements pads the shorter arrays with NULL.
 func produceElements(arrays []value.Value, emit func(...value.Value) error) error {
 	row := make([]value.Value, len(arrays))
-	for index := 0; slices.ContainsFunc(arrays, func(array value.Value) bool { return index < array.Length() }); index++ {
+	for index := 0; slices.ContainsFunc(arrays, func(array value.Value) bool { return index < array.GetLength() }); index++ {
 		for position, array := range arrays {
-			if row[position] = value.Null; index < array.Length() {
-				row[position] = array.Element(index)
+			if row[position] = value.Null; index < array.GetLength() {
+				row[position] = array.GetElement(index)
 			}
 		}
 		if err := emit(row...); err != nil {
@@ -69,15 +69,15 @@ func produceElements(arrays []value.Value, emit func(...value.Value) error) erro
 }
 
 func produceSubscripts(arguments []value.Value, emit func(...value.Value) error) (err error) {
-	for index := 0; err == nil && arguments[1].Int() == 1 && index < arguments[0].Length(); index++ {
-		err = emit(value.NewInt(int64(index) + int64(arguments[0].LowerBound())))
+	for index := 0; err == nil && arguments[1].GetInt() == 1 && index < arguments[0].GetLength(); index++ {
+		err = emit(value.NewInt(int64(index) + int64(arguments[0].GetLowerBound())))
 	}
 	return err
 }
 
 func produceNumberedElements(arguments []value.Value, emit func(...value.Value) error) (err error) {
-	for index := 0; err == nil && index < arguments[0].Length(); index++ {
-		err = emit(arguments[0].Element(index), value.NewInt(int64(index+1)))
+	for index := 0; err == nil && index < arguments[0].GetLength(); index++ {
+		err = emit(arguments[0].GetElement(index), value.NewInt(int64(index+1)))
 	}
 	return err
 }

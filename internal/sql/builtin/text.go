@@ -30,13 +30,13 @@ func wrapText(text string, err error) (value.Value, error) { return value.NewTex
 
 func defineTextMapping(name string, apply func(string) string) *Function {
 	return defineUnary(name, value.Text, value.Text, func(_ *Environment, a value.Value) (value.Value, error) {
-		return value.NewText(apply(a.Text())), nil
+		return value.NewText(apply(a.GetText())), nil
 	})
 }
 
 func defineLength(names string, kind value.Kind, measure func(string) int) *Function {
 	return defineUnary(names, kind, value.Int4, func(_ *Environment, a value.Value) (value.Value, error) {
-		return value.NewInt(int64(measure(a.Text()))), nil
+		return value.NewInt(int64(measure(a.GetText()))), nil
 	})
 }
 
@@ -64,23 +64,23 @@ func listTextFunctions() []*Function {
 		declare("substr substring", text, text, integer, integer).withVariadic(getSubstring),
 		declare("substring", text, text, text, text),
 		defineBinary("position strpos", text, text, integer, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			if prefix, _, isFound := strings.Cut(a.Text(), b.Text()); isFound {
+			if prefix, _, isFound := strings.Cut(a.GetText(), b.GetText()); isFound {
 				return value.NewInt(int64(utf8.RuneCountInString(prefix) + 1)), nil
 			}
 			return value.NewInt(0), nil
 		}),
 		defineBinary("starts_with", text, text, value.Bool, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewBool(strings.HasPrefix(a.Text(), b.Text())), nil
+			return value.NewBool(strings.HasPrefix(a.GetText(), b.GetText())), nil
 		}),
 		defineBinary("left", text, integer, text, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			return value.NewText(a.Text()[:findOffset(a.Text(), b.Int())]), nil
+			return value.NewText(a.GetText()[:findOffset(a.GetText(), b.GetInt())]), nil
 		}),
 		defineBinary("right", text, integer, text, func(_ *Environment, a, b value.Value) (value.Value, error) {
-			if b.Int() == 0 {
+			if b.GetInt() == 0 {
 				return value.NewText(""), nil
 			}
 			// As in PostgreSQL, negating the least integer wraps.
-			return value.NewText(a.Text()[findOffset(a.Text(), int64(-int32(b.Int()))):]), nil
+			return value.NewText(a.GetText()[findOffset(a.GetText(), int64(-int32(b.GetInt()))):]), nil
 		}),
 		defineBinary("repeat", text, integer, text, repeatText),
 		declare("replace", text, text, text, text).withVariadic(replaceText),
@@ -94,7 +94,7 @@ func listTextFunctions() []*Function {
 				if arguments[0].IsNull() {
 					return value.Null, nil
 				}
-				return joinValues(env, arguments[0].Text(), arguments[1:])
+				return joinValues(env, arguments[0].GetText(), arguments[1:])
 			}),
 	}
 	return slices.Concat(functions,
@@ -108,19 +108,19 @@ func listTrimFunctions(name string, trim func(string, func(rune) bool) string) [
 		defineBinary(name, value.Text, value.Text, value.Text, func(_ *Environment, a, b value.Value) (value.Value, error) {
 			// A set keeps the time linear in the sizes of both arguments.
 			isTrimmed := map[rune]bool{}
-			for _, character := range b.Text() {
+			for _, character := range b.GetText() {
 				isTrimmed[character] = true
 			}
-			return value.NewText(trim(a.Text(), func(r rune) bool { return isTrimmed[r] })), nil
+			return value.NewText(trim(a.GetText(), func(r rune) bool { return isTrimmed[r] })), nil
 		}),
 	}
 }
 
 func listPadFunctions(name string, isLeft bool) []*Function {
 	pad := func(_ *Environment, arguments []value.Value) (value.Value, error) {
-		text, length, fill := arguments[0].Text(), max(arguments[1].Int(), 0), " "
+		text, length, fill := arguments[0].GetText(), max(arguments[1].GetInt(), 0), " "
 		if len(arguments) == 3 {
-			fill = arguments[2].Text()
+			fill = arguments[2].GetText()
 		}
 		missingCount, fillLength := length-int64(utf8.RuneCountInString(text)), int64(utf8.RuneCountInString(fill))
 		if missingCount <= 0 || fill == "" {
@@ -132,9 +132,9 @@ func listPadFunctions(name string, isLeft bool) []*Function {
 		}
 		partial := fill[:findOffset(fill, missingCount%fillLength)]
 		if isLeft {
-			return wrapText(joinStrings("", repeated.Text(), partial, text))
+			return wrapText(joinStrings("", repeated.GetText(), partial, text))
 		}
-		return wrapText(joinStrings("", text, repeated.Text(), partial))
+		return wrapText(joinStrings("", text, repeated.GetText(), partial))
 	}
 	return []*Function{
 		declare(name, value.Text, value.Text, value.Int4).withVariadic(pad),
@@ -179,9 +179,9 @@ func reverseText(text string) string {
 // getSubstringBounds returns the zero-based range, not yet clamped to the end of the string, that the
 // arguments (string, start[, length]) select.
 func getSubstringBounds(arguments []value.Value) (start, end int64, err error) {
-	start, end = arguments[1].Int()-1, math.MaxInt32
+	start, end = arguments[1].GetInt()-1, math.MaxInt32
 	if len(arguments) == 3 {
-		if end = start + arguments[2].Int(); end < start {
+		if end = start + arguments[2].GetInt(); end < start {
 			return 0, 0, sqlerr.New(sqlerr.SubstringError, "negative substring length not allowed")
 		}
 	}
@@ -190,20 +190,20 @@ func getSubstringBounds(arguments []value.Value) (start, end int64, err error) {
 
 func getSubstring(_ *Environment, arguments []value.Value) (value.Value, error) {
 	start, end, err := getSubstringBounds(arguments)
-	rest := arguments[0].Text()[findOffset(arguments[0].Text(), start):]
+	rest := arguments[0].GetText()[findOffset(arguments[0].GetText(), start):]
 	return value.NewText(rest[:findOffset(rest, end-start)]), err
 }
 
 func repeatText(_ *Environment, a, b value.Value) (value.Value, error) {
-	count := max(b.Int(), 0)
-	if err := value.CheckSize(int64(len(a.Text())) * count); err != nil {
+	count := max(b.GetInt(), 0)
+	if err := value.CheckSize(int64(len(a.GetText())) * count); err != nil {
 		return value.Null, err
 	}
-	return value.NewText(strings.Repeat(a.Text(), int(count))), nil
+	return value.NewText(strings.Repeat(a.GetText(), int(count))), nil
 }
 
 func replaceText(_ *Environment, arguments []value.Value) (value.Value, error) {
-	text, from, to := arguments[0].Text(), arguments[1].Text(), arguments[2].Text()
+	text, from, to := arguments[0].GetText(), arguments[1].GetText(), arguments[2].GetText()
 	if from == "" {
 		return arguments[0], nil
 	}
@@ -214,7 +214,7 @@ func replaceText(_ *Environment, arguments []value.Value) (value.Value, error) {
 }
 
 func splitPart(_ *Environment, arguments []value.Value) (value.Value, error) {
-	text, delimiter, number := arguments[0].Text(), arguments[1].Text(), arguments[2].Int()
+	text, delimiter, number := arguments[0].GetText(), arguments[1].GetText(), arguments[2].GetInt()
 	if number == 0 {
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "field position must not be zero")
 	}

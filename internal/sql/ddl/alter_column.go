@@ -58,7 +58,7 @@ func (b *tableBuilder) appendColumn(definition *pg_query.ColumnDef, ifNotExists 
 	if err := plan.ValidateTable(b.Catalog, t); err != nil {
 		return err
 	}
-	if err := b.giveExistingRowsDefault(column); err != nil {
+	if err := b.setDefaultOfExistingRows(column); err != nil {
 		return err
 	}
 	if column.IsNotNull && column.MissingField == nil {
@@ -95,9 +95,9 @@ func (b *tableBuilder) checkSkippedColumn(definition *pg_query.ColumnDef, existi
 	return trial.addChecks()
 }
 
-// giveExistingRowsDefault evaluates the default of a new column once, or leaves it to each row if it is
+// setDefaultOfExistingRows evaluates the default of a new column once, or leaves it to each row if it is
 // volatile.
-func (b *tableBuilder) giveExistingRowsDefault(column *catalog.Column) error {
+func (b *tableBuilder) setDefaultOfExistingRows(column *catalog.Column) error {
 	if column.Default == "" {
 		return nil
 	}

@@ -30,7 +30,7 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 			return true, nil
 		}
 		result, err := evaluateOnRow(ctx, conditions[index], values)
-		return result.IsNull() || result.Bool(), err
+		return result.IsNull() || result.GetBool(), err
 	}}
 	fill := func(values []value.Value) (err error) {
 		for ordinal, expression := range fills {

@@ -129,7 +129,7 @@ func (b *tableBuilder) addColumn(definition *pg_query.ColumnDef) error {
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" cannot be declared SETOF`, column.Name)
 	case kind == value.Unknown || kind == value.Void || kind == value.Record || kind == value.Array+value.Record:
 		return sqlerr.New(sqlerr.InvalidTableDefinition, `column "%s" has pseudo-type %s`, column.Name, column.Type)
-	case kind.IsOIDAlias() || kind.IsArray() && kind.Element().IsOIDAlias():
+	case kind.IsOIDAlias() || kind.IsArray() && kind.GetElement().IsOIDAlias():
 		return sqlerr.NewUnsupported("a column of type %s", kind)
 	case column.Type.IsPersonal && t.Schema == catalog.GlobalSchema:
 		return sqlerr.New(sqlerr.InsufficientPrivilege, `global table "%s" cannot have the personal column "%s"`, t.Name, column.Name).

@@ -261,7 +261,7 @@ func TestGlobalIndexIsBuiltAtOnce(t *testing.T) {
 	}
 	countRows := func() (count int) {
 		for key := range d.store.All() {
-			if key.Relation() != catalog.RelationID {
+			if key.GetRelation() != catalog.RelationID {
 				count++
 			}
 		}

@@ -55,7 +55,7 @@ func (e *execution) putSequence(s *catalog.Sequence, nodes []*pg_query.Node) err
 		switch argument, isGiven := options[name]; {
 		case argument.GetFloat() != nil:
 			parsed, parseErr := value.ParseText(value.NewType(value.Int8), argument.GetFloat().Fval, nil)
-			*target, err = parsed.Int(), cmp.Or(err, parseErr)
+			*target, err = parsed.GetInt(), cmp.Or(err, parseErr)
 		case argument != nil:
 			*target = int64(argument.GetInteger().GetIval())
 		case isGiven || isNew:

@@ -154,7 +154,7 @@ func (c *Context) Compute(site Site, inputs []value.Value, run func() (Outcome, 
 	if !entry.result.IsReference() {
 		return entry.result, nil
 	}
-	reference := entry.result.Reference().Reference
+	reference := entry.result.GetReference().Reference
 	if entry.personal != nil {
 		c.Store.Define(reference, entry.personal)
 	}

@@ -85,7 +85,7 @@ func TestOutcomeSurvivesRestart(t *testing.T) {
 	for _, reference := range []value.Value{bound, second} {
 		plain, err := gateway.Resolve(reference)
 		require.NoError(t, err)
-		assert.Equal(t, secret, plain.Text())
+		assert.Equal(t, secret, plain.GetText())
 	}
 	_, err = newReplica(t, gateway).Compute(testSite, listInputs(2), nil)
 	assert.ErrorIs(t, err, kv.ErrStaleGuess, "an outcome of an abandoned attempt was published")

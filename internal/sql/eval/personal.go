@@ -47,7 +47,7 @@ func (c *Context) Resolve(v value.Value) (value.Value, error) {
 	if err := c.CheckResidency(v); err != nil {
 		return value.Null, err
 	}
-	data, isFound := c.Store.Resolve(v.Reference().Reference)
+	data, isFound := c.Store.Resolve(v.GetReference().Reference)
 	if !isFound {
 		return value.Null, NewErasedError()
 	}
@@ -59,11 +59,11 @@ func (c *Context) CheckResidency(v value.Value) error {
 	if !v.IsReference() {
 		return nil
 	}
-	key := v.Reference().Key
-	if key == nil || key.Home() == c.Home {
+	key := v.GetReference().Key
+	if key == nil || key.GetHome() == c.Home {
 		return nil
 	}
-	home := c.GetHomeName(key.Home())
+	home := c.GetHomeName(key.GetHome())
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "a personal value of home %q cannot be used in region %q",
 		home, c.GetHomeName(c.Home)).WithHint("Run the statement at a gateway of %q.", home)
 }
@@ -75,7 +75,7 @@ func DeriveReference(reference txn.Reference, inputs []value.Value) value.Value 
 		if !input.IsReference() {
 			continue
 		}
-		switch source := input.Reference(); {
+		switch source := input.GetReference(); {
 		case source.Key == nil:
 		case derived.Key == nil:
 			derived.Key, derived.Subject = source.Key, source.Subject
@@ -87,7 +87,7 @@ func DeriveReference(reference txn.Reference, inputs []value.Value) value.Value 
 }
 
 func belongsToSubject(reference value.Reference, key txn.Key, subject txn.RelationID) bool {
-	return reference.Subject == subject && reference.Key.Home() == key.Home() &&
+	return reference.Subject == subject && reference.Key.GetHome() == key.GetHome() &&
 		bytes.Equal(reference.Key.PartitionValue(), key.PartitionValue())
 }
 
@@ -97,7 +97,7 @@ func CheckSubject(v value.Value, key txn.Key, subject txn.RelationID) error {
 	if !v.IsReference() {
 		return nil
 	}
-	if source := v.Reference(); source.Key == nil || belongsToSubject(source, key, subject) {
+	if source := v.GetReference(); source.Key == nil || belongsToSubject(source, key, subject) {
 		return nil
 	}
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "a personal value of one data subject cannot be stored under another")

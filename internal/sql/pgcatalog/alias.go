@@ -21,11 +21,11 @@ func ConvertToAlias(c *eval.Context, kind value.Kind, v value.Value) (value.Valu
 	if err != nil || v.IsNull() {
 		return value.Null, err
 	}
-	oid := uint32(v.Int())
-	if v.Kind() == value.Text {
-		if number, numberErr := value.ParseText(value.NewType(value.OID), v.Text(), nil); numberErr == nil {
-			oid = uint32(number.Int())
-		} else if oid, err = s.findOID(kind, v.Text()); err != nil {
+	oid := uint32(v.GetInt())
+	if v.GetKind() == value.Text {
+		if number, numberErr := value.ParseText(value.NewType(value.OID), v.GetText(), nil); numberErr == nil {
+			oid = uint32(number.GetInt())
+		} else if oid, err = s.findOID(kind, v.GetText()); err != nil {
 			return value.Null, err
 		}
 	}

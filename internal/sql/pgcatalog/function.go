@@ -76,7 +76,7 @@ func ResolveFunction(name string, arguments []value.Type) (*Function, error) {
 // describeObject returns an evaluator whose first argument is the OID of a T. It gives NULL for any other OID.
 func describeObject[T any](describe func(*call, *T) any) evaluator {
 	return func(c *call) (any, error) {
-		if object := getObject[T](c.snapshot, uint32(c.arguments[0].Int())); object != nil {
+		if object := getObject[T](c.snapshot, uint32(c.arguments[0].GetInt())); object != nil {
 			return describe(c, object), nil
 		}
 		return nil, nil
@@ -103,7 +103,7 @@ func indexFunctions() map[string][]*Function {
 	define("format_type", text, formatTypeOID, "oid int4")
 	define("pg_get_expr", text, func(c *call) (any, error) { return c.arguments[0], nil }, "text oid", "text oid bool")
 	define("pg_get_indexdef", text, describeObject(describeIndex), "oid", "oid int4 bool")
-	define("pg_get_constraintdef", text, describeObject(func(c *call, k *constraint) any { return k.formatDefinition(c.getArgument(1).Bool()) }), "oid", "oid bool")
+	define("pg_get_constraintdef", text, describeObject(func(c *call, k *constraint) any { return k.formatDefinition(c.getArgument(1).GetBool()) }), "oid", "oid bool")
 	define("pg_get_function_result", text, describeObject(func(_ *call, r *routine) any { return r.formatResult() }), "oid")
 	define("pg_get_function_arguments pg_get_function_identity_arguments", text,
 		describeObject(func(_ *call, r *routine) any { return r.formatParameters(false) }), "oid")
@@ -116,14 +116,14 @@ func indexFunctions() map[string][]*Function {
 	define("pg_type_is_visible pg_collation_is_visible pg_statistics_obj_is_visible", value.Bool, returnField(true), "oid")
 	define("pg_relation_is_publishable", value.Bool, returnField(false), "regclass")
 	define("pg_is_in_recovery", value.Bool, returnField(false), "")
-	define("pg_encoding_to_char", value.Name, func(c *call) (any, error) { return map[int64]string{6: "UTF8"}[c.arguments[0].Int()], nil }, "int4")
+	define("pg_encoding_to_char", value.Name, func(c *call) (any, error) { return map[int64]string{6: "UTF8"}[c.arguments[0].GetInt()], nil }, "int4")
 	define("pg_client_encoding getdatabaseencoding", value.Name, returnField("UTF8"), "")
 	define("current_schemas", value.Array+value.Name, listCurrentSchemas, "bool")
 	define("current_setting", text, getSetting, "text", "text bool")
 	define("has_table_privilege", value.Bool, hasTablePrivilege, "regclass text", "name regclass text")
 	for _, kind := range []value.Kind{value.RegClass, value.RegType, value.RegProc, value.RegNamespace, value.RegRole} {
-		define("to_"+kind.Name(), kind, func(c *call) (any, error) {
-			oid, err := c.findOID(kind, c.arguments[0].Text())
+		define("to_"+kind.GetName(), kind, func(c *call) (any, error) {
+			oid, err := c.findOID(kind, c.arguments[0].GetText())
 			return selectIf(err == nil, value.NewOIDAlias(oid, c.formatAlias(kind, oid))), nil
 		}, "text")
 	}
@@ -139,14 +139,14 @@ func indexFunctions() map[string][]*Function {
 }
 
 func formatTypeOID(c *call) (any, error) {
-	typ, isKnown := value.LookupOID(uint32(c.arguments[0].Int()))
+	typ, isKnown := value.LookupOID(uint32(c.arguments[0].GetInt()))
 	switch modifier := c.arguments[1]; {
-	case c.arguments[0].Int() == 0:
+	case c.arguments[0].GetInt() == 0:
 		return "-", nil
 	case !isKnown:
 		return "???", nil
-	case !modifier.IsNull() && modifier.Int() >= 0:
-		typ.Modifier = int32(modifier.Int()) + 1
+	case !modifier.IsNull() && modifier.GetInt() >= 0:
+		typ.Modifier = int32(modifier.GetInt()) + 1
 	case !modifier.IsNull() && typ.Kind == value.Char:
 		return "bpchar", nil // character would mean character(1)
 	}
@@ -154,11 +154,11 @@ func formatTypeOID(c *call) (any, error) {
 }
 
 func describeIndex(c *call, index *class) any {
-	switch number := c.getArgument(1).Int(); {
+	switch number := c.getArgument(1).GetInt(); {
 	case index.kind != indexKind:
 		return nil
 	case number == 0:
-		return index.formatIndex(c.getArgument(2).Bool())
+		return index.formatIndex(c.getArgument(2).GetBool())
 	case number < 0 || number > int64(len(index.columns)):
 		return ""
 	default:
@@ -167,14 +167,14 @@ func describeIndex(c *call, index *class) any {
 }
 
 func getRoleName(c *call) (any, error) {
-	if role := getObject[catalog.Role](c.snapshot, uint32(c.arguments[0].Int())); role != nil {
+	if role := getObject[catalog.Role](c.snapshot, uint32(c.arguments[0].GetInt())); role != nil {
 		return role.Name, nil
 	}
 	return "unknown (OID=" + c.arguments[0].String() + ")", nil
 }
 
 func listCurrentSchemas(c *call) (any, error) {
-	if c.arguments[0].Bool() {
+	if c.arguments[0].GetBool() {
 		return []string{CatalogSchema, catalog.PublicSchema}, nil
 	}
 	return []string{catalog.PublicSchema}, nil
@@ -183,7 +183,7 @@ func listCurrentSchemas(c *call) (any, error) {
 // hasContainerPrivilege is for the database and the schemas, which every role may use and only a superuser may change.
 func hasContainerPrivilege(c *call) (any, error) {
 	role, err := c.catalog.ResolvePrincipal(c.context.Role)
-	privileges := strings.ToUpper(c.arguments[1].Text())
+	privileges := strings.ToUpper(c.arguments[1].GetText())
 	return err == nil && role.IsSuperuser || strings.Contains(privileges, "USAGE") || strings.Contains(privileges, "CONNECT"), err
 }
 
@@ -193,15 +193,15 @@ func hasTablePrivilege(c *call) (any, error) {
 	role, err := c.catalog.ResolvePrincipal(c.context.Role)
 	arguments := c.arguments
 	if len(arguments) == 3 {
-		if role, arguments = c.catalog.FindRole(arguments[0].Text()), arguments[1:]; role == nil {
+		if role, arguments = c.catalog.FindRole(arguments[0].GetText()), arguments[1:]; role == nil {
 			err = sqlerr.New(sqlerr.UndefinedObject, `role "%s" does not exist`, c.arguments[0])
 		}
 	}
-	relation := getObject[class](c.snapshot, uint32(arguments[0].Int()))
+	relation := getObject[class](c.snapshot, uint32(arguments[0].GetInt()))
 	if err != nil || relation == nil {
 		return nil, err
 	}
-	for name := range strings.SplitSeq(strings.ToUpper(arguments[1].Text()), ",") {
+	for name := range strings.SplitSeq(strings.ToUpper(arguments[1].GetText()), ",") {
 		// Any other privilege, such as TRUNCATE, is that of a superuser.
 		privilege := tablePrivileges[strings.TrimSpace(name)]
 		if relation.table == nil && privilege == catalog.Select || relation.table != nil && (role.IsSuperuser ||

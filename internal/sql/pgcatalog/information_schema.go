@@ -80,7 +80,7 @@ func listStandardColumnRows(s *snapshot) (rows []fields) {
 		for i, column := range c.columns {
 			row := fields{
 				"table_schema": c.schema, "table_name": c.name, "column_name": column.Name, "ordinal_position": i + 1,
-				"is_nullable": formatYesOrNo(!column.IsNotNull), "data_type": formatDataType(column.Type), "udt_name": getVisibleType(column.Type).Kind.Name(),
+				"is_nullable": formatYesOrNo(!column.IsNotNull), "data_type": formatDataType(column.Type), "udt_name": getVisibleType(column.Type).Kind.GetName(),
 				"is_identity": formatYesOrNo(column.Identity != ""), "identity_generation": generations[column.Identity], "is_updatable": formatYesOrNo(c.table != nil),
 			}
 			if hasDefault(column) {
@@ -100,7 +100,7 @@ func addPrecision(row fields, typ value.Type) {
 	case (kind == value.Varchar || kind == value.Char) && hasModifier:
 		row["character_maximum_length"] = typ.GetLength()
 	case kind.IsInteger():
-		row["numeric_precision"], row["numeric_precision_radix"], row["numeric_scale"] = 8*typ.Size(), 2, 0
+		row["numeric_precision"], row["numeric_precision_radix"], row["numeric_scale"] = 8*typ.GetSize(), 2, 0
 	case kind.IsFloat():
 		row["numeric_precision"], row["numeric_precision_radix"] = map[value.Kind]int{value.Float4: 24, value.Float8: 53}[kind], 2
 	case kind == value.Numeric:
@@ -110,7 +110,7 @@ func addPrecision(row fields, typ value.Type) {
 		row["datetime_precision"] = 0
 	case kind == value.Timestamp || kind == value.Timestamptz || kind == value.Interval:
 		// The low 16 bits are the precision, and are all set if none is declared.
-		row["datetime_precision"] = min(uint16(typ.Typmod()), 6)
+		row["datetime_precision"] = min(uint16(typ.GetTypmod()), 6)
 	}
 }
 
@@ -210,7 +210,7 @@ func listParameterRows(s *snapshot) (rows []fields) {
 			rows = append(rows, fields{
 				"specific_schema": r.Schema, "specific_name": r.getSpecificName(), "ordinal_position": i + 1,
 				"parameter_mode": cmp.Or(parameterModeKeywords[parameter.Mode], "OUT"), "parameter_name": selectIf(parameter.Name != "", parameter.Name),
-				"data_type": formatDataType(parameter.Type), "udt_name": getVisibleType(parameter.Type).Kind.Name(),
+				"data_type": formatDataType(parameter.Type), "udt_name": getVisibleType(parameter.Type).Kind.GetName(),
 			})
 		}
 	}

@@ -96,7 +96,7 @@ func convertField(typ value.Type, field any) value.Value {
 func convertList[T any](typ value.Type, list []T) value.Value {
 	elements := make([]value.Value, len(list))
 	for i, element := range list {
-		elements[i] = convertField(typ.Element(), element)
+		elements[i] = convertField(typ.GetElement(), element)
 	}
 	switch {
 	case typ.Kind < value.Array:

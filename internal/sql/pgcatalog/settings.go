@@ -32,7 +32,7 @@ func findFixedSetting(name string) string {
 }
 
 func getSetting(c *call) (any, error) {
-	name := c.arguments[0].Text()
+	name := c.arguments[0].GetText()
 	if strings.EqualFold(name, "TimeZone") {
 		return c.context.TimeZone.String(), nil
 	}

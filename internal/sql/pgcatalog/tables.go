@@ -151,7 +151,7 @@ func listAttributeRows(s *snapshot) (rows []fields) {
 		for i, column := range c.columns {
 			typ := column.Type
 			row := fields{
-				"attrelid": c.oid, "attname": column.Name, "atttypid": typ.OID(), "attlen": typ.Size(), "attnum": i + 1, "atttypmod": typ.Typmod(),
+				"attrelid": c.oid, "attname": column.Name, "atttypid": typ.OID(), "attlen": typ.GetSize(), "attnum": i + 1, "atttypmod": typ.GetTypmod(),
 				"attbyval": isPassedByValue(typ), "attstorage": getStorage(typ), "attnotnull": column.IsNotNull, "atthasdef": hasDefault(column),
 				"attidentity": column.Identity, "attcollation": getCollation(typ),
 			}

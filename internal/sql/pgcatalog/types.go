@@ -32,7 +32,7 @@ func getVisibleType(typ value.Type) value.Type {
 func listTypeRows(*snapshot) (rows []fields) {
 	for _, typ := range listTypes() {
 		row := fields{
-			"oid": typ.OID(), "typname": typ.Kind.Name(), "typlen": typ.Size(), "typbyval": isPassedByValue(typ), "typtype": "b",
+			"oid": typ.OID(), "typname": typ.Kind.GetName(), "typlen": typ.GetSize(), "typbyval": isPassedByValue(typ), "typtype": "b",
 			"typcategory": getCategory(typ.Kind), "typstorage": getStorage(typ), "typcollation": getCollation(typ),
 		}
 		if row["typcategory"] == "P" || typ.Kind == value.Unknown {
@@ -42,7 +42,7 @@ func listTypeRows(*snapshot) (rows []fields) {
 			row["typarray"] = array.OID()
 		}
 		if typ.Kind.IsArray() {
-			row["typelem"] = typ.Element().OID()
+			row["typelem"] = typ.GetElement().OID()
 		} else if typ.Kind == value.Name {
 			row["typelem"] = value.NewType(value.InternalChar).OID()
 		}
@@ -73,14 +73,14 @@ func getCategory(kind value.Kind) string {
 	return "U"
 }
 
-func isPassedByValue(typ value.Type) bool { return typ.Size() > 0 && typ.Size() <= 8 }
+func isPassedByValue(typ value.Type) bool { return typ.GetSize() > 0 && typ.GetSize() <= 8 }
 
 // getStorage returns PostgreSQL's default storage mode for typ, which has no effect here.
 func getStorage(typ value.Type) string {
 	switch {
 	case typ.Kind == value.Numeric:
 		return "m"
-	case typ.Size() == -1 && typ.Kind != value.Int2Vector && typ.Kind != value.OIDVector:
+	case typ.GetSize() == -1 && typ.Kind != value.Int2Vector && typ.Kind != value.OIDVector:
 		return "x"
 	}
 	return "p"
@@ -88,7 +88,7 @@ func getStorage(typ value.Type) string {
 
 func getCollation(typ value.Type) uint32 {
 	if typ.Kind.IsArray() {
-		typ = typ.Element()
+		typ = typ.GetElement()
 	}
 	if getCategory(typ.Kind) == "S" {
 		return defaultCollationOID
@@ -103,7 +103,7 @@ func getOperatorClassOID(typ value.Type) uint32 {
 func listOperatorClassRows(*snapshot) (rows []fields) {
 	for _, typ := range listTypes() {
 		if typ.Kind.IsIndexable() {
-			rows = append(rows, fields{"oid": getOperatorClassOID(typ), "opcname": typ.Kind.Name() + "_ops", "opcintype": typ.OID()})
+			rows = append(rows, fields{"oid": getOperatorClassOID(typ), "opcname": typ.Kind.GetName() + "_ops", "opcintype": typ.OID()})
 		}
 	}
 	return rows

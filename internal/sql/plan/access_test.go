@@ -46,7 +46,7 @@ func (d *database) describeFootprint() string {
 		if access.Span.End == nil {
 			shape = "key"
 		}
-		if text := fmt.Sprintf("%s %s %s", mode, shape, homes.GetHomeName(access.Span.Start.Home())); len(accesses) == 0 || accesses[len(accesses)-1] != text {
+		if text := fmt.Sprintf("%s %s %s", mode, shape, homes.GetHomeName(access.Span.Start.GetHome())); len(accesses) == 0 || accesses[len(accesses)-1] != text {
 			accesses = append(accesses, text)
 		}
 	}

@@ -244,7 +244,7 @@ func (a *boundedAdd) evaluateKey(c *eval.Context) (key txn.Key, err error) {
 
 // apply returns partial with the term added or subtracted, and false if that overflows int64.
 func (t sumTerm) apply(c *eval.Context, partial int64) (int64, bool) {
-	amount := c.Row[t.register].Int()
+	amount := c.Row[t.register].GetInt()
 	if !t.isSubtracted {
 		return row.AddChecked(partial, amount)
 	}
@@ -311,7 +311,7 @@ func (s *columnSum) apply(c *eval.Context, values []value.Value) error {
 	if values[s.ordinal].IsNull() {
 		return nil
 	}
-	partial := values[s.ordinal].Int()
+	partial := values[s.ordinal].GetInt()
 	for _, term := range s.terms {
 		var fits bool
 		if partial, fits = term.apply(c, partial); !fits || !fitsKind(partial, term.kind) {

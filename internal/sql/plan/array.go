@@ -32,7 +32,7 @@ func (b *compiler) bindArray(node *pg_query.A_ArrayExpr, target value.Type) *exp
 	var elementType value.Type
 	switch {
 	case target.Kind.IsArray():
-		elementType = target.Element()
+		elementType = target.GetElement()
 		for i, element := range elements {
 			elements[i] = b.coerce(element, elementType, builtin.Explicit)
 		}
@@ -64,7 +64,7 @@ func generateArray(source *operator, evaluate eval.Expr) eval.Expr {
 		err := source.run(c, func(c *eval.Context) error {
 			element, err := evaluate(c)
 			if err == nil {
-				err = memory.reserve(c, element.Size())
+				err = memory.reserve(c, element.GetSize())
 			}
 			if err != nil {
 				return err
@@ -79,11 +79,11 @@ func generateArray(source *operator, evaluate eval.Expr) eval.Expr {
 func (b *compiler) bindArrayComparison(name string, isAny bool, tested, array *expr) *expr {
 	var elementType value.Type
 	if array.typ.Kind.IsArray() {
-		elementType = array.typ.Element()
+		elementType = array.typ.GetElement()
 	} else if array.typ.Kind != value.Unknown {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires array on right side")
 	}
-	comparison := abortOnError(builtin.ResolveOperator(name, tested.typ.Base(), elementType))
+	comparison := abortOnError(builtin.ResolveOperator(name, tested.typ.GetBase(), elementType))
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}
@@ -92,7 +92,7 @@ func (b *compiler) bindArrayComparison(name string, isAny bool, tested, array *e
 		if array.IsNull() {
 			return value.Null, nil
 		}
-		return compareQuantified(env, compare, isAny, tested, array.Length(), array.Element)
+		return compareQuantified(env, compare, isAny, tested, array.GetLength(), array.GetElement)
 	}
 	args := b.coerceArguments([]*expr{tested, array}, []value.Type{comparison.Parameters[0], abortOnError(value.NewArrayType(comparison.Parameters[1]))})
 	return b.newCall(name+formatQuantifier(isAny)+" array", &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Binary: compareAll}, args...)
@@ -113,7 +113,7 @@ func compareQuantified(
 	for index := range count {
 		if element := getElement(index); element.IsNull() || tested.IsNull() {
 			result = value.Null
-		} else if outcome, err := compare(env, tested, element); err != nil || outcome.Bool() == isAny {
+		} else if outcome, err := compare(env, tested, element); err != nil || outcome.GetBool() == isAny {
 			return outcome, err
 		}
 	}
@@ -124,7 +124,7 @@ func compareQuantified(
 func extractArrayConstraint(conjunct *expr, r *relation, unavailable []*relation) *constraint {
 	tested, array := conjunct.args[0], conjunct.args[1]
 	if tested.op != opColumn || tested.column.relation != r || conjunct.isPersonal() || array.readsAny(unavailable) ||
-		!haveSameEncoding(tested.typ.Kind, array.typ.Kind.Element()) {
+		!haveSameEncoding(tested.typ.Kind, array.typ.Kind.GetElement()) {
 		return nil
 	}
 	return &constraint{conjunct: conjunct, ordinal: tested.column.getOrdinal(), comparison: "=", operands: []*expr{array}, isArray: true}
@@ -162,23 +162,23 @@ func (b *compiler) bindSubscript(array *expr, indices *pg_query.A_Indices) *expr
 	}
 	const unbounded = 1 << 40
 	if !indices.IsSlice {
-		return b.newCall("[]", &builtin.Function{Result: array.typ.Element(), IsStrict: true, Binary: getElement}, array, bindIndex(indices.Uidx, 0))
+		return b.newCall("[]", &builtin.Function{Result: array.typ.GetElement(), IsStrict: true, Binary: getElement}, array, bindIndex(indices.Uidx, 0))
 	}
-	function := &builtin.Function{Result: abortOnError(value.NewArrayType(array.typ.Element())), IsStrict: true, Variadic: getSlice}
+	function := &builtin.Function{Result: abortOnError(value.NewArrayType(array.typ.GetElement())), IsStrict: true, Variadic: getSlice}
 	return b.newCall("[:]", function, array, bindIndex(indices.Lidx, -unbounded), bindIndex(indices.Uidx, unbounded))
 }
 
 func getElement(_ *builtin.Environment, array, subscript value.Value) (value.Value, error) {
-	if index := subscript.Int() - int64(array.LowerBound()); index >= 0 && index < int64(array.Length()) {
-		return array.Element(int(index)), nil
+	if index := subscript.GetInt() - int64(array.GetLowerBound()); index >= 0 && index < int64(array.GetLength()) {
+		return array.GetElement(int(index)), nil
 	}
 	return value.Null, nil
 }
 
 func getSlice(_ *builtin.Environment, arguments []value.Value) (value.Value, error) {
-	elements, lowerBound := arguments[0].Elements(), int64(arguments[0].LowerBound())
-	end := min(max(arguments[2].Int()-lowerBound+1, 0), int64(len(elements)))
-	return value.NewArray(elements[min(max(arguments[1].Int()-lowerBound, 0), end):end])
+	elements, lowerBound := arguments[0].ListElements(), int64(arguments[0].GetLowerBound())
+	end := min(max(arguments[2].GetInt()-lowerBound+1, 0), int64(len(elements)))
+	return value.NewArray(elements[min(max(arguments[1].GetInt()-lowerBound, 0), end):end])
 }
 
 // selectField finds the field in the constructor of record, since a type does not list fields.
@@ -202,8 +202,8 @@ func (b *compiler) selectField(record *expr, name string) *expr {
 	if index < 0 {
 		abort(sqlerr.UndefinedColumn, `could not identify column "%s" in record data type`, name)
 	}
-	getField := func(_ *builtin.Environment, v value.Value) (value.Value, error) { return v.Fields()[index], nil }
-	return b.newCall("."+strconv.Itoa(index), &builtin.Function{Result: constructor.args[index].typ.Base(), IsStrict: true, Unary: getField}, record)
+	getField := func(_ *builtin.Environment, v value.Value) (value.Value, error) { return v.GetFields()[index], nil }
+	return b.newCall("."+strconv.Itoa(index), &builtin.Function{Result: constructor.args[index].typ.GetBase(), IsStrict: true, Unary: getField}, record)
 }
 
 // newNamedRecord returns the record of columns, whose fields can be selected by name.

@@ -265,7 +265,7 @@ func (b *compiler) bindMinMax(node *pg_query.MinMaxExpr) *expr {
 		}
 		return extreme, nil
 	}
-	return b.newCall(name, &builtin.Function{Result: typ.Base(), Variadic: selectExtreme}, args...)
+	return b.newCall(name, &builtin.Function{Result: typ.GetBase(), Variadic: selectExtreme}, args...)
 }
 
 // recordName is the expr.name of a row constructor.
@@ -277,7 +277,7 @@ var recordFunction = &builtin.Function{
 	Volatility: builtin.Stable,
 	Variadic: func(_ *builtin.Environment, fields []value.Value) (value.Value, error) {
 		record := value.NewRecord(fields)
-		return record, value.CheckSize(int64(record.Size()))
+		return record, value.CheckSize(int64(record.GetSize()))
 	},
 }
 
@@ -311,6 +311,6 @@ func (b *compiler) bindValueFunction(node *pg_query.SQLValueFunction) *expr {
 	if node.Typmod < 0 {
 		return call
 	}
-	rounded := abortOnError(value.LookupType([]string{"pg_catalog", call.typ.Kind.Name()}, []int32{node.Typmod}))
+	rounded := abortOnError(value.LookupType([]string{"pg_catalog", call.typ.Kind.GetName()}, []int32{node.Typmod}))
 	return b.coerce(call, rounded, builtin.Explicit)
 }

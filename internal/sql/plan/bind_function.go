@@ -123,7 +123,7 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	}
 	if isBuiltinSchema(call.schema) && len(call.args) == 1 {
 		// PostgreSQL accepts a type's name as a function that casts to it.
-		if target, err := value.LookupType([]string{call.name}, nil); err == nil && builtin.CanCast(call.args[0].typ.Base(), target, builtin.Explicit) {
+		if target, err := value.LookupType([]string{call.name}, nil); err == nil && builtin.CanCast(call.args[0].typ.GetBase(), target, builtin.Explicit) {
 			return b.coerce(call.args[0], target, builtin.Explicit), nil
 		}
 	}

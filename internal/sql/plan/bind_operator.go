@@ -40,7 +40,7 @@ func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
 	}
 	if !isPresent(node.Lexpr) {
 		operand := b.bindExpr(node.Rexpr)
-		function := abortOnError(builtin.ResolvePrefixOperator(name, operand.typ.Base()))
+		function := abortOnError(builtin.ResolvePrefixOperator(name, operand.typ.GetBase()))
 		return b.newCall(name, function, b.coerceArguments([]*expr{operand}, function.Parameters)...)
 	}
 	if link := node.Rexpr.GetSubLink(); node.Lexpr.GetRowExpr() != nil && link.GetSubLinkType() == pg_query.SubLinkType_EXPR_SUBLINK {
@@ -79,7 +79,7 @@ func (b *compiler) compareOperands(name string, left, right operand) *expr {
 // resolveOperator returns a binary operator, and its operands converted to its parameter types.
 func (b *compiler) resolveOperator(name string, left, right *expr) (*builtin.Function, []*expr) {
 	args := []*expr{b.refreshParameter(left), b.refreshParameter(right)}
-	function := abortOnError(builtin.ResolveOperator(name, args[0].typ.Base(), args[1].typ.Base()))
+	function := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), args[1].typ.GetBase()))
 	return function, b.coerceArguments(args, function.Parameters)
 }
 
@@ -168,7 +168,7 @@ func (b *compiler) bindDistinct(leftNode, rightNode *pg_query.Node) *expr {
 				return value.NewBool(x.IsNull() != y.IsNull()), nil
 			}
 			result, err := isEqual(env, x, y)
-			return value.NewBool(!result.Bool()), err
+			return value.NewBool(!result.GetBool()), err
 		}
 		tests[i] = b.newCall("IS DISTINCT FROM", &builtin.Function{Result: boolType, Volatility: equality.Volatility, Binary: isDistinct}, args...)
 	}
@@ -178,7 +178,7 @@ func (b *compiler) bindDistinct(leftNode, rightNode *pg_query.Node) *expr {
 func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
 	tested := b.bindExpr(node.Lexpr)
 	equality, args := b.resolveOperator("=", tested, b.bindExpr(node.Rexpr))
-	isEqual, typ := getBinary(equality), args[0].typ.Base()
+	isEqual, typ := getBinary(equality), args[0].typ.GetBase()
 	if typ.Kind == tested.typ.Kind {
 		typ.Modifier = tested.typ.Modifier
 	}
@@ -187,7 +187,7 @@ func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
 			return x, nil
 		}
 		result, err := isEqual(env, x, y)
-		if result.Bool() {
+		if result.GetBool() {
 			return value.Null, err
 		}
 		return x, err
@@ -233,12 +233,12 @@ func (b *compiler) bindListComparison(name string, isAny bool, testedNode *pg_qu
 func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *expr {
 	common, err := builtin.SelectCommonType("IN", listTypes(args))
 	if err != nil || slices.ContainsFunc(args, func(arg *expr) bool {
-		return !builtin.CanCast(arg.typ.Base(), common, builtin.Implicit)
+		return !builtin.CanCast(arg.typ.GetBase(), common, builtin.Implicit)
 	}) {
 		return nil
 	}
 	common.Modifier = 0
-	comparison := abortOnError(builtin.ResolveOperator(name, args[0].typ.Base(), common))
+	comparison := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common))
 	if comparison.Result.Kind != value.Bool {
 		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
 	}

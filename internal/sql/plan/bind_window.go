@@ -90,7 +90,7 @@ func (b *compiler) bindWindowCall(node *pg_query.FuncCall) *expr {
 func (b *compiler) resolveWindowFunction(call *windowCall) value.Type {
 	name, args := call.name, call.args
 	convertCount := func(count *expr) *expr {
-		if !builtin.CanCast(count.typ.Base(), int4Type, builtin.Implicit) {
+		if !builtin.CanCast(count.typ.GetBase(), int4Type, builtin.Implicit) {
 			abortUndefinedFunction("", name, args)
 		}
 		return b.assign(count, "parameter", Column{name, int4Type}, builtin.Implicit)

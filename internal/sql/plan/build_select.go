@@ -104,18 +104,18 @@ func (w *rowWindow) evaluate(c *eval.Context) (start, end int64, err error) {
 	if err != nil {
 		return 0, 0, err
 	}
-	if start = offset.Int(); start < 0 {
+	if start = offset.GetInt(); start < 0 {
 		return 0, 0, sqlerr.New(sqlerr.InvalidRowCountInOffset, "OFFSET must not be negative")
 	}
 	switch limit, err := w.limit(c); {
 	case err != nil:
 		return 0, 0, err
-	case limit.Int() < 0:
+	case limit.GetInt() < 0:
 		return 0, 0, sqlerr.New(sqlerr.InvalidRowCountInLimit, "LIMIT must not be negative")
-	case limit.IsNull() || limit.Int() > math.MaxInt64-start:
+	case limit.IsNull() || limit.GetInt() > math.MaxInt64-start:
 		return start, math.MaxInt64, nil
 	default:
-		return start, start + limit.Int(), nil
+		return start, start + limit.GetInt(), nil
 	}
 }
 
@@ -168,7 +168,7 @@ func (b *compiler) buildSort(q *query, input *operator, registers []int, window 
 	var resolution projection
 	for i, key := range keys {
 		if output := q.outputs.columns[key.target]; output.Type.IsPersonal {
-			plain := b.newTemporary(output.Type.Base())
+			plain := b.newTemporary(output.Type.GetBase())
 			resolution = append(resolution, assignment{plain.register, b.generate(b.newPlain(output.newRead()))})
 			keys[i].target, registers = len(registers), append(registers, plain.register)
 		}
@@ -180,7 +180,7 @@ func (b *compiler) buildSort(q *query, input *operator, registers []int, window 
 		defer rows.release(c)
 		retainedCount := math.MaxInt32
 		if isBounded {
-			retainedCount = int(min(c.Row[window.endRegister].Int(), math.MaxInt32))
+			retainedCount = int(min(c.Row[window.endRegister].GetInt(), math.MaxInt32))
 		}
 		err := input.run(c, func(c *eval.Context) error {
 			if rows.rowCount >= 2*retainedCount+minTruncatedRowCount {

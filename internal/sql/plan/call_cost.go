@@ -45,10 +45,10 @@ func (b *compiler) generateChargedCall(e *expr) eval.Expr {
 		if err != nil || c.HasPersonalArguments {
 			return result, err
 		}
-		stepCount := result.Size() / bytesPerStep
+		stepCount := result.GetSize() / bytesPerStep
 		for _, argument := range arguments {
-			if stepCount += argument.Size() / bytesPerStep; argument.Kind() == value.Array {
-				stepCount += argument.Length() / elementsPerStep
+			if stepCount += argument.GetSize() / bytesPerStep; argument.GetKind() == value.Array {
+				stepCount += argument.GetLength() / elementsPerStep
 			}
 		}
 		for ; err == nil && stepCount > 0; stepCount-- {

@@ -15,7 +15,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 		return e
 	}
 	if target.Kind.IsOIDAlias() && e.typ.Kind != target.Kind {
-		return b.coerceToOIDAlias(e, target.Base(), context)
+		return b.coerceToOIDAlias(e, target.GetBase(), context)
 	}
 	if e.op == opParameter && e.typ.Kind == value.Unknown {
 		if target.Kind == value.Interval && e.slot >= len(b.scope.Parameters)-b.scope.LiteralCount {
@@ -25,11 +25,11 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 		e = b.inferParameter(e.slot, target.Kind)
 	}
 	b.recordConversion(e, target.Kind)
-	target = target.Base()
-	if e.typ.Base() == target {
+	target = target.GetBase()
+	if e.typ.GetBase() == target {
 		return e
 	}
-	cast := abortOnError(builtin.ResolveCast(e.typ.Base(), target, context))
+	cast := abortOnError(builtin.ResolveCast(e.typ.GetBase(), target, context))
 	if cast.Convert == nil || e.isNullConstant() {
 		target.IsPersonal = e.isPersonal()
 		return e.withType(target)
@@ -76,7 +76,7 @@ func (b *compiler) coerceArguments(args []*expr, parameters []value.Type) []*exp
 
 // coerceForClause converts the operand of a clause that needs the type target.
 func (b *compiler) coerceForClause(e *expr, target value.Type, clause string) *expr {
-	if !builtin.CanCast(e.typ.Base(), target, builtin.Assignment) {
+	if !builtin.CanCast(e.typ.GetBase(), target, builtin.Assignment) {
 		abort(sqlerr.DatatypeMismatch, "argument of %s must be type %s, not type %s", clause, target, e.typ.Kind)
 	}
 	return b.coerce(e, target, builtin.Assignment)
@@ -88,7 +88,7 @@ func (b *compiler) unify(construct string, exprs []*expr) ([]*expr, value.Type) 
 	common.IsPersonal = hasPersonal(exprs)
 	unified := make([]*expr, len(exprs))
 	for i, e := range exprs {
-		if !builtin.CanCast(e.typ.Base(), common.Base(), builtin.Implicit) {
+		if !builtin.CanCast(e.typ.GetBase(), common.GetBase(), builtin.Implicit) {
 			abort(sqlerr.CannotCoerce, "%s could not convert type %s to %s", construct, e.typ.Kind, common.Kind)
 		}
 		if unified[i] = b.coerce(e, common, builtin.Implicit); common.IsPersonal {
@@ -103,7 +103,7 @@ func (b *compiler) unify(construct string, exprs []*expr) ([]*expr, value.Type) 
 func (b *compiler) assign(e *expr, targetKind string, target Column, context builtin.CastContext) *expr {
 	if target.Type.Kind == value.Unknown {
 		e = b.resolveUnknown(e)
-	} else if !builtin.CanCast(e.typ.Base(), target.Type.Base(), context) {
+	} else if !builtin.CanCast(e.typ.GetBase(), target.Type.GetBase(), context) {
 		abortWith(sqlerr.New(sqlerr.DatatypeMismatch, `%s "%s" is of type %s but expression is of type %s`,
 			targetKind, target.Name, target.Type.Kind, e.typ.Kind).WithHint("You will need to rewrite or cast the expression."))
 	}
@@ -156,7 +156,7 @@ func foldConstants(call *expr) *expr {
 		arguments[i], isLiteral = arg.constant, isLiteral || arg.isLiteral
 	}
 	result, err := call.function.Call(&builtin.Environment{}, arguments)
-	if err != nil || result.Size() > maxFoldedSize {
+	if err != nil || result.GetSize() > maxFoldedSize {
 		return call
 	}
 	return newNode(expr{op: opConstant, typ: call.typ, constant: result, isLiteral: isLiteral})

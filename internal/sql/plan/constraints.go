@@ -129,7 +129,7 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 			}
 			copy(row.getValues(c), values)
 			result, err := conditions[index](c)
-			return result.IsNull() || result.Bool(), err
+			return result.IsNull() || result.GetBool(), err
 		}
 	}
 }

@@ -114,11 +114,11 @@ func (b *compiler) explainHomes(definition *catalog.Table, operands []*expr) {
 			v, err := evaluate(c)
 			values := []value.Value{v}
 			if isArray {
-				values = v.Elements()
+				values = v.ListElements()
 			}
 			for _, name := range values {
-				if _, isHome := c.LookupHome(name.Text()); isHome {
-					names = append(names, name.Text())
+				if _, isHome := c.LookupHome(name.GetText()); isHome {
+					names = append(names, name.GetText())
 				}
 			}
 			return names, err
@@ -185,11 +185,11 @@ func (b *compiler) explainInsert(n *insertion) {
 
 // isInOtherKey reports whether one of ordinals is in a secondary index or a foreign key.
 func isInOtherKey(definition *catalog.Table, ordinals []int) bool {
-	return slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return overlap(index.Columns, ordinals) }) ||
-		slices.ContainsFunc(definition.ForeignKeys, func(key catalog.ForeignKey) bool { return overlap(key.Columns, ordinals) })
+	return slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool { return hasCommonOrdinal(index.Columns, ordinals) }) ||
+		slices.ContainsFunc(definition.ForeignKeys, func(key catalog.ForeignKey) bool { return hasCommonOrdinal(key.Columns, ordinals) })
 }
 
-func overlap(a, b []int) bool {
+func hasCommonOrdinal(a, b []int) bool {
 	return slices.ContainsFunc(a, func(ordinal int) bool { return slices.Contains(b, ordinal) })
 }
 
@@ -203,7 +203,7 @@ func (b *compiler) explainModification(m *modification) {
 		changed = m.update.ordinals
 		x.explainPersonalColumns(definition, changed)
 	}
-	children, changesKey := b.scope.Catalog.ListChildren(definition.ID), overlap(definition.PrimaryKey, changed)
+	children, changesKey := b.scope.Catalog.ListChildren(definition.ID), hasCommonOrdinal(definition.PrimaryKey, changed)
 	changesOtherKey := isInOtherKey(definition, changed)
 	if m.update == nil {
 		changesKey, changesOtherKey = len(children) > 0, len(definition.Indexes) > 0

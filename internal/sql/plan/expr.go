@@ -184,7 +184,7 @@ func splitConjuncts(list []*expr, e *expr) []*expr {
 func listTypes(exprs []*expr) []value.Type {
 	types := make([]value.Type, len(exprs))
 	for i, e := range exprs {
-		types[i] = e.typ.Base()
+		types[i] = e.typ.GetBase()
 	}
 	return types
 }

@@ -165,7 +165,7 @@ func generateConnective(args []eval.Expr, decisive bool) eval.Expr {
 				return value.Null, err
 			case v.IsNull():
 				result = v
-			case v.Bool() == decisive:
+			case v.GetBool() == decisive:
 				return v, nil
 			}
 		}
@@ -179,7 +179,7 @@ func generateNot(operand eval.Expr) eval.Expr {
 		if err != nil || v.IsNull() {
 			return value.Null, err
 		}
-		return value.NewBool(!v.Bool()), nil
+		return value.NewBool(!v.GetBool()), nil
 	}
 }
 
@@ -198,7 +198,7 @@ func generateCase(args []eval.Expr) eval.Expr {
 			if err != nil {
 				return value.Null, err
 			}
-			if condition.Bool() {
+			if condition.GetBool() {
 				return args[i+1](c)
 			}
 		}
@@ -262,7 +262,7 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 
 func (f filter) accepts(c *eval.Context) (bool, error) {
 	for _, condition := range f {
-		if v, err := condition(c); err != nil || !v.Bool() {
+		if v, err := condition(c); err != nil || !v.GetBool() {
 			return false, err
 		}
 	}

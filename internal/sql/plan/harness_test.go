@@ -184,7 +184,7 @@ func (d *database) execute(text string) outcome {
 	d.store = store
 	result := outcome{rowCount: rowCount}
 	for _, column := range s.Columns {
-		result.columns = append(result.columns, formatColumn(column.Name, column.Type.OID(), column.Type.Typmod()))
+		result.columns = append(result.columns, formatColumn(column.Name, column.Type.OID(), column.Type.GetTypmod()))
 	}
 	for _, row := range rows {
 		cells := make([]string, len(row))

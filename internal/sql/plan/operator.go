@@ -163,7 +163,7 @@ func (r *rowBuffer) saveRow(c *eval.Context) error {
 func measureRow(row []value.Value) int {
 	byteCount := rowOverheadBytes
 	for _, v := range row {
-		byteCount += v.Size()
+		byteCount += v.GetSize()
 	}
 	return byteCount
 }

@@ -90,7 +90,7 @@ func (b *compiler) newBranch(condition *expr) *expr {
 }
 
 func newDisclosure(e *expr) *expr {
-	return newNode(expr{op: opDisclose, typ: e.typ.Base(), args: []*expr{e}})
+	return newNode(expr{op: opDisclose, typ: e.typ.GetBase(), args: []*expr{e}})
 }
 
 // newPlain returns the plain value of e, for a sort key, a hash key or an aggregate.
@@ -99,7 +99,7 @@ func (b *compiler) newPlain(e *expr) *expr {
 		return e
 	}
 	b.recordResolution()
-	return newNode(expr{op: opPlain, typ: e.typ.Base(), args: []*expr{e}})
+	return newNode(expr{op: opPlain, typ: e.typ.GetBase(), args: []*expr{e}})
 }
 
 // recordResolution notes that the statement resolves references outside a computation.
@@ -120,7 +120,7 @@ func (p *computation) extractBody(e *expr) *expr {
 	if !e.isComputation() {
 		p.inputs = append(p.inputs, e)
 		p.description.WriteString(";")
-		return newNode(expr{op: opVariable, typ: e.typ.Base(), slot: len(p.inputs) - 1})
+		return newNode(expr{op: opVariable, typ: e.typ.GetBase(), slot: len(p.inputs) - 1})
 	}
 	p.description.WriteString(" " + strconv.Itoa(int(e.op)) + strconv.Quote(e.name))
 	if e.op == opFunction {
@@ -132,7 +132,7 @@ func (p *computation) extractBody(e *expr) *expr {
 		args[i] = p.extractBody(arg)
 	}
 	p.description.WriteString(")")
-	return e.withArguments(args...).withType(e.typ.Base())
+	return e.withArguments(args...).withType(e.typ.GetBase())
 }
 
 // generateComputation generates e, which is a computation, an opDisclose or an opBranch.
@@ -158,7 +158,7 @@ func (b *compiler) generateComputation(e *expr) eval.Expr {
 			case err != nil:
 				return eval.Outcome{}, err
 			case op == opBranch:
-				return eval.Outcome{Disclosed: value.NewBool(result.Bool())}, nil
+				return eval.Outcome{Disclosed: value.NewBool(result.GetBool())}, nil
 			case op == opDisclose:
 				return eval.Outcome{Disclosed: result}, nil
 			}

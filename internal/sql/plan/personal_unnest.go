@@ -40,9 +40,9 @@ func (a *unnestedArray) getElement(c *eval.Context, index int) (value.Value, err
 	case index >= a.length:
 		return value.Null, nil
 	case !a.argument.IsReference():
-		return a.argument.Element(index), nil
+		return a.argument.GetElement(index), nil
 	}
-	return a.compute(c, unnestElementSite, index, func() eval.Outcome { return newPersonalOutcome(a.plain.Element(index)) })
+	return a.compute(c, unnestElementSite, index, func() eval.Outcome { return newPersonalOutcome(a.plain.GetElement(index)) })
 }
 
 // producePersonalElements is unnest for arguments of which some are references. So are their elements.
@@ -51,13 +51,13 @@ func producePersonalElements(c *eval.Context, arguments []value.Value, emit func
 	for position, argument := range arguments {
 		a := &arrays[position]
 		if a.argument = argument; argument.IsReference() {
-			length, err := a.compute(c, unnestLengthSite, 0, func() eval.Outcome { return eval.Outcome{Disclosed: value.NewInt(int64(a.plain.Length()))} })
+			length, err := a.compute(c, unnestLengthSite, 0, func() eval.Outcome { return eval.Outcome{Disclosed: value.NewInt(int64(a.plain.GetLength()))} })
 			if err != nil {
 				return err
 			}
-			a.length = int(length.Int())
+			a.length = int(length.GetInt())
 		} else {
-			a.length = argument.Length()
+			a.length = argument.GetLength()
 		}
 		rowCount = max(rowCount, a.length)
 	}

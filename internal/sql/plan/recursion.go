@@ -72,9 +72,9 @@ func (b *compiler) newRecursiveUnion(r *recursion, step *query) *fromItem {
 		columns[i] = Column{r.initial.targets[i].name, working.Type}
 		overall := abortOnError(builtin.SelectCommonType("UNION", listTypes([]*expr{r.initialOutputs[i], step.readOutput(i)})))
 		isRelabelled := working.Type.Kind.IsText() && overall.Kind == value.Text && working.Type.Modifier == 0
-		if overall != working.Type.Base() && !isRelabelled {
+		if overall != working.Type.GetBase() && !isRelabelled {
 			abortWith(sqlerr.New(sqlerr.DatatypeMismatch, "recursive query column %d has type %s in non-recursive term but type %s overall",
-				i+1, working.Type.Base(), overall).WithHint("Cast the output of the non-recursive term to the correct type."))
+				i+1, working.Type.GetBase(), overall).WithHint("Cast the output of the non-recursive term to the correct type."))
 		}
 		stepOutputs[i] = b.assign(step.readOutput(i), "column", working.Column, builtin.Implicit)
 		working.origins = []*expr{r.initialOutputs[i], stepOutputs[i]}

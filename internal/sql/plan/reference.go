@@ -28,7 +28,7 @@ func FormatReference(regionNames []string, reference value.Reference) string {
 	opaque := codec.Writer{referenceVersion}
 	reference.Encode(&opaque)
 	opaque.PutBytes(reference.Key)
-	return referencePrefix + regionNames[reference.Key.Home()] + ":" + base64.RawURLEncoding.EncodeToString(opaque)
+	return referencePrefix + regionNames[reference.Key.GetHome()] + ":" + base64.RawURLEncoding.EncodeToString(opaque)
 }
 
 // parseReference is the inverse of FormatReference. The result has no Subject.
@@ -41,7 +41,7 @@ func parseReference(c *eval.Context, text string) (value.Reference, error) {
 	r := codec.NewReader(opaque)
 	version := r.GetByte()
 	reference := value.Reference{Reference: txn.DecodeReference(&r), Key: txn.DecodeKey(&r)}
-	if !hasPrefix || !isRegion || err != nil || r.Finish() != nil || version != referenceVersion || reference.Key.Home() != home {
+	if !hasPrefix || !isRegion || err != nil || r.Finish() != nil || version != referenceVersion || reference.Key.GetHome() != home {
 		return value.Reference{}, sqlerr.New(sqlerr.InvalidTextRepresentation, "invalid input syntax for a personal reference")
 	}
 	return reference, nil
@@ -88,7 +88,7 @@ func callRef(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if arguments[0].IsNull() {
 		return value.Null, nil
 	}
-	reference := arguments[0].Reference()
+	reference := arguments[0].GetReference()
 	if reference.Key == nil {
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "domicile.ref needs a value that is stored in a row")
 	}
@@ -100,14 +100,14 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 	if arguments[0].IsNull() {
 		return value.Null, nil
 	}
-	reference, err := parseReference(c, arguments[0].Text())
+	reference, err := parseReference(c, arguments[0].GetText())
 	if err != nil {
 		return value.Null, err
 	}
 	if err := c.CheckResidency(value.NewReference(reference)); err != nil {
 		return value.Null, err
 	}
-	definition := c.Catalog.GetTable(reference.Key.Relation())
+	definition := c.Catalog.GetTable(reference.Key.GetRelation())
 	if definition == nil {
 		return value.Null, nil
 	}
@@ -115,7 +115,7 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		return value.Null, err
 	}
 	stored, err := c.Store.Get(reference.Key, kv.WithPersonal)
-	if err != nil || !slices.Contains(slices.Collect(stored.References()), reference.Reference) {
+	if err != nil || !slices.Contains(slices.Collect(stored.IterateReferences()), reference.Reference) {
 		return value.Null, err
 	}
 	reference.Subject = definition.Subject

@@ -59,7 +59,7 @@ func (b *compiler) generateKeyOperand(k *constraint, operand *expr) eval.Expr {
 
 // newRounding returns the bigint nearest to operand, or NULL if there is none.
 func newRounding(operand *expr) *expr {
-	cast := abortOnError(builtin.ResolveCast(operand.typ.Base(), int8Type, builtin.Explicit))
+	cast := abortOnError(builtin.ResolveCast(operand.typ.GetBase(), int8Type, builtin.Explicit))
 	round := func(environment *builtin.Environment, v value.Value) (value.Value, error) {
 		if rounded, err := cast.Apply(environment, v); err == nil {
 			return rounded, nil
@@ -182,7 +182,7 @@ func (s *tableScan) saveStored(c *eval.Context, stored table.Stored) {
 
 // restoreStored is the inverse of saveStored.
 func restoreStored(c *eval.Context, stored *relation) table.Stored {
-	return table.Stored{Key: c.Row[stored.base].Bytes(), Row: c.Row[stored.base+1].Bytes()}
+	return table.Stored{Key: c.Row[stored.base].GetBytes(), Row: c.Row[stored.base+1].GetBytes()}
 }
 
 // evaluatePoint evaluates the equalities of a point lookup into values, and splits them.
@@ -317,7 +317,7 @@ func (k *keyValues) evaluate(c *eval.Context, list []value.Value, isReverse bool
 			return nil, err
 		}
 		if k.isArray {
-			list = list[0].Elements()
+			list = list[0].ListElements()
 		}
 	}
 	if len(list) > 1 {

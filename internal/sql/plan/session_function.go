@@ -51,7 +51,7 @@ func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 	}
 	for _, function := range sessionFunctions[call.name] {
 		if !slices.EqualFunc(call.args, function.parameters, func(arg *expr, kind value.Kind) bool {
-			return builtin.CanCast(arg.typ.Base(), value.NewType(kind), builtin.Implicit)
+			return builtin.CanCast(arg.typ.GetBase(), value.NewType(kind), builtin.Implicit)
 		}) {
 			continue
 		}
@@ -103,7 +103,7 @@ func callOnSequence(c *eval.Context, name string, arguments []value.Value) (valu
 	if err := coverCatalog(c); err != nil {
 		return value.Null, err
 	}
-	sequence, err := c.Catalog.ResolveSequence(parser.SplitQualifiedName(arguments[0].Text()))
+	sequence, err := c.Catalog.ResolveSequence(parser.SplitQualifiedName(arguments[0].GetText()))
 	if err != nil {
 		return value.Null, err
 	}
@@ -114,11 +114,11 @@ func findSerialSequence(c *eval.Context, _ string, arguments []value.Value) (val
 	if err := coverCatalog(c); err != nil {
 		return value.Null, err
 	}
-	definition, err := c.Catalog.ResolveTable(parser.SplitQualifiedName(arguments[0].Text()))
+	definition, err := c.Catalog.ResolveTable(parser.SplitQualifiedName(arguments[0].GetText()))
 	if err != nil {
 		return value.Null, err
 	}
-	ordinal, err := definition.ResolveColumn(arguments[1].Text())
+	ordinal, err := definition.ResolveColumn(arguments[1].GetText())
 	if err != nil {
 		return value.Null, err
 	}

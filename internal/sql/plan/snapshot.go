@@ -25,7 +25,7 @@ type snapshot struct {
 }
 
 func (s *snapshot) saveOriginal(key txn.Key) error {
-	if !slices.Contains(s.relations, key.Relation()) {
+	if !slices.Contains(s.relations, key.GetRelation()) {
 		return nil
 	}
 	if _, isSaved := s.originals.Get(string(key)); isSaved {

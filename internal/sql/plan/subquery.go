@@ -211,7 +211,7 @@ func generateQuantified(source *operator, compare eval.Expr, decisive bool) eval
 				return err
 			case outcome.IsNull():
 				result = outcome
-			case outcome.Bool() == decisive:
+			case outcome.GetBool() == decisive:
 				result = outcome
 				return errEnoughRows
 			}

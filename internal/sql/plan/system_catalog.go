@@ -73,7 +73,7 @@ func (b *compiler) newCatalogCall(name string, args []*expr, routine *Routine) *
 
 // coerceToOIDAlias is coerce for a target such as regclass, whose names are in the catalog.
 func (b *compiler) coerceToOIDAlias(e *expr, target value.Type, context builtin.CastContext) *expr {
-	abortOnError(builtin.ResolveCast(e.typ.Base(), target, context))
+	abortOnError(builtin.ResolveCast(e.typ.GetBase(), target, context))
 	source := textType
 	if kind := e.typ.Kind; kind.IsInteger() || kind == value.OID || kind.IsOIDAlias() {
 		source = value.NewType(value.OID)
@@ -81,6 +81,6 @@ func (b *compiler) coerceToOIDAlias(e *expr, target value.Type, context builtin.
 	convert := func(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		return pgcatalog.ConvertToAlias(c, target.Kind, arguments[0])
 	}
-	name := target.Kind.Name()
+	name := target.Kind.GetName()
 	return b.newCatalogCall(name, []*expr{b.coerce(e, source, builtin.Explicit)}, &Routine{Parameters: []Column{{name, source}}, Result: target, Call: convert})
 }

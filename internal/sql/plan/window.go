@@ -64,7 +64,7 @@ func (b *compiler) buildWindow(q *query, w *window, input *operator) *operator {
 			// The arguments of a row that FILTER rejects are not evaluated.
 			accepted := registers[functions[i].inputOffset]
 			addInputs(func(c *eval.Context) (value.Value, error) {
-				if !c.Row[accepted].Bool() {
+				if !c.Row[accepted].GetBool() {
 					return value.Null, nil
 				}
 				return evaluate(c)
@@ -165,7 +165,7 @@ func (p *windowPartition) evaluate(c *eval.Context, f *windowFunction, state *fr
 	case "ntile":
 		return computeTile(p.getArguments(f, p.start)[0], p.current-p.start, rowCount)
 	case "lag", "lead":
-		index := p.current + int(arguments[1].Int())
+		index := p.current + int(arguments[1].GetInt())
 		if f.name == "lag" {
 			index = 2*p.current - index
 		}
@@ -190,10 +190,10 @@ func (p *windowPartition) evaluate(c *eval.Context, f *windowFunction, state *fr
 func computeTile(bucketCount value.Value, index, rowCount int) (value.Value, error) {
 	if bucketCount.IsNull() {
 		return value.Null, nil
-	} else if bucketCount.Int() <= 0 {
+	} else if bucketCount.GetInt() <= 0 {
 		return value.Null, sqlerr.New(invalidNtileArgument, "argument of ntile must be greater than zero")
 	}
-	size, largerCount := rowCount/int(bucketCount.Int()), rowCount%int(bucketCount.Int())
+	size, largerCount := rowCount/int(bucketCount.GetInt()), rowCount%int(bucketCount.GetInt())
 	if index < largerCount*(size+1) {
 		return value.NewInt(int64(index/(size+1) + 1)), nil
 	}
@@ -207,10 +207,10 @@ func (p *windowPartition) selectFrameValue(f *windowFunction, start, end int) (v
 		index = end - 1
 	case "nth_value":
 		position := p.getArguments(f, p.current)[1]
-		if !position.IsNull() && position.Int() <= 0 {
+		if !position.IsNull() && position.GetInt() <= 0 {
 			return value.Null, sqlerr.New(invalidNthValueArgument, "argument of nth_value must be greater than zero")
 		}
-		index += int(position.Int()) - 1
+		index += int(position.GetInt()) - 1
 	}
 	if index < start || index >= end {
 		return value.Null, nil
@@ -233,12 +233,12 @@ func (p *windowPartition) findFrame(c *eval.Context, f *windowFunction) (start, 
 			return 0, 0, err
 		case offset.IsNull():
 			return 0, 0, sqlerr.New(sqlerr.NullValueNotAllowed, "frame offset must not be null")
-		case offset.Int() < 0:
+		case offset.GetInt() < 0:
 			return 0, 0, sqlerr.New(invalidFrameOffset, "frame offset must not be negative")
 		case f.frameOptions&[2]int32{frameStartPreceding, frameEndPreceding}[i] != 0:
-			bounds[i] -= int(min(offset.Int(), math.MaxInt32))
+			bounds[i] -= int(min(offset.GetInt(), math.MaxInt32))
 		default:
-			bounds[i] += int(min(offset.Int(), math.MaxInt32))
+			bounds[i] += int(min(offset.GetInt(), math.MaxInt32))
 		}
 	}
 	if f.frameOptions&frameStartUnbounded != 0 {
@@ -258,14 +258,14 @@ func (p *windowPartition) aggregateFrame(c *eval.Context, f *windowFunction, sta
 		return state.result, nil
 	}
 	for ; err == nil && state.end < end; state.end++ {
-		if err = c.ChargeStep(); err == nil && p.rows.getRow(state.end)[f.inputOffset].Bool() {
+		if err = c.ChargeStep(); err == nil && p.rows.getRow(state.end)[f.inputOffset].GetBool() {
 			err = state.addRow(c, &f.aggregator, p.getArguments(f, state.end))
 		}
 	}
 	if err == nil {
 		state.result, err = f.aggregator.finish(c, &state.aggregateState)
 	}
-	for stepCount := state.result.Size() / copiedBytesPerStep; err == nil && stepCount > 0; stepCount-- {
+	for stepCount := state.result.GetSize() / copiedBytesPerStep; err == nil && stepCount > 0; stepCount-- {
 		err = c.ChargeStep()
 	}
 	return state.result, err

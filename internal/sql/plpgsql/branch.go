@@ -67,7 +67,7 @@ func (arms branch) run(c *eval.Context) (flow, error) {
 		if err != nil {
 			return flowNext, err
 		}
-		if isTrue.Bool() {
+		if isTrue.GetBool() {
 			break
 		}
 	}

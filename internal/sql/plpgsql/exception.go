@@ -159,7 +159,7 @@ func (b *bodyCompiler) compileReraise() statement {
 		}
 		failure := &sqlerr.Error{IsRaised: true}
 		for i, field := range listErrorFields(failure) {
-			*field = c.Slots[caught[i].Slot].Text()
+			*field = c.Slots[caught[i].Slot].GetText()
 		}
 		return flowNext, failure
 	}

@@ -51,7 +51,7 @@ func (b *bodyCompiler) compileLoop(syntax *loopSyntax) statement {
 	body := b.compileLoopBody(syntax, nil)
 	return func(c *eval.Context) (flow, error) {
 		for {
-			if isTrue, err := condition(c); err != nil || !isTrue.Bool() {
+			if isTrue, err := condition(c); err != nil || !isTrue.GetBool() {
 				return flowNext, err
 			}
 			if isOver, next, err := body.runIteration(c); isOver {
@@ -92,7 +92,7 @@ func (b *bodyCompiler) compileIntegerLoop(syntax *loopSyntax) statement {
 			if v.IsNull() {
 				return flowNext, sqlerr.New(sqlerr.NullValueNotAllowed, "%s cannot be null", names[i])
 			}
-			numbers[i] = v.Int()
+			numbers[i] = v.GetInt()
 		}
 		first, last, step := numbers[0], numbers[1], numbers[2]
 		if step <= 0 {
@@ -155,7 +155,7 @@ func (b *bodyCompiler) compileJump(syntax *jumpSyntax) statement {
 		jump++
 	}
 	return func(c *eval.Context) (flow, error) {
-		if isTrue, err := condition(c); err != nil || !isTrue.Bool() {
+		if isTrue, err := condition(c); err != nil || !isTrue.GetBool() {
 			return flowNext, err
 		}
 		return jump, nil

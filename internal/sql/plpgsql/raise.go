@@ -205,7 +205,7 @@ func (b *bodyCompiler) compileAssert(syntax *assertSyntax) statement {
 		message = b.compileMessageArgument(syntax.message)
 	}
 	return func(c *eval.Context) (flow, error) {
-		if isTrue, err := condition(c); err != nil || isTrue.Bool() {
+		if isTrue, err := condition(c); err != nil || isTrue.GetBool() {
 			return flowNext, err
 		}
 		failure := &sqlerr.Error{Code: sqlerr.AssertFailure, Message: "assertion failed", IsRaised: true}

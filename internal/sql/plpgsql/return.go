@@ -53,7 +53,7 @@ func (b *bodyCompiler) compileReturnNext(syntax *returnNextSyntax) statement {
 		}
 		row, state, byteCount := r.copyOutputs(c.Slots), GetState(c), 0
 		for _, v := range row {
-			byteCount += v.Size()
+			byteCount += v.GetSize()
 		}
 		state.returnedRows = append(state.returnedRows, row)
 		return flowNext, c.ReserveMemory(byteCount)

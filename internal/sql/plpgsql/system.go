@@ -42,7 +42,7 @@ func (scan ViewFunc) collectRows(c *eval.Context, _ []value.Value) (rows [][]val
 	err = scan(c, func(row ...value.Value) error {
 		rows = append(rows, row)
 		for _, v := range row {
-			if err := c.ReserveMemory(v.Size()); err != nil {
+			if err := c.ReserveMemory(v.GetSize()); err != nil {
 				return err
 			}
 		}

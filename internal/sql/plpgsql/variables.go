@@ -120,7 +120,7 @@ func (guards shapeGuards) checkShapes(c *eval.Context) error {
 		guard := &guards[i]
 		if shape := c.Slots[guard.slot]; shape.IsNull() {
 			return newUnassignedRecordError(guard.name)
-		} else if shape.Int() != guard.shapeNumber {
+		} else if shape.GetInt() != guard.shapeNumber {
 			return sqlerr.NewUnsupported(`using record "%s" where its fields depend on the path taken`, guard.name)
 		}
 	}

@@ -61,7 +61,7 @@ func (c *Completion) RunStep(ctx *eval.Context, home txn.Home, after []byte) ([]
 func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags kv.Flags, rowCount int, visit func(Stored) error) ([]byte, error) {
 	span := txn.NewPrefixSpan(txn.NewKey(home, t.Definition.ID))
 	if len(after) > 0 {
-		span.Start = append(span.Start, after...).Next()
+		span.Start = append(span.Start, after...).GetSuccessor()
 	}
 	rows, err := collectRows(ctx, span, flags, rowCount)
 	if err != nil {
@@ -154,7 +154,7 @@ func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error 
 // backfillRow is idempotent. It sets the hidden field of current.Row.
 func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 	if !x.IsPersonal {
-		return x.addEntry(ctx, x.buildEntry(ctx, current.Key.Home(), current.values), current.values)
+		return x.addEntry(ctx, x.buildEntry(ctx, current.Key.GetHome(), current.values), current.values)
 	}
 	previous := current.Row
 	if _, hasEntry := x.getBucket(previous); hasEntry {

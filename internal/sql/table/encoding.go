@@ -50,7 +50,7 @@ func (t *Table) newDecoder(fieldColumns, requested []int) decoder {
 func (d *decoder) decode(ctx *eval.Context, key txn.Key, stored row.Row, values []value.Value) {
 	definition := d.table.Definition
 	if d.needsHome {
-		values[d.table.homeColumn] = value.NewText(ctx.GetHomeName(key.Home()))
+		values[d.table.homeColumn] = value.NewText(ctx.GetHomeName(key.GetHome()))
 	}
 	if d.padsRows {
 		stored = d.table.padRow(stored)
@@ -65,7 +65,7 @@ func (d *decoder) decode(ctx *eval.Context, key txn.Key, stored row.Row, values 
 			values[ordinal], stored = ctx.Arena.NewStoredReference(stored[:length], key, definition.Subject), stored[length:]
 		default:
 			stored = stored.DecodeNext(&field)
-			values[ordinal] = value.FromField(definition.Columns[ordinal].Type, &field)
+			values[ordinal] = value.ConvertField(definition.Columns[ordinal].Type, &field)
 		}
 	}
 }
@@ -123,7 +123,7 @@ func estimateLength(values []value.Value, fieldColumns []int) int {
 	length := typicalFieldLength * len(fieldColumns)
 	for _, ordinal := range fieldColumns {
 		if ordinal >= 0 {
-			length += values[ordinal].Size() - value.Null.Size()
+			length += values[ordinal].GetSize() - value.Null.GetSize()
 		}
 	}
 	return length

@@ -46,12 +46,12 @@ func (r *Range) buildSpan(prefix txn.Key) txn.Span {
 	span := txn.Span{Start: prefix, End: prefix.AppendNull()}
 	if r.Lower.IsSet {
 		if span.Start = r.Lower.Value.AppendKey(prefix); !r.Lower.IsInclusive {
-			span.Start = span.Start.PrefixEnd()
+			span.Start = span.Start.GetPrefixEnd()
 		}
 	}
 	if r.Upper.IsSet {
 		if span.End = r.Upper.Value.AppendKey(prefix); r.Upper.IsInclusive {
-			span.End = span.End.PrefixEnd()
+			span.End = span.End.GetPrefixEnd()
 		}
 	}
 	return span
@@ -83,7 +83,7 @@ func findRegion(ctx *eval.Context, name value.Value) (txn.Home, bool) {
 	if name.IsNull() {
 		return 0, false
 	}
-	return ctx.LookupHome(name.Text())
+	return ctx.LookupHome(name.GetText())
 }
 
 // resolveRegion is findRegion for writes.

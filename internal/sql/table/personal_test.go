@@ -122,7 +122,7 @@ func insertCollidingRiders(d *database) [2]int {
 	require.NoError(d.t, d.write(eu, insertRows("riders", rows...)))
 	riders, owners := d.catalog.FindTable("", "riders"), map[int64]int{}
 	for key, stored := range d.store.All() {
-		if key.Relation() != riders.ID {
+		if key.GetRelation() != riders.ID {
 			continue
 		}
 		var id, bucket row.Field
@@ -193,7 +193,7 @@ func TestEraseDropsValuesAndHashes(t *testing.T) {
 	d := newDatabase(t, ridersSchema)
 	listReferences := func() (references []txn.Reference) {
 		for _, stored := range d.store.All() {
-			for reference := range stored.References() {
+			for reference := range stored.IterateReferences() {
 				references = append(references, reference)
 			}
 		}

@@ -39,7 +39,7 @@ func (x *index) buildBucketKey(home txn.Home, bucket int64) txn.Key {
 
 // buildPersonalEntryKey returns the key of the entry in bucket for the table row at rowKey.
 func (x *index) buildPersonalEntryKey(bucket int64, rowKey txn.Key) txn.Key {
-	return append(x.buildBucketKey(rowKey.Home(), bucket), rowKey[txn.KeyPrefixLength:]...)
+	return append(x.buildBucketKey(rowKey.GetHome(), bucket), rowKey[txn.KeyPrefixLength:]...)
 }
 
 // getBucket returns the bucket of a table row's entry, and false if the row has no entry.
@@ -51,7 +51,7 @@ func (x *index) getBucket(encoded row.Row) (int64, bool) {
 // putPersonalEntry writes the entry of the table row at rowKey, or deletes it if entry is nil, and
 // advances the bucket's version.
 func (x *index) putPersonalEntry(ctx *eval.Context, bucket int64, rowKey txn.Key, entry row.Row) error {
-	bucketKey := x.buildBucketKey(rowKey.Home(), bucket)
+	bucketKey := x.buildBucketKey(rowKey.GetHome(), bucket)
 	version, err := getRow(ctx, bucketKey, kv.ForWrite)
 	if err != nil {
 		return err
@@ -98,7 +98,7 @@ func (x *index) replacePersonalEntry(ctx *eval.Context, old image, next *image) 
 func (x *index) hasIdenticalValues(a, b []value.Value) bool {
 	return !slices.ContainsFunc(x.keyColumns, func(ordinal int) bool {
 		if a[ordinal].IsReference() && b[ordinal].IsReference() {
-			return a[ordinal].Reference().Reference != b[ordinal].Reference().Reference
+			return a[ordinal].GetReference().Reference != b[ordinal].GetReference().Reference
 		}
 		return a[ordinal] != b[ordinal]
 	})
@@ -123,7 +123,7 @@ func (x *index) addPersonalEntry(ctx *eval.Context, next *image) error {
 	if hasNull(next.values, x.keyColumns) {
 		return nil
 	}
-	search, err := x.startSearch(ctx, next.Key.Home(), selectColumns(next.values, x.keyColumns), true)
+	search, err := x.startSearch(ctx, next.Key.GetHome(), selectColumns(next.values, x.keyColumns), true)
 	if err != nil {
 		return err
 	}

@@ -54,7 +54,7 @@ func (x *index) startSearch(ctx *eval.Context, home txn.Home, elements []value.V
 	bucket, err := s.computeOnHash(bucketSite, nil, func(hash []byte) (eval.Outcome, error) {
 		return eval.Outcome{Disclosed: value.NewInt(int64(binary.BigEndian.Uint16(hash)))}, nil
 	})
-	s.bucket = bucket.Int()
+	s.bucket = bucket.GetInt()
 	return s, err
 }
 
@@ -66,7 +66,7 @@ func (s *personalSearch) findSecret(createsSecret bool) (bool, error) {
 		stored, err := s.ctx.Store.Get(s.secretKey, kv.Untracked)
 		return eval.Outcome{Disclosed: value.NewBool(stored != nil)}, err
 	})
-	if existed.Bool() || err != nil {
+	if existed.GetBool() || err != nil {
 		return true, err
 	}
 	if s.secretRow, err = getRow(s.ctx, s.secretKey, 0); s.secretRow != nil || err != nil || !createsSecret {
@@ -146,21 +146,21 @@ func (s *personalSearch) createHashReference(rowKey txn.Key) (value.Value, error
 // hasMatch reports whether a row has the elements, without disclosing which.
 func (s *personalSearch) hasMatch() (bool, error) {
 	result, err := s.searchBucket(hasMatchSite, func(rowKey txn.Key) value.Value { return value.NewBool(rowKey != nil) })
-	return result.Bool(), err
+	return result.GetBool(), err
 }
 
 // findMatch returns the key of the table row that has the elements, or nil.
 func (s *personalSearch) findMatch() (txn.Key, error) {
 	result, err := s.searchBucket(findMatchSite, func(rowKey txn.Key) value.Value { return value.NewBytea(rowKey) })
-	if len(result.Bytes()) == 0 || err != nil {
+	if len(result.GetBytes()) == 0 || err != nil {
 		return nil, err
 	}
-	return slices.Clone(result.Bytes()), nil
+	return slices.Clone(result.GetBytes()), nil
 }
 
 // searchBucket reads the bucket's version, and returns what disclose makes of the matching row's key.
 func (s *personalSearch) searchBucket(site eval.Site, disclose func(rowKey txn.Key) value.Value) (value.Value, error) {
-	bucketKey := s.index.buildBucketKey(s.secretKey.Home(), s.bucket)
+	bucketKey := s.index.buildBucketKey(s.secretKey.GetHome(), s.bucket)
 	version, err := getRow(s.ctx, bucketKey, 0)
 	if err != nil {
 		return value.Null, err
@@ -183,7 +183,7 @@ func (s *personalSearch) scanBucket(bucketKey txn.Key, expectedVersion row.Row, 
 		}
 		candidate, err := s.resolveRow(stored)
 		if bytes.Equal(candidate, hash) {
-			rowKey = append(txn.NewKey(key.Home(), s.index.table.Definition.ID), key[len(bucketKey):]...)
+			rowKey = append(txn.NewKey(key.GetHome(), s.index.table.Definition.ID), key[len(bucketKey):]...)
 		}
 		return rowKey == nil, err
 	})

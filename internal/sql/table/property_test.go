@@ -31,13 +31,13 @@ func (d *database) verifyIndexes(name string) error {
 		expectedCount, entryCount := 0, 0
 		for key, encoded := range d.store.All() {
 			// Only the entries of a personal index have more than one element.
-			if key.Relation() == index.ID && (!index.IsPersonal || len(key) > len(key.PartitionPrefix())) {
+			if key.GetRelation() == index.ID && (!index.IsPersonal || len(key) > len(key.PartitionPrefix())) {
 				entryCount++
 			}
-			if key.Relation() != t.Definition.ID {
+			if key.GetRelation() != t.Definition.ID {
 				continue
 			}
-			err := d.read(key.Home(), func(x *transaction) error {
+			err := d.read(key.GetHome(), func(x *transaction) error {
 				hasEntry, err := verifyEntry(x.ctx, t, index, key)
 				if hasEntry {
 					expectedCount++
@@ -63,7 +63,7 @@ func verifyEntry(ctx *eval.Context, t *table.Table, index *catalog.Index, key tx
 	}
 	values, found := make([]value.Value, len(t.Definition.Columns)), make([]value.Value, len(t.Definition.Columns))
 	t.NewReader(nil, t.ListAllColumns()).Decode(ctx, table.Stored{Key: key, Row: encoded}, values)
-	keys := table.Range{HasHome: true, Home: value.NewText(ctx.GetHomeName(key.Home()))}
+	keys := table.Range{HasHome: true, Home: value.NewText(ctx.GetHomeName(key.GetHome()))}
 	for _, ordinal := range t.GetKeyColumns(index) {
 		if values[ordinal].IsNull() {
 			if index.IsPersonal {
@@ -91,7 +91,7 @@ func TestVerifyIndexesDetectsCorruption(t *testing.T) {
 	require.NoError(t, d.write(eu, runInOrder(insertRow("items", "eu", 1, 1, "a", "x"), insertRider(1, "a"))))
 	original := d.store
 	for key, encoded := range original.All() {
-		owner, index := d.catalog.GetIndex(key.Relation())
+		owner, index := d.catalog.GetIndex(key.GetRelation())
 		if index == nil || index.IsPersonal && len(key) == len(key.PartitionPrefix()) {
 			continue
 		}

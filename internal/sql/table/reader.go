@@ -178,7 +178,7 @@ func (r *Reader) announceLookups(ctx *eval.Context, flags kv.Flags, columnCount 
 // decodeEntry sets the elements of values that an index entry holds, and returns the key of its row.
 func (r *Reader) decodeEntry(ctx *eval.Context, entryKey txn.Key, entry row.Row, values []value.Value) txn.Key {
 	r.entryDecoder.decode(ctx, entryKey, entry, values)
-	return buildColumnsKey(ctx, entryKey.Home(), r.table.Definition.ID, values, r.table.keyColumns)
+	return buildColumnsKey(ctx, entryKey.GetHome(), r.table.Definition.ID, values, r.table.keyColumns)
 }
 
 func (r *Reader) getRelation() txn.RelationID {

@@ -49,7 +49,7 @@ func (r *Restorer) RestoreRow(key txn.Key, stored row.Row, resolve func(txn.Refe
 			stored = replaceField(stored, number, value.Null)
 		}
 	}
-	if t := r.openTable(key.Relation()); t != nil {
+	if t := r.openTable(key.GetRelation()); t != nil {
 		for _, x := range t.indexes {
 			if !x.IsPersonal {
 				continue
@@ -78,7 +78,7 @@ func (r *Restorer) addEntry(x *index, key txn.Key, stored row.Row, resolve func(
 	for i, ordinal := range x.keyColumns {
 		column := &x.table.Definition.Columns[ordinal]
 		if field := getField(stored, column.Field); field.Tag != row.TagReference {
-			plain[i] = value.FromField(column.Type, &field)
+			plain[i] = value.ConvertField(column.Type, &field)
 		} else {
 			data, _ := resolve(field.Reference)
 			var err error
@@ -93,12 +93,12 @@ func (r *Restorer) addEntry(x *index, key txn.Key, stored row.Row, resolve func(
 	if r.secrets[x.ID] == nil {
 		r.secrets[x.ID] = make([]byte, secretLength)
 		_, _ = rand.Read(r.secrets[x.ID]) // it cannot fail
-		target.Put(x.buildBucketKey(key.Home(), secretElement), row.Row(nil).AppendReference(target.Define(r.secrets[x.ID])))
+		target.Put(x.buildBucketKey(key.GetHome(), secretElement), row.Row(nil).AppendReference(target.Define(r.secrets[x.ID])))
 	}
 	hash := computeKeyedHash(r.secrets[x.ID], plain)
 	bucket := int64(binary.BigEndian.Uint16(hash))
 	// No transaction has read an earlier version of the bucket, so any will do.
-	target.Put(x.buildBucketKey(key.Home(), bucket), row.Row(nil).AppendString(string(make([]byte, bucketVersionLength))))
+	target.Put(x.buildBucketKey(key.GetHome(), bucket), row.Row(nil).AppendString(string(make([]byte, bucketVersionLength))))
 	target.Put(x.buildPersonalEntryKey(bucket, key), row.Row(nil).AppendReference(target.Define(hash)))
 	return value.NewInt(bucket), nil
 }

@@ -72,7 +72,7 @@ func TestScanRanges(t *testing.T) {
 
 func listAccessedRelations(x *transaction) (relations []txn.RelationID) {
 	for _, access := range x.dryRun.Accesses {
-		relations = append(relations, access.Span.Start.Relation())
+		relations = append(relations, access.Span.Start.GetRelation())
 	}
 	slices.Sort(relations)
 	return slices.Compact(relations)
@@ -135,7 +135,7 @@ func TestCheckViolationHidesPersonalValues(t *testing.T) {
 	d := newDatabase(t, "CREATE TABLE accounts (id bigint PRIMARY KEY, owner personal.text, balance bigint CHECK (balance >= 0))")
 	require.True(t, d.openTable("accounts").IsAddable(2))
 	err := d.write(eu, func(x *transaction) error {
-		writer := x.openTable("accounts").NewWriter(x.ctx, func(_ int, values []value.Value) (bool, error) { return values[2].Int() >= 0, nil })
+		writer := x.openTable("accounts").NewWriter(x.ctx, func(_ int, values []value.Value) (bool, error) { return values[2].GetInt() >= 0, nil })
 		_, err := writer.Insert(x.convertValues(1, personalText("Ada"), -1))
 		return err
 	})
@@ -154,7 +154,7 @@ func TestFindConflict(t *testing.T) {
 			require.NoError(t, err)
 			values := make([]value.Value, 5)
 			items.NewReader(nil, []int{1}).Decode(x.ctx, stored, values)
-			return values[1].Int()
+			return values[1].GetInt()
 		}
 		require.EqualValues(t, 2, findID(true, "eu", 2, nil, "b", "x"))
 		require.EqualValues(t, 4, findID(false, "eu", 2, nil, "b", "x"))
@@ -304,7 +304,7 @@ func BenchmarkUpdate(b *testing.B) {
 				ctx.Budget = eval.Budget{}
 				stored, err := reader.Get(ctx, value.NewText("eu"), key, kv.ForWrite, values)
 				if err == nil {
-					values[ordinal] = value.NewInt(values[ordinal].Int() ^ 1)
+					values[ordinal] = value.NewInt(values[ordinal].GetInt() ^ 1)
 					writer := items.NewWriter(ctx, nil)
 					_, err = writer.Update(stored, values)
 				}

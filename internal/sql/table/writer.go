@@ -61,7 +61,7 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 	if err := w.checkColumns(old, values, assigned); err != nil {
 		return Stored{}, err
 	}
-	if t.homeColumn >= 0 && assigned.contains(t.homeColumn) && values[t.homeColumn].Text() != w.ctx.GetHomeName(old.Key.Home()) {
+	if t.homeColumn >= 0 && assigned.contains(t.homeColumn) && values[t.homeColumn].GetText() != w.ctx.GetHomeName(old.Key.GetHome()) {
 		return Stored{}, sqlerr.NewUnsupported(`changing the home column "%s" of a row`, t.Definition.Columns[t.homeColumn].Name)
 	}
 	if err := w.checkUnmodified(old, "updated"); err != nil {
@@ -112,7 +112,7 @@ func (w *Writer) FindConflict(values []value.Value, checksPrimaryKey bool, index
 	}
 	for _, definition := range indexes {
 		reader := w.table.findIndex(definition.ID).keyReader
-		stored, err := reader.getInHome(w.ctx, key.Home(), selectColumns(values, reader.keyColumns), flags, w.table.newRow())
+		stored, err := reader.getInHome(w.ctx, key.GetHome(), selectColumns(values, reader.keyColumns), flags, w.table.newRow())
 		if stored.Exists() || err != nil {
 			return stored, err
 		}
@@ -186,7 +186,7 @@ func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Val
 		if v.IsNull() || !assigned.contains(ordinal) {
 			continue
 		}
-		if key.Home() == ctx.GetWorld() {
+		if key.GetHome() == ctx.GetWorld() {
 			return sqlerr.New(sqlerr.InsufficientPrivilege, `personal column "%s" must be null in a row of home "%s"`,
 				t.Definition.Columns[ordinal].Name, txn.WorldName)
 		}
@@ -238,7 +238,7 @@ func (t *Table) updateIndexes(ctx *eval.Context, old image, next *image, changed
 		case x.IsPersonal:
 			err = x.replacePersonalEntry(ctx, old, next)
 		default:
-			err = x.replaceEntry(ctx, key.Home(), old.values, next.values)
+			err = x.replaceEntry(ctx, key.GetHome(), old.values, next.values)
 		}
 		if err != nil {
 			return err

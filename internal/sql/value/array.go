@@ -19,8 +19,8 @@ func (k Kind) IsArray() bool { return k > Array && k < KindCount || k.isVector()
 
 func (k Kind) isVector() bool { return k == Int2Vector || k == OIDVector }
 
-// Element returns the kind of the elements of k, which is an array kind or a vector kind.
-func (k Kind) Element() Kind {
+// GetElement returns the kind of the elements of k, which is an array kind or a vector kind.
+func (k Kind) GetElement() Kind {
 	switch k {
 	case Int2Vector:
 		return Int2
@@ -30,8 +30,8 @@ func (k Kind) Element() Kind {
 	return k - Array
 }
 
-// Element returns the shared type of the elements of t, with the modifier of t.
-func (t Type) Element() Type { return Type{Kind: t.Kind.Element(), Modifier: t.Modifier} }
+// GetElement returns the shared type of the elements of t, with the modifier of t.
+func (t Type) GetElement() Type { return Type{Kind: t.Kind.GetElement(), Modifier: t.Modifier} }
 
 // NewArrayType returns the shared type of the arrays of element, or 0A000 if there is none.
 func NewArrayType(element Type) (Type, error) {
@@ -101,20 +101,20 @@ func NewVector(elements []Value) (Value, error) {
 
 func (v Value) isArray() bool { return v.kind == Array || v.kind == Int2Vector }
 
-// Length returns the number of elements of an array or a vector. It returns 0 for NULL.
-func (v Value) Length() int {
+// GetLength returns the number of elements of an array or a vector. It returns 0 for NULL.
+func (v Value) GetLength() int {
 	if len(v.data) < arrayOffsetBytes {
 		return 0
 	}
-	return int(binary.LittleEndian.Uint32(v.Bytes()))
+	return int(binary.LittleEndian.Uint32(v.GetBytes()))
 }
 
-// LowerBound returns the first subscript of an array or a vector.
-func (v Value) LowerBound() int32 { return v.extra }
+// GetLowerBound returns the first subscript of an array or a vector.
+func (v Value) GetLowerBound() int32 { return v.extra }
 
-// Element returns the element at index, which counts from 0 and is less than Length, in constant time.
-func (v Value) Element(index int) Value {
-	data, start := v.Bytes(), uint64(arrayOffsetBytes*(v.Length()+1))
+// GetElement returns the element at index, which counts from 0 and is less than Length, in constant time.
+func (v Value) GetElement(index int) Value {
+	data, start := v.GetBytes(), uint64(arrayOffsetBytes*(v.GetLength()+1))
 	if index > 0 {
 		start += uint64(binary.LittleEndian.Uint32(data[arrayOffsetBytes*index:]))
 	}
@@ -122,11 +122,11 @@ func (v Value) Element(index int) Value {
 	return Decode(&r)
 }
 
-// Elements returns all elements of an array or a vector. It returns none for NULL.
-func (v Value) Elements() []Value {
-	elements := make([]Value, v.Length())
+// ListElements returns all elements of an array or a vector. It returns none for NULL.
+func (v Value) ListElements() []Value {
+	elements := make([]Value, v.GetLength())
 	for index := range elements {
-		elements[index] = v.Element(index)
+		elements[index] = v.GetElement(index)
 	}
 	return elements
 }
@@ -134,9 +134,9 @@ func (v Value) Elements() []Value {
 // MapElements returns the array with the bounds of v that holds the result of convert for each element that is not NULL.
 func (v Value) MapElements(convert func(Value) (Value, error)) (Value, error) {
 	var builder ArrayBuilder
-	for index := range v.Length() {
+	for index := range v.GetLength() {
 		var err error
-		element := v.Element(index)
+		element := v.GetElement(index)
 		if !element.IsNull() {
 			element, err = convert(element)
 		}

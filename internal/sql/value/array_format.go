@@ -18,15 +18,15 @@ var arrayEscaper = strings.NewReplacer(`"`, `\"`, `\`, `\\`)
 
 func appendArray(buffer []byte, array Value, zone *time.Location) []byte {
 	if array.extra != 1 {
-		buffer = fmt.Appendf(buffer, "[%d:%d]=", array.extra, int(array.extra)+array.Length()-1)
+		buffer = fmt.Appendf(buffer, "[%d:%d]=", array.extra, int(array.extra)+array.GetLength()-1)
 	}
 	buffer = append(buffer, '{')
-	for index := range array.Length() {
+	for index := range array.GetLength() {
 		if index > 0 {
 			buffer = append(buffer, ',')
 		}
 		text := "NULL"
-		if element := array.Element(index); !element.IsNull() {
+		if element := array.GetElement(index); !element.IsNull() {
 			if text = element.FormatText(zone); text == "" || strings.EqualFold(text, "null") || strings.ContainsAny(text, `"\{},`+whiteSpace) {
 				text = `"` + arrayEscaper.Replace(text) + `"`
 			}
@@ -37,11 +37,11 @@ func appendArray(buffer []byte, array Value, zone *time.Location) []byte {
 }
 
 func appendVector(buffer []byte, vector Value) []byte {
-	for index := range vector.Length() {
+	for index := range vector.GetLength() {
 		if index > 0 {
 			buffer = append(buffer, ' ')
 		}
-		buffer = strconv.AppendInt(buffer, vector.Element(index).Int(), 10)
+		buffer = strconv.AppendInt(buffer, vector.GetElement(index).GetInt(), 10)
 	}
 	return buffer
 }
@@ -51,7 +51,7 @@ func parseVector(t Type, text string) (Value, error) {
 	if err != nil {
 		return Null, err
 	}
-	return NewVector(array.Elements())
+	return NewVector(array.ListElements())
 }
 
 var arrayBoundsPattern = regexp.MustCompile(`^\[(?:([-+]?[0-9]{1,10}):)?([-+]?[0-9]{1,10})\]\s*=\s*`)
@@ -84,7 +84,7 @@ func parseArray(t Type, text string, zone *time.Location) (Value, error) {
 		var element Value
 		var err error
 		if rest = remaining[1:]; !isNull {
-			element, err = parseUnmodified(NewType(t.Kind.Element()), elementText, zone)
+			element, err = parseUnmodified(NewType(t.Kind.GetElement()), elementText, zone)
 		}
 		if err == nil {
 			err = builder.Append(element)
@@ -94,7 +94,7 @@ func parseArray(t Type, text string, zone *time.Location) (Value, error) {
 		}
 	}
 	array := builder.Build(int32(lowerBound))
-	if declaredLength >= 0 && declaredLength != array.Length() || lowerBound < math.MinInt32 || lowerBound+array.Length() > math.MaxInt32 {
+	if declaredLength >= 0 && declaredLength != array.GetLength() || lowerBound < math.MinInt32 || lowerBound+array.GetLength() > math.MaxInt32 {
 		return malformed()
 	}
 	return array, nil
@@ -140,7 +140,7 @@ func appendLengthAndBinary(buffer []byte, v Value, t Type) []byte {
 
 func appendBinaryArray(buffer []byte, array Value, elementType Type) []byte {
 	// The header is the dimension count, whether there is a NULL, and the element type.
-	header, elements := []uint32{0, 0, elementType.OID()}, array.Elements()
+	header, elements := []uint32{0, 0, elementType.OID()}, array.ListElements()
 	if len(elements) > 0 {
 		header = append(header, uint32(len(elements)), uint32(array.extra))
 		header[0] = 1
@@ -169,7 +169,7 @@ func parseBinaryArray(t Type, data []byte) (Value, error) {
 		data = data[4:]
 		return word
 	}
-	elementType := NewType(t.Kind.Element())
+	elementType := NewType(t.Kind.GetElement())
 	dimensionCount, _, elementOID := readInt32(), readInt32(), uint32(readInt32())
 	length, lowerBound := int32(0), int32(1)
 	switch {
@@ -203,7 +203,7 @@ func parseBinaryArray(t Type, data []byte) (Value, error) {
 		return Null, newBinaryFormatError(t)
 	}
 	if t.Kind.isVector() {
-		return NewVector(builder.Build(0).Elements())
+		return NewVector(builder.Build(0).ListElements())
 	}
 	return builder.Build(lowerBound), nil
 }

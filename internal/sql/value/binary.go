@@ -25,23 +25,23 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 	case Int8, Float8, Timestamp, Timestamptz:
 		return binary.BigEndian.AppendUint64(buffer, uint64(v.number))
 	case Float4:
-		return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(v.Float())))
+		return binary.BigEndian.AppendUint32(buffer, math.Float32bits(float32(v.GetFloat())))
 	case Numeric:
-		return v.Numeric().AppendBinary(buffer)
+		return v.GetNumeric().AppendBinary(buffer)
 	case Interval:
-		interval := v.Interval()
+		interval := v.GetInterval()
 		buffer = binary.BigEndian.AppendUint64(buffer, uint64(interval.Microseconds))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(interval.Days))
 		return binary.BigEndian.AppendUint32(buffer, uint32(interval.Months))
 	case JSONB:
 		buffer = append(buffer, jsonbWireVersion)
 	case Record:
-		return appendBinaryRecord(buffer, v.Fields())
+		return appendBinaryRecord(buffer, v.GetFields())
 	case InternalChar:
 		return append(buffer, (v.data + "\x00")[0])
 	}
 	if v.isArray() {
-		return appendBinaryArray(buffer, v, t.Element())
+		return appendBinaryArray(buffer, v, t.GetElement())
 	}
 	return append(buffer, v.data...)
 }
@@ -54,7 +54,7 @@ func appendBinaryRecord(buffer []byte, fields []Value) []byte {
 		if field.isArray() {
 			field = NewText(field.FormatText(nil)) // an array does not keep the type of its elements either
 		}
-		fieldType := NewType(field.Kind())
+		fieldType := NewType(field.GetKind())
 		buffer = appendLengthAndBinary(binary.BigEndian.AppendUint32(buffer, fieldType.OID()), field, fieldType)
 	}
 	return buffer
@@ -62,7 +62,7 @@ func appendBinaryRecord(buffer []byte, fields []Value) []byte {
 
 // ParseBinary is ParseText for the binary format. The result does not alias data.
 func ParseBinary(t Type, data []byte) (Value, error) {
-	switch size := int(t.Size()); {
+	switch size := int(t.GetSize()); {
 	case t.Kind == Void:
 		return NewVoid(), nil
 	case t.Kind == Name:

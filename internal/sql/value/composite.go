@@ -12,31 +12,31 @@ import (
 
 // NewNumeric returns a numeric value. It allocates only if the coefficient exceeds an int64.
 func NewNumeric(d decimal.Decimal) Value {
-	if d.Form() != decimal.Finite {
-		return Value{kind: Numeric, number: int64(d.Form()), extra: -1}
+	if d.GetForm() != decimal.Finite {
+		return Value{kind: Numeric, number: int64(d.GetForm()), extra: -1}
 	}
-	if coefficient, fits := d.Coefficient(); fits {
-		return Value{kind: Numeric, number: coefficient, extra: d.Scale()}
+	if coefficient, fits := d.GetCoefficient(); fits {
+		return Value{kind: Numeric, number: coefficient, extra: d.GetScale()}
 	}
-	return Value{kind: Numeric, data: viewString(d.Magnitude()), number: int64(d.Sign()), extra: d.Scale()}
+	return Value{kind: Numeric, data: viewString(d.GetMagnitude()), number: int64(d.GetSign()), extra: d.GetScale()}
 }
 
-// Numeric returns a numeric value.
-func (v Value) Numeric() decimal.Decimal {
+// GetNumeric returns a numeric value.
+func (v Value) GetNumeric() decimal.Decimal {
 	switch {
 	case v.extra < 0:
 		return decimal.NewSpecial(decimal.Form(v.number))
 	case v.data == "":
 		return decimal.New(v.number, v.extra)
 	}
-	return decimal.NewFromMagnitude(v.Bytes(), int(v.number), v.extra)
+	return decimal.NewFromMagnitude(v.GetBytes(), int(v.number), v.extra)
 }
 
 // NewDate returns a date value.
 func NewDate(d datetime.Date) Value { return Value{kind: Date, number: int64(d)} }
 
-// Date returns a date value.
-func (v Value) Date() datetime.Date { return datetime.Date(v.number) }
+// GetDate returns a date value.
+func (v Value) GetDate() datetime.Date { return datetime.Date(v.number) }
 
 // NewTimestamp returns a timestamp value.
 func NewTimestamp(t datetime.Timestamp) Value { return Value{kind: Timestamp, number: int64(t)} }
@@ -49,8 +49,8 @@ func NewTimestamptzFromTime(t txn.Time) Value {
 	return NewTimestamptz(datetime.UnixEpoch + datetime.Timestamp(t))
 }
 
-// Timestamp returns a timestamp or timestamptz value.
-func (v Value) Timestamp() datetime.Timestamp { return datetime.Timestamp(v.number) }
+// GetTimestamp returns a timestamp or timestamptz value.
+func (v Value) GetTimestamp() datetime.Timestamp { return datetime.Timestamp(v.number) }
 
 // NewInterval returns an interval value. It allocates only if the interval has months.
 func NewInterval(i datetime.Interval) Value {
@@ -61,9 +61,9 @@ func NewInterval(i datetime.Interval) Value {
 	return v
 }
 
-// Interval returns an interval value.
-func (v Value) Interval() datetime.Interval {
-	months, _ := binary.Varint(v.Bytes())
+// GetInterval returns an interval value.
+func (v Value) GetInterval() datetime.Interval {
+	months, _ := binary.Varint(v.GetBytes())
 	return datetime.Interval{Months: int32(months), Days: v.extra, Microseconds: v.number}
 }
 

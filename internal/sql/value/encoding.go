@@ -56,7 +56,7 @@ func (v Value) AppendField(r row.Row) row.Row {
 	case v.IsNull():
 		return r.AppendNull()
 	case v.IsReference():
-		return r.AppendReference(v.Reference().Reference)
+		return r.AppendReference(v.GetReference().Reference)
 	}
 	switch getLayout(v.kind) {
 	case layoutData:
@@ -68,10 +68,10 @@ func (v Value) AppendField(r row.Row) row.Row {
 	return r.AppendInt(v.number)
 }
 
-// FromField returns the value in a stored field of type t. A TagReference field gives a reference
+// ConvertField returns the value in a stored field of type t. A TagReference field gives a reference
 // without Key and Subject: use NewReference to supply them. The result aliases field.Bytes, which is
 // safe because a row.Row is immutable.
-func FromField(t Type, field *row.Field) Value {
+func ConvertField(t Type, field *row.Field) Value {
 	kind := t.Kind.getRepresentation()
 	switch {
 	case field.Tag == row.TagInt:
@@ -137,9 +137,9 @@ func (v Value) isWellFormed() bool {
 	case Numeric:
 		return v.extra <= decimal.MaxScale
 	case Array, Int2Vector:
-		return len(v.data) >= arrayOffsetBytes*(v.Length()+1)
+		return len(v.data) >= arrayOffsetBytes*(v.GetLength()+1)
 	case kindReference:
-		keyLength := len(v.Reference().Key)
+		keyLength := len(v.GetReference().Key)
 		return keyLength == 0 || keyLength >= txn.KeyPrefixLength
 	}
 	return getLayout(v.kind) != layoutInvalid

@@ -21,7 +21,7 @@ func parseFloat(t Type, text string) (Value, error) {
 			literal += "p0"
 		}
 	}
-	number, err := strconv.ParseFloat(literal, 8*int(t.Size()))
+	number, err := strconv.ParseFloat(literal, 8*int(t.GetSize()))
 	if mantissa, _, _ := strings.Cut(literal, exponentMarker); err == nil && number == 0 && strings.Trim(mantissa, "+-0.x") != "" {
 		err = strconv.ErrRange
 	}

@@ -38,7 +38,7 @@ func checkRoundTrips(t *testing.T, typ Type, original Value) {
 	text := original.FormatText(nil)
 	fromText, err := ParseText(typ, text, nil)
 	// Like PostgreSQL 15, the parser refuses the text of an interval with the lowest time.
-	if typ.Kind != Interval || original.Interval().Microseconds != -1<<63 {
+	if typ.Kind != Interval || original.GetInterval().Microseconds != -1<<63 {
 		require.NoError(t, err, "%s %q", typ, text)
 		require.Equal(t, text, fromText.FormatText(nil), typ)
 	}
@@ -49,7 +49,7 @@ func checkRoundTrips(t *testing.T, typ Type, original Value) {
 	var w codec.Writer
 	original.Encode(&w)
 	r := codec.NewReader(w)
-	for _, decoded := range []Value{fromBinary, FromField(typ, &field), Decode(&r)} {
+	for _, decoded := range []Value{fromBinary, ConvertField(typ, &field), Decode(&r)} {
 		require.Equal(t, text, decoded.FormatText(nil), typ)
 	}
 	require.NoError(t, r.Finish(), typ)

@@ -40,7 +40,7 @@ func parseOIDAlias(kind Kind, text string) (Value, error) {
 	if err != nil {
 		return Null, sqlerr.NewUnsupported("a name as %s input in this position", kind).WithHint("Pass it as text, and cast that.")
 	}
-	return NewOIDAlias(uint32(oid.Int()), ""), nil
+	return NewOIDAlias(uint32(oid.GetInt()), ""), nil
 }
 
 // truncateText returns the longest prefix of whole characters of text that has at most byteCount bytes.

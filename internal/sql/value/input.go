@@ -49,7 +49,7 @@ func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
 	case Bool:
 		return parseBool(text)
 	case Int2, Int4, Int8:
-		number, err := strconv.ParseInt(trimSpace(text), 10, 8*int(t.Size()))
+		number, err := strconv.ParseInt(trimSpace(text), 10, 8*int(t.GetSize()))
 		return NewInt(number), convertNumberError(err, t.Kind, text)
 	case Numeric:
 		number, err := decimal.Parse(trimSpace(text))

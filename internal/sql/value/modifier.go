@@ -42,7 +42,7 @@ func encodeModifier(kind Kind, arguments []int32) (int32, error) {
 			typmod = first<<16 | min(last, maxTimePrecision)
 		}
 	default:
-		return 0, sqlerr.New(sqlerr.SyntaxError, `type modifier is not allowed for type "%s"`, kind.Name())
+		return 0, sqlerr.New(sqlerr.SyntaxError, `type modifier is not allowed for type "%s"`, kind.GetName())
 	}
 	if !isValid {
 		return 0, sqlerr.New(sqlerr.InvalidParameterValue, "invalid type modifier %v for type %s", arguments, kind)
@@ -54,17 +54,17 @@ func encodeModifier(kind Kind, arguments []int32) (int32, error) {
 }
 
 // GetLength returns the declared length of a Varchar or Char that has a modifier.
-func (t Type) GetLength() int { return int(t.Typmod() - typmodHeader) }
+func (t Type) GetLength() int { return int(t.GetTypmod() - typmodHeader) }
 
 // GetPrecisionAndScale decodes the modifier of a Numeric that has one.
 func (t Type) GetPrecisionAndScale() (precision, scale int32) {
-	packed := t.Typmod() - typmodHeader
+	packed := t.GetTypmod() - typmodHeader
 	// The scale is a signed number of 11 bits.
 	return packed >> 16, packed << 21 >> 21
 }
 
 func (t Type) getIntervalFields() datetime.Fields {
-	return datetime.Fields(t.Typmod()>>16) & datetime.AllFields
+	return datetime.Fields(t.GetTypmod()>>16) & datetime.AllFields
 }
 
 // ApplyModifier coerces v, a plain value of t's kind or NULL, to the length, scale or precision of
@@ -74,18 +74,18 @@ func ApplyModifier(v Value, t Type, isExplicit bool) (Value, error) {
 		return v, nil
 	}
 	if t.Kind.IsArray() {
-		return v.MapElements(func(element Value) (Value, error) { return ApplyModifier(element, t.Element(), isExplicit) })
+		return v.MapElements(func(element Value) (Value, error) { return ApplyModifier(element, t.GetElement(), isExplicit) })
 	}
 	switch t.Kind {
 	case Numeric:
-		fitted, err := v.Numeric().Fit(t.GetPrecisionAndScale())
+		fitted, err := v.GetNumeric().Fit(t.GetPrecisionAndScale())
 		return NewNumeric(fitted), err
 	case Timestamp, Timestamptz:
-		v.number = int64(v.Timestamp().Round(int(t.Typmod())))
+		v.number = int64(v.GetTimestamp().Round(int(t.GetTypmod())))
 		return v, nil
 	case Interval:
-		precision := min(t.Typmod()&anyTimePrecision, maxTimePrecision)
-		return NewInterval(v.Interval().Fit(t.getIntervalFields(), int(precision))), nil
+		precision := min(t.GetTypmod()&anyTimePrecision, maxTimePrecision)
+		return NewInterval(v.GetInterval().Fit(t.getIntervalFields(), int(precision))), nil
 	}
 	remainingLength := t.GetLength()
 	for offset := range v.data {

@@ -29,15 +29,15 @@ func Compare(a, b Value) int {
 	case Float4, Float8:
 		return cmp.Compare(a.getFloatRank(), b.getFloatRank())
 	case Numeric:
-		return decimal.Compare(a.Numeric(), b.Numeric())
+		return decimal.Compare(a.GetNumeric(), b.GetNumeric())
 	case Interval:
-		return a.Interval().Compare(b.Interval())
+		return a.GetInterval().Compare(b.GetInterval())
 	case JSONB:
 		return jsonb.Compare(a.JSONB(), b.JSONB())
 	case Record:
-		return slices.CompareFunc(a.Fields(), b.Fields(), Compare)
+		return slices.CompareFunc(a.GetFields(), b.GetFields(), Compare)
 	case Array, Int2Vector:
-		return cmp.Or(slices.CompareFunc(a.Elements(), b.Elements(), Compare), cmp.Compare(a.extra, b.extra))
+		return cmp.Or(slices.CompareFunc(a.ListElements(), b.ListElements(), Compare), cmp.Compare(a.extra, b.extra))
 	}
 	return cmp.Compare(a.number, b.number)
 }
@@ -55,19 +55,19 @@ func (v Value) AppendKey(key txn.Key) txn.Key {
 		return key.AppendInt(v.getFloatRank())
 	case Numeric:
 		var scratch [32]byte
-		return key.AppendString(viewString(v.Numeric().AppendSortKey(scratch[:0])))
+		return key.AppendString(viewString(v.GetNumeric().AppendSortKey(scratch[:0])))
 	case Interval:
 		var encoded [16]byte
-		days, microseconds := v.Interval().Normalize()
+		days, microseconds := v.GetInterval().Normalize()
 		binary.BigEndian.PutUint64(encoded[:], uint64(days)^1<<63)
 		binary.BigEndian.PutUint64(encoded[8:], uint64(microseconds))
 		return key.AppendString(viewString(encoded[:]))
 	case JSONB:
 		return key.AppendString(v.JSONB().FormatEqualityKey())
 	case Record:
-		return key.AppendString(encodeKeys(nil, v.Fields()))
+		return key.AppendString(encodeKeys(nil, v.GetFields()))
 	case Array, Int2Vector:
-		return key.AppendString(encodeKeys(txn.Key(nil).AppendInt(int64(v.extra)), v.Elements()))
+		return key.AppendString(encodeKeys(txn.Key(nil).AppendInt(int64(v.extra)), v.ListElements()))
 	}
 	return key.AppendInt(v.number)
 }
@@ -97,9 +97,9 @@ func (v Value) getSignificantText() string {
 	case Char:
 		return strings.TrimRight(v.data, " ")
 	case kindReference:
-		r := codec.NewReader(v.Bytes())
+		r := codec.NewReader(v.GetBytes())
 		txn.DecodeReference(&r)
-		return v.data[:len(v.data)-len(r.Remaining())]
+		return v.data[:len(v.data)-len(r.GetRemaining())]
 	}
 	return v.data
 }

@@ -19,25 +19,25 @@ func (v Value) AppendText(buffer []byte, zone *time.Location) []byte {
 	case Int8:
 		return strconv.AppendInt(buffer, v.number, 10)
 	case Numeric:
-		return v.Numeric().AppendText(buffer)
+		return v.GetNumeric().AppendText(buffer)
 	case Float4:
-		return appendFloat(buffer, v.Float(), 32)
+		return appendFloat(buffer, v.GetFloat(), 32)
 	case Float8:
-		return appendFloat(buffer, v.Float(), 64)
+		return appendFloat(buffer, v.GetFloat(), 64)
 	case Bytea:
-		return hex.AppendEncode(append(buffer, `\x`...), v.Bytes())
+		return hex.AppendEncode(append(buffer, `\x`...), v.GetBytes())
 	case UUID:
-		return appendUUID(buffer, v.Bytes())
+		return appendUUID(buffer, v.GetBytes())
 	case Date:
-		return v.Date().AppendText(buffer)
+		return v.GetDate().AppendText(buffer)
 	case Timestamp:
-		return v.Timestamp().AppendText(buffer, datetime.StyleISO, nil, false)
+		return v.GetTimestamp().AppendText(buffer, datetime.StyleISO, nil, false)
 	case Timestamptz:
-		return v.Timestamp().AppendText(buffer, datetime.StyleISO, zone, true)
+		return v.GetTimestamp().AppendText(buffer, datetime.StyleISO, zone, true)
 	case Interval:
-		return v.Interval().AppendText(buffer)
+		return v.GetInterval().AppendText(buffer)
 	case Record:
-		return appendRecord(buffer, v.Fields(), zone)
+		return appendRecord(buffer, v.GetFields(), zone)
 	case Array:
 		return appendArray(buffer, v, zone)
 	case Int2Vector:

@@ -54,7 +54,7 @@ var (
 // checkEachKind checks property with two values of each kind.
 func checkEachKind(t *testing.T, property func(t *rapid.T, valueType Type, a, b Value)) {
 	for kind, values := range generatorsByKind {
-		t.Run(kind.Name(), rapid.MakeCheck(func(t *rapid.T) {
+		t.Run(kind.GetName(), rapid.MakeCheck(func(t *rapid.T) {
 			for range 10 {
 				property(t, NewType(kind), values.Draw(t, "a"), values.Draw(t, "b"))
 			}
@@ -78,7 +78,7 @@ func TestWireFormatsRoundTrip(t *testing.T) {
 func TestStoredFormatsRoundTrip(t *testing.T) {
 	checkEachKind(t, func(t *rapid.T, valueType Type, a, b Value) {
 		values := []Value{a, Null, b}
-		require.Equal(t, values, NewRecord(values).Fields())
+		require.Equal(t, values, NewRecord(values).GetFields())
 		var stored row.Row
 		for _, v := range values {
 			stored = v.AppendField(stored)
@@ -86,7 +86,7 @@ func TestStoredFormatsRoundTrip(t *testing.T) {
 		var field row.Field
 		for _, v := range values {
 			stored = stored.DecodeNext(&field)
-			require.Equal(t, v, FromField(valueType, &field))
+			require.Equal(t, v, ConvertField(valueType, &field))
 		}
 	})
 }

@@ -122,8 +122,8 @@ var unsupportedTypeNames = strings.Fields(`time timetz jsonpath xml money bit va
 // String returns the SQL standard name, as in error messages: "bigint".
 func (k Kind) String() string { return kindTable[k].sqlName }
 
-// Name returns the name in pg_type, which also names the result column of a cast: "int8".
-func (k Kind) Name() string { return kindTable[k].name }
+// GetName returns the name in pg_type, which also names the result column of a cast: "int8".
+func (k Kind) GetName() string { return kindTable[k].name }
 
 // IsInteger reports whether k is Int2, Int4 or Int8.
 func (k Kind) IsInteger() bool { return k >= Int2 && k <= Int8 }
@@ -151,28 +151,28 @@ type Type struct {
 // NewType returns the shared type of kind, without a modifier.
 func NewType(kind Kind) Type { return Type{Kind: kind} }
 
-// Base returns t without IsPersonal.
-func (t Type) Base() Type { return Type{Kind: t.Kind, Modifier: t.Modifier} }
+// GetBase returns t without IsPersonal.
+func (t Type) GetBase() Type { return Type{Kind: t.Kind, Modifier: t.Modifier} }
 
 // OID returns the type OID that clients see.
 func (t Type) OID() uint32 { return kindTable[t.Kind].oid }
 
-// Size returns the type size for RowDescription; it is negative for a variable-length type.
-func (t Type) Size() int16 { return kindTable[t.Kind].size }
+// GetSize returns the type size for RowDescription; it is negative for a variable-length type.
+func (t Type) GetSize() int16 { return kindTable[t.Kind].size }
 
-// Typmod returns the type modifier for RowDescription, or -1.
-func (t Type) Typmod() int32 { return t.Modifier - 1 }
+// GetTypmod returns the type modifier for RowDescription, or -1.
+func (t Type) GetTypmod() int32 { return t.Modifier - 1 }
 
 // String returns t as SQL, with its modifier: "character varying(10)", "personal.text".
 func (t Type) String() string {
 	if t.IsPersonal {
-		return "personal." + t.Kind.Name()
+		return "personal." + t.Kind.GetName()
 	}
 	if t.Modifier == 0 {
 		return t.Kind.String()
 	}
 	if t.Kind.IsArray() {
-		return t.Element().String() + "[]"
+		return t.GetElement().String() + "[]"
 	}
 	switch t.Kind {
 	case Varchar, Char:
@@ -181,7 +181,7 @@ func (t Type) String() string {
 		precision, scale := t.GetPrecisionAndScale()
 		return fmt.Sprintf("numeric(%d,%d)", precision, scale)
 	case Timestamp, Timestamptz:
-		return strings.Replace(t.Kind.String(), " ", "("+strconv.Itoa(int(t.Typmod()))+") ", 1)
+		return strings.Replace(t.Kind.String(), " ", "("+strconv.Itoa(int(t.GetTypmod()))+") ", 1)
 	}
 	return t.Kind.String()
 }

@@ -106,41 +106,41 @@ func (v Value) countTextExpansion() int64 {
 // IsNull reports whether v is NULL.
 func (v Value) IsNull() bool { return v.kind == Unknown }
 
-// Kind returns the representation of v: Int8 for every integer kind and OID, Text for every text
+// GetKind returns the representation of v: Int8 for every integer kind and OID, Text for every text
 // kind but Char, Array for every array, Int2Vector for both vectors, RegClass for every OID alias, and
 // Unknown for NULL or a reference.
-func (v Value) Kind() Kind {
+func (v Value) GetKind() Kind {
 	if v.kind == kindReference {
 		return Unknown
 	}
 	return v.kind
 }
 
-// Bool returns a boolean. It returns false for NULL.
-func (v Value) Bool() bool { return v.number != 0 }
+// GetBool returns a boolean. It returns false for NULL.
+func (v Value) GetBool() bool { return v.number != 0 }
 
-// Int returns an integer.
-func (v Value) Int() int64 { return v.number }
+// GetInt returns an integer.
+func (v Value) GetInt() int64 { return v.number }
 
-// Float returns a real or double precision value.
-func (v Value) Float() float64 { return math.Float64frombits(uint64(v.number)) }
+// GetFloat returns a real or double precision value.
+func (v Value) GetFloat() float64 { return math.Float64frombits(uint64(v.number)) }
 
-// Text returns the content of a value of a text kind (with the padding of a Char), the bytes of a
+// GetText returns the content of a value of a text kind (with the padding of a Char), the bytes of a
 // bytea or uuid, or the normalized text of a jsonb.
-func (v Value) Text() string { return v.data }
+func (v Value) GetText() string { return v.data }
 
-// Bytes is Text without a copy. The caller must not modify the result.
-func (v Value) Bytes() []byte { return viewBytes(v.data) }
+// GetBytes is Text without a copy. The caller must not modify the result.
+func (v Value) GetBytes() []byte { return viewBytes(v.data) }
 
-// Fields returns the fields of a record.
-func (v Value) Fields() []Value {
-	r := codec.NewReader(v.Bytes())
+// GetFields returns the fields of a record.
+func (v Value) GetFields() []Value {
+	r := codec.NewReader(v.GetBytes())
 	return codec.GetList(&r, Decode)
 }
 
-// Size returns the approximate memory size of v in bytes, for budgets. That of a record or an array includes
+// GetSize returns the approximate memory size of v in bytes, for budgets. That of a record or an array includes
 // the expansion of its text format, which is exponential in the nesting depth.
-func (v Value) Size() int {
+func (v Value) GetSize() int {
 	size := int(unsafe.Sizeof(v)) + len(v.data)
 	if v.kind == Record || v.kind == Array {
 		size += int(v.number)
@@ -169,11 +169,11 @@ func NewReference(reference Reference) Value {
 // IsReference reports whether v holds a Reference.
 func (v Value) IsReference() bool { return v.kind == kindReference }
 
-// Reference returns the Reference that v holds. The caller must not modify its Key.
-func (v Value) Reference() Reference {
-	r := codec.NewReader(v.Bytes())
+// GetReference returns the Reference that v holds. The caller must not modify its Key.
+func (v Value) GetReference() Reference {
+	r := codec.NewReader(v.GetBytes())
 	reference := Reference{Reference: txn.DecodeReference(&r), Subject: txn.RelationID(v.number)}
-	reference.Key = r.GetRaw(len(r.Remaining()))
+	reference.Key = r.GetRaw(len(r.GetRemaining()))
 	return reference
 }
 

@@ -50,15 +50,15 @@ func TestReferenceRoundTrips(t *testing.T) {
 	bare := Reference{Reference: txn.Reference{Owner: txn.ID{Origin: 3, Serial: 1 << 60}, Slot: 7}}
 	located := Reference{Reference: bare.Reference, Key: txn.NewKey(1, 2).AppendInt(42), Subject: 2}
 	for _, reference := range []Reference{bare, located} {
-		v := NewRecord([]Value{NewReference(reference)}).Fields()[0]
+		v := NewRecord([]Value{NewReference(reference)}).GetFields()[0]
 		require.True(t, v.IsReference())
 		assert.False(t, v.IsNull())
-		assert.Equal(t, reference, v.Reference())
+		assert.Equal(t, reference, v.GetReference())
 		assert.Equal(t, NewReference(bare).AppendKey(nil), v.AppendKey(nil))
 
 		var field row.Field
 		v.AppendField(nil).DecodeNext(&field)
-		assert.Equal(t, bare, FromField(NewType(Text), &field).Reference())
+		assert.Equal(t, bare, ConvertField(NewType(Text), &field).GetReference())
 	}
 }
 
@@ -80,10 +80,10 @@ func TestRecordSizeBoundsNestedText(t *testing.T) {
 	record := NewText(`"`)
 	for depth := range 100 {
 		if record = NewRecord([]Value{record}); depth < 15 {
-			assert.GreaterOrEqual(t, record.Size(), len(record.String()))
+			assert.GreaterOrEqual(t, record.GetSize(), len(record.String()))
 		}
 	}
-	assert.Error(t, CheckSize(int64(record.Size())))
+	assert.Error(t, CheckSize(int64(record.GetSize())))
 }
 
 func TestLoadTimeZone(t *testing.T) {
@@ -119,7 +119,7 @@ func TestCommonTypesEncodeWithoutAllocation(t *testing.T) {
 			v.AppendBinary(buffer, valueType)
 			v.AppendKey(buffer)
 			v.AppendField(buffer).DecodeNext(&field)
-			v = FromField(valueType, &field)
+			v = ConvertField(valueType, &field)
 		}), kind)
 	}
 }

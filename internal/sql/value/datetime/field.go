@@ -18,8 +18,8 @@ type Part struct {
 	Float float64
 }
 
-// Decimal returns the exact value of p.
-func (p Part) Decimal() (decimal.Decimal, error) {
+// ToDecimal returns the exact value of p.
+func (p Part) ToDecimal() (decimal.Decimal, error) {
 	if p.form != decimal.Finite {
 		return decimal.NewSpecial(p.form), nil
 	}

@@ -20,7 +20,7 @@ func (d Decimal) Negate() Decimal {
 
 // Abs returns |d|.
 func (d Decimal) Abs() Decimal {
-	if d.Sign() < 0 {
+	if d.GetSign() < 0 {
 		return d.Negate()
 	}
 	return d
@@ -47,7 +47,7 @@ func Subtract(a, b Decimal) (Decimal, error) { return Add(a, b.Negate()) }
 // Multiply returns a * b.
 func Multiply(a, b Decimal) (Decimal, error) {
 	if a.form != Finite || b.form != Finite {
-		sign := a.Sign() * b.Sign()
+		sign := a.GetSign() * b.GetSign()
 		if a.form == NaN || b.form == NaN || sign == 0 {
 			return NewSpecial(NaN), nil
 		}
@@ -63,10 +63,10 @@ func Divide(a, b Decimal) (Decimal, error) {
 	switch {
 	case a.form == NaN || b.form == NaN || a.form != Finite && b.form != Finite:
 		return NewSpecial(NaN), nil
-	case b.Sign() == 0:
+	case b.GetSign() == 0:
 		return Decimal{}, NewDivisionByZeroError()
 	case a.form != Finite:
-		return NewSpecial(Form(a.Sign() * b.Sign())), nil
+		return NewSpecial(Form(a.GetSign() * b.GetSign())), nil
 	case b.form != Finite:
 		return Decimal{}, nil
 	}
@@ -82,7 +82,7 @@ func Divide(a, b Decimal) (Decimal, error) {
 // Modulo returns the remainder of truncated division.
 func Modulo(a, b Decimal) (Decimal, error) {
 	switch {
-	case a.form != NaN && b.Sign() == 0:
+	case a.form != NaN && b.GetSign() == 0:
 		return Decimal{}, NewDivisionByZeroError()
 	case a.form != Finite || b.form == NaN:
 		return NewSpecial(NaN), nil

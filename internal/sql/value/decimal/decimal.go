@@ -72,20 +72,22 @@ func newFinite(coefficient *apd.BigInt, scale int32) Decimal {
 	return Decimal{coefficient: *coefficient, scale: scale}
 }
 
-// Form returns the form of d.
-func (d Decimal) Form() Form { return d.form }
+// GetForm returns the form of d.
+func (d Decimal) GetForm() Form { return d.form }
 
-// Scale returns the number of fractional digits.
-func (d Decimal) Scale() int32 { return d.scale }
+// GetScale returns the number of fractional digits.
+func (d Decimal) GetScale() int32 { return d.scale }
 
-// Coefficient returns d * 10^Scale, and false if that does not fit.
-func (d Decimal) Coefficient() (int64, bool) { return d.coefficient.Int64(), d.coefficient.IsInt64() }
+// GetCoefficient returns d * 10^Scale, and false if that does not fit.
+func (d Decimal) GetCoefficient() (int64, bool) {
+	return d.coefficient.Int64(), d.coefficient.IsInt64()
+}
 
-// Magnitude returns the absolute value of the coefficient as big-endian bytes.
-func (d Decimal) Magnitude() []byte { return d.coefficient.Bytes() }
+// GetMagnitude returns the absolute value of the coefficient as big-endian bytes.
+func (d Decimal) GetMagnitude() []byte { return d.coefficient.Bytes() }
 
-// Sign returns -1, 0 or 1. NaN is positive.
-func (d Decimal) Sign() int {
+// GetSign returns -1, 0 or 1. NaN is positive.
+func (d Decimal) GetSign() int {
 	if d.form != Finite {
 		return cmp.Compare(d.form, Finite)
 	}
@@ -102,7 +104,7 @@ func Compare(a, b Decimal) int {
 }
 
 // Int64 rounds finite d half away from zero, and returns false if the result does not fit.
-func (d Decimal) Int64() (int64, bool) { return d.rescale(0, true).Coefficient() }
+func (d Decimal) Int64() (int64, bool) { return d.rescale(0, true).GetCoefficient() }
 
 // IsInteger reports whether d is finite and has no nonzero fractional digit.
 func (d Decimal) IsInteger() bool { return d.form == Finite && Compare(d, d.rescale(0, false)) == 0 }
@@ -131,7 +133,7 @@ func (d Decimal) Ceil() (Decimal, error) {
 // Fit coerces d to numeric(precision, scale).
 func (d Decimal) Fit(precision, scale int32) (Decimal, error) {
 	d = d.rescale(scale, true)
-	if d.form == NaN || d.form == Finite && (d.Sign() == 0 || d.countIntegerDigits() <= precision-scale) {
+	if d.form == NaN || d.form == Finite && (d.GetSign() == 0 || d.countIntegerDigits() <= precision-scale) {
 		return d, nil
 	}
 	return Decimal{}, sqlerr.New(sqlerr.NumericValueOutOfRange, "numeric field overflow").WithDetail(
@@ -161,12 +163,12 @@ func (d Decimal) countIntegerDigits() int32 {
 
 // getLeadingGroup returns the exponent and the value of the first nonzero base-10000 digit of d.
 func (d Decimal) getLeadingGroup() (weight int32, group int64) {
-	if d.Sign() == 0 {
+	if d.GetSign() == 0 {
 		return 0, 0
 	}
 	weight = (d.countIntegerDigits() - 1) >> 2
 	shifted := Decimal{coefficient: d.coefficient, scale: d.scale + weight*groupDigits}
-	group, _ = shifted.Truncate(0).Abs().Coefficient()
+	group, _ = shifted.Truncate(0).Abs().GetCoefficient()
 	return weight, group
 }
 

@@ -69,7 +69,7 @@ func newFromDigits(digits string, isNegative bool, scale int32) Decimal {
 // appendDigits appends the digits of the coefficient, without a sign.
 func (d Decimal) appendDigits(buffer []byte) []byte {
 	magnitude := d.Abs()
-	if coefficient, fits := magnitude.Coefficient(); fits {
+	if coefficient, fits := magnitude.GetCoefficient(); fits {
 		return strconv.AppendInt(buffer, coefficient, 10)
 	}
 	return append(buffer, magnitude.coefficient.String()...)
@@ -77,7 +77,7 @@ func (d Decimal) appendDigits(buffer []byte) []byte {
 
 // AppendText appends the text format.
 func (d Decimal) AppendText(buffer []byte) []byte {
-	if d.Sign() < 0 {
+	if d.GetSign() < 0 {
 		buffer = append(buffer, '-')
 	}
 	switch d.form {
@@ -117,7 +117,7 @@ func (d Decimal) AppendBinary(buffer []byte) []byte {
 		sign, scale = signInfinity, 32
 	case d.form == NegativeInfinity:
 		sign, scale = signNegativeInfinity, 32
-	case d.Sign() < 0:
+	case d.GetSign() < 0:
 		sign = signNegative
 	}
 	var scratch [24]byte
@@ -172,15 +172,15 @@ func ParseBinary(data []byte) (Decimal, bool) {
 
 // AppendSortKey appends bytes whose order is Compare's. Equal numbers get equal bytes.
 func (d Decimal) AppendSortKey(buffer []byte) []byte {
-	buffer = append(buffer, byte(4+int(d.form)+d.Sign()))
-	if d.form != Finite || d.Sign() == 0 {
+	buffer = append(buffer, byte(4+int(d.form)+d.GetSign()))
+	if d.form != Finite || d.GetSign() == 0 {
 		return buffer
 	}
 	start := len(buffer)
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(d.countIntegerDigits()+0x01010101))
 	// The terminator is below every digit, so that a prefix sorts first before inversion.
 	buffer = append(bytes.TrimRight(d.appendDigits(buffer), "0"), 1)
-	if d.Sign() < 0 {
+	if d.GetSign() < 0 {
 		for index := start; index < len(buffer); index++ {
 			buffer[index] ^= 0xFF
 		}

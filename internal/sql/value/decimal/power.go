@@ -54,7 +54,7 @@ func CheckPowerArguments(baseSign, exponentSign int, isExponentFractional bool) 
 
 // Sqrt returns the square root of d.
 func (d Decimal) Sqrt() (Decimal, error) {
-	if err := CheckSqrtArgument(d.Sign()); err != nil || d.form != Finite {
+	if err := CheckSqrtArgument(d.GetSign()); err != nil || d.form != Finite {
 		return d, err
 	}
 	weight, _ := d.getLeadingGroup()
@@ -78,7 +78,7 @@ func (d Decimal) Exp() (Decimal, error) {
 
 // Ln returns the natural logarithm of d.
 func (d Decimal) Ln() (Decimal, error) {
-	if err := CheckLnArgument(d.Sign()); err != nil || d.form != Finite {
+	if err := CheckLnArgument(d.GetSign()); err != nil || d.form != Finite {
 		return d, err
 	}
 	scale := selectScale(d.estimateLnExponent(), d.scale)
@@ -88,13 +88,13 @@ func (d Decimal) Ln() (Decimal, error) {
 // Power returns base to the power exponent.
 func Power(base, exponent Decimal) (Decimal, error) {
 	if base.form == NaN || exponent.form == NaN {
-		if exponent.Sign() == 0 || Compare(base, one) == 0 {
+		if exponent.GetSign() == 0 || Compare(base, one) == 0 {
 			return one, nil
 		}
 		return NewSpecial(NaN), nil
 	}
 	isInteger := exponent.IsInteger()
-	if err := CheckPowerArguments(base.Sign(), exponent.Sign(), exponent.form == Finite && !isInteger); err != nil {
+	if err := CheckPowerArguments(base.GetSign(), exponent.GetSign(), exponent.form == Finite && !isInteger); err != nil {
 		return Decimal{}, err
 	}
 	var result Decimal
@@ -105,7 +105,7 @@ func Power(base, exponent Decimal) (Decimal, error) {
 		result = raiseSpecial(base.Abs(), exponent)
 	case isInteger && fits && count == int64(int32(count)):
 		result, err = raiseToInteger(base.Abs(), count)
-	case base.Sign() == 0:
+	case base.GetSign() == 0:
 		result = New(0, minSignificantDigits)
 	default:
 		result, err = computeExp(func(precision uint) *big.Float {
@@ -113,7 +113,7 @@ func Power(base, exponent Decimal) (Decimal, error) {
 			return logarithm.Mul(logarithm, exponent.convertToFloat(precision))
 		}, max(base.scale, exponent.scale))
 	}
-	if truncated := exponent.Truncate(0); base.Sign() < 0 && isInteger && truncated.coefficient.Bit(0) == 1 {
+	if truncated := exponent.Truncate(0); base.GetSign() < 0 && isInteger && truncated.coefficient.Bit(0) == 1 {
 		result = result.Negate()
 	}
 	return result, err
@@ -121,7 +121,7 @@ func Power(base, exponent Decimal) (Decimal, error) {
 
 // raiseSpecial returns a power of a nonnegative base, where one of the operands is infinite.
 func raiseSpecial(base, exponent Decimal) Decimal {
-	switch Compare(base, one) * exponent.Sign() {
+	switch Compare(base, one) * exponent.GetSign() {
 	case 0:
 		return one
 	case 1:
@@ -134,7 +134,7 @@ func raiseSpecial(base, exponent Decimal) Decimal {
 func raiseToInteger(base Decimal, count int64) (Decimal, error) {
 	scale := selectScale(0, base.scale)
 	magnitude := max(count, -count)
-	if base.Sign() == 0 && count != 0 {
+	if base.GetSign() == 0 && count != 0 {
 		return New(0, scale), nil
 	}
 	if magnitude*(int64(base.coefficient.BitLen())+4*int64(base.scale)) <= maxExactPowerBits {
@@ -176,7 +176,7 @@ func computeExp(getArgument func(precision uint) *big.Float, operandScale int32)
 func (d Decimal) estimateLnExponent() int32 {
 	if Compare(d, New(9, 1)) >= 0 && Compare(d, New(11, 1)) <= 0 {
 		difference, _ := Subtract(d, one)
-		if difference.Sign() == 0 {
+		if difference.GetSign() == 0 {
 			return 0
 		}
 		return difference.countIntegerDigits() - 1
@@ -191,7 +191,7 @@ func (d Decimal) estimateLnExponent() int32 {
 // computeLn returns ln(d) with the given relative precision.
 func (d Decimal) computeLn(precision uint) *big.Float {
 	// Near 1, the leading digits of the argument cancel.
-	if difference, err := Subtract(d, one); err == nil && difference.Sign() != 0 {
+	if difference, err := Subtract(d, one); err == nil && difference.GetSign() != 0 {
 		precision += 4 * uint(max(-difference.countIntegerDigits(), 0))
 	}
 	return bigmath.Ln(d.convertToFloat(precision))

@@ -152,7 +152,7 @@ func compareNodes(a, b Node) int {
 	}
 	switch a.Kind {
 	case Number:
-		return decimal.Compare(a.Decimal(), b.Decimal())
+		return decimal.Compare(a.ToDecimal(), b.ToDecimal())
 	case Array:
 		return slices.CompareFunc(a.Children, b.Children, compareNodes)
 	case Object:
@@ -166,8 +166,8 @@ func compareNodes(a, b Node) int {
 	return strings.Compare(a.Text, b.Text)
 }
 
-// Decimal returns the value of a Number.
-func (n Node) Decimal() decimal.Decimal {
+// ToDecimal returns the value of a Number.
+func (n Node) ToDecimal() decimal.Decimal {
 	number, err := decimal.Parse(n.Text)
 	if err != nil {
 		panic("jsonb: Node is not a normalized number")
