@@ -62,7 +62,7 @@ func TestDroppedRowsAreDeletedOnceNoSnapshotCanReadThem(t *testing.T) {
 	waitForCheckpoints(t, cluster, 2)
 	reader.requireRows("10;20", "SELECT score FROM dropped WHERE home = 'eu' ORDER BY id")
 	// An erasure no longer reaches the dropped table, so its personal values are not readable.
-	reader.requireError("40001", "SELECT name FROM dropped WHERE home = 'eu' ORDER BY id")
+	reader.requireCode("40001", "SELECT name FROM dropped WHERE home = 'eu' ORDER BY id")
 	reader.query("ROLLBACK")
 
 	node := cluster.GetNode("eu-c")
