@@ -39,3 +39,10 @@ gap in the heartbeats caused an election by itself. The delay now grows in steps
 | "Committed nothing in home `world`" in the simulation | The workload. In seed 403 the region drew six such records in 3 s: the client abandoned four, and two were late while a clock was being corrected. A gateway would have retried them | Each required pair of region and home gets ten writes, and late records are retried |
 | A seal of home `world` "held back" by 2 s | The check. It took 50 newly committed batches for new ones, and that log allows 64 in flight | 65 for that log |
 | A `stale` read in the first second saw no table, or no accounts | The workload. That mode may read from before the setup | The setup waits until every gateway reads its result in that mode |
+
+## Open
+
+A sweep of `daa2724` passed 30 of 30 real-process schedules (seeds 201 to 230) and 10,032 of 10,035 simulation seeds. Seeds 1871, 6908
+and 7667 of `TestSlowLeaderHandsOver` fail: another region commits nothing with the slow leader's home in the fault's last 2 s. All three have two
+partitions and two view changes, so the home was probably removed before both leaders had moved, and readmitted too late. That is not confirmed.
+`scripts/fault-sweep sim 6908 6908 DIR` repeats one.
