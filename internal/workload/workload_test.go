@@ -75,7 +75,10 @@ func TestVerifyDetectsCorruption(t *testing.T) {
 	url := server.CreateEmptyDatabase()
 	target := newTarget(url, "eu", "br")
 	require.NoError(t, workload.Load(t.Context(), target, testRiderCount))
+	// The draws depend on timing, and a case needs its operation to have run. One transaction in 100 changes a surge.
+	const seconds = 10
 	options := newRunOptions()
+	options.Duration = seconds * time.Second
 	options.ListServers = func() ([]workload.Server, error) {
 		return []workload.Server{{Name: "postgres", PID: server.GetPID()}}, nil
 	}
@@ -84,9 +87,10 @@ func TestVerifyDetectsCorruption(t *testing.T) {
 	requireInvariants(t, target, history)
 	require.Positive(t, *measurements.ServerCPUMicrosecondsPerTransaction)
 	require.Zero(t, measurements.Transactions.Unchanged)
-	require.EqualValues(t, 3, measurements.Latencies["global_write"].Count)
-	require.EqualValues(t, 9, measurements.Latencies["erasure"].Count)
-	require.InDelta(t, 150*3*7.5, measurements.Reads.Completed+measurements.Reads.Refused, 2)
+	require.Positive(t, measurements.CompletedByName["surge"])
+	require.EqualValues(t, seconds, measurements.Latencies["global_write"].Count)
+	require.EqualValues(t, 3*seconds, measurements.Latencies["erasure"].Count)
+	require.InDelta(t, 150*seconds*7.5, measurements.Reads.Completed+measurements.Reads.Refused, 2)
 	require.Positive(t, measurements.Latencies["cross_border"].Count)
 	require.Positive(t, measurements.Latencies["foreign_read"].Count)
 
