@@ -9,7 +9,7 @@ is a few of the 0.5 ms hops, so an error there distorts every local figure.
 ## Measurements
 
 A shared 32-core EPYC VM, with a load average of 6 to 20 from other work.
-`go test -run '^$' -bench . ./internal/linkproxy`. "Excess" is the time from the sender's write to the
+`go test -run '^$' -bench . ./internal/tools/linkproxy`. "Excess" is the time from the sender's write to the
 kernel's receive timestamp at the destination, minus the configured delay. CPU figures include
 opening the 1,260 connections.
 

@@ -8,7 +8,7 @@ Reads are the most frequent operation, so a counter on their path must cost next
 |---|---|
 | Prometheus vectors | Not built: a label hash, a read lock and cache lines that every core writes |
 | Counters in each connection | Not built: no sharing, but about 1 KiB for each of up to 32,768 sessions, which every scrape would walk under the server's lock |
-| **64 stripes, assigned to connections in turn** | 115 ns for a request with both clock readings, and 106 ns of CPU with 8 cores recording at once. No allocation (`go test ./internal/requeststats -bench .`) |
+| **64 stripes, assigned to connections in turn** | 115 ns for a request with both clock readings, and 106 ns of CPU with 8 cores recording at once. No allocation (`go test ./internal/frontend/requeststats -bench .`) |
 
 Buckets double, so the index is one `bits.Len64`. Quantiles are therefore only accurate to a factor of two; `domicile bench` has exact ones.
 Errors go through a mutex and a map, since they are rare and their codes are open-ended.

@@ -22,6 +22,6 @@ Without that, a driver that prepares the statement again gets 42P05.
 
 ## Checks
 
-The expected responses in `internal/pgwire/testdata/postgres_compatible.txt` also pass on PostgreSQL 15
+The expected responses in `internal/frontend/pgwire/testdata/postgres_compatible.txt` also pass on PostgreSQL 15
 (`TestScriptsOnPostgreSQL`). `BenchmarkPreparedQuery` measured 1.0 microseconds, 8 allocations and one
 write for Bind, Describe, Execute and Sync, without the gateway and the kernel, on a shared EPYC VM.

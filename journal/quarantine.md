@@ -32,4 +32,4 @@ Three regions, 300 transactions a second, eu cut off for 30 s, one run each on a
 The two runs with 60,000 riders (`domicile bench --rate 300 --duration 40s`) left 5 and 4 unknown outcomes.
 
 At this rate the reference workload rarely touches a row in doubt other than by a bounded add or a read, so it
-barely exercises the quarantine. `internal/e2e/quarantine_test.go` covers the refusals.
+barely exercises the quarantine. `internal/test/e2e/quarantine_test.go` covers the refusals.

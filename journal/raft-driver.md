@@ -80,4 +80,4 @@ The copies remain, and the node's other commits wait for them.
 
 Thirteen planted bugs each failed a test, among them acknowledging before the sync, skipping the
 directory sync, sealing before applying an entry of the leader's own term, and truncating without the
-executors' or the mirrors' reports. `go test ./internal/logserver -run Agree -seeds 120` runs more seeds.
+executors' or the mirrors' reports. `go test ./internal/log/logserver -run Agree -seeds 120` runs more seeds.

@@ -20,7 +20,7 @@ Checkpoints name nodes by their index in the zone, so a replica's checkpoint is 
 
 ## Measurements
 
-`go test -bench Transfer -benchtime 1x ./internal/snapshot` copies a million rows of about 100 bytes with both sides on one goroutine.
+`go test -bench Transfer -benchtime 1x ./internal/storage/snapshot` copies a million rows of about 100 bytes with both sides on one goroutine.
 Three runs on an overloaded 32-core EPYC VM gave 133,000 to 170,000 rows a second. It was not profiled. Sending table files would be the next thing to try.
 
 ## Failures

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/audit"
+	"github.com/domicile-db/domicile/internal/tools/audit"
 )
 
 // scanOptions holds the flags of 'domicile audit scan'.

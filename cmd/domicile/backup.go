@@ -11,9 +11,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/backup/coordinator"
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/devcluster"
+	"github.com/domicile-db/domicile/internal/server/backup/coordinator"
+	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 // clusterFlags selects the cluster of 'domicile backup' and 'domicile restore'.

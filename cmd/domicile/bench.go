@@ -16,7 +16,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/workload"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 const (

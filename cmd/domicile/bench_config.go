@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"net/url"
 
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/security"
+	"github.com/domicile-db/domicile/internal/net/security"
+	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 // readClusterConfig lists the gateways and the metrics URLs of the nodes in the file of --config.

@@ -8,8 +8,8 @@ import (
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/devcluster"
-	"github.com/domicile-db/domicile/internal/workload"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 func (b *benchFlags) resolveTarget() error {

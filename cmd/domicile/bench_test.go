@@ -12,7 +12,7 @@ import (
 	"github.com/jackc/pgx/v5"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/pgtest"
+	"github.com/domicile-db/domicile/internal/test/pgtest"
 )
 
 func executeBench(t *testing.T, arguments ...string) (string, error) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/security"
+	"github.com/domicile-db/domicile/internal/net/security"
+	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 func newCertCommand() *cobra.Command {

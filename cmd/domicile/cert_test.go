@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/security"
+	"github.com/domicile-db/domicile/internal/net/security"
 )
 
 func TestCertCreatesWhatANodeLoads(t *testing.T) {

@@ -12,10 +12,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/check"
-	"github.com/domicile-db/domicile/internal/check/fault"
-	"github.com/domicile-db/domicile/internal/check/verify"
-	"github.com/domicile-db/domicile/internal/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/check"
+	"github.com/domicile-db/domicile/internal/tools/check/fault"
+	"github.com/domicile-db/domicile/internal/tools/check/verify"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 const checkStartTimeout = 2 * time.Minute

@@ -5,7 +5,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/demo"
+	"github.com/domicile-db/domicile/internal/tools/demo"
 )
 
 func newDemoCommand() *cobra.Command {

@@ -15,8 +15,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
 // This follows docs/deployment.md with the sample configuration and the unit's command. It replaces only the

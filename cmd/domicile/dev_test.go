@@ -12,8 +12,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/devcluster"
-	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
 // executeCommandLine runs the binary, with "$D" in line replaced by directory.

@@ -9,7 +9,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"github.com/domicile-db/domicile/internal/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 func newUpCommand() *cobra.Command {

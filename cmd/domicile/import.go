@@ -15,7 +15,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/term"
 
-	"github.com/domicile-db/domicile/internal/csvimport"
+	"github.com/domicile-db/domicile/internal/tools/csvimport"
 )
 
 const maxImportJobCount = 64

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/devcluster"
-	"github.com/domicile-db/domicile/internal/membership"
+	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/membership"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 const (

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/devcluster"
-	"github.com/domicile-db/domicile/internal/devcluster/devtest"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
 func TestMemberVerbsChangeASecureCluster(t *testing.T) {

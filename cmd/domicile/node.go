@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/node"
+	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/node"
 )
 
 func newNodeCommand() *cobra.Command {

@@ -10,7 +10,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/config"
+	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 // The peer port is busy, so a node that passes the checks fails before it opens any port.

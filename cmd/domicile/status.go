@@ -12,9 +12,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/config"
-	"github.com/domicile-db/domicile/internal/security"
-	"github.com/domicile-db/domicile/internal/status"
+	"github.com/domicile-db/domicile/internal/net/security"
+	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/status"
 )
 
 // statusTimeout bounds one attempt to get the status from any node.

@@ -6,7 +6,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"github.com/domicile-db/domicile/internal/release"
+	"github.com/domicile-db/domicile/internal/base/release"
 )
 
 func newVersionCommand() *cobra.Command {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/principal"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 const grantRides = `CREATE ROLE services IN ROLE domicile_read_personal; CREATE USER app IN ROLE services;

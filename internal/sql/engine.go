@@ -12,11 +12,11 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/cache"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 const (

@@ -6,10 +6,10 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // A replica answers any program with an outcome, and a gateway any results with values or an error.

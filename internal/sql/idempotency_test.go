@@ -6,7 +6,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // executeInternal runs call as the gateway's own, and returns its formatted outcome.

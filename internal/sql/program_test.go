@@ -11,14 +11,14 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/kv/kvtest"
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
-	"github.com/domicile-db/domicile/internal/workload"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 const requestTripQuery = "SELECT request_trip('eu', 1, 1, 'eu', 1, 1, 'standard', 5, 48.1, 11.5, 'canary-dropoff')"

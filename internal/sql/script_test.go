@@ -11,8 +11,8 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/txn"
-	"github.com/domicile-db/domicile/internal/workload"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 var rewritesScripts = flag.Bool("rewrite", false, "replace the expected output in testdata by the actual output")

@@ -9,7 +9,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/workload"
+	"github.com/domicile-db/domicile/internal/tools/workload"
 )
 
 func TestEverySystemRelationCanBeRead(t *testing.T) {

@@ -1,9 +1,9 @@
 package sql
 
 import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // NewTrial returns a transaction with t's environment whose runs affect only their Store: the functions of

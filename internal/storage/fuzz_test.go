@@ -3,8 +3,8 @@ package storage
 import (
 	"testing"
 
-	"github.com/domicile-db/domicile/internal/codec/codectest"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/codec/codectest"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 func FuzzStoredVersion(f *testing.F) {

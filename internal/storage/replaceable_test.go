@@ -13,7 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 func openReplaceable(t *testing.T, fs vfs.FS) *ReplaceableStore {

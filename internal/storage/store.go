@@ -11,10 +11,10 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/domicile-db/domicile/internal/codec"
-	"github.com/domicile-db/domicile/internal/personal"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // DefaultCacheBytes is the default of Options.CacheBytes.

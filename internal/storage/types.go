@@ -3,9 +3,9 @@
 package storage
 
 import (
-	"github.com/domicile-db/domicile/internal/personal"
-	"github.com/domicile-db/domicile/internal/row"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // Version is a row as one transaction wrote it. Row is nil if the row is absent.

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // maxWatchedKeyCount bounds the keys that a Watcher holds.

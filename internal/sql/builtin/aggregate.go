@@ -5,7 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 )

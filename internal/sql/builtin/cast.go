@@ -6,11 +6,11 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // CastContext says which casts a conversion may use. Each context includes the earlier ones.

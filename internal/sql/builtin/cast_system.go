@@ -3,8 +3,8 @@ package builtin
 import (
 	"math"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 func isOIDKind(kind value.Kind) bool { return kind == value.OID || kind.IsOIDAlias() }

@@ -6,9 +6,9 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // maxTemplateLength bounds the second argument of to_char.

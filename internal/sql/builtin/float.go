@@ -4,10 +4,10 @@ import (
 	"math"
 	"math/big"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/bigmath"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 const (

@@ -12,8 +12,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // Environment is the transaction state that functions may read. The zero value is usable.

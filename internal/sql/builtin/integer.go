@@ -4,10 +4,10 @@ import (
 	"math"
 	"math/bits"
 
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // wrapInteger sign-extends the bits of v that an integer kind holds.

@@ -3,11 +3,11 @@ package builtin
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 func listJSONBFunctions() []*Function {

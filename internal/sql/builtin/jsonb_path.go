@@ -4,9 +4,9 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // listJSONBPathFunctions returns the functions of jsonb that take an array of keys.

@@ -1,9 +1,9 @@
 package builtin
 
 import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // resolveJSONBElements resolves jsonb_array_elements and jsonb_array_elements_text.

@@ -5,8 +5,8 @@ import (
 	"strings"
 	"unicode"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // overloadsByName holds operators and scalar functions.

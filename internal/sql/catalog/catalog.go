@@ -7,8 +7,8 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // The schemas that hold user objects. Unqualified names refer to PublicSchema.

@@ -3,8 +3,8 @@ package catalog
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // HasPendingWork reports whether t holds only once its existing rows have been validated, indexed,

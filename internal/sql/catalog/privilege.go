@@ -4,7 +4,7 @@ import (
 	"maps"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // Privileges is a set of operations on a table or a routine. The values are stored.

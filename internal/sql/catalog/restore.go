@@ -3,8 +3,8 @@ package catalog
 import (
 	"github.com/cespare/xxhash/v2"
 
-	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // A restore writes its rows while the catalog is empty, so that no statement can see them, and then

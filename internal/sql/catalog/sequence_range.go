@@ -3,7 +3,7 @@ package catalog
 import (
 	"math/big"
 
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // The values of a sequence, counted from First, are cut into ranges of RangeLength. The regions own

@@ -7,7 +7,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // The regions together must draw exactly the values that PostgreSQL would draw from base on.

@@ -3,10 +3,10 @@ package catalog
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
-	"github.com/domicile-db/domicile/internal/workspace"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 )
 
 // Stage is a schema change that is in the global log and not yet in effect, because it needs work on

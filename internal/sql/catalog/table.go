@@ -3,8 +3,8 @@ package catalog
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // TableKind says how a table's rows find their home.

@@ -8,15 +8,15 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 const gatewayHome txn.Home = 1
@@ -75,7 +75,7 @@ func (d *database) executeScript(script string) error {
 func (d *database) findTable(name string) *catalog.Table { return d.catalog.FindTable("", name) }
 
 func TestReferenceWorkloadLoads(t *testing.T) {
-	script, err := os.ReadFile("../../workload/rides.sql")
+	script, err := os.ReadFile("../../tools/workload/rides.sql")
 	require.NoError(t, err)
 	d := newDatabase(t, string(script))
 	require.Equal(t, []string{

@@ -8,8 +8,8 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	"google.golang.org/protobuf/proto"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/parser"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 func (e *execution) renameObject(statement *pg_query.RenameStmt) error {

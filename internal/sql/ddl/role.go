@@ -7,10 +7,10 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/domicile-db/domicile/internal/password"
+	"github.com/domicile-db/domicile/internal/base/password"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/principal"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // authorizeStatement admits only superusers, except that every role may set its own password.

@@ -1,6 +1,6 @@
 package eval
 
-import "github.com/domicile-db/domicile/internal/sqlerr"
+import "github.com/domicile-db/domicile/internal/base/sqlerr"
 
 // Limits of one transaction. Replicas must agree on them, so they are part of the log format.
 const (

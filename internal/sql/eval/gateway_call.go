@@ -3,9 +3,9 @@ package eval
 import (
 	"encoding/binary"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // GatewayCall is one call of a function whose result or effect belongs to the client's session, such

@@ -5,10 +5,10 @@ import (
 	"errors"
 	"math"
 
-	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // SeveralSubjects is the Subject of a value that derives from more than one data subject. No table

@@ -13,8 +13,8 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 	cparser "github.com/pganalyze/pg_query_go/v6/parser"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/cache"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/domicile-db/domicile/internal/password"
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/password"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 var md5Pattern = regexp.MustCompile(`^md5[0-9a-f]{32}$`)

@@ -6,9 +6,9 @@ import (
 	"math"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // minTruncatedRowCount is how many rows beyond its limit a sort collects before it discards any.

@@ -4,10 +4,10 @@ import (
 	"iter"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // maxExpressionSize bounds expr.size. BETWEEN and similar forms use an operand twice, so nesting them

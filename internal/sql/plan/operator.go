@@ -3,9 +3,9 @@ package plan
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // consumer receives the row that is in the registers. Its error ends the operator that called it.

@@ -6,9 +6,9 @@ import (
 
 	"github.com/tidwall/btree"
 
-	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/row"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // snapshot is a kv.Store that remembers what each write replaced, so that a statement can read the

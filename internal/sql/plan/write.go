@@ -5,10 +5,10 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // writeTarget is the table that an INSERT, UPDATE or DELETE changes.

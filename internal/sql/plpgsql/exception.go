@@ -3,10 +3,10 @@ package plpgsql
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // handlerSyntax is one WHEN of an EXCEPTION clause. Each condition is a name or a SQLSTATE.

@@ -3,8 +3,8 @@ package plpgsql
 import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/parser"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // maxStatementDepth bounds the nesting of blocks, branches and loops.

@@ -3,9 +3,9 @@ package plpgsql
 import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 func returnToCaller(*eval.Context) (flow, error) { return flowReturn, nil }

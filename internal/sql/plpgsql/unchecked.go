@@ -3,8 +3,8 @@ package plpgsql
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // recordUncheckedInputs notes that a statement of r failed to compile with err. If it names something

@@ -3,13 +3,13 @@ package table
 import (
 	"bytes"
 
-	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // A step over existing rows ends after a number of rows, or once it has written maxStepBytes.

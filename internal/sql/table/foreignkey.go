@@ -4,11 +4,11 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/kv"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // foreignKey enforces one constraint. Its key values are parallel to Columns and ParentColumns.

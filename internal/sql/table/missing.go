@@ -3,7 +3,7 @@ package table
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 

@@ -8,12 +8,12 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/kv"
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/sqlerr"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 const secretLength = 32

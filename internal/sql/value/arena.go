@@ -1,9 +1,9 @@
 package value
 
 import (
-	"github.com/domicile-db/domicile/internal/codec"
-	"github.com/domicile-db/domicile/internal/row"
-	"github.com/domicile-db/domicile/internal/txn"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // A chunk is small because one retained copy keeps all of it from being collected.

@@ -9,7 +9,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 const whiteSpace = " \t\n\r\v\f"

@@ -5,9 +5,9 @@ import (
 	"encoding/binary"
 	"math"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // jsonbWireVersion is the first byte of jsonb's binary format.

@@ -4,10 +4,10 @@ import (
 	"encoding/binary"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // NewNumeric returns a numeric value. It allocates only if the coefficient exceeds an int64.

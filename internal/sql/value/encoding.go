@@ -3,10 +3,10 @@ package value
 import (
 	"encoding/binary"
 
-	"github.com/domicile-db/domicile/internal/codec"
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // layout says which members of a Value a kind uses.

@@ -5,8 +5,8 @@ import (
 
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/codec"
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 )
 
 // fuzzedKinds covers the parsers of this package and of datetime, decimal and jsonb.

@@ -5,7 +5,7 @@ import (
 	"strconv"
 	"unicode/utf8"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // MaxNameLength bounds the bytes of a value of kind Name.

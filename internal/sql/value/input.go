@@ -8,10 +8,10 @@ import (
 	"time"
 	"unicode/utf8"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // ValidateText returns 22021 unless text is UTF-8 without NUL.

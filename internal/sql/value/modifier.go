@@ -3,8 +3,8 @@ package value
 import (
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value/datetime"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 const (

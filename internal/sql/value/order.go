@@ -7,10 +7,10 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/codec"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 	"github.com/domicile-db/domicile/internal/sql/value/jsonb"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // Compare orders two plain values of the same Kind(); Float4 may meet Float8, and Char may meet Text.

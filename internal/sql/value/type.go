@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/codec"
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // Kind is a type without its modifier. The numbers are part of the disk and log formats.

@@ -5,7 +5,7 @@ import (
 
 	pgquery "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // LookupTypeName is LookupType for a parse tree node. It ignores SETOF, and refuses %TYPE and

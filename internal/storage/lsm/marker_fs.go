@@ -5,7 +5,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"github.com/domicile-db/domicile/internal/filesync"
+	"github.com/domicile-db/domicile/internal/base/filesync"
 )
 
 // markerOrderingFS orders the directory operations with which Pebble switches manifests, as it does on

@@ -4,8 +4,8 @@ package storagetest
 import (
 	"github.com/tidwall/btree"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage"
-	"github.com/domicile-db/domicile/internal/txn"
 )
 
 // Memory is a storage.Reader whose checkpoints are atomic. The zero value is empty.

@@ -6,7 +6,7 @@ import (
 	"math"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // Date is a number of days since 2000-01-01, or an infinity.

@@ -4,7 +4,7 @@ import (
 	"cmp"
 	"math"
 
-	"github.com/domicile-db/domicile/internal/row"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
 )
 

@@ -6,7 +6,7 @@ import (
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 const maxOffsetHours = 15

@@ -6,8 +6,8 @@ import (
 	"strconv"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/row"
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // intervalBuilder sums the quantities of interval input.

@@ -3,7 +3,7 @@ package datetime
 import (
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // unit is a field name of extract, date_trunc or interval input.

@@ -10,7 +10,7 @@ import (
 	"sync"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // zoneArchive is release 2025c of the IANA Time Zone Database (public domain), as Go distributes it

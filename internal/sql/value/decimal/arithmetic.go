@@ -3,7 +3,7 @@ package decimal
 import (
 	"github.com/cockroachdb/apd/v3"
 
-	"github.com/domicile-db/domicile/internal/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
 // Negate returns -d.

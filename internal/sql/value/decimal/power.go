@@ -6,8 +6,8 @@ import (
 
 	"github.com/cockroachdb/apd/v3"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value/bigmath"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 const (

@@ -6,8 +6,8 @@ import (
 	"unicode/utf16"
 	"unicode/utf8"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/value/decimal"
-	"github.com/domicile-db/domicile/internal/sqlerr"
 )
 
 // Parse converts JSON text, which must be valid UTF-8. The result may alias text.

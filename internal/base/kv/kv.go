@@ -1,0 +1,99 @@
+// Package kv is the boundary between the SQL engine and the rest of the database: the view of the
+// data that one transaction has.
+package kv
+
+import (
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// ErrStaleGuess aborts an execution that differs from its reconnaissance: it left its footprint, met
+// other inputs to a personal computation, or was compiled against another catalog. Every replica
+// reaches the same abort, and the gateway retries the transaction.
+var ErrStaleGuess = errors.New("execution differs from reconnaissance")
+
+// Flags modify a read.
+type Flags uint8
+
+const (
+	// ForWrite declares that the key may be written, whether or not this execution does so. It
+	// applies to Get only.
+	ForWrite Flags = 1 << iota
+	// WithPersonal makes the values that the returned rows refer to available to Resolve.
+	WithPersonal
+	// Reverse scans in descending key order.
+	Reverse
+	// Untracked leaves the read out of the footprint. It is for reads that only a gateway makes,
+	// inside a personal computation.
+	Untracked
+	// ExpectAbsent says that the transaction fails if the row exists. Reconnaissance may then guess that
+	// it does not, without reading it. It applies to Get only.
+	ExpectAbsent
+)
+
+// Store is one transaction's view of the data, its own writes included. Keys and rows are immutable
+// once passed in either direction, and may be retained.
+//
+// An error that is not a *sqlerr.Error is a scheduling signal. The SQL engine returns every error of
+// a Store unchanged, and never catches one.
+type Store interface {
+	// Get returns the row at key, or nil.
+	Get(key txn.Key, flags Flags) (row.Row, error)
+	// Scan calls visit for each row in span, in key order, until visit returns false or an error.
+	// Only the part of span that was visited enters the footprint. visit may read but not write.
+	Scan(span txn.Span, flags Flags, visit func(txn.Key, row.Row) (bool, error)) error
+	// Put writes a row, or deletes it if value is nil. Storing a reference that this transaction
+	// created in a row of another home than the gateway's fails with 42501.
+	Put(key txn.Key, value row.Row) error
+
+	// Add performs a bounded add. decide receives the row with its integer fields at the lowest and
+	// at the highest values that they can have; both are nil if the row is absent. If it returns
+	// Apply, the deltas are added. If it returns Ambiguous, which it must not do when the two rows
+	// are equal, Add fails with a scheduling signal. decide checks for overflow. Add retains neither
+	// deltas nor decide.
+	Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (Decision, error)) error
+
+	// Erase declares span as written, and drops the personal values of all earlier versions of its
+	// rows when the transaction commits. The caller writes the new versions.
+	Erase(span txn.Span) error
+
+	// Resolve returns the personal value of a reference: one in a row that was read WithPersonal, or
+	// one passed to Define. It returns false if the value has been erased or lives in another home.
+	// Only a gateway's Store resolves anything.
+	Resolve(reference txn.Reference) ([]byte, bool)
+	// Define records the value of a reference that this transaction created. Only a gateway calls it.
+	Define(reference txn.Reference, value []byte)
+
+	// Probe calls run, keeps what it touched in the footprint and discards its writes. The SQL
+	// engine uses it during reconnaissance to cover branches that were not taken.
+	Probe(run func() error) error
+}
+
+// Prefetcher is implemented by the Stores of a gateway, whose rows may be on other nodes. It affects no result.
+type Prefetcher interface {
+	// IsPrefetching reports whether AnnounceLookups is worth calling.
+	IsPrefetching() bool
+	// AnnounceLookups applies to the next Scan.
+	AnnounceLookups(lookups Lookups)
+}
+
+// Lookups says that the visitor of a Scan will call Get with Flags, and with the key that BuildKey gives for
+// each row. The zero value announces nothing.
+type Lookups struct {
+	BuildKey func(txn.Key, row.Row) txn.Key
+	Flags    Flags
+}
+
+// Decision is the outcome of a bounded add's guard and constraints over an interval of values.
+type Decision uint8
+
+const (
+	// Skip means that the row matches for no value in the interval.
+	Skip Decision = iota
+	// Apply means that the add succeeds for every value in the interval.
+	Apply
+	// Ambiguous means that the outcome needs the exact row.
+	Ambiguous
+)

@@ -1,0 +1,206 @@
+// Package placement says which node stores which log and which bucket. All of it is a pure function
+// of the cluster's node list, so every node computes the same answers.
+package placement
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// ZonesPerRegion is the number of zones in every region, and of replicas of every regional log.
+const ZonesPerRegion = 3
+
+// Location is where a node is: its region, its zone in the region, and its index in the zone.
+type Location struct {
+	Region txn.Home
+	Zone   int
+	Index  int
+}
+
+// Topology is the immutable layout of a cluster. Callers must not modify the slices it returns.
+type Topology struct {
+	regionNames    []string
+	partitionCount int
+	locations      []Location // by NodeID-1
+	zones          [][ZonesPerRegion][]txn.NodeID
+}
+
+// NewTopology returns the layout in which node i+1 is in the Region and Zone of nodes[i], and each
+// home has partitionCount log partitions. It assigns each Index itself.
+func NewTopology(regionNames []string, partitionCount int, nodes []Location) (*Topology, error) {
+	t := &Topology{
+		regionNames: regionNames, partitionCount: partitionCount,
+		zones: make([][ZonesPerRegion][]txn.NodeID, len(regionNames)),
+	}
+	for i, location := range nodes {
+		zone := &t.zones[location.Region][location.Zone]
+		location.Index = len(*zone)
+		*zone = append(*zone, txn.NodeID(i+1))
+		t.locations = append(t.locations, location)
+	}
+	for region, zones := range t.zones {
+		if slices.ContainsFunc(zones[:], func(zone []txn.NodeID) bool { return len(zone) == 0 }) {
+			return nil, fmt.Errorf("region %q needs nodes in %d zones", regionNames[region], ZonesPerRegion)
+		}
+	}
+	return t, nil
+}
+
+// NewUniformTopology returns a layout with nodesPerZone >= 1 nodes in every zone, numbered by
+// region, then zone.
+func NewUniformTopology(regionNames []string, partitionCount, nodesPerZone int) *Topology {
+	var nodes []Location
+	for i := range len(regionNames) * ZonesPerRegion * nodesPerZone {
+		zone := i / nodesPerZone
+		nodes = append(nodes, Location{Region: txn.Home(zone / ZonesPerRegion), Zone: zone % ZonesPerRegion})
+	}
+	topology, err := NewTopology(regionNames, partitionCount, nodes)
+	if err != nil {
+		panic(err)
+	}
+	return topology
+}
+
+// GetRegionNames returns the regions' names, indexed by home.
+func (t *Topology) GetRegionNames() []string { return t.regionNames }
+
+// GetRegions returns the homes of all regions.
+func (t *Topology) GetRegions() txn.HomeSet { return 1<<len(t.regionNames) - 1 }
+
+// GetWorld returns the home that a majority of the regions owns. No node is located in it.
+func (t *Topology) GetWorld() txn.Home { return txn.Home(len(t.regionNames)) }
+
+// GetHomes returns the homes whose rows the shards store: the regions and World. They are consecutive from 0.
+func (t *Topology) GetHomes() txn.HomeSet { return t.GetRegions().With(t.GetWorld()) }
+
+// IsCrossRegion reports whether the group that sequences home spans the regions. Such a log has one
+// partition, and a mirror in every region.
+func (t *Topology) IsCrossRegion(home txn.Home) bool {
+	return home == txn.Global || home == t.GetWorld()
+}
+
+// GetHomeName returns the name of a region, "world" or "global".
+func (t *Topology) GetHomeName(home txn.Home) string {
+	switch home {
+	case txn.Global:
+		return "global"
+	case t.GetWorld():
+		return txn.WorldName
+	default:
+		return t.regionNames[home]
+	}
+}
+
+// GetNodeCount returns the highest NodeID.
+func (t *Topology) GetNodeCount() int { return len(t.locations) }
+
+// GetLocation returns where node is.
+func (t *Topology) GetLocation(node txn.NodeID) Location { return t.locations[node-1] }
+
+// ListZoneNodes returns the nodes of a zone, by Location.Index.
+func (t *Topology) ListZoneNodes(region txn.Home, zone int) []txn.NodeID {
+	return t.zones[region][zone]
+}
+
+// ListRegionNodes returns the nodes of a region.
+func (t *Topology) ListRegionNodes(region txn.Home) []txn.NodeID {
+	return slices.Concat(t.zones[region][:]...)
+}
+
+// MayHoldPersonal reports whether node may store or receive the personal values of home.
+func (t *Topology) MayHoldPersonal(node txn.NodeID, home txn.Home) bool {
+	return t.GetLocation(node).Region == home
+}
+
+// GetBucketOwner returns the node that stores bucket, for every home, in the zone of node.
+func (t *Topology) GetBucketOwner(node txn.NodeID, bucket txn.Bucket) txn.NodeID {
+	location := t.GetLocation(node)
+	zone := t.zones[location.Region][location.Zone]
+	return zone[int(bucket)%len(zone)]
+}
+
+// ListBucketReplicas returns the nodes in the other zones of node's region that store exactly its
+// buckets, starting with the next zone.
+func (t *Topology) ListBucketReplicas(node txn.NodeID) []txn.NodeID {
+	var replicas []txn.NodeID
+	location := t.GetLocation(node)
+	zones := &t.zones[location.Region]
+	for offset := 1; offset < ZonesPerRegion; offset++ {
+		if zone := zones[(location.Zone+offset)%ZonesPerRegion]; len(zone) == len(zones[location.Zone]) {
+			replicas = append(replicas, zone[location.Index])
+		}
+	}
+	return replicas
+}
+
+// ListSpanOwners returns the nodes that store part of span in the zone of node.
+func (t *Topology) ListSpanOwners(node txn.NodeID, span txn.Span) []txn.NodeID {
+	location := t.GetLocation(node)
+	zone := t.zones[location.Region][location.Zone]
+	if bucket, isSingle := span.GetBucket(); isSingle {
+		return zone[int(bucket)%len(zone):][:1]
+	}
+	return zone
+}
+
+// IsInSlice reports whether node's slice of a batch includes the record: node owns one of its
+// buckets, submitted it, or the record is global.
+func (t *Topology) IsInSlice(node txn.NodeID, header *txn.Header) bool {
+	return header.Buckets == nil || header.ID.Origin == node ||
+		slices.ContainsFunc(header.Buckets, func(bucket txn.Bucket) bool { return t.GetBucketOwner(node, bucket) == node })
+}
+
+// GetPartitionCount returns the number of log partitions of home.
+func (t *Topology) GetPartitionCount(home txn.Home) int {
+	if t.IsCrossRegion(home) {
+		return 1
+	}
+	return t.partitionCount
+}
+
+// ListStreams returns every region's log partitions, and then the logs of World and txn.Global.
+func (t *Topology) ListStreams() []txn.Stream {
+	var streams []txn.Stream
+	for home := range t.GetHomes().With(txn.Global).All() {
+		for partition := range t.GetPartitionCount(home) {
+			streams = append(streams, txn.Stream{Home: home, Partition: uint8(partition)})
+		}
+	}
+	return streams
+}
+
+// ListReplicas returns the nodes, indexed by zone, of the Raft group that stores stream in region:
+// the home log if the region is the stream's home, and otherwise a mirror. A home log has a node to
+// itself, since it serves every submission and read index. The mirrors of one partition share the next node, and
+// so their syncs and their messages to each executor.
+func (t *Topology) ListReplicas(region txn.Home, stream txn.Stream) []txn.NodeID {
+	index := 2 * int(stream.Partition)
+	if stream.Home != region {
+		index++
+	}
+	replicas := make([]txn.NodeID, ZonesPerRegion)
+	for zone, nodes := range t.zones[region] {
+		replicas[zone] = nodes[index%len(nodes)]
+	}
+	return replicas
+}
+
+// ListSequencers returns the voters of the Raft group that sequences stream. A cross-region group
+// survives the loss of one region plus one zone if there are three regions or more: it has one voter
+// in each region from five regions up, and one in each zone below that.
+func (t *Topology) ListSequencers(stream txn.Stream) []txn.NodeID {
+	if !t.IsCrossRegion(stream.Home) {
+		return t.ListReplicas(stream.Home, stream)
+	}
+	var voters []txn.NodeID
+	for region := range t.GetRegions().All() {
+		replicas := t.ListReplicas(region, stream)
+		if len(t.regionNames) >= 5 {
+			replicas = replicas[int(region)%ZonesPerRegion:][:1]
+		}
+		voters = append(voters, replicas...)
+	}
+	return voters
+}

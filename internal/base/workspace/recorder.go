@@ -1,0 +1,149 @@
+package workspace
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// PersonalSource is a Source that can also return the values of the rows that it read.
+type PersonalSource interface {
+	Source
+	Resolve(reference txn.Reference) ([]byte, bool)
+}
+
+// Resolver is a Buffer that resolves personal values. It is the kv.Store of a read-only statement.
+type Resolver struct {
+	Buffer
+	personalSource PersonalSource
+	defined        map[txn.Reference][]byte
+}
+
+// NewResolver returns a Resolver with no writes and no values of its own.
+func NewResolver(source PersonalSource) *Resolver {
+	return &Resolver{Buffer: Buffer{source: source}, personalSource: source}
+}
+
+// Resolve implements kv.Store.
+func (r *Resolver) Resolve(reference txn.Reference) ([]byte, bool) {
+	if value, isDefined := r.defined[reference]; isDefined {
+		return value, true
+	}
+	return r.personalSource.Resolve(reference)
+}
+
+// IsPrefetching implements kv.Prefetcher.
+func (r *Resolver) IsPrefetching() bool {
+	prefetcher, isPrefetcher := r.personalSource.(kv.Prefetcher)
+	return isPrefetcher && prefetcher.IsPrefetching()
+}
+
+// AnnounceLookups implements kv.Prefetcher. IsPrefetching must be true.
+func (r *Resolver) AnnounceLookups(lookups kv.Lookups) {
+	r.personalSource.(kv.Prefetcher).AnnounceLookups(lookups)
+}
+
+// Define implements kv.Store.
+func (r *Resolver) Define(reference txn.Reference, value []byte) {
+	if r.defined == nil {
+		r.defined = map[txn.Reference][]byte{}
+	}
+	r.defined[reference] = value
+}
+
+// Recorder is the kv.Store of reconnaissance. It records the footprint of what runs on it, and which
+// of the transaction's own personal values were stored.
+type Recorder struct {
+	Resolver
+	home           txn.Home
+	referenceOwner txn.ID
+	accesses       Accesses
+	stored         map[txn.Reference]struct{}
+}
+
+// NewRecorder returns the store of a transaction at a gateway of home, whose new references have
+// referenceOwner as their owner.
+func NewRecorder(source PersonalSource, home txn.Home, referenceOwner txn.ID) *Recorder {
+	return &Recorder{Resolver: *NewResolver(source), home: home, referenceOwner: referenceOwner}
+}
+
+// GetAccesses returns what has been touched so far.
+func (r *Recorder) GetAccesses() *Accesses { return &r.accesses }
+
+// Get implements kv.Store.
+func (r *Recorder) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if flags&kv.ForWrite != 0 {
+		r.accesses.declareKey(key, txn.Write)
+	} else if flags&kv.Untracked == 0 {
+		r.accesses.declareKey(key, txn.Read)
+	}
+	return r.Buffer.Get(key, flags)
+}
+
+// Scan implements kv.Store.
+func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
+	visited := span
+	err := r.Buffer.Scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
+		proceed, err := visit(key, value)
+		switch {
+		case proceed && err == nil:
+		case flags&kv.Reverse != 0:
+			visited.Start = key
+		default:
+			visited.End = key.GetSuccessor()
+		}
+		return proceed, err
+	})
+	if flags&kv.Untracked == 0 {
+		r.accesses.declareSpan(visited, txn.Read)
+	}
+	return err
+}
+
+// Put implements kv.Store. It is the gateway's residency check: a value can enter a personal
+// section only by being stored in a row of the gateway's own home.
+func (r *Recorder) Put(key txn.Key, value row.Row) error {
+	for reference := range value.IterateReferences() {
+		if reference.Owner != r.referenceOwner {
+			continue
+		}
+		if key.GetHome() != r.home {
+			return sqlerr.New(sqlerr.InsufficientPrivilege, "cannot write a personal value to a row of another home").
+				WithHint("Send personal values to a gateway in the home region of the row.")
+		}
+		if r.stored == nil {
+			r.stored = map[txn.Reference]struct{}{}
+		}
+		r.stored[reference] = struct{}{}
+	}
+	r.accesses.declareKey(key, txn.Write)
+	return r.Buffer.Put(key, value)
+}
+
+// Add implements kv.Store. The bounds are declared even if the guard fails on the guessed row.
+func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
+	r.accesses.declareAdd(key, deltas)
+	return r.Buffer.Add(key, deltas, decide)
+}
+
+// Erase implements kv.Store.
+func (r *Recorder) Erase(span txn.Span) error {
+	r.accesses.declareSpan(span, txn.Write)
+	return nil
+}
+
+// IterateStoredValues yields the transaction's own values that it stored, in slot order. Only these enter a
+// log: a value that was merely compared or returned stays at the gateway.
+func (r *Recorder) IterateStoredValues(yield func(txn.Reference, []byte) bool) {
+	bySlot := func(a, b txn.Reference) int { return cmp.Compare(a.Slot, b.Slot) }
+	for _, reference := range slices.SortedFunc(maps.Keys(r.stored), bySlot) {
+		if value, isDefined := r.defined[reference]; isDefined && !yield(reference, value) {
+			return
+		}
+	}
+}

@@ -1,0 +1,273 @@
+package workspace
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// ErrAmbiguousAdd stops an execution whose outcome depends on where in an interval a value lies.
+// Replay.AmbiguousIndex names the key. The execution is repeated once the exact row is known.
+var ErrAmbiguousAdd = errors.New("bounded add needs the exact row")
+
+// KeyInput is the row at a declared key, just below the transaction's position. If High is not nil,
+// earlier bounded adds are pending, and each integer field lies between its values in Row and High.
+type KeyInput struct {
+	Row, High row.Row
+}
+
+// Inputs is everything that a transaction may read outside the Global home.
+type Inputs struct {
+	// Keys is parallel to Footprint.Keys.
+	Keys []KeyInput
+	// SpanRows is the rows in Footprint.Spans, in key order.
+	SpanRows []Write
+}
+
+// Effect is what an execution did to one declared key.
+type Effect struct {
+	// IsWritten applies to a key with mode Write, and then Row is its new value.
+	IsWritten bool
+	Row       row.Row
+	// Deltas applies to a key with mode Add, and holds the total for each field.
+	Deltas []row.Delta
+}
+
+// Replay is the kv.Store of a shard. It fails with kv.ErrStaleGuess when an execution leaves its
+// footprint. It can be reused through Reset.
+type Replay struct {
+	// Buffer holds the writes to keys that only a span declares.
+	Buffer
+	declared declaredRows
+	// AmbiguousIndex is the index in Footprint.Keys that caused ErrAmbiguousAdd.
+	AmbiguousIndex int
+	// ErasedSpans lists the arguments of Erase.
+	ErasedSpans []txn.Span
+	// deltas holds the Deltas of the effects.
+	deltas []row.Delta
+}
+
+// Reset prepares r to execute record on inputs and on global, the Global home in the record's era.
+func (r *Replay) Reset(record *txn.Record, inputs *Inputs, global Source) {
+	keyCount := len(record.Footprint.Keys)
+	effects := slices.Grow(r.declared.effects[:0], keyCount)[:keyCount]
+	clear(effects)
+	*r = Replay{declared: declaredRows{record: record, inputs: inputs, global: global, effects: effects}, deltas: r.deltas[:0]}
+	r.source = &r.declared
+}
+
+// GetEffects returns the effects on Footprint.Keys. They are valid until the next Reset.
+func (r *Replay) GetEffects() []Effect { return r.declared.effects }
+
+// Scan implements kv.Store. Only the declared part of span is known, so a scan that does not stop
+// inside that part has left the footprint.
+func (r *Replay) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
+	if span.IsEmpty() || span.Start.GetHome() == txn.Global {
+		return r.Buffer.Scan(span, flags, visit)
+	}
+	known, isFound := r.declared.clipSpan(span, flags&kv.Reverse != 0)
+	if !isFound {
+		return kv.ErrStaleGuess
+	}
+	proceed := true
+	err := r.Buffer.Scan(known, flags, func(key txn.Key, value row.Row) (_ bool, err error) {
+		proceed, err = visit(key, value)
+		return proceed, err
+	})
+	if err == nil && proceed && (!bytes.Equal(known.Start, span.Start) || !bytes.Equal(known.End, span.End)) {
+		return kv.ErrStaleGuess
+	}
+	return err
+}
+
+// areValuesLogged reports whether the home of key receives the value of each reference in written that
+// record created. Only the gateway's own home receives the personal section.
+func areValuesLogged(record *txn.Record, key txn.Key, written row.Row) bool {
+	for reference := range written.IterateReferences() {
+		if reference.Owner != record.ReferenceOwner {
+			continue
+		}
+		if _, isLogged := slices.BinarySearch(record.PersonalSlots, reference.Slot); !isLogged || key.GetHome() != record.PersonalHome {
+			return false
+		}
+	}
+	return true
+}
+
+// Put implements kv.Store.
+func (r *Replay) Put(key txn.Key, value row.Row) error {
+	record := r.declared.record
+	if !areValuesLogged(record, key, value) {
+		return kv.ErrStaleGuess
+	}
+	if index, isDeclared := record.Footprint.FindKey(key); isDeclared {
+		if record.Footprint.Keys[index].Mode != txn.Write {
+			return kv.ErrStaleGuess
+		}
+		r.declared.effects[index] = Effect{IsWritten: true, Row: value}
+		return nil
+	}
+	if index, isDeclared := record.Footprint.FindSpan(key); !isDeclared || record.Footprint.Spans[index].Mode != txn.Write {
+		return kv.ErrStaleGuess
+	}
+	return r.Buffer.Put(key, value)
+}
+
+// Add implements kv.Store.
+func (r *Replay) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
+	footprint := &r.declared.record.Footprint
+	index, isDeclared := footprint.FindKey(key)
+	if !isDeclared || footprint.Keys[index].Mode != txn.Add {
+		return addExactly(r, key, deltas, decide)
+	}
+	input, effect := r.declared.inputs.Keys[index], &r.declared.effects[index]
+	low, high := input.Row, input.High
+	if high == nil {
+		high = low
+	}
+	if effect.Deltas != nil {
+		// These sums fit: decide accepted each earlier add at both ends of the interval.
+		low, _ = low.ApplyDeltas(effect.Deltas)
+		high, _ = high.ApplyDeltas(effect.Deltas)
+	}
+	decision, err := decide(low, high)
+	if err != nil || decision == kv.Skip {
+		return err
+	}
+	if decision == kv.Ambiguous {
+		r.AmbiguousIndex = index
+		return ErrAmbiguousAdd
+	}
+	if effect.Deltas == nil && len(deltas) > 0 {
+		start := len(r.deltas)
+		r.deltas = append(r.deltas, deltas...)
+		effect.Deltas = r.deltas[start:start:len(r.deltas)]
+	}
+	for _, delta := range deltas {
+		var fits bool
+		if effect.Deltas, fits = row.AccumulateDelta(effect.Deltas, delta); !fits {
+			return kv.ErrStaleGuess
+		}
+	}
+	for _, total := range effect.Deltas {
+		isBoundOf := func(bound txn.AddBound) bool {
+			return bound.Field == total.Field && bound.Min <= total.Amount && total.Amount <= bound.Max
+		}
+		if !slices.ContainsFunc(footprint.Keys[index].Bounds, isBoundOf) {
+			return kv.ErrStaleGuess
+		}
+	}
+	return nil
+}
+
+// Erase implements kv.Store.
+func (r *Replay) Erase(span txn.Span) error {
+	footprint := &r.declared.record.Footprint
+	index, isDeclared := footprint.FindSpan(span.Start)
+	if !isDeclared || footprint.Spans[index].Mode != txn.Write || bytes.Compare(footprint.Spans[index].End, span.End) < 0 {
+		return kv.ErrStaleGuess
+	}
+	r.ErasedSpans = append(r.ErasedSpans, span)
+	return nil
+}
+
+// Probe implements kv.Store. Only reconnaissance probes.
+func (*Replay) Probe(func() error) error { panic("workspace: Probe during replay") }
+
+// declaredRows is the Source of a Replay: the inputs, with the writes to declared keys applied.
+type declaredRows struct {
+	record  *txn.Record
+	inputs  *Inputs
+	global  Source
+	effects []Effect
+}
+
+func (d *declaredRows) findSpanRow(key txn.Key) (int, bool) {
+	return slices.BinarySearchFunc(d.inputs.SpanRows, key, func(input Write, key txn.Key) int {
+		return bytes.Compare(input.Key, key)
+	})
+}
+
+// Get implements Source.
+func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if key.GetHome() == txn.Global {
+		return d.global.Get(key, flags)
+	}
+	footprint := &d.record.Footprint
+	if index, isDeclared := footprint.FindKey(key); isDeclared {
+		switch {
+		case footprint.Keys[index].Mode == txn.Add:
+			return nil, kv.ErrStaleGuess
+		case d.effects[index].IsWritten:
+			return d.effects[index].Row, nil
+		default:
+			return d.inputs.Keys[index].Row, nil
+		}
+	}
+	if _, isDeclared := footprint.FindSpan(key); !isDeclared {
+		return nil, kv.ErrStaleGuess
+	}
+	if index, exists := d.findSpanRow(key); exists {
+		return d.inputs.SpanRows[index].Row, nil
+	}
+	return nil, nil
+}
+
+// clipSpan returns the declared part of span at the end where a scan begins.
+func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, bool) {
+	spans := d.record.Footprint.Spans
+	index, isFound := d.record.Footprint.FindSpan(span.Start)
+	if isReverse {
+		index, _ = slices.BinarySearchFunc(spans, span.End, func(access txn.SpanAccess, end txn.Key) int {
+			return bytes.Compare(access.End, end)
+		})
+		isFound = index < len(spans) && bytes.Compare(spans[index].Start, span.End) < 0
+	}
+	if !isFound {
+		return span, false
+	}
+	if bytes.Compare(span.Start, spans[index].Start) < 0 {
+		span.Start = spans[index].Start
+	}
+	if bytes.Compare(spans[index].End, span.End) < 0 {
+		span.End = spans[index].End
+	}
+	return span, true
+}
+
+// Scan implements Source for a span that lies inside a declared one.
+func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
+	if span.Start.GetHome() == txn.Global {
+		return d.global.Scan(span, flags, visit)
+	}
+	first, _ := d.findSpanRow(span.Start)
+	end, _ := d.findSpanRow(span.End)
+	var writes []Write
+	keys := d.record.Footprint.Keys
+	for index, _ := d.record.Footprint.FindKey(span.Start); index < len(keys) && span.Contains(keys[index].Key); index++ {
+		if d.effects[index].IsWritten {
+			writes = append(writes, Write{Key: keys[index].Key, Row: d.effects[index].Row})
+		}
+	}
+	return scanWithWrites(SortedRows(d.inputs.SpanRows[first:end]).Scan, writes, span, flags, visit)
+}
+
+// SortedRows is present rows in key order.
+type SortedRows []Write
+
+// Scan visits all of rows in the direction that flags give.
+func (rows SortedRows) Scan(_ txn.Span, flags kv.Flags, visit Visitor) error {
+	for index := range rows {
+		if flags&kv.Reverse != 0 {
+			index = len(rows) - 1 - index
+		}
+		if proceed, err := visit(rows[index].Key, rows[index].Row); err != nil || !proceed {
+			return err
+		}
+	}
+	return nil
+}

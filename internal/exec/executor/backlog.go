@@ -1,0 +1,166 @@
+package executor
+
+import (
+	"errors"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/hometransfer"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
+	"github.com/domicile-db/domicile/internal/log/feed"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// backlogInterval is the time between searches for blocked homes, and between reports to the home logs.
+const backlogInterval = 100 * time.Millisecond
+
+// backlogState is how a node replays logs that it is far behind, and the gaps in them.
+type backlogState struct {
+	transfers *hometransfer.Endpoint
+	timer     periodicTimer
+	// blockedTimes is shard.Engine.ListBlockedTimes, and blocked the other regions' homes that have one.
+	blockedTimes []txn.Time
+	blocked      txn.HomeSet
+	// committedCount is the rounds after which the gaps have been tried again.
+	committedCount uint64
+}
+
+func (x *Executor) initializeBacklog() {
+	x.backlog.transfers = hometransfer.NewEndpoint(hometransfer.Config{
+		Self: x.config.Self, Topology: x.config.Topology, Shards: x.shards, Send: x.config.Send, Random: x.config.Random,
+		Logger: x.config.Logger, PageKeyCount: x.config.TransferPageKeyCount,
+	})
+}
+
+// GetHomeTransferCount returns how often this node has copied other homes' rows since it loaded its checkpoint.
+func (x *Executor) GetHomeTransferCount() uint64 { return x.backlog.transfers.GetCommittedCount() }
+
+// GetAwaitedHomes returns the homes that this node cannot replay until it has copied their rows.
+func (x *Executor) GetAwaitedHomes() txn.HomeSet { return x.backlog.transfers.GetAwaitedHomes() }
+
+// IsHomeTransferBlocked is hometransfer.Endpoint.IsBlocked.
+func (x *Executor) IsHomeTransferBlocked() bool { return x.backlog.transfers.IsBlocked() }
+
+// stepTransfer ignores m on a node that has not caught up, whose answers would mislead a coordinator.
+func (x *Executor) stepTransfer(now txn.Time, m message.Message) error {
+	if !x.IsCaughtUp() {
+		return nil
+	}
+	return x.backlog.transfers.Step(now, m)
+}
+
+// isStopped reports whether f must take no batch, not even one that is on its way.
+func (x *Executor) isStopped(f *follower) bool {
+	return f.afterGap != nil || f.stream.Home != txn.Global && x.backlog.transfers.IsDetached(f.stream.Home)
+}
+
+// isHeld reports whether f must ask for no batch. A stream that runs ahead of a home that its records wait
+// for would only fill memory with pending transactions. It first runs on for the length of an excerpt, since
+// this region's own transactions may need that much.
+func (x *Executor) isHeld(f *follower) bool {
+	home := f.stream.Home
+	return x.isStopped(f) || home != txn.Global && x.backlog.blocked.Contains(home) && f.seal.Time.Sub(x.backlog.blockedTimes[home]) > batchlog.ExcerptDuration
+}
+
+// appendHomeBatch gives the shards a batch of a stream other than the global one.
+func (x *Executor) appendHomeBatch(now txn.Time, stream txn.Stream, delivery *feed.Delivery) error {
+	sections, err := x.backlog.transfers.ScreenBatch(now, stream, &delivery.Batch, delivery.Personal)
+	switch {
+	case errors.Is(err, hometransfer.ErrMissedRound), errors.Is(err, storage.ErrCorrupt):
+		return x.RequireSnapshot(err)
+	case err != nil:
+		return err
+	}
+	return x.shards.Append(stream, &delivery.Batch, sections)
+}
+
+// tryCrossGap reports whether f may take delivery, which follows a gap. If not, f stops there.
+func (x *Executor) tryCrossGap(f *follower, delivery *feed.Delivery) bool {
+	if f.afterGap = nil; !x.backlog.transfers.TryCrossGap(f.stream.Home, delivery.Batch.Seal) {
+		f.afterGap = delivery
+	}
+	return f.afterGap == nil
+}
+
+func (x *Executor) tickBacklog(now txn.Time) error {
+	b := &x.backlog
+	if count := b.transfers.GetCommittedCount(); count != b.committedCount {
+		// The copies may hold rows of relations that this node has already deleted once.
+		b.committedCount, x.dropped.known, x.dropped.listedEras = count, map[homedRelation]bool{}, [txn.Global]txn.Era{}
+		for _, f := range x.followers.all {
+			if f.afterGap != nil {
+				if err := x.appendDelivery(now, f, f.afterGap); err != nil {
+					return err
+				}
+			}
+		}
+	}
+	x.abandonAwaitedSubmissions()
+	b.transfers.Tick(now, x.IsCaughtUp() && x.followers.byHome[x.location.Region][0].leader == x.config.Self)
+	if b.timer.fire(now, backlogInterval) {
+		b.blockedTimes, b.blocked = x.shards.ListBlockedTimes(sequencer.MaxReplayLag), 0
+		for home := range x.config.Topology.GetHomes().Without(x.location.Region).All() {
+			if b.blockedTimes[home] != txn.NoDeadline {
+				b.blocked = b.blocked.With(home)
+			}
+		}
+		x.reportReplay()
+	}
+	return nil
+}
+
+// abandonAwaitedSubmissions ends the submissions whose absence from a later batch would prove nothing.
+func (x *Executor) abandonAwaitedSubmissions() {
+	if awaited := x.GetAwaitedHomes(); awaited != 0 {
+		for _, s := range slices.Concat(x.submissions.unaccepted, x.submissions.awaiting) {
+			if s.header.Homes&awaited != 0 {
+				x.AbandonSubmission(s.header.ID)
+			}
+		}
+	}
+}
+
+// reportReplay tells the home logs which fragments this region can replay. The nodes that store a partition
+// report to all its replicas, and the others only if they are blocked.
+func (x *Executor) reportReplay() {
+	progress := sequencer.ReplayProgress{NewestEra: x.history.GetNewestEra(), Blocked: x.GetAwaitedHomes()}
+	if x.IsCaughtUp() {
+		// A node that has just started is behind its region.
+		progress.Blocked |= x.backlog.blocked
+	}
+	for home := range x.config.Topology.GetHomes().All() {
+		progress.Frontiers = append(progress.Frontiers, x.shards.GetFrontier(home).Time)
+	}
+	// The members of the view commit with each other and with home world, so a fragment could come to depend
+	// on a record of one that this region has yet to copy. A region outside the view commits with none.
+	members, world := x.GetNewestView().Members, &progress.Frontiers[x.config.Topology.GetWorld()]
+	if members&x.GetAwaitedHomes() != 0 {
+		progress.Blocked = x.config.Topology.GetHomes()
+	}
+	for member := range members.All() {
+		// When a cut without a majority heals, home world resumes before a gap is known.
+		*world = min(*world, progress.Frontiers[member].Add(sequencer.MaxReplayLag))
+	}
+	var recipients []txn.NodeID
+	for _, f := range x.followers.byHome[x.location.Region] {
+		if replicas := x.config.Topology.ListSequencers(f.stream); progress.Blocked != 0 || slices.Contains(replicas, x.config.Self) {
+			recipients = append(recipients, replicas...)
+		}
+	}
+	slices.Sort(recipients)
+	for _, recipient := range slices.Compact(recipients) {
+		x.config.Send(logserver.NewReplayProgress(recipient, progress))
+	}
+}
+
+// isReplayDeferred reports whether f is behind for a reason that holds on every node of the region.
+func (x *Executor) isReplayDeferred(f *follower) bool {
+	return x.isHeld(f) || f.stream.Home != txn.Global && x.shards.IsImporting(f.stream.Home)
+}
+
+// isDetachedFrom reports whether a copy is about to replace the rows of one of homes.
+func (x *Executor) isDetachedFrom(homes txn.HomeSet) bool { return homes&x.GetAwaitedHomes() != 0 }

@@ -1,0 +1,114 @@
+package executor
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/snapshot"
+)
+
+// checkpointer is the goroutine of a Runner that writes to the store. It also makes the snapshot
+// transfers, so that a chunk is never read while a checkpoint is half written.
+type checkpointer struct {
+	runner   *Runner
+	store    snapshot.Store
+	endpoint *snapshot.Endpoint
+	interval time.Duration
+	dueAt    time.Time
+}
+
+func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *checkpointer {
+	config := &r.executor.config
+	return &checkpointer{
+		runner: r, store: store, interval: interval,
+		// Nodes that start together take their checkpoints at different times.
+		dueAt: time.Now().Add(interval/2 + rand.N(interval)),
+		endpoint: snapshot.NewEndpoint(snapshot.Config{
+			Self: config.Self, Topology: config.Topology, Store: store, Send: config.Send, Logger: config.Logger,
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+		}),
+	}
+}
+
+func (c *checkpointer) run(ctx context.Context) (err error) {
+	ticker := time.NewTicker(min(c.interval, 200*time.Millisecond))
+	defer ticker.Stop()
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			c.endpoint.Tick(ReadClock(), c.getRole())
+			err = c.writeCheckpointIfDue()
+		case m := <-c.runner.snapshotInbox:
+			err = c.stepTransfer(m)
+		}
+		if errors.Is(err, storage.ErrCorrupt) {
+			c.runner.Update(func(x *Executor, _ txn.Time) { err = x.RequireSnapshot(err) })
+		}
+	}
+	return err
+}
+
+func (c *checkpointer) getRole() (role snapshot.Role) {
+	c.runner.View(func(x *Executor) { role = x.GetSnapshotRole() })
+	return role
+}
+
+func (c *checkpointer) writeCheckpointIfDue() error {
+	r := c.runner
+	var checkpoint *Checkpoint
+	r.Update(func(x *Executor, _ txn.Time) {
+		// A failed Executor may have stopped in the middle of a transaction.
+		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.recovery.isCheckpointRequested) {
+			x.recovery.isCheckpointRequested = false
+			checkpoint = x.TakeCheckpoint()
+		}
+	})
+	if checkpoint == nil {
+		return nil
+	}
+	c.dueAt = time.Now().Add(c.interval)
+	built, err := checkpoint.Build()
+	if err == nil {
+		err = c.endpoint.WriteCheckpoint(built)
+	}
+	if err != nil {
+		return fmt.Errorf("write checkpoint: %w", err)
+	}
+	r.Update(func(x *Executor, _ txn.Time) {
+		x.FinishCheckpoint(checkpoint)
+		x.advanceDroppedPurgePoint()
+	})
+	r.checkpointCount.Add(1)
+	return nil
+}
+
+func (c *checkpointer) stepTransfer(m message.Message) error {
+	isInstalled, err := c.endpoint.Step(ReadClock(), c.getRole(), m)
+	if err != nil {
+		return fmt.Errorf("snapshot transfer with node %d: %w", m.From, err)
+	}
+	if !isInstalled {
+		return nil
+	}
+	state, personalState, err := c.store.LoadState()
+	if err == nil {
+		c.runner.Update(func(x *Executor, now txn.Time) {
+			if err = x.Reload(now, state, personalState); err != nil {
+				x.recovery.role = snapshot.Receiver // the partial state must not execute
+			}
+		})
+	}
+	if err != nil {
+		return fmt.Errorf("load the snapshot from node %d: %w", m.From, err)
+	}
+	c.runner.snapshotCount.Add(1)
+	return nil
+}

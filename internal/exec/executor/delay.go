@@ -1,0 +1,136 @@
+package executor
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+)
+
+const (
+	clockProbeInterval = 200 * time.Millisecond
+	delaySampleCount   = 16
+	// minClockStep is the change of the clock between two probes that counts as a step.
+	minClockStep = 2 * time.Second
+	// maxNewestRoundTrip bounds the effect of one sample, which may include a stall of this node.
+	maxNewestRoundTrip = 2 * time.Second
+)
+
+// delaySample is one probe of a home's leader.
+type delaySample struct {
+	// arrival is the leader's clock on receipt minus this node's clock on sending. It includes the
+	// offset between the clocks, which is what a reserved position must allow for.
+	arrival   time.Duration
+	roundTrip time.Duration
+}
+
+// delayEstimate summarizes the newest probes of one home.
+type delayEstimate struct {
+	samples     [delaySampleCount]delaySample
+	sampleCount int
+	// arrival is the upper quartile of the samples: one stall does not move it, and lasting load does.
+	arrival time.Duration
+	// roundTrip and clockOffset come from the fastest sample.
+	roundTrip, clockOffset time.Duration
+}
+
+type delayEstimator struct {
+	homes      []delayEstimate
+	timer      periodicTimer
+	probeCount int
+	// steppedAt is the time of the first probe after the last step of the clock.
+	steppedAt txn.Time
+}
+
+func newDelayEstimator(topology *placement.Topology) delayEstimator {
+	return delayEstimator{homes: make([]delayEstimate, topology.GetRegions().Count())}
+}
+
+func (e *delayEstimate) addSample(sample delaySample) {
+	e.samples[e.sampleCount%delaySampleCount] = sample
+	e.sampleCount++
+	fastest := sample
+	arrivals := make([]time.Duration, 0, delaySampleCount)
+	for _, sample := range e.samples[:min(e.sampleCount, delaySampleCount)] {
+		if arrivals = append(arrivals, sample.arrival); sample.roundTrip < fastest.roundTrip {
+			fastest = sample
+		}
+	}
+	slices.Sort(arrivals)
+	e.arrival = arrivals[len(arrivals)*3/4]
+	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
+}
+
+// isClockUsable reports whether other clocks have confirmed this node's. Before that it may be far off,
+// and so would be the expiries and positions of records.
+func (x *Executor) isClockUsable() bool {
+	return x.config.IsClockUsable == nil || x.config.IsClockUsable()
+}
+
+// getDelay returns the estimate of the region that sequences home. For home world that is the region of
+// its newest batch's leader.
+func (x *Executor) getDelay(home txn.Home) *delayEstimate {
+	if topology := x.config.Topology; home == topology.GetWorld() {
+		home = x.location.Region
+		if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 {
+			home = topology.GetLocation(leader).Region
+		}
+	}
+	return &x.delays.homes[home]
+}
+
+// probeClocks measures the delay to one leader of each home, taking the partitions in turn.
+func (x *Executor) probeClocks(now txn.Time) {
+	// Samples from before a step would put positions and expiries as far from the logs' time.
+	if probedAt := x.delays.timer.firedAt; probedAt != 0 && now.Sub(probedAt).Abs() >= minClockStep {
+		clear(x.delays.homes)
+		x.delays.steppedAt = now
+	}
+	if !x.isClockUsable() || !x.delays.timer.fire(now, clockProbeInterval) {
+		return
+	}
+	x.delays.probeCount++
+	for home := range x.delays.homes {
+		followers := x.followers.byHome[home]
+		if leader := followers[x.delays.probeCount%len(followers)].leader; leader != 0 {
+			x.config.Send(logserver.NewClockProbe(leader, now))
+		}
+	}
+	// The leader of home world may be in a region whose own log has none.
+	world := x.config.Topology.GetWorld()
+	if leader := x.followers.byHome[world][0].leader; leader != 0 {
+		if health := x.GetHomeHealth(now, x.config.Topology.GetLocation(leader).Region); !health.IsKnown || health.Silence >= clockProbeInterval {
+			x.config.Send(logserver.NewClockProbe(leader, now))
+		}
+	}
+}
+
+func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
+	sentAt, receivedAt, err := logserver.DecodeClockReply(m)
+	if err == nil && x.delays.steppedAt <= sentAt && sentAt <= now {
+		home := x.config.Topology.GetLocation(m.From).Region
+		x.delays.homes[home].addSample(delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)})
+	}
+	return err
+}
+
+// GetMaxRoundTrip returns the highest measured round trip to any region. The estimates take 3 s to follow a
+// rise. If the newest samples of most regions show one, this node's own links are slow, and it counts at once:
+// an era scheduled by the old value would start before any region knows it (journal/slow-region.md).
+func (x *Executor) GetMaxRoundTrip() time.Duration {
+	var highest time.Duration
+	newest := make([]time.Duration, 0, txn.MaxRegionCount)
+	for home := range x.delays.homes {
+		e := &x.delays.homes[home]
+		if highest = max(highest, e.roundTrip); e.sampleCount > 0 && txn.Home(home) != x.location.Region {
+			newest = append(newest, e.samples[(e.sampleCount-1)%delaySampleCount].roundTrip)
+		}
+	}
+	if slices.Sort(newest); len(newest) > 0 {
+		highest = max(highest, min(newest[(len(newest)-1)/2], maxNewestRoundTrip))
+	}
+	return highest
+}

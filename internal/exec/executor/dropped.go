@@ -1,0 +1,95 @@
+package executor
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// maxDroppedRowCount bounds the rows of dropped relations that one checkpoint deletes.
+const maxDroppedRowCount = 100_000
+
+type homedRelation struct {
+	home     txn.Home
+	relation txn.RelationID
+}
+
+func getHomedRelation(key txn.Key) homedRelation {
+	return homedRelation{key.GetHome(), key.GetRelation()}
+}
+
+// droppedRelations tracks the deletion of the rows of dropped tables and indexes, which DDL cannot
+// touch. Checkpoints delete them like any other row, with their personal values. Nothing of this is
+// stored: after a restart every dropped relation is scanned once more.
+type droppedRelations struct {
+	// listedEras holds, by home, the era whose dropped relations are in known.
+	listedEras [txn.Global]txn.Era
+	known      map[homedRelation]bool
+	// spans holds the parts of those relations that may still have stored rows.
+	spans []txn.Span
+	// purgePoint is that of the newest checkpoint that held no row of a dropped relation of the region's home.
+	purgePoint purge.Point
+}
+
+// queueDroppedRelations adds the relations that nothing can read any more to x.dropped.spans.
+func (x *Executor) queueDroppedRelations() {
+	if x.config.ListDroppedRelations == nil {
+		return
+	}
+	d := &x.dropped
+	for index, era := range x.shards.ListOldestReadEras() {
+		home, global := txn.Home(index), x.history.GetSnapshot(era)
+		if era <= d.listedEras[home] || global == nil {
+			continue
+		}
+		relations, err := x.config.ListDroppedRelations(global)
+		if err != nil {
+			x.config.Logger.Error("failed to list the dropped relations", "era", era, "error", err)
+			continue
+		}
+		d.listedEras[home] = era
+		for _, relation := range relations {
+			if !d.known[homedRelation{home, relation}] {
+				d.known[homedRelation{home, relation}] = true
+				d.spans = append(d.spans, txn.NewPrefixSpan(txn.NewKey(home, relation)))
+				x.shards.DiscardRelation(home, relation, era)
+			}
+		}
+	}
+}
+
+// deleteDroppedRows returns the changed rows of a checkpoint with deletions of the rows in spans, and
+// the spans that remain. It modifies neither argument.
+func deleteDroppedRows(stored storage.Reader, changed []storage.KeyVersion, spans []txn.Span) ([]storage.KeyVersion, []txn.Span, error) {
+	if len(spans) == 0 {
+		return changed, nil, nil
+	}
+	rows, spans := slices.Clone(changed), slices.Clone(spans)
+	isDropped, isListed := map[homedRelation]bool{}, map[string]bool{}
+	for _, span := range spans {
+		isDropped[getHomedRelation(span.Start)] = true
+	}
+	for i := range rows {
+		if isDropped[getHomedRelation(rows[i].Key)] {
+			rows[i].Version, isListed[string(rows[i].Key)] = storage.Version{}, true
+		}
+	}
+	for ; len(spans) > 0; spans = spans[1:] {
+		isExhausted := true
+		err := stored.Scan(spans[0], false, false, func(found storage.KeyVersion) bool {
+			if isExhausted = len(rows)-len(changed) < maxDroppedRowCount; !isExhausted {
+				spans[0].Start = found.Key
+			} else if !isListed[string(found.Key)] {
+				// The copy keeps the row's bytes from being retained.
+				rows = append(rows, storage.KeyVersion{Key: slices.Clone(found.Key)})
+			}
+			return isExhausted
+		})
+		if err != nil || !isExhausted {
+			return rows, spans, err
+		}
+	}
+	return rows, nil, nil
+}

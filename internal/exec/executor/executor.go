@@ -1,0 +1,253 @@
+// Package executor is the half of a node that follows the logs. It feeds committed batches to the
+// shards and to the era history, and gives the gateway submission and reads.
+//
+// Executor is a state machine with no goroutines, clock or I/O of its own. Runner drives one in real
+// time.
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/commit"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// TickInterval is how often Tick must be called.
+const TickInterval = 10 * time.Millisecond
+
+// Config is what an Executor needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	Storage  storage.Reader
+	// State and PersonalState are those of the checkpoint in Storage, or nil if there is none.
+	State, PersonalState []byte
+	Evaluate             globallog.Evaluator
+	Send                 message.Sender
+	Random               *rand.Rand
+	Logger               *slog.Logger
+	// FindOldestSnapshot returns the time of the oldest snapshot open at this node's gateway, or 0.
+	FindOldestSnapshot func() txn.Time
+	// IsClockUsable is clock.Clock.IsUsable, or nil if the clock is trusted.
+	IsClockUsable func() bool
+	// Reads supplies the read indexes that show when the node has caught up.
+	Reads *readclient.Client
+	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
+	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
+	// OutboxBytes and CacheBytes are those of shard.Config.
+	OutboxBytes, CacheBytes int
+	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
+	TransferPageKeyCount int
+}
+
+// Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
+// and with nothing else. Callbacks run inside its methods and must not call back into it. After a
+// method returns an error the node must stop.
+type Executor struct {
+	config   Config
+	location placement.Location
+	history  *globallog.History
+	shards   *shard.Engine
+
+	followers   followerSet
+	delays      delayEstimator
+	submissions submitter
+	outcomes    outcomeState
+	status      statusExchange
+	checkpoints checkpointState
+	recovery    recoveryState
+	views       viewState
+	dropped     droppedRelations
+	quarantines quarantineExchange
+	backlog     backlogState
+	departure   departureState
+}
+
+// New returns an Executor that continues from the checkpoint in config.
+func New(now txn.Time, config Config) (*Executor, error) {
+	x := &Executor{}
+	if err := x.initialize(now, config); err != nil {
+		return nil, err
+	}
+	return x, nil
+}
+
+func (x *Executor) initialize(now txn.Time, config Config) error {
+	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self)}
+	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
+	x.shards = shard.NewEngine(shard.Config{
+		Self: config.Self, Topology: config.Topology, Storage: config.Storage, CacheBytes: config.CacheBytes, Eras: eraSource{x}, Send: config.Send,
+		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes, OnExecuted: x.recordOutcome,
+		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
+			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
+		},
+	})
+	x.followers = newFollowerSet(now, config.Topology)
+	x.delays = newDelayEstimator(config.Topology)
+	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
+	x.outcomes = newOutcomeState(x.submissions.nextSerial + 1)
+	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
+	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
+	x.initializeBacklog()
+	x.shards.SetReadable(false)
+	if string(config.State) == storage.IncompleteState {
+		return x.RequireSnapshot(errIncompleteCheckpoint)
+	}
+	if config.State != nil {
+		if err := x.restore(); err != nil {
+			return err
+		}
+		x.config.State, x.config.PersonalState = nil, nil
+	}
+	x.subscribe()
+	return nil
+}
+
+// eraSource presents the era history to the shards.
+type eraSource struct{ executor *Executor }
+
+func (s eraSource) GetNewestEra() txn.Era { return s.executor.history.GetNewestEra() }
+
+func (s eraSource) GetSource(era txn.Era) workspace.Source {
+	return s.executor.history.GetSnapshot(era)
+}
+
+// Step handles one message. The caller calls Run after one or more of them.
+func (x *Executor) Step(now txn.Time, m message.Message) error {
+	if x.isAwaitingSnapshot() && m.Kind != message.ReadRequest {
+		return nil
+	}
+	var err error
+	switch m.Kind {
+	case message.SliceBatches:
+		return x.receiveBatches(now, m)
+	case message.ReadRequest:
+		err = x.shards.ServeRead(now, m)
+	case message.TransactionStatusRequest:
+		err = x.serveStatusRequest(m)
+	case message.FreezeReply:
+		err = x.receiveFreezeReply(now, m)
+	case message.RegionObservation:
+		err = x.receiveObservation(now, m)
+	case message.CertificateNotice:
+		err = x.receiveCertificate(m)
+	case message.ClockReply:
+		err = x.receiveClockReply(now, m)
+	case message.Quarantine:
+		err = x.receiveQuarantine(now, m)
+	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
+		err = x.stepTransfer(now, m)
+	case message.Departure:
+		x.receiveDeparture(now, m.From)
+	case message.ShardStatus:
+		err = x.receiveStatus(now, m)
+	default:
+		err = x.shards.Step(m)
+	}
+	if err != nil {
+		x.config.Logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+	}
+	return nil
+}
+
+// StartFetch is shard.Engine.StartFetch. The caller may call it between Step and Run.
+func (x *Executor) StartFetch() *shard.Fetch { return x.shards.StartFetch() }
+
+// FinishFetch is shard.Engine.FinishFetch. The caller then calls Run.
+func (x *Executor) FinishFetch(fetch *shard.Fetch) { x.shards.FinishFetch(fetch) }
+
+// Run executes what the messages so far have made possible.
+func (x *Executor) Run(now txn.Time) error {
+	if x.isAwaitingSnapshot() {
+		return nil
+	}
+	x.applyViews()
+	if err := x.shards.Run(now); errors.Is(err, storage.ErrCorrupt) {
+		return x.RequireSnapshot(err)
+	} else if err != nil {
+		return fmt.Errorf("shard: %w", err)
+	}
+	x.releaseGlobalOutcomes()
+	return nil
+}
+
+// Tick does the work that depends on time, and then calls Run.
+func (x *Executor) Tick(now txn.Time) error {
+	x.followers.exemptStall(now)
+	if err := x.tickRecovery(now); err != nil {
+		return err
+	}
+	if x.isAwaitingSnapshot() {
+		x.reportProgress(now)
+		x.shards.RetractCheckpoint(now)
+		return nil
+	}
+	if err := x.tickBacklog(now); err != nil {
+		return err
+	}
+	x.tickFollowers(now)
+	x.tickDeparture(now)
+	x.probeClocks(now)
+	x.monitorRegions(now)
+	x.requestFreezes(now)
+	x.tickSubmissions(now)
+	x.exchangeQuarantines(now)
+	x.forgetOldOutcomes()
+	x.reportProgress(now)
+	if err := x.exchangeStatus(now); err != nil {
+		return err
+	}
+	x.shards.Tick(now, x.status.oldestSnapshot)
+	return x.Run(now)
+}
+
+// TryRead answers a read of this node's buckets, and reports whether the answer is final.
+func (x *Executor) TryRead(request *shard.ReadRequest) (result shard.ReadResult, isFinal bool) {
+	return x.shards.TryRead(request)
+}
+
+// TryReadOrPark is shard.Engine.TryReadOrPark.
+func (x *Executor) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
+	return x.shards.TryReadOrPark(request, wake)
+}
+
+// GetFrontier returns the seal through which this node has installed the records of home.
+func (x *Executor) GetFrontier(home txn.Home) txn.Seal { return x.shards.GetFrontier(home) }
+
+// GetNewestEra returns the highest era that this node knows.
+func (x *Executor) GetNewestEra() txn.Era { return x.history.GetNewestEra() }
+
+// GetGlobalSnapshot returns the Global home in era, or nil if era is unknown or has been dropped.
+func (x *Executor) GetGlobalSnapshot(era txn.Era) *globallog.Snapshot {
+	return x.history.GetSnapshot(era)
+}
+
+// GetStatistics returns the shards' counters.
+func (x *Executor) GetStatistics() shard.Statistics { return x.shards.GetStatistics() }
+
+// CollectDigests returns the digest of each region's home on this node.
+func (x *Executor) CollectDigests() []shard.Digest { return x.shards.CollectDigests() }
+
+// periodicTimer fires at most once per interval. The zero value fires at once.
+type periodicTimer struct{ firedAt txn.Time }
+
+// fire reports whether interval has passed, in either direction, since it last returned true.
+func (t *periodicTimer) fire(now txn.Time, interval time.Duration) bool {
+	if t.firedAt != 0 && !now.HasElapsed(t.firedAt, interval) {
+		return false
+	}
+	t.firedAt = now
+	return true
+}

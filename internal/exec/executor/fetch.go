@@ -1,0 +1,90 @@
+package executor
+
+import (
+	"context"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+const (
+	// A fetch of at most maxInlineRowCount rows runs on the Executor's goroutine as long as rows take less
+	// than maxInlineRowTime, which means that they come from memory. Waking another, or releasing the lock,
+	// would cost more.
+	maxInlineRowCount = 64
+	maxInlineRowTime  = 100 * time.Microsecond
+	// loaderCount is the number of storage reads that wait for the disk at once.
+	loaderCount = 32
+	// maxFetchCount bounds the fetches in progress. A further one runs on the Executor's goroutine.
+	maxFetchCount = 256
+	// loaderRowCount is the number of rows for which one more loader is woken, while storage is fast.
+	loaderRowCount = 128
+)
+
+// fetchPool loads rows from storage, so that the Executor does not wait for the disk.
+type fetchPool struct {
+	// jobs holds each unfinished job once for every loader that may work on it.
+	jobs     chan *fetchJob
+	finished chan *shard.Fetch
+	// runningCount is used only by the Executor's goroutine.
+	runningCount int
+	// rowTime is a moving average of the time to load one row.
+	rowTime atomic.Int64
+}
+
+type fetchJob struct {
+	fetch                  *shard.Fetch
+	nextIndex, loadedCount atomic.Int64
+}
+
+func newFetchPool() *fetchPool {
+	return &fetchPool{jobs: make(chan *fetchJob, maxFetchCount*loaderCount), finished: make(chan *shard.Fetch, maxFetchCount)}
+}
+
+// loadRows loads rows of job until none is left, and reports whether it loaded the last one.
+func (p *fetchPool) loadRows(job *fetchJob) (isComplete bool) {
+	startedAt, total, count := time.Now(), int64(job.fetch.GetRowCount()), int64(0)
+	for index := job.nextIndex.Add(1) - 1; index < total; index = job.nextIndex.Add(1) - 1 {
+		job.fetch.Load(int(index))
+		count++
+	}
+	if count == 0 {
+		return false
+	}
+	// The cap keeps one pause of the process from counting as a slow disk.
+	const weight = 16
+	sample := min(int64(time.Since(startedAt))/count, int64(4*maxInlineRowTime))
+	p.rowTime.Add((sample - p.rowTime.Load()) / weight)
+	return job.loadedCount.Add(count) == total
+}
+
+// load reports whether it has loaded fetch. Otherwise fetch appears in p.finished later.
+func (p *fetchPool) load(fetch *shard.Fetch) bool {
+	job, rowCount := &fetchJob{fetch: fetch}, fetch.GetRowCount()
+	isFast := p.rowTime.Load() < int64(maxInlineRowTime)
+	if isFast && rowCount <= maxInlineRowCount || p.runningCount == maxFetchCount {
+		return p.loadRows(job)
+	}
+	if isFast {
+		rowCount = 1 + rowCount/loaderRowCount
+	}
+	p.runningCount++
+	for range min(rowCount, loaderCount) {
+		p.jobs <- job
+	}
+	return false
+}
+
+func (p *fetchPool) runLoader(ctx context.Context) error {
+	for {
+		select {
+		case <-ctx.Done():
+			return nil
+		case job := <-p.jobs:
+			if p.loadRows(job) {
+				p.finished <- job.fetch
+			}
+		}
+	}
+}

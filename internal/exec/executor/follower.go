@@ -1,0 +1,212 @@
+package executor
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/feed"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+)
+
+const (
+	// eraScheduleInterval is the time between repeats of the era schedule to this node's home logs.
+	eraScheduleInterval = 250 * time.Millisecond
+	// maxTickGap is the time between two ticks beyond which this process was stalled. The excess is not the
+	// silence of a home, whose batches may be in the socket buffers.
+	maxTickGap = 500 * time.Millisecond
+)
+
+// follower is this node's progress in one stream.
+type follower struct {
+	stream     txn.Stream
+	subscriber *feed.Subscriber
+	// sequence, seal and leader are those of the newest batch.
+	sequence uint64
+	seal     txn.Seal
+	leader   txn.NodeID
+	// heardAt is when that batch arrived, or when the node started, plus the node's stalls since then.
+	heardAt  txn.Time
+	isHeard  bool
+	isPaused bool
+	// afterGap is the batch that follows a gap at which the stream has stopped, or nil.
+	afterGap *feed.Delivery
+}
+
+type followerSet struct {
+	all           []*follower
+	byHome        [txn.Global + 1][]*follower
+	scheduleTimer periodicTimer
+	tickedAt      txn.Time
+}
+
+// measureStall returns how long this process has been stalled since the last tick.
+func (s *followerSet) measureStall(now txn.Time) time.Duration {
+	return max(now.Sub(s.tickedAt)-maxTickGap, 0)
+}
+
+// exemptStall removes a stall since the last tick from the silence of every stream.
+func (s *followerSet) exemptStall(now txn.Time) {
+	stall := s.measureStall(now)
+	for _, f := range s.all {
+		f.heardAt = min(f.heardAt.Add(stall), max(f.heardAt, now))
+	}
+	s.tickedAt = now
+}
+
+func newFollowerSet(now txn.Time, topology *placement.Topology) followerSet {
+	set := followerSet{tickedAt: now}
+	for _, stream := range topology.ListStreams() {
+		f := &follower{stream: stream, heardAt: now}
+		set.all, set.byHome[stream.Home] = append(set.all, f), append(set.byHome[stream.Home], f)
+	}
+	return set
+}
+
+// find returns the follower of stream, or nil if the cluster has no such stream.
+func (s *followerSet) find(stream txn.Stream) *follower {
+	if stream.Home > txn.Global || int(stream.Partition) >= len(s.byHome[stream.Home]) {
+		return nil
+	}
+	return s.byHome[stream.Home][stream.Partition]
+}
+
+// subscribe follows each stream from this region's replicas of it, this zone's first.
+func (x *Executor) subscribe() {
+	for _, f := range x.followers.all {
+		replicas := x.config.Topology.ListReplicas(x.location.Region, f.stream)
+		f.subscriber = feed.NewSubscriber(feed.SubscriberConfig{
+			Self: x.config.Self, Stream: f.stream, IsSliced: true, NextSequence: f.sequence + 1, Send: x.config.Send,
+			Sources: slices.Concat(replicas[x.location.Zone:], replicas[:x.location.Zone]),
+		})
+	}
+}
+
+func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
+	stream, err := feed.PeekStream(m)
+	f := x.followers.find(stream)
+	if err != nil || f == nil {
+		x.config.Logger.Warn("dropped batches of an unknown stream", "from", m.From)
+		return nil
+	}
+	if x.isStopped(f) {
+		return nil
+	}
+	deliveries, err := f.subscriber.Receive(now, m)
+	if errors.Is(err, feed.ErrTruncated) {
+		return x.RequireSnapshot(err)
+	} else if err != nil {
+		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
+	}
+	for i := 0; i < len(deliveries) && !x.isAwaitingSnapshot(); i++ {
+		if err := x.appendDelivery(now, f, &deliveries[i]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Delivery) error {
+	batch, stream := &delivery.Batch, f.stream
+	if batch.Sequence != f.sequence+1 && !x.tryCrossGap(f, delivery) {
+		return nil
+	}
+	f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true
+	x.observeBatch(now, stream, batch)
+	if stream.Home == txn.Global {
+		return x.appendGlobalBatch(now, batch)
+	}
+	return x.appendHomeBatch(now, stream, delivery)
+}
+
+func (x *Executor) receiveCertificate(m message.Message) error {
+	stream, certificate, err := logserver.DecodeCertificate(m)
+	if err == nil && (stream.Home != x.location.Region || x.followers.find(stream) == nil) {
+		err = fmt.Errorf("certificate of stream %v, which is not of this region's home", stream)
+	}
+	if err == nil {
+		x.shards.AddCertificate(stream, certificate)
+	}
+	return err
+}
+
+func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
+	results, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
+	for _, result := range results {
+		if x.recordOutcome(result.Record, result.Position, result.IsCommitted); result.Record.ID.Origin != x.config.Self {
+			continue
+		}
+		outcome := shard.Outcome{ID: result.Record.ID, Position: result.Position, Status: shard.StatusFailed, Results: result.Results}
+		if result.IsStale {
+			outcome.Status = shard.StatusStaleGuess
+		} else if result.IsCommitted {
+			outcome.Status = shard.StatusCommitted
+		}
+		x.submissions.globalOutcomes = append(x.submissions.globalOutcomes, outcome)
+	}
+	x.sendEraSchedule(now)
+	x.reportReplay()
+	return err
+}
+
+// sendEraSchedule tells the home logs on this node when to enter the eras that the region has mirrored. One
+// node of each zone also tells the leader of home world, whose own region may have lost its quorum.
+func (x *Executor) sendEraSchedule(now txn.Time) {
+	topology, schedule := x.config.Topology, logserver.NewEraSchedule(x.config.Self, x.history.ListStarts(now))
+	x.config.Send(schedule)
+	if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 && leader != x.config.Self &&
+		slices.Contains(topology.ListReplicas(x.location.Region, txn.GlobalStream), x.config.Self) {
+		schedule.To, schedule.Kind = leader, message.WorldEraSchedule
+		x.config.Send(schedule)
+	}
+}
+
+func (x *Executor) tickFollowers(now txn.Time) {
+	for _, f := range x.followers.all {
+		home := f.stream.Home
+		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||
+			home != x.location.Region && x.shards.IsFetchBehind(home))
+		f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
+		f.subscriber.Tick(now)
+	}
+	if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
+		x.sendEraSchedule(now)
+		x.history.DropEras(x.shards.FindOldestEra(), now.Add(-shard.MaxSnapshotAge))
+	}
+}
+
+// HomeHealth describes how current this node's copy of a home's log is.
+type HomeHealth struct {
+	// IsKnown is false until the node has caught up, heard from every partition and measured the delay to
+	// the home.
+	IsKnown bool
+	// Silence is the longest time since a partition delivered a batch, without this node's own stalls.
+	Silence time.Duration
+	// Lag is the age of the frontier by the home's own clock.
+	Lag time.Duration
+	// IsPaused is set while this node takes no batches of the home because it is overloaded.
+	IsPaused bool
+}
+
+// GetHomeHealth returns the health of a home other than txn.Global.
+func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
+	estimate := x.getDelay(home)
+	health := HomeHealth{IsKnown: estimate.sampleCount > 0 && x.IsCaughtUp()}
+	for _, f := range x.followers.byHome[home] {
+		health.IsKnown = health.IsKnown && f.isHeard
+		health.IsPaused = health.IsPaused || f.isPaused
+		health.Silence = max(health.Silence, now.Sub(f.heardAt)-x.followers.measureStall(now))
+	}
+	if health.IsKnown {
+		health.Lag = now.Add(estimate.clockOffset).Sub(x.shards.GetFrontier(home).Time)
+	}
+	return health
+}
+
+// HasGlobalLeader reports whether this node knows where to submit global records.
+func (x *Executor) HasGlobalLeader() bool { return x.followers.find(txn.GlobalStream).leader != 0 }

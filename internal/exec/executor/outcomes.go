@@ -1,0 +1,150 @@
+package executor
+
+import (
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
+)
+
+// outcomeState is the evidence for domicile.transaction_status.
+type outcomeState struct {
+	// journal covers the records that this region's gateways submitted and this node executed.
+	journal *txnstatus.Journal
+	// reported is the newest run of this node's serials that all ended with a known outcome.
+	reported txn.SerialRange
+	// unknownSerials holds the serials from reported.End up whose outcome is StatusUnknown.
+	unknownSerials map[uint64]struct{}
+}
+
+func newOutcomeState(firstSerial uint64) outcomeState {
+	return outcomeState{
+		journal:  txnstatus.NewJournal(txnstatus.MaxEntryCount),
+		reported: txn.SerialRange{Start: firstSerial, End: firstSerial}, unknownSerials: map[uint64]struct{}{},
+	}
+}
+
+// NewTicket returns the ticket of a record that was passed to Submit.
+func NewTicket(record *txn.Record) txnstatus.Ticket {
+	ticket := txnstatus.Ticket{Header: record.Header}
+	if ticket.Buckets = []txn.Bucket{shard.SelectExecutingBucket(&record.Footprint)}; !record.IsCrossBorder() {
+		ticket.Position = txn.Position{}
+	}
+	return ticket
+}
+
+// AbandonSubmission completes a submission with StatusUnknown, unless it is complete already. Only a
+// submission that ended with that status has a ticket that the journals can answer.
+func (x *Executor) AbandonSubmission(id txn.ID) {
+	x.completeSubmission(shard.Outcome{ID: id, Status: StatusUnknown})
+}
+
+// advanceReportedRange returns the Reported range of the record with nextSerial.
+func (x *Executor) advanceReportedRange(nextSerial uint64) txn.SerialRange {
+	reported := &x.outcomes.reported
+	for ; reported.End != nextSerial && x.submissions.byID[txn.ID{Origin: x.config.Self, Serial: reported.End}] == nil; reported.End++ {
+		if _, isUnknown := x.outcomes.unknownSerials[reported.End]; isUnknown {
+			delete(x.outcomes.unknownSerials, reported.End)
+			reported.Start = reported.End + 1
+		}
+	}
+	return *reported
+}
+
+func (x *Executor) isOwnRegion(origin txn.NodeID) bool {
+	topology := x.config.Topology
+	return origin != 0 && int(origin) <= topology.GetNodeCount() && topology.GetLocation(origin).Region == x.location.Region
+}
+
+func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {
+	x.backlog.transfers.ObserveExecution(&record.Header)
+	if x.isOwnRegion(record.ID.Origin) {
+		x.outcomes.journal.Record(record, position, isCommitted)
+	}
+}
+
+// GetOutcomeCount returns the number of outcomes that this node keeps.
+func (x *Executor) GetOutcomeCount() int { return x.outcomes.journal.GetEntryCount() }
+
+// GetTransactionStatus returns what this node knows of ticket.
+func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
+	topology := x.config.Topology
+	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.GetHomes() == 0
+	if !hasValidHomes || !x.isOwnRegion(ticket.ID.Origin) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
+		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", x.config.Self, ticket.ID)
+	}
+	answer := x.outcomes.journal.Find(ticket, func() bool { return x.isAwaitingSnapshot() || x.mayExecute(&ticket.Header) })
+	if answer.State == txnstatus.Aborted && x.backlog.transfers.MayHaveMissed(&ticket.Header) {
+		answer.State = txnstatus.Forgotten
+	}
+	return answer, nil
+}
+
+// mayExecute reports whether a record may yet arrive, or has arrived and is unfinished. It uses seals
+// and no clock.
+func (x *Executor) mayExecute(header *txn.Header) bool {
+	if header.IsCrossBorder() && x.history.GetViews().IsFencedOff(header) {
+		return false
+	}
+	if x.isDetachedFrom(header.Homes) {
+		return true
+	}
+	for home := range header.Homes.All() {
+		seal := x.findFollower(home, header.ID).seal
+		switch {
+		case home == txn.Global:
+			return seal.Time.Add(-sequencer.GlobalExpirySlack) <= header.Expiry
+		case header.IsCrossBorder() && seal.Covers(header.Position), !header.IsCrossBorder() && seal.Time > header.Expiry:
+			// This home has delivered the record if it ever accepts it.
+			return x.shards.IsPending(header)
+		}
+	}
+	return true
+}
+
+func (x *Executor) serveStatusRequest(m message.Message) error {
+	requestID, ticket, err := txnstatus.DecodeRequest(m)
+	if err != nil {
+		return err
+	}
+	answer, err := x.GetTransactionStatus(&ticket)
+	if err == nil {
+		x.config.Send(txnstatus.NewReply(m.From, requestID, answer))
+	}
+	return err
+}
+
+func (x *Executor) forgetOldOutcomes() {
+	x.outcomes.journal.Forget(x.shards.GetFrontier(x.location.Region).Time.Add(-txnstatus.Retention))
+}
+
+// describeJournalScope identifies the set of records that this node's journal covers.
+func (x *Executor) describeJournalScope() string {
+	zoneSize := len(x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone))
+	return fmt.Sprintf("%d/%d/%d", x.location.Region, x.location.Index, zoneSize)
+}
+
+// captureOutcomes returns a function that appends the journal, and may run on another goroutine.
+func (x *Executor) captureOutcomes() func(*codec.Writer) {
+	scope, encodeJournal := x.describeJournalScope(), x.outcomes.journal.Capture()
+	return func(w *codec.Writer) {
+		w.PutString(scope)
+		encodeJournal(w)
+	}
+}
+
+// restoreOutcomes runs once the followers' seals are restored. The checkpoint of a node with another
+// scope lacks the outcomes that this node is asked about, and a missing outcome must not count as an abort.
+func (x *Executor) restoreOutcomes(r *codec.Reader) {
+	scope := r.GetString()
+	x.outcomes.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
+	if x.outcomes.journal.Restore(r); scope != x.describeJournalScope() {
+		for _, f := range x.followers.all {
+			x.outcomes.journal.Forget(f.seal.Time.Add(txn.MaxRecordLifetime))
+		}
+	}
+}

@@ -1,0 +1,44 @@
+package executor
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+)
+
+// GetPurgePoint returns the erasures whose values the store does not hold. A store that awaits a snapshot
+// may hold any.
+func (x *Executor) GetPurgePoint() purge.Point {
+	if x.isAwaitingSnapshot() {
+		return purge.Point{}
+	}
+	return x.shards.GetPurgePoint()
+}
+
+// GetDroppedPurgePoint returns the erasures whose values are in no dropped relation either. An erasure
+// cannot reach the rows of a table that was dropped or rebuilt before it, so it waits for their deletion.
+func (x *Executor) GetDroppedPurgePoint() purge.Point { return x.dropped.purgePoint }
+
+// advanceDroppedPurgePoint is called when a checkpoint has become durable.
+func (x *Executor) advanceDroppedPurgePoint() {
+	d, home, point := &x.dropped, x.location.Region, x.GetPurgePoint()
+	if slices.ContainsFunc(d.spans, func(span txn.Span) bool { return span.Start.GetHome() == home }) {
+		return
+	}
+	if era := point.Through.Era; x.config.ListDroppedRelations != nil && era > d.listedEras[home] {
+		global := x.history.GetSnapshot(era)
+		if global == nil {
+			return
+		}
+		// queueDroppedRelations logs an error.
+		relations, err := x.config.ListDroppedRelations(global)
+		if err != nil || slices.ContainsFunc(relations, func(relation txn.RelationID) bool { return !d.known[homedRelation{home, relation}] }) {
+			return
+		}
+	}
+	d.purgePoint = point
+}
+
+// RequestCheckpoint makes a Runner take a checkpoint now.
+func (x *Executor) RequestCheckpoint() { x.recovery.isCheckpointRequested = true }

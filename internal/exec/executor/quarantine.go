@@ -1,0 +1,123 @@
+package executor
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+const (
+	quarantineInterval = 50 * time.Millisecond
+	// quarantineLifetime is how long a peer's quarantine is used without being repeated.
+	quarantineLifetime = time.Second
+	// An undecided transaction is overdue this long after its position: silentOverdueAge while some home
+	// is silent, and otherwise overdueAge, which no region that is merely slow reaches, because
+	// gateways send it no records once it is 1 s away.
+	silentOverdueAge = 500 * time.Millisecond
+	overdueAge       = 3 * time.Second
+)
+
+// ZoneQuarantine is the quarantines of those nodes of a zone that have one. It is immutable.
+type ZoneQuarantine struct {
+	Parts []*shard.Quarantine
+	// Since is the lowest Since of Parts.
+	Since txn.Time
+}
+
+type peerQuarantine struct {
+	quarantine *shard.Quarantine
+	receivedAt txn.Time
+}
+
+// quarantineExchange sends no message and allocates nothing while no transaction is overdue.
+type quarantineExchange struct {
+	timer periodicTimer
+	// peers is indexed by the index in the zone, and is nil until a peer has sent a quarantine.
+	peers       []peerQuarantine
+	isPublished bool
+	zone        *ZoneQuarantine
+}
+
+// GetQuarantine returns the quarantine of this node's zone, or nil if it is empty.
+func (x *Executor) GetQuarantine() *ZoneQuarantine { return x.quarantines.zone }
+
+func (x *Executor) getOverdueAge(now txn.Time) time.Duration {
+	for _, f := range x.followers.all {
+		if f.stream.Home != txn.Global && now.Sub(f.heardAt) >= readmissionSilence {
+			return silentOverdueAge
+		}
+	}
+	return overdueAge
+}
+
+func (x *Executor) exchangeQuarantines(now txn.Time) {
+	state := &x.quarantines
+	if !state.timer.fire(now, quarantineInterval) {
+		return
+	}
+	var parts []*shard.Quarantine
+	for i := range state.peers {
+		if peer := &state.peers[i]; peer.quarantine != nil && !now.HasElapsed(peer.receivedAt, quarantineLifetime) {
+			parts = append(parts, peer.quarantine)
+		} else {
+			peer.quarantine = nil
+		}
+	}
+	own := x.shards.BuildQuarantine(now.Add(-x.getOverdueAge(now)), parts)
+	if own != nil || state.isPublished {
+		x.publishQuarantine(own)
+	}
+	if state.isPublished = own != nil; own != nil {
+		parts = append(parts, own)
+	}
+	if state.zone = nil; parts != nil {
+		state.zone = &ZoneQuarantine{Parts: parts, Since: txn.NoDeadline}
+		for _, part := range parts {
+			state.zone.Since = min(state.zone.Since, part.Since)
+		}
+	}
+}
+
+// publishQuarantine sends own to the other nodes of the zone. An empty message stands for nil.
+func (x *Executor) publishQuarantine(own *shard.Quarantine) {
+	var w codec.Writer
+	for _, node := range x.listZoneNodes() {
+		if node == x.config.Self {
+			continue
+		}
+		if own != nil && w == nil {
+			own.Encode(&w)
+		}
+		x.config.Send(message.Message{To: node, Kind: message.Quarantine, Public: w})
+	}
+}
+
+func (x *Executor) listZoneNodes() []txn.NodeID {
+	return x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone)
+}
+
+func (x *Executor) receiveQuarantine(now txn.Time, m message.Message) error {
+	nodes := x.listZoneNodes()
+	index := slices.Index(nodes, m.From)
+	if index < 0 {
+		return fmt.Errorf("quarantine from node %d, which is in another zone", m.From)
+	}
+	peer := peerQuarantine{receivedAt: now}
+	if len(m.Public) > 0 {
+		r := codec.NewReader(m.Public)
+		peer.quarantine = shard.DecodeQuarantine(&r)
+		if err := r.Finish(); err != nil {
+			return err
+		}
+	}
+	if x.quarantines.peers == nil {
+		x.quarantines.peers = make([]peerQuarantine, len(nodes))
+	}
+	x.quarantines.peers[index] = peer
+	return nil
+}

@@ -1,0 +1,144 @@
+package executor
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/storage/snapshot"
+)
+
+const (
+	// catchUpTargetLifetime is how long a node has to reach a read index before it takes a newer one. It
+	// bounds how far behind the node is when it starts to answer.
+	catchUpTargetLifetime = time.Second
+	// catchUpStallTimeout is how long no transaction below the read index may finish before the rest
+	// count as waiting for another region, as they do on every node.
+	catchUpStallTimeout = 500 * time.Millisecond
+	// A node that has reached a read index keeps replaying until its own home's frontier is at most
+	// maxStartingLag old, for at most startingLagTimeout. Clients would slow that replay, and get 53000 for its lag.
+	maxStartingLag     = 100 * time.Millisecond
+	startingLagTimeout = 3 * time.Second
+)
+
+var (
+	errIncompleteCheckpoint = errors.New("the stored checkpoint is corrupt, or a snapshot transfer was interrupted")
+	errLostInputs           = errors.New("the other nodes have discarded inputs that this node needs")
+)
+
+// recoveryState takes a node from its checkpoint to the present. The role starts as snapshot.Idle and
+// becomes snapshot.Source once the node has caught up. Either can become snapshot.Receiver, which only
+// Reload ends.
+type recoveryState struct {
+	role snapshot.Role
+	// isCheckpointRequested is set from RequestCheckpoint until the next checkpoint starts.
+	isCheckpointRequested bool
+	// reply receives the requested read index, on another goroutine. It is nil if none is requested.
+	reply *atomic.Pointer[readclient.ReadIndex]
+	// target is the read index that arrived at targetAt, or nil.
+	target   readclient.ReadIndex
+	targetAt txn.Time
+	// pendingCount is the unfinished transactions below target since advancedAt, or -1 if it is unknown.
+	pendingCount int
+	advancedAt   txn.Time
+	// firstReachedAt is when the node first reached a target, or 0.
+	firstReachedAt txn.Time
+}
+
+// GetSnapshotRole returns this node's role in snapshot transfers. While it is snapshot.Receiver, the
+// Executor does not use its storage and must not be checkpointed.
+func (x *Executor) GetSnapshotRole() snapshot.Role { return x.recovery.role }
+
+// IsCaughtUp reports whether the node has executed what its region's logs held at some time since it
+// started, and can continue. Otherwise it answers no read, and must answer no client.
+func (x *Executor) IsCaughtUp() bool { return x.recovery.role == snapshot.Source }
+
+func (x *Executor) isAwaitingSnapshot() bool { return x.recovery.role == snapshot.Receiver }
+
+// RequireSnapshot stops execution until Reload, because of cause. It returns an error if no other node
+// stores this node's buckets.
+func (x *Executor) RequireSnapshot(cause error) error {
+	if x.isAwaitingSnapshot() {
+		return nil
+	}
+	if len(x.config.Topology.ListBucketReplicas(x.config.Self)) == 0 {
+		return fmt.Errorf("this node needs a snapshot, but no other zone of its region has as many nodes as its own: %w", cause)
+	}
+	x.config.Logger.Warn("this node needs a snapshot, and answers no client until it has one", "cause", cause)
+	x.recovery = recoveryState{role: snapshot.Receiver}
+	x.shards.SetReadable(false)
+	x.abandonSubmissions()
+	// Reporting no progress makes the logs retain all that their limits allow, which covers the snapshot.
+	x.checkpoints.durable = x.listSequences()
+	for i := range x.checkpoints.durable {
+		x.checkpoints.durable[i].Sequence = 0
+	}
+	return nil
+}
+
+// Reload replaces the whole state with that of the snapshot that is now in the storage.
+func (x *Executor) Reload(now txn.Time, state, personalState []byte) error {
+	x.abandonSubmissions()
+	config := x.config
+	config.State, config.PersonalState = state, personalState
+	return x.initialize(now, config)
+}
+
+func (x *Executor) abandonSubmissions() {
+	for _, s := range slices.Concat(x.submissions.unaccepted, x.submissions.awaiting) {
+		x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: StatusUnknown})
+	}
+}
+
+// tickRecovery notices that the node has caught up, or that it cannot.
+func (x *Executor) tickRecovery(now txn.Time) error {
+	r := &x.recovery
+	switch {
+	case x.shards.HasLostInputs():
+		return x.RequireSnapshot(errLostInputs)
+	case r.role != snapshot.Idle || !x.isClockUsable():
+	case r.target != nil && x.hasReachedTarget(now) && x.isHomeLagAcceptable(now):
+		x.recovery = recoveryState{role: snapshot.Source}
+		x.shards.SetReadable(true)
+		x.config.Logger.Info("this node has caught up")
+	case r.target != nil && !now.HasElapsed(r.targetAt, catchUpTargetLifetime):
+	case r.reply == nil:
+		reply := new(atomic.Pointer[readclient.ReadIndex])
+		r.reply, r.target = reply, nil
+		x.config.Reads.RequestIndex(now, x.config.Topology.GetHomes(), func(index readclient.ReadIndex) { reply.Store(&index) })
+	case r.reply.Load() != nil:
+		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt}
+	}
+	return nil
+}
+
+// isHomeLagAcceptable is called while the node has reached its target.
+func (x *Executor) isHomeLagAcceptable(now txn.Time) bool {
+	r := &x.recovery
+	r.firstReachedAt = cmp.Or(r.firstReachedAt, now)
+	return now.Sub(x.shards.GetFrontier(x.location.Region).Time) <= maxStartingLag || now.HasElapsed(r.firstReachedAt, startingLagTimeout)
+}
+
+func (x *Executor) hasReachedTarget(now txn.Time) bool {
+	r := &x.recovery
+	// The own home's frontier also shows that the node knows the era. Another home may be in an era that
+	// this region has not mirrored, so its batches only have to be here.
+	if x.shards.GetFrontier(x.location.Region).Less(r.target[x.location.Region]) {
+		return false
+	}
+	for _, f := range x.followers.all {
+		if int(f.stream.Home) < len(r.target) && f.seal.Less(r.target[f.stream.Home]) && !x.shards.IsBacklogged(f.stream) && !x.isReplayDeferred(f) {
+			return false
+		}
+	}
+	if count := x.shards.CountPendingThrough(r.target); count != r.pendingCount {
+		r.pendingCount, r.advancedAt = count, now
+	}
+	return r.pendingCount == 0 || now.HasElapsed(r.advancedAt, catchUpStallTimeout)
+}

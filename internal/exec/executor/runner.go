@@ -1,0 +1,169 @@
+package executor
+
+import (
+	"context"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/storage/snapshot"
+)
+
+const (
+	// inboxCapacity bounds the messages that wait for the Executor. Further ones are dropped.
+	inboxCapacity = 1 << 16
+	// snapshotInboxCapacity does the same for snapshot transfers, each of which has one chunk in flight.
+	snapshotInboxCapacity = 16
+	// maxStepCount bounds the messages handled under one hold of the lock.
+	maxStepCount = 256
+)
+
+// ReadClock returns the current time by the median of the zones' clocks.
+func ReadClock() txn.Time { return clock.ReadProcessClock() }
+
+// Runner drives an Executor with the real clock, and shares it with the gateway's goroutines.
+type Runner struct {
+	mutex    sync.RWMutex
+	executor *Executor
+	fetches  *fetchPool
+	// failure is the Executor's error, guarded by mutex.
+	failure       error
+	inbox         chan message.Message
+	snapshotInbox chan message.Message
+	gatewayQueues
+	checkpointCount atomic.Uint64
+	snapshotCount   atomic.Uint64
+	isCaughtUp      atomic.Bool
+	homeEra         atomic.Uint32
+	maxRoundTrip    atomic.Int64
+	quarantine      atomic.Pointer[ZoneQuarantine]
+}
+
+// NewRunner returns a Runner of executor.
+func NewRunner(executor *Executor) *Runner {
+	return &Runner{
+		executor: executor, fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
+		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
+	}
+}
+
+// Deliver queues a message without waiting for the Executor.
+func (r *Runner) Deliver(m message.Message) {
+	if m.Kind == message.ReadRequest {
+		r.queueRead(queuedRead{message: m, mayPark: true})
+		return
+	}
+	inbox := r.inbox
+	if m.Kind.IsForSnapshotTransfer() {
+		inbox = r.snapshotInbox
+	}
+	select {
+	case inbox <- m:
+	default:
+	}
+}
+
+// View calls read, which may use only the Executor's concurrent methods.
+func (r *Runner) View(read func(*Executor)) {
+	r.mutex.RLock()
+	defer r.mutex.RUnlock()
+	read(r.executor)
+}
+
+// Update calls change with exclusive use of the Executor.
+func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	now := ReadClock()
+	r.submitQueuedLocked(now)
+	change(r.executor, now)
+	r.isCaughtUp.Store(r.executor.IsCaughtUp())
+	r.homeEra.Store(uint32(r.executor.GetFrontier(r.executor.location.Region).Era))
+}
+
+// GetHomeEra returns the era of the frontier of this region's home. It never waits for the Executor.
+func (r *Runner) GetHomeEra() txn.Era { return txn.Era(r.homeEra.Load()) }
+
+// IsCaughtUp is Executor.IsCaughtUp. It never waits for the Executor.
+func (r *Runner) IsCaughtUp() bool { return r.isCaughtUp.Load() }
+
+// GetSnapshotCount returns the number of snapshots installed since the node started.
+func (r *Runner) GetSnapshotCount() uint64 { return r.snapshotCount.Load() }
+
+// GetCheckpointCount returns the number of checkpoints written since the node started.
+func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
+
+// GetMaxRoundTrip is Executor.GetMaxRoundTrip as of the last tick. It never waits for the Executor.
+func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRoundTrip.Load()) }
+
+// GetQuarantine is Executor.GetQuarantine as of the last tick. It never waits for the Executor.
+func (r *Runner) GetQuarantine() *ZoneQuarantine { return r.quarantine.Load() }
+
+// Run processes messages, writes a checkpoint to store every checkpointInterval, and transfers snapshots,
+// until ctx ends or the Executor fails. store is the Executor's storage.
+func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, store snapshot.Store) error {
+	group, ctx := errgroup.WithContext(ctx)
+	checkpointer := r.newCheckpointer(checkpointInterval, store)
+	group.Go(func() error { return r.processMessages(ctx) })
+	group.Go(func() error { return checkpointer.run(ctx) })
+	for range loaderCount {
+		group.Go(func() error { return r.fetches.runLoader(ctx) })
+	}
+	r.startReadServers(ctx, group)
+	return group.Wait()
+}
+
+func (r *Runner) processMessages(ctx context.Context) error {
+	ticker := time.NewTicker(TickInterval)
+	defer ticker.Stop()
+	for r.failure == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-ticker.C:
+			r.Update(func(x *Executor, now txn.Time) {
+				r.failure = x.Tick(now)
+				r.quarantine.Store(x.GetQuarantine())
+				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
+			})
+		case <-r.submissionWakeup:
+			r.Update(func(*Executor, txn.Time) {})
+		case fetch := <-r.fetches.finished:
+			r.fetches.runningCount--
+			r.finishFetch(fetch)
+		case m := <-r.inbox:
+			r.processInbox(m)
+		}
+	}
+	return r.failure
+}
+
+// processInbox handles first and the messages behind it, and executes what they make possible.
+func (r *Runner) processInbox(first message.Message) {
+	r.Update(func(x *Executor, now txn.Time) {
+		r.failure = x.Step(now, first)
+		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
+			r.failure = x.Step(now, <-r.inbox)
+		}
+		if r.failure != nil {
+			return
+		}
+		if fetch := x.StartFetch(); fetch != nil && r.fetches.load(fetch) {
+			x.FinishFetch(fetch)
+		}
+		r.failure = x.Run(now)
+	})
+}
+
+func (r *Runner) finishFetch(fetch *shard.Fetch) {
+	r.Update(func(x *Executor, now txn.Time) {
+		x.FinishFetch(fetch)
+		r.failure = x.Run(now)
+	})
+}

@@ -1,0 +1,176 @@
+// Package globallog executes the global log. Each of its batches opens an era, and within an era the
+// catalog and the global tables are constant. Every node holds them in memory and runs global
+// transactions serially, so those need no footprint.
+package globallog
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/log/commit"
+)
+
+// Evaluator runs a record's program on store, whose Global home is global. It must be a pure
+// function of program and of what it reads. It returns an error only if store did, or
+// kv.ErrStaleGuess; a SQL error is a result.
+type Evaluator func(global *Snapshot, store kv.Store, program []byte, encodeResults bool) (results []byte, commit bool, err error)
+
+// era is the state of the Global home while start.Era lasts.
+type era struct {
+	start    txn.Seal
+	snapshot *Snapshot
+	// changes leads from the previous era to this one.
+	changes []change
+}
+
+// History is the eras that a node may still need. It is a state machine.
+type History struct {
+	// eras is consecutive and never empty. Elements are never overwritten, so copies can share them.
+	eras    []era
+	builder snapshotBuilder
+	views   *commit.Views
+}
+
+// NewHistory returns the history of an empty database, which is era 0.
+func NewHistory(views *commit.Views) *History {
+	h := &History{views: views}
+	h.eras = []era{{snapshot: h.builder.apply(nil)}}
+	return h
+}
+
+// GetNewestEra returns the highest era that has been opened, though its start may lie in the future.
+func (h *History) GetNewestEra() txn.Era { return h.eras[len(h.eras)-1].start.Era }
+
+// GetViews returns the views and fences as of the newest era.
+func (h *History) GetViews() *commit.Views { return h.views }
+
+// GetSnapshot returns the Global home in an era, or nil if the era is unknown or has been dropped.
+func (h *History) GetSnapshot(number txn.Era) *Snapshot {
+	if first := h.eras[0].start.Era; number >= first && number <= h.GetNewestEra() {
+		return h.eras[number-first].snapshot
+	}
+	return nil
+}
+
+// ListStarts returns the era that is scheduled for time and every later one, with their start times.
+func (h *History) ListStarts(time txn.Time) []txn.Seal {
+	var starts []txn.Seal
+	for _, e := range slices.Backward(h.eras) {
+		if starts = append(starts, e.start); e.start.Time <= time {
+			break
+		}
+	}
+	slices.Reverse(starts)
+	return starts
+}
+
+// Result is the outcome of a global transaction.
+type Result struct {
+	Record   *txn.Record
+	Position txn.Position
+	// IsStale is set after kv.ErrStaleGuess. Otherwise Results holds the results or the SQL error.
+	IsCommitted, IsStale bool
+	Results              []byte
+}
+
+// Append executes the next batch of the global log, and returns the result of each record. Only those
+// that origin submitted have Results. The records of an era precede everything else in it.
+func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) ([]Result, error) {
+	if expected := h.GetNewestEra() + 1; batch.Seal.Era != expected {
+		return nil, fmt.Errorf("global batch %d opens era %d, expected %d", batch.Sequence, batch.Seal.Era, expected)
+	}
+	opened := era{start: batch.Seal, snapshot: h.eras[len(h.eras)-1].snapshot}
+	var results []Result
+	for _, entry := range batch.Entries {
+		record, err := txn.DecodeRecord(entry.Record)
+		if err != nil {
+			return nil, fmt.Errorf("record %d of global batch %d: %w", entry.Index, batch.Sequence, err)
+		}
+		if commit.IsProposal(&record.Header) {
+			// A malformed proposal is void on every node alike.
+			if proposal, err := commit.DecodeProposal(&record); err == nil {
+				h.views = h.views.Apply(batch.Seal.Era, proposal)
+			}
+			continue
+		}
+		result := Result{Record: &record, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
+		store := workspace.NewBuffer(opened.snapshot)
+		result.Results, result.IsCommitted, err = evaluate(opened.snapshot, store, record.Program, record.ID.Origin == origin)
+		if result.IsStale = errors.Is(err, kv.ErrStaleGuess); err != nil && !result.IsStale {
+			return nil, fmt.Errorf("execute global transaction at %v: %w", result.Position, err)
+		}
+		if result.IsCommitted {
+			first := len(opened.changes)
+			store.VisitWrites(func(write workspace.Write) {
+				opened.changes = append(opened.changes, change{Write: write, position: result.Position})
+			})
+			opened.snapshot = h.builder.apply(opened.changes[first:])
+		}
+		results = append(results, result)
+	}
+	h.eras = append(h.eras, opened)
+	return results, nil
+}
+
+// DropEras forgets the eras that are below oldestNeeded and that ended before the time endedBefore,
+// and the views that only they needed.
+func (h *History) DropEras(oldestNeeded txn.Era, endedBefore txn.Time) {
+	for len(h.eras) > 1 && h.eras[0].start.Era < oldestNeeded && h.eras[1].start.Time < endedBefore {
+		h.eras = h.eras[1:]
+	}
+	h.views = h.views.DropBefore(h.eras[0].start.Era)
+}
+
+// Capture returns a function that appends the current history, and may run on another goroutine.
+func (h *History) Capture() func(*codec.Writer) {
+	eras, views := h.eras, h.views
+	return func(w *codec.Writer) {
+		views.Encode(w)
+		// The oldest era is stored as the changes that lead to it from nothing.
+		oldest := era{start: eras[0].start}
+		modifiedAt := eras[0].snapshot.modifiedAt
+		for _, relation := range slices.Sorted(maps.Keys(modifiedAt)) {
+			// This deletion of an absent row dates a relation that has become empty.
+			marker := workspace.Write{Key: txn.NewKey(txn.Global, relation)}
+			oldest.changes = append(oldest.changes, change{Write: marker, position: modifiedAt[relation]})
+		}
+		eras[0].snapshot.rows.Scan(func(key string, value row.Row) bool {
+			write := workspace.Write{Key: txn.Key(key), Row: value}
+			oldest.changes = append(oldest.changes, change{Write: write, position: modifiedAt[write.Key.GetRelation()]})
+			return true
+		})
+		codec.PutList(w, append([]era{oldest}, eras[1:]...), func(e era, w *codec.Writer) {
+			e.start.Encode(w)
+			codec.PutList(w, e.changes, func(c change, w *codec.Writer) {
+				w.PutBytes(c.Key)
+				w.PutBytes(c.Row)
+				c.position.Encode(w)
+			})
+		})
+	}
+}
+
+// DecodeHistory consumes what Capture's function appended.
+func DecodeHistory(r *codec.Reader) *History {
+	h := &History{views: commit.DecodeViews(r)}
+	h.eras = codec.GetList(r, func(r *codec.Reader) era {
+		e := era{start: txn.DecodeSeal(r), changes: codec.GetList(r, func(r *codec.Reader) change {
+			write := workspace.Write{Key: slices.Clone(txn.DecodeKey(r)), Row: slices.Clone(r.GetBytes())}
+			return change{Write: write, position: txn.DecodePosition(r)}
+		})}
+		e.snapshot = h.builder.apply(e.changes)
+		return e
+	})
+	if h.eras == nil {
+		r.Fail()
+		return NewHistory(h.views)
+	}
+	return h
+}

@@ -1,0 +1,87 @@
+package globallog
+
+import (
+	"maps"
+
+	"github.com/tidwall/btree"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+)
+
+// Snapshot is the rows of the Global home after some transaction. It is immutable and safe for
+// concurrent use. It implements workspace.Source.
+type Snapshot struct {
+	rows       *btree.Map[string, row.Row]
+	modifiedAt map[txn.RelationID]txn.Position
+}
+
+// NewHomedAccessError returns the error of a global transaction that touches a homed table.
+func NewHomedAccessError() error {
+	return sqlerr.New(sqlerr.FeatureNotSupported, "a transaction that runs DDL or writes a global table cannot touch a homed table").
+		WithHint("Use separate transactions.")
+}
+
+// Get implements workspace.Source.
+func (s *Snapshot) Get(key txn.Key, _ kv.Flags) (row.Row, error) {
+	if key.GetHome() != txn.Global {
+		return nil, NewHomedAccessError()
+	}
+	value, _ := s.rows.Get(string(key))
+	return value, nil
+}
+
+// Scan implements workspace.Source.
+func (s *Snapshot) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) (err error) {
+	if span.Start.GetHome() != txn.Global {
+		return NewHomedAccessError()
+	}
+	start, end := string(span.Start), string(span.End)
+	step := func(key string, value row.Row) (proceed bool) {
+		if key < start || key >= end {
+			// A descending scan starts at end itself, which is excluded.
+			return key == end && flags&kv.Reverse != 0
+		}
+		proceed, err = visit(txn.Key(key), value)
+		return proceed && err == nil
+	}
+	if flags&kv.Reverse != 0 {
+		s.rows.Descend(end, step)
+	} else {
+		s.rows.Ascend(start, step)
+	}
+	return err
+}
+
+// GetModifiedAt returns the position of the newest write to relation.
+func (s *Snapshot) GetModifiedAt(relation txn.RelationID) txn.Position { return s.modifiedAt[relation] }
+
+// change is one write of a global transaction.
+type change struct {
+	workspace.Write
+	position txn.Position
+}
+
+// snapshotBuilder is the mutable tree that snapshots are copied from. Copies share their nodes.
+type snapshotBuilder struct {
+	rows       btree.Map[string, row.Row]
+	modifiedAt map[txn.RelationID]txn.Position
+}
+
+// apply makes changes and returns the resulting snapshot.
+func (b *snapshotBuilder) apply(changes []change) *Snapshot {
+	modifiedAt := map[txn.RelationID]txn.Position{}
+	maps.Copy(modifiedAt, b.modifiedAt)
+	for _, c := range changes {
+		if modifiedAt[c.Key.GetRelation()] = c.position; c.Row == nil {
+			b.rows.Delete(string(c.Key))
+		} else {
+			b.rows.Set(string(c.Key), c.Row)
+		}
+	}
+	b.modifiedAt = modifiedAt
+	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt}
+}

@@ -1,0 +1,84 @@
+package purge
+
+import (
+	"cmp"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// logWarningInterval is the time between warnings while the log files cannot be deleted. While two replicas
+// of some rows are down, those files are the second copy of their values, so the node must keep them and wait.
+const logWarningInterval = time.Minute
+
+// gate keeps a node that was down or isolated from serving until it has purged. Only Tick uses the fields
+// that are not atomic.
+type gate struct {
+	config   *Config
+	isClosed atomic.Bool
+	// lastActiveAt is the txn.Time of the newest checkpoint that the node has had.
+	lastActiveAt atomic.Int64
+	// staleSegment is the newest personal log file from before the absence.
+	staleSegment uint32
+	// returnedAt is when the node had caught up again, or 0.
+	returnedAt, warnedAt txn.Time
+}
+
+func (g *gate) isLongAgo(now, then txn.Time) bool {
+	return now.Sub(then) > g.config.Deadline.GetMaxAbsence()
+}
+
+// start uses the logs to date the files of a node whose checkpoint is missing or corrupt.
+func (g *gate) start(now txn.Time, state LocalState) {
+	g.lastActiveAt.Store(int64(cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time)))
+	g.closeIfAbsent(now, state)
+}
+
+func (g *gate) wasAbsent(now txn.Time) bool {
+	lastActiveAt := txn.Time(g.lastActiveAt.Load())
+	return lastActiveAt != 0 && g.isLongAgo(now, lastActiveAt)
+}
+
+func (g *gate) closeIfAbsent(now txn.Time, state LocalState) {
+	if !g.isClosed.Load() && g.wasAbsent(now) {
+		g.staleSegment, g.returnedAt = state.NewestSegment, 0
+		g.isClosed.Store(true)
+	}
+}
+
+func (g *gate) update(now txn.Time, state LocalState) {
+	checkpointTime := state.Checkpoint.Through.Time
+	// A process that was paused may have a new checkpoint already, so the previous one decides.
+	g.closeIfAbsent(now, state)
+	if g.lastActiveAt.Store(max(g.lastActiveAt.Load(), int64(checkpointTime))); !g.isClosed.Load() {
+		return
+	}
+	frontier := g.config.ReadFrontier()
+	switch {
+	case !state.IsCaughtUp || g.isLongAgo(now, frontier.Time):
+		g.returnedAt = 0
+	case g.returnedAt == 0:
+		g.returnedAt = now
+		g.config.Logger.Info("this node has been away, and purges before it serves")
+	case checkpointTime < g.returnedAt:
+		if frontier.Time >= g.returnedAt {
+			g.config.RequestCheckpoint()
+		}
+	case state.OldestSegment > g.staleSegment:
+		g.config.Logger.Info("this node has purged what was erased while it was away")
+		g.isClosed.Store(false)
+	case now.HasElapsed(max(g.returnedAt, g.warnedAt), logWarningInterval):
+		g.warnedAt = now
+		g.config.Logger.Warn("this node refuses clients until its log can drop old personal sections; start the region's other nodes, with empty disks if need be")
+	}
+}
+
+// MustPurgeFirst reports whether the node has to refuse clients, because it has returned from a long
+// absence and may still store values that were erased meanwhile. While it remains isolated it cannot
+// know of any, and may serve what needs no other node.
+func (t *Tracker) MustPurgeFirst(readClock func() txn.Time) bool {
+	// A process that was paused can catch up before its next Tick closes the gate.
+	now := readClock()
+	return (t.gate.wasAbsent(now) || t.gate.isClosed.Load()) && !t.gate.isLongAgo(now, t.config.ReadFrontier().Time)
+}

@@ -1,0 +1,232 @@
+package purge
+
+import (
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// TickInterval is how often Tick must be called. Each call sends one report to each node of the region.
+	TickInterval = 500 * time.Millisecond
+	// silenceTimeout is the time without a report after which a node is listed for every pending erasure.
+	silenceTimeout = 3 * time.Second
+	// maxSequencingDelay bounds the time from the start of a transaction to its position.
+	maxSequencingDelay = 2 * time.Minute
+)
+
+// LocalState describes the files of one node.
+type LocalState struct {
+	// Checkpoint is the Point of the durable checkpoint. It is zero if there is none.
+	Checkpoint Point
+	// LogsPurgedThrough is the seal through which no log file holds a personal section.
+	LogsPurgedThrough txn.Seal
+	// LogsStartSeal is where the logs of the node's home ended when the process started.
+	LogsStartSeal txn.Seal
+	// OldestSegment and NewestSegment are those of raftlog.PersonalSegments.
+	OldestSegment, NewestSegment uint32
+	IsCaughtUp                   bool
+}
+
+// Config is what a Tracker needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	// GetNodeName returns the name of the process that runs a virtual node.
+	GetNodeName func(txn.NodeID) string
+	// ListRetiredHosts returns the processes that may still have files of a virtual node that has moved
+	// away. No purge is confirmed while there is one.
+	ListRetiredHosts func() []string
+	Deadline         Deadline
+	Send             message.Sender
+	Logger           *slog.Logger
+
+	ReadLocalState func() LocalState
+	// ReadFrontier returns the node's frontier of its own home.
+	ReadFrontier      func() txn.Seal
+	RequestCheckpoint func()
+	// FindOldestCopy returns the lowest Copy.From of the transactions in progress, or the zero Seal.
+	FindOldestCopy func() txn.Seal
+}
+
+// NodeStatus is the newest report of one node.
+type NodeStatus struct {
+	Name  string
+	Point Point
+	// CopyFloor, unless it is zero, is the seal above which the node's transactions may have copied erased values.
+	CopyFloor txn.Seal
+	// ReportedAt is 0 if the node has not reported since this node started.
+	ReportedAt txn.Time
+}
+
+// Tracker follows the purge on every node of a region. Its methods are safe for concurrent use.
+type Tracker struct {
+	config Config
+	nodes  []txn.NodeID
+	gate   gate
+
+	mutex sync.Mutex
+	// statuses and hasReported are parallel to nodes. A round ends when every node has reported.
+	statuses    []NodeStatus
+	hasReported []bool
+	// lastRound is what the reports of the last round cover, and confirmed what those of the last two do.
+	// One round is too few: after reporting, a node can lose its disk and copy a peer that has not purged yet.
+	lastRound, confirmed Point
+	holders              []func() Point
+	copies               copyQueue
+	backlog              Backlog
+	warnedAt             txn.Time
+}
+
+// NewTracker returns a Tracker. The node's checkpoint and logs must be recovered, and not running yet.
+func NewTracker(now txn.Time, config Config) *Tracker {
+	t := &Tracker{config: config, nodes: config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)}
+	t.hasReported = make([]bool, len(t.nodes))
+	t.statuses = make([]NodeStatus, len(t.nodes))
+	t.gate.config = &t.config
+	t.gate.start(now, config.ReadLocalState())
+	return t
+}
+
+// AddHolder puts other files with personal values, such as backups, under the purge. This node reports no
+// erasure that the result of getPoint does not cover, so none gets its purged_at before it has left them.
+func (t *Tracker) AddHolder(getPoint func() Point) {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.holders = append(t.holders, getPoint)
+}
+
+// GetDeadline returns Config.Deadline.
+func (t *Tracker) GetDeadline() Deadline { return t.config.Deadline }
+
+// ReadOwnPoint returns the erasures whose values no file of this node holds.
+func (t *Tracker) ReadOwnPoint() Point {
+	state := t.config.ReadLocalState()
+	point := state.Checkpoint.Intersect(Point{Through: state.LogsPurgedThrough})
+	t.mutex.Lock()
+	holders := t.holders
+	t.mutex.Unlock()
+	for _, getPoint := range holders {
+		point = point.Intersect(getPoint())
+	}
+	return point
+}
+
+// Tick reports this node's Point to its region.
+func (t *Tracker) Tick(now txn.Time) {
+	t.gate.update(now, t.config.ReadLocalState())
+	encoded := encodeReport(t.ReadOwnPoint(), t.findCopyFloor())
+	for _, node := range t.nodes {
+		t.config.Send(message.Message{To: node, Kind: message.PurgeReport, Public: encoded})
+	}
+}
+
+// Receive handles a message of Kind PurgeReport. An error means that it was invalid and is ignored.
+func (t *Tracker) Receive(now txn.Time, m message.Message) error {
+	index := slices.Index(t.nodes, m.From)
+	if index < 0 {
+		return fmt.Errorf("node %d is not in the region of node %d", m.From, t.config.Self)
+	}
+	point, copyFloor, err := decodeReport(m.Public)
+	if err != nil {
+		return err
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.statuses[index].Point, t.statuses[index].ReportedAt, t.hasReported[index] = point, now, true
+	t.statuses[index].CopyFloor = copyFloor
+	if !slices.Contains(t.hasReported, false) {
+		for _, status := range t.statuses {
+			if point = point.Intersect(status.Point); status.CopyFloor != (txn.Seal{}) {
+				point.Through = txn.MinSeal(point.Through, status.CopyFloor)
+			}
+		}
+		t.lastRound, t.confirmed = point, point.Intersect(t.lastRound)
+		clear(t.hasReported)
+	}
+	return nil
+}
+
+// GetConfirmedPoint returns the erasures whose values no node of the region stores.
+func (t *Tracker) GetConfirmedPoint() Point {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	if len(t.config.ListRetiredHosts()) > 0 {
+		return Point{}
+	}
+	return t.confirmed
+}
+
+// ListNodeStatuses returns the newest report of each node of the region.
+func (t *Tracker) ListNodeStatuses() []NodeStatus {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	statuses := slices.Clone(t.statuses)
+	for i, node := range t.nodes {
+		statuses[i].Name = t.config.GetNodeName(node)
+	}
+	return statuses
+}
+
+// ListPendingNodes returns the names of the nodes that the purge of an erasure may be waiting for.
+// startedAt is the start time of its transaction, which precedes its position.
+func (t *Tracker) ListPendingNodes(now, startedAt txn.Time) []string {
+	names := t.config.ListRetiredHosts()
+	for _, status := range t.ListNodeStatuses() {
+		mayBePending := slices.ContainsFunc(status.Point.Pending, func(position txn.Position) bool {
+			return startedAt <= position.Time && position.Time.Sub(startedAt) < maxSequencingDelay
+		})
+		isPending := mayBePending || status.Point.Through.Time <= startedAt || now.HasElapsed(status.ReportedAt, silenceTimeout)
+		if isPending && !slices.Contains(names, status.Name) {
+			names = append(names, status.Name)
+		}
+	}
+	if len(names) == 0 {
+		return t.listCopyingNodes(startedAt)
+	}
+	return names
+}
+
+// Backlog describes the unpurged erasures that this node's buckets list.
+type Backlog struct {
+	Count int
+	// OldestAt is when the oldest one was acknowledged, or 0 if there is none.
+	OldestAt txn.Time
+}
+
+// GetAge returns the age of the oldest erasure of b, or 0.
+func (b Backlog) GetAge(now txn.Time) time.Duration {
+	if b.OldestAt == 0 {
+		return 0
+	}
+	return now.Sub(b.OldestAt)
+}
+
+// RecordBacklog stores backlog, and logs a warning if its oldest erasure nears or has passed the deadline.
+func (t *Tracker) RecordBacklog(now txn.Time, backlog Backlog) {
+	deadline := t.config.Deadline
+	t.mutex.Lock()
+	t.backlog = backlog
+	shouldWarn := backlog.GetAge(now) >= deadline.GetWarningAge() && now.HasElapsed(t.warnedAt, time.Duration(deadline)/5)
+	if shouldWarn {
+		t.warnedAt = now
+	}
+	t.mutex.Unlock()
+	if shouldWarn {
+		t.config.Logger.Warn("an erasure is not purged yet; see domicile.erasures", "age", backlog.GetAge(now).Round(time.Second),
+			"deadline", time.Duration(deadline), "backlog", backlog.Count, "pending_nodes", t.ListPendingNodes(now, backlog.OldestAt))
+	}
+}
+
+// GetBacklog returns the last argument of RecordBacklog.
+func (t *Tracker) GetBacklog() Backlog {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.backlog
+}

@@ -1,0 +1,141 @@
+// Package readclient makes the requests that a gateway's reads send to other nodes of the region:
+// read indexes from the logs, and rows from the shards. It shares no lock with the executor, so a
+// read never queues behind a batch of transactions just to send or receive a message.
+package readclient
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+)
+
+// TickInterval is how often Tick must be called.
+const TickInterval = 10 * time.Millisecond
+
+// readTimeout is how long a read waits for another node, which answers even a waiting read sooner.
+const readTimeout = 500 * time.Millisecond
+
+// Client is a state machine with no goroutines or clock. Its methods are safe for concurrent use.
+// Callbacks run inside them, and must neither block nor call back.
+type Client struct {
+	topology *placement.Topology
+	location placement.Location
+	send     message.Sender
+
+	// lastRound is the number of the newest read index round. It is raised under mutex.
+	lastRound atomic.Uint64
+
+	mutex sync.Mutex
+	// outgoing is sent once mutex is released, because a message to this node may be answered inside send.
+	outgoing   []message.Message
+	rounds     [roundKindCount]indexRounds
+	delegation delegation
+	// reads holds the unanswered reads by ID. readsSentAt holds the send times of the IDs up to
+	// lastReadID that have not expired, oldest first.
+	reads       map[uint64]pendingRead
+	readsSentAt []txn.Time
+	lastReadID  uint64
+	failures    failureDetector
+
+	// statusRequests holds the receivers of RequestStatus by request ID.
+	statusRequests map[uint64]func(txnstatus.Answer)
+	lastStatusID   uint64
+}
+
+type pendingRead struct {
+	node txn.NodeID
+	done func(shard.ReadResult)
+}
+
+// New returns the client of node self. Request numbers start at values from random, so that no reply
+// to an earlier boot matches one.
+func New(self txn.NodeID, topology *placement.Topology, send message.Sender, random *rand.Rand) *Client {
+	c := &Client{
+		topology: topology, location: topology.GetLocation(self), send: send,
+		reads: map[uint64]pendingRead{}, lastReadID: random.Uint64(), delegation: delegation{node: selectDelegate(topology, self)},
+	}
+	c.statusRequests, c.lastStatusID = map[uint64]func(txnstatus.Answer){}, c.lastReadID
+	c.rounds[ownHomeRounds] = newIndexRounds(topology, c.location, txn.NewHomeSet(c.location.Region))
+	c.rounds[anyHomeRounds] = newIndexRounds(topology, c.location, topology.GetHomes().With(txn.Global))
+	// Marks are compared with round numbers, which therefore must not wrap.
+	c.lastRound.Store(1 + random.Uint64()>>1)
+	return c
+}
+
+func (c *Client) unlockAndSend() {
+	const typicalMessageCount = 2 // a constant capacity keeps messages off the heap
+	messages := append(make([]message.Message, 0, typicalMessageCount), c.outgoing...)
+	clear(c.outgoing)
+	c.outgoing = c.outgoing[:0]
+	c.mutex.Unlock()
+	for _, m := range messages {
+		c.send(m)
+	}
+}
+
+// Read reads the buckets of owner, a node of this region, and calls done exactly once. It asks a replica
+// if owner is known to be down. The status is shard.ReadFailed if that node does not answer.
+func (c *Client) Read(now txn.Time, owner txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
+	c.mutex.Lock()
+	defer c.unlockAndSend()
+	c.sendReadLocked(now, c.selectReplicaLocked(owner), request, done)
+}
+
+func (c *Client) sendReadLocked(now txn.Time, node txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
+	c.lastReadID++
+	c.reads[c.lastReadID], c.readsSentAt = pendingRead{node: node, done: done}, append(c.readsSentAt, now)
+	c.outgoing = append(c.outgoing, shard.EncodeReadRequest(node, c.lastReadID, request))
+}
+
+func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
+	if read, isPending := c.reads[id]; isPending {
+		delete(c.reads, id)
+		c.failures.recordResult(read.node, result.Status)
+		read.done(result)
+	}
+}
+
+// Step handles a message whose Kind.IsForReadClient. An error means that it was malformed.
+func (c *Client) Step(now txn.Time, m message.Message) error {
+	c.mutex.Lock()
+	defer c.unlockAndSend()
+	switch m.Kind {
+	case message.ReadIndexReply:
+		return c.receiveIndexLocked(now, m)
+	case message.DelegatedIndexRequest:
+		return c.serveDelegatedRequestLocked(now, m)
+	case message.DelegatedIndexReply:
+		return c.receiveDelegatedIndexLocked(now, m)
+	case message.TransactionStatusReply:
+		return c.receiveStatusLocked(m)
+	case message.ReadReply:
+		id, result, err := shard.DecodeReadReply(m)
+		if err == nil {
+			c.completeReadLocked(id, result)
+		}
+		return err
+	default:
+		return fmt.Errorf("message of kind %d is not for the read client", m.Kind)
+	}
+}
+
+// Tick repeats and expires requests.
+func (c *Client) Tick(now txn.Time) {
+	c.mutex.Lock()
+	defer c.unlockAndSend()
+	for i := range c.rounds {
+		c.tickIndexLocked(now, &c.rounds[i])
+	}
+	c.probeFailedNodesLocked(now)
+	for ; len(c.readsSentAt) > 0 && now.HasElapsed(c.readsSentAt[0], readTimeout); c.readsSentAt = c.readsSentAt[1:] {
+		c.completeReadLocked(c.lastReadID-uint64(len(c.readsSentAt)-1), shard.ReadResult{Status: shard.ReadFailed})
+	}
+}

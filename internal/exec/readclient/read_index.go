@@ -1,0 +1,274 @@
+package readclient
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+)
+
+const (
+	// indexRetryInterval is how long a round waits for its two zones before it asks all three.
+	indexRetryInterval = 15 * time.Millisecond
+	// indexTimeout is how long a round waits in all. Its callers may then ask again.
+	indexTimeout = 200 * time.Millisecond
+	// A round starts before the previous one has ended if that is minRoundSpacing old, so that a slow round
+	// does not also delay the next.
+	minRoundSpacing   = 1500 * time.Microsecond
+	maxOpenRoundCount = 8
+)
+
+// The indexes of Client.rounds. Most reads need only the region's own home, and never wait for a mirror.
+const (
+	ownHomeRounds = iota
+	anyHomeRounds
+	roundKindCount
+)
+
+// ReadIndex holds, for each requested home, a seal that covers every transaction that any gateway of
+// this region had acknowledged when it was requested. It is nil if two zones did not answer in time.
+// It is indexed by home and shared between callers.
+type ReadIndex []txn.Seal
+
+// indexRounds serves many reads with one round of messages, which takes one round trip between zones.
+// A gateway acknowledges only what its region's logs have committed, so a read index is a bound on
+// that, from the replicas of any two zones. A round serves every request that arrived before it started.
+type indexRounds struct {
+	streams []streamReplicas
+	// open is the unfinished rounds, oldest first. All are too old for next, or lack one of its homes.
+	open []*indexRound
+	next *indexRound
+	// finished is the newest round with an index, if any.
+	finished *indexRound
+	// mirroredEra is the newest era that the region is known to have mirrored.
+	mirroredEra txn.Era
+}
+
+// streamReplicas is whom to ask about one stream.
+type streamReplicas struct {
+	stream   txn.Stream
+	replicas []txn.NodeID
+	// partnerZone is the other zone that a round asks first: the leader's, where that is known.
+	partnerZone int
+}
+
+// indexRound is one round of messages.
+type indexRound struct {
+	number            uint64
+	homes             txn.HomeSet
+	receivers         []func(ReadIndex)
+	startedAt, sentAt txn.Time
+	// replies is parallel to indexRounds.streams.
+	replies []streamReplies
+	index   ReadIndex
+}
+
+// streamReplies holds the reply of firstZone in first, if count > 0. bound is set once count is 2.
+type streamReplies struct {
+	count, firstZone int
+	first            logserver.ReplicaProgress
+	bound            txn.Seal
+}
+
+func newIndexRounds(topology *placement.Topology, location placement.Location, homes txn.HomeSet) indexRounds {
+	var rounds indexRounds
+	for _, stream := range topology.ListStreams() {
+		if homes.Contains(stream.Home) {
+			rounds.streams = append(rounds.streams, streamReplicas{
+				stream: stream, replicas: topology.ListReplicas(location.Region, stream), partnerZone: (location.Zone + 1) % placement.ZonesPerRegion,
+			})
+		}
+	}
+	return rounds
+}
+
+// computeBound returns a seal at or above every batch that was committed before two replicas replied.
+func computeBound(a, b logserver.ReplicaProgress) txn.Seal {
+	// A later term could have committed nothing without one of the two knowing of that term.
+	if a.IsCommitKnown && b.Term <= a.Term {
+		return a.Committed
+	}
+	if b.IsCommitKnown && a.Term <= b.Term {
+		return b.Committed
+	}
+	// One of any two replicas holds each committed batch. This bound needs no leader, but a read has
+	// to wait until the batches up to it have committed too.
+	return txn.MaxSeal(a.Appended, b.Appended)
+}
+
+// TakeMark returns a number, never 0, that is below those of exactly the rounds that start later.
+func (c *Client) TakeMark() uint64 { return c.lastRound.Load() }
+
+// RequestIndex calls done exactly once with the read index of homes, which exclude txn.Global.
+func (c *Client) RequestIndex(now txn.Time, homes txn.HomeSet, done func(ReadIndex)) {
+	c.RequestIndexSince(now, c.TakeMark(), homes, done)
+}
+
+// RequestIndexSince is RequestIndex for a read that began before mark was taken. So the requests that a
+// gateway receives together share one round, in whatever order their sessions run.
+func (c *Client) RequestIndexSince(now txn.Time, mark uint64, homes txn.HomeSet, done func(ReadIndex)) {
+	c.mutex.Lock()
+	defer c.unlockAndSend()
+	c.requestIndexLocked(now, mark, homes, done)
+}
+
+func (c *Client) requestIndexLocked(now txn.Time, mark uint64, homes txn.HomeSet, done func(ReadIndex)) {
+	r := &c.rounds[ownHomeRounds]
+	if homes != txn.NewHomeSet(c.location.Region) {
+		r = &c.rounds[anyHomeRounds]
+	}
+	if r.finished != nil && r.finished.isSufficient(mark, homes) {
+		done(r.finished.index)
+		return
+	}
+	for _, round := range r.open {
+		if round.isSufficient(mark, homes) {
+			round.receivers = append(round.receivers, done)
+			return
+		}
+	}
+	if r.next == nil {
+		const typicalReceiverCount = 16
+		r.next = &indexRound{receivers: make([]func(ReadIndex), 0, typicalReceiverCount), replies: make([]streamReplies, len(r.streams))}
+	}
+	r.next.receivers, r.next.homes = append(r.next.receivers, done), r.next.homes|homes
+	c.startRoundIfDueLocked(now, r)
+}
+
+func (round *indexRound) isSufficient(mark uint64, homes txn.HomeSet) bool {
+	return round.number > mark && homes&^round.homes == 0
+}
+
+func (c *Client) startRoundIfDueLocked(now txn.Time, r *indexRounds) {
+	round, openCount := r.next, len(r.open)
+	if round == nil || openCount == maxOpenRoundCount || openCount > 0 && !now.HasElapsed(r.open[openCount-1].startedAt, minRoundSpacing) {
+		return
+	}
+	round.number, round.startedAt = c.lastRound.Add(1), now
+	r.open, r.next = append(r.open, round), nil
+	if !c.tryDelegateLocked(now, round) {
+		c.sendRequestsLocked(now, r, round, false)
+	}
+}
+
+func (r *indexRounds) isAwaited(round *indexRound, streamIndex int) bool {
+	return round.homes.Contains(r.streams[streamIndex].stream.Home) && round.replies[streamIndex].count < 2
+}
+
+func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRound, asksAllZones bool) {
+	round.sentAt = now
+	asked := make([]txn.NodeID, 0, 8)
+	for i, s := range r.streams {
+		asksAllZones := asksAllZones || c.failures.hasAnyFailed(s.replicas)
+		for zone, node := range s.replicas {
+			if r.isAwaited(round, i) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
+				asked = append(asked, node)
+				c.outgoing = append(c.outgoing, logserver.NewReadIndexRequest(node, round.number, round.homes))
+			}
+		}
+	}
+}
+
+func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
+	number, replies, err := logserver.DecodeReadIndexReply(m)
+	for kind := 0; kind < roundKindCount && err == nil; kind++ {
+		r := &c.rounds[kind]
+		index := slices.IndexFunc(r.open, func(round *indexRound) bool { return round.number == number })
+		if index >= 0 && r.addReplies(r.open[index], c.location.Zone, m.From, replies) {
+			c.completeRoundLocked(now, r, r.open[index])
+		}
+	}
+	return err
+}
+
+// addReplies reports whether round has all the replies that it needs.
+func (r *indexRounds) addReplies(round *indexRound, ownZone int, sender txn.NodeID, replies []logserver.ReplicaProgress) bool {
+	isComplete := true
+	for i := range r.streams {
+		s := &r.streams[i]
+		index := slices.IndexFunc(replies, func(reply logserver.ReplicaProgress) bool { return reply.Stream == s.stream })
+		if zone := slices.Index(s.replicas, sender); r.isAwaited(round, i) && index >= 0 && zone >= 0 {
+			s.selectPartner(ownZone, zone, replies[index].Leader)
+			round.replies[i].add(zone, replies[index])
+		}
+		isComplete = isComplete && !r.isAwaited(round, i)
+	}
+	return isComplete
+}
+
+func (s *streamReplicas) selectPartner(ownZone, replyZone int, leader txn.NodeID) {
+	if leaderZone := slices.Index(s.replicas, leader); leaderZone >= 0 && leaderZone != ownZone {
+		s.partnerZone = leaderZone
+	} else if replyZone != ownZone {
+		s.partnerZone = replyZone
+	}
+}
+
+func (s *streamReplies) add(zone int, reply logserver.ReplicaProgress) {
+	if s.count == 0 {
+		s.count, s.firstZone, s.first = 1, zone, reply
+	} else if zone != s.firstZone {
+		s.count, s.bound = 2, computeBound(s.first, reply)
+	}
+}
+
+func (c *Client) completeRoundLocked(now txn.Time, r *indexRounds, round *indexRound) {
+	// A transaction executes only when all partitions have passed it, so the lowest one bounds it.
+	index := make(ReadIndex, c.topology.GetHomes().Count())
+	for i, s := range r.streams {
+		switch home, bound := s.stream.Home, round.replies[i].bound; {
+		case !round.homes.Contains(home):
+		case home == txn.Global:
+			r.mirroredEra = max(r.mirroredEra, bound.Era)
+		case s.stream.Partition == 0 || bound.Less(index[home]):
+			index[home] = bound
+		}
+	}
+	r.mirroredEra = max(r.mirroredEra, index[c.location.Region].Era)
+	// No seal may be in an era that the region has not mirrored. A cut-off region could not read there, and
+	// has acknowledged nothing there. Times never decrease across eras, so the same time in the newest
+	// mirrored era covers as much. Only the global log's read index proves an era absent.
+	for home := range index {
+		if index[home].Era > r.mirroredEra && !round.homes.Contains(txn.Global) {
+			round.homes = round.homes.With(txn.Global)
+			c.sendRequestsLocked(now, r, round, false)
+			return
+		}
+		index[home].Era = min(index[home].Era, r.mirroredEra)
+	}
+	c.publishIndexLocked(now, r, round, index)
+}
+
+func (c *Client) publishIndexLocked(now txn.Time, r *indexRounds, round *indexRound, index ReadIndex) {
+	round.index, r.finished = index, round
+	// An earlier round may have lost a message.
+	r.closeRounds(index, func(earlier *indexRound) bool { return round.isSufficient(earlier.number-1, earlier.homes) })
+	c.startRoundIfDueLocked(now, r)
+}
+
+// closeRounds passes index to the receivers of the open rounds that isSelected accepts.
+func (r *indexRounds) closeRounds(index ReadIndex, isSelected func(*indexRound) bool) {
+	r.open = slices.DeleteFunc(r.open, func(round *indexRound) bool {
+		if !isSelected(round) {
+			return false
+		}
+		for _, done := range round.receivers {
+			done(index)
+		}
+		round.receivers = nil
+		return true
+	})
+}
+
+func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
+	r.closeRounds(nil, func(round *indexRound) bool { return now.HasElapsed(round.startedAt, indexTimeout) })
+	for _, round := range r.open {
+		if now.HasElapsed(round.sentAt, c.delegation.getRetryInterval(now)) {
+			c.sendRequestsLocked(now, r, round, true)
+		}
+	}
+	c.startRoundIfDueLocked(now, r)
+}

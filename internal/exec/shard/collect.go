@@ -1,0 +1,150 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+)
+
+const (
+	// minVersionRetention is how long a superseded version stays readable when no snapshot is known
+	// to need it. It must exceed the time that a node takes to learn of a peer's snapshot.
+	minVersionRetention = 3 * time.Second
+	// MaxSnapshotAge is how long an open snapshot holds back the collection of versions.
+	MaxSnapshotAge = 60 * time.Second
+)
+
+// Tick does the work that depends on time. oldestSnapshot is the time of the oldest snapshot open
+// in this region, or 0. The caller then calls Run.
+func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
+	e.requestMissingInputs(now)
+	e.maintainOutbox(now)
+	e.collectVersions(now, oldestSnapshot)
+	e.advanceEraHorizons(oldestSnapshot)
+}
+
+// findPins returns the lowest position at which a selected, installed transaction reads each key that has
+// a later version, or an executed add that is unresolved.
+func (e *Engine) findPins(isSelected func(*transaction) bool) map[string]txn.Position {
+	var pins map[string]txn.Position
+	pinKey := func(newest *versionlog.Entry, position txn.Position) {
+		if newest == nil {
+			return
+		}
+		if c := e.rows.findChain(newest); !position.Less(newest.GetPosition()) && (c == nil || len(c.versions) == 1) {
+			return
+		}
+		if pins == nil {
+			pins = map[string]txn.Position{}
+		}
+		if pin, isPinned := pins[viewString(newest.GetKey())]; !isPinned || position.Less(pin) {
+			pins[viewString(newest.GetKey())] = position
+		}
+	}
+	for t := range e.iteratePending {
+		if t.installed == 0 || !isSelected(t) {
+			continue
+		}
+		for i, access := range t.record.Footprint.Keys {
+			if t.keys[i].owner == e.Self {
+				pinKey(e.rows.log.Find(access.Key, t.keys[i].hash), t.position.GetPredecessor())
+			}
+		}
+		for _, access := range t.record.Footprint.Spans {
+			for cursor := e.rows.openCursor(access.Span, false); cursor.current != nil; cursor.advance() {
+				pinKey(cursor.current, t.position.GetPredecessor())
+			}
+		}
+	}
+	return pins
+}
+
+// mayReadCollected reports whether t may need a version that is superseded at or below a collectedTime.
+func (e *Engine) mayReadCollected(t *transaction) bool {
+	for home := range t.installed.All() {
+		if t.position.Time <= e.rows.homes[home].collectedTime || t.position.Era < e.homes[home].frontier.Era {
+			return true
+		}
+	}
+	return false
+}
+
+// findStaleSnapshotTime returns the oldest time at which a read in mode stale may still need a home
+// that has reached frontier. It reads all its homes at the lowest of their frontiers.
+func (e *Engine) findStaleSnapshotTime(frontier txn.Time) txn.Time {
+	oldest := frontier
+	for home := range e.homes {
+		if other := e.homes[home].frontier.Time; frontier.Sub(other) <= MaxSnapshotAge {
+			oldest = min(oldest, other)
+		}
+	}
+	return oldest
+}
+
+// findHorizon returns the time above which snapshots of home are protected.
+func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
+	frontier := e.homes[home].frontier.Time
+	horizon := e.findStaleSnapshotTime(frontier).Add(-minVersionRetention)
+	if oldestSnapshot != 0 {
+		horizon = min(horizon, max(oldestSnapshot-1, frontier.Add(-MaxSnapshotAge)))
+	}
+	return e.homes[home].transfer.limitHorizon(horizon)
+}
+
+// collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and evicts
+// rows that are in a durable checkpoint.
+func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
+	rows := e.rows
+	for home := range e.homes {
+		e.collectGeneration(txn.Home(home), now, e.findHorizon(txn.Home(home), oldestSnapshot))
+	}
+	rows.applyFills()
+	rows.log.Clean(now, rows.durableEpoch, func() *versionlog.Retention {
+		retention := &versionlog.Retention{
+			Pins:        e.findPins(e.mayReadCollected),
+			IsDiscarded: func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
+			OnEvictDeletion: func(key txn.Key, position txn.Position) {
+				relation := rows.openRelation(key)
+				relation.tombstone = txn.MaxPosition(relation.tombstone, position)
+			},
+		}
+		for home := range rows.homes {
+			retention.Horizons = append(retention.Horizons, rows.homes[home].collectedTime)
+		}
+		return retention
+	})
+}
+
+// collectGeneration drops the oldest generation of home if storage has its rows and they lie below horizon.
+func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
+	rows := e.rows
+	state := &rows.homes[home]
+	if len(state.sealed) == 0 {
+		if state.current.relations == nil {
+			state.collectedTime = max(state.collectedTime, horizon)
+		}
+		return
+	}
+	for i := len(state.sealed) - 1; i >= 0 && state.sealed[i].seenAt == 0; i-- {
+		state.sealed[i].seenAt = now
+	}
+	oldest := &state.sealed[0]
+	if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || !now.HasElapsed(oldest.seenAt, minVersionRetention) {
+		return
+	}
+	state.collectedTime = max(state.collectedTime, oldest.newestTime)
+	pins := e.findPins(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) })
+	state.dropOldestGeneration()
+	e.foldAdds(home)
+	for key := range pins {
+		if txn.Home(key[0]) == home {
+			rows.listKey(txn.Key(key))
+		}
+	}
+	for _, c := range rows.chains {
+		if c.key.GetHome() == home {
+			rows.listKey(c.key)
+		}
+	}
+}

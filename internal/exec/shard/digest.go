@@ -1,0 +1,119 @@
+package shard
+
+import (
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// digestWindow is the granularity at which replicas can compare digests.
+	digestWindow = time.Second
+	// maxFinalWindowCount is how many finished windows a digest keeps apart from its base.
+	maxFinalWindowCount = 256
+)
+
+// DigestWindow is the sum of the hashes of the writes whose positions round down to Start.
+type DigestWindow struct {
+	Start txn.Seal `json:"start"`
+	Sum   uint64   `json:"sum"`
+}
+
+// Digest summarizes every write to one home's rows on one node. Hashes are summed, so it does not
+// depend on the order of execution, and the digests of a zone's nodes add up to the same value
+// whatever the placement.
+type Digest struct {
+	// Base is the sum of all writes below Base.Start.
+	Base DigestWindow `json:"base"`
+	// Windows holds the later windows that have writes, in order.
+	Windows []DigestWindow `json:"windows"`
+	// FinalBelow is the start of the first window that may still get writes.
+	FinalBelow txn.Seal `json:"final_below"`
+}
+
+// SumBelow returns the sum of all writes below limit, which is the start of a window. It returns
+// false if that sum is not final or no longer known.
+func (d *Digest) SumBelow(limit txn.Seal) (uint64, bool) {
+	sum := d.Base.Sum
+	for _, window := range d.Windows {
+		if window.Start.Less(limit) {
+			sum += window.Sum
+		}
+	}
+	return sum, !limit.Less(d.Base.Start) && !d.FinalBelow.Less(limit)
+}
+
+// digestHistory is a Digest that is being updated. Its FinalBelow is set by CollectDigests.
+type digestHistory struct{ Digest }
+
+func getWindowStart(seal txn.Seal) txn.Seal {
+	seal.Time -= seal.Time % txn.Time(digestWindow.Microseconds())
+	return seal
+}
+
+func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.Row, deltas []row.Delta) {
+	var buffer [64]byte
+	fields := buffer[:0]
+	for _, field := range [...]uint64{uint64(position.Era), uint64(position.Time), position.TieBreak, xxhash.Sum64(key), xxhash.Sum64(value)} {
+		fields = binary.LittleEndian.AppendUint64(fields, field)
+	}
+	for _, delta := range deltas {
+		fields = binary.AppendVarint(binary.AppendVarint(fields, int64(delta.Field)), delta.Amount)
+	}
+	start := getWindowStart(position.GetSeal())
+	index := len(d.Windows) - 1
+	if index < 0 || d.Windows[index].Start != start {
+		var exists bool
+		index, exists = slices.BinarySearchFunc(d.Windows, start, func(window DigestWindow, start txn.Seal) int {
+			return window.Start.Compare(start)
+		})
+		if !exists {
+			d.Windows = slices.Insert(d.Windows, index, DigestWindow{Start: start})
+		}
+	}
+	d.Windows[index].Sum += xxhash.Sum64(fields)
+}
+
+// CollectDigests returns the digest of each region's home, and folds old windows into the bases.
+func (e *Engine) CollectDigests() []Digest {
+	for home := range e.homes {
+		e.homes[home].digest.FinalBelow = getWindowStart(e.homes[home].frontier)
+	}
+	for t := range e.iteratePending {
+		for home := range t.installed.All() {
+			digest := &e.homes[home].digest
+			digest.FinalBelow = txn.MinSeal(digest.FinalBelow, getWindowStart(t.position.GetSeal()))
+		}
+	}
+	digests := make([]Digest, len(e.homes))
+	for home := range e.homes {
+		if e.IsImporting(txn.Home(home)) {
+			continue
+		}
+		digest := &e.homes[home].digest
+		for len(digest.Windows) > maxFinalWindowCount && digest.Windows[maxFinalWindowCount].Start.Less(digest.FinalBelow) {
+			digest.Base = DigestWindow{Start: digest.Windows[1].Start, Sum: digest.Base.Sum + digest.Windows[0].Sum}
+			digest.Windows = digest.Windows[1:]
+		}
+		digests[home] = digest.Digest
+		digests[home].Windows = slices.Clone(digest.Windows)
+	}
+	return digests
+}
+
+// Encode appends window.
+func (window DigestWindow) Encode(w *codec.Writer) {
+	window.Start.Encode(w)
+	w.PutFixed64(window.Sum)
+}
+
+// DecodeDigestWindow consumes a DigestWindow.
+func DecodeDigestWindow(r *codec.Reader) DigestWindow {
+	return DigestWindow{Start: txn.DecodeSeal(r), Sum: r.GetFixed64()}
+}

@@ -1,0 +1,46 @@
+package shard
+
+import "github.com/domicile-db/domicile/internal/base/txn"
+
+// eraHorizon is the lowest era in which a protected snapshot of one home can lie.
+type eraHorizon struct {
+	era txn.Era
+	// next is a frontier in a later era. Time never decreases across eras, so no position with a
+	// higher time is in an earlier era.
+	next txn.Seal
+}
+
+func (e *Engine) advanceEraHorizons(oldestSnapshot txn.Time) {
+	for home := range e.homes {
+		state := &e.homes[home]
+		if horizon := &state.eraHorizon; horizon.next.Era <= horizon.era {
+			horizon.next = state.frontier
+		} else if horizon.next.Time < e.findHorizon(txn.Home(home), oldestSnapshot) {
+			horizon.era = horizon.next.Era
+		}
+	}
+}
+
+// ListOldestReadEras returns, for each home, the lowest era in which a protected snapshot or an
+// unfinished transaction can read its rows. A home that is cut off holds back only its own.
+func (e *Engine) ListOldestReadEras() []txn.Era {
+	eras := make([]txn.Era, len(e.homes))
+	for home := range e.homes {
+		eras[home] = e.homes[home].eraHorizon.era
+	}
+	for t := range e.iteratePending {
+		for home := range t.record.Homes.All() {
+			eras[home] = min(eras[home], t.position.Era)
+		}
+	}
+	return eras
+}
+
+// DiscardRelation allows the caller to delete the stored rows of a relation that does not exist in era,
+// which ListOldestReadEras gave for home. A read in an earlier era gets ReadTooOld for a missing row.
+func (e *Engine) DiscardRelation(home txn.Home, relation txn.RelationID, era txn.Era) {
+	state, position := e.rows.openRelation(txn.NewKey(home, relation)), txn.Position{Era: era}
+	state.tombstone, state.deletion = txn.MaxPosition(state.tombstone, position), txn.MaxPosition(state.deletion, position)
+	state.isDiscarded = true
+	e.rows.log.RequestSweep()
+}

@@ -1,0 +1,365 @@
+package shard
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+const (
+	// maxEarlyInputsCount bounds the inputs kept for records that have not arrived. The rest are
+	// requested later.
+	maxEarlyInputsCount = 100_000
+	// messageFlushBytes is the size at which a batch of items is sent without waiting for more.
+	messageFlushBytes = 1 << 20
+)
+
+// exchange is the state of a transaction whose footprint spans several nodes of the zone. Each reader
+// sends its inputs to each writer, and each writer executes the transaction.
+type exchange struct {
+	readers, writers []txn.NodeID
+	// responder is the writer that reports the outcome.
+	responder txn.NodeID
+	// sent is this node's inputs, once they are complete. This node executes on exactly these.
+	sent *sharedInputs
+	// own is the memory of sent.
+	own sharedInputs
+	// received holds the newest inputs from each of the other readers.
+	received []sharedInputs
+	// wasWaiting is set by one request round and acted on by the next.
+	wasWaiting bool
+	// discardedBy is a reader that reported that it no longer has its inputs, or 0. discardedRoundCount
+	// counts the request rounds since then in which no other replica supplied them.
+	discardedBy         txn.NodeID
+	discardedRoundCount int
+}
+
+// sharedInputs is one node's part of a transaction's inputs.
+type sharedInputs struct {
+	// from is the reader in this zone, even if one of its replicas sent the inputs.
+	from     txn.NodeID
+	position txn.Position
+	homes    txn.HomeSet
+	payload  []byte
+	// values is set only if the record returns personal values. Checkpoints do not keep it.
+	values personal.Values
+}
+
+// itemBatch accumulates one message. Each item has one length-prefixed field in personal.
+type itemBatch struct {
+	public, personal codec.Writer
+	// previousLength is the length of the last message, up to maxBufferBytes.
+	previousLength int
+}
+
+// addPosition appends an item that names a transaction.
+func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
+	position.Encode(&b.public)
+	b.public.PutUint(uint64(homes))
+	b.personal.PutBytes(nil)
+}
+
+// peerState is what an Engine keeps about one node that it exchanges inputs with.
+type peerState struct {
+	node                                 txn.NodeID
+	inputs, outcomes, requests, discards itemBatch
+	retries                              outcomeRetries
+	// replicas is the nodes in other zones that store the same buckets.
+	replicas []txn.NodeID
+	// isBypassed is set for a node of this zone while its replicas deliver its inputs before it does.
+	isBypassed bool
+	// subscribedRoundCount is the number of request rounds for which a node of another zone still gets
+	// this node's inputs without asking.
+	subscribedRoundCount int
+	notice               checkpointNotice
+	// silentSweepCount counts the outbox sweeps since its last notice.
+	silentSweepCount int
+}
+
+// exchanger is the part of an Engine that talks to the other nodes of its zone, and to their replicas.
+type exchanger struct {
+	// peerStates is indexed by zone, then by index in the zone. A zone with another number of nodes
+	// divides the buckets differently, and is empty.
+	peerStates  [placement.ZonesPerRegion][]peerState
+	earlyInputs map[txn.Position][]sharedInputs
+	requestedAt txn.Time
+	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
+	hasLostInputs bool
+	outboxState
+}
+
+func newExchanger(topology *placement.Topology, self txn.NodeID) exchanger {
+	x := exchanger{earlyInputs: map[txn.Position][]sharedInputs{}, outboxState: outboxState{outboxValues: map[txn.Position]personal.Values{}}}
+	for _, replica := range append(topology.ListBucketReplicas(self), self) {
+		location := topology.GetLocation(replica)
+		for _, node := range topology.ListZoneNodes(location.Region, location.Zone) {
+			x.peerStates[location.Zone] = append(x.peerStates[location.Zone], peerState{node: node, replicas: topology.ListBucketReplicas(node)})
+		}
+	}
+	return x
+}
+
+func (x *exchanger) iteratePeers(yield func(*peerState) bool) {
+	for _, zone := range x.peerStates {
+		for index := range zone {
+			if !yield(&zone[index]) {
+				return
+			}
+		}
+	}
+}
+
+// getPeer returns the state of node, for which findLocalReplica is not 0.
+func (e *Engine) getPeer(node txn.NodeID) *peerState {
+	location := e.Topology.GetLocation(node)
+	return &e.peerStates[location.Zone][location.Index]
+}
+
+// findLocalReplica returns the node of this zone that stores the same buckets as node, or 0 if there
+// is none or node is in another region.
+func (e *Engine) findLocalReplica(node txn.NodeID) txn.NodeID {
+	location := e.Topology.GetLocation(node)
+	if location.Region != e.region || e.peerStates[location.Zone] == nil {
+		return 0
+	}
+	return e.peers[location.Index]
+}
+
+// planExchange assigns the roles of t. Every node of the zone computes the same ones.
+func (e *Engine) planExchange(t *transaction) *exchange {
+	plan := &t.exchangeBuffer
+	*plan = exchange{readers: plan.readers[:0], writers: plan.writers[:0], received: plan.received[:0], own: sharedInputs{payload: plan.own.payload}}
+	assign := func(node txn.NodeID, mode txn.Mode) {
+		if !slices.Contains(plan.readers, node) {
+			plan.readers = append(plan.readers, node)
+		}
+		if mode != txn.Read && !slices.Contains(plan.writers, node) {
+			plan.writers = append(plan.writers, node)
+		}
+	}
+	for i, access := range t.record.Footprint.Keys {
+		assign(t.keys[i].owner, access.Mode)
+	}
+	for _, access := range t.record.Footprint.Spans {
+		for _, owner := range e.Topology.ListSpanOwners(e.Self, access.Span) {
+			assign(owner, access.Mode)
+		}
+	}
+	if len(plan.writers) == 0 {
+		plan.writers = append(plan.writers, plan.readers[:min(1, len(plan.readers))]...)
+	}
+	if origin := e.findLocalReplica(t.record.ID.Origin); slices.Contains(plan.writers, origin) {
+		plan.responder = origin
+	} else if len(plan.writers) > 0 {
+		plan.responder = plan.writers[0]
+	}
+	return plan
+}
+
+// shareInputs sends t's local inputs, which are complete, to the other writers, unless it has already.
+func (e *Engine) shareInputs(t *transaction) {
+	if t.exchange.sent != nil {
+		return
+	}
+	payload := codec.Writer(t.exchange.own.payload[:0])
+	for i, input := range t.inputs.Keys {
+		if t.keys[i].owner == e.Self {
+			payload.PutBytes(input.Row)
+			payload.PutBytes(input.High)
+		}
+	}
+	payload.PutCount(len(t.spanRows))
+	for _, input := range t.spanRows {
+		payload.PutBytes(input.Key)
+		payload.PutBytes(input.Row)
+	}
+	t.exchange.own = sharedInputs{from: e.Self, position: t.position, homes: t.record.Homes, payload: payload}
+	t.exchange.sent = &t.exchange.own
+	if t.record.ReturnsPersonal {
+		t.exchange.sent.values = slices.Concat(t.values...)
+	}
+	for _, writer := range t.exchange.writers {
+		if writer == e.Self {
+			continue
+		}
+		e.sendInputs(writer, t.exchange.sent)
+		for _, replica := range e.getPeer(writer).replicas {
+			if e.getPeer(replica).subscribedRoundCount > 0 {
+				e.sendInputs(replica, t.exchange.sent)
+			}
+		}
+	}
+}
+
+func (e *Engine) sendInputs(to txn.NodeID, inputs *sharedInputs) {
+	pending := &e.getPeer(to).inputs
+	if pending.public == nil {
+		pending.public = make(codec.Writer, 0, pending.previousLength+len(inputs.payload)+64)
+	}
+	inputs.encode(&pending.public)
+	pending.personal.PutBytes(inputs.values)
+	if len(pending.public) >= messageFlushBytes {
+		e.flushBatch(to, message.Inputs, pending)
+	}
+}
+
+func (s *sharedInputs) encode(w *codec.Writer) {
+	s.position.Encode(w)
+	w.PutUint(uint64(s.homes))
+	w.PutBytes(s.payload)
+}
+
+func decodeSharedInputs(r *codec.Reader, from txn.NodeID) sharedInputs {
+	return sharedInputs{from: from, position: txn.DecodePosition(r), homes: txn.HomeSet(r.GetUint()), payload: r.GetBytes()}
+}
+
+// assembleInputs fills in the inputs of the other readers. It returns false if one is missing.
+func (t *transaction) assembleInputs() bool {
+	if len(t.exchange.received) < len(t.exchange.readers)-1 {
+		return false
+	}
+	spanRows := slices.Clip(t.spanRows)
+	for _, received := range t.exchange.received {
+		r := codec.NewReader(received.payload)
+		for i := range t.keys {
+			if t.keys[i].owner == received.from {
+				t.inputs.Keys[i] = workspace.KeyInput{Row: r.GetBytes(), High: r.GetBytes()}
+			}
+		}
+		for range r.GetCount() {
+			spanRows = append(spanRows, workspace.Write{Key: txn.DecodeKey(&r), Row: r.GetBytes()})
+		}
+		if r.Finish() != nil {
+			panic(fmt.Sprintf("shard: inputs from node %d do not match the record at %v", received.from, t.position))
+		}
+	}
+	if len(spanRows) > len(t.spanRows) {
+		slices.SortFunc(spanRows, func(a, b workspace.Write) int { return bytes.Compare(a.Key, b.Key) })
+	}
+	t.inputs.SpanRows = spanRows
+	return true
+}
+
+func findInputs(list []sharedInputs, from txn.NodeID) int {
+	return slices.IndexFunc(list, func(inputs sharedInputs) bool { return inputs.from == from })
+}
+
+// replaceInputs puts inputs in list, and reports whether it had none from that reader.
+func replaceInputs(list []sharedInputs, inputs sharedInputs) (_ []sharedInputs, isFirst bool) {
+	index := findInputs(list, inputs.from)
+	if index < 0 {
+		return append(list, inputs), true
+	}
+	list[index] = inputs
+	return list, false
+}
+
+func (x *exchange) forgetInputs(from txn.NodeID) {
+	x.received = slices.DeleteFunc(x.received, func(inputs sharedInputs) bool { return inputs.from == from })
+}
+
+// Step handles a message from the Engine of another node of this region. Run then executes what has
+// become possible.
+func (e *Engine) Step(m message.Message) error {
+	reader := e.findLocalReplica(m.From)
+	if reader == 0 || reader == e.Self {
+		return fmt.Errorf("message of kind %d from node %d, which exchanges no inputs with this node", m.Kind, m.From)
+	}
+	switch m.Kind {
+	case message.Inputs:
+		return decodeItems(m, func(public *codec.Reader, values personal.Values) {
+			inputs := decodeSharedInputs(public, reader)
+			if inputs.values = values; public.Err() == nil && e.receiveInputs(inputs) {
+				e.getPeer(reader).isBypassed = m.From != reader
+			}
+		})
+	case message.InputsRequest:
+		return decodePositions(m, func(position txn.Position, homes txn.HomeSet) { e.answerInputsRequest(m.From, position, homes) })
+	case message.InputsDiscarded:
+		return decodePositions(m, func(position txn.Position, _ txn.HomeSet) { e.noteDiscardedInputs(reader, position) })
+	case message.InputsSubscription:
+		e.getPeer(m.From).subscribedRoundCount = subscriptionRoundCount
+		return nil
+	case message.Outcome:
+		return e.receiveOutcomes(m)
+	case message.OutcomeAcknowledgement:
+		return e.receiveOutcomeAcknowledgement(m)
+	case message.CheckpointNotice:
+		return e.receiveNotice(m)
+	default:
+		return fmt.Errorf("message of kind %d is not for a shard", m.Kind)
+	}
+}
+
+// decodeItems calls decode for each item of a message built from an itemBatch.
+func decodeItems(m message.Message, decode func(public *codec.Reader, values personal.Values)) error {
+	public, private := codec.NewReader(m.Public), codec.NewReader(m.Personal)
+	for len(public.GetRemaining()) > 0 {
+		decode(&public, private.GetBytes())
+	}
+	return errors.Join(public.Err(), private.Finish())
+}
+
+// decodePositions calls visit for each item that itemBatch.addPosition appended.
+func decodePositions(m message.Message, visit func(txn.Position, txn.HomeSet)) error {
+	return decodeItems(m, func(public *codec.Reader, _ personal.Values) {
+		if position, homes := txn.DecodePosition(public), txn.HomeSet(public.GetUint()); public.Err() == nil {
+			visit(position, homes)
+		}
+	})
+}
+
+// receiveInputs keeps inputs if they may be needed, and reports whether they were missing.
+func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
+	if t := e.transactions[inputs.position]; t != nil {
+		t.exchange.received, isFirst = replaceInputs(t.exchange.received, inputs)
+		// A transaction that is still gathering is scheduled by its blocker.
+		if t.exchange.sent != nil {
+			e.schedule(t)
+		}
+		return isFirst
+	}
+	for home := range inputs.homes.All() {
+		if e.homes[home].frontier.Covers(inputs.position) {
+			return false // already finished here
+		}
+	}
+	if len(e.earlyInputs) < maxEarlyInputsCount {
+		e.earlyInputs[inputs.position], isFirst = replaceInputs(e.earlyInputs[inputs.position], inputs)
+	}
+	return isFirst
+}
+
+func (e *Engine) claimEarlyInputs(t *transaction) {
+	if t.exchange == nil {
+		return
+	}
+	if early := e.earlyInputs[t.position]; early != nil {
+		t.exchange.received = append(t.exchange.received, early...)
+		delete(e.earlyInputs, t.position)
+	}
+}
+
+func (e *Engine) flushMessages() {
+	for peer := range e.iteratePeers {
+		e.flushBatch(peer.node, message.Inputs, &peer.inputs)
+		e.flushOutcomes(peer)
+		e.flushBatch(peer.node, message.InputsRequest, &peer.requests)
+		e.flushBatch(peer.node, message.InputsDiscarded, &peer.discards)
+	}
+}
+
+func (e *Engine) flushBatch(to txn.NodeID, kind message.Kind, batch *itemBatch) {
+	if len(batch.public) > 0 {
+		e.Send(message.Message{To: to, Kind: kind, Public: batch.public, Personal: batch.personal})
+		*batch = itemBatch{previousLength: min(len(batch.public), maxBufferBytes)}
+	}
+}

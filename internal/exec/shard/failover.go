@@ -1,0 +1,128 @@
+package shard
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// A read at a position has one answer on every replica, and every replica's interval for a bounded add
+// contains the exact row. So a writer executes on the inputs of whichever replica of a reader delivers
+// first, and a node that is down, paused or behind does not stall its zone.
+
+const (
+	// inputsRequestInterval is how long a writer waits for a peer's inputs before it asks for them.
+	inputsRequestInterval = 100 * time.Millisecond
+	// subscriptionRoundCount is the number of request rounds that one InputsSubscription lasts.
+	subscriptionRoundCount = 5
+	// maxDiscardedRoundCount is how many request rounds the other replicas get to supply inputs that
+	// one has discarded.
+	maxDiscardedRoundCount = 5
+)
+
+// requestMissingInputs asks every replica of a reader for inputs that are overdue, and subscribes to the
+// replicas of the readers that are bypassed, so that later transactions need no request. It also repeats
+// the outcomes that are unacknowledged.
+func (e *Engine) requestMissingInputs(now txn.Time) {
+	if !now.HasElapsed(e.requestedAt, inputsRequestInterval) || len(e.peers) == 1 {
+		return
+	}
+	e.requestedAt = now
+	for peer := range e.iteratePeers {
+		e.retryOutcomes(peer)
+		if peer.subscribedRoundCount = max(peer.subscribedRoundCount-1, 0); peer.isBypassed {
+			for _, replica := range peer.replicas {
+				e.Send(message.Message{To: replica, Kind: message.InputsSubscription})
+			}
+		}
+	}
+	for t := range e.iteratePending {
+		if t.exchange == nil || !t.isCommitted || !slices.Contains(t.exchange.writers, e.Self) {
+			continue
+		}
+		for _, reader := range t.exchange.readers {
+			if t.exchange.wasWaiting && reader != e.Self && findInputs(t.exchange.received, reader) < 0 {
+				e.requestInputs(t, e.getPeer(reader))
+			}
+		}
+		t.exchange.wasWaiting = true
+	}
+}
+
+func (e *Engine) requestInputs(t *transaction, reader *peerState) {
+	reader.requests.addPosition(t.position, t.record.Homes)
+	for _, replica := range reader.replicas {
+		e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
+	}
+	if t.exchange.discardedBy == reader.node {
+		t.exchange.discardedRoundCount++
+		e.hasLostInputs = e.hasLostInputs || t.exchange.discardedRoundCount > maxDiscardedRoundCount
+	}
+}
+
+// answerInputsRequest sends this node's inputs of a committed transaction, or reports that it has
+// discarded them. It sends nothing if it has yet to gather them.
+func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position, homes txn.HomeSet) {
+	if t := e.transactions[position]; t != nil {
+		if t.exchange != nil && t.exchange.sent != nil {
+			e.sendInputs(from, t.exchange.sent)
+		}
+		return
+	}
+	if inputs, isRetained := e.outbox.find(position); isRetained {
+		inputs.values = e.outboxValues[position]
+		e.sendInputs(from, &inputs)
+		return
+	}
+	for home := range homes.All() {
+		if !e.homes[home].frontier.Covers(position) {
+			return
+		}
+	}
+	e.getPeer(from).discards.addPosition(position, homes)
+}
+
+func (e *Engine) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
+	if t := e.transactions[position]; t != nil && t.exchange != nil && findInputs(t.exchange.received, reader) < 0 {
+		t.exchange.discardedBy = reader
+	}
+}
+
+// HasLostInputs reports whether a transaction needs inputs that have been discarded. The node can then
+// continue only from a replica's snapshot.
+func (e *Engine) HasLostInputs() bool { return e.hasLostInputs }
+
+// CountPendingThrough returns the number of committed, unfinished transactions that seals, indexed by
+// home, cover in all their homes.
+func (e *Engine) CountPendingThrough(seals []txn.Seal) (count int) {
+	for t := range e.iteratePending {
+		isCovered := t.isCommitted
+		for home := range t.record.Homes.All() {
+			isCovered = isCovered && seals[home].Covers(t.position)
+		}
+		if isCovered {
+			count++
+		}
+	}
+	return count
+}
+
+// SetReadable sets whether reads are answered. If not, all get ReadFailed, those that wait included.
+func (e *Engine) SetReadable(isReadable bool) {
+	if e.isUnreadable = !isReadable; isReadable {
+		return
+	}
+	for i := range e.parkedReads {
+		e.tryFinishRead(&e.parkedReads[i], true)
+	}
+	e.parkedReads = nil
+}
+
+// RetractCheckpoint tells the peers that this node has no usable checkpoint, so that they retain the
+// inputs that will follow its snapshot. The caller repeats it in place of Tick and Run.
+func (e *Engine) RetractCheckpoint(now txn.Time) {
+	e.getPeer(e.Self).notice = checkpointNotice{}
+	e.maintainOutbox(now)
+}

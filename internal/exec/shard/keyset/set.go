@@ -1,0 +1,116 @@
+// Package keyset is an ordered set of the keys of one relation, for a writer that must not pay for the
+// order. Add only appends. The first reader that finds many unsorted keys sorts them, so a relation that
+// is never scanned is never sorted.
+package keyset
+
+import (
+	"bytes"
+	"cmp"
+	"encoding/binary"
+	"slices"
+	"sync"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// inlineLength is how many bytes after the relation's prefix an item holds.
+	inlineLength = 15
+	// maxUnsortedCount is the number of keys that a reader filters instead of sorting them.
+	maxUnsortedCount = 32
+	// Each run is at least runSizeRatio times as long as the next.
+	runSizeRatio = 4
+)
+
+// item is a key without pointers. high and low hold its inline bytes, zero-padded, and then their count,
+// which is inlineLength+1 if the key is longer. The rest is then at offset in Set.suffixes.
+type item struct {
+	high, low      uint64
+	offset, length uint32
+}
+
+func newItem(key txn.Key) (_ item, suffix []byte) {
+	var inline [inlineLength + 1]byte
+	elements := key[txn.KeyPrefixLength:]
+	count := copy(inline[:inlineLength], elements)
+	inline[inlineLength] = byte(min(len(elements), inlineLength+1))
+	return item{high: binary.BigEndian.Uint64(inline[:]), low: binary.BigEndian.Uint64(inline[8:])}, elements[count:]
+}
+
+// Set is the keys. The zero value is empty. Cursors may run concurrently with each other and with nothing else.
+type Set struct {
+	suffixes []byte
+	// mutex serializes the readers that sort.
+	mutex    sync.Mutex
+	unsorted []item
+	// runs is sorted lists without duplicates. Neither it nor they are modified in place.
+	runs [][]item
+}
+
+// Add inserts key.
+func (s *Set) Add(key txn.Key) {
+	added, suffix := newItem(key)
+	if len(suffix) > 0 {
+		added.offset, added.length = uint32(len(s.suffixes)), uint32(len(suffix))
+		s.suffixes = append(s.suffixes, suffix...)
+	}
+	s.unsorted = append(s.unsorted, added)
+}
+
+func (s *Set) getSuffix(x item) []byte { return s.suffixes[x.offset:][:x.length] }
+
+func compareInline(x, y item) int {
+	if x.high != y.high {
+		return cmp.Compare(x.high, y.high)
+	}
+	return cmp.Compare(x.low, y.low)
+}
+
+func (s *Set) compareWithKey(x, y item, ySuffix []byte) int {
+	if order := compareInline(x, y); order != 0 || x.length == 0 {
+		return order
+	}
+	return bytes.Compare(s.getSuffix(x), ySuffix)
+}
+
+func (s *Set) compareItems(x, y item) int {
+	if order := compareInline(x, y); order != 0 || x.length == 0 {
+		return order
+	}
+	return bytes.Compare(s.getSuffix(x), s.getSuffix(y))
+}
+
+func (s *Set) sortItems(items []item) []item {
+	slices.SortFunc(items, s.compareItems)
+	return slices.CompactFunc(items, func(x, y item) bool { return s.compareItems(x, y) == 0 })
+}
+
+func (s *Set) mergeRuns(a, b []item) []item {
+	merged := make([]item, 0, len(a)+len(b))
+	for len(a) > 0 && len(b) > 0 {
+		switch order := s.compareItems(a[0], b[0]); {
+		case order < 0:
+			merged, a = append(merged, a[0]), a[1:]
+		case order > 0:
+			merged, b = append(merged, b[0]), b[1:]
+		default:
+			a = a[1:]
+		}
+	}
+	return append(append(merged, a...), b...)
+}
+
+// getRuns returns the contents of s. If isFinal, no key will be added, and one run is worth its cost.
+func (s *Set) getRuns(isFinal bool) (runs [][]item, unsorted []item) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.unsorted) > maxUnsortedCount || isFinal && len(s.runs) > 1 {
+		// The copy leaves the unsorted keys intact for a reader that is still filtering them.
+		run, count := s.sortItems(slices.Clone(s.unsorted)), len(s.runs)
+		for ; count > 0 && (isFinal || len(s.runs[count-1]) < runSizeRatio*len(run)); count-- {
+			run = s.mergeRuns(s.runs[count-1], run)
+		}
+		s.runs, s.unsorted = append(s.runs[:count:count], run), nil
+	}
+	return s.runs, s.unsorted
+}

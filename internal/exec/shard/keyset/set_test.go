@@ -1,0 +1,47 @@
+package keyset_test
+
+import (
+	"bytes"
+	"slices"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+	"pgregory.net/rapid"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/keyset"
+)
+
+// Keys share long prefixes and contain zero bytes, so that they differ only in padding or in the suffix.
+var keys = rapid.Custom(func(t *rapid.T) txn.Key {
+	key := append(txn.NewKey(1, 7), make([]byte, rapid.SampledFrom([]int{0, 7, 13, 20}).Draw(t, "zeroCount"))...)
+	return append(key, rapid.SliceOfN(rapid.SampledFrom([]byte{0, 1, 0xFF}), 0, 4).Draw(t, "tail")...)
+})
+
+func TestCursorMatchesASortedList(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var sets [2]keyset.Set
+		var added []txn.Key
+		for range 20 {
+			set := &sets[rapid.IntRange(0, 1).Draw(t, "set")]
+			for range rapid.IntRange(0, 50).Draw(t, "count") {
+				key := keys.Draw(t, "key")
+				set.Add(key)
+				added = append(added, key)
+			}
+			span, isReverse := txn.Span{Start: keys.Draw(t, "start"), End: keys.Draw(t, "end")}, rapid.Bool().Draw(t, "isReverse")
+			expected := slices.DeleteFunc(append([]txn.Key{}, added...), func(key txn.Key) bool { return !span.Contains(key) })
+			slices.SortFunc(expected, func(a, b txn.Key) int { return bytes.Compare(a, b) })
+			if expected = slices.CompactFunc(expected, func(a, b txn.Key) bool { return bytes.Equal(a, b) }); isReverse {
+				slices.Reverse(expected)
+			}
+			cursor, actual := keyset.NewCursor(span, isReverse), []txn.Key{}
+			cursor.AddSet(&sets[0], rapid.Bool().Draw(t, "isFinal"))
+			cursor.AddSet(&sets[1], false)
+			for key := cursor.Next(); key != nil; key = cursor.Next() {
+				actual = append(actual, slices.Clone(key))
+			}
+			require.Equal(t, expected, actual)
+		}
+	})
+}

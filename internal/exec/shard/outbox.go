@@ -1,0 +1,163 @@
+package shard
+
+import (
+	"cmp"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// DefaultOutboxBytes is the default of Config.OutboxBytes.
+const DefaultOutboxBytes = 64 << 20
+
+const (
+	// noticeInterval is the time between repeats of a checkpoint notice, and between outbox sweeps.
+	noticeInterval = 500 * time.Millisecond
+	// maxSilentSweepCount is the number of sweeps without a notice after which a node counts as down.
+	maxSilentSweepCount = 6
+	// Above laggingOutboxFactor times Config.OutboxBytes, inputs are not retained for a lagging node
+	// either. Above fullOutboxFactor times, the node takes no batches.
+	laggingOutboxFactor, fullOutboxFactor = 4, 8
+	// Every chunk of the outbox is examined at least once in this many sweeps, and in each if there are fewer.
+	outboxSweepPeriod = 16
+	// outboxValueLifetime is how long an entry keeps personal values, which only an outcome needs.
+	outboxValueLifetime = 30 * time.Second
+)
+
+// checkpointNotice says which transactions a node's durable checkpoint has finished: those that the
+// frontiers cover in all their homes, other than the pending ones.
+type checkpointNotice struct {
+	frontiers []txn.Seal // by home; nil if there is no checkpoint
+	pending   []txn.Position
+	// purgePoint is set only in this node's own notice.
+	purgePoint purge.Point
+}
+
+type outboxState struct {
+	outbox outboxChunks
+	// outboxValues holds the personal values of the few entries that have any.
+	outboxValues map[txn.Position]personal.Values
+	sweptAt      txn.Time
+	sweepCount   int
+}
+
+func (e *Engine) retainInputs(t *transaction) {
+	if t.exchange.sent == nil {
+		return
+	}
+	var buffer [8]int
+	entry := outboxEntry{inputs: *t.exchange.sent, writers: buffer[:0]}
+	for _, writer := range t.exchange.writers {
+		if writer != e.Self {
+			entry.writers = append(entry.writers, e.Topology.GetLocation(writer).Index)
+		}
+	}
+	if len(entry.writers) == 0 {
+		return
+	}
+	if e.outbox.add(&entry); len(t.exchange.sent.values) > 0 {
+		e.outboxValues[t.position] = t.exchange.sent.values
+	}
+}
+
+func (e *Engine) getOutboxLimit() int { return cmp.Or(e.OutboxBytes, DefaultOutboxBytes) }
+
+// IsOutboxFull reports whether the caller should stop appending batches, because two replicas of some
+// buckets have stopped checkpointing and the inputs that they need cannot be discarded.
+func (e *Engine) IsOutboxFull() bool {
+	return e.outbox.measureBytes() > fullOutboxFactor*e.getOutboxLimit()
+}
+
+// buildNotice describes a checkpoint of the current state.
+func (e *Engine) buildNotice() checkpointNotice {
+	notice := checkpointNotice{purgePoint: e.buildPurgePoint()}
+	for home := range e.homes {
+		notice.frontiers = append(notice.frontiers, e.homes[home].frontier)
+	}
+	for t := range e.iteratePending {
+		if t.exchange != nil && t.installed == t.record.Homes {
+			notice.pending = append(notice.pending, t.position)
+		}
+	}
+	slices.SortFunc(notice.pending, txn.Position.Compare)
+	return notice
+}
+
+func (n *checkpointNotice) hasFinished(inputs *sharedInputs) bool {
+	for home := range inputs.homes.All() {
+		if int(home) >= len(n.frontiers) || !n.frontiers[home].Covers(inputs.position) {
+			return false
+		}
+	}
+	_, isPending := slices.BinarySearchFunc(n.pending, inputs.position, txn.Position.Compare)
+	return !isPending
+}
+
+// receiveNotice keeps a peer's latest notice, which covers less than the one before if it lost its disk.
+func (e *Engine) receiveNotice(m message.Message) error {
+	r := codec.NewReader(m.Public)
+	notice := checkpointNotice{frontiers: codec.GetList(&r, txn.DecodeSeal), pending: codec.GetList(&r, txn.DecodePosition)}
+	if err := r.Finish(); err != nil {
+		return err
+	}
+	peer := e.getPeer(m.From)
+	peer.notice, peer.silentSweepCount = notice, 0
+	return nil
+}
+
+// maintainOutbox repeats this node's notice, and drops the entries that need not be retained.
+func (e *Engine) maintainOutbox(now txn.Time) {
+	if !now.HasElapsed(e.sweptAt, noticeInterval) || len(e.peers) == 1 {
+		return
+	}
+	e.sweptAt = now
+	var w codec.Writer
+	own := &e.getPeer(e.Self).notice
+	codec.PutList(&w, own.frontiers, txn.Seal.Encode)
+	codec.PutList(&w, own.pending, txn.Position.Encode)
+	for peer := range e.iteratePeers {
+		if e.findLocalReplica(peer.node) != e.Self {
+			peer.silentSweepCount++
+			e.Send(message.Message{To: peer.node, Kind: message.CheckpointNotice, Public: w})
+		}
+	}
+	maps.DeleteFunc(e.outboxValues, func(position txn.Position, _ personal.Values) bool {
+		return now.Sub(position.Time) > outboxValueLifetime
+	})
+	e.sweepCount++
+	isSmall := len(e.outbox.chunks) < outboxSweepPeriod
+	// The oldest go first, so a node that installs a recent snapshot finds the inputs that follow it.
+	e.outbox.sweep(func(chunkIndex int) bool { return isSmall || (chunkIndex+e.sweepCount)%outboxSweepPeriod == 0 }, func(entry *outboxEntry) bool {
+		return slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
+	})
+}
+
+// isRetainedFor reports whether inputs must be kept for the writers at index in their zones. A large
+// outbox does without one of them if the other two have checkpointed the result, because that one can
+// then take a snapshot even if another zone loses its disks.
+func (e *Engine) isRetainedFor(index int, inputs *sharedInputs) bool {
+	var unfinished *peerState
+	finishedCount := 0
+	for _, zone := range e.peerStates {
+		switch {
+		case zone == nil:
+		case zone[index].notice.hasFinished(inputs):
+			finishedCount++
+		default:
+			unfinished = &zone[index]
+		}
+	}
+	if unfinished == nil || finishedCount < 2 {
+		return unfinished != nil
+	}
+	if unfinished.silentSweepCount > maxSilentSweepCount {
+		return e.outbox.measureBytes() <= e.getOutboxLimit()
+	}
+	return e.outbox.measureBytes() <= laggingOutboxFactor*e.getOutboxLimit()
+}

@@ -1,0 +1,146 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// outboxChunkBytes is the size above which a chunk takes no more entries.
+	outboxChunkBytes = 32 << 10
+	// outboxEntryOverhead estimates an entry's part of its chunk's index, and its copies in a checkpoint.
+	outboxEntryOverhead = 180
+)
+
+// outboxEntry is the inputs that this node sent for a transaction that it has finished. Nodes
+// checkpoint independently, so a writer that restarts may execute the transaction again after this
+// node's rows have moved on, and a writer in another zone asks if its own reader is down. The entry
+// lasts until every other writer has checkpointed its result in every zone.
+type outboxEntry struct {
+	inputs sharedInputs
+	// writers holds the indexes in the zone of the other writers, so the entry is valid on any replica.
+	writers []int
+}
+
+func (entry *outboxEntry) encode(w *codec.Writer) {
+	entry.inputs.encode(w)
+	w.PutCount(len(entry.writers))
+	for _, index := range entry.writers {
+		w.PutCount(index)
+	}
+}
+
+// decode reuses entry.writers.
+func (entry *outboxEntry) decode(r *codec.Reader) {
+	entry.inputs, entry.writers = decodeSharedInputs(r, 0), entry.writers[:0]
+	for range r.GetCount() {
+		entry.writers = append(entry.writers, int(r.GetUint()))
+	}
+}
+
+// outboxChunk is consecutive entries in their encoding, since nearly all are dropped without being read.
+type outboxChunk struct {
+	// data only grows, so a checkpoint that is being written can share it.
+	data            codec.Writer
+	lastOffset      int
+	lowest, highest txn.Position
+	// offsets indexes data[:indexedLength]. The first request that may concern the chunk builds it.
+	offsets       map[txn.Position]int
+	indexedLength int
+}
+
+func (c *outboxChunk) decodeAt(offset int, entry *outboxEntry) (end int) {
+	r := codec.NewReader(c.data[offset:])
+	entry.decode(&r)
+	return len(c.data) - len(r.GetRemaining())
+}
+
+// outboxChunks is the entries, oldest first.
+type outboxChunks struct {
+	chunks                []outboxChunk
+	entryCount, byteCount int
+}
+
+func (o *outboxChunks) measureBytes() int { return o.byteCount + outboxEntryOverhead*o.entryCount }
+
+func (o *outboxChunks) add(entry *outboxEntry) {
+	position := entry.inputs.position
+	if count := len(o.chunks); count == 0 || len(o.chunks[count-1].data) > outboxChunkBytes {
+		o.chunks = append(o.chunks, outboxChunk{lowest: position, highest: position})
+		if count > 0 {
+			o.chunks[count].data = make(codec.Writer, 0, outboxChunkBytes+outboxChunkBytes/8)
+		}
+	}
+	c := &o.chunks[len(o.chunks)-1]
+	c.lastOffset, c.lowest, c.highest = len(c.data), txn.MinPosition(c.lowest, position), txn.MaxPosition(c.highest, position)
+	entry.encode(&c.data)
+	o.entryCount, o.byteCount = o.entryCount+1, o.byteCount+len(c.data)-c.lastOffset
+}
+
+// find returns the inputs of the transaction at position, without personal values.
+func (o *outboxChunks) find(position txn.Position) (_ sharedInputs, isFound bool) {
+	var entry outboxEntry
+	for i := range slices.Backward(o.chunks) {
+		c := &o.chunks[i]
+		if position.Less(c.lowest) || c.highest.Less(position) {
+			continue
+		}
+		if c.offsets == nil {
+			c.offsets = map[txn.Position]int{}
+		}
+		for c.indexedLength < len(c.data) {
+			end := c.decodeAt(c.indexedLength, &entry)
+			c.offsets[entry.inputs.position], c.indexedLength = c.indexedLength, end
+		}
+		if offset, isFound := c.offsets[position]; isFound {
+			c.decodeAt(offset, &entry)
+			return entry.inputs, true
+		}
+	}
+	return sharedInputs{}, false
+}
+
+// sweep drops entries that are not retained, oldest first. It examines a chunk only if its last entry can
+// be dropped, or if isDue selects its index.
+func (o *outboxChunks) sweep(isDue func(chunkIndex int) bool, isRetained func(*outboxEntry) bool) {
+	var entry outboxEntry
+	chunks := o.chunks
+	o.chunks = nil
+	for i := range chunks {
+		c := &chunks[i]
+		if c.decodeAt(c.lastOffset, &entry); !isDue(i) && isRetained(&entry) {
+			o.chunks = append(o.chunks, *c)
+			continue
+		}
+		for offset := 0; offset < len(c.data); {
+			end := c.decodeAt(offset, &entry)
+			if isRetained(&entry) {
+				o.add(&entry)
+			}
+			o.entryCount, o.byteCount, offset = o.entryCount-1, o.byteCount-(end-offset), end
+		}
+	}
+}
+
+// capture returns a function that appends the current entries, and may run on another goroutine.
+func (o *outboxChunks) capture() func(*codec.Writer) {
+	chunks, entryCount, byteCount := slices.Clone(o.chunks), o.entryCount, o.byteCount
+	return func(w *codec.Writer) {
+		w.PutCount(entryCount)
+		*w = slices.Grow(*w, byteCount)
+		for i := range chunks {
+			*w = append(*w, chunks[i].data...)
+		}
+	}
+}
+
+// restore consumes what capture's function appended.
+func (o *outboxChunks) restore(r *codec.Reader) {
+	var entry outboxEntry
+	for range r.GetCount() {
+		entry.decode(r)
+		o.add(&entry)
+	}
+}

@@ -1,0 +1,75 @@
+package shard
+
+import (
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// Status says how a record ended. Only StatusCommitted changes data.
+type Status uint8
+
+// The statuses. The numbers are part of the wire format.
+const (
+	StatusCommitted Status = iota + 1
+	// StatusFailed is a SQL error, which Outcome.Results holds.
+	StatusFailed
+	// StatusStaleGuess is kv.ErrStaleGuess.
+	StatusStaleGuess
+	// StatusTooLarge means that the spans held more than MaxSpanRowCount rows.
+	StatusTooLarge
+	// StatusNotSequenced means that a home's seal passed the record's position or expiry without it,
+	// or that a view or a fence excludes the record. The submitter infers it; no shard reports it.
+	StatusNotSequenced
+)
+
+// Outcome is the result of one record.
+type Outcome struct {
+	ID       txn.ID
+	Position txn.Position
+	Status   Status
+	// Results is the Evaluator's encoding.
+	Results []byte
+	// Values holds the personal values that the transaction read, if the record asked for them.
+	Values personal.Values
+}
+
+// isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone
+// does. Unless that is the gateway's own node, so does its replica in the next zone: only a responder
+// encodes results, so they could not be requested once that writer has turned out to be down.
+func (e *Engine) isResponder(t *transaction) bool {
+	origin := t.record.ID.Origin
+	localOrigin := e.findLocalReplica(origin)
+	if localOrigin == 0 || t.exchange != nil && t.exchange.responder != e.Self {
+		return false
+	}
+	return localOrigin == origin || localOrigin != e.Self && e.getPeer(origin).replicas[0] == localOrigin
+}
+
+func (e *Engine) reportOutcome(outcome Outcome) {
+	if outcome.ID.Origin == e.Self {
+		e.OnOutcome(outcome)
+		return
+	}
+	pending := &e.getPeer(outcome.ID.Origin).outcomes
+	outcome.ID.Encode(&pending.public)
+	outcome.Position.Encode(&pending.public)
+	pending.public.PutByte(byte(outcome.Status))
+	pending.public.PutBytes(outcome.Results)
+	pending.personal.PutBytes(outcome.Values)
+}
+
+func (e *Engine) receiveOutcomes(m message.Message) error {
+	retries := &e.getPeer(m.From).retries
+	retries.received = append(retries.received, identifyOutcomes(m))
+	return decodeItems(m, func(public *codec.Reader, values personal.Values) {
+		outcome := Outcome{
+			ID: txn.DecodeID(public), Position: txn.DecodePosition(public), Status: Status(public.GetByte()),
+			Results: public.GetBytes(), Values: values,
+		}
+		if public.Err() == nil {
+			e.OnOutcome(outcome)
+		}
+	})
+}

@@ -1,0 +1,68 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+)
+
+// buildPurgePoint returns the erasures of the region's home that this node has executed. An erasure is
+// a single-home transaction that writes a span.
+func (e *Engine) buildPurgePoint() purge.Point {
+	var pending []txn.Position
+	for t := range e.iteratePending {
+		if t.installed.Contains(e.region) && !t.record.IsCrossBorder() &&
+			slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode == txn.Write }) {
+			pending = append(pending, t.position)
+		}
+	}
+	return purge.NewPoint(e.homes[e.region].frontier, pending)
+}
+
+// GetPurgePoint returns the erasures that the durable checkpoint reflects.
+func (e *Engine) GetPurgePoint() purge.Point { return e.getPeer(e.Self).notice.purgePoint }
+
+// valueCopiers holds the positions of the pending transactions that write rows of the region's home, by
+// partition value. Such a transaction may copy the personal values that it reads in
+// that partition. The empty value stands for every partition.
+type valueCopiers map[string][]txn.Position
+
+func (e *Engine) findValueCopiers() valueCopiers {
+	copiers := valueCopiers{}
+	for t := range e.iteratePending {
+		add := func(mode txn.Mode, key txn.Key, partitionValue []byte) {
+			if mode != txn.Read && key.GetHome() == e.region {
+				copiers[string(partitionValue)] = append(copiers[string(partitionValue)], t.position)
+			}
+		}
+		for _, access := range t.record.Footprint.Keys {
+			add(access.Mode, access.Key, access.Key.PartitionValue())
+		}
+		for _, access := range t.record.Footprint.Spans {
+			var partitionValue []byte
+			if _, isOnePartition := access.GetBucket(); isOnePartition {
+				partitionValue = access.Start.PartitionValue()
+			}
+			add(access.Mode, access.Start, partitionValue)
+		}
+	}
+	for _, positions := range copiers {
+		slices.SortFunc(positions, txn.Position.Compare)
+	}
+	return copiers
+}
+
+// mayCopy reports whether a pending transaction may copy the values of key's version at position, which
+// the one at next has superseded. Otherwise a checkpoint omits them, or a transaction in doubt that only
+// reads the row would keep overwritten values on disk.
+func (c valueCopiers) mayCopy(key txn.Key, position, next txn.Position) bool {
+	return slices.ContainsFunc([][]txn.Position{c[string(key.PartitionValue())], c[""]}, func(positions []txn.Position) bool {
+		// The transaction at position wrote the version, and the first one above it reads it.
+		index, isWriter := slices.BinarySearchFunc(positions, position, txn.Position.Compare)
+		for isWriter && index < len(positions) && positions[index] == position {
+			index++
+		}
+		return index < len(positions) && !next.Less(positions[index])
+	})
+}

@@ -1,0 +1,187 @@
+package shard
+
+import (
+	"bytes"
+	"math"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// maxListedKeyCount is the number of keys above which a transaction is quarantined by one span for
+// each relation that it writes, so that a bulk write does not make every Quarantine large.
+const maxListedKeyCount = 4096
+
+// Quarantine is the part of one node's buckets that is pending behind overdue cross-border
+// transactions. It is immutable. It only makes gateways refuse, so no result depends on it.
+type Quarantine struct {
+	// Since is the position time of the oldest of those transactions on the node.
+	Since txn.Time
+	// Positions is sorted, and holds the overdue transactions and those that wait for them.
+	Positions []txn.Position
+	// Writes is what they may write. A key has mode Add if all of them only add to it, and its bounds
+	// are then the sums of theirs. Unlike in a record's footprint, such a key may lie in a span.
+	Writes txn.Footprint
+}
+
+// BuildQuarantine returns nil unless a transaction is blocked: it is undecided with a position time
+// below overdueBefore, or one of the quarantines of the zone's other nodes has it, or it waits for a
+// blocked one.
+func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) *Quarantine {
+	var blocked []*transaction
+	var isBlocked map[*transaction]bool
+	addBlocked := func(t *transaction) {
+		if t == nil || t.isFinished || t.installed == 0 || isBlocked[t] {
+			return
+		}
+		if isBlocked == nil {
+			isBlocked = map[*transaction]bool{}
+		}
+		isBlocked[t], blocked = true, append(blocked, t)
+	}
+	for t := range e.iteratePending {
+		if !t.isCommitted && t.position.Time < overdueBefore {
+			addBlocked(t)
+		}
+	}
+	for _, peer := range peers {
+		for _, position := range peer.Positions {
+			addBlocked(e.transactions[position])
+		}
+	}
+	if blocked == nil {
+		return nil
+	}
+	q := &Quarantine{Since: txn.NoDeadline}
+	for i := 0; i < len(blocked); i++ {
+		t := blocked[i]
+		for _, waiter := range t.waiters {
+			addBlocked(waiter)
+		}
+		q.Since, q.Positions = min(q.Since, t.position.Time), append(q.Positions, t.position)
+		e.appendPendingWrites(&q.Writes, t)
+	}
+	slices.SortFunc(q.Positions, txn.Position.Compare)
+	q.Writes = txn.Footprint{Keys: mergeKeyAccesses(q.Writes.Keys), Spans: mergeSpanAccesses(q.Writes.Spans)}
+	return q
+}
+
+// appendPendingWrites appends the keys and spans in which readers on this node wait for t.
+func (e *Engine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
+	var spans []txn.SpanAccess
+	var lastKeys []txn.Key
+	for i, access := range t.record.Footprint.Keys {
+		switch last := len(spans) - 1; {
+		case t.keys[i].chain == nil:
+		case len(t.keys) <= maxListedKeyCount:
+			writes.Keys = append(writes.Keys, access)
+		case last >= 0 && getRelationKey(spans[last].Start) == getRelationKey(access.Key):
+			lastKeys[last] = access.Key
+		default:
+			spans, lastKeys = append(spans, txn.SpanAccess{Span: txn.Span{Start: access.Key}, Mode: txn.Write}), append(lastKeys, access.Key)
+		}
+	}
+	for i := range spans {
+		spans[i].End = lastKeys[i].GetSuccessor()
+	}
+	writes.Spans = append(writes.Spans, spans...)
+	for _, access := range t.record.Footprint.Spans {
+		if access.Mode == txn.Write && t.installed.Contains(access.Start.GetHome()) && e.ownsPartOf(access.Span) {
+			writes.Spans = append(writes.Spans, access)
+		}
+	}
+}
+
+func mergeKeyAccesses(accesses []txn.KeyAccess) (merged []txn.KeyAccess) {
+	slices.SortStableFunc(accesses, func(a, b txn.KeyAccess) int { return bytes.Compare(a.Key, b.Key) })
+	for _, access := range accesses {
+		if len(merged) == 0 || !bytes.Equal(merged[len(merged)-1].Key, access.Key) {
+			merged = append(merged, txn.KeyAccess{Key: access.Key, Mode: txn.Add})
+		}
+		if sum := &merged[len(merged)-1]; access.Mode != txn.Add || sum.Mode != txn.Add || !accumulateBounds(sum, access.Bounds) {
+			sum.Mode, sum.Bounds = txn.Write, nil
+		}
+	}
+	return merged
+}
+
+// accumulateBounds adds bounds to those of sum, and reports whether the results fit in an int64.
+func accumulateBounds(sum *txn.KeyAccess, bounds []txn.AddBound) bool {
+	for _, bound := range bounds {
+		index := slices.IndexFunc(sum.Bounds, func(known txn.AddBound) bool { return known.Field >= bound.Field })
+		if index < 0 {
+			index = len(sum.Bounds)
+		}
+		if index == len(sum.Bounds) || sum.Bounds[index].Field != bound.Field {
+			sum.Bounds = slices.Insert(sum.Bounds, index, txn.AddBound{Field: bound.Field})
+		}
+		total := &sum.Bounds[index]
+		if total.Min < math.MinInt64-bound.Min || total.Max > math.MaxInt64-bound.Max {
+			return false
+		}
+		total.Min, total.Max = total.Min+bound.Min, total.Max+bound.Max
+	}
+	return true
+}
+
+func mergeSpanAccesses(accesses []txn.SpanAccess) (merged []txn.SpanAccess) {
+	slices.SortFunc(accesses, func(a, b txn.SpanAccess) int { return bytes.Compare(a.Start, b.Start) })
+	for _, access := range accesses {
+		if last := len(merged) - 1; last < 0 || !merged[last].Overlaps(access.Span) {
+			merged = append(merged, access)
+		} else if bytes.Compare(merged[last].End, access.End) < 0 {
+			merged[last].End = access.End
+		}
+	}
+	return merged
+}
+
+// ContainsPosition reports whether the transaction at position is blocked.
+func (q *Quarantine) ContainsPosition(position txn.Position) bool {
+	_, isFound := slices.BinarySearchFunc(q.Positions, position, txn.Position.Compare)
+	return isFound
+}
+
+// FindAddBounds returns the sums of the bounds of the blocked adds to key, or nil.
+func (q *Quarantine) FindAddBounds(key txn.Key) []txn.AddBound {
+	if index, isFound := q.Writes.FindKey(key); isFound {
+		return q.Writes.Keys[index].Bounds
+	}
+	return nil
+}
+
+// FindConflict returns a key at which a transaction with footprint would wait for a blocked one, or
+// nil. It assumes that no bounded add of footprint is ambiguous.
+func (q *Quarantine) FindConflict(footprint *txn.Footprint) txn.Key {
+	keys, spans := q.Writes.Keys, q.Writes.Spans
+	for _, access := range footprint.Keys {
+		if index, isFound := q.Writes.FindKey(access.Key); isFound && (access.Mode != txn.Add || keys[index].Mode != txn.Add) {
+			return access.Key
+		}
+		if _, isFound := q.Writes.FindSpan(access.Key); isFound {
+			return access.Key
+		}
+	}
+	for _, access := range footprint.Spans {
+		if index, _ := q.Writes.FindKey(access.Start); index < len(keys) && access.Contains(keys[index].Key) {
+			return keys[index].Key
+		}
+		if index, _ := q.Writes.FindSpan(access.Start); index < len(spans) && access.Overlaps(spans[index].Span) {
+			return access.Start
+		}
+	}
+	return nil
+}
+
+// Encode appends q.
+func (q *Quarantine) Encode(w *codec.Writer) {
+	w.PutInt(int64(q.Since))
+	codec.PutList(w, q.Positions, txn.Position.Encode)
+	q.Writes.Encode(w)
+}
+
+// DecodeQuarantine consumes a Quarantine.
+func DecodeQuarantine(r *codec.Reader) *Quarantine {
+	return &Quarantine{Since: txn.Time(r.GetInt()), Positions: codec.GetList(r, txn.DecodePosition), Writes: txn.DecodeFootprint(r)}
+}

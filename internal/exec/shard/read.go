@@ -1,0 +1,257 @@
+package shard
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	// maxParkedTime is how long a read waits before it is answered with the reason. The gateway then
+	// checks its deadline and asks again, so abandoned reads do not accumulate.
+	maxParkedTime = 200 * time.Millisecond
+	// maxPageBytes ends a page early.
+	maxPageBytes        = 1 << 20
+	typicalPageRowCount = 12
+)
+
+// ReadMode says what a read does about a pending version.
+type ReadMode uint8
+
+const (
+	// ReadWaiting waits for it.
+	ReadWaiting ReadMode = iota
+	// ReadWithoutWaiting reports ReadBlocked at once, so that the reader can go below it.
+	ReadWithoutWaiting
+	// ReadGuessing ignores it, and Position too: it returns the newest executed versions.
+	ReadGuessing
+)
+
+// ReadRequest asks for this node's rows in a span at a snapshot position.
+type ReadRequest struct {
+	// Span is the single key Span.Start if Span.End is nil.
+	Span     txn.Span
+	Position txn.Position
+	// Barrier makes the read wait until every erasure in Span at or below it has executed.
+	Barrier                 txn.Seal
+	Mode                    ReadMode
+	IsReverse, WithPersonal bool
+	// Limit bounds the keys examined in a span. It is at least 1.
+	Limit int
+}
+
+// ReadStatus says whether a read was served.
+type ReadStatus uint8
+
+const (
+	// ReadServed means that the result has rows, or that there are none.
+	ReadServed ReadStatus = iota
+	// ReadBehind means that the home's log has not reached the position on this node.
+	ReadBehind
+	// ReadBlocked means that the transaction at ReadResult.Position is pending on the next row.
+	ReadBlocked
+	// ReadTooOld means that a version that the position needs has been collected.
+	// ReadResult.Position is then the home's frontier on this node.
+	ReadTooOld
+	// ReadFailed means that this node could not read its storage, or has not caught up.
+	ReadFailed
+)
+
+// ReadResult is one page of rows.
+type ReadResult struct {
+	Status ReadStatus
+	Rows   []storage.KeyVersion
+	// Resume is nil if the span is exhausted. Otherwise it is the first key that was not examined.
+	Resume txn.Key
+	// Position is the newest version examined, absent rows included, if Status is ReadServed.
+	Position txn.Position
+	// blocker is the transaction at Position, if Status is ReadBlocked.
+	blocker *transaction
+}
+
+// parkedRead is a read whose answer is not final.
+type parkedRead struct {
+	request ReadRequest
+	// deadline is 0 until the first Run after TryReadOrPark.
+	deadline txn.Time
+	// blocker is the transaction that it waits for, or nil if it waits for the frontier.
+	blocker *transaction
+	// Either reply gets the answer, or wake tells the reader to ask again.
+	reply func(ReadResult)
+	wake  func()
+}
+
+// Read calls reply exactly once, now or from a later Run.
+func (e *Engine) Read(now txn.Time, request ReadRequest, reply func(ReadResult)) {
+	if read := (parkedRead{request: request, deadline: now.Add(maxParkedTime), reply: reply}); !e.tryFinishRead(&read, false) {
+		e.parkedReads = append(e.parkedReads, read)
+	}
+}
+
+// TryReadOrPark is TryRead. If the answer is not final, a later Run calls wake exactly once: when TryRead
+// may have a final answer, or after maxParkedTime. So the reading is done on the reader's goroutine.
+func (e *Engine) TryReadOrPark(request *ReadRequest, wake func()) (ReadResult, bool) {
+	result, isFinal := e.TryRead(request)
+	if !isFinal {
+		e.parkedMutex.Lock()
+		defer e.parkedMutex.Unlock()
+		e.parkedReads = append(e.parkedReads, parkedRead{request: *request, blocker: result.blocker, wake: wake})
+	}
+	return result, isFinal
+}
+
+// tryFinishRead calls back and returns true, or notes what read waits for.
+func (e *Engine) tryFinishRead(read *parkedRead, isExpired bool) bool {
+	result, isFinal := e.TryRead(&read.request)
+	switch read.blocker = result.blocker; {
+	case !isFinal && !isExpired:
+		return false
+	case read.wake != nil:
+		read.wake()
+	default:
+		read.reply(result)
+	}
+	return true
+}
+
+func (e *Engine) retryParkedReads(now txn.Time) {
+	remaining := e.parkedReads[:0]
+	for _, read := range e.parkedReads {
+		if read.deadline == 0 {
+			read.deadline = now.Add(maxParkedTime)
+		}
+		isExpired := now >= read.deadline
+		switch {
+		case !isExpired && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished):
+			remaining = append(remaining, read)
+		case read.wake != nil:
+			read.wake()
+		case !e.tryFinishRead(&read, isExpired):
+			remaining = append(remaining, read)
+		}
+	}
+	clear(e.parkedReads[len(remaining):])
+	e.parkedReads = remaining
+}
+
+func (e *Engine) isBehind(request *ReadRequest) bool {
+	frontier := e.homes[request.Span.Start.GetHome()].frontier
+	return !frontier.Covers(request.Position) || frontier.Less(request.Barrier)
+}
+
+// TryRead answers request from the current state, and reports whether that answer is final. If it
+// is not, Read would wait. It changes nothing.
+func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
+	if e.isUnreadable {
+		return ReadResult{Status: ReadFailed}, true
+	}
+	if result, isAnswered := e.checkImportedRead(request); isAnswered {
+		return result, result.Status == ReadTooOld
+	}
+	page := pageBuilder{request: *request, rows: e.rows}
+	if request.Mode != ReadGuessing {
+		if e.isBehind(request) {
+			return ReadResult{Status: ReadBehind}, false
+		}
+		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition())); writer != nil {
+			page.markBlocked(writer)
+			// Going below a writer that lies above Position would not get past the barrier.
+			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position)
+		}
+	}
+	var err error
+	if key := request.Span.Start; request.Span.End == nil {
+		stored := storage.KeyVersion{Key: key}
+		newest := e.rows.log.Use(key, e.rows.log.ComputeHash(key))
+		if newest == nil {
+			stored.Version, err = e.rows.readStored(key)
+		}
+		page.add(newest, stored)
+	} else if page.examine(e.rows.getTombstone(key)) {
+		page.result, err = page.scanSpan()
+	}
+	if err != nil {
+		return ReadResult{Status: ReadFailed}, true
+	}
+	if page.result.Status == ReadTooOld {
+		page.result.Position = e.homes[request.Span.Start.GetHome()].frontier.GetLastPosition()
+	}
+	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting
+}
+
+// pageBuilder accumulates the result of one request.
+type pageBuilder struct {
+	request             ReadRequest
+	rows                *versionStore
+	result              ReadResult
+	keyCount, byteCount int
+}
+
+// scanSpan takes p by value, so that only a scan moves it to the heap.
+func (p pageBuilder) scanSpan() (ReadResult, error) {
+	err := p.rows.scan(p.request.Span, p.request.IsReverse, p.request.WithPersonal, p.add)
+	return p.result, err
+}
+
+func (p *pageBuilder) markBlocked(writer *transaction) {
+	p.result = ReadResult{Status: ReadBlocked, Position: writer.position, blocker: writer}
+}
+
+// examine notes that the result depends on the version at position. It fails if that is above the
+// snapshot, which means that the version before it is gone.
+func (p *pageBuilder) examine(position txn.Position) bool {
+	if p.request.Mode != ReadGuessing && p.request.Position.Less(position) {
+		p.result = ReadResult{Status: ReadTooOld}
+		return false
+	}
+	p.result.Position = txn.MaxPosition(p.result.Position, position)
+	return true
+}
+
+// add examines the next key, whose newest version is in the log or else in found, and reports whether the
+// page has room for more.
+func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bool {
+	if p.keyCount > 0 && (p.keyCount >= p.request.Limit || p.byteCount >= maxPageBytes) {
+		p.result.Resume = found.Key
+		return false
+	}
+	switch {
+	case newest == nil:
+	case p.request.Mode == ReadGuessing:
+		found.Version = newest.GetVersion()
+		found.Row = p.rows.findChain(newest).guessRow(found.Row)
+	default:
+		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil {
+			// The reader may need only the rows so far.
+			if p.result.Resume = found.Key; p.keyCount == 0 {
+				p.markBlocked(blocker)
+			}
+			return false
+		}
+		var isKnown bool
+		if found.Version, isKnown = p.rows.readSnapshot(newest, p.request.Position); !isKnown {
+			p.result = ReadResult{Status: ReadTooOld}
+			return false
+		}
+	}
+	if found.Row == nil && found.Position == (txn.Position{}) {
+		found.Position = p.rows.getTombstone(found.Key)
+	}
+	if !p.examine(found.Position) {
+		return false
+	}
+	p.keyCount++
+	if found.Row != nil {
+		if !p.request.WithPersonal {
+			found.Personal = nil
+		}
+		p.byteCount += len(found.Key) + len(found.Row) + len(found.Personal)
+		if p.result.Rows == nil && p.request.Span.End != nil {
+			p.result.Rows = make([]storage.KeyVersion, 0, min(p.request.Limit, typicalPageRowCount))
+		}
+		p.result.Rows = append(p.result.Rows, found)
+	}
+	return true
+}

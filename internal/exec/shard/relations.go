@@ -1,0 +1,172 @@
+package shard
+
+import (
+	"bytes"
+	"encoding/binary"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/keyset"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// The log has no order by key, and a scan needs one only where storage is not enough: for the keys that
+// are pending, await a checkpoint, or have older versions that are still readable. Each relation lists
+// those in generations, one for each checkpoint, which are dropped whole.
+
+// relationKey is the home and relation ID at the start of a key.
+type relationKey uint64
+
+func getRelationKey(key txn.Key) relationKey {
+	return relationKey(key[0])<<32 | relationKey(binary.BigEndian.Uint32(key[1:]))
+}
+
+func (k relationKey) buildPrefix() txn.Key { return txn.NewKey(txn.Home(k>>32), txn.RelationID(k)) }
+
+type relationState struct {
+	// current is the generation of the next checkpoint, or nil. sealed is the earlier ones, oldest first.
+	current *keyset.Set
+	sealed  []sealedKeys
+	// tombstone is the newest deletion that has been collected. It stands in for the position of any
+	// absent row without one. deletion is the newest deletion, collected or not.
+	tombstone, deletion txn.Position
+	isDiscarded         bool
+}
+
+type sealedKeys struct {
+	keys     *keyset.Set
+	deletion txn.Position
+}
+
+// generation is the relations of one home that listed keys before one checkpoint.
+type generation struct {
+	relations  []*relationState
+	epoch      uint64
+	newestTime txn.Time
+	// seenAt is the first Tick after the generation was sealed.
+	seenAt txn.Time
+}
+
+type homeVersions struct {
+	current generation
+	sealed  []generation
+	// collectedTime is the time through which superseded versions are readable only by pending transactions.
+	collectedTime txn.Time
+	// foldedTime is the time through which some adds have no version of their own. It is at most collectedTime.
+	foldedTime txn.Time
+}
+
+func (s *versionStore) openRelation(key txn.Key) *relationState {
+	relation := s.relations[getRelationKey(key)]
+	if relation == nil {
+		relation = &relationState{}
+		s.relations[getRelationKey(key)] = relation
+	}
+	return relation
+}
+
+// getTombstone returns the tombstone of the relation of key.
+func (s *versionStore) getTombstone(key txn.Key) txn.Position {
+	if relation := s.relations[getRelationKey(key)]; relation != nil {
+		return relation.tombstone
+	}
+	return txn.Position{}
+}
+
+// listKey puts key in the current generation.
+func (s *versionStore) listKey(key txn.Key) {
+	relation := s.openRelation(key)
+	if relation.current == nil {
+		current := &s.homes[key.GetHome()].current
+		relation.current, current.relations = &keyset.Set{}, append(current.relations, relation)
+	}
+	relation.current.Add(key)
+}
+
+func (s *versionStore) noteWriteTime(key txn.Key, time txn.Time) {
+	current := &s.homes[key.GetHome()].current
+	current.newestTime = max(current.newestTime, time)
+}
+
+// sealGenerations ends the current generations, just before a checkpoint takes their rows.
+func (s *versionStore) sealGenerations() {
+	for home := range s.homes {
+		state := &s.homes[home]
+		if state.current.relations == nil {
+			continue
+		}
+		for _, relation := range state.current.relations {
+			relation.sealed, relation.current = append(relation.sealed, sealedKeys{relation.current, relation.deletion}), nil
+		}
+		state.current.epoch = s.log.GetEpoch()
+		state.sealed, state.current = append(state.sealed, state.current), generation{}
+	}
+}
+
+func (h *homeVersions) dropOldestGeneration() {
+	for _, relation := range h.sealed[0].relations {
+		relation.tombstone = txn.MaxPosition(relation.tombstone, relation.sealed[0].deletion)
+		relation.sealed[0], relation.sealed = sealedKeys{}, relation.sealed[1:]
+	}
+	h.sealed = h.sealed[1:]
+}
+
+// listedCursor iterates over the newest versions of the listed keys in a span. current is nil at the end.
+type listedCursor struct {
+	keys    keyset.Cursor
+	log     *versionlog.Log
+	current *versionlog.Entry
+}
+
+func (s *versionStore) openCursor(span txn.Span, isReverse bool) listedCursor {
+	cursor := listedCursor{keys: keyset.NewCursor(span, isReverse), log: s.log}
+	if relation := s.relations[getRelationKey(span.Start)]; relation != nil && !span.IsEmpty() {
+		for _, sealed := range relation.sealed {
+			cursor.keys.AddSet(sealed.keys, true)
+		}
+		if relation.current != nil {
+			cursor.keys.AddSet(relation.current, false)
+		}
+		cursor.advance()
+	}
+	return cursor
+}
+
+// advance skips the keys that have been evicted, for which storage is enough.
+func (c *listedCursor) advance() {
+	for c.current = nil; c.current == nil; {
+		key := c.keys.Next()
+		if key == nil {
+			return
+		}
+		c.current = c.log.Find(key, c.log.ComputeHash(key))
+	}
+}
+
+// scan calls visit for each key in span that is listed or has a stored row, until visit returns false.
+// visit gets the newest version and only the key if it is listed, and otherwise nil and the stored row.
+func (s *versionStore) scan(span txn.Span, isReverse, withPersonal bool, visit func(*versionlog.Entry, storage.KeyVersion) bool) error {
+	cursor := s.openCursor(span, isReverse)
+	proceed := true
+	visitListed := func() {
+		proceed = visit(cursor.current, storage.KeyVersion{Key: cursor.current.GetKey()})
+		cursor.advance()
+	}
+	err := s.storage.Scan(span, isReverse, withPersonal, func(stored storage.KeyVersion) bool {
+		for proceed && cursor.current != nil {
+			order := bytes.Compare(cursor.current.GetKey(), stored.Key)
+			if order != 0 && (order > 0) != isReverse {
+				break
+			}
+			if visitListed(); order == 0 {
+				return proceed
+			}
+		}
+		proceed = proceed && visit(nil, stored)
+		return proceed
+	})
+	for err == nil && proceed && cursor.current != nil {
+		visitListed()
+	}
+	return err
+}

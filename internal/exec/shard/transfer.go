@@ -1,0 +1,231 @@
+package shard
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// This file is what package hometransfer needs from an Engine to copy the rows of a home between regions.
+
+// transferState is one home's part in transfers. The caller restores it after a restart.
+type transferState struct {
+	// readableFrom is the frontier below which the home's rows match no position.
+	readableFrom txn.Seal
+	// pinnedTime, unless 0, is the time of a seal whose versions are not collected.
+	pinnedTime txn.Time
+}
+
+// RelationDeletion is the newest deletion of a row of one relation.
+type RelationDeletion struct {
+	Relation txn.RelationID
+	Position txn.Position
+}
+
+// SetReadableFrom makes the reads of home wait, and withholds its digest, while its frontier is below seal.
+// Reads below seal then fail.
+func (e *Engine) SetReadableFrom(home txn.Home, seal txn.Seal) {
+	e.homes[home].transfer.readableFrom = seal
+}
+
+// IsImporting reports whether home's frontier is below the seal given to SetReadableFrom.
+func (e *Engine) IsImporting(home txn.Home) bool {
+	return e.homes[home].frontier.Less(e.homes[home].transfer.readableFrom)
+}
+
+// PinVersions keeps home readable at every position from sealTime on. 0 ends that.
+func (e *Engine) PinVersions(home txn.Home, sealTime txn.Time) {
+	e.homes[home].transfer.pinnedTime = sealTime
+}
+
+// limitHorizon lowers the horizon of collection to the pinned time.
+func (s *transferState) limitHorizon(horizon txn.Time) txn.Time {
+	if s.pinnedTime == 0 {
+		return horizon
+	}
+	// A seal of an earlier era may have a time a little above the start of the next.
+	return min(horizon, s.pinnedTime.Add(-txn.MaxRecordLifetime))
+}
+
+// HasInstalledAll reports whether home's frontier has reached every batch that was appended.
+func (e *Engine) HasInstalledAll(home txn.Home) bool {
+	return e.homes[home].frontier == e.evidence.GetFrontier(home)
+}
+
+// HasFinishedThrough reports whether every transaction of home at or below seal is finished on this node.
+func (e *Engine) HasFinishedThrough(home txn.Home, seal txn.Seal) bool {
+	for t := range e.iteratePending {
+		if t.record.Homes.Contains(home) && seal.Covers(t.position) {
+			return false
+		}
+	}
+	return !e.homes[home].frontier.Less(seal)
+}
+
+// ListPendingLinks returns, by home, the homes of the unfinished transactions that it has installed.
+func (e *Engine) ListPendingLinks() []txn.HomeSet {
+	links := make([]txn.HomeSet, len(e.homes))
+	for t := range e.iteratePending {
+		for home := range t.installed.All() {
+			links[home] |= t.record.Homes
+		}
+	}
+	return links
+}
+
+// ListBlockedTimes returns, by home, the time of the oldest record in its log that names another home whose
+// log this node has only up to more than maxLag before it, or txn.NoDeadline.
+func (e *Engine) ListBlockedTimes(maxLag time.Duration) []txn.Time {
+	times := slices.Repeat([]txn.Time{txn.NoDeadline}, len(e.homes))
+	for t := range e.iteratePending {
+		for missing := range (t.record.Homes &^ t.accepted).All() {
+			if t.position.Time.Sub(e.evidence.GetFrontier(missing).Time) > maxLag {
+				for home := range t.accepted.All() {
+					times[home] = min(times[home], t.position.Time)
+				}
+			}
+		}
+	}
+	return times
+}
+
+// DiscardTransactions ends, without executing them, the transactions of home at or below seal, and calls
+// visit for each. The rows that they would have written must be replaced afterwards.
+func (e *Engine) DiscardTransactions(home txn.Home, seal txn.Seal, visit func(*txn.Header)) {
+	for _, t := range slices.Collect(e.iteratePending) {
+		if t.record.Homes.Contains(home) && seal.Covers(t.position) {
+			visit(&t.record.Header)
+			// A heap may still hold t, so it must not be reused.
+			t.hasWaited = true
+			e.finish(t)
+		}
+	}
+}
+
+// GetWindowEnd returns the last seal of the digest window that holds seal.
+func GetWindowEnd(seal txn.Seal) txn.Seal {
+	seal = getWindowStart(seal)
+	seal.Time = seal.Time.Add(digestWindow) - 1
+	return seal
+}
+
+// SumWritesThrough returns the digest of home's writes at or below seal, for which HasFinishedThrough
+// holds. It fails if they cannot be told from later ones.
+func (e *Engine) SumWritesThrough(home txn.Home, seal txn.Seal) (sum uint64, isKnown bool) {
+	state := &e.homes[home]
+	digest, limit := state.digest.Digest, GetWindowEnd(seal)
+	isSeparate := limit == seal || state.frontier == seal
+	limit.Time++
+	digest.FinalBelow = limit
+	sum, isKnown = digest.SumBelow(limit)
+	return sum, isKnown && isSeparate
+}
+
+// ResetDigest makes sum the digest of home's writes at or below seal, and forgets all others.
+func (e *Engine) ResetDigest(home txn.Home, seal txn.Seal, sum uint64) {
+	start := GetWindowEnd(seal)
+	start.Time++
+	e.homes[home].digest = digestHistory{Digest: Digest{Base: DigestWindow{Start: start, Sum: sum}}}
+}
+
+// ListDeletions returns the newest deletion in each relation of home, as far as seal.
+func (e *Engine) ListDeletions(home txn.Home, seal txn.Seal) []RelationDeletion {
+	var deletions []RelationDeletion
+	for _, relation := range slices.Sorted(maps.Keys(e.rows.relations)) {
+		if key, position := relation.buildPrefix(), e.rows.relations[relation].deletion; key.GetHome() == home && position != (txn.Position{}) {
+			deletions = append(deletions, RelationDeletion{Relation: key.GetRelation(), Position: txn.MinPosition(position, seal.GetLastPosition())})
+		}
+	}
+	return deletions
+}
+
+// AddDeletions records deletions in home that this node did not execute.
+func (e *Engine) AddDeletions(home txn.Home, deletions []RelationDeletion) {
+	for _, deletion := range deletions {
+		state := e.rows.openRelation(txn.NewKey(home, deletion.Relation))
+		state.tombstone, state.deletion = txn.MaxPosition(state.tombstone, deletion.Position), txn.MaxPosition(state.deletion, deletion.Position)
+	}
+}
+
+// FindFirstRelation returns the part of span that lies in the first relation in which this node may have
+// rows, since a scan covers only one. The result is empty, and ends where span does, if there is none.
+func (e *Engine) FindFirstRelation(span txn.Span) (txn.Span, error) {
+	first := span.End
+	err := e.Storage.Scan(span, false, false, func(stored storage.KeyVersion) bool {
+		first = getRelationKey(stored.Key).buildPrefix()
+		return false
+	})
+	for relation := range e.rows.relations {
+		if prefix := relation.buildPrefix(); bytes.Compare(prefix.GetPrefixEnd(), span.Start) > 0 && bytes.Compare(prefix, first) < 0 {
+			first = prefix
+		}
+	}
+	if bytes.Equal(first, span.End) {
+		return txn.Span{Start: span.End, End: span.End}, err
+	}
+	part := txn.NewPrefixSpan(first)
+	if bytes.Compare(part.Start, span.Start) < 0 {
+		part.Start = span.Start
+	}
+	if bytes.Compare(part.End, span.End) > 0 {
+		part.End = span.End
+	}
+	return part, err
+}
+
+// ReplaceRows makes rows, which are as of seal, the only rows of this node in span whose buckets satisfy
+// isCovered. No pending transaction may be installed in the home of span.
+func (e *Engine) ReplaceRows(span txn.Span, isCovered func(txn.Bucket) bool, seal txn.Seal, rows []storage.KeyVersion) error {
+	replacements := map[string]storage.Version{}
+	for _, replacement := range rows {
+		replacements[string(replacement.Key)] = replacement.Version
+	}
+	var changes []storage.KeyVersion
+	compareRow := func(newest *versionlog.Entry, current storage.KeyVersion) bool {
+		if newest != nil {
+			current.Version = newest.GetVersion()
+		}
+		switch replacement, exists := replacements[string(current.Key)]; {
+		case !exists && current.Row != nil && isCovered(current.Key.GetBucket()):
+			changes = append(changes, storage.KeyVersion{Key: current.Key, Version: storage.Version{Position: seal.GetLastPosition()}})
+		case exists && current.Position == replacement.Position && bytes.Equal(current.Row, replacement.Row):
+			delete(replacements, string(current.Key))
+		}
+		return true
+	}
+	for !span.IsEmpty() {
+		part, err := e.FindFirstRelation(span)
+		if err == nil && !part.IsEmpty() {
+			err = e.rows.scan(part, false, false, compareRow)
+		}
+		if span.Start = part.End; err != nil {
+			return err
+		}
+	}
+	for _, replacement := range rows {
+		if _, isChanged := replacements[string(replacement.Key)]; isChanged && e.getOwner(replacement.Key) == e.Self {
+			changes = append(changes, replacement)
+		}
+	}
+	for i := range changes {
+		e.rows.write(changes[i].Key, e.rows.log.ComputeHash(changes[i].Key), &changes[i].Version)
+	}
+	return nil
+}
+
+// checkImportedRead answers a read that the rows of an imported home cannot serve, and reports whether it has.
+func (e *Engine) checkImportedRead(request *ReadRequest) (result ReadResult, isAnswered bool) {
+	switch state := &e.homes[request.Span.Start.GetHome()]; {
+	case state.frontier.Less(state.transfer.readableFrom):
+		return ReadResult{Status: ReadBehind}, true
+	case request.Mode != ReadGuessing && request.Position.GetSeal().Less(state.transfer.readableFrom):
+		// The versions in a gap never reached this node.
+		return ReadResult{Status: ReadTooOld, Position: state.frontier.GetLastPosition()}, true
+	}
+	return ReadResult{}, false
+}

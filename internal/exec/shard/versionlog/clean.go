@@ -1,0 +1,193 @@
+package versionlog
+
+import (
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// The log is cleaned at maxGarbageFactor times the size of its newest versions, even below its capacity,
+	// but not below 1/minCleanedShare of that capacity.
+	maxGarbageFactor, minCleanedShare = 4, 8
+	// One Clean frees one segment, plus cleaningRateFactor times what was appended since the last one, plus
+	// 1/sweepCallCount of the log.
+	cleaningRateFactor, sweepCallCount = 3, 4096
+	// sweepInterval is the shortest time between the starts of two sweeps.
+	sweepInterval = 2 * time.Minute
+)
+
+// Retention says what Clean must keep.
+type Retention struct {
+	// Horizons holds, by home, the time above which snapshots are protected.
+	Horizons []txn.Time
+	// Pins holds, by key, the lowest position at which a pending transaction reads it. It may leave out
+	// the positions that Horizons protects.
+	Pins map[string]txn.Position
+	// IsDiscarded reports whether nothing can read key any more. It is called only during a sweep.
+	IsDiscarded func(key txn.Key) bool
+	// OnEvictDeletion learns of each absent row that is evicted.
+	OnEvictDeletion func(key txn.Key, position txn.Position)
+}
+
+type cleaner struct {
+	// cleanedAt is Log.next after the last Clean.
+	cleanedAt address
+	// A sweep rewrites the first sweptSegmentCount segments, whatever the size of the log.
+	sweptSegmentCount int
+	isSweepRequested  bool
+	sweepStartedAt    txn.Time
+
+	scrubs []scrub
+
+	candidates      []address
+	candidateHashes []Hash
+	// obsolete is the entries with personal values in the segment that is being dropped.
+	obsolete []*Entry
+}
+
+// RequestSweep makes Clean drop, within a few minutes, every segment that exists now.
+func (l *Log) RequestSweep() { l.isSweepRequested = true }
+
+// IsFull reports whether l is so far above its capacity that it should get no optional fills.
+func (l *Log) IsFull() bool { return l.GetByteCount() > l.capacityBytes+l.capacityBytes/8 }
+
+func (l *Log) isOversized() bool {
+	return l.GetByteCount() > min(l.capacityBytes, max(maxGarbageFactor*l.newestBytes, l.capacityBytes/minCleanedShare))
+}
+
+// Clean does a bounded amount of work toward the capacity. durableEpoch is the newest checkpoint that
+// storage has. getRetention is called at most once.
+func (l *Log) Clean(now txn.Time, durableEpoch uint64, getRetention func() *Retention) {
+	if l.isSweepRequested && l.sweptSegmentCount == 0 && now.HasElapsed(l.sweepStartedAt, sweepInterval) {
+		l.closeSegment()
+		l.isSweepRequested, l.sweptSegmentCount, l.sweepStartedAt = false, len(l.segments), now
+	}
+	getRetention = sync.OnceValue(getRetention)
+	l.scrubValues(durableEpoch, getRetention)
+	count := min(1+cleaningRateFactor*int((l.next-l.cleanedAt)>>l.shift)+len(l.segments)/sweepCallCount, len(l.segments))
+	for ; count > 0 && len(l.segments) > 0 && l.epochs[0] <= durableEpoch && (l.sweptSegmentCount > 0 || l.isOversized()); count-- {
+		if !l.cleanSegment(getRetention()) {
+			break
+		}
+	}
+	l.cleanedAt = l.next
+}
+
+// cleanSegment drops the oldest segment, and reports whether that freed at least a tenth of it.
+func (l *Log) cleanSegment(retention *Retention) bool {
+	data := l.segments[0]
+	count := 1 + (len(data)-1)/(unitSize<<l.shift)
+	if count == len(l.segments) {
+		l.closeSegment()
+	}
+	l.candidates, l.candidateHashes, l.obsolete = l.candidates[:0], l.candidateHashes[:0], l.obsolete[:0]
+	for offset := 0; len(data)-offset >= measureEntry(txn.KeyPrefixLength); {
+		a := l.first + address(offset/unitSize)
+		entry := l.getEntry(a)
+		if entry.keyLength == 0 {
+			break
+		}
+		if entry.personalLength > 0 {
+			l.obsolete = append(l.obsolete, entry)
+		}
+		if offset += entry.getSize(); entry.flags&flagMoved == 0 && (entry.flags&flagSuperseded == 0 || retention.needsSuperseded(entry)) {
+			l.candidates, l.candidateHashes = append(l.candidates, a), append(l.candidateHashes, l.ComputeHash(entry.GetKey()))
+		}
+	}
+	l.prefetchSlots(l.candidateHashes)
+	neededBytes := 0
+	for i, a := range l.candidates {
+		switch entry, before := l.getEntry(a), l.next; {
+		case entry.flags&flagMoved != 0:
+		case entry.flags&flagSuperseded != 0:
+			l.moveHistory(entry, l.candidateHashes[i], retention)
+			neededBytes += int(l.next-before) * unitSize
+		default:
+			l.moveOrEvict(entry, a, l.candidateHashes[i], retention)
+		}
+	}
+	for _, entry := range l.obsolete {
+		entry.zeroPersonal()
+	}
+	clear(l.obsolete)
+	clear(l.segments[:count])
+	l.segments, l.epochs, l.first = l.segments[count:], l.epochs[count:], l.first+address(count)<<l.shift
+	l.sweptSegmentCount = max(l.sweptSegmentCount-count, 0)
+	return 10*neededBytes < 9*len(data)
+}
+
+// protects reports whether a snapshot may read a superseded version.
+func (r *Retention) protects(entry *Entry) bool {
+	return txn.Time(entry.link)*second > r.Horizons[entry.GetKey().GetHome()]
+}
+
+// needsSuperseded reports whether a snapshot or a pending transaction may read a superseded version.
+func (r *Retention) needsSuperseded(entry *Entry) bool {
+	_, isPinned := r.Pins[string(entry.GetKey())]
+	return isPinned || r.protects(entry)
+}
+
+// moveHistory appends oldest again, unless its key's pin lies above it. The later versions move with it,
+// so that links keep pointing backwards.
+func (l *Log) moveHistory(oldest *Entry, hash Hash, retention *Retention) {
+	key := oldest.GetKey()
+	slot, newest := l.findSlot(key, hash)
+	if newest == nil {
+		return
+	}
+	pin, isProtected := retention.Pins[string(key)], retention.protects(oldest)
+	var history []*Entry
+	for a, entry := address(*slot), newest; entry != nil; a, entry = a-entry.previous, l.follow(a, entry.previous) {
+		history = append(history, entry)
+		if entry == oldest {
+			l.moveEntries(slot, history)
+			return
+		}
+		if !isProtected && !pin.Less(entry.GetPosition()) {
+			return
+		}
+	}
+}
+
+// moveEntries appends copies of history, which is consecutive versions from the one in slot backwards.
+func (l *Log) moveEntries(slot *uint64, history []*Entry) {
+	newest, source := history[0], address(*slot)
+	isDirty, epoch := l.isDirtyAt(newest, source), l.epochs[(source-l.first)>>l.shift]
+	var moved *Entry
+	var a address
+	for i := len(history) - 1; i >= 0; i-- {
+		version := history[i].getUnerasedVersion()
+		moved, a = l.appendEntry(newest.GetKey(), &version, moved, a)
+		history[i].flags |= flagMoved
+	}
+	l.queueScrub(newest, source)
+	moved.flags, l.newestBytes = newest.flags&flagPending, l.newestBytes-newest.getSize()+moved.getSize()
+	*slot = *slot>>32<<32 | uint64(a)
+	if isDirty {
+		moved.link, l.dirty[newest.link] = newest.link, a
+	}
+	index := (a - l.first) >> l.shift
+	l.epochs[index] = max(l.epochs[index], epoch)
+}
+
+// moveOrEvict handles the newest version of a key, which is in a durable checkpoint.
+func (l *Log) moveOrEvict(entry *Entry, a address, hash Hash, retention *Retention) {
+	key := entry.GetKey()
+	slot, _ := l.findSlot(key, hash)
+	isUseful := *slot&referencedBit != 0 || entry.rowLength > 0 && 2*l.newestBytes < l.capacityBytes-l.indexBytes
+	if isUseful && l.sweptSegmentCount > 0 {
+		isUseful = !retention.IsDiscarded(key)
+	}
+	// Evicting a recent deletion would fail the protected snapshots of its whole relation.
+	if isUseful || entry.IsPending() || entry.rowLength == 0 && entry.time > retention.Horizons[key.GetHome()] {
+		*slot &^= referencedBit
+		l.moveEntries(slot, []*Entry{entry})
+		return
+	}
+	l.removeSlot(hash, a)
+	if l.newestBytes -= entry.getSize(); entry.rowLength == 0 {
+		retention.OnEvictDeletion(key, entry.GetPosition())
+	}
+}

@@ -1,0 +1,175 @@
+package shard
+
+import (
+	"slices"
+	"unsafe"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	// maxFreeCount bounds each list of objects that wait to be reused.
+	maxFreeCount = 1024
+	// maxBufferBytes bounds each buffer that is reused.
+	maxBufferBytes = 16 << 10
+)
+
+// versionStore is the rows of a node. The log overrides storage for every key that it has. An absent row
+// that was loaded from storage has the zero position.
+type versionStore struct {
+	storage storage.Reader
+	log     *versionlog.Log
+	// chains holds the keys that the log marks as pending.
+	chains       map[string]*chain
+	freeChains   []*chain
+	relations    map[relationKey]*relationState
+	homes        []homeVersions
+	durableEpoch uint64
+	fills        fillQueue
+	rowBuffer    row.Row
+}
+
+func newVersionStore(reader storage.Reader, homeCount, cacheBytes int) *versionStore {
+	return &versionStore{
+		storage: reader, log: versionlog.New(cacheBytes), chains: map[string]*chain{},
+		relations: map[relationKey]*relationState{}, homes: make([]homeVersions, homeCount),
+	}
+}
+
+// viewString returns key as a string without copying it. Keys are immutable.
+func viewString(key txn.Key) string { return unsafe.String(unsafe.SliceData(key), len(key)) }
+
+// load returns the newest resolved version of key, from storage if the log has none.
+func (s *versionStore) load(key txn.Key, hash versionlog.Hash) (*versionlog.Entry, error) {
+	if newest := s.log.Find(key, hash); newest != nil {
+		return newest, nil
+	}
+	stored, err := s.storage.Get(key)
+	if err != nil {
+		return nil, err
+	}
+	return s.log.Fill(key, hash, &stored), nil
+}
+
+// readResolved returns the version that a transaction reads at position, where its key is not pending.
+func (s *versionStore) readResolved(newest *versionlog.Entry, position txn.Position) storage.Version {
+	if position.Less(newest.GetPosition()) {
+		newest, _ = s.log.FindVersion(newest.GetKey(), position)
+	}
+	return newest.GetVersion()
+}
+
+// readSnapshot is readResolved for a read that pins nothing. It fails if the version has been collected.
+// One that only awaits the cleaner counts as collected, because an erasure would not find it.
+func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Position) (_ storage.Version, isKnown bool) {
+	if !position.Less(newest.GetPosition()) {
+		return newest.GetVersion(), true
+	}
+	found, successor := s.log.FindVersion(newest.GetKey(), position)
+	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.homes[newest.GetKey().GetHome()].collectedTime
+}
+
+// write appends version, which it copies. The log has key.
+func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage.Version) {
+	if s.log.Write(key, hash, version) {
+		s.listKey(key)
+	}
+	if s.noteWriteTime(key, version.Position.Time); version.Row == nil {
+		relation := s.openRelation(key)
+		relation.deletion = txn.MaxPosition(relation.deletion, version.Position)
+	}
+}
+
+// add records an executed bounded add. It does not retain deltas.
+func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Position, deltas []row.Delta) error {
+	newest, err := s.load(key, hash)
+	if err != nil {
+		return err
+	}
+	if c := s.findChain(newest); c.isPendingAt(position) {
+		c.insert(pendingVersion{position: position, deltas: slices.Clone(deltas)})
+		s.noteWriteTime(key, position.Time)
+	} else {
+		s.writeSum(newest, hash, position, deltas)
+	}
+	return nil
+}
+
+func (s *versionStore) writeSum(newest *versionlog.Entry, hash versionlog.Hash, position txn.Position, deltas []row.Delta) {
+	version := newest.GetVersion()
+	if version.Position = position; version.Row != nil {
+		var fits bool
+		if version.Row, fits = version.Row.AppendWithDeltas(s.rowBuffer, deltas); !fits {
+			panic("shard: a bounded add overflowed inside the interval that was checked")
+		}
+		if cap(version.Row) <= maxBufferBytes {
+			s.rowBuffer = version.Row[:0]
+		}
+	}
+	s.write(newest.GetKey(), hash, &version)
+}
+
+// findChain returns the chain of a key, given its newest resolved version, or nil.
+func (s *versionStore) findChain(newest *versionlog.Entry) *chain {
+	if !newest.IsPending() {
+		return nil
+	}
+	return s.chains[viewString(newest.GetKey())]
+}
+
+// openChain is findChain, but creates the chain if there is none.
+func (s *versionStore) openChain(key txn.Key, hash versionlog.Hash, newest *versionlog.Entry) *chain {
+	if c := s.findChain(newest); c != nil {
+		return c
+	}
+	c := takeFree(&s.freeChains)
+	c.key, c.hash, c.versions = key, hash, c.inline[:0]
+	s.chains[viewString(key)] = c
+	if newest.SetPending(true); !s.log.IsDirty(key, hash) {
+		s.listKey(key)
+	}
+	return c
+}
+
+// resolveChain writes the rows of the adds that no placeholder lies below, and discards c if it is empty.
+func (s *versionStore) resolveChain(c *chain) {
+	for len(c.versions) > 0 && c.versions[0].writer == nil {
+		s.writeSum(s.log.Find(c.key, c.hash), c.hash, c.versions[0].position, c.versions[0].deltas)
+		c.remove(c.versions[0].position)
+	}
+	if len(c.versions) > 0 {
+		return
+	}
+	s.log.Find(c.key, c.hash).SetPending(false)
+	delete(s.chains, viewString(c.key))
+	c.sums.reset()
+	c.key, c.versions, c.inline = nil, nil, [2]pendingVersion{}
+	putFree(&s.freeChains, c)
+}
+
+// erasePersonal removes the personal values of the versions in span that are superseded below position.
+func (s *versionStore) erasePersonal(span txn.Span, position txn.Position) {
+	for cursor := s.openCursor(span, false); cursor.current != nil; cursor.advance() {
+		s.log.ErasePersonal(cursor.current.GetKey(), position)
+	}
+}
+
+// takeFree returns an element of a free list, or a new one.
+func takeFree[T any](free *[]*T) *T {
+	last := len(*free) - 1
+	if last < 0 {
+		return new(T)
+	}
+	taken := (*free)[last]
+	(*free)[last], *free = nil, (*free)[:last]
+	return taken
+}
+
+func putFree[T any](free *[]*T, element *T) {
+	if len(*free) < maxFreeCount {
+		*free = append(*free, element)
+	}
+}

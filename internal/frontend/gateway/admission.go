@@ -1,0 +1,107 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/admission"
+)
+
+// Once the budget of refusals is spent, a refused session's next call starts one to three times minBackoff
+// after the refusal. A refusal costs a round trip's system calls, so clients that retried at once would take
+// the CPU from the admitted calls (journal/admission-control.md).
+const minBackoff = 250 * time.Millisecond
+
+// GetLimiter returns the limiter of clients' calls.
+func (g *Gateway) GetLimiter() *admission.Limiter { return g.limiter }
+
+// IsBusy is admission.Controller.IsBusy of this node.
+func (g *Gateway) IsBusy() bool { return g.isBusy.Load() }
+
+// controlAdmission measures this node's queueing delay and sets the limit, until ctx ends.
+func (g *Gateway) controlAdmission(ctx context.Context) {
+	var controller admission.Controller
+	var previousCPUTime time.Duration
+	for sampledAt := time.Now(); ctx.Err() == nil; {
+		time.Sleep(admission.SampleInterval)
+		// A goroutine that a timer wakes runs next, so it must yield to wait as long as a session does.
+		runtime.Gosched()
+		if !g.Runner.IsCaughtUp() {
+			// The delay of a replay without clients must leave no limit for the first of them.
+			controller = admission.Controller{}
+		}
+		health := g.getHomeHealth(g.region)
+		sample := g.limiter.TakeSample()
+		sample.Elapsed, sampledAt = time.Since(sampledAt), time.Now()
+		sample.SchedulingDelay = sample.Elapsed - admission.SampleInterval
+		sample.Delay, sample.IsPaused = sample.SchedulingDelay, health.IsPaused
+		// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
+		if health.Silence < maxSilence {
+			sample.Delay = max(sample.Delay, health.Lag)
+		}
+		limit := controller.Observe(sample)
+		g.isBusy.Store(controller.IsBusy())
+		if g.limiter.SetLimit(limit); limit != admission.NoLimit {
+			cpuTime := readProcessCPUTime()
+			g.limiter.AddRefusalBudget(cpuTime - previousCPUTime)
+			previousCPUTime = cpuTime
+		}
+	}
+}
+
+func readProcessCPUTime() time.Duration {
+	var usage syscall.Rusage
+	_ = syscall.Getrusage(syscall.RUSAGE_SELF, &usage) // It fails only for invalid arguments.
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// acquireSlot returns 53000 if the node is overloaded. It admits the gateway's own work, which is bounded,
+// and the later statements of an open transaction, whose refusal would waste the earlier ones.
+func (s *session) acquireSlot() error {
+	if !s.isClient || s.hasSlot || s.interactive != nil && s.interactive.source != nil {
+		return nil
+	}
+	if !s.backoffEnd.IsZero() {
+		if err := s.awaitBackoff(); err != nil {
+			return err
+		}
+	}
+	if s.hasSlot = s.gateway.limiter.AcquireSlot(); !s.hasSlot {
+		if !s.gateway.limiter.TakeRefusalBudget() {
+			s.backoffEnd = time.Now().Add(minBackoff + rand.N(2*minBackoff))
+		}
+		return sqlerr.New(sqlerr.InsufficientResources, "this node is overloaded").WithHint("Retry with backoff.")
+	}
+	return nil
+}
+
+// awaitBackoff delays the call that follows a refusal, unless the overload has ended.
+func (s *session) awaitBackoff() error {
+	end := s.backoffEnd
+	if s.backoffEnd = (time.Time{}); s.gateway.limiter.GetLimit() == admission.NoLimit {
+		return nil
+	}
+	if !s.deadline.IsZero() && s.deadline.Before(end) {
+		end = s.deadline
+	}
+	select {
+	case <-time.After(time.Until(end)):
+	case <-s.canceled:
+	case <-s.gateway.Stopped:
+		return newShutdownError()
+	}
+	return s.checkDeadline()
+}
+
+// releaseSlot frees the slot of the call in progress, if it has one. A call does so before it waits for
+// another region, so that a slow region cannot use up the slots of local work.
+func (s *session) releaseSlot() {
+	if s.hasSlot {
+		s.hasSlot = false
+		s.gateway.limiter.ReleaseSlot()
+	}
+}

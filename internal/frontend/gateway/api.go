@@ -1,0 +1,98 @@
+// Package gateway runs clients' transactions: it reads snapshots, derives footprints by
+// reconnaissance, submits records to the logs and retries them.
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// ReadMode is the setting domicile.read_mode.
+type ReadMode uint8
+
+// The read modes. The zero value is the default.
+const (
+	ReadFresh ReadMode = iota
+	ReadSession
+	ReadStale
+)
+
+// Settings is the session state that the protocol layer owns and the gateway reads on each call.
+type Settings struct {
+	ReadMode ReadMode
+	// StatementTimeout bounds each call of a Session. 0 disables it.
+	StatementTimeout time.Duration
+	// LockTimeout bounds each wait for an advisory lock or a schema change. 0 disables it.
+	LockTimeout time.Duration
+	TimeZone    *time.Location
+	Role        string
+	// IsReadOnly makes statements that may write fail with 25006.
+	IsReadOnly bool
+	// IdempotencyKey is the key of the next write transaction, or "".
+	IdempotencyKey string
+	// ArrivalMark, unless it is 0, is a readclient.Client.TakeMark from after the next call had arrived and
+	// the previous one had ended. That call resets it.
+	ArrivalMark uint64
+	// Access is nil in a session without a client.
+	Access SettingAccess
+}
+
+// Statement is a parsed statement of kind Query, DDL or Explain, for use by one session.
+type Statement struct {
+	Parsed *parser.Statement
+	// ParameterOIDs holds the types that the client declared; 0 means inferred.
+	ParameterOIDs []uint32
+	// Prepared is nil until the Session first describes or executes the statement. The Session
+	// replaces it when the catalog changes, and fails with 0A000 if the result types would change.
+	Prepared *sql.Prepared
+}
+
+// Call is a statement with plain values for its parameters.
+type Call struct {
+	Statement *Statement
+	Arguments []value.Value
+}
+
+// Session runs the transactions of one connection. Only Cancel may be called concurrently. Every
+// error is a *sqlerr.Error. Results hold plain values, never references.
+type Session interface {
+	// Describe sets statement.Prepared for the current catalog.
+	Describe(statement *Statement) error
+	// Execute runs calls in order. Outside Begin they are one atomic transaction; inside, they join
+	// the open one, which the caller must roll back after an error, whole or to a savepoint.
+	// On an error it returns the
+	// results of the calls before the failing one; an error of the transaction as a whole has none.
+	Execute(calls []Call) ([]*sql.Result, error)
+	// Begin opens an interactive transaction. Its snapshot is taken by its first Execute.
+	Begin()
+	// Commit ends the interactive transaction, whether or not it succeeds.
+	Commit() error
+	// Rollback discards the interactive transaction, if there is one.
+	Rollback()
+	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
+	// The caller then clears the key when the transaction ends, whatever its outcome.
+	TakeIdempotencyKeyUse() bool
+	// CheckErasures fails with 40001 if a personal value with one of origins, which are from a result of
+	// the open transaction, has been erased since. Rows that were held back must pass it to be sent.
+	CheckErasures(origins []sql.PersonalOrigin) error
+	// GetToken returns the session token.
+	GetToken() txn.Position
+	// AdvanceToken raises the session token to at least token. It refuses one from the future.
+	AdvanceToken(token txn.Position) error
+	// Cancel interrupts the call in progress, if there is one.
+	Cancel()
+	// Discard releases the advisory locks and forgets the values of currval.
+	Discard()
+	// Close releases the session.
+	Close()
+}
+
+// SessionOpener creates sessions. It is the gateway as the protocol layer sees it.
+type SessionOpener interface {
+	// OpenSession returns a session that reads *settings at the start of each call.
+	OpenSession(settings *Settings) Session
+}

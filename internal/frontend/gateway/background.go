@@ -1,0 +1,90 @@
+package gateway
+
+import (
+	"context"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	// internalTimeout is the statement timeout of the gateway's own transactions.
+	internalTimeout = 10 * time.Second
+	// localPageRowCount bounds the time for which a background scan holds the executor's lock.
+	localPageRowCount = 256
+)
+
+// RunBackgroundWork runs the transactions that no client waits for, until ctx ends.
+func (g *Gateway) RunBackgroundWork(ctx context.Context) {
+	for _, step := range deferredSteps {
+		// This makes the counter appear with the value 0.
+		g.DeferredSteps.WithLabelValues(string(step))
+	}
+	var workers sync.WaitGroup
+	workers.Go(func() { g.controlAdmission(ctx) })
+	workers.Go(func() { g.collectExpiredRows(ctx) })
+	workers.Go(func() { g.reportPurges(ctx) })
+	workers.Go(func() { g.runSchemaWork(ctx) })
+	workers.Go(func() { g.settleAbandonedStages(ctx) })
+	for home := range g.Topology.GetHomes().All() {
+		workers.Go(func() { g.runCallQueue(ctx, home) })
+	}
+	workers.Wait()
+}
+
+// sleep returns true after duration, or false once ctx has ended.
+func sleep(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// scanOwnBuckets calls visit with each page of the newest executed rows of span that this node stores.
+// It sends no message and waits for no transaction.
+func (g *Gateway) scanOwnBuckets(ctx context.Context, span txn.Span, visit func([]storage.KeyVersion) error) error {
+	s := newSession(g, &Settings{})
+	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, Limit: localPageRowCount}
+	for request.Span.Start != nil && ctx.Err() == nil {
+		page, err := (&source{session: s}).readPage(g.Self, &request)
+		if err == nil {
+			err = visit(page.Rows)
+		}
+		if err != nil {
+			return err
+		}
+		request.Span.Start = page.Resume
+	}
+	return ctx.Err()
+}
+
+func parseInternalCall(call sql.InternalCall) (Call, error) {
+	parsed, err := parser.ParseInternal(call.Text)
+	return Call{Statement: &Statement{Parsed: parsed}, Arguments: call.Arguments}, err
+}
+
+// newInternalTransaction returns a transaction of the gateway's own.
+func (s *session) newInternalTransaction(calls ...sql.InternalCall) (*transaction, error) {
+	t := s.newTransaction()
+	t.calls, t.bound = make([]Call, len(calls)), make([]*sql.Call, len(calls))
+	for i, call := range calls {
+		var err error
+		if t.calls[i], err = parseInternalCall(call); err != nil {
+			return nil, err
+		}
+	}
+	return &t, nil
+}
+
+// writeInternal sequences call in a session of its own.
+func (g *Gateway) writeInternal(call sql.InternalCall) error {
+	_, _, err := g.queryInternal(txn.Position{}, internalTimeout, call)
+	return err
+}

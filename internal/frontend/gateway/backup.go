@@ -1,0 +1,70 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// This file is what package backup needs from a Gateway.
+
+// runBackupCommand implements domicile.backup_command.
+func (s *session) runBackupCommand(request value.Value) (value.Value, error) {
+	s.releaseSlot()
+	response, err := s.gateway.RunBackupCommand(request.GetText())
+	return value.NewText(response), err
+}
+
+func (g *Gateway) startInternalSession() *session {
+	s := newSession(g, &Settings{StatementTimeout: internalTimeout})
+	s.startCall()
+	return s
+}
+
+// HoldSnapshot keeps the versions from time on readable, like an open transaction, until release is called.
+func (g *Gateway) HoldSnapshot(time txn.Time) (release func()) {
+	holder := g.OpenSession(&Settings{}).(clientSession)
+	holder.snapshotTime.Store(int64(time))
+	return holder.Close
+}
+
+// FetchReadIndex returns seals of homes that cover everything that the region has acknowledged.
+func (g *Gateway) FetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
+	return g.startInternalSession().fetchReadIndex(homes)
+}
+
+// LoadEra returns the home Global and the catalog of an era, waiting for the global log to deliver it.
+func (g *Gateway) LoadEra(number txn.Era) (*globallog.Snapshot, *catalog.Catalog, error) {
+	era, err := g.startInternalSession().loadEra(number)
+	if err != nil {
+		return nil, nil, err
+	}
+	return era.global, era.catalog, nil
+}
+
+// WriteWithValues sequences call above token, and returns its result, if it has one, and its position. values
+// holds the personal values of the rows that it writes, which must all be in the gateway's home.
+func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, values personal.Values) (value.Value, txn.Position, error) {
+	s := g.startInternalSession()
+	s.token = token
+	t, err := s.newInternalTransaction(call)
+	if err != nil {
+		return value.Null, token, err
+	}
+	t.restoredValues = values
+	results, err := s.write(t)
+	if err != nil || len(results[0].Rows) == 0 {
+		return value.Null, s.token, err
+	}
+	return results[0].Rows[0][0], s.token, nil
+}
+
+// isRestoring reports whether the region's rows may be part of a restore whose catalog is not installed yet.
+func (g *Gateway) isRestoring() bool {
+	_, c, err := g.LoadEra(g.Runner.GetHomeEra())
+	return err != nil || c.RestoreID != ""
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// valueSamples lets an interactive transaction notice that a subject was erased after its values were
+// read. An erasure removes every version of every value of its subject, and a table's rows with one
+// partition value have one subject, so one value from each such group of rows stands for them all.
+type valueSamples struct {
+	byPartitionValue map[string][]valueSample
+	// requestNumber counts the client's requests. An erasure binds those that start after it.
+	requestNumber int
+}
+
+type valueSample struct {
+	key       txn.Key
+	reference txn.Reference
+	// requestNumber is that of the last request that found the value.
+	requestNumber int
+}
+
+func (v *valueSamples) addRow(found *storage.KeyVersion) {
+	samples := v.byPartitionValue[string(found.Key.PartitionValue())]
+	if index := slices.IndexFunc(samples, func(s valueSample) bool { return s.key.GetRelation() == found.Key.GetRelation() }); index >= 0 {
+		if _, isFound := found.Personal.Find(samples[index].reference); isFound {
+			samples[index].requestNumber = v.requestNumber
+		}
+		return
+	}
+	for reference := range found.Personal.All() {
+		if v.byPartitionValue == nil {
+			v.byPartitionValue = map[string][]valueSample{}
+		}
+		v.byPartitionValue[string(found.Key.PartitionValue())] = append(samples, valueSample{slices.Clone(found.Key), reference, v.requestNumber})
+		break
+	}
+}
+
+// expireValues starts a new request, before which any value read so far may have been erased.
+func (src *source) expireValues() {
+	src.values, src.snapshot.hasBarrier = personal.Index{}, false
+	src.samples.requestNumber++
+}
+
+// checkErasures returns 40001 if the subject of one of origins was erased before the current request.
+func (src *source) checkErasures(origins []sql.PersonalOrigin) error {
+	for _, origin := range origins {
+		if origin.Key == nil {
+			return src.checkAllSamples()
+		}
+		if err := src.checkSamples(src.samples.byPartitionValue[string(origin.Key.PartitionValue())]); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (src *source) checkAllSamples() error {
+	for _, samples := range src.samples.byPartitionValue {
+		if err := src.checkSamples(samples); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (src *source) checkSamples(samples []valueSample) error {
+	for i := range samples {
+		if samples[i].requestNumber == src.samples.requestNumber {
+			continue
+		}
+		// The read passes the row to addRow, which renews the sample if its value is still there.
+		if _, err := src.Get(samples[i].key, kv.WithPersonal); err != nil {
+			return err
+		}
+		if samples[i].requestNumber != src.samples.requestNumber {
+			return eval.NewErasedError()
+		}
+	}
+	return nil
+}
+
+// checkNotDropped returns 40001 if relation has been dropped or truncated by the given era. An erasure
+// since then has not reached its rows, so an older snapshot must not read their personal values.
+func (src *source) checkNotDropped(relation txn.RelationID, number txn.Era) error {
+	era, err := src.session.loadEra(number)
+	if err != nil || !era.catalog.IsDropped(relation) {
+		return err
+	}
+	src.session.observe(txn.Position{Era: number})
+	return sqlerr.New(sqlerr.SerializationFailure, "a table with personal values was dropped or truncated during the transaction")
+}
+
+// CheckErasures implements Session.
+func (s *session) CheckErasures(origins []sql.PersonalOrigin) error {
+	s.startCall()
+	src := s.interactive.source
+	src.expireValues()
+	return src.checkErasures(origins)
+}

@@ -1,0 +1,53 @@
+package gateway
+
+import (
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// sweepsPerLifetime is the mean number of times that a node examines a key before it expires.
+const sweepsPerLifetime = 4
+
+// sweepPagePause limits a sweep to 50,000 rows a second.
+const sweepPagePause = 5 * time.Millisecond
+
+// collectExpiredRows deletes the expired system rows of the region's home in this node's buckets. The
+// three replicas of a bucket sweep at independent random times, so none is essential and they rarely
+// overlap. The first sweep comes early, or a node that restarts often would never sweep.
+func (g *Gateway) collectExpiredRows(ctx context.Context) {
+	maxInterval := 2 * g.IdempotencyKeyLifetime / sweepsPerLifetime
+	for delay := rand.N(min(maxInterval, 10*time.Minute)); sleep(ctx, delay); delay = rand.N(maxInterval) {
+		for _, span := range sql.ListExpiringSpans(g.region) {
+			err := g.scanOwnBuckets(ctx, span, func(rows []storage.KeyVersion) error {
+				sleep(ctx, sweepPagePause)
+				return g.deleteExpiredRows(rows)
+			})
+			if err != nil && ctx.Err() == nil {
+				g.Logger.Warn("a sweep of expired system rows stopped early", "error", err)
+			}
+		}
+	}
+}
+
+func (g *Gateway) deleteExpiredRows(rows []storage.KeyVersion) error {
+	now, _ := g.readTimeBounds()
+	var keys []txn.Key
+	for _, found := range rows {
+		if sql.IsExpired(found.Row, now) {
+			keys = append(keys, found.Key)
+		}
+	}
+	if keys == nil {
+		return nil
+	}
+	err := g.writeInternal(sql.NewExpiredRowDeletion(keys, now))
+	if err == nil {
+		g.ExpiredRows.Add(float64(len(keys)))
+	}
+	return err
+}

@@ -1,0 +1,50 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+)
+
+// The numbers of stale guesses after which a retry widens its footprint further.
+const (
+	widenTailAfter       = 2
+	crossPartitionsAfter = 4
+	widenPrefixAfter     = 6
+)
+
+// footprintState is what the attempts of one transaction have declared.
+type footprintState struct {
+	declared workspace.Accesses
+	// stale is the guess of the previous attempt, if that left its footprint.
+	stale      *workspace.Accesses
+	staleCount int
+}
+
+// declareFootprint returns the footprint of t's next attempt, whose guess is latest. After a stale guess it covers
+// more: the next values of a counter, or else the keys of further runs, and in the end whole ranges.
+func (s *session) declareFootprint(t *transaction, f *footprintState, latest *workspace.Accesses) txn.Footprint {
+	g := s.gateway
+	var upcoming *workspace.Accesses
+	if f.stale != nil && !g.learnCounter(t, f.stale, latest) && f.staleCount <= len(lookaheadRunCounts) {
+		upcoming = s.lookAhead(t, latest, lookaheadRunCounts[f.staleCount-1])
+	}
+	f.stale = nil
+	if upcoming != nil {
+		f.declared.Unite(upcoming)
+	} else if f.staleCount >= widenTailAfter {
+		level := workspace.WidenTail
+		if f.staleCount >= widenPrefixAfter {
+			level = workspace.WidenPrefix
+		}
+		isLocal := f.declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(g.region)
+		f.declared.Widen(latest, level, isLocal && f.staleCount >= crossPartitionsAfter)
+	}
+	f.declared.Unite(latest)
+	g.applyCounterHint(t, &f.declared, latest)
+	footprint := f.declared.BuildFootprint()
+	if len(footprint.Keys)+len(footprint.Spans) == 0 {
+		// Some shard must execute the record. This key belongs to no relation.
+		footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(g.region, 0)}}
+	}
+	return footprint
+}

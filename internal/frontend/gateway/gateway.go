@@ -1,0 +1,114 @@
+package gateway
+
+import (
+	"log/slog"
+	"math/rand/v2"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/frontend/admission"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/cache"
+)
+
+// Config is what a Gateway needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	Engine   *sql.Engine
+	Runner   *executor.Runner
+	Reads    *readclient.Client
+	// Purge must be set before the Gateway is used.
+	Purge *purge.Tracker
+	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
+	RunBackupCommand func(request string) (string, error)
+	// Stopped is closed when Runner stops.
+	Stopped <-chan struct{}
+	// Attempts counts submitted records. Its labels are "path" and "outcome".
+	Attempts *prometheus.CounterVec
+	// DeferredSteps counts this node's attempts on deferred calls. Its label is "outcome".
+	DeferredSteps *prometheus.CounterVec
+	// ExpiredRows counts the expired system rows that this node has deleted.
+	ExpiredRows            prometheus.Counter
+	IdempotencyKeyLifetime time.Duration
+	Logger                 *slog.Logger
+}
+
+// Gateway runs the transactions of one node's clients.
+type Gateway struct {
+	Config
+	region txn.Home
+	// nextReferenceSerial starts at a random value, so references stay unique across restarts.
+	nextReferenceSerial atomic.Uint64
+	// newestEra caches the most recently used era.
+	newestEra       atomic.Pointer[eraState]
+	limiter         *admission.Limiter
+	isBusy          atomic.Bool
+	attemptCounters attemptCounters
+	// sequences is keyed by the key of a counter in home Global.
+	sequences *cache.Cache[*reservedValues]
+	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
+	counterHints    *cache.Cache[*counterHint]
+	hasCounterHints atomic.Bool
+	retryGates      retryGates
+
+	mutex    sync.Mutex
+	sessions map[*session]struct{}
+}
+
+// New returns a Gateway.
+func New(config Config) *Gateway {
+	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
+	g.sequences = cache.New[*reservedValues](sequenceCacheCapacity)
+	g.counterHints = cache.New[*counterHint](counterHintCapacity)
+	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
+	g.nextReferenceSerial.Store(rand.Uint64())
+	return g
+}
+
+// OpenSession implements SessionOpener.
+func (g *Gateway) OpenSession(settings *Settings) Session {
+	s := newSession(g, settings)
+	s.isClient = true
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.sessions[s] = struct{}{}
+	return clientSession{s}
+}
+
+func (g *Gateway) removeSession(s *session) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.sessions, s)
+}
+
+// FindOldestSnapshot returns the time of the oldest open snapshot, or 0 if there is none.
+func (g *Gateway) FindOldestSnapshot() txn.Time {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	var oldest txn.Time
+	for s := range g.sessions {
+		if time := txn.Time(s.snapshotTime.Load()); time != 0 && (oldest == 0 || time < oldest) {
+			oldest = time
+		}
+	}
+	return oldest
+}
+
+func (g *Gateway) getFrontier(home txn.Home) (frontier txn.Seal) {
+	g.Runner.View(func(x *executor.Executor) { frontier = x.GetFrontier(home) })
+	return frontier
+}
+
+func (g *Gateway) getNewestEra() (era txn.Era) {
+	g.Runner.View(func(x *executor.Executor) { era = x.GetNewestEra() })
+	return era
+}

@@ -1,0 +1,41 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// guessedRows spares the reconnaissance of one attempt the point reads that it can do without. Each
+// read of another node's bucket is a round trip, and a dry run makes them one after another.
+// A nil *guessedRows knows nothing.
+type guessedRows struct {
+	mayAssumeAbsence bool
+	rows             map[string]guessedRow
+}
+
+type guessedRow struct {
+	storage.KeyVersion
+	withPersonal bool
+}
+
+// find returns the guess for a point read, if there is one.
+func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (storage.KeyVersion, bool) {
+	if g == nil {
+		return storage.KeyVersion{}, false
+	}
+	if guessed, exists := g.rows[string(request.Span.Start)]; exists {
+		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
+	}
+	return storage.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+}
+
+func (g *guessedRows) add(request *shard.ReadRequest, found storage.KeyVersion) {
+	if g == nil {
+		return
+	}
+	if g.rows == nil {
+		g.rows = map[string]guessedRow{}
+	}
+	g.rows[string(request.Span.Start)] = guessedRow{KeyVersion: found, withPersonal: request.WithPersonal}
+}

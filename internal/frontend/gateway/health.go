@@ -1,0 +1,208 @@
+package gateway
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+)
+
+const (
+	// maxSilence is the time without a batch after which no record is sent to a home.
+	maxSilence = 300 * time.Millisecond
+	// maxLag is how far behind another home's log may be for a record to be sent to it.
+	maxLag = time.Second
+	// unavailableAfter is how long a statement waits for an unhealthy home before it gets 55R01. It
+	// outlasts a leader election, which clients therefore see only as latency.
+	unavailableAfter = 1500 * time.Millisecond
+	pollInterval     = 10 * time.Millisecond
+
+	// The log of home world seals rarely while it is idle, and a seal arrives after a wide-area commit.
+	maxWorldSilence = 500 * time.Millisecond
+	maxWorldLag     = 2 * time.Second
+	// worldUnavailableAfter outlasts an election across regions.
+	worldUnavailableAfter = 5 * time.Second
+)
+
+func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
+	g.Runner.View(func(x *executor.Executor) { health = x.GetHomeHealth(executor.ReadClock(), home) })
+	return health
+}
+
+// CheckCaughtUp returns 57P03 while this node recovers, and so must answer no client.
+func (g *Gateway) CheckCaughtUp() error {
+	if g.Runner.IsCaughtUp() {
+		return g.checkPurged()
+	}
+	return sqlerr.New(sqlerr.CannotConnectNow, "this node is catching up with its region").WithHint("Connect to another node, or retry later.")
+}
+
+// IsHomeCurrent reports whether records can be sent to home now.
+func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
+	if home == txn.Global {
+		return g.isGlobalLogReachable()
+	}
+	health := g.getHomeHealth(home)
+	if home == g.Topology.GetWorld() {
+		return health.IsKnown && health.Silence < maxWorldSilence && health.Lag < maxWorldLag
+	}
+	return health.IsKnown && health.Silence < maxSilence &&
+		(home == g.region || health.Lag < maxLag && g.areHomesAdmitted(txn.NewHomeSet(home)))
+}
+
+// areHomesAdmitted reports whether a cross-border record may name all of homes now.
+func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) (areAdmitted bool) {
+	g.Runner.View(func(x *executor.Executor) {
+		areAdmitted = homes&g.Topology.GetRegions()&^x.GetAdmittedHomes(executor.ReadClock()) == 0
+	})
+	return areAdmitted
+}
+
+// checkView returns 55R01 if a region in homes is outside the newest view.
+func (g *Gateway) checkView(homes txn.HomeSet) error {
+	var members txn.HomeSet
+	g.Runner.View(func(x *executor.Executor) { members = x.GetNewestView().Members })
+	for home := range (homes & g.Topology.GetRegions() &^ members).All() {
+		return g.newUnavailableError(home)
+	}
+	return nil
+}
+
+// awaitAdmission returns once a cross-border record may name all of homes. It waits only for the era
+// of a view that is already installed.
+func (s *session) awaitAdmission(homes txn.HomeSet) error {
+	g := s.gateway
+	if err := g.checkView(homes); err != nil {
+		return err
+	}
+	return s.poll(func() bool { return g.areHomesAdmitted(homes) }, func(time.Duration) error { return g.checkView(homes) })
+}
+
+// isGlobalLogReachable reports whether the global log has had a leader, and this node hears a
+// majority of the regions.
+func (g *Gateway) isGlobalLogReachable() bool {
+	var hasLeader bool
+	g.Runner.View(func(x *executor.Executor) { hasLeader = x.HasGlobalLeader() })
+	return hasLeader && g.canReachMajority()
+}
+
+func (g *Gateway) canReachMajority() bool {
+	heardCount := 0
+	for home := range g.Topology.GetRegions().All() {
+		if health := g.getHomeHealth(home); health.IsKnown && (health.Silence < maxSilence || health.IsPaused) {
+			heardCount++
+		}
+	}
+	return 2*heardCount > g.Topology.GetRegions().Count()
+}
+
+func (g *Gateway) newUnavailableError(home txn.Home) error {
+	return sqlerr.New(sqlerr.HomeUnavailable, "home %q is unreachable or has no quorum", g.Topology.GetHomeName(home))
+}
+
+// poll waits until isDone returns true. Between calls it asks shouldFail for an error, given the
+// time that it has waited.
+func (s *session) poll(isDone func() bool, shouldFail func(waited time.Duration) error) error {
+	for start := time.Now(); !isDone(); {
+		select {
+		case <-time.After(pollInterval):
+		case <-s.gateway.Stopped:
+			return newShutdownError()
+		}
+		if isDone() {
+			break
+		}
+		if err := shouldFail(time.Since(start)); err != nil {
+			return err
+		}
+		if err := s.checkDeadline(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// hasWaitedTooLong reports whether waited exceeds any election in the log of home. Home world can elect a
+// leader that this node hears only on the majority side of a cut.
+func (g *Gateway) hasWaitedTooLong(home txn.Home, waited time.Duration) bool {
+	return waited >= unavailableAfter && (home != g.Topology.GetWorld() || waited >= worldUnavailableAfter || !g.canReachMajority())
+}
+
+// checkReachable returns 55R01 if home has been silent for so long that waiting is pointless.
+func (g *Gateway) checkReachable(home txn.Home) error {
+	if health := g.getHomeHealth(home); !health.IsPaused && g.hasWaitedTooLong(home, health.Silence) {
+		return g.newUnavailableError(home)
+	}
+	return nil
+}
+
+// awaitHomes returns once a record can be sent to all of homes. Refusing before anything is
+// sequenced is what makes 55R01 clean.
+func (s *session) awaitHomes(homes txn.HomeSet) error {
+	g := s.gateway
+	if homes != txn.NewHomeSet(g.region) {
+		s.releaseSlot()
+	}
+	if homes.Contains(txn.Global) {
+		return s.poll(g.isGlobalLogReachable, g.failGlobalWait)
+	}
+	if homes != txn.NewHomeSet(g.region) {
+		if err := s.awaitAdmission(homes); err != nil {
+			return err
+		}
+	}
+	for home := range homes.All() {
+		err := s.poll(func() bool { return g.IsHomeCurrent(home) }, func(waited time.Duration) error {
+			if g.hasWaitedTooLong(home, waited) && !g.getHomeHealth(home).IsPaused {
+				return g.newUnavailableError(home)
+			}
+			return g.checkReachable(home)
+		})
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (g *Gateway) failGlobalWait(waited time.Duration) error {
+	if waited >= unavailableAfter {
+		return g.newUnavailableError(txn.Global)
+	}
+	return nil
+}
+
+// awaitEra returns once this node has the state of era.
+func (s *session) awaitEra(era txn.Era) error {
+	if s.gateway.getNewestEra() >= era {
+		return nil
+	}
+	s.releaseSlot()
+	return s.poll(func() bool { return s.gateway.getNewestEra() >= era }, s.gateway.failGlobalWait)
+}
+
+// fetchReadIndex returns the read index of homes.
+func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
+	g := s.gateway
+	for start := time.Now(); ; {
+		g.Reads.RequestIndexSince(executor.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.onReadIndex)
+		s.arrivalMark = 0
+		index, err := receive(s, s.readIndexes)
+		if index != nil || err != nil {
+			return index, err
+		}
+		if err := g.checkReachable(g.region); err != nil {
+			return nil, err
+		}
+		// An overloaded node that still gets its home's batches only takes longer.
+		if time.Since(start) >= unavailableAfter && !g.IsHomeCurrent(g.region) {
+			return nil, g.newUnavailableError(g.region)
+		}
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+	}
+}

@@ -1,0 +1,110 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// DefaultIdempotencyKeyLifetime is the lifetime that clients are promised.
+const DefaultIdempotencyKeyLifetime = 24 * time.Hour
+
+// lifetimeSlackDivisor extends a key's lifetime, by a minute in 24 hours, because its expiry is
+// computed before the transaction commits.
+const lifetimeSlackDivisor = 24 * 60
+
+// TakeIdempotencyKeyUse implements Session.
+func (s *session) TakeIdempotencyKeyUse() bool {
+	isUsed := s.hasUsedIdempotencyKey
+	s.hasUsedIdempotencyKey = false
+	return isUsed
+}
+
+// readTimeBounds returns this node's clock and its home's frontier, the earlier one first. Expiries are
+// set from the later and tested against the earlier, so one wrong clock shortens no lifetime.
+func (g *Gateway) readTimeBounds() (earlier, later txn.Time) {
+	clock, frontier := executor.ReadClock(), g.getFrontier(g.region).Time
+	return min(clock, frontier), max(clock, frontier)
+}
+
+func (g *Gateway) newClaim(key string) sql.IdempotencyClaim {
+	earlier, later := g.readTimeBounds()
+	return sql.IdempotencyClaim{
+		Key: key, Region: g.Topology.GetHomeName(g.region),
+		Now: earlier, Expiry: later.Add(g.IdempotencyKeyLifetime + g.IdempotencyKeyLifetime/lifetimeSlackDivisor),
+	}
+}
+
+// adoptIdempotencyKey gives the session's key, if it has one, to t, which writes.
+func (s *session) adoptIdempotencyKey(t *transaction) error {
+	key := s.settings.IdempotencyKey
+	if key == "" {
+		return nil
+	}
+	if s.hasUsedIdempotencyKey = true; t.idempotencyKey != "" && t.idempotencyKey != key {
+		return sqlerr.New(sqlerr.ActiveSQLTransaction, "domicile.idempotency_key cannot change after a write of the transaction has used it")
+	}
+	t.idempotencyKey = key
+	return nil
+}
+
+// checkInteractiveKey runs before each write of an interactive transaction. Without it, a duplicate
+// could fail on the effects of its original before it reaches the claim at commit.
+func (s *session) checkInteractiveKey(t *transaction) error {
+	previous := t.idempotencyKey
+	if err := s.adoptIdempotencyKey(t); err != nil || t.idempotencyKey == previous {
+		return err
+	}
+	return s.checkUnclaimed(s.gateway.newClaim(t.idempotencyKey))
+}
+
+// checkUnclaimed returns 23505 if the region has acknowledged a transaction with the key of claim. It
+// reads in a session of its own, because s may have another read mode or an open snapshot.
+func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
+	call, err := parseInternalCall(claim.NewCheck())
+	if err != nil {
+		return err
+	}
+	reader := newSession(s.gateway, &Settings{StatementTimeout: s.settings.StatementTimeout})
+	if _, err = reader.Execute([]Call{call}); err != nil {
+		s.observe(reader.token)
+	}
+	return err
+}
+
+// writeOnce sequences a client's transaction, behind the claim of its idempotency key if it has one.
+func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
+	if err := s.adoptIdempotencyKey(t); err != nil {
+		return nil, err
+	}
+	if t.idempotencyKey == "" {
+		return s.write(t)
+	}
+	claim := s.gateway.newClaim(t.idempotencyKey)
+	if t.isGlobal {
+		// A global transaction cannot read the claims in the region's home.
+		if err := s.checkUnclaimed(claim); err != nil {
+			return nil, err
+		}
+	}
+	call, err := parseInternalCall(claim.NewWrite(t.isGlobal))
+	if err != nil {
+		return nil, err
+	}
+	t.calls, t.bound = slices.Concat([]Call{call}, t.calls), slices.Concat([]*sql.Call{nil}, t.bound)
+	results, err := s.write(t)
+	return results[min(1, len(results)):], err
+}
+
+// newErasureScopeError refuses t, which erases and touches more than one home.
+func newErasureScopeError(t *transaction) error {
+	if t.idempotencyKey != "" {
+		return sqlerr.NewUnsupported("domicile.erase with domicile.idempotency_key and rows of another home than the gateway's").
+			WithHint("Send the erasure to a gateway in the subject's home region, or send it without a key.")
+	}
+	return sqlerr.NewUnsupported("domicile.erase in a transaction with rows of another home")
+}

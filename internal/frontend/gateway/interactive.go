@@ -1,0 +1,181 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// interactiveTransaction runs on a snapshot and takes no locks. At commit its calls are sequenced as
+// one record, which commits if each call gives the result that the client saw.
+type interactiveTransaction struct {
+	transaction
+	// source and recorder are nil until the first call.
+	source    *source
+	recorder  *workspace.Recorder
+	startedAt time.Time
+	writes    bool
+	// writesGlobalRows excludes DDL.
+	writesGlobalRows bool
+	// schema is nil until the first DDL.
+	schema *schemaTransaction
+	// writeRefusal is why an earlier call could run only outside the log, if one could.
+	writeRefusal error
+}
+
+// Begin implements Session.
+func (s *session) Begin() {
+	s.interactive = &interactiveTransaction{transaction: s.newTransaction()}
+	s.interactive.isInteractive = true
+}
+
+// Rollback implements Session.
+func (s *session) Rollback() {
+	s.interactive = nil
+	s.snapshotTime.Store(0)
+}
+
+// Commit implements Session.
+func (s *session) Commit() error {
+	s.startCall()
+	t := s.interactive
+	s.Rollback()
+	if t == nil || !t.writes {
+		return nil
+	}
+	if t.schema != nil && t.isGlobal {
+		_, err := s.commitDefinitions(t)
+		return err
+	}
+	_, err := s.writeOnce(&t.transaction)
+	return err
+}
+
+// openSnapshot fixes t's snapshot. The client sees results before all homes are known, so in mode
+// fresh it is at or above the read index of every home. In mode stale only calls, the first
+// request, is sure not to wait for another region.
+func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
+	g := s.gateway
+	p := &snapshot{covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}
+	src := &source{session: s, snapshot: p, samples: &valueSamples{}}
+	homes := txn.NewHomeSet(g.region)
+	if s.settings.ReadMode == ReadFresh {
+		homes = g.Topology.GetHomes()
+	}
+	if err := src.loadSeals(homes); err != nil {
+		return err
+	}
+	for home := range homes.All() {
+		p.position = txn.MaxPosition(p.position, p.seals[home].GetLastPosition())
+	}
+	if s.settings.ReadMode != ReadStale {
+		p.position = txn.MaxPosition(p.position, s.token)
+	} else {
+		// A trial run finds the position at which the first calls wait for nothing. The real run reports errors.
+		var trial snapshot
+		if _, err := s.chooseSnapshotAndRead(&trial, calls); err == nil && trial.covered != 0 {
+			p.position = trial.position
+		}
+	}
+	var err error
+	if src.era, err = s.loadEra(p.position.Era); err != nil {
+		return err
+	}
+	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
+	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), time.Now()
+	return nil
+}
+
+func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
+	t := s.interactive
+	t.sql.SetRole(s.settings.Role)
+	t.sql.SetTimeZone(s.settings.TimeZone)
+	if t.source == nil {
+		if err := s.openSnapshot(t, calls); err != nil {
+			return nil, err
+		}
+	} else {
+		t.source.expireValues()
+	}
+	if time.Since(t.startedAt) > shard.MaxSnapshotAge {
+		return nil, newSnapshotTooOldError()
+	}
+	defer func() { s.observe(t.source.newest) }()
+	results := make([]*sql.Result, 0, len(calls))
+	for _, call := range calls {
+		result, err := s.runClientCall(t, call)
+		if err == nil {
+			// A value that an earlier statement computed is in no row that this one has read.
+			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
+			if result.MayDisclose {
+				err = t.source.checkAllSamples()
+			} else {
+				err = t.source.checkErasures(result.PersonalOrigins)
+			}
+		}
+		if err == nil {
+			err = t.sql.Reveal(result, t.recorder.Resolve)
+		}
+		if err != nil {
+			return results, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}
+
+func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
+	c := t.getCatalog(t.source.era)
+	prepared, err := s.prepareInTransaction(&t.transaction, t.source.era, call.Statement)
+	if err != nil {
+		return nil, err
+	}
+	writes := mayWrite(prepared)
+	if writes && s.settings.IsReadOnly {
+		return nil, newReadOnlyError()
+	}
+	if writes {
+		if err := s.checkInteractiveKey(&t.transaction); err != nil {
+			return nil, err
+		}
+	}
+	bound, err := t.sql.Bind(prepared, call.Arguments)
+	if err != nil {
+		return nil, err
+	}
+	t.writes, t.isGlobal = t.writes || writes, t.isGlobal || prepared.WritesGlobal
+	t.writesGlobalRows = t.writesGlobalRows || prepared.WritesGlobal && prepared.Statement.Kind != parser.DDL
+	t.source.recordOrigins = writes
+
+	var result *sql.Result
+	if t.writes || t.writeRefusal == nil {
+		result, err = t.sql.Run(c, t.recorder, bound, sql.Reconnaissance)
+		// A record has budgets and cannot sort on personal values, but a read-only transaction can.
+		if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) {
+			t.writeRefusal = err
+		}
+	}
+	switch {
+	case t.writeRefusal != nil && t.writes:
+		return nil, t.writeRefusal
+	case t.writeRefusal != nil:
+		return t.sql.Run(c, t.recorder, bound, sql.ReadOnly)
+	case t.writesGlobalRows && t.recorder.GetAccesses().CollectHomes() != 0:
+		return nil, globallog.NewHomedAccessError()
+	case err != nil && (!t.sql.HasSavepoint() || !t.sql.ExpectFailure(bound, err)):
+		return nil, err
+	case err == nil && t.isInteractive:
+		t.sql.ExpectResult(bound, result)
+	}
+	if t.isInteractive {
+		call.Arguments = nil // it is never bound again
+	}
+	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)
+	return result, err
+}

@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"sync/atomic"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// maxPrefetchCount bounds the rows that one round trip fetches ahead of an index scan.
+const maxPrefetchCount = 64
+
+// speculativeRead is a read of another node whose answer may turn out not to be needed.
+type speculativeRead struct {
+	owner   txn.NodeID
+	request shard.ReadRequest
+	page    shard.ReadResult
+}
+
+// sendSpeculativeReads sets the pages of reads in one round trip. It waits for no pending version, and
+// retries nothing: the caller uses only the pages that were served.
+func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
+	if len(reads) == 0 {
+		return nil
+	}
+	var remainingCount atomic.Int64
+	remainingCount.Store(int64(len(reads)))
+	now := executor.ReadClock()
+	for i := range reads {
+		read := &reads[i]
+		if read.request.Mode == shard.ReadWaiting {
+			if read.request.Mode = shard.ReadWithoutWaiting; read.request.Span.Start.GetHome() != s.gateway.region {
+				s.releaseSlot()
+			}
+		}
+		s.gateway.Reads.Read(now, read.owner, &read.request, func(page shard.ReadResult) {
+			if read.page = page; remainingCount.Add(-1) == 0 {
+				s.onReadWakeup()
+			}
+		})
+	}
+	_, err := receive(s, s.readResults)
+	return err
+}
+
+// prefetchFirstPages fills the cursors of the other nodes together.
+func (src *source) prefetchFirstPages(cursors []scanCursor) error {
+	var reads []speculativeRead
+	var targets []*scanCursor
+	for i := range cursors {
+		if cursor := &cursors[i]; cursor.owner != src.session.gateway.Self {
+			reads, targets = append(reads, speculativeRead{owner: cursor.owner, request: cursor.request}), append(targets, cursor)
+		}
+	}
+	if err := src.session.sendSpeculativeReads(reads); err != nil {
+		return err
+	}
+	for i := range reads {
+		if page := &reads[i].page; page.Status == shard.ReadServed {
+			src.newest = txn.MaxPosition(src.newest, page.Position)
+			targets[i].acceptPage(page)
+		}
+	}
+	return nil
+}
+
+// IsPrefetching implements kv.Prefetcher.
+func (src *source) IsPrefetching() bool {
+	g := src.session.gateway
+	return len(g.Topology.ListZoneNodes(g.region, g.Topology.GetLocation(g.Self).Zone)) > 1
+}
+
+// AnnounceLookups implements kv.Prefetcher.
+func (src *source) AnnounceLookups(lookups kv.Lookups) { src.nextLookups = lookups }
+
+// prefetchRows fetches those rows of entries that other nodes own, for Get to find.
+func (src *source) prefetchRows(lookups kv.Lookups, entries []storage.KeyVersion) error {
+	g := src.session.gateway
+	reads := make([]speculativeRead, 0, len(entries))
+	for i := range entries {
+		key := lookups.BuildKey(entries[i].Key, entries[i].Row)
+		if key == nil {
+			continue
+		}
+		if owner := g.Topology.GetBucketOwner(g.Self, key.GetBucket()); owner != g.Self {
+			request, err := src.newRequest(txn.Span{Start: key}, lookups.Flags)
+			if err != nil {
+				return err
+			}
+			reads = append(reads, speculativeRead{owner: owner, request: request})
+		}
+	}
+	if err := src.session.sendSpeculativeReads(reads); err != nil {
+		return err
+	}
+	if src.prefetched == nil {
+		src.prefetched = make(map[string]*speculativeRead, len(reads))
+	}
+	for i := range reads {
+		if reads[i].page.Status == shard.ReadServed {
+			src.prefetched[string(reads[i].request.Span.Start)] = &reads[i]
+		}
+	}
+	return nil
+}
+
+// readPoint is readPage for one key, which may have been prefetched.
+func (src *source) readPoint(request *shard.ReadRequest) (shard.ReadResult, error) {
+	key, g := request.Span.Start, src.session.gateway
+	if read := src.prefetched[string(key)]; read != nil && read.request.WithPersonal == request.WithPersonal && read.request.Barrier == request.Barrier {
+		delete(src.prefetched, string(key))
+		src.newest = txn.MaxPosition(src.newest, read.page.Position)
+		return read.page, nil
+	}
+	return src.readPage(g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request)
+}

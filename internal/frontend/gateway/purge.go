@@ -1,0 +1,73 @@
+package gateway
+
+import (
+	"cmp"
+	"context"
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	// passesPerDeadline sets the longest pause between two passes over the pending erasures.
+	passesPerDeadline = 50
+	// passPauseFactor keeps the passes over a long backlog to a small share of one core.
+	passPauseFactor = 10
+)
+
+// checkPurged refuses clients while this node may store values that were erased during its absence.
+func (g *Gateway) checkPurged() error {
+	if g.Purge.MustPurgeFirst(executor.ReadClock) {
+		return sqlerr.New(sqlerr.CannotConnectNow, "this node is purging the values that were erased while it was away").
+			WithHint("Connect to another node, or retry later.")
+	}
+	return nil
+}
+
+// reportPurges sets purged_at of the erasures in this node's buckets, until ctx ends. The three replicas
+// of a bucket do so at independent random times, so none is essential and they rarely overlap.
+func (g *Gateway) reportPurges(ctx context.Context) {
+	maxPause := time.Duration(g.Purge.GetDeadline()) / passesPerDeadline
+	for scanDuration := time.Duration(0); sleep(ctx, rand.N(maxPause)+passPauseFactor*scanDuration); {
+		if scanDuration = 0; g.Runner.IsCaughtUp() {
+			scanDuration = g.passOverErasures(ctx)
+		}
+	}
+}
+
+// passOverErasures returns the time that it spent other than waiting for its transactions.
+func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
+	var backlog purge.Backlog
+	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), time.Now(), g.IsHomeCurrent(g.region)
+	if !g.areDroppedColumnsPurged(confirmed) {
+		confirmed = purge.Point{}
+	}
+	var writeDuration time.Duration
+	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []storage.KeyVersion) error {
+		var keys []txn.Key
+		for _, found := range rows {
+			if confirmed.Covers(found.Position) {
+				keys = append(keys, found.Key)
+			} else {
+				backlog = purge.Backlog{Count: backlog.Count + 1, OldestAt: cmp.Or(backlog.OldestAt, found.Position.Time)}
+			}
+		}
+		if keys != nil && canWrite {
+			// After an error the rows stay pending, and the next pass repeats the report.
+			writeStartedAt := time.Now()
+			canWrite = g.writeInternal(sql.NewPurgeReport(keys)) == nil
+			writeDuration += time.Since(writeStartedAt)
+		}
+		return nil
+	})
+	if err == nil {
+		g.Purge.RecordBacklog(executor.ReadClock(), backlog)
+	}
+	return time.Since(startedAt) - writeDuration
+}

@@ -1,0 +1,117 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// ambiguityDetector is the store of a dry run while there is a quarantine. It decides each add over
+// the interval that the blocked adds leave, as the shard would.
+type ambiguityDetector struct {
+	*workspace.Recorder
+	quarantine *executor.ZoneQuarantine
+	// ambiguousKey is the key of an add that would wait for the exact row, or nil.
+	ambiguousKey txn.Key
+}
+
+// Add implements kv.Store.
+func (d *ambiguityDetector) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
+	var lowDeltas, highDeltas []row.Delta
+	for _, part := range d.quarantine.Parts {
+		for _, bound := range part.FindAddBounds(key) {
+			lowDeltas = append(lowDeltas, row.Delta{Field: bound.Field, Amount: bound.Min})
+			highDeltas = append(highDeltas, row.Delta{Field: bound.Field, Amount: bound.Max})
+		}
+	}
+	return d.Recorder.Add(key, deltas, func(low, high row.Row) (kv.Decision, error) {
+		if lowDeltas != nil && low != nil {
+			// A guess includes every executed add and none of the blocked ones.
+			lowest, lowestFits := low.ApplyDeltas(lowDeltas)
+			highest, highestFits := high.ApplyDeltas(highDeltas)
+			if !lowestFits || !highestFits {
+				d.ambiguousKey = key
+			} else if decision, err := decide(lowest, highest); err == nil && decision == kv.Ambiguous {
+				d.ambiguousKey = key
+			}
+		}
+		return decide(low, high)
+	})
+}
+
+// checkQuarantine returns nil if a record with footprint would not wait behind an overdue transaction.
+// Otherwise the record must not be sequenced, since its own writes would then be blocked too: it returns
+// 55P03, or errRestart after a delay if the outcome may yet arrive. ambiguousKey is from its dry run.
+func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key) error {
+	g := s.gateway
+	quarantine := g.Runner.GetQuarantine()
+	if quarantine == nil {
+		return nil
+	}
+	conflict := ambiguousKey
+	for i := 0; conflict == nil && i < len(quarantine.Parts); i++ {
+		conflict = quarantine.Parts[i].FindConflict(footprint)
+	}
+	if conflict == nil {
+		return nil
+	}
+	s.releaseSlot()
+	// An unreachable home is the more specific reason.
+	if err := s.awaitHomes(footprint.CollectHomes()); err != nil {
+		return err
+	}
+	if g.isHiddenByCut(quarantine) {
+		g.Attempts.WithLabelValues(pathNames[g.getPath(footprint.CollectHomes())], "quarantined").Inc()
+		return g.newQuarantineError(conflict.GetHome())
+	}
+	if err := s.poll(func() bool { return g.Runner.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
+		return err
+	}
+	return errRestart
+}
+
+// isHiddenByCut reports whether waiting for quarantine to end is pointless. A leader election in
+// another home is over sooner, so clients see it only as latency.
+func (g *Gateway) isHiddenByCut(quarantine *executor.ZoneQuarantine) bool {
+	return executor.ReadClock().Sub(quarantine.Since) >= unavailableAfter && g.isAnyHomeUnreachable()
+}
+
+func (g *Gateway) isAnyHomeUnreachable() bool {
+	for home := range g.Topology.GetHomes().All() {
+		if g.checkReachable(home) != nil {
+			return true
+		}
+	}
+	return false
+}
+
+func (g *Gateway) newQuarantineError(home txn.Home) error {
+	return sqlerr.New(sqlerr.LockNotAvailable, "a row of home %q awaits a transaction whose outcome is not known yet", g.Topology.GetHomeName(home))
+}
+
+// sendReadOutsideQuarantine is sendRead, but returns 55P03 at once if request would wait for a
+// transaction whose outcome a cut has hidden.
+func (s *session) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
+	g := s.gateway
+	quarantine := g.Runner.GetQuarantine()
+	if quarantine == nil || request.Mode != shard.ReadWaiting {
+		return s.sendRead(owner, request)
+	}
+	request.Mode = shard.ReadWithoutWaiting
+	page, err := s.sendRead(owner, request)
+	if request.Mode = shard.ReadWaiting; err != nil || page.Status != shard.ReadBlocked {
+		return page, err
+	}
+	isQuarantined := slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.ContainsPosition(page.Position) })
+	if isQuarantined && g.isHiddenByCut(quarantine) {
+		return page, g.newQuarantineError(request.Span.Start.GetHome())
+	}
+	return s.sendRead(owner, request)
+}

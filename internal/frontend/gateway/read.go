@@ -1,0 +1,103 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// read runs calls that do not write on one snapshot, without the log.
+func (s *session) read(calls []Call) ([]*sql.Result, error) {
+	defer s.snapshotTime.Store(0)
+	results, err := s.chooseSnapshotAndRead(&snapshot{}, calls)
+	if errors.Is(err, errMayWrite) {
+		// A routine was replaced after the calls were classified.
+		return s.Execute(calls)
+	}
+	return results, err
+}
+
+// errMayWrite reports that a call is not read-only in the era of the session's token.
+var errMayWrite = errors.New("a call may write")
+
+// chooseSnapshotAndRead runs calls, restarting until p is valid for all that they read.
+func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Result, error) {
+	if s.settings.ReadMode == ReadStale {
+		p.mode = shard.ReadWithoutWaiting
+	}
+	for {
+		era, err := s.loadSnapshotEra(p)
+		if err != nil {
+			return nil, err
+		}
+		p.covered, p.plans = 0, p.inlinePlans[:0]
+		for _, call := range calls {
+			prepared, err := s.prepare(era.catalog, call.Statement)
+			if err != nil {
+				return nil, err
+			}
+			p.plans = append(p.plans, prepared)
+		}
+		if slices.ContainsFunc(p.plans, mayWrite) {
+			s.observe(txn.Position{Era: era.number})
+			return nil, errMayWrite
+		}
+		src := &source{session: s, era: era, snapshot: p}
+		results, err := s.runReads(src, calls)
+		if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
+			// No row was read, but the definitions that were used must be current too.
+			err = cmp.Or(src.coverHome(txn.Global), err)
+		}
+		switch {
+		case errors.Is(err, errRestart):
+		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
+			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there. In mode
+			// stale a lagging home could hold every snapshot below the erasure, so this one waits.
+			*p = snapshot{}
+		default:
+			s.observe(src.newest)
+			return results, err
+		}
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// loadSnapshotEra returns the era that the next execution on p runs in.
+func (s *session) loadSnapshotEra(p *snapshot) (*eraState, error) {
+	if p.ceiling != (txn.Position{}) {
+		return s.loadEra(p.ceiling.Era)
+	}
+	era, err := s.loadCurrentEra()
+	if err == nil && era.number < p.floor.Era {
+		return s.loadEra(p.floor.Era)
+	}
+	return era, err
+}
+
+func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
+	t, store := s.newTransaction(), workspace.NewResolver(src)
+	results := make([]*sql.Result, 0, len(calls))
+	for i, call := range calls {
+		bound, err := t.sql.Bind(src.snapshot.plans[i], call.Arguments)
+		if err != nil {
+			return results, err
+		}
+		result, err := t.sql.Run(src.era.catalog, store, bound, sql.ReadOnly)
+		if err == nil {
+			err = t.sql.Reveal(result, store.Resolve)
+		}
+		if err != nil {
+			return results, err
+		}
+		results = append(results, result)
+	}
+	return results, nil
+}

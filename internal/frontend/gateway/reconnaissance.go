@@ -1,0 +1,157 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+// guess is the result of a dry run.
+type guess struct {
+	recorder                *workspace.Recorder
+	erases, returnsPersonal bool
+	// ambiguousKey is the key of a bounded add that would wait for a quarantined one, or nil.
+	ambiguousKey txn.Key
+}
+
+// reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal
+// computations. A first local attempt declares only the branches that it took, which keeps the cost
+// of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
+func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
+	rows := &guessedRows{mayAssumeAbsence: !isRetry}
+	if !isRetry {
+		first, err := s.dryRun(t, sql.Reconnaissance, rows)
+		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
+			return first, err
+		}
+	}
+	return s.dryRun(t, sql.ReconnaissanceAllBranches, rows)
+}
+
+// dryRun returns errRestart if it should be repeated.
+func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
+	g := s.gateway
+	number := max(g.Runner.GetHomeEra(), s.token.Era)
+	if t.isGlobal {
+		// A global record follows every era that has been opened, started or not.
+		number = max(number, g.getNewestEra())
+		if s.settings.ReadMode == ReadFresh {
+			// The error of this run is final, so it must see what other gateways have acknowledged.
+			index, err := s.fetchReadIndex(txn.NewHomeSet(g.region))
+			if err != nil {
+				return guess{}, err
+			}
+			number = max(number, index[g.region].Era)
+		}
+	}
+	era, err := s.loadEra(number)
+	if err != nil {
+		return guess{}, err
+	}
+	src := &source{session: s, era: era, guesses: rows}
+	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner)}
+	var store kv.Store = result.recorder
+	var detector *ambiguityDetector
+	if quarantine := g.Runner.GetQuarantine(); quarantine != nil {
+		detector = &ambiguityDetector{Recorder: result.recorder, quarantine: quarantine}
+		store = detector
+	}
+	t.sql.Restart()
+	var failure error
+	for i := range t.calls {
+		if failure != nil && t.isStaged && t.bound[i] != nil {
+			continue // the catalog lacks the DDL that has not run
+		}
+		if err := s.bindCall(t, era, i); err != nil {
+			return guess{}, err
+		}
+		prepared := t.bound[i].Prepared
+		if prepared.WritesGlobal && !t.isGlobal && !t.isStaged {
+			// A routine was replaced after the calls were classified.
+			t.isGlobal = true
+			return guess{}, errRestart
+		}
+		result.erases, result.returnsPersonal = result.erases || prepared.Erases, result.returnsPersonal || prepared.ReturnsPersonal && !t.isInteractive
+		if failure != nil {
+			continue
+		}
+		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
+		_, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
+		if failure != nil && t.bound[i].IsExpectedFailure(failure) {
+			failure = nil
+		}
+		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i)) {
+			return guess{}, t.refuseGlobalRecord()
+		}
+		if s.isRefusalOutdated(failure, era) {
+			return guess{}, errRestart
+		}
+		if err := s.classifyFailure(t, failure); err != nil {
+			if t.isGlobal {
+				s.observe(src.newest)
+			}
+			return guess{}, err
+		}
+	}
+	if detector != nil {
+		result.ambiguousKey = detector.ambiguousKey
+	}
+	return result, nil
+}
+
+// classifyFailure returns nil if the transaction must be sequenced although its dry run failed. An
+// error that depends on rows is only a guess, and execution at a position gives the real outcome.
+func (s *session) classifyFailure(t *transaction, failure error) error {
+	if failure == nil {
+		return nil
+	}
+	if errors.Is(failure, kv.ErrStaleGuess) {
+		// Guesses are not one snapshot, and two of them contradicted each other.
+		return errRestart
+	}
+	sqlError, isSQLError := errors.AsType[*sqlerr.Error](failure)
+	// A replay cannot meet the failure of a gateway function, unless the memo holds it.
+	if !isSQLError || s.functions != nil && s.functions.hasFailed && eval.FindRecoverableError(failure) == nil {
+		return failure
+	}
+	if sql.IsCatalogConflict(failure) {
+		return failure // the dry run saw one whole era, and no later one restores its catalog
+	}
+	if !sqlError.IsRaised {
+		switch sqlError.Code {
+		case sqlerr.SerializationFailure:
+			// A value was erased between two reads.
+			return errRestart
+		case sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded,
+			sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
+			return failure
+		}
+	}
+	if t.isGlobal && t.isInteractive && !sql.IsDuplicateTransaction(failure) {
+		return newConflictError()
+	} else if t.isGlobal {
+		// The dry run saw one whole era, so its error is real. DDL that fails is never logged, since
+		// it may hold a literal that the personal type check has not reached.
+		return failure
+	}
+	return nil
+}
+
+// bindCall makes t.bound[index] valid for the catalog that the call sees.
+func (s *session) bindCall(t *transaction, era *eraState, index int) error {
+	if bound := t.bound[index]; bound != nil && bound.Prepared.IsCurrent(t.getCatalog(era)) {
+		return nil
+	} else if bound != nil && t.isInteractive {
+		return newConflictError()
+	}
+	prepared, err := s.prepareInTransaction(t, era, t.calls[index].Statement)
+	if err == nil {
+		t.bound[index], err = t.sql.Bind(prepared, t.calls[index].Arguments)
+	}
+	return err
+}

@@ -1,0 +1,248 @@
+package gateway
+
+import (
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// maxTokenLead is how far a session token may lie ahead of this node's clock.
+const maxTokenLead = time.Second
+
+// session implements Session.
+type session struct {
+	gateway  *Gateway
+	settings *Settings
+	token    txn.Position
+	// interactive is the open transaction, if there is one.
+	interactive *interactiveTransaction
+	// snapshotTime is the time of the open snapshot, or 0.
+	snapshotTime atomic.Int64
+	// copyFloor is set from beginCopy until finishCopy.
+	copyFloor             atomic.Pointer[txn.Seal]
+	hasUsedIdempotencyKey bool
+	// functions is nil until the first call of onFunctionCall, which is runFunction, bound once.
+	functions      *functionState
+	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
+	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
+	isClient, hasSlot bool
+	// backoffEnd is zero unless the last call was refused with 53000.
+	backoffEnd time.Time
+
+	// arrivalMark is Settings.ArrivalMark until the call in progress has used it.
+	arrivalMark uint64
+
+	// deadline bounds the call in progress. It is zero if the call has no timeout.
+	deadline   time.Time
+	isCanceled atomic.Bool
+	canceled   chan struct{}
+
+	// These channels and functions carry callbacks, one request at a time.
+	readIndexes    chan readclient.ReadIndex
+	onReadIndex    func(readclient.ReadIndex)
+	readResults    chan shard.ReadResult
+	onReadResult   func(shard.ReadResult)
+	onReadWakeup   func()
+	checkInterrupt func() error
+
+	// onTransactionStatus is fetchTransactionStatus, bound once.
+	onTransactionStatus func(id string) (string, error)
+}
+
+func newSession(g *Gateway, settings *Settings) *session {
+	s := &session{
+		gateway: g, settings: settings, canceled: make(chan struct{}, 1),
+		readIndexes: make(chan readclient.ReadIndex, 1), readResults: make(chan shard.ReadResult, 1),
+	}
+	s.onReadIndex = func(index readclient.ReadIndex) { s.readIndexes <- index }
+	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
+	s.onReadWakeup = func() { s.readResults <- shard.ReadResult{} }
+	s.onFunctionCall = s.runFunction
+	s.checkInterrupt, s.onTransactionStatus = s.checkDeadline, s.fetchTransactionStatus
+	return s
+}
+
+// startCall starts the timeout of one call from the protocol layer.
+func (s *session) startCall() {
+	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
+	if s.isCanceled.Swap(false) {
+		select {
+		case <-s.canceled:
+		default:
+		}
+	}
+	if s.deadline = (time.Time{}); s.settings.StatementTimeout > 0 {
+		s.deadline = time.Now().Add(s.settings.StatementTimeout)
+	}
+}
+
+// checkDeadline returns 57014 if the call in progress was canceled or has timed out.
+func (s *session) checkDeadline() error {
+	if s.isCanceled.Load() {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	}
+	if !s.deadline.IsZero() && time.Until(s.deadline) <= 0 {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
+	}
+	if s.functions != nil {
+		return s.functions.locks.checkLease()
+	}
+	return nil
+}
+
+func newShutdownError() error {
+	return sqlerr.New(sqlerr.AdminShutdown, "terminating connection because the node is stopping")
+}
+
+// receive waits for a callback, which comes within a second unless the node stops.
+func receive[T any](s *session, results <-chan T) (result T, err error) {
+	select {
+	case result = <-results:
+		return result, nil
+	case <-s.gateway.Stopped:
+		return result, newShutdownError()
+	}
+}
+
+// Cancel implements Session.
+func (s *session) Cancel() {
+	s.isCanceled.Store(true)
+	select {
+	case s.canceled <- struct{}{}:
+	default:
+	}
+}
+
+// Close implements Session.
+func (s *session) Close() { s.gateway.removeSession(s) }
+
+// GetToken implements Session.
+func (s *session) GetToken() txn.Position { return s.token }
+
+func (s *session) observe(position txn.Position) { s.token = txn.MaxPosition(s.token, position) }
+
+// AdvanceToken implements Session.
+func (s *session) AdvanceToken(token txn.Position) error {
+	s.startCall()
+	return s.raiseToken(token)
+}
+
+func (s *session) raiseToken(token txn.Position) error {
+	if lead := token.Time.Sub(executor.ReadClock()); token.Time > executor.ReadClock().Add(maxTokenLead) {
+		return sqlerr.New(sqlerr.InvalidParameterValue, "session token is %v ahead of this node's clock; the limit is %v",
+			lead.Round(time.Millisecond), maxTokenLead)
+	}
+	if err := s.awaitEra(token.Era); err != nil {
+		return err
+	}
+	s.observe(token)
+	return nil
+}
+
+// Describe implements Session.
+func (s *session) Describe(statement *Statement) error {
+	s.startCall()
+	if err := s.gateway.CheckCaughtUp(); err != nil {
+		return err
+	}
+	if s.interactive != nil && s.interactive.recorder != nil {
+		_, err := s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
+		return err
+	}
+	_, err := s.prepareCurrent(statement)
+	return err
+}
+
+// Execute implements Session.
+func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
+	s.startCall()
+	if err := s.gateway.CheckCaughtUp(); err != nil {
+		return nil, err
+	}
+	if err := s.acquireSlot(); err != nil {
+		return nil, err
+	}
+	defer s.releaseSlot()
+	if s.interactive != nil {
+		return s.executeInteractive(calls)
+	}
+	writes, isGlobal := false, false
+	for i, call := range calls {
+		if call.Statement.Parsed.Kind == parser.DDL {
+			// The calls after it may depend on it, so they are prepared in turn.
+			s.deadline = time.Time{}
+			writes, isGlobal = true, true
+			break
+		}
+		prepared, err := s.prepareCurrent(call.Statement)
+		if err != nil {
+			if i == 0 {
+				return nil, err
+			} else if writes {
+				return s.runBeforeError(calls[:i], err)
+			}
+			results, readErr := s.read(calls[:i])
+			if readErr != nil {
+				err = readErr
+			}
+			return results, err
+		}
+		writes, isGlobal = writes || mayWrite(prepared), isGlobal || prepared.WritesGlobal
+	}
+	if !writes {
+		return s.read(calls)
+	}
+	if s.settings.IsReadOnly {
+		return s.refuseWrites(calls)
+	}
+	t := s.newTransaction()
+	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
+	results, err := s.writeOnce(&t)
+	if err != nil && len(results) == 0 {
+		return s.addEarlierResults(&t, calls, err)
+	}
+	return results, err
+}
+
+func mayWrite(prepared *sql.Prepared) bool { return prepared.WritesHomed || prepared.WritesGlobal }
+
+func newReadOnlyError() error {
+	return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute a statement that may write in a read-only transaction")
+}
+
+// transaction is the state that all attempts of a transaction share.
+type transaction struct {
+	sql            *sql.Transaction
+	referenceOwner txn.ID
+	idempotencyKey string
+	calls          []Call
+	// bound is parallel to calls. An element is nil until its call first runs.
+	bound []*sql.Call
+	// isInteractive is set if the client has seen the results of the calls.
+	isGlobal, isInteractive bool
+	// isStaged marks a homed record that repeats the DDL of a staged change.
+	isStaged bool
+	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.
+	restoredValues personal.Values
+}
+
+func (s *session) newTransaction() transaction {
+	g := s.gateway
+	owner := txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
+	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
+		Now: executor.ReadClock(), Seed: rand.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
+		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
+		RunAtGateway: s.onFunctionCall,
+	})}
+}

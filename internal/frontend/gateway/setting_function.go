@@ -1,0 +1,31 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// SettingAccess is the protocol layer's SHOW and SET. A session calls it from within Execute.
+type SettingAccess interface {
+	GetSetting(name string) (string, error)
+	ChangeSetting(name, text string, isLocal bool) error
+}
+
+// runSettingFunction runs current_setting or set_config.
+func (s *session) runSettingFunction(call *eval.GatewayCall) (value.Value, error) {
+	access, name := s.settings.Access, call.Arguments[0].GetText()
+	if access == nil {
+		return value.Null, sqlerr.NewUnsupported("%s of %q outside a client's session", call.Function, name)
+	}
+	if call.Function == "set_config" {
+		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {
+			return value.Null, err
+		}
+	}
+	text, err := access.GetSetting(name)
+	if isOptional := len(call.Arguments) == 2 && call.Arguments[1].GetBool(); isOptional && sqlerr.HasCode(err, sqlerr.UndefinedObject) {
+		return value.Null, nil
+	}
+	return value.NewText(text), err
+}

@@ -1,0 +1,304 @@
+package gateway
+
+import (
+	"bytes"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// A scan's pages grow, so that a small LIMIT reads little and a long scan sends few messages.
+const (
+	firstPageRowCount = 16
+	maxPageRowCount   = 1024
+)
+
+// source reads the shards of this zone for one execution. It implements workspace.PersonalSource.
+type source struct {
+	session *session
+	era     *eraState
+	// snapshot is nil in reconnaissance, which guesses from the newest executed versions.
+	snapshot *snapshot
+	// guesses is nil unless snapshot is.
+	guesses *guessedRows
+	// newest is the newest version examined.
+	newest txn.Position
+	// values holds the personal values of the rows read by the current statement.
+	values personal.Index
+	// origins maps references to the keys that they were read from while recordOrigins was set. It is
+	// set while a statement writes, because a later read may get such a reference from the write buffer.
+	origins       map[txn.Reference]txn.Key
+	recordOrigins bool
+	// samples is nil outside an interactive transaction.
+	samples *valueSamples
+	// nextLookups is for the next Scan. prefetched holds their rows by key until that scan ends, so no
+	// personal value outlasts its statement there.
+	nextLookups kv.Lookups
+	prefetched  map[string]*speculativeRead
+}
+
+// newRequest returns the request for span, once the snapshot is valid for its home.
+func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest, error) {
+	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, IsReverse: flags&kv.Reverse != 0, Limit: firstPageRowCount}
+	isOwnHome := span.Start.GetHome() == src.session.gateway.region
+	request.WithPersonal = isOwnHome && (flags&kv.WithPersonal != 0 || src.recordOrigins)
+	if src.snapshot == nil {
+		return request, nil
+	}
+	if err := src.coverHome(span.Start.GetHome()); err != nil {
+		return request, err
+	}
+	request.Position, request.Mode = src.snapshot.position, src.snapshot.mode
+	if request.WithPersonal && flags&kv.WithPersonal != 0 {
+		var err error
+		if request.Barrier, err = src.getErasureBarrier(); err == nil && request.Barrier.Era > src.era.number {
+			err = src.checkNotDropped(span.Start.GetRelation(), request.Barrier.Era)
+		}
+		return request, err
+	}
+	return request, nil
+}
+
+func (src *source) examineGlobal(key txn.Key) error {
+	if src.snapshot != nil {
+		if err := src.coverHome(txn.Global); err != nil {
+			return err
+		}
+	}
+	src.newest = txn.MaxPosition(src.newest, src.era.global.GetModifiedAt(key.GetRelation()))
+	return nil
+}
+
+// Get implements workspace.Source.
+func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if key.GetHome() == txn.Global {
+		if err := src.examineGlobal(key); err != nil {
+			return nil, err
+		}
+		return src.era.global.Get(key, flags)
+	}
+	request, err := src.newRequest(txn.Span{Start: key}, flags)
+	if err != nil {
+		return nil, err
+	}
+	found, isKnown := src.guesses.find(&request, flags)
+	if !isKnown {
+		page, err := src.readPoint(&request)
+		if err != nil {
+			return nil, err
+		}
+		if len(page.Rows) > 0 {
+			found = page.Rows[0]
+		}
+		src.guesses.add(&request, found)
+	}
+	if found.Row != nil {
+		src.retainValues(&found, flags)
+	}
+	return found.Row, nil
+}
+
+// scanCursor is one node's part of a scan.
+type scanCursor struct {
+	owner       txn.NodeID
+	request     shard.ReadRequest
+	rows        []storage.KeyVersion
+	isExhausted bool
+	// prefetchedCount is the leading rows whose lookups have been prefetched.
+	prefetchedCount int
+}
+
+func (cursor *scanCursor) acceptPage(page *shard.ReadResult) {
+	cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
+	switch {
+	case page.Resume == nil:
+		cursor.isExhausted = true
+	case cursor.request.IsReverse:
+		cursor.request.Span.End = page.Resume.GetSuccessor()
+	default:
+		cursor.request.Span.Start = page.Resume
+	}
+}
+
+// Scan implements workspace.Source by merging the rows of the nodes that own part of span.
+func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	lookups := src.nextLookups
+	if lookups.BuildKey != nil {
+		src.nextLookups = kv.Lookups{}
+		defer func() { src.prefetched = nil }()
+	}
+	if span.Start.GetHome() == txn.Global {
+		if err := src.examineGlobal(span.Start); err != nil {
+			return err
+		}
+		return src.era.global.Scan(span, flags, visit)
+	}
+	request, err := src.newRequest(span, flags)
+	if err != nil {
+		return err
+	}
+	cursors := make([]scanCursor, 0, 1)
+	for _, owner := range src.session.gateway.Topology.ListSpanOwners(src.session.gateway.Self, span) {
+		cursors = append(cursors, scanCursor{owner: owner, request: request})
+	}
+	if len(cursors) > 1 {
+		if err := src.prefetchFirstPages(cursors); err != nil {
+			return err
+		}
+	}
+	return src.mergeCursors(cursors, lookups, flags, visit)
+}
+
+func (src *source) mergeCursors(cursors []scanCursor, lookups kv.Lookups, flags kv.Flags, visit workspace.Visitor) error {
+	for {
+		var next *scanCursor
+		for i := range cursors {
+			cursor := &cursors[i]
+			if err := src.fillCursor(cursor); err != nil {
+				return err
+			}
+			if len(cursor.rows) > 0 && (next == nil || (bytes.Compare(cursor.rows[0].Key, next.rows[0].Key) < 0) != cursor.request.IsReverse) {
+				next = cursor
+			}
+		}
+		if next == nil {
+			return nil
+		}
+		if lookups.BuildKey != nil {
+			if next.prefetchedCount == 0 {
+				next.prefetchedCount = min(len(next.rows), maxPrefetchCount)
+				if err := src.prefetchRows(lookups, next.rows[:next.prefetchedCount]); err != nil {
+					return err
+				}
+			}
+			next.prefetchedCount--
+		}
+		found := &next.rows[0]
+		next.rows = next.rows[1:]
+		src.retainValues(found, flags)
+		if proceed, err := visit(found.Key, found.Row); err != nil || !proceed {
+			return err
+		}
+	}
+}
+
+// fillCursor reads pages until cursor has a row or is exhausted.
+func (src *source) fillCursor(cursor *scanCursor) error {
+	for len(cursor.rows) == 0 && !cursor.isExhausted {
+		page, err := src.readPage(cursor.owner, &cursor.request)
+		if err != nil {
+			return err
+		}
+		if cursor.acceptPage(&page); !cursor.isExhausted {
+			if err := src.session.checkDeadline(); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readPage asks owner until it serves request, or until waiting longer is pointless.
+func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
+	s, g := src.session, src.session.gateway
+	home := request.Span.Start.GetHome()
+	if home != g.region && request.Mode == shard.ReadWaiting {
+		s.releaseSlot()
+	}
+	var blockedSince time.Time
+	for {
+		page, err := s.sendReadOutsideQuarantine(owner, request)
+		if err != nil {
+			return page, err
+		}
+		switch page.Status {
+		case shard.ReadServed:
+			src.newest = txn.MaxPosition(src.newest, page.Position)
+			return page, nil
+		case shard.ReadTooOld:
+			return page, src.snapshot.replaceTooOld(page.Position)
+		case shard.ReadBehind:
+			err = g.checkReachable(home)
+		case shard.ReadBlocked:
+			if request.Mode == shard.ReadWithoutWaiting && !request.Position.Less(page.Position) {
+				return page, src.snapshot.restartBelow(page.Position)
+			}
+			s.releaseSlot()
+			if blockedSince.IsZero() {
+				blockedSince = time.Now()
+			} else if time.Since(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {
+				// The node that would publish the row's quarantine may be down.
+				err = g.newQuarantineError(home)
+			}
+		case shard.ReadFailed:
+			// A read at a position has one answer, so the next zone can give it.
+			if replicas := g.Topology.ListBucketReplicas(owner); len(replicas) > 0 && owner != g.Self {
+				owner = replicas[0]
+			} else {
+				err = sqlerr.New(sqlerr.HomeUnavailable, "the node that stores this part of home %q cannot read it", g.Topology.GetHomeName(home))
+			}
+		}
+		if err == nil {
+			err = s.checkDeadline()
+		}
+		if err != nil {
+			return page, err
+		}
+	}
+}
+
+// sendRead returns owner's answer to request, after a bounded wait for a final one.
+func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
+	g := s.gateway
+	if owner != g.Self {
+		g.Reads.Read(executor.ReadClock(), owner, request, s.onReadResult)
+		return receive(s, s.readResults)
+	}
+	var isFinal bool
+	g.Runner.View(func(x *executor.Executor) { page, isFinal = x.TryReadOrPark(request, s.onReadWakeup) })
+	if !isFinal {
+		if _, err = receive(s, s.readResults); err == nil {
+			g.Runner.View(func(x *executor.Executor) { page, _ = x.TryRead(request) })
+		}
+	}
+	return page, err
+}
+
+func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {
+	if flags&kv.WithPersonal != 0 {
+		src.values.Add(found.Personal)
+		if src.samples != nil {
+			src.samples.addRow(found)
+		} else if src.snapshot == nil && len(found.Personal) > 0 {
+			src.session.beginCopy()
+		}
+	}
+	if src.recordOrigins {
+		for reference := range found.Personal.All() {
+			if src.origins == nil {
+				src.origins = map[txn.Reference]txn.Key{}
+			}
+			src.origins[reference] = found.Key
+		}
+	}
+}
+
+// Resolve implements workspace.PersonalSource.
+func (src *source) Resolve(reference txn.Reference) ([]byte, bool) {
+	value, isFound := src.values.Find(reference)
+	if key, isKnown := src.origins[reference]; !isFound && isKnown {
+		// Reading it again is what shows that the value has not been erased since.
+		if _, err := src.Get(key, kv.WithPersonal); err == nil {
+			return src.values.Find(reference)
+		}
+	}
+	return value, isFound
+}

@@ -1,0 +1,109 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+const (
+	// statusRoundTimeout exceeds any round trip between regions.
+	statusRoundTimeout = 750 * time.Millisecond
+	statusRoundCount   = 2
+)
+
+func newUnknownOutcomeError(ticket txnstatus.Ticket, message string) error {
+	return sqlerr.New(sqlerr.StatementCompletionUnknown, "%s", message).WithDetail("%s", &ticket)
+}
+
+// newLostResultsError is the 40003 of a transaction that has committed.
+func newLostResultsError(outcome shard.Outcome, message string) error {
+	return newUnknownOutcomeError(txnstatus.Ticket{Header: txn.Header{ID: outcome.ID, Position: outcome.Position}, IsCommitted: true}, message)
+}
+
+// fetchTransactionStatus implements domicile.transaction_status. After 'committed', the session's
+// reads include the transaction.
+func (s *session) fetchTransactionStatus(id string) (string, error) {
+	topology := s.gateway.Topology
+	ticket, isValid := txnstatus.ParseTicket(id)
+	if !isValid || ticket.ID.Origin == 0 || int(ticket.ID.Origin) > topology.GetNodeCount() {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, "id is not the DETAIL of a 40003 error of this cluster")
+	}
+	if ticket.IsCommitted {
+		// The position comes from the client, so it is checked like a token.
+		return "committed", s.raiseToken(ticket.Position)
+	}
+	answer, err := s.fetchAnswer(&ticket)
+	if err != nil {
+		return "", err
+	}
+	switch answer.State {
+	case txnstatus.Committed:
+		s.observe(answer.Position)
+		return "committed", nil
+	case txnstatus.Aborted:
+		return "aborted", nil
+	case txnstatus.Pending:
+		s.advanceGlobalLog(&ticket)
+		return "pending", nil
+	}
+	return "", sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "the outcome of this transaction is no longer kept").
+		WithHint("Outcomes are kept for %v, or less if a node holds more than %d.", txnstatus.Retention, txnstatus.MaxEntryCount)
+}
+
+// fetchAnswer returns the most useful answer of the zones. Any one zone's final answer is right.
+func (s *session) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
+	for range statusRoundCount {
+		if answer := s.gateway.runStatusRound(ticket); answer.State != 0 {
+			return answer, nil
+		}
+		if err := s.checkDeadline(); err != nil {
+			return txnstatus.Answer{}, err
+		}
+	}
+	return txnstatus.Answer{}, s.gateway.newUnavailableError(s.gateway.Topology.GetLocation(ticket.ID.Origin).Region)
+}
+
+// runStatusRound returns the zero Answer if no zone replies.
+func (g *Gateway) runStatusRound(ticket *txnstatus.Ticket) (best txnstatus.Answer) {
+	answers := make(chan txnstatus.Answer, placement.ZonesPerRegion)
+	defer g.Reads.RequestStatus(ticket, func(answer txnstatus.Answer) {
+		select {
+		case answers <- answer:
+		default:
+		}
+	})()
+	timeout := time.After(statusRoundTimeout)
+	for count := 0; count < placement.ZonesPerRegion && !best.IsFinal(); count++ {
+		select {
+		case answer := <-answers:
+			if answer.State > best.State {
+				best = answer
+			}
+		case <-timeout:
+			return best
+		}
+	}
+	return best
+}
+
+// advanceGlobalLog lets a later call find that a global record was lost. Only a later batch proves
+// that, and an idle global log has none, so it sequences an empty global transaction.
+func (s *session) advanceGlobalLog(ticket *txnstatus.Ticket) {
+	if !ticket.Homes.Contains(txn.Global) || executor.ReadClock() <= ticket.Expiry.Add(sequencer.GlobalExpirySlack) || !s.gateway.isGlobalLogReachable() {
+		return
+	}
+	writer := newSession(s.gateway, &Settings{})
+	writer.deadline = s.deadline
+	if t, err := writer.newInternalTransaction(sql.InternalCall{Text: "SELECT"}); err == nil {
+		t.isGlobal = true
+		_, _ = writer.write(t) // after a failure the status is still 'pending', and the next call tries again
+	}
+}

@@ -1,0 +1,150 @@
+package gateway
+
+import (
+	"errors"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// cancelGrace is how long a canceled statement still waits for the outcome of a submitted record.
+const cancelGrace = time.Second
+
+// write sequences t, retrying until one attempt has a final outcome. At most one attempt takes effect,
+// because the next starts only once the previous is known to have changed nothing.
+func (s *session) write(t *transaction) ([]*sql.Result, error) {
+	var footprint footprintState
+	lateCount, leaveGate := 0, func() {}
+	defer func() { leaveGate() }()
+	for {
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+		guess, err := s.reconnoiter(t, footprint.staleCount > 0)
+		if errors.Is(err, errRestart) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
+		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
+		request.Section, request.Record.PersonalSlots = personal.BuildSection(guess.recorder.IterateStoredValues)
+		request.Section = append(request.Section, t.restoredValues...)
+		homes := txn.NewHomeSet(txn.Global)
+		if t.isGlobal {
+			request.Record.Homes = homes
+		} else {
+			request.Record.Footprint = s.declareFootprint(t, &footprint, guess.recorder.GetAccesses())
+			homes = request.Record.Footprint.CollectHomes()
+		}
+		if guess.erases && homes.Count() > 1 {
+			return nil, newErasureScopeError(t)
+		}
+		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
+		outcome, err := s.submit(request, homes)
+		if err != nil {
+			return nil, err
+		}
+		switch outcome.Status {
+		case shard.StatusNotSequenced:
+			lateCount++
+		case shard.StatusStaleGuess:
+			footprint.stale = guess.recorder.GetAccesses()
+			if footprint.staleCount++; footprint.staleCount == gateRetriesAfter && !t.isGlobal {
+				leaveGate = s.enterRetryGate(t, &request.Record.Footprint)
+			}
+			// The record may have met a catalog that this gateway has yet to use.
+			s.observe(txn.Position{Era: outcome.Position.Era})
+		default:
+			s.observe(outcome.Position)
+			return s.finishWrite(t, outcome, guess.recorder)
+		}
+	}
+}
+
+// submit sends one attempt and waits for its outcome.
+func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
+	g := s.gateway
+	if err := s.awaitHomes(homes); err != nil {
+		return shard.Outcome{}, err
+	}
+	outcomes := make(chan shard.Outcome, 1)
+	request.Done = func(outcome shard.Outcome) { outcomes <- outcome }
+	var outcome shard.Outcome
+	g.Runner.Submit(request)
+
+	var timeout <-chan time.Time
+	if !s.deadline.IsZero() {
+		timer := time.NewTimer(time.Until(s.deadline))
+		defer timer.Stop()
+		timeout = timer.C
+	}
+	isWaiting := true
+	select {
+	case outcome = <-outcomes:
+		isWaiting = false
+	case <-timeout:
+	case <-g.Stopped:
+	case <-s.canceled:
+		select {
+		case outcome = <-outcomes:
+			isWaiting = false
+		case <-time.After(cancelGrace):
+		}
+	}
+	if isWaiting {
+		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
+		g.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.AbandonSubmission(request.Record.ID) })
+		outcome = <-outcomes
+	}
+	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
+	if outcome.Status == executor.StatusUnknown {
+		return outcome, newUnknownOutcomeError(executor.NewTicket(&request.Record), "the outcome of the transaction is not known yet")
+	}
+	return outcome, nil
+}
+
+// finishWrite returns the client's results for a final outcome.
+func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
+	if outcome.Status == shard.StatusTooLarge {
+		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a transaction that writes may scan at most %d rows", shard.MaxSpanRowCount)
+	}
+	results, err := t.sql.DecodeResults(t.bound, outcome.Results)
+	if err != nil && outcome.Status == shard.StatusCommitted {
+		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")
+	}
+	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsDuplicateTransaction(err) {
+		// The client saw the statement succeed.
+		return nil, newConflictError()
+	}
+	values := personal.NewIndex([]personal.Values{outcome.Values})
+	resolve := func(reference txn.Reference) ([]byte, bool) {
+		if value, isFound := values.Find(reference); isFound {
+			return value, true
+		}
+		return recorder.Resolve(reference)
+	}
+	for i := 0; i < len(results) && !t.isInteractive; i++ {
+		if revealErr := t.sql.Reveal(results[i], resolve); revealErr != nil && err != nil {
+			return nil, err
+		} else if revealErr != nil {
+			return nil, newLostResultsError(outcome, "the transaction committed, but a personal value in its results is unavailable here")
+		}
+	}
+	return results, err
+}
+
+func newConflictError() error {
+	return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to concurrent update").
+		WithHint("The transaction might succeed if retried.")
+}

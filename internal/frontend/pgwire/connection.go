@@ -1,0 +1,322 @@
+package pgwire
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"net"
+	"runtime"
+	"sync/atomic"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/net/netbatch"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// maxMessageSize admits a Bind with one value of the largest size.
+const maxMessageSize = value.MaxSize + 1<<20
+
+// errDisconnected ends a connection without a response.
+var errDisconnected = errors.New("client disconnected")
+
+// fatalError ends a connection with a response of severity FATAL. Any other *sqlerr.Error only aborts
+// the transaction.
+type fatalError struct{ cause *sqlerr.Error }
+
+func (e *fatalError) Error() string { return e.cause.Error() }
+
+func newFatalError(code sqlerr.Code, format string, arguments ...any) error {
+	return &fatalError{sqlerr.New(code, format, arguments...)}
+}
+
+func isConnectionError(err error) bool {
+	_, isFatal := errors.AsType[*fatalError](err)
+	return isFatal || errors.Is(err, errDisconnected)
+}
+
+// connection is the state of one client. Apart from isCancelRequested, session.Cancel and what Drain
+// touches, only its own goroutine uses it.
+type connection struct {
+	server  *Server
+	socket  net.Conn
+	backend *pgproto3.Backend // for input only
+	output  output
+	// marks is the socket below any encryption, if it marks its input.
+	marks netbatch.MarkedSocket
+
+	session   gateway.Session
+	settings  settingStore
+	cancelKey pgproto3.BackendKeyData
+	// isCancelRequested stops a COPY, which spends most of its time outside calls of session.
+	isCancelRequested atomic.Bool
+
+	statements  map[string]*statement
+	portals     map[string]*portal
+	pipeline    pipeline
+	transaction transaction
+	// isSkippingToSync is set by an error in the extended protocol.
+	isSkippingToSync bool
+	boundary         boundary
+
+	statistics *requeststats.Stripe
+	// failedClass is the class of the request whose error has not been sent yet.
+	failedClass requeststats.Class
+}
+
+func newConnection(server *Server, socket net.Conn) *connection {
+	c := &connection{
+		server: server, socket: socket, backend: pgproto3.NewBackend(socket, nil), output: output{writer: socket},
+		statements: map[string]*statement{}, portals: map[string]*portal{}, statistics: server.Statistics.AssignStripe(),
+	}
+	c.marks, _ = socket.(netbatch.MarkedSocket)
+	return c
+}
+
+// consumeArrivalMark returns gateway.Settings.ArrivalMark for the first statement that runs after input has
+// arrived. A later one gets 0, because it must see what was acknowledged until the first one ended.
+func (c *connection) consumeArrivalMark() uint64 {
+	if c.marks == nil {
+		return 0
+	}
+	return c.marks.ConsumeMark()
+}
+
+func (c *connection) serveClient() {
+	// Closing the session is protected separately, since it may panic again after a first panic.
+	err := c.callRecovering(c.runProtocol)
+	if c.session != nil {
+		c.server.deregisterSession(c)
+		_ = c.callRecovering(func() error {
+			defer c.session.Close()
+			c.rollBackTransaction()
+			return nil
+		})
+	}
+	if fatal, isFatal := errors.AsType[*fatalError](err); isFatal {
+		if len(c.pipeline.entries) > 0 {
+			c.output.buffer = c.output.buffer[:c.pipeline.entries[0].outputOffset]
+		}
+		c.appendError("FATAL", fatal.cause)
+		if c.output.flushBuffer(); fatal == errDrained {
+			c.discardInput()
+		}
+	}
+}
+
+// callRecovering converts a panic into a fatalError. It logs neither the panic's value, unless the
+// runtime composed it, nor the arguments on the stack, because they may be personal.
+func (c *connection) callRecovering(run func() error) (err error) {
+	defer func() {
+		recovered := recover()
+		if recovered == nil {
+			return
+		}
+		description := fmt.Sprintf("%T", recovered)
+		if runtimeError, isRuntimeError := recovered.(runtime.Error); isRuntimeError {
+			description = runtimeError.Error()
+		}
+		c.server.logger.Error("panic in a client connection", "panic", description, "stack", listStackFrames())
+		c.output.buffer, c.pipeline = nil, pipeline{}
+		err = newFatalError(sqlerr.InternalError, "internal error; the outcome of a commit in progress is unknown")
+	}()
+	return run()
+}
+
+func listStackFrames() []string {
+	counters := make([]uintptr, 48)
+	frames := runtime.CallersFrames(counters[:runtime.Callers(3, counters)])
+	var locations []string
+	for hasMore := true; hasMore; {
+		var frame runtime.Frame
+		frame, hasMore = frames.Next()
+		locations = append(locations, fmt.Sprintf("%s:%d", frame.Function, frame.Line))
+	}
+	return locations
+}
+
+// runProtocol returns the error that ends the connection.
+func (c *connection) runProtocol() error {
+	if err := c.negotiateStartup(); err != nil {
+		return err
+	}
+	return c.handleMessages()
+}
+
+func (c *connection) handleMessages() error {
+	for {
+		message, err := c.receiveMessage()
+		if !c.leaveBoundary() {
+			return errDrained
+		}
+		if err == nil {
+			err = c.handleMessage(message)
+		}
+		if err != nil {
+			return err
+		}
+	}
+}
+
+// receiveMessage returns a message that is valid until the next call, or a connection error.
+func (c *connection) receiveMessage() (pgproto3.FrontendMessage, error) {
+	if c.output.hasFailed {
+		return nil, errDisconnected
+	}
+	message, err := c.backend.Receive()
+	if _, isTerminate := message.(*pgproto3.Terminate); isTerminate {
+		return nil, errDisconnected
+	}
+	return message, c.convertReceiveError(err)
+}
+
+func (c *connection) convertReceiveError(err error) error {
+	if c.server.isClosed.Load() {
+		return newFatalError(sqlerr.AdminShutdown, "terminating connection because the node is shutting down")
+	}
+	if err == nil {
+		return nil
+	}
+	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
+		return errDisconnected
+	}
+	if tooLong, isTooLong := errors.AsType[*pgproto3.ExceededMaxBodyLenErr](err); isTooLong {
+		return newFatalError(sqlerr.ProgramLimitExceeded, "message is longer than the limit of %d bytes", tooLong.MaxExpectedBodyLen)
+	}
+	return newFatalError(sqlerr.ProtocolViolation, "invalid message: %v", err)
+}
+
+// handleMessage reports SQL errors to the client, and returns only connection errors.
+func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
+	if _, isSync := message.(*pgproto3.Sync); isSync {
+		c.isSkippingToSync = false
+		return c.finishExchange(nil)
+	}
+	if c.isSkippingToSync {
+		return nil
+	}
+	var err error
+	switch m := message.(type) {
+	case *pgproto3.Query:
+		return c.finishExchange(c.handleQuery(m.String))
+	case *pgproto3.FunctionCall:
+		return c.finishExchange(sqlerr.NewUnsupported("the FunctionCall message"))
+	case *pgproto3.Parse:
+		err = c.handleParse(m)
+	case *pgproto3.Bind:
+		err = c.handleBind(m)
+	case *pgproto3.Describe:
+		err = c.handleDescribe(m)
+	case *pgproto3.Execute:
+		err = c.handleExecute(m)
+	case *pgproto3.Close:
+		err = c.handleClose(m)
+	case *pgproto3.Flush:
+		if err = c.drainPipeline(); err == nil {
+			c.output.flushBuffer()
+		}
+	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
+		// These remain from a COPY that failed.
+	default:
+		return newFatalError(sqlerr.ProtocolViolation, "unexpected message %T", message)
+	}
+	if err == nil {
+		err = c.enforcePipelineBounds()
+	}
+	if err == nil || isConnectionError(err) {
+		return err
+	}
+	c.reportError(err)
+	c.isSkippingToSync = true
+	// A Flush that follows is skipped, and its sender waits for this error.
+	c.output.flushBuffer()
+	return nil
+}
+
+// finishExchange ends a Query, whose outcome is err, or the messages up to a Sync.
+func (c *connection) finishExchange(err error) error {
+	switch {
+	case isConnectionError(err):
+		return err
+	case err != nil:
+	case c.transaction.status == statusIdle:
+		err = c.commitTransaction()
+	default:
+		err = c.drainPipeline()
+	}
+	if err != nil {
+		c.reportError(err)
+	}
+	c.sendReadyForQuery()
+	return nil
+}
+
+func (c *connection) sendReadyForQuery() {
+	c.settings.reportChanges(&c.output)
+	c.output.appendReadyForQuery(c.transaction.status)
+	if c.output.flushBuffer(); c.transaction.status == statusIdle {
+		c.enterBoundary()
+	}
+}
+
+// reportError aborts the transaction. The queued calls precede the message that caused err, so they
+// run first to get their responses, and an error of theirs is reported instead.
+func (c *connection) reportError(err error) {
+	if earlier := c.drainPipeline(); earlier != nil {
+		err = earlier
+	}
+	c.abortTransaction()
+	c.appendError("ERROR", sqlerr.Convert(err))
+}
+
+// sendNotice sends a notice unless client_min_messages suppresses it.
+func (c *connection) sendNotice(notice *sqlerr.Error) {
+	severity := "NOTICE"
+	if notice.Code == sqlerr.Warning || notice.Code == sqlerr.ActiveSQLTransaction || notice.Code == sqlerr.NoActiveSQLTransaction {
+		severity = "WARNING"
+	}
+	if level := c.settings.current[clientMinMessagesIndex]; level != "error" && (level != "warning" || severity == "WARNING") {
+		c.output.appendMessage((*pgproto3.NoticeResponse)(newErrorResponse(severity, notice)))
+	}
+}
+
+// handleQuery runs the statements of a simple query, and commits them unless they leave a transaction
+// block open.
+func (c *connection) handleQuery(text string) error {
+	c.setStatement("", nil)
+	delete(c.portals, "")
+	parsed, err := parser.Parse(text)
+	if err != nil {
+		return err
+	}
+	if len(parsed) == 0 {
+		c.output.appendEmptyMessage(typeEmptyQueryResponse)
+	}
+	for _, each := range parsed {
+		if each.ParameterCount > 0 && each.Kind != parser.DDL {
+			return sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", each.ParameterCount)
+		}
+		c.transaction.isMultiStatementQuery = len(parsed) > 1
+		if err := c.executePortal(&portal{statement: newStatement(each, nil), isSimpleQuery: true}, 0); err != nil {
+			return err
+		}
+		if err := c.enforcePipelineBounds(); err != nil {
+			return err
+		}
+	}
+	if c.transaction.status != statusIdle || !c.transaction.isInteractive {
+		return nil
+	}
+	// As in PostgreSQL, the last statement of a simple query completes only if the commit succeeds.
+	if err = c.drainPipeline(); err != nil {
+		return err
+	}
+	if err = c.commitTransaction(); err != nil {
+		c.output.retractCommandComplete()
+	}
+	return err
+}

@@ -1,0 +1,243 @@
+package pgwire
+
+import (
+	"bufio"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strconv"
+	"strings"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// runCopy translates COPY TO into a query, and COPY FROM into one INSERT per row.
+func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
+	switch {
+	case node.Filename != "":
+		return nil, sqlerr.NewUnsupported("COPY with a file or a program").WithHint(`Use STDIN, STDOUT or psql's \copy.`)
+	case node.WhereClause != nil:
+		return nil, sqlerr.NewUnsupported("COPY with WHERE")
+	}
+	format, err := parseCopyOptions(node.Options)
+	if err != nil {
+		return nil, err
+	}
+	queryText, err := formatCopyQuery(node)
+	if err != nil {
+		return nil, err
+	}
+	query, err := c.prepareGeneratedStatement(queryText, nil)
+	if err == nil {
+		err = format.bindColumns(node, query.Prepared.Columns)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if node.IsFrom {
+		return c.copyIntoTable(formatTableName(node.Relation), query.Prepared.Columns, format)
+	}
+	if !query.Prepared.ReturnsRows || len(query.Prepared.ParameterTypes) > 0 {
+		return nil, sqlerr.NewUnsupported("COPY of a query that has parameters or returns no rows")
+	}
+	c.enqueueCall(gateway.Call{Statement: &query.Statement}, &portal{statement: query, copyFormat: format}, 0)
+	return nil, nil
+}
+
+func deparseStatement(node *pg_query.Node) (string, error) {
+	// Deparse requires the parser's version number, which only a parse result provides.
+	tree, err := pg_query.Parse("")
+	if err != nil {
+		return "", err
+	}
+	tree.Stmts = []*pg_query.RawStmt{{Stmt: node}}
+	return pg_query.Deparse(tree)
+}
+
+// formatCopyQuery returns a query whose columns are those that node copies.
+func formatCopyQuery(node *pg_query.CopyStmt) (string, error) {
+	if node.Query != nil {
+		return deparseStatement(node.Query)
+	}
+	var names []string
+	for _, column := range node.Attlist {
+		names = append(names, parser.QuoteIdentifier(column.GetString_().GetSval()))
+	}
+	if names == nil {
+		names = []string{"*"}
+	}
+	return "SELECT " + strings.Join(names, ", ") + " FROM " + formatTableName(node.Relation), nil
+}
+
+func formatTableName(relation *pg_query.RangeVar) string {
+	var parts []string
+	for _, part := range []string{relation.Catalogname, relation.Schemaname, relation.Relname} {
+		if part != "" {
+			parts = append(parts, parser.QuoteIdentifier(part))
+		}
+	}
+	return strings.Join(parts, ".")
+}
+
+func (c *connection) prepareGeneratedStatement(text string, parameterOIDs []uint32) (*statement, error) {
+	parsed, err := parser.Parse(text)
+	if err == nil {
+		s := newStatement(parsed[0], parameterOIDs)
+		if err = c.describeStatement(s); err == nil {
+			return s, nil
+		}
+	}
+	// The position refers to a text that the client did not write.
+	withoutPosition := *sqlerr.Convert(err)
+	withoutPosition.Position = 0
+	return nil, &withoutPosition
+}
+
+func (c *connection) copyIntoTable(table string, columns []sql.Column, format *copyFormat) (*sql.Result, error) {
+	if c.settings.effective.IsReadOnly {
+		return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute COPY FROM in a read-only transaction")
+	}
+	names, parameters := make([]string, len(columns)), make([]string, len(columns))
+	for index, column := range columns {
+		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
+	}
+	insert, err := c.prepareGeneratedStatement(fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", table, strings.Join(names, ", "), strings.Join(parameters, ", ")), nil)
+	if err != nil {
+		return nil, err
+	}
+	c.isCancelRequested.Store(false)
+	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(columns))})
+	c.output.flushBuffer()
+
+	decoder := copyDecoder{format: format, input: bufio.NewReader(format.decodeInput(&copyDataReader{connection: c}))}
+	if err := decoder.readHeader(columns); err != nil {
+		return nil, err
+	}
+	for rowCount := 0; ; rowCount++ {
+		arguments, err := c.readCopyArguments(&decoder, columns, insert.getParameterTypes())
+		switch {
+		case errors.Is(err, io.EOF):
+			// The data may have an end marker before the CopyDone.
+			_, err = decoder.input.WriteTo(io.Discard)
+			return &sql.Result{Tag: "COPY " + strconv.Itoa(rowCount)}, err
+		case isConnectionError(err):
+			return nil, err
+		case err != nil:
+			return nil, addCopyRowDetail(err, rowCount+1)
+		}
+		c.enqueueCall(gateway.Call{Statement: &insert.Statement, Arguments: arguments}, nil, 0)
+		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber = rowCount + 1
+		if err := c.enforcePipelineBounds(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// addCopyRowDetail names the row in the error of a COPY FROM. 'domicile import' parses the sentence.
+func addCopyRowDetail(err error, rowNumber int) error {
+	return addErrorDetail(err, "COPY failed at row %d.", rowNumber)
+}
+
+// readCopyArguments returns the values of the next row, or io.EOF.
+func (c *connection) readCopyArguments(decoder *copyDecoder, columns []sql.Column, types []value.Type) ([]value.Value, error) {
+	fields, err := decoder.readRow()
+	if err == nil {
+		err = decoder.format.checkDecodedFields(fields)
+	}
+	if err != nil {
+		return nil, err
+	}
+	if len(fields) != len(columns) {
+		return nil, sqlerr.New(sqlerr.BadCopyFileFormat, "row has %d fields, expected %d", len(fields), len(columns))
+	}
+	arguments := make([]value.Value, len(fields))
+	for index, field := range fields {
+		if arguments[index], err = decodeArgument(field, decoder.format.code, types[index], c.settings.effective.TimeZone); err != nil {
+			return nil, addErrorDetail(err, "The value is for column %q.", columns[index].Name)
+		}
+	}
+	return arguments, nil
+}
+
+// copyDataReader reads the concatenation of a client's CopyData messages, up to CopyDone.
+type copyDataReader struct {
+	connection *connection
+	unread     []byte
+	err        error
+}
+
+func (r *copyDataReader) Read(buffer []byte) (int, error) {
+	for len(r.unread) == 0 && r.err == nil {
+		r.unread, r.err = r.receiveData()
+	}
+	if len(r.unread) == 0 {
+		return 0, r.err
+	}
+	length := copy(buffer, r.unread)
+	r.unread = r.unread[length:]
+	return length, nil
+}
+
+func (r *copyDataReader) receiveData() ([]byte, error) {
+	message, err := r.connection.receiveMessage()
+	if err != nil {
+		return nil, err
+	}
+	if r.connection.isCancelRequested.Load() {
+		return nil, sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	}
+	switch m := message.(type) {
+	case *pgproto3.CopyData:
+		return m.Data, nil
+	case *pgproto3.CopyDone:
+		return nil, io.EOF
+	case *pgproto3.CopyFail:
+		return nil, sqlerr.New(sqlerr.QueryCanceled, "COPY from stdin failed: %s", m.Message)
+	case *pgproto3.Flush, *pgproto3.Sync:
+		// A client may send these after Execute, before it knows that the statement is a COPY.
+		return nil, nil
+	default:
+		return nil, newFatalError(sqlerr.ProtocolViolation, "unexpected message %T during COPY from stdin", message)
+	}
+}
+
+// sendCopyRows sends result as the response to COPY TO.
+func (c *connection) sendCopyRows(format *copyFormat, result *sql.Result) {
+	o, zone := &c.output, c.settings.effective.TimeZone
+	o.appendMessage(&pgproto3.CopyOutResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(result.Columns))})
+	rows, isBinary := result.Rows, format.code == pgproto3.BinaryFormat
+	if format.hasHeader {
+		names := make([]value.Value, len(result.Columns))
+		for index, column := range result.Columns {
+			names[index] = value.NewText(column.Name)
+		}
+		rows = slices.Concat([][]value.Value{names}, rows)
+	}
+	if isBinary {
+		// The signature is followed by zero flags and an empty extension area.
+		o.appendMessage(&pgproto3.CopyData{Data: append([]byte(binaryCopySignature), 0, 0, 0, 0, 0, 0, 0, 0)})
+	}
+	for index, row := range rows {
+		if isBinary {
+			o.appendRow(typeCopyData, row, result.Columns, formatCodes{pgproto3.BinaryFormat}, zone)
+		} else {
+			offset := o.beginMessage(typeCopyData)
+			o.buffer = format.appendLine(o.buffer, row, zone, format.hasHeader && index == 0)
+			o.endMessage(offset)
+		}
+		o.flushIfFull()
+	}
+	if isBinary {
+		o.appendMessage(&pgproto3.CopyData{Data: []byte{0xFF, 0xFF}})
+	}
+	o.appendEmptyMessage(typeCopyDone)
+	o.appendCommandComplete("COPY " + strconv.Itoa(len(result.Rows)))
+}

@@ -1,0 +1,124 @@
+package pgwire
+
+import (
+	"maps"
+	"strconv"
+
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// Bits of DeclareCursorStmt.Options, from PostgreSQL's parsenodes.h.
+const (
+	cursorOptionBinary = 0x01
+	cursorOptionScroll = 0x02
+	cursorOptionHold   = 0x20
+)
+
+// prepareCursorStatement sets the fields of a DECLARE or FETCH. It does nothing for another statement.
+func (c *connection) prepareCursorStatement(s *statement) error {
+	if s.Parsed == nil || s.Parsed.Kind != parser.Other {
+		return nil
+	}
+	if fetch := s.Parsed.Node.GetFetchStmt(); fetch != nil && !fetch.Ismove {
+		if s.fetchedColumns = nil; c.portals[fetch.Portalname] != nil {
+			s.fetchedColumns, _ = c.portals[fetch.Portalname].statement.getColumns()
+		}
+	}
+	declaration := s.Parsed.Node.GetDeclareCursorStmt()
+	if declaration == nil || s.cursorQuery != nil {
+		return nil
+	}
+	if err := c.checkNotFailed(s); err != nil {
+		return err
+	}
+	if declaration.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
+		return sqlerr.NewUnsupported("a cursor with BINARY, SCROLL or WITH HOLD")
+	}
+	text, err := deparseStatement(declaration.Query)
+	if err == nil {
+		s.cursorQuery, err = c.prepareGeneratedStatement(text, s.ParameterOIDs)
+	}
+	return err
+}
+
+// startCursor runs the whole query of cursor, which keeps the rows.
+func (c *connection) startCursor(cursor *portal) error {
+	cursor.isStarted, cursor.isCursor = true, true
+	cursor.markSuspended()
+	c.enqueueCall(gateway.Call{Statement: &cursor.statement.Statement, Arguments: cursor.arguments}, cursor, 0)
+	return c.drainPipeline()
+}
+
+func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
+	name, query := p.statement.Parsed.Node.GetDeclareCursorStmt().Portalname, p.statement.cursorQuery
+	if !c.transaction.isBlock() {
+		return nil, sqlerr.New(sqlerr.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
+	}
+	if err := c.checkNewPortal(name); err != nil {
+		return nil, err
+	}
+	cursor := &portal{statement: query, arguments: p.arguments, savepointSerial: c.transaction.savepointSerial}
+	if err := c.startCursor(cursor); err != nil {
+		return nil, err
+	}
+	c.portals[name] = cursor
+	return &sql.Result{Tag: "DECLARE CURSOR"}, nil
+}
+
+// runFetch runs FETCH or MOVE. The result is itself that of a portal, which may be suspended.
+func (c *connection) runFetch(node *pg_query.FetchStmt, formats formatCodes) (*sql.Result, error) {
+	cursor, err := c.findPortal(node.Portalname)
+	if err != nil {
+		return nil, err
+	}
+	if node.Direction != pg_query.FetchDirection_FETCH_FORWARD || node.HowMany <= 0 {
+		return nil, sqlerr.NewUnsupported("moving a cursor in any direction but forward")
+	}
+	if _, returnsRows := cursor.statement.getColumns(); returnsRows && !cursor.isStarted && cursor.statement.isForGateway() {
+		if err := c.startCursor(cursor); err != nil {
+			return nil, err
+		}
+	}
+	if cursor.result == nil {
+		return nil, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal %q has no rows to fetch", node.Portalname)
+	}
+	// The name may have meant another cursor at Bind.
+	if err := checkFormats(formats, len(cursor.result.Columns), "result"); err != nil && !node.Ismove {
+		return nil, err
+	}
+	rows := cursor.result.Rows[cursor.sentRowCount:]
+	rows = rows[:min(int64(len(rows)), node.HowMany)]
+	if err := c.checkHeldRows(cursor, uint32(len(rows))); err != nil {
+		return nil, err
+	}
+	result := &sql.Result{Tag: "MOVE " + strconv.Itoa(len(rows))}
+	if !node.Ismove {
+		result = &sql.Result{Tag: "FETCH " + strconv.Itoa(len(rows)), Columns: cursor.result.Columns, Rows: rows}
+		for _, origin := range cursor.listNextOrigins(uint32(len(rows))) {
+			origin.RowIndex -= cursor.sentRowCount
+			result.PersonalOrigins = append(result.PersonalOrigins, origin)
+		}
+	}
+	cursor.sentRowCount += len(rows)
+	return result, nil
+}
+
+func (c *connection) closeCursor(name string) (string, error) {
+	if name == "" {
+		clear(c.portals)
+		return "CLOSE CURSOR ALL", nil
+	}
+	_, err := c.findPortal(name)
+	delete(c.portals, name)
+	return "CLOSE CURSOR", err
+}
+
+// closePortalsSince closes the portals that were created after s.
+func (c *connection) closePortalsSince(s savepoint) {
+	maps.DeleteFunc(c.portals, func(_ string, p *portal) bool { return p.savepointSerial >= s.serial })
+}

@@ -1,0 +1,168 @@
+package pgwire
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// A pipeline that reaches one of these bounds continues as an interactive transaction.
+const (
+	maxPipelineLength = 16384
+	maxPipelineBytes  = 16 << 20
+)
+
+// pipeline holds the calls that the client has requested and the gateway has not seen yet. While it
+// is not empty the output buffer must not be flushed: it lacks the calls' responses, and holds those
+// of later messages, which are void if a call fails.
+type pipeline struct {
+	calls   []gateway.Call
+	entries []pipelineEntry // parallel to calls
+	// statementChanges lists the Parse and Close messages that followed a queued call.
+	statementChanges []statementChange
+	argumentBytes    int
+	hasDDL, hasCopy  bool
+	spareBuffer      []byte
+}
+
+type pipelineEntry struct {
+	// portal receives the result. It is nil for a row of COPY FROM, which has no response.
+	portal   *portal
+	rowLimit uint32
+	// outputOffset is where the response belongs in the output buffer.
+	outputOffset int
+	// copyRowNumber counts from 1 for a row of COPY FROM.
+	copyRowNumber int
+}
+
+// statementChange can undo a change of connection.statements.
+type statementChange struct {
+	name               string
+	previous           *statement
+	precedingCallCount int
+}
+
+func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uint32) {
+	p := &c.pipeline
+	p.calls = append(p.calls, call)
+	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
+	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL
+	if target == nil || target.copyFormat != nil {
+		p.hasCopy, c.transaction.hasCopy = true, true
+	}
+	p.argumentBytes += len(call.Statement.Parsed.Text)
+	for _, literal := range call.Statement.Parsed.Literals {
+		p.argumentBytes += len(literal.Text)
+	}
+	for _, argument := range call.Arguments {
+		p.argumentBytes += argument.GetSize()
+	}
+}
+
+// setStatement defines a prepared statement, or removes it if prepared is nil.
+func (c *connection) setStatement(name string, prepared *statement) {
+	if p := &c.pipeline; len(p.calls) > 0 {
+		p.statementChanges = append(p.statementChanges, statementChange{name, c.statements[name], len(p.calls)})
+	}
+	if prepared == nil {
+		delete(c.statements, name)
+	} else {
+		c.statements[name] = prepared
+	}
+}
+
+// enforcePipelineBounds limits the memory that a client can occupy by not sending Sync.
+func (c *connection) enforcePipelineBounds() error {
+	p := &c.pipeline
+	if max(len(p.calls), len(p.statementChanges)) >= maxPipelineLength || p.argumentBytes+len(c.output.buffer) >= maxPipelineBytes {
+		if err := c.drainPipeline(); err != nil {
+			return err
+		}
+	}
+	if len(p.calls) == 0 {
+		c.output.flushIfFull()
+	}
+	return nil
+}
+
+// drainPipeline runs the queued calls without committing them.
+func (c *connection) drainPipeline() error {
+	if len(c.pipeline.calls) > 0 && !c.transaction.isInteractive {
+		c.session.Begin()
+		c.transaction.isInteractive = true
+	}
+	return c.runPipeline()
+}
+
+// runPipeline runs the queued calls, as a whole transaction unless an interactive one is open, and
+// merges their responses into the output. If a call fails, it leaves the connection as if the
+// messages after that call had been skipped.
+func (c *connection) runPipeline() error {
+	p := &c.pipeline
+	if len(p.calls) == 0 {
+		return nil
+	}
+	c.settings.setTimeoutExemption(p.hasCopy)
+	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
+	start := requeststats.ReadClock()
+	results, err := c.session.Execute(p.calls)
+	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
+	c.settings.setTimeoutExemption(false)
+	calls, entries, changes, staged := p.calls, p.entries, p.statementChanges, c.output.buffer
+	c.output.buffer, c.output.completionStart, c.output.completionEnd = p.spareBuffer, 0, 0
+	*p = pipeline{spareBuffer: recycleBuffer(staged)}
+
+	succeededCount, stagedEnd := len(entries), len(staged)
+	if err != nil {
+		succeededCount = min(len(results), len(entries)-1)
+		stagedEnd = entries[succeededCount].outputOffset
+		// Classes 22 and 23 are errors of one row. Others may concern the whole transaction.
+		if number, class := entries[succeededCount].copyRowNumber, sqlerr.Convert(err).Code[:2]; number > 0 && (class == "22" || class == "23") {
+			err = addCopyRowDetail(err, number)
+		}
+		for _, change := range slices.Backward(changes) {
+			if change.precedingCallCount > succeededCount {
+				c.setStatement(change.name, change.previous)
+			}
+		}
+	}
+	copied := 0
+	for index, entry := range entries[:succeededCount] {
+		c.output.buffer = append(c.output.buffer, staged[copied:entry.outputOffset]...)
+		copied = entry.outputOffset
+		c.sendResult(entry, results[index])
+	}
+	c.output.buffer = append(c.output.buffer, staged[copied:stagedEnd]...)
+	if err != nil {
+		for _, notice := range sqlerr.Convert(err).Notices {
+			c.sendNotice(notice)
+		}
+	}
+
+	const maxRetainedEntryCount = 64
+	if cap(entries) <= maxRetainedEntryCount {
+		clear(entries)
+		clear(calls)
+		p.calls, p.entries = calls[:0], entries[:0]
+	}
+	return err
+}
+
+func (c *connection) sendResult(entry pipelineEntry, result *sql.Result) {
+	for _, notice := range result.Notices {
+		c.sendNotice(notice)
+	}
+	switch {
+	case entry.portal == nil:
+	case entry.portal.isCursor:
+		entry.portal.result = result
+	case entry.portal.copyFormat != nil:
+		c.sendCopyRows(entry.portal.copyFormat, result)
+	default:
+		c.startPortalResult(entry.portal, result, entry.rowLimit)
+	}
+}

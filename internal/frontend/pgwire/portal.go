@@ -1,0 +1,149 @@
+package pgwire
+
+import (
+	"sort"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// maxPortalAge is how long the rows of a suspended portal can be fetched.
+const maxPortalAge = 60 * time.Second
+
+// portal is a statement with its arguments, and then with its result. It ends with its transaction.
+type portal struct {
+	statement *statement
+	arguments []value.Value
+	formats   formatCodes
+	// inlineFormats spares most portals an allocation for formats.
+	inlineFormats [12]int16
+	// isSimpleQuery makes a RowDescription precede the rows.
+	isSimpleQuery bool
+	// copyFormat is set if the rows are the output of COPY TO.
+	copyFormat *copyFormat
+	// isCursor is set if DECLARE created the portal, whose result then awaits FETCH.
+	isCursor bool
+	// savepointSerial is transaction.savepointSerial at the portal's creation.
+	savepointSerial int
+
+	isStarted    bool
+	result       *sql.Result
+	sentRowCount int
+	// suspensionTime is when the portal was first suspended, or zero.
+	suspensionTime time.Time
+}
+
+// executePortal queues p if it is for the gateway, and otherwise runs it. A rowLimit of 0 is no limit.
+func (c *connection) executePortal(p *portal, rowLimit uint32) error {
+	s := p.statement
+	if s.Parsed == nil {
+		c.output.appendEmptyMessage(typeEmptyQueryResponse)
+		return nil
+	}
+	if err := c.checkNotFailed(s); err != nil {
+		return err
+	}
+	p.isStarted = true
+	if s.isForGateway() {
+		c.enqueueCall(gateway.Call{Statement: &s.Statement, Arguments: p.arguments}, p, rowLimit)
+		return nil
+	}
+	result, err := c.runUtility(p)
+	c.consumeArrivalMark()
+	if err == nil && result != nil {
+		c.startPortalResult(p, result, rowLimit)
+	}
+	return err
+}
+
+// resumePortal handles a further Execute of p.
+func (c *connection) resumePortal(p *portal, rowLimit uint32) error {
+	if _, returnsRows := p.statement.getColumns(); !returnsRows {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal has already been run")
+	}
+	if err := c.checkNotFailed(p.statement); err != nil {
+		return err
+	}
+	if err := c.checkHeldRows(p, rowLimit); err != nil {
+		return err
+	}
+	c.sendPortalRows(p, rowLimit)
+	return nil
+}
+
+// checkHeldRows returns nil if the next rowLimit rows of p's result may still be sent.
+func (c *connection) checkHeldRows(p *portal, rowLimit uint32) error {
+	if !p.suspensionTime.IsZero() && time.Since(p.suspensionTime) > maxPortalAge {
+		return sqlerr.New(sqlerr.SnapshotTooOld, "portal has been suspended for more than %v", maxPortalAge)
+	}
+	if err := c.drainPipeline(); err != nil {
+		return err
+	}
+	if p.result == nil {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal has failed, and cannot be run again")
+	}
+	if origins := p.listNextOrigins(rowLimit); len(origins) > 0 {
+		return c.session.CheckErasures(origins)
+	}
+	return nil
+}
+
+func (p *portal) markSuspended() {
+	if p.suspensionTime.IsZero() {
+		p.suspensionTime = time.Now()
+	}
+}
+
+// listNextOrigins returns the origins of the personal values in the rows that the next Execute sends.
+func (p *portal) listNextOrigins(rowLimit uint32) []sql.PersonalOrigin {
+	origins := p.result.PersonalOrigins
+	findRow := func(rowIndex int) int {
+		return sort.Search(len(origins), func(i int) bool { return origins[i].RowIndex >= rowIndex })
+	}
+	if rowLimit > 0 {
+		origins = origins[:findRow(p.sentRowCount+int(rowLimit))]
+	}
+	return origins[findRow(p.sentRowCount):]
+}
+
+func (c *connection) startPortalResult(p *portal, result *sql.Result, rowLimit uint32) {
+	if _, returnsRows := p.statement.getColumns(); !returnsRows {
+		c.output.appendCommandComplete(result.Tag)
+		return
+	}
+	if p.isSimpleQuery {
+		c.output.appendRowDescription(result.Columns, nil)
+	}
+	p.result = result
+	c.sendPortalRows(p, rowLimit)
+}
+
+func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
+	rows := p.result.Rows[p.sentRowCount:]
+	// Like PostgreSQL, it suspends at the limit even if no row remains.
+	isSuspended := rowLimit > 0 && int64(len(rows)) >= int64(rowLimit)
+	if isSuspended {
+		rows = rows[:rowLimit]
+	}
+	for _, row := range rows {
+		c.output.appendRow(typeDataRow, row, p.result.Columns, p.formats, c.settings.effective.TimeZone)
+		c.output.flushIfFull()
+	}
+	p.sentRowCount += len(rows)
+	if isSuspended {
+		p.markSuspended()
+		c.output.appendEmptyMessage(typePortalSuspended)
+		return
+	}
+	tag := p.result.Tag
+	if len(rows) < len(p.result.Rows) && strings.HasPrefix(tag, "SELECT ") {
+		// The tag counts the rows of the last Execute only.
+		tag = "SELECT " + strconv.Itoa(len(rows))
+	}
+	c.output.appendCommandComplete(tag)
+}

@@ -1,0 +1,36 @@
+package pgwire
+
+import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+)
+
+// noRole is the value of the setting "role" that selects the session's user.
+const noRole = "none"
+
+// checkRoleChange refuses SET ROLE to a role that the session's user is not a member of. Every
+// statement checks that again, in the catalog of its own position.
+func (c *connection) checkRoleChange(role string) error {
+	if role == noRole {
+		return nil
+	}
+	roles, err := c.server.LoadCatalog()
+	if err != nil {
+		return err
+	}
+	if roles.FindRole(role) == nil {
+		return sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, role)
+	}
+	requested := c.settings.login
+	requested.Role = role
+	_, err = roles.ResolvePrincipal(requested.Encode())
+	return err
+}
+
+// encodePrincipal returns the value of gateway.Settings.Role.
+func (s *settingStore) encodePrincipal() string {
+	current := s.login
+	if role := s.current[roleIndex]; role != noRole {
+		current.Role = role
+	}
+	return current.Encode()
+}

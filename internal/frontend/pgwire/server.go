@@ -1,0 +1,208 @@
+// Package pgwire serves the PostgreSQL wire protocol. It owns a connection's prepared statements,
+// portals, settings and transaction status, and passes queries to a gateway.Session.
+//
+// It defers queries until their results are needed, so that a whole transaction usually reaches the
+// gateway in one call. It never logs statement text, parameters or errors about them.
+package pgwire
+
+import (
+	"crypto/rand"
+	"crypto/subtle"
+	"errors"
+	"log/slog"
+	"math"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/net/security"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// DefaultMaxSessionCount is the initial value of Server.MaxSessionCount.
+const DefaultMaxSessionCount = 32768
+
+const (
+	// spareSocketCount bounds the sockets beyond MaxSessionCount. They carry cancel requests, and let
+	// a refused client receive its error.
+	spareSocketCount = 256
+	acceptRetryDelay = 50 * time.Millisecond
+	// shutdownWriteTimeout is how long Close lets clients take to read their last responses.
+	shutdownWriteTimeout = time.Second
+	interruptInterval    = 20 * time.Millisecond
+)
+
+// Server accepts client connections. Its methods are goroutine-safe.
+type Server struct {
+	// MaxSessionCount bounds the open sessions; further clients get 53300. Set it before Serve.
+	MaxSessionCount int
+	// CheckReady, if it is set before Serve, returns the error with which a new connection is refused.
+	CheckReady func() error
+	// Credentials, if it is set before Serve, makes every client use TLS and a password.
+	Credentials *security.Credentials
+	// LoadCatalog returns the roles that a login and SET ROLE are checked against. Set it before Serve.
+	LoadCatalog func() (*catalog.Catalog, error)
+	// StartupTimeout bounds the time from a connection to its login. Set it before Serve.
+	StartupTimeout time.Duration
+	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
+	AdoptSocket func(net.Conn) net.Conn
+	// Statistics counts the requests and errors of all connections.
+	Statistics requeststats.Counters
+
+	gateway  gateway.SessionOpener
+	logger   *slog.Logger
+	isClosed atomic.Bool
+	// Drain sets isDraining at its start, and refusesTransactions once its connectionWait has passed.
+	isDraining, refusesTransactions atomic.Bool
+
+	mutex     sync.Mutex
+	listeners []net.Listener
+	sockets   map[net.Conn]struct{}
+	// sessions holds, by process ID, the connections that have an open gateway.Session.
+	sessions      map[uint32]*connection
+	lastProcessID uint32
+}
+
+// NewServer returns a Server that opens its sessions with opener. A nil logger discards.
+func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
+	if logger == nil {
+		logger = slog.New(slog.DiscardHandler)
+	}
+	return &Server{
+		MaxSessionCount: DefaultMaxSessionCount, gateway: opener, logger: logger,
+		LoadCatalog: func() (*catalog.Catalog, error) { return catalog.NewEmpty(), nil }, StartupTimeout: defaultStartupTimeout,
+		sockets: map[net.Conn]struct{}{}, sessions: map[uint32]*connection{},
+	}
+}
+
+// Serve accepts connections until listener is closed. It returns nil if Close or Drain closed it.
+func (s *Server) Serve(listener net.Listener) error {
+	s.mutex.Lock()
+	s.listeners = append(s.listeners, listener)
+	s.mutex.Unlock()
+	if s.isClosed.Load() || s.isDraining.Load() {
+		_ = listener.Close()
+	}
+	for {
+		socket, err := listener.Accept()
+		if err == nil && s.AdoptSocket != nil {
+			socket = s.AdoptSocket(socket)
+		}
+		switch {
+		case err == nil && s.registerSocket(socket):
+			go func() {
+				defer s.closeSocket(socket)
+				newConnection(s, socket).serveClient()
+			}()
+		case err == nil:
+			_ = socket.Close()
+		case s.isClosed.Load() || s.isDraining.Load():
+			return nil
+		case errors.Is(err, net.ErrClosed):
+			return err
+		default:
+			s.logger.Warn("failed to accept a client connection", "error", err)
+			time.Sleep(acceptRetryDelay)
+		}
+	}
+}
+
+// Close closes the listeners, cancels the calls in progress, ends every connection with 57P01, and
+// waits until all sessions are closed.
+func (s *Server) Close() error {
+	s.isClosed.Store(true)
+	result := s.closeListeners()
+	// Cancel affects only a call in progress, so it is repeated for calls that were about to start.
+	for deadline := time.Now().Add(shutdownWriteTimeout); s.interruptConnections(deadline) > 0; {
+		time.Sleep(interruptInterval)
+	}
+	return result
+}
+
+func (s *Server) closeListeners() (result error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for _, listener := range s.listeners {
+		if err := listener.Close(); !errors.Is(err, net.ErrClosed) {
+			result = errors.Join(result, err)
+		}
+	}
+	return result
+}
+
+// interruptConnections returns the number of sockets that are still open.
+func (s *Server) interruptConnections(writeDeadline time.Time) int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	for socket := range s.sockets {
+		_ = socket.SetReadDeadline(time.Now())
+		_ = socket.SetWriteDeadline(writeDeadline)
+	}
+	for _, c := range s.sessions {
+		c.session.Cancel()
+	}
+	return len(s.sockets)
+}
+
+// GetSessionCount returns the number of open sessions.
+func (s *Server) GetSessionCount() int {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return len(s.sessions)
+}
+
+func (s *Server) registerSocket(socket net.Conn) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.isClosed.Load() || len(s.sockets) >= s.MaxSessionCount+spareSocketCount {
+		return false
+	}
+	s.sockets[socket] = struct{}{}
+	return true
+}
+
+func (s *Server) closeSocket(socket net.Conn) {
+	_ = socket.Close()
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sockets, socket)
+}
+
+// registerSession assigns c the key with which its client can cancel a call.
+func (s *Server) registerSession(c *connection) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.sessions) >= s.MaxSessionCount {
+		return sqlerr.New(sqlerr.TooManyConnections, "too many connections: the limit is %d", s.MaxSessionCount)
+	}
+	for c.cancelKey.ProcessID == 0 || s.sessions[c.cancelKey.ProcessID] != nil {
+		s.lastProcessID = s.lastProcessID%math.MaxInt32 + 1
+		c.cancelKey.ProcessID = s.lastProcessID
+	}
+	c.cancelKey.SecretKey = make([]byte, 4)
+	_, _ = rand.Read(c.cancelKey.SecretKey) // It never returns an error.
+	s.sessions[c.cancelKey.ProcessID] = c
+	return nil
+}
+
+// deregisterSession guarantees that the Server does not call Cancel on c's session any more.
+func (s *Server) deregisterSession(c *connection) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	delete(s.sessions, c.cancelKey.ProcessID)
+}
+
+func (s *Server) cancelCall(request *pgproto3.CancelRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if c := s.sessions[request.ProcessID]; c != nil && subtle.ConstantTimeCompare(c.cancelKey.SecretKey, request.SecretKey) == 1 {
+		c.isCancelRequested.Store(true)
+		c.session.Cancel()
+	}
+}

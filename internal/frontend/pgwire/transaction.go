@@ -1,0 +1,154 @@
+package pgwire
+
+import (
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+)
+
+// transactionStatus is the status that ReadyForQuery reports.
+type transactionStatus uint8
+
+const (
+	// statusIdle is outside BEGIN and COMMIT, where each Query or Sync ends an implicit transaction.
+	statusIdle transactionStatus = iota
+	statusInBlock
+	statusFailed
+)
+
+// transaction is the state of the current transaction. The zero value has run nothing.
+type transaction struct {
+	status transactionStatus
+	// isInteractive is set once Session.Begin has been called. That happens only when results are
+	// needed before the commit, so a block that arrives whole is a one-shot transaction too.
+	isInteractive         bool
+	isMultiStatementQuery bool
+	hasCopy               bool
+	savepoints            []savepoint
+	// savepointSerial counts the savepoints so far, released ones included.
+	savepointSerial int
+}
+
+func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }
+
+// commitTransaction runs the queued calls and commits. If a call fails the transaction stays open, for
+// the caller to abort, because the error precedes the COMMIT.
+func (c *connection) commitTransaction() error {
+	err := c.runPipeline()
+	if err != nil {
+		if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
+			// The transaction may have committed, so it must not appear to await a ROLLBACK.
+			c.rollBackTransaction()
+		}
+		return err
+	}
+	if c.transaction.isInteractive {
+		c.settings.setTimeoutExemption(c.transaction.hasCopy)
+		start := requeststats.ReadClock()
+		err = c.session.Commit()
+		c.recordRequest(requeststats.Commit, 1, start, err)
+		c.settings.setTimeoutExemption(false)
+	}
+	if err == nil {
+		c.settings.commitChanges()
+	} else {
+		c.settings.discardChanges()
+	}
+	c.resetTransaction()
+	return err
+}
+
+func (c *connection) rollBackTransaction() {
+	if c.transaction.isInteractive {
+		c.session.Rollback()
+	}
+	c.settings.discardChanges()
+	c.resetTransaction()
+}
+
+func (c *connection) resetTransaction() {
+	if c.session.TakeIdempotencyKeyUse() {
+		c.settings.clearIdempotencyKey()
+	}
+	c.transaction = transaction{}
+	clear(c.portals)
+	c.consumeArrivalMark()
+}
+
+// abortTransaction rolls back after an error. A transaction block then refuses statements until it ends,
+// or returns to a savepoint.
+func (c *connection) abortTransaction() {
+	if len(c.transaction.savepoints) > 0 {
+		c.transaction.status = statusFailed
+		return
+	}
+	status := c.transaction.status
+	if c.rollBackTransaction(); status != statusIdle {
+		c.transaction.status = statusFailed
+	}
+}
+
+// checkNotFailed returns 25P02 in a failed block, unless s is empty or ends the block.
+func (c *connection) checkNotFailed(s *statement) error {
+	if c.transaction.status != statusFailed || s.Parsed == nil {
+		return nil
+	}
+	switch s.Parsed.Node.GetTransactionStmt().GetKind() {
+	case pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return nil
+	default:
+		return sqlerr.New(sqlerr.InFailedSQLTransaction, "current transaction is aborted, commands ignored until end of transaction block")
+	}
+}
+
+// runTransactionControl returns the command tag.
+func (c *connection) runTransactionControl(node *pg_query.TransactionStmt) (string, error) {
+	if node.Chain {
+		return "", sqlerr.NewUnsupported("AND CHAIN")
+	}
+	switch node.Kind {
+	case pg_query.TransactionStmtKind_TRANS_STMT_BEGIN:
+		return "BEGIN", c.beginBlock(node.Options)
+	case pg_query.TransactionStmtKind_TRANS_STMT_START:
+		return "START TRANSACTION", c.beginBlock(node.Options)
+	case pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK:
+		if c.transaction.status == statusIdle {
+			c.sendNotice(sqlerr.New(sqlerr.NoActiveSQLTransaction, "there is no transaction in progress"))
+		}
+		if node.Kind == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && c.transaction.status != statusFailed {
+			return "COMMIT", c.commitTransaction()
+		}
+		c.rollBackTransaction()
+		return "ROLLBACK", nil
+	case pg_query.TransactionStmtKind_TRANS_STMT_SAVEPOINT, pg_query.TransactionStmtKind_TRANS_STMT_RELEASE,
+		pg_query.TransactionStmtKind_TRANS_STMT_ROLLBACK_TO:
+		return c.runSavepointControl(node)
+	default:
+		return "", sqlerr.NewUnsupported("two-phase commit")
+	}
+}
+
+// beginBlock turns the implicit transaction, with what it has already done, into a block.
+func (c *connection) beginBlock(modes []*pg_query.Node) error {
+	if c.transaction.status == statusInBlock {
+		c.sendNotice(sqlerr.New(sqlerr.ActiveSQLTransaction, "there is already a transaction in progress"))
+	}
+	c.transaction.status = statusInBlock
+	return c.setTransactionModes(modes, "", true)
+}
+
+// setTransactionModes assigns the settings that the grammar names after each mode, such as
+// transaction_read_only, with namePrefix before each name.
+func (c *connection) setTransactionModes(modes []*pg_query.Node, namePrefix string, isLocal bool) error {
+	for _, mode := range modes {
+		text, err := formatConstant(mode.GetDefElem().GetArg())
+		if err == nil {
+			err = c.assignSetting(assignment{namePrefix + mode.GetDefElem().GetDefname(), text}, isLocal)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}

@@ -1,0 +1,166 @@
+// Package requeststats counts the requests of a node's clients. A request is what a connection passes to
+// the gateway at once: one statement, a pipeline of statements, or a commit.
+//
+// Recording allocates nothing, looks up no label and takes no lock: each connection adds to one of many
+// stripes, which are summed only when they are read.
+package requeststats
+
+import (
+	"math/bits"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+)
+
+// Class is the kind of a request.
+type Class uint8
+
+// The classes. Only errors have class None: those raised outside a request, such as syntax errors.
+const (
+	None Class = iota
+	// Read and Write are whole transactions. A write is one that may write.
+	Read
+	Write
+	// Interactive is the statements of an open transaction, and Commit its end.
+	Interactive
+	Commit
+	// Bulk is a request with DDL or COPY.
+	Bulk
+	ClassCount
+)
+
+func (c Class) String() string {
+	return [ClassCount]string{"none", "read", "write", "interactive", "commit", "bulk"}[c]
+}
+
+const (
+	// BucketCount is the size of a latency histogram. Bucket i holds the durations below GetBucketLimit(i)
+	// that no earlier one does, and the last has no limit.
+	BucketCount      = 19
+	firstBucketLimit = 125 * time.Microsecond
+	stripeCount      = 64
+	// maxErrorSeriesCount bounds the label values, since RAISE can produce any SQLSTATE.
+	maxErrorSeriesCount = 256
+)
+
+// GetBucketLimit returns the upper limit of a bucket other than the last.
+func GetBucketLimit(index int) time.Duration { return firstBucketLimit << index }
+
+// Stripe is the counters that some of the connections share.
+type Stripe struct {
+	classes [ClassCount]struct {
+		statementCount, nanoseconds atomic.Uint64
+		buckets                     [BucketCount]atomic.Uint64
+	}
+}
+
+var clockOrigin = time.Now()
+
+// ReadClock returns the start time for Record. It reads only the monotonic clock.
+func ReadClock() time.Duration { return time.Since(clockOrigin) }
+
+// Record counts a request that took duration, whether or not it failed.
+func (s *Stripe) Record(class Class, statementCount int, duration time.Duration) {
+	counters := &s.classes[class]
+	counters.statementCount.Add(uint64(statementCount))
+	counters.nanoseconds.Add(uint64(duration))
+	counters.buckets[min(bits.Len64(uint64(duration/firstBucketLimit)), BucketCount-1)].Add(1)
+}
+
+type errorSeries struct {
+	class Class
+	code  sqlerr.Code
+}
+
+// Counters is a prometheus.Collector. The zero value is ready, and safe for concurrent use.
+type Counters struct {
+	stripes    [stripeCount]Stripe
+	nextStripe atomic.Uint32
+
+	errorMutex  sync.Mutex
+	errorCounts map[errorSeries]uint64
+}
+
+// AssignStripe returns the stripe of a new connection.
+func (c *Counters) AssignStripe() *Stripe { return &c.stripes[c.nextStripe.Add(1)%stripeCount] }
+
+// RecordError counts an error that was sent to a client.
+func (c *Counters) RecordError(class Class, code sqlerr.Code) {
+	c.errorMutex.Lock()
+	defer c.errorMutex.Unlock()
+	if c.errorCounts == nil {
+		c.errorCounts = map[errorSeries]uint64{}
+	}
+	series := errorSeries{class, code}
+	if c.errorCounts[series] == 0 && len(c.errorCounts) >= maxErrorSeriesCount {
+		series.code = "other"
+	}
+	c.errorCounts[series]++
+}
+
+// CountErrors returns the number of calls of RecordError.
+func (c *Counters) CountErrors() (total uint64) {
+	c.errorMutex.Lock()
+	defer c.errorMutex.Unlock()
+	for _, count := range c.errorCounts {
+		total += count
+	}
+	return total
+}
+
+// Totals is the sum of one class over all stripes.
+type Totals struct {
+	StatementCount uint64
+	Duration       time.Duration
+	Buckets        [BucketCount]uint64
+}
+
+// SumClass returns the totals of class.
+func (c *Counters) SumClass(class Class) (totals Totals) {
+	for i := range c.stripes {
+		counters := &c.stripes[i].classes[class]
+		totals.StatementCount += counters.statementCount.Load()
+		totals.Duration += time.Duration(counters.nanoseconds.Load())
+		for bucket := range counters.buckets {
+			totals.Buckets[bucket] += counters.buckets[bucket].Load()
+		}
+	}
+	return totals
+}
+
+var (
+	statementsMetric = prometheus.NewDesc("domicile_statements_total", "Clients' statements that reached the gateway, by class.", []string{"class"}, nil)
+	durationMetric   = prometheus.NewDesc("domicile_request_duration_seconds", "Time that the gateway took for a request, by class.", []string{"class"}, nil)
+	errorsMetric     = prometheus.NewDesc("domicile_errors_total", "Errors sent to clients, by class and SQLSTATE.", []string{"class", "sqlstate"}, nil)
+)
+
+// Describe implements prometheus.Collector.
+func (c *Counters) Describe(descriptions chan<- *prometheus.Desc) {
+	descriptions <- statementsMetric
+	descriptions <- durationMetric
+	descriptions <- errorsMetric
+}
+
+// Collect implements prometheus.Collector.
+func (c *Counters) Collect(metrics chan<- prometheus.Metric) {
+	for class := Read; class < ClassCount; class++ {
+		totals, cumulative := c.SumClass(class), map[float64]uint64{}
+		var requestCount uint64
+		for bucket, count := range totals.Buckets {
+			if requestCount += count; bucket < BucketCount-1 {
+				cumulative[GetBucketLimit(bucket).Seconds()] = requestCount
+			}
+		}
+		metrics <- prometheus.MustNewConstMetric(statementsMetric, prometheus.CounterValue, float64(totals.StatementCount), class.String())
+		metrics <- prometheus.MustNewConstHistogram(durationMetric, requestCount, totals.Duration.Seconds(), cumulative, class.String())
+	}
+	c.errorMutex.Lock()
+	defer c.errorMutex.Unlock()
+	for series, count := range c.errorCounts {
+		metrics <- prometheus.MustNewConstMetric(errorsMetric, prometheus.CounterValue, float64(count), series.class.String(), string(series.code))
+	}
+}

@@ -1,0 +1,68 @@
+package batchlog
+
+import (
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
+)
+
+// batchesEntry is the first byte of an entry that continues with the seal of its last batch, the
+// log's freeze and a list of batches. Other formats, and entries that are not part of the stream, take other values.
+const batchesEntry = 1
+
+// gapEntry replaces batchesEntry if the first batch follows a gap.
+const gapEntry = 3
+
+func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (public, personal []byte, err error) {
+	byteCount := 32
+	for _, batch := range batches {
+		if len(batch.Personal) > 0 && len(batches) > 1 {
+			return nil, nil, fmt.Errorf("an entry with a personal section has %d batches, expected 1", len(batches))
+		}
+		byteCount += 4 + len(batch.Public)
+	}
+	last := batches[len(batches)-1]
+	lastBatch, err := txn.DecodeBatch(last.Public)
+	if err != nil {
+		return nil, nil, err
+	}
+	w := make(codec.Writer, 0, byteCount)
+	if w.PutByte(batchesEntry); batches[0].SkippedCount > 0 {
+		w[0] = gapEntry
+	}
+	lastBatch.Seal.Encode(&w)
+	w.PutUint(uint64(frozenBelow))
+	codec.PutList(&w, batches, func(batch feed.EncodedBatch, w *codec.Writer) { w.PutBytes(batch.Public) })
+	return w, last.Personal, nil
+}
+
+func decodeEntryPrefix(r *codec.Reader) (lastSeal txn.Seal) {
+	if kind := r.GetByte(); kind != batchesEntry && kind != gapEntry {
+		r.Fail()
+	}
+	return txn.DecodeSeal(r)
+}
+
+func peekLastSeal(entry raftlog.Entry) (txn.Seal, error) {
+	r := codec.NewReader(entry.Public)
+	seal := decodeEntryPrefix(&r)
+	return seal, r.Err()
+}
+
+// decodeEntry returns at least one batch.
+func decodeEntry(entry raftlog.Entry) ([]feed.EncodedBatch, error) {
+	r := codec.NewReader(entry.Public)
+	decodeEntryPrefix(&r)
+	frozenBelow := txn.ViewNumber(r.GetUint())
+	batches := codec.GetList(&r, func(r *codec.Reader) feed.EncodedBatch {
+		return feed.EncodedBatch{Public: r.GetBytes(), FrozenBelow: frozenBelow}
+	})
+	if r.Finish() != nil || len(batches) == 0 {
+		return nil, fmt.Errorf("entry %d: %w", entry.Index, codec.ErrCorrupt)
+	}
+	batches[0].Personal = entry.Personal
+	return batches, nil
+}

@@ -1,0 +1,209 @@
+package batchlog
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
+)
+
+// A log that outgrows its bound drops batches that some region has not mirrored. It keeps an excerpt for
+// that region: the first batches that it lacks, which settle the transactions that were in flight when it
+// was cut off. Its mirror then skips to a recent batch, and package hometransfer supplies the rows.
+
+const (
+	// ExcerptDuration is the span of seal times that an excerpt covers.
+	ExcerptDuration = 10 * time.Second
+	// GapMargin is how far a copy of a home's rows must lie above the batch that ends a gap. A record is
+	// logged up to txn.MaxRecordLifetime before its position, and none above the copy may be in the gap.
+	GapMargin = txn.MaxRecordLifetime + 5*time.Second
+	// EntryCostBytes is what an entry counts toward a log's bound beyond its size. It makes the bound
+	// limit the index in memory too.
+	EntryCostBytes = 2 << 10
+)
+
+// excerptBatch is the public section of a batch that the log has otherwise dropped.
+type excerptBatch struct {
+	sequence uint64
+	// previousTime and sealTime are the seal times of the batch before it and of itself.
+	previousTime, sealTime txn.Time
+	public                 []byte
+}
+
+// gap says that a mirror has no batch between two sequences.
+type gap struct{ afterSequence, resumeSequence uint64 }
+
+// KeepExcerpts makes the log serve a mirror however far behind that is. Only a sequencer's log may, and
+// the call must precede the first Truncate.
+func (l *Log) KeepExcerpts() { l.keepsExcerpts = true }
+
+// FindExcessSequence returns the batch through which the log must be truncated to cost at most maxBytes.
+// It leaves the last ExcerptDuration, so that a mirror can serve as a relay under any bound.
+func (l *Log) FindExcessSequence(maxBytes uint64) uint64 {
+	if len(l.positions) == 0 {
+		return 0
+	}
+	total := l.positions[len(l.positions)-1].totalCost
+	count := sort.Search(len(l.positions), func(i int) bool {
+		return total-l.positions[i].totalCost < maxBytes || l.tail.Seal.Time.Sub(l.positions[i].sealTime) < ExcerptDuration
+	})
+	if count == 0 {
+		return 0
+	}
+	return l.positions[count-1].lastSequence
+}
+
+// isInExcerpt reports whether some region needs a batch with a seal time in (previousTime, sealTime].
+func (l *Log) isInExcerpt(previousTime, sealTime txn.Time) bool {
+	return slices.ContainsFunc(l.tail.MirroredTimes, func(mirrored txn.Time) bool {
+		return mirrored < sealTime && previousTime <= mirrored.Add(ExcerptDuration)
+	})
+}
+
+// collectExcerpts returns the excerpts that the log needs once it has dropped the first count entries.
+func (l *Log) collectExcerpts(count int) ([]excerptBatch, error) {
+	if !l.keepsExcerpts {
+		return nil, nil
+	}
+	excerpts := slices.DeleteFunc(slices.Clone(l.excerpts), func(b excerptBatch) bool { return !l.isInExcerpt(b.previousTime, b.sealTime) })
+	previousTime := l.truncatedTime
+	for _, position := range l.positions[:count] {
+		if l.isInExcerpt(previousTime, position.sealTime) {
+			// A sequencer's entry has one batch.
+			batches, err := l.readEntry(position.index)
+			if err != nil {
+				return nil, err
+			}
+			excerpts = append(excerpts, excerptBatch{
+				sequence: position.lastSequence, previousTime: previousTime, sealTime: position.sealTime,
+				// The copy keeps the personal section, which shares the entry's memory, from being retained.
+				public: slices.Clone(batches[0].Public),
+			})
+		}
+		previousTime = position.sealTime
+	}
+	return excerpts, nil
+}
+
+// encodeSnapshot returns the data of a Raft snapshot. Excerpts are in it, so they reach a replica that has
+// lost its disk.
+func encodeSnapshot(tail Tail, excerpts []excerptBatch) []byte {
+	var w codec.Writer
+	codec.PutList(&w, excerpts, func(b excerptBatch, w *codec.Writer) {
+		w.PutUint(b.sequence)
+		w.PutInt(int64(b.previousTime))
+		w.PutInt(int64(b.sealTime))
+		w.PutBytes(b.public)
+	})
+	return append(w, tail.encode()...)
+}
+
+func decodeSnapshot(data []byte) (Tail, []excerptBatch, error) {
+	r := codec.NewReader(data)
+	excerpts := codec.GetList(&r, func(r *codec.Reader) excerptBatch {
+		return excerptBatch{sequence: r.GetUint(), previousTime: txn.Time(r.GetInt()), sealTime: txn.Time(r.GetInt()), public: r.GetBytes()}
+	})
+	tail, err := decodeTail(r.GetRemaining())
+	return tail, excerpts, err
+}
+
+// readExcerpt returns the dropped batches from sequence on, or a recent batch if no excerpt has them.
+func (l *Log) readExcerpt(sequence uint64, maxBytes int) ([]feed.EncodedBatch, error) {
+	var result []feed.EncodedBatch
+	first := sort.Search(len(l.excerpts), func(i int) bool { return l.excerpts[i].sequence >= sequence })
+	for _, b := range l.excerpts[first:] {
+		if b.sequence != sequence+uint64(len(result)) || maxBytes <= 0 {
+			break
+		}
+		result, maxBytes = append(result, feed.EncodedBatch{Public: b.public}), maxBytes-readOverheadBytes-len(b.public)
+	}
+	if result != nil {
+		return result, nil
+	}
+	recent := sort.Search(len(l.positions), func(i int) bool { return l.positions[i].sealTime >= l.tail.Seal.Time.Add(-GapMargin) })
+	return l.readAcrossGap(sequence, l.positions[min(recent, len(l.positions)-1)].lastSequence)
+}
+
+// readAcrossGap returns batch resumeSequence alone, as the answer to a read of sequence.
+func (l *Log) readAcrossGap(sequence, resumeSequence uint64) ([]feed.EncodedBatch, error) {
+	batches, err := l.ReadBatches(resumeSequence, 0)
+	if err != nil {
+		return nil, err
+	}
+	batches[0].SkippedCount = resumeSequence - sequence
+	return batches[:1], nil
+}
+
+// findNextGap returns the first gap that ends above sequence.
+func (l *Log) findNextGap(sequence uint64) (_ gap, exists bool) {
+	index := slices.IndexFunc(l.gaps, func(g gap) bool { return sequence < g.resumeSequence })
+	if index < 0 {
+		return gap{}, false
+	}
+	return l.gaps[index], true
+}
+
+// GetWholeSourceState implements feed.WholeSource.
+func (l *Log) GetWholeSourceState() feed.SourceState {
+	state := l.GetSourceState()
+	switch {
+	case len(l.gaps) > 0:
+		// Only the stream's own log knows whether a region has had its excerpt, so a relay offers no gap.
+		state.FirstSequence = l.gaps[len(l.gaps)-1].resumeSequence
+	case l.keepsExcerpts:
+		if state.FirstSequence = 1; len(l.positions) == 0 {
+			state.LastSequence = 0
+		}
+	}
+	return state
+}
+
+// Skip advances t across a gap to batch, whose encoding is encoded.
+func (t *Tail) Skip(batch *txn.Batch, encoded []byte) error {
+	if batch.Sequence <= t.Sequence {
+		return t.Extend(batch, encoded)
+	}
+	previous := *t
+	previous.Sequence, previous.Hash = batch.Sequence-1, batch.PreviousHash
+	if err := previous.Extend(batch, encoded); err != nil {
+		return err
+	}
+	*t = previous
+	return nil
+}
+
+// extendTail advances the tail to a committed batch, which may follow a gap if maySkip is set.
+func (l *stateMachine) extendTail(batch *txn.Batch, encoded []byte, maySkip bool) error {
+	if !maySkip {
+		return l.tail.Extend(batch, encoded)
+	}
+	l.gaps = append(l.gaps, gap{afterSequence: l.tail.Sequence, resumeSequence: batch.Sequence})
+	return l.tail.Skip(batch, encoded)
+}
+
+// FindSealTime returns the seal time of batch sequence in a sequencer's log, or a lower time if the log
+// does not have that batch.
+func (l *Log) FindSealTime(sequence uint64) txn.Time {
+	if count := sort.Search(len(l.positions), func(i int) bool { return l.positions[i].lastSequence > sequence }); count > 0 {
+		return l.positions[count-1].sealTime
+	}
+	if sequence >= l.truncatedSequence {
+		return l.truncatedTime
+	}
+	if count := sort.Search(len(l.excerpts), func(i int) bool { return l.excerpts[i].sequence > sequence }); count > 0 {
+		return l.excerpts[count-1].sealTime
+	}
+	return 0
+}
+
+// MeasureGap returns the span of the batches that a sequencer's log has dropped, outside its excerpts,
+// although some region lacks them.
+func (l *Log) MeasureGap() time.Duration {
+	if !l.keepsExcerpts || len(l.excerpts) == 0 {
+		return 0
+	}
+	return max(l.truncatedTime.Sub(l.excerpts[0].previousTime)-ExcerptDuration, 0)
+}

@@ -1,0 +1,275 @@
+package commit
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// MinMemberCount is the size of the smallest view: a home and one witness.
+const MinMemberCount = 2
+
+// View is a numbered set of live regions. A cross-border record is tagged with the view of its
+// position's era, so a partition that has entered a later view's era drops its fragments as late.
+type View struct {
+	Number   txn.ViewNumber
+	Members  txn.HomeSet
+	FirstEra txn.Era
+}
+
+// fence governs the records that are tagged with one view and name home.
+type fence struct {
+	home       txn.Home
+	partitions []fencePartition
+}
+
+type fencePartition struct {
+	// unreported is the other members of the view whose report is missing.
+	unreported txn.HomeSet
+	// highest is the highest seal reported before the fence closed.
+	highest txn.Seal
+}
+
+func (f *fence) isClosed() bool {
+	return !slices.ContainsFunc(f.partitions, func(p fencePartition) bool { return p.unreported != 0 })
+}
+
+// getLimit returns the seal through which the reports certify the home. It is final once f is closed.
+func (f *fence) getLimit() txn.Seal {
+	limit := f.partitions[0].highest
+	for _, p := range f.partitions[1:] {
+		limit = txn.MinSeal(limit, p.highest)
+	}
+	return limit
+}
+
+type viewState struct {
+	View
+	fences []fence
+}
+
+func (v *viewState) findFence(home txn.Home) *fence {
+	for i := range v.fences {
+		if v.fences[i].home == home {
+			return &v.fences[i]
+		}
+	}
+	return nil
+}
+
+// removal is the latest removal of one home. It outlives the views that it fenced, because another
+// node may hold those views longer than this one and still await this region's reports.
+type removal struct {
+	// view is the view that the removal installed, or 0.
+	view txn.ViewNumber
+	// reported holds, by partition, the regions that have reported since.
+	reported []txn.HomeSet
+}
+
+// Views is the views and fences that a prefix of the global log defines. It is immutable.
+type Views struct {
+	// views is consecutive and never empty.
+	views    []viewState
+	removals []removal // by home
+}
+
+// NewViews returns the state before any proposal.
+func NewViews(topology *placement.Topology) *Views {
+	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.GetRegions()}}}}
+	for home := range topology.GetRegions().All() {
+		v.removals = append(v.removals, removal{reported: make([]txn.HomeSet, topology.GetPartitionCount(home))})
+	}
+	return v
+}
+
+// GetNewest returns the last view installed. Its first era may not have started yet.
+func (v *Views) GetNewest() View { return v.views[len(v.views)-1].View }
+
+// SelectTag returns the tag of a record whose position lies in era, and the homes that it may name:
+// those that neither that view nor a later one excludes.
+func (v *Views) SelectTag(era txn.Era) (txn.ViewNumber, txn.HomeSet) {
+	homes := v.GetNewest().Members
+	for i := len(v.views) - 1; i >= 0; i-- {
+		if homes &= v.views[i].Members; v.views[i].FirstEra <= era {
+			return v.views[i].Number, homes
+		}
+	}
+	return v.views[0].Number, 0
+}
+
+// findView returns nil if the view is not installed yet or has been dropped.
+func (v *Views) findView(number txn.ViewNumber) *viewState {
+	if first := v.views[0].Number; number >= first && number <= v.GetNewest().Number {
+		return &v.views[number-first]
+	}
+	return nil
+}
+
+// IsFencedOff reports whether a closed fence aborts a cross-border record.
+func (v *Views) IsFencedOff(header *txn.Header) bool {
+	view := v.findView(header.View)
+	return view != nil && slices.ContainsFunc(view.fences, func(f fence) bool {
+		return header.Homes.Contains(f.home) && f.isClosed() && !f.getLimit().Covers(header.Position)
+	})
+}
+
+// Apply returns the state after a proposal in the batch that opens era. It returns v itself if the
+// proposal is void.
+func (v *Views) Apply(era txn.Era, p Proposal) *Views {
+	if int(p.Home) >= len(v.removals) {
+		return v
+	}
+	if p.Kind == Report {
+		return v.applyReport(p)
+	}
+	newest := v.GetNewest()
+	installed := View{Number: newest.Number + 1, Members: newest.Members.With(p.Home), FirstEra: era}
+	if p.Kind == Remove {
+		installed.Members = newest.Members.Without(p.Home)
+	}
+	if p.View != newest.Number || installed.Members == newest.Members || installed.Members.Count() < MinMemberCount {
+		return v
+	}
+	next := v.clone()
+	if p.Kind == Remove {
+		next.openFences(p.Home, installed.Number)
+	}
+	next.views = append(next.views, viewState{View: installed})
+	return next
+}
+
+func (v *Views) openFences(home txn.Home, installed txn.ViewNumber) {
+	removed := &v.removals[home]
+	removed.view = installed
+	clear(removed.reported)
+	for i := range v.views {
+		if view := &v.views[i]; view.Members.Contains(home) && view.findFence(home) == nil {
+			partitions := slices.Repeat([]fencePartition{{unreported: view.Members.Without(home)}}, len(removed.reported))
+			view.fences = append(view.fences, fence{home: home, partitions: partitions})
+		}
+	}
+}
+
+func (v *Views) applyReport(p Proposal) *Views {
+	if p.Witness == p.Home || int(p.Witness) >= len(v.removals) || int(p.Partition) >= len(v.removals[p.Home].reported) {
+		return v
+	}
+	next := v.clone()
+	if removed := &next.removals[p.Home]; p.View >= removed.view {
+		removed.reported[p.Partition] = removed.reported[p.Partition].With(p.Witness)
+	}
+	for i := range next.views {
+		view := &next.views[i]
+		if f := view.findFence(p.Home); f != nil && !f.isClosed() && view.Number < p.View && view.Members.Contains(p.Witness) {
+			partition := &f.partitions[p.Partition]
+			partition.unreported, partition.highest = partition.unreported.Without(p.Witness), txn.MaxSeal(partition.highest, p.Seal)
+		}
+	}
+	return next
+}
+
+// GetFreeze returns the view below which every mirror of home must be frozen.
+func (v *Views) GetFreeze(home txn.Home) txn.ViewNumber { return v.removals[home].view }
+
+// NeedsReport reports whether witness should report that its mirror of stream has reached seal: it has
+// not reported since the home's latest removal, or seal would certify more under an open fence.
+func (v *Views) NeedsReport(witness txn.Home, stream txn.Stream, seal txn.Seal) bool {
+	removed := &v.removals[stream.Home]
+	if removed.view == 0 || witness == stream.Home {
+		return false
+	}
+	if !removed.reported[stream.Partition].Contains(witness) {
+		return true
+	}
+	for i := range v.views {
+		if f := v.views[i].findFence(stream.Home); f != nil && v.views[i].Members.Contains(witness) && !v.isSettled(i, f) {
+			if highest := f.partitions[stream.Partition].highest; highest.Less(seal) && highest.Era < v.views[i+1].FirstEra {
+				return true
+			}
+		}
+	}
+	return false
+}
+
+// isSettled reports whether no further report can matter to f, a fence of v.views[index]: it is closed,
+// or its reports cover every era of the view. A fenced view is never the newest.
+func (v *Views) isSettled(index int, f *fence) bool {
+	return f.isClosed() || f.getLimit().Era >= v.views[index+1].FirstEra
+}
+
+// DropBefore returns the state without the views that ended before oldestEra and whose fences are
+// settled. Nodes drop at different times, which is safe because no view's fences depend on another view.
+func (v *Views) DropBefore(oldestEra txn.Era) *Views {
+	count := 0
+	for count+1 < len(v.views) && v.views[count+1].FirstEra <= oldestEra &&
+		!slices.ContainsFunc(v.views[count].fences, func(f fence) bool { return !v.isSettled(count, &f) }) {
+		count++
+	}
+	if count == 0 {
+		return v
+	}
+	return &Views{views: slices.Clone(v.views[count:]), removals: v.removals}
+}
+
+func (v *Views) clone() *Views {
+	next := &Views{views: slices.Clone(v.views), removals: slices.Clone(v.removals)}
+	for i := range next.views {
+		fences := slices.Clone(next.views[i].fences)
+		for j := range fences {
+			fences[j].partitions = slices.Clone(fences[j].partitions)
+		}
+		next.views[i].fences = fences
+	}
+	for i := range next.removals {
+		next.removals[i].reported = slices.Clone(next.removals[i].reported)
+	}
+	return next
+}
+
+func encodeHomeSet(set txn.HomeSet, w *codec.Writer) { w.PutUint(uint64(set)) }
+
+func decodeHomeSet(r *codec.Reader) txn.HomeSet { return txn.HomeSet(r.GetUint()) }
+
+// Encode appends v, for a checkpoint.
+func (v *Views) Encode(w *codec.Writer) {
+	codec.PutList(w, v.views, func(view viewState, w *codec.Writer) {
+		w.PutUint(uint64(view.Number))
+		encodeHomeSet(view.Members, w)
+		w.PutUint(uint64(view.FirstEra))
+		codec.PutList(w, view.fences, func(f fence, w *codec.Writer) {
+			w.PutByte(byte(f.home))
+			codec.PutList(w, f.partitions, func(p fencePartition, w *codec.Writer) {
+				encodeHomeSet(p.unreported, w)
+				p.highest.Encode(w)
+			})
+		})
+	})
+	codec.PutList(w, v.removals, func(removed removal, w *codec.Writer) {
+		w.PutUint(uint64(removed.view))
+		codec.PutList(w, removed.reported, encodeHomeSet)
+	})
+}
+
+// DecodeViews consumes what Encode appended.
+func DecodeViews(r *codec.Reader) *Views {
+	decodeFence := func(r *codec.Reader) fence {
+		return fence{home: txn.Home(r.GetByte()), partitions: codec.GetList(r, func(r *codec.Reader) fencePartition {
+			return fencePartition{unreported: decodeHomeSet(r), highest: txn.DecodeSeal(r)}
+		})}
+	}
+	v := &Views{
+		views: codec.GetList(r, func(r *codec.Reader) viewState {
+			view := View{Number: txn.ViewNumber(r.GetUint()), Members: decodeHomeSet(r), FirstEra: txn.Era(r.GetUint())}
+			return viewState{View: view, fences: codec.GetList(r, decodeFence)}
+		}),
+		removals: codec.GetList(r, func(r *codec.Reader) removal {
+			return removal{view: txn.ViewNumber(r.GetUint()), reported: codec.GetList(r, decodeHomeSet)}
+		}),
+	}
+	if len(v.views) == 0 {
+		r.Fail()
+	}
+	return v
+}

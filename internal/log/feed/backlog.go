@@ -1,0 +1,109 @@
+package feed
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// An executor takes the batches of all its streams from one queue. While it is far behind another home's
+// log, that stream gets a small window, so that the batches of its own home wait behind little of it.
+const (
+	// backlogBatchCount is the number of unacknowledged batches in the source, about a second of a busy
+	// log, above which a subscriber is far behind.
+	backlogBatchCount = 256
+	// backlogWindowBytes and backlogReadBytes then replace windowBytes and readBytes.
+	backlogWindowBytes = 128 << 10
+	backlogReadBytes   = 64 << 10
+)
+
+// A mirror that is far behind gets a multiple of the log's own rate, which falls while the mirror reports that
+// its region is busy and rises otherwise. At full speed the replay would take that region's processors from
+// local transactions (journal/catch-up-pace.md).
+const (
+	// These bound the multiple, for a log that appends a batch in every txn.BusyAppendInterval. At the lower bound
+	// a backlog takes twice as long to replay as it took to build up.
+	minCatchUpSpeedup, maxCatchUpSpeedup = 1.5, 32.0
+	// The multiple changes by one of these factors, at most once in speedupInterval.
+	speedupIncrease, speedupDecrease = 1.2, 0.6
+	speedupInterval                  = acknowledgeInterval * 3 / 4
+	// maxPauseCredit is how much lateness of a message the following pauses make up for.
+	maxPauseCredit = 20 * time.Millisecond
+	// minCatchUpBytesPerSecond lets a log with few records catch up faster.
+	minCatchUpBytesPerSecond = 256 << 10
+	// catchUpReadBytes then replaces readBytes.
+	catchUpReadBytes = 32 << 10
+	// laggingBatchCount is the number of unsent batches from which an executor does not keep up with its mirror.
+	laggingBatchCount = 4 * backlogBatchCount
+)
+
+// catchUpPace spaces the messages to a mirror that is far behind. The zero value delays nothing.
+type catchUpPace struct {
+	// speedup counts as minCatchUpSpeedup if it is below that.
+	speedup    float64
+	adjustedAt txn.Time
+	// pausedUntil is the end of the pause after the last message.
+	pausedUntil txn.Time
+}
+
+// adjustSpeedup takes the report of one request.
+func (p *catchUpPace) adjustSpeedup(now txn.Time, isBusy bool) {
+	if p.pausedUntil == 0 || !now.HasElapsed(p.adjustedAt, speedupInterval) {
+		return
+	}
+	factor := speedupIncrease
+	if isBusy {
+		factor = speedupDecrease
+	}
+	p.speedup, p.adjustedAt = min(max(p.speedup, minCatchUpSpeedup)*factor, maxCatchUpSpeedup), now
+}
+
+// startPause follows a message with batches to s.
+func (s *subscription) startPause(now txn.Time, state SourceState, batches []EncodedBatch) {
+	p := &s.pace
+	if !s.isPaced(state) {
+		*p = catchUpPace{}
+		return
+	}
+	byteCount := 0
+	for _, batch := range batches {
+		byteCount += len(batch.Public)
+	}
+	logDuration := time.Duration(len(batches)) * txn.BusyAppendInterval
+	pause := min(time.Duration(float64(logDuration)/max(p.speedup, minCatchUpSpeedup)), time.Duration(byteCount)*time.Second/minCatchUpBytesPerSecond)
+	p.pausedUntil = max(min(p.pausedUntil, now), now.Add(-maxPauseCredit)).Add(pause)
+}
+
+// HasLaggingExecutor reports whether an executor replays the stream more slowly than the source gets it.
+func (p *Publisher) HasLaggingExecutor() bool {
+	lastSequence := p.source.GetSourceState().LastSequence
+	return slices.ContainsFunc(p.subscriptions, func(s *subscription) bool {
+		return s.isSliced && lastSequence > s.nextSequence+laggingBatchCount
+	})
+}
+
+// isPaced reports whether s is a mirror that is far behind. The global log, which settles the transactions in
+// doubt, is small and never paced.
+func (s *subscription) isPaced(state SourceState) bool {
+	return !s.isSliced && !s.isGlobal && hasBacklog(state, s.nextSequence)
+}
+
+func hasBacklog(state SourceState, nextSequence uint64) bool {
+	return state.LastSequence > nextSequence+backlogBatchCount
+}
+
+// selectLimits returns the window of s, and how much one Tick reads for it.
+func (s *subscription) selectLimits(state SourceState) (maxInFlightCost, maxReadBytes int) {
+	unacknowledged := s.nextSequence
+	if len(s.inFlight) > 0 {
+		unacknowledged = s.inFlight[0].lastSequence
+	}
+	if s.isForeignSlice && hasBacklog(state, unacknowledged) {
+		return backlogWindowBytes, backlogReadBytes
+	}
+	if s.isPaced(state) {
+		return windowBytes, catchUpReadBytes
+	}
+	return windowBytes, readBytes
+}

@@ -1,0 +1,79 @@
+package feed
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// A paused subscriber acknowledges nothing, so what it receives is what can wait in its queue.
+func TestBacklogOfAnotherHomeHasASmallWindow(t *testing.T) {
+	const batchBytes, batchCount = 8 << 10, 2000
+	measureQueue := func(self txn.NodeID) int {
+		n := newTestNetwork(t, self, true)
+		for range batchCount {
+			n.appendBatch(batchBytes, 0)
+		}
+		n.subscriber.Tick(n.now)
+		n.subscriber.SetPaused(n.now, true)
+		n.advance(100 * time.Millisecond)
+		queuedBytes := len(n.delivered) * batchBytes
+
+		n.subscriber.SetPaused(n.now, false)
+		n.advance(time.Second)
+		require.Len(t, n.delivered, batchCount)
+		return queuedBytes
+	}
+	require.Greater(t, measureQueue(1), windowBytes/2)
+	require.Less(t, measureQueue(7), 2*backlogWindowBytes)
+}
+
+func TestMirrorCatchesUpAsFastAsItsRegionAllows(t *testing.T) {
+	const batchesPerSecond = int(time.Second / txn.BusyAppendInterval)
+	var isBusy bool
+	startBacklog := func(batchBytes int, duration time.Duration) *testNetwork {
+		n := newTestNetwork(t, 7, false)
+		n.subscriber.config.IsBusy = func() bool { return isBusy }
+		for range duration / txn.BusyAppendInterval {
+			n.appendBatch(batchBytes, 0)
+		}
+		return n
+	}
+	measureSpeedup := func(n *testNetwork) float64 {
+		count := len(n.delivered)
+		n.advance(time.Second)
+		return float64(len(n.delivered)-count) / float64(batchesPerSecond)
+	}
+
+	n := startBacklog(2<<10, 3*time.Minute)
+	require.Less(t, measureSpeedup(n), 2*minCatchUpSpeedup, "the first second")
+	n.advance(3 * time.Second)
+	require.InEpsilon(t, maxCatchUpSpeedup, measureSpeedup(n), 0.1, "an idle region")
+	isBusy = true
+	n.advance(1500 * time.Millisecond)
+	require.InEpsilon(t, minCatchUpSpeedup, measureSpeedup(n), 0.1, "a busy region")
+	isBusy = false
+	n.advance(10 * time.Second)
+	require.Len(t, n.delivered, len(n.batches))
+
+	isBusy = true
+	require.InEpsilon(t, minCatchUpSpeedup, measureSpeedup(startBacklog(catchUpReadBytes, 4*time.Second)), 0.1, "one batch in a message")
+	require.Greater(t, measureSpeedup(startBacklog(1, 20*time.Second)), 10.0, "a log with few records")
+}
+
+func TestPublisherNoticesALaggingExecutor(t *testing.T) {
+	n := newTestNetwork(t, 7, true)
+	for range 2 * laggingBatchCount {
+		n.appendBatch(2<<10, 0)
+	}
+	n.subscriber.Tick(n.now)
+	n.subscriber.SetPaused(n.now, true)
+	n.advance(100 * time.Millisecond)
+	require.True(t, n.sources[1].publisher.HasLaggingExecutor())
+	n.subscriber.SetPaused(n.now, false)
+	n.advance(time.Second)
+	require.False(t, n.sources[1].publisher.HasLaggingExecutor())
+}

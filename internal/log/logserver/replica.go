@@ -1,0 +1,170 @@
+package logserver
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
+	"github.com/domicile-db/domicile/internal/log/feed"
+	"github.com/domicile-db/domicile/internal/log/mirror"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
+)
+
+// maxNoticeRecipientCount is the size of the largest region whose nodes get certificates ahead of the log. A
+// notice saves a cross-border commit one batch, and under load costs the leader a message to each node for each batch.
+const maxNoticeRecipientCount = 18
+
+var (
+	regionalTiming = raftlog.Timing{
+		HeartbeatInterval:  50 * time.Millisecond,
+		MinElectionTimeout: 300 * time.Millisecond, MaxElectionTimeout: 500 * time.Millisecond,
+	}
+	crossRegionTiming = raftlog.Timing{
+		HeartbeatInterval:  200 * time.Millisecond,
+		MinElectionTimeout: 2 * time.Second, MaxElectionTimeout: 3 * time.Second,
+	}
+)
+
+// newGroupID returns the ID of a stream's group. The groups of one stream in different regions share
+// an ID, since they share no node. IDs are stored on disk.
+func newGroupID(stream txn.Stream, isCrossRegion bool) raftlog.GroupID {
+	id := raftlog.GroupID(stream.Partition)<<9 | raftlog.GroupID(stream.Home)<<1
+	if isCrossRegion {
+		id |= 1
+	}
+	return id
+}
+
+// replica is this node's part of one group.
+type replica struct {
+	id     raftlog.GroupID
+	stream txn.Stream
+	// isCrossRegion is set for the groups that sequence the global stream and that of home world.
+	isCrossRegion   bool
+	voters          []txn.NodeID
+	preferredLeader txn.NodeID
+
+	log       *batchlog.Log
+	publisher *feed.Publisher
+	// Exactly one of sequencer and mirror is set.
+	sequencer *sequencer.Sequencer
+	mirror    *mirror.Mirror
+	// checkpoints is nil for a cross-region group, which no executor reads.
+	checkpoints *checkpointTracker
+	retention   Retention
+	// reportedPromise is in the last report to the witnesses. isPromiseIdle is set if it was in the one before too.
+	reportedPromise raftlog.Promise
+	isPromiseIdle   bool
+}
+
+// listReplicas returns the replicas that the topology places on node self, not yet started.
+func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
+	region := topology.GetLocation(self).Region
+	var replicas []*replica
+	for _, stream := range topology.ListStreams() {
+		voters := topology.ListReplicas(region, stream)
+		if !slices.Contains(voters, self) {
+			continue
+		}
+		// A region's log and mirrors are led from one zone, so that their appends share messages and syncs.
+		leaderZone := int(region) + int(stream.Partition)
+		replicas = append(replicas, &replica{
+			id: newGroupID(stream, false), stream: stream, voters: voters, preferredLeader: voters[leaderZone%len(voters)],
+		})
+	}
+	for _, stream := range []txn.Stream{{Home: topology.GetWorld()}, txn.GlobalStream} {
+		if voters := topology.ListSequencers(stream); slices.Contains(voters, self) {
+			replicas = append(replicas, &replica{
+				id: newGroupID(stream, true), stream: stream, isCrossRegion: true, voters: voters, preferredLeader: voters[0],
+			})
+		}
+	}
+	return replicas
+}
+
+func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
+	group := raftlog.GroupConfig{
+		Timing: regionalTiming, ID: r.id, Voters: r.voters, PreferredLeader: r.preferredLeader,
+		Rand: config.Rand, Send: config.Send, HasWitnesses: !r.isCrossRegion && config.Topology.GetRegions().Count() > 1,
+	}
+	if r.isCrossRegion {
+		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self).Region)
+	}
+	if !r.isCrossRegion {
+		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
+	}
+	log, err := batchlog.Start(now, store, group, r.createWriter(config))
+	if err != nil {
+		return err
+	}
+	if r.retention = config.Retention; r.sequencer != nil && r.stream != txn.GlobalStream {
+		log.KeepExcerpts()
+	}
+	r.log, r.publisher = log, feed.NewPublisher(config.Topology, r.stream, log, config.Send)
+	if !r.isCrossRegion {
+		r.publisher.IsRemote = config.IsRemote
+	}
+	return nil
+}
+
+func (r *replica) createWriter(config Config) batchlog.Writer {
+	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
+		noticeRecipients := config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)
+		if len(noticeRecipients) > maxNoticeRecipientCount {
+			noticeRecipients = nil
+		}
+		r.sequencer = sequencer.New(sequencer.Config{
+			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
+			AnnounceCertificate: func(certificate txn.Certificate) {
+				notice := NewCertify(0, r.stream, certificate)
+				notice.Kind = message.CertificateNotice
+				for _, notice.To = range noticeRecipients {
+					config.Send(notice)
+				}
+			},
+			IsClockUsable: config.IsClockUsable,
+		})
+		return r.sequencer
+	}
+	r.mirror = mirror.New(mirror.Config{
+		Self: config.Self, Topology: config.Topology, Stream: r.stream, Send: config.Send, Logger: config.Logger,
+		IsBusy: func() bool { return config.IsBusy != nil && config.IsBusy() || r.publisher.HasLaggingExecutor() },
+		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
+			config.Send(NewCertify(to, r.stream, certificate))
+		},
+		SendProgress: func(to txn.NodeID, sequence uint64) {
+			config.Send(encodeProgress(to, true, []StreamSequence{{Stream: r.stream, Sequence: sequence}}))
+		},
+	})
+	return r.mirror
+}
+
+func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
+	if err := r.log.Tick(now); err != nil {
+		return err
+	}
+	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
+		return err
+	}
+	return r.truncateLog(now)
+}
+
+// truncateLog drops the batches that are not kept for other regions, that no executor of this region
+// needs, and that a sequencer does not need to recognize duplicates. Nobody needs those
+// from any replica, so a replica that lacks them can take a snapshot, and each truncates on its own.
+func (r *replica) truncateLog(now txn.Time) error {
+	sequence, sealTime := r.findExportedSequence(r.retention), txn.NoDeadline
+	if r.isCrossRegion {
+		sealTime = r.findMajorityTime()
+	} else {
+		sequence = min(sequence, r.checkpoints.findUnneededSequence(now, r.log.GetAppliedBytes()))
+	}
+	if r.sequencer != nil {
+		sealTime = min(sealTime, r.sequencer.GetRetentionTime())
+	}
+	return r.log.Truncate(sequence, sealTime)
+}

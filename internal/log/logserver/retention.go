@@ -1,0 +1,97 @@
+package logserver
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// minRetentionAge overrides Retention.MaxBytes. A node that installs the newest checkpoint of a peer
+// needs that long to report it, or it could find the log truncated again.
+const minRetentionAge = 10 * time.Second
+
+// Retention bounds what each log keeps for an executor that is down or slow, which otherwise takes a
+// snapshot. Both limits count from when the two other zones had checkpointed a batch. A zero field
+// takes its default.
+type Retention struct {
+	// MaxAge is 2 minutes by default.
+	MaxAge time.Duration
+	// MaxPersonalAge applies to personal sections, and counts from the seal of their batch. The default
+	// is 2 minutes.
+	MaxPersonalAge time.Duration
+	// MaxBytes is how much the log may grow. The default is 1 GiB.
+	MaxBytes uint64
+	// MaxRegionBytes is how much of each log is kept for other regions, which otherwise copy the home's
+	// rows. The default is 8 GiB.
+	MaxRegionBytes uint64
+}
+
+// checkpointSample says that at time, when the log had applied byteCount bytes, each bucket had a
+// checkpoint through sequence in two zones.
+type checkpointSample struct {
+	time                txn.Time
+	byteCount, sequence uint64
+}
+
+// checkpointTracker decides which batches the executors of a region no longer need from one log.
+type checkpointTracker struct {
+	limits   Retention
+	topology *placement.Topology
+	// sequences has the last batch that each executor has reported durable since this node started, or 0.
+	sequences map[txn.NodeID]uint64
+	// samples is in order of time. Each is within the limits, so it has at most one for each call of
+	// findUnneededSequence during MaxAge.
+	samples []checkpointSample
+	// expiredSequence is the sequence of the last sample that exceeded a limit.
+	expiredSequence uint64
+}
+
+func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits Retention) *checkpointTracker {
+	limits.MaxAge, limits.MaxBytes = cmp.Or(limits.MaxAge, 2*time.Minute), cmp.Or(limits.MaxBytes, 1<<30)
+	t := &checkpointTracker{limits: limits, topology: topology, sequences: map[txn.NodeID]uint64{}}
+	for _, executor := range topology.ListRegionNodes(region) {
+		t.sequences[executor] = 0
+	}
+	return t
+}
+
+// findUnneededSequence returns the batch through which the log may be truncated. byteCount is the
+// volume that the log has applied since the start.
+func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64) uint64 {
+	lowest, recoverable := t.findCheckpointedSequences()
+	t.samples = append(t.samples, checkpointSample{time: now, byteCount: byteCount, sequence: recoverable})
+	t.samples = slices.DeleteFunc(t.samples, func(sample checkpointSample) bool {
+		age := now.Sub(sample.time)
+		isExpired := age >= t.limits.MaxAge || (age >= minRetentionAge && byteCount-sample.byteCount > t.limits.MaxBytes)
+		if isExpired {
+			t.expiredSequence = sample.sequence
+		}
+		return isExpired || age < 0
+	})
+	// A node that has lost its checkpoint since the sample lowers recoverable again.
+	return max(lowest, min(t.expiredSequence, recoverable))
+}
+
+// findCheckpointedSequences returns the batch that every executor has checkpointed, and the batch through
+// which every executor can do without the log.
+func (t *checkpointTracker) findCheckpointedSequences() (lowest, recoverable uint64) {
+	lowest, recoverable = math.MaxUint64, math.MaxUint64
+	for executor, sequence := range t.sequences {
+		lowest, recoverable = min(lowest, sequence), min(recoverable, t.findRecoverableSequence(executor))
+	}
+	return lowest, recoverable
+}
+
+// findRecoverableSequence returns the batch through which executor can do without the log: from its own
+// checkpoint, or from a snapshot that survives the loss of either other zone.
+func (t *checkpointTracker) findRecoverableSequence(executor txn.NodeID) uint64 {
+	replicas := t.topology.ListBucketReplicas(executor)
+	if len(replicas) < 2 {
+		return t.sequences[executor]
+	}
+	return max(t.sequences[executor], min(t.sequences[replicas[0]], t.sequences[replicas[1]]))
+}

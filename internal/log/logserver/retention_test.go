@@ -1,0 +1,57 @@
+package logserver
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// runTracker lets the log grow by one batch of 1000 bytes a second for 100 s. All executors checkpoint
+// each batch at once, except that those in down stop at batch 5. It returns the last unneeded batch.
+func runTracker(limits Retention, down ...txn.NodeID) (*checkpointTracker, uint64) {
+	topology := placement.NewUniformTopology([]string{"eu"}, 1, 2)
+	tracker := newCheckpointTracker(topology, 0, limits)
+	var unneeded uint64
+	for second := uint64(1); second <= 100; second++ {
+		for executor := range tracker.sequences {
+			tracker.sequences[executor] = second
+		}
+		for _, executor := range down {
+			tracker.sequences[executor] = min(second, 5)
+		}
+		unneeded = tracker.findUnneededSequence(startTime.Add(time.Duration(second)*time.Second), 1000*second)
+	}
+	return tracker, unneeded
+}
+
+// Nodes 1, 3 and 5 store the same buckets, and so do nodes 2, 4 and 6.
+func TestRetentionLimits(t *testing.T) {
+	short := Retention{MaxAge: 30 * time.Second}
+	for name, test := range map[string]struct {
+		limits   Retention
+		down     []txn.NodeID
+		expected uint64
+	}{
+		"no node is down":                {short, nil, 100},
+		"within the limits":              {Retention{}, []txn.NodeID{1}, 5},
+		"past the age":                   {short, []txn.NodeID{1}, 70},
+		"past the bytes":                 {Retention{MaxBytes: 20_000}, []txn.NodeID{1}, 79},
+		"the bytes leave a minimum age":  {Retention{MaxBytes: 1}, []txn.NodeID{1}, 90},
+		"nodes with different buckets":   {short, []txn.NodeID{1, 4}, 70},
+		"two nodes with the same bucket": {short, []txn.NodeID{1, 3}, 5},
+	} {
+		tracker, unneeded := runTracker(test.limits, test.down...)
+		require.Equal(t, test.expected, unneeded, name)
+		require.LessOrEqual(t, len(tracker.samples), int(tracker.limits.MaxAge.Seconds()), name)
+	}
+}
+
+func TestRetentionStopsTruncatingWhenASecondZoneLosesItsCheckpoint(t *testing.T) {
+	tracker, _ := runTracker(Retention{MaxAge: 30 * time.Second}, 1)
+	tracker.sequences[3] = 0
+	require.EqualValues(t, 5, tracker.findUnneededSequence(startTime.Add(time.Hour), 0))
+}

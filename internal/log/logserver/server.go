@@ -1,0 +1,213 @@
+// Package logserver runs all the logs of one node: the replicas of home logs, mirrors and the global
+// log that the topology places on it, over one write-ahead log.
+//
+// Server is a deterministic state machine. Its owner repeats these steps, on one goroutine:
+//
+//  1. Step for each message that has arrived, and FinishJob if the write job has completed.
+//  2. Tick, which does the work that those calls made possible.
+//  3. TakeJob, and if there is a job, start it.
+//  4. Wait for a message, the job or GetNextDeadline.
+//
+// Runner does so with the real clock, and a simulation does so with its own.
+package logserver
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
+)
+
+const truncationInterval = time.Second
+
+// Config configures a Server.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	FS       vfs.FS
+	// Directory is the node's data directory. The server uses its subdirectories log and personal-log.
+	Directory string
+	Storage   raftlog.Options
+	Retention Retention
+	// Rand belongs to the server from New on.
+	Rand *rand.Rand
+	Send message.Sender
+	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region. A
+	// Runner calls it, like Send, on its own goroutine.
+	GetEraLead func() time.Duration
+	// IsRemote is feed.Publisher.IsRemote for the logs of this node's region. It may be nil.
+	IsRemote func(txn.NodeID) bool
+	// IsBusy reports whether the node has no CPU time to spare for a mirror's backlog. Nil means false.
+	IsBusy func() bool
+	// IsClockUsable reports whether the times passed to the server are those of a clock.Clock that is
+	// usable. Until then the server seals nothing and tells nobody its time. Nil means true.
+	IsClockUsable func() bool
+	// Logger receives reports of lost data. It may be nil.
+	Logger *slog.Logger
+}
+
+// Server is the log server of one node.
+type Server struct {
+	config      Config
+	region      txn.Home
+	store       *raftlog.Store
+	replicas    []*replica
+	truncatedAt txn.Time
+	purge       purgeProgress
+
+	witnesses          []txn.NodeID
+	promisesReportedAt txn.Time
+}
+
+// New recovers the node's logs from config.Directory, or creates them. It sets corrupt files aside.
+func New(now txn.Time, config Config) (*Server, error) {
+	if config.IsClockUsable == nil {
+		config.IsClockUsable = func() bool { return true }
+	}
+	s := &Server{config: config, region: config.Topology.GetLocation(config.Self).Region, truncatedAt: now}
+	s.replicas, s.witnesses = listReplicas(config.Topology, config.Self), listWitnesses(config.Topology, config.Self)
+	groups := make([]raftlog.GroupID, len(s.replicas))
+	var publicGroups []raftlog.GroupID
+	for i, r := range s.replicas {
+		if groups[i] = r.id; !r.holdsPersonal(s.region) {
+			publicGroups = append(publicGroups, r.id)
+		}
+	}
+	store, err := raftlog.OpenOrSetAside(now, raftlog.Config{
+		Options: config.Storage, Self: config.Self, FS: config.FS, Directory: config.Directory, Groups: groups, Logger: config.Logger,
+		PublicGroups: publicGroups,
+	})
+	if err != nil {
+		return nil, err
+	}
+	s.store = store
+	for _, r := range s.replicas {
+		if err := r.start(now, config, store); err != nil {
+			return nil, errors.Join(fmt.Errorf("start the log of stream %v: %w", r.stream, err), store.Close())
+		}
+		if r.holdsPersonal(s.region) {
+			s.purge.startSeal = txn.MaxSeal(s.purge.startSeal, r.log.GetHighestAppendedSeal())
+		}
+	}
+	return s, nil
+}
+
+// Close releases the files. No job may be running. Everything acknowledged is durable without it.
+func (s *Server) Close() error { return s.store.Close() }
+
+// Step handles a message whose Kind.IsForLogServer. An error means that the message was refused; the
+// server remains usable.
+func (s *Server) Step(now txn.Time, m message.Message) error {
+	if m.From == 0 || int(m.From) > s.config.Topology.GetNodeCount() {
+		return fmt.Errorf("message of kind %d from unknown node %d", m.Kind, m.From)
+	}
+	s.announceStall(m)
+	if err := s.dispatchMessage(now, m); err != nil {
+		return fmt.Errorf("message of kind %d from node %d: %w", m.Kind, m.From, err)
+	}
+	return nil
+}
+
+// Tick runs timers, seals and sends batches, and truncates. After an error the node must stop.
+func (s *Server) Tick(now txn.Time) error {
+	s.reportPromises(now)
+	shouldTruncate := now.HasElapsed(s.truncatedAt, truncationInterval)
+	if shouldTruncate {
+		s.truncatedAt = now
+	}
+	for _, r := range s.replicas {
+		if err := r.tick(now, shouldTruncate); err != nil {
+			return fmt.Errorf("log of stream %v: %w", r.stream, err)
+		}
+		if shouldTruncate && r.holdsPersonal(s.region) {
+			r.purgePersonalSections(now, s.config.Retention.MaxPersonalAge)
+		}
+	}
+	return nil
+}
+
+// GetNextDeadline returns the time at which Tick next has work. It may be in the past.
+func (s *Server) GetNextDeadline() txn.Time {
+	deadline := min(s.truncatedAt.Add(truncationInterval), s.promisesReportedAt.Add(promiseReportInterval))
+	for _, r := range s.replicas {
+		deadline = min(deadline, r.log.GetNextDeadline(), r.publisher.GetNextDeadline())
+	}
+	return deadline
+}
+
+// TakeJob returns the next write job, or nil if there is none or the last one is unfinished.
+func (s *Server) TakeJob(now txn.Time) *raftlog.Job {
+	job := s.store.TakeJob(now)
+	s.samplePurgeProgress(now)
+	return job
+}
+
+// FinishJob reports that job has succeeded. If a job fails, the node must stop.
+func (s *Server) FinishJob(job *raftlog.Job) { s.store.FinishJob(job) }
+
+// ReplicaStatus describes one group's replica on this node.
+type ReplicaStatus struct {
+	raftlog.GroupStatus
+	Stream txn.Stream
+	// IsMirror is false for a home log and for a cross-region group.
+	IsMirror, IsCrossRegion bool
+	// IsForked is set on the leader of a mirror whose source does not continue its hash chain.
+	IsForked bool
+	// The replica holds the committed batches from FirstSequence through LastSequence.
+	FirstSequence, LastSequence uint64
+	// Seal is the seal of batch LastSequence.
+	Seal txn.Seal
+	// GapDuration is batchlog.Log.MeasureGap.
+	GapDuration time.Duration
+}
+
+// Status describes a Server for metrics.
+type Status struct {
+	raftlog.StoreStatus
+	Replicas []ReplicaStatus
+}
+
+// CountRejoiningReplicas returns the replicas that do not vote yet. It counts those of the
+// cross-region groups only if includesCrossRegion is set.
+func (s Status) CountRejoiningReplicas(includesCrossRegion bool) int {
+	count := 0
+	for _, replica := range s.Replicas {
+		if replica.Phase != raftlog.PhaseActive && (includesCrossRegion || !replica.IsCrossRegion) {
+			count++
+		}
+	}
+	return count
+}
+
+// CountForkedMirrors returns the replicas with IsForked.
+func (s Status) CountForkedMirrors() int {
+	count := 0
+	for _, replica := range s.Replicas {
+		if replica.IsForked {
+			count++
+		}
+	}
+	return count
+}
+
+// GetStatus returns the server's status.
+func (s *Server) GetStatus() Status {
+	status := Status{StoreStatus: s.store.GetStatus()}
+	for _, r := range s.replicas {
+		source := r.log.GetSourceState()
+		status.Replicas = append(status.Replicas, ReplicaStatus{
+			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil, IsCrossRegion: r.isCrossRegion,
+			IsForked:      r.mirror != nil && r.mirror.IsForked(),
+			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal, GapDuration: r.log.MeasureGap(),
+		})
+	}
+	return status
+}

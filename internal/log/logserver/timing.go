@@ -1,0 +1,44 @@
+package logserver
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/commit"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
+)
+
+// A fence waits for an election in the global log if the cut-off region led it, and a transaction waits
+// for one in home world. These values keep such an election short, and need
+// a round trip below fencingTiming.MinElectionTimeout to a quorum.
+var fencingTiming = raftlog.Timing{
+	HeartbeatInterval:  100 * time.Millisecond,
+	MinElectionTimeout: 800 * time.Millisecond, MaxElectionTimeout: time.Second,
+}
+
+const (
+	fencingQuorumTimeout = 600 * time.Millisecond
+	// regionCampaignStagger separates the regions' campaigns by more than the jitter plus a one-way delay.
+	// A split vote would double the wait.
+	regionCampaignStagger = 400 * time.Millisecond
+)
+
+// setCrossRegionTiming configures the timers of the cross-region group of stream on a node in region.
+func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topology, stream txn.Stream, region txn.Home) {
+	regionCount := topology.GetRegions().Count()
+	switch {
+	case stream == txn.GlobalStream && regionCount <= commit.MinMemberCount:
+		group.Timing = crossRegionTiming
+		return
+	case regionCount == 1:
+		group.Timing = regionalTiming
+		return
+	}
+	group.Timing, group.QuorumTimeout = fencingTiming, fencingQuorumTimeout
+	// The region after the last leader's campaigns first, and the leader's own campaigns last.
+	group.GetCampaignDelay = func(lastLeader txn.NodeID) time.Duration {
+		rank := (int(region) + regionCount - 1 - int(topology.GetLocation(lastLeader).Region)) % regionCount
+		return regionCampaignStagger * time.Duration(rank)
+	}
+}

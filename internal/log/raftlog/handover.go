@@ -1,0 +1,157 @@
+package raftlog
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Raft keeps a leader for as long as its messages keep arriving, however late. This file moves the
+// leadership to a replica that is much closer to a quorum (journal/slow-leader.md).
+
+const (
+	// probeHeartbeatCount is the time between two rounds of probes, in heartbeat intervals.
+	probeHeartbeatCount = 4
+	// sampleLifetimeRounds is the number of rounds for which a probe's reply is used.
+	sampleLifetimeRounds = 3
+	// slowRoundCount is the number of consecutive rounds in which a leader must have a better successor.
+	slowRoundCount = 5
+	// handoverInterval is the shortest time between two handovers of one replica. It bounds the elections
+	// if the load of leading is what makes a replica slow.
+	handoverInterval = 20 * time.Second
+)
+
+// peerDistance is the newest reply of a peer to a probe.
+type peerDistance struct {
+	peer      txn.NodeID
+	round     int
+	roundTrip time.Duration
+	// quorumRoundTrip is the peer's own result of measureQuorumRoundTrip, or 0 if it cannot lead.
+	quorumRoundTrip time.Duration
+}
+
+type handoverState struct {
+	// distances is in ascending order of roundTrip.
+	distances              []peerDistance
+	round, slowRounds      int
+	probedAt, handedOverAt txn.Time
+	// isResigning is set by the first call of Resign, and hasResigned by one that hands over.
+	isResigning, hasResigned bool
+}
+
+func (g *Group) getProbeDeadline() txn.Time {
+	// All groups of a node probe at the same times, so that their messages travel together.
+	return g.handover.probedAt.GetNextMultiple(probeHeartbeatCount * g.config.HeartbeatInterval)
+}
+
+// measureQuorumRoundTrip returns the time in which this replica hears a quorum, or 0 if it hears none.
+func (g *Group) measureQuorumRoundTrip() time.Duration {
+	if index := g.getQuorumSize() - 2; index >= 0 && index < len(g.handover.distances) {
+		return g.handover.distances[index].roundTrip
+	}
+	return 0
+}
+
+func (g *Group) tickHandover(now txn.Time) {
+	state := &g.handover
+	if state.probedAt <= now && now < g.getProbeDeadline() {
+		return
+	}
+	state.probedAt, state.round = now, state.round+1
+	state.distances = slices.DeleteFunc(state.distances, func(d peerDistance) bool { return state.round-d.round > sampleLifetimeRounds })
+	var w codec.Writer
+	w.PutUint(uint64(g.config.ID))
+	w.PutInt(int64(now))
+	g.sendToPeers(message.DistanceProbe, w)
+
+	successor := g.findSuccessor()
+	if state.slowRounds++; successor == 0 {
+		state.slowRounds = 0
+	}
+	if state.slowRounds >= slowRoundCount && now.HasElapsed(state.handedOverAt, handoverInterval) {
+		state.slowRounds, state.handedOverAt = 0, now
+		g.handOver(successor, "the leader is slow")
+	}
+}
+
+// findSuccessor returns the peer that is closest to a quorum, if this replica leads and takes more than
+// twice as long as that peer plus half a heartbeat interval. Otherwise it returns 0.
+func (g *Group) findSuccessor() (successor txn.NodeID) {
+	if g.role != raft.StateLeader {
+		return 0
+	}
+	limit := (g.measureQuorumRoundTrip() - g.config.HeartbeatInterval/2) / 2
+	for _, d := range g.handover.distances {
+		if d.quorumRoundTrip > 0 && d.quorumRoundTrip < limit {
+			successor, limit = d.peer, d.quorumRoundTrip
+		}
+	}
+	return successor
+}
+
+// handOver ends this replica's term, and asks successor to campaign. Raft's own transfer would refuse
+// proposals for one and a half of the slow round trips. If the notice is lost, the followers time out.
+func (g *Group) handOver(successor txn.NodeID, reason string) {
+	g.logger.Info("a leader hands over", "reason", reason, "successor", successor, "quorum_round_trip", g.measureQuorumRoundTrip())
+	var w codec.Writer
+	w.PutUint(uint64(g.config.ID))
+	w.PutUint(g.getTerm())
+	w.PutUint(uint64(successor))
+	g.sendToPeers(message.HandoverNotice, w)
+	g.timer.handoverDelay = g.measureQuorumRoundTrip() + g.config.MaxElectionTimeout
+	g.raiseTerm(g.getTerm() + 1)
+}
+
+func (g *Group) receiveHandoverNotice(m message.Message) error {
+	r := codec.NewReader(m.Public)
+	_, term, successor := r.GetUint(), r.GetUint(), r.GetUint()
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("handover notice for group %#x: %w", g.config.ID, err)
+	}
+	if m.From != g.leader || term != g.getTerm() {
+		return nil
+	}
+	if successor == uint64(g.self) {
+		g.timer.isEager, g.timer.timeout = true, 0
+	}
+	g.hasWork = true
+	return g.node.ForgetLeader()
+}
+
+func (g *Group) receiveDistanceProbe(m message.Message) error {
+	r := codec.NewReader(m.Public)
+	_, sentAt := r.GetUint(), r.GetInt()
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("probe for group %#x: %w", g.config.ID, err)
+	}
+	var quorumRoundTrip time.Duration
+	if g.mayLead() {
+		quorumRoundTrip = g.measureQuorumRoundTrip()
+	}
+	var w codec.Writer
+	w.PutUint(uint64(g.config.ID))
+	w.PutInt(sentAt)
+	w.PutInt(int64(quorumRoundTrip))
+	g.config.Send(message.Message{To: m.From, Kind: message.DistanceReply, Public: w})
+	return nil
+}
+
+func (g *Group) receiveDistanceReply(now txn.Time, m message.Message) error {
+	r := codec.NewReader(m.Public)
+	_, sentAt, quorumRoundTrip := r.GetUint(), txn.Time(r.GetInt()), time.Duration(r.GetInt())
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("probe reply for group %#x: %w", g.config.ID, err)
+	}
+	state := &g.handover
+	added := peerDistance{peer: m.From, round: state.round, roundTrip: max(now.Sub(sentAt), time.Microsecond), quorumRoundTrip: quorumRoundTrip}
+	state.distances = append(slices.DeleteFunc(state.distances, func(d peerDistance) bool { return d.peer == m.From }), added)
+	slices.SortStableFunc(state.distances, func(a, b peerDistance) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
+	return nil
+}

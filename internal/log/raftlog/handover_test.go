@@ -1,0 +1,56 @@
+package raftlog
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// delayLinks holds each message to or from one of nodes for delay.
+func (c *testCluster) delayLinks(delay time.Duration, nodes ...txn.NodeID) {
+	type messageKey struct {
+		payload *byte
+		to      txn.NodeID
+	}
+	sentAt := map[messageKey]txn.Time{}
+	c.holdMessage = func(m message.Message) bool {
+		key := messageKey{&m.Public[0], m.To}
+		if sentAt[key] == 0 {
+			sentAt[key] = c.now
+		}
+		return (slices.Contains(nodes, m.From) || slices.Contains(nodes, m.To)) && c.now.Sub(sentAt[key]) < delay
+	}
+}
+
+func TestSlowLeaderIsReplacedWithoutAnElectionTimeout(t *testing.T) {
+	for _, delay := range []time.Duration{20 * time.Millisecond, 240 * time.Millisecond} {
+		c := newTestCluster(t)
+		c.electPreferredLeader()
+		c.delayLinks(delay, 1)
+		var leaderless time.Duration
+		for range 2500 {
+			if c.advance(time.Millisecond); c.replicas[1].group.GetStatus().Leader == 0 {
+				leaderless += time.Millisecond
+			}
+		}
+		require.Less(t, leaderless, 20*time.Millisecond)
+		c.commit("a")
+		c.advance(5 * time.Second)
+		require.EqualValues(t, initialTerm+2, c.replicas[0].group.GetStatus().Term, "expected exactly one election")
+	}
+}
+
+func TestLeaderStaysUnlessAPeerIsCloserToAQuorum(t *testing.T) {
+	for _, slowNodes := range [][]txn.NodeID{{2}, {1, 2, 3}} {
+		c := newTestCluster(t)
+		leader := c.electPreferredLeader()
+		c.delayLinks(100*time.Millisecond, slowNodes...)
+		c.advance(5 * time.Second)
+		require.EqualValues(t, initialTerm+1, leader.group.GetLeadershipTerm())
+	}
+}

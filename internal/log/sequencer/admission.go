@@ -1,0 +1,136 @@
+package sequencer
+
+import (
+	"slices"
+	"sort"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// GlobalExpirySlack is how far the global log's expiry horizon trails its seals. It exceeds
+// maxEraLead by the clock skew that is tolerated between successive leaders.
+const GlobalExpirySlack = time.Minute
+
+// maxHeldCount bounds the records that wait for their token.
+const maxHeldCount = 1 << 14
+
+// getExpiryHorizon returns the lowest expiry that a batch with seal, or any later batch, accepts. It
+// depends on the log alone, so forgetting the IDs below it is safe whatever the clocks do.
+func (s *Sequencer) getExpiryHorizon(seal txn.Seal) txn.Time {
+	if s.isGlobal() {
+		return seal.Time.Add(-GlobalExpirySlack)
+	}
+	return seal.Time
+}
+
+type verdict uint8
+
+const (
+	verdictAccept verdict = iota
+	verdictHold
+	verdictDrop
+)
+
+// classifyRecord decides whether the batch with seal, which follows the leader's tail, takes a record.
+func (s *Sequencer) classifyRecord(now txn.Time, seal txn.Seal, header *txn.Header) verdict {
+	// The seals of the global log are in the future, so its records expire by the clock.
+	acceptedAt := seal.Time
+	if s.isGlobal() {
+		acceptedAt = now
+	}
+	latest := acceptedAt.Add(txn.MaxRecordLifetime)
+	switch {
+	case header.Expiry < max(acceptedAt, s.getExpiryHorizon(seal)) || header.Expiry > latest:
+		return verdictDrop
+	case s.isGlobal():
+		return verdictAccept
+	case header.IsCrossBorder():
+		if s.leader.tail.Seal.Covers(header.Position) || header.Position.Time > latest || !s.isReplayable(now, header) {
+			return verdictDrop
+		}
+		return verdictAccept
+	case header.Position.GetSeal().Less(seal):
+		return verdictAccept
+	default:
+		return verdictHold
+	}
+}
+
+// takeRecords removes the records of the batch with seal from the queues, and drops those that no
+// batch can take any more.
+func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
+	leader := s.leader
+	s.releaseHeldRecords(now, seal)
+	var accepted []*submission
+	batchBytes, takenCount := 0, 0
+	for _, item := range leader.ready {
+		if batchBytes > 0 && batchBytes+item.computeCost() > maxBatchBytes {
+			break
+		}
+		takenCount++
+		switch verdict := s.classifyRecord(now, seal, &item.header); {
+		case verdict == verdictAccept:
+			accepted, batchBytes = append(accepted, item), batchBytes+item.computeCost()
+			leader.queueBytes -= item.computeCost()
+		case verdict == verdictHold && len(leader.held) < maxHeldCount:
+			token := item.header.Position
+			index := sort.Search(len(leader.held), func(i int) bool { return token.Less(leader.held[i].header.Position) })
+			leader.held = slices.Insert(leader.held, index, item)
+		default:
+			leader.dropRecord(item)
+		}
+	}
+	leader.ready = slices.Delete(leader.ready, 0, takenCount)
+	return accepted
+}
+
+// releaseHeldRecords moves the held records that seal decides to the front of the ready queue.
+func (s *Sequencer) releaseHeldRecords(now txn.Time, seal txn.Seal) {
+	var released []*submission
+	s.leader.held = slices.DeleteFunc(s.leader.held, func(item *submission) bool {
+		isDecided := s.classifyRecord(now, seal, &item.header) != verdictHold
+		if isDecided {
+			released = append(released, item)
+		}
+		return isDecided
+	})
+	s.leader.ready = slices.Insert(s.leader.ready, 0, released...)
+}
+
+func (leader *leaderState) dropRecord(item *submission) {
+	leader.queueBytes -= item.computeCost()
+	delete(leader.uncommittedIDs, item.header.ID)
+}
+
+// idSet remembers IDs until their expiry. An ID may stay for up to txn.MaxRecordLifetime longer,
+// because they are removed in order of insertion.
+type idSet struct {
+	members map[txn.ID]struct{}
+	queue   []expiringID
+}
+
+type expiringID struct {
+	id     txn.ID
+	expiry txn.Time
+}
+
+func (set *idSet) add(id txn.ID, expiry txn.Time) {
+	if set.members == nil {
+		set.members = map[txn.ID]struct{}{}
+	}
+	set.members[id] = struct{}{}
+	set.queue = append(set.queue, expiringID{id: id, expiry: expiry})
+}
+
+func (set *idSet) contains(id txn.ID) bool {
+	_, isMember := set.members[id]
+	return isMember
+}
+
+func (set *idSet) removeExpired(horizon txn.Time) {
+	for len(set.queue) > 0 && set.queue[0].expiry < horizon {
+		delete(set.members, set.queue[0].id)
+		set.queue = set.queue[1:]
+	}
+}

@@ -1,0 +1,90 @@
+package sequencer
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// A region executes a cross-border record of its own log only by replaying the logs of the record's other
+// homes, and those keep just an excerpt for a region that is too far behind. So a home log drops the
+// fragments that its region might never replay, which aborts their records.
+
+const (
+	// MaxReplayLag is how far a fragment's position may lie above the region's copy of one of its homes.
+	// It is well below batchlog.ExcerptDuration, and above what gateways tolerate.
+	MaxReplayLag = 4 * time.Second
+	// blockLifetime is how long a home stays blocked after the last report that says so.
+	blockLifetime = time.Second
+)
+
+// ReplayProgress is one executor's report to the logs of its region's home.
+type ReplayProgress struct {
+	// Frontiers holds the time of each home's frontier.
+	Frontiers []txn.Time
+	NewestEra txn.Era
+	// Blocked is the homes whose replay waits for a copy of rows, or for a home that is far behind.
+	Blocked txn.HomeSet
+}
+
+// replayGate merges the reports. It is open until the first one.
+type replayGate struct {
+	frontiers, blockedAt []txn.Time // by home
+	newestEra            txn.Era
+}
+
+// ReportReplay takes the report of an executor of this region.
+func (s *Sequencer) ReportReplay(now txn.Time, progress ReplayProgress) {
+	g, homes := &s.gate, s.config.Topology.GetHomes()
+	if len(progress.Frontiers) != homes.Count() {
+		return
+	}
+	if g.frontiers == nil {
+		g.frontiers, g.blockedAt = make([]txn.Time, homes.Count()), make([]txn.Time, homes.Count())
+	}
+	g.newestEra = max(g.newestEra, progress.NewestEra)
+	for home := range homes.All() {
+		if g.frontiers[home] = max(g.frontiers[home], progress.Frontiers[home]); progress.Blocked.Contains(home) {
+			g.blockedAt[home] = now
+		}
+	}
+}
+
+// isReplayable reports whether this region can count on replaying the other homes of a fragment.
+func (s *Sequencer) isReplayable(now txn.Time, header *txn.Header) bool {
+	g := &s.gate
+	if g.frontiers == nil {
+		return true
+	}
+	// A position in an unknown era sorts above everything that the region would commit during a cut.
+	if header.Position.Era > max(g.newestEra, s.leader.tail.Seal.Era) {
+		return false
+	}
+	for home := range (header.Homes & s.config.Topology.GetHomes()).Without(s.config.Stream.Home).All() {
+		if header.Position.Time.Sub(g.frontiers[home]) > MaxReplayLag || !now.HasElapsed(g.blockedAt[home], blockLifetime) {
+			return false
+		}
+	}
+	return true
+}
+
+// ReportMirroredTime records the seal time of a batch that region durably stores.
+func (s *Sequencer) ReportMirroredTime(region txn.Home, sealTime txn.Time) {
+	s.mirroredTimes[region] = max(s.mirroredTimes[region], sealTime)
+}
+
+// listMirroredTimes returns txn.Batch.MirroredTimes of the batch with seal.
+func (s *Sequencer) listMirroredTimes(seal txn.Seal) []txn.Time {
+	if s.isGlobal() {
+		return nil
+	}
+	times := slices.Clone(s.mirroredTimes)
+	for region, previous := range s.leader.tail.MirroredTimes {
+		times[region] = max(times[region], previous)
+	}
+	if !s.isWorld() {
+		times[s.config.Stream.Home] = seal.Time
+	}
+	return times
+}

@@ -1,0 +1,256 @@
+// Package sequencer gathers submitted records into the sealed batches of a home log or of the global
+// log. A Sequencer is the batchlog.Writer of one replica, and a deterministic state machine.
+package sequencer
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
+	"github.com/domicile-db/domicile/internal/log/feed"
+)
+
+const (
+	// MaxRecordBytes bounds the two sections of one record together.
+	MaxRecordBytes = 72 << 20
+	// maxBatchBytes bounds a batch that has more than one record.
+	maxBatchBytes = 1 << 20
+	// maxQueueBytes is the volume of waiting records from which further ones are dropped.
+	maxQueueBytes = 96 << 20
+	// recordOverheadBytes is the cost of a waiting record beyond its sections.
+	recordOverheadBytes = 256
+)
+
+// Config configures a Sequencer.
+type Config struct {
+	// AnnounceCertificate tells the region's executors of a certificate ahead of the log. That is safe
+	// because the witness holds it durably, and it saves a cross-border commit one seal and one sync.
+	AnnounceCertificate func(txn.Certificate)
+	Self                txn.NodeID
+	Topology            *placement.Topology
+	Stream              txn.Stream
+	// GetEraLead returns how far ahead the global log schedules an era; see ComputeEraLead. Home logs
+	// do not use it.
+	GetEraLead func() time.Duration
+	// IsClockUsable may be nil. A leader seals its first batch only once it returns true.
+	IsClockUsable func() bool
+}
+
+// submission is a record that waits for a batch.
+type submission struct {
+	header           txn.Header
+	record, personal []byte
+}
+
+func (item *submission) computeCost() int {
+	return recordOverheadBytes + len(item.record) + len(item.personal)
+}
+
+// leaderState is what a leader knows beyond the committed log. It ends with the leadership.
+type leaderState struct {
+	log batchlog.Appender
+	// tail is the last appended batch, committed or not.
+	tail batchlog.Tail
+	// sealedAt is the clock at the last seal of this leadership, or 0.
+	sealedAt txn.Time
+	// demandedAt is sealedAt as of the last record or reader.
+	demandedAt txn.Time
+	// isLoaded is set if the last batch had at least loadedRecordCount records.
+	isLoaded bool
+
+	// ready is in order of arrival. held has the records whose token the seal had not passed, in
+	// order of token.
+	ready, held []*submission
+	queueBytes  int
+	// uncommittedIDs has the records that are waiting or in an uncommitted batch.
+	uncommittedIDs map[txn.ID]struct{}
+
+	// certificates is ordered by witness. It is replaced on change, because batches share it.
+	certificates []txn.Certificate
+	fragments    fragmentTracker
+}
+
+// Sequencer is one replica's sequencer of a stream.
+type Sequencer struct {
+	config Config
+	eras   eraSchedule
+	// committedIDs has the records of committed batches that could still be accepted again.
+	committedIDs idSet
+	// committedSeal and committedSequence describe the last batch given to ObserveCommit.
+	committedSeal     txn.Seal
+	committedSequence uint64
+	// mirroredSequences is indexed by region. It holds the reports since the start.
+	mirroredSequences []uint64
+	mirroredTimes     []txn.Time
+	gate              replayGate
+	// leader is nil unless the replica leads.
+	leader *leaderState
+}
+
+// New returns a sequencer that is not leading.
+func New(config Config) *Sequencer {
+	regionCount := config.Topology.GetRegions().Count()
+	return &Sequencer{config: config, mirroredSequences: make([]uint64, regionCount), mirroredTimes: make([]txn.Time, regionCount)}
+}
+
+func (s *Sequencer) isGlobal() bool { return s.config.Stream.Home == txn.Global }
+
+func (s *Sequencer) isWorld() bool { return s.config.Stream.Home == s.config.Topology.GetWorld() }
+
+// ObserveCommit implements batchlog.Writer.
+func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
+	for _, entry := range batch.Entries {
+		header, err := txn.DecodeHeader(entry.Record)
+		if err != nil {
+			return fmt.Errorf("record %d of batch %d: %w", entry.Index, batch.Sequence, err)
+		}
+		s.committedIDs.add(header.ID, header.Expiry)
+		if s.leader != nil {
+			delete(s.leader.uncommittedIDs, header.ID)
+		}
+	}
+	s.committedSeal, s.committedSequence = batch.Seal, batch.Sequence
+	s.committedIDs.removeExpired(s.getExpiryHorizon(batch.Seal))
+	return nil
+}
+
+// StartLeading implements batchlog.Writer.
+func (s *Sequencer) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
+	s.leader = &leaderState{log: log, tail: tail, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: map[txn.ID]struct{}{}}
+}
+
+// StopLeading implements batchlog.Writer.
+func (s *Sequencer) StopLeading() { s.leader = nil }
+
+// Submit queues a record from node from for the next batch. It returns an error for a record that no
+// correct gateway sends. It drops a record silently if the replica does not lead, the record is a
+// duplicate, or the queue is full: gateways resubmit until the record appears or expires.
+func (s *Sequencer) Submit(from txn.NodeID, record, personal []byte) error {
+	header, err := txn.DecodeHeader(record)
+	if err != nil {
+		return fmt.Errorf("submitted record: %w", err)
+	}
+	item := &submission{header: header, record: record, personal: personal}
+	if err := s.checkSubmission(from, item); err != nil {
+		return err
+	}
+	leader := s.leader
+	if leader == nil || leader.queueBytes >= maxQueueBytes || s.committedIDs.contains(header.ID) {
+		return nil
+	}
+	if _, isDuplicate := leader.uncommittedIDs[header.ID]; !isDuplicate {
+		leader.uncommittedIDs[header.ID] = struct{}{}
+		leader.ready = append(leader.ready, item)
+		leader.queueBytes += item.computeCost()
+	}
+	return nil
+}
+
+func (s *Sequencer) checkSubmission(from txn.NodeID, item *submission) error {
+	topology, stream, id := s.config.Topology, s.config.Stream, item.header.ID
+	switch {
+	case !item.header.Homes.Contains(stream.Home):
+		return fmt.Errorf("record %v does not touch home %d", id, stream.Home)
+	case id.SelectPartition(topology.GetPartitionCount(stream.Home)) != stream.Partition:
+		return fmt.Errorf("record %v does not belong to partition %d", id, stream.Partition)
+	case len(item.personal) > 0 && !topology.MayHoldPersonal(from, stream.Home):
+		return fmt.Errorf("record %v has a personal section, but node %d is outside home %d", id, from, stream.Home)
+	case len(item.record)+len(item.personal) > MaxRecordBytes:
+		return fmt.Errorf("record %v exceeds %d bytes", id, MaxRecordBytes)
+	}
+	return nil
+}
+
+// Certify passes on a certificate from node from in the following batches. If it covers a
+// fragment for the first time, Config.AnnounceCertificate gets it at once.
+func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error {
+	if s.isGlobal() || s.isWorld() || certificate.Witness == s.config.Stream.Home || certificate.Witness != s.config.Topology.GetLocation(from).Region {
+		return fmt.Errorf("node %d cannot certify stream %v for region %d", from, s.config.Stream, certificate.Witness)
+	}
+	leader := s.leader
+	// A certificate beyond the tail describes batches of a newer leader, so this one cannot commit.
+	if leader == nil || leader.tail.Seal.Less(certificate.Seal) {
+		return nil
+	}
+	index, isKnown := slices.BinarySearchFunc(leader.certificates, certificate.Witness,
+		func(known txn.Certificate, witness txn.Home) int { return cmp.Compare(known.Witness, witness) })
+	if isKnown && !leader.certificates[index].Seal.Less(certificate.Seal) {
+		return nil
+	}
+	certificates := slices.Clone(leader.certificates)
+	if isKnown {
+		certificates[index] = certificate
+	} else {
+		certificates = slices.Insert(certificates, index, certificate)
+	}
+	leader.certificates = certificates
+	if leader.fragments.observeCertificate(certificate.Seal) {
+		s.config.AnnounceCertificate(certificate)
+	}
+	return nil
+}
+
+// ReportMirrored records that region durably stores the stream through sequence.
+func (s *Sequencer) ReportMirrored(region txn.Home, sequence uint64) {
+	s.mirroredSequences[region] = max(s.mirroredSequences[region], sequence)
+}
+
+// GetMirroredSequence returns the highest committed batch that every region other than the home has
+// reported since this replica started.
+func (s *Sequencer) GetMirroredSequence() uint64 {
+	sequence := s.committedSequence
+	for region := range s.config.Topology.GetRegions().Without(s.config.Stream.Home).All() {
+		sequence = min(sequence, s.mirroredSequences[region])
+	}
+	return sequence
+}
+
+// GetRetentionTime returns the seal time from which batches must stay in the log, because a restarted
+// replica needs their IDs to recognize duplicates.
+func (s *Sequencer) GetRetentionTime() txn.Time {
+	return s.getExpiryHorizon(s.committedSeal).Add(-txn.MaxRecordLifetime)
+}
+
+// ScheduleEras tells a home log the start times of eras that its region has mirrored.
+func (s *Sequencer) ScheduleEras(starts []txn.Seal) { s.eras.merge(starts, s.committedSeal.Era) }
+
+// Tick implements batchlog.Writer. It appends at most one batch.
+func (s *Sequencer) Tick(now txn.Time) error {
+	leader := s.leader
+	if deadline := s.GetNextDeadline(); deadline == txn.NoDeadline || (leader.sealedAt <= now && now < deadline) {
+		return nil
+	}
+	seal := s.computeSeal(now)
+	accepted := s.takeRecords(now, seal)
+	if s.isGlobal() && len(accepted) == 0 && leader.sealedAt != 0 {
+		return nil
+	}
+	batch := txn.Batch{
+		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
+		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),
+		Certificates: leader.certificates, Entries: make([]txn.Entry, len(accepted)),
+	}
+	sections := make([][]byte, len(accepted))
+	for i, item := range accepted {
+		batch.Entries[i], sections[i] = txn.Entry{Index: uint32(i), Record: item.record}, item.personal
+		if item.header.IsCrossBorder() && !s.isGlobal() {
+			leader.fragments.add(item.header.Position.GetSeal())
+		}
+	}
+	encoded := feed.EncodeBatch(&batch, sections)
+	leader.tail, leader.sealedAt = batchlog.NewTail(&batch, encoded.Public), now
+	if len(accepted) > 0 {
+		s.NoteDemand()
+	}
+	leader.isLoaded = len(accepted) >= loadedRecordCount
+	leader.fragments.observeSeal(seal)
+	if s.isWorld() {
+		// Its commit certifies a batch, so a sealed fragment awaits nothing more.
+		leader.fragments.observeCertificate(seal)
+	}
+	return leader.log.Append([]feed.EncodedBatch{encoded})
+}

@@ -1,0 +1,70 @@
+package transport
+
+import (
+	"encoding/binary"
+	"fmt"
+	"io"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// PreambleSize is the encoded size of a Preamble in bytes.
+	PreambleSize = 24
+	// WireVersion is the version of the preamble, the framing and the message payloads.
+	WireVersion = 1
+
+	preambleMagic = "DMCL"
+)
+
+// Preamble is the first thing that the dialer writes on a peer connection.
+type Preamble struct {
+	// Source and Destination are processes.
+	Source, Destination txn.NodeID
+	// The other fields are 0 on a connection between the processes themselves.
+	SourceVirtualNode, DestinationVirtualNode txn.NodeID
+	SourceIncarnation, DestinationIncarnation uint32
+}
+
+func (p Preamble) getSourceEndpoint() Endpoint {
+	return Endpoint{Host: p.Source, Incarnation: p.SourceIncarnation}
+}
+
+// Append appends the PreambleSize bytes of p to buffer.
+func (p Preamble) Append(buffer []byte) []byte {
+	buffer = append(buffer, preambleMagic...)
+	buffer = binary.BigEndian.AppendUint16(buffer, WireVersion)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Source))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Destination))
+	buffer = binary.BigEndian.AppendUint16(buffer, 0)
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.SourceVirtualNode))
+	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.DestinationVirtualNode))
+	buffer = binary.BigEndian.AppendUint32(buffer, p.SourceIncarnation)
+	return binary.BigEndian.AppendUint32(buffer, p.DestinationIncarnation)
+}
+
+// ReadPreamble reads exactly PreambleSize bytes from reader and validates them.
+func ReadPreamble(reader io.Reader) (Preamble, error) {
+	var data [PreambleSize]byte
+	if _, err := io.ReadFull(reader, data[:]); err != nil {
+		return Preamble{}, fmt.Errorf("read preamble: %w", err)
+	}
+	if string(data[:4]) != preambleMagic {
+		return Preamble{}, fmt.Errorf("preamble does not start with %q", preambleMagic)
+	}
+	if version := binary.BigEndian.Uint16(data[4:]); version != WireVersion {
+		return Preamble{}, fmt.Errorf("preamble has wire version %d, expected %d", version, WireVersion)
+	}
+	if reserved := binary.BigEndian.Uint16(data[10:]); reserved != 0 {
+		return Preamble{}, fmt.Errorf("preamble has reserved field %d, expected 0", reserved)
+	}
+	return Preamble{
+		Source:      txn.NodeID(binary.BigEndian.Uint16(data[6:])),
+		Destination: txn.NodeID(binary.BigEndian.Uint16(data[8:])),
+
+		SourceVirtualNode:      txn.NodeID(binary.BigEndian.Uint16(data[12:])),
+		DestinationVirtualNode: txn.NodeID(binary.BigEndian.Uint16(data[14:])),
+		SourceIncarnation:      binary.BigEndian.Uint32(data[16:]),
+		DestinationIncarnation: binary.BigEndian.Uint32(data[20:]),
+	}, nil
+}

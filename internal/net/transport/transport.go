@@ -1,0 +1,140 @@
+// Package transport carries messages between virtual nodes over TCP, best-effort. Each ordered pair of
+// them has one connection, on which only the dialer writes: a Preamble, then checksummed frames.
+//
+// It is the one place that enforces residency on links: the Personal part of a message is neither
+// sent to nor accepted from another region.
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"fmt"
+	"log/slog"
+	"sync"
+	"sync/atomic"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Config holds the parameters of a Transport.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	// Endpoint is the incarnation of Self. The Transport sends and delivers nothing once Directory has another.
+	Endpoint  Endpoint
+	Directory Directory
+	// Deliver receives each message. It is called concurrently: on one goroutine per inbound
+	// connection, which reads nothing more while Deliver blocks, and inside Send for a message to
+	// Self, where it must not block.
+	Deliver func(message.Message)
+	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
+	// of the process host, as a client and as a server.
+	NewTLSConfig func(host txn.NodeID) *tls.Config
+	// Logger defaults to discarding.
+	Logger *slog.Logger
+}
+
+// Counters are a Transport's totals since it was created.
+type Counters struct {
+	// SentBytes counts the bytes written to all peers, framing included.
+	SentBytes uint64
+	// WideAreaSentBytes is the part of SentBytes that went to other regions.
+	WideAreaSentBytes uint64
+	// DroppedMessages counts the messages discarded because of their size, a full queue, or a failed
+	// dial or write.
+	DroppedMessages uint64
+	// RefusedConnections counts the connections closed for a wrong certificate or a protocol violation.
+	RefusedConnections uint64
+}
+
+// Transport is one node's end of all its links. Its methods are goroutine-safe.
+type Transport struct {
+	config     Config
+	peers      []*peer // by NodeID; nil at 0 and at Self
+	lifetime   context.Context
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+
+	// serving is held for reading by each call of Serve.
+	serving sync.RWMutex
+
+	sentBytes, wideAreaSentBytes, droppedMessages atomic.Uint64
+	refusals                                      refusalLog
+}
+
+// New returns a Transport that dials a peer on the first Send to it. The caller passes it connections with Serve.
+func New(config Config) (*Transport, error) {
+	if config.Logger == nil {
+		config.Logger = slog.New(slog.DiscardHandler)
+	}
+	nodeCount := config.Topology.GetNodeCount()
+	if config.Self == 0 || int(config.Self) > nodeCount {
+		return nil, fmt.Errorf("transport: Self is %d, expected 1 to %d", config.Self, nodeCount)
+	}
+	t := &Transport{config: config, peers: make([]*peer, nodeCount+1)}
+	region := config.Topology.GetLocation(config.Self).Region
+	for index := 1; index <= nodeCount; index++ {
+		node := txn.NodeID(index)
+		if node == config.Self {
+			continue
+		}
+		t.peers[node] = &peer{
+			transport: t, node: node,
+			isWideArea: !config.Topology.MayHoldPersonal(node, region),
+			wakeup:     make(chan struct{}, 1),
+		}
+	}
+	t.lifetime, t.cancel = context.WithCancel(context.Background())
+	for _, p := range t.peers {
+		if p != nil {
+			t.goroutines.Go(p.runWriter)
+		}
+	}
+	return t, nil
+}
+
+// Send is a message.Sender. It never blocks, and drops m if the queue of m.To is full. It panics if
+// m.To is not a node, or if m has a Personal part and m.To is in another region.
+func (t *Transport) Send(m message.Message) {
+	m.From = t.config.Self
+	if m.To == m.From {
+		t.config.Deliver(m)
+		return
+	}
+	if m.To == 0 || int(m.To) >= len(t.peers) {
+		panic(fmt.Sprintf("transport: message of kind %d is addressed to unknown node %d", m.Kind, m.To))
+	}
+	p := t.peers[m.To]
+	if p.isWideArea && len(m.Personal) > 0 {
+		panic(fmt.Sprintf("transport: message of kind %d has a personal part, but node %d is in another region", m.Kind, m.To))
+	}
+	if size := len(m.Public) + len(m.Personal); size > MaxMessageSize {
+		t.config.Logger.Error("dropped a message above the size limit", "kind", m.Kind, "size", size, "limit", MaxMessageSize)
+		t.droppedMessages.Add(1)
+		return
+	}
+	if !p.enqueueMessage(m) {
+		t.droppedMessages.Add(1)
+	}
+}
+
+// GetCounters returns the current totals.
+func (t *Transport) GetCounters() Counters {
+	return Counters{
+		SentBytes:          t.sentBytes.Load(),
+		WideAreaSentBytes:  t.wideAreaSentBytes.Load(),
+		DroppedMessages:    t.droppedMessages.Load(),
+		RefusedConnections: t.refusals.count.Load(),
+	}
+}
+
+// Close closes all connections, and waits for the calls of Deliver that they are
+// making. Queued messages, and those sent to other nodes afterwards, are lost.
+func (t *Transport) Close() {
+	t.cancel()
+	t.goroutines.Wait()
+	t.serving.Lock()
+	defer t.serving.Unlock()
+}

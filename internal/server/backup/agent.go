@@ -1,0 +1,237 @@
+// Package backup is a node's part in backups and restores. Package coordinator drives the nodes through the
+// commands of protocol.go, and package archive defines the files.
+//
+// The nodes of one zone of each region write that region's rows at one position (export.go). A restore writes
+// them to a new cluster as transactions (import.go), so it does not depend on the number of nodes. The cluster
+// lists its backups in home Global (registry.go), and every node removes dead values from them (purger.go).
+package backup
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	pollInterval = 20 * time.Millisecond
+	eraTimeout   = 30 * time.Second
+)
+
+// Config is what an Agent needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	// ListLocalAgents returns the agents of all virtual nodes of this process. Only one of them has a SQL port.
+	ListLocalAgents func() []*Agent
+	// Path is the backup directory of the node's region, or "".
+	Path     string
+	Deadline purge.Deadline
+	Store    *storage.ReplaceableStore
+	Runner   *executor.Runner
+	Gateway  *gateway.Gateway
+	Logger   *slog.Logger
+}
+
+// Agent runs one node's commands and its purge of backups. Its methods are safe for concurrent use.
+type Agent struct {
+	Config
+	region    txn.Home
+	directory archive.Directory
+	jobs      jobRunner
+	purger    purger
+	// segmentMutex is held from reading personal values until the segment with them has its name. So the
+	// listing that a purge takes under it has every value that this node has read before.
+	segmentMutex sync.Mutex
+}
+
+// NewAgent returns an Agent. The caller must call Run.
+func NewAgent(config Config) *Agent {
+	a := &Agent{Config: config, region: config.Topology.GetLocation(config.Self).Region}
+	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
+	return a
+}
+
+// Run purges the backups until ctx ends, and then stops the job in progress.
+func (a *Agent) Run(ctx context.Context) error {
+	a.purger.run(ctx)
+	a.jobs.stop()
+	return nil
+}
+
+// RunCommand implements domicile.backup_command.
+func (a *Agent) RunCommand(encoded string) (string, error) {
+	var request Request
+	if json.Unmarshal([]byte(encoded), &request) != nil || request.Version != ProtocolVersion {
+		return "", sqlerr.New(sqlerr.InvalidParameterValue, "the request is not one of version %d of 'domicile backup'", ProtocolVersion)
+	}
+	response, err := a.dispatchCommand(&request)
+	if _, isSQLError := errors.AsType[*sqlerr.Error](err); isSQLError {
+		return "", err
+	} else if err != nil {
+		return "", sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "%v", err)
+	}
+	data, err := json.Marshal(response)
+	return string(data), err
+}
+
+func (a *Agent) dispatchCommand(request *Request) (response Response, err error) {
+	switch request.Command {
+	case List:
+		return a.listBackups()
+	case Create:
+		err = a.createBackup(request)
+	case Register:
+		response.Token, err = a.registerBackup(request.Name, request.ID)
+	case Unregister:
+		err = a.unregisterBackup(request.Name, request.ID)
+	case Complete:
+		err = a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })
+	case Delete:
+		err = a.deleteBackup(request)
+	case BeginRestore:
+		_, response.Token, err = a.Gateway.WriteWithValues(txn.Position{}, sql.NewRestoreBeginning(request.JobID), nil)
+	case AwaitToken:
+		err = a.awaitEra(request.Token.Era)
+	case Export:
+		return a.startExport(request)
+	case ListParts:
+		response.Parts = listParts(a.ListLocalAgents())
+	case Verify:
+		err = a.startJob(request, verifyBackup)
+	case Import:
+		err = a.startJob(request, a.importRows)
+	case EndRestore:
+		err = a.startJob(request, a.importGlobalRows)
+	case SetSeal, GetStatus, Cancel:
+		return a.jobs.controlJob(request)
+	default:
+		err = fmt.Errorf("unknown command %q", request.Command)
+	}
+	return response, err
+}
+
+func (a *Agent) useBackup(request *Request, use func(*archive.Backup) error) error {
+	b, err := a.directory.Open(request.Name, request.ID)
+	if err != nil {
+		return err
+	}
+	defer b.Close()
+	return use(b)
+}
+
+func (a *Agent) startJob(request *Request, run func(context.Context, *job, *archive.Backup) error) error {
+	return a.jobs.startJob(request, func(ctx context.Context, j *job) error {
+		return a.useBackup(request, func(b *archive.Backup) error { return run(ctx, j, b) })
+	})
+}
+
+func (a *Agent) createBackup(request *Request) error {
+	lineage, err := a.loadLineage()
+	if err != nil {
+		return err
+	}
+	return a.directory.Create(archive.Header{
+		Name: request.Name, ID: request.ID, Lineage: lineage, CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
+	})
+}
+
+func (a *Agent) deleteBackup(request *Request) error {
+	if request.ID != "" {
+		if err := a.useBackup(request, func(*archive.Backup) error { return nil }); err != nil {
+			return err
+		}
+	}
+	return a.directory.Delete(request.Name)
+}
+
+func (a *Agent) listBackups() (Response, error) {
+	response := Response{Region: a.directory.Region, Regions: a.Topology.GetRegionNames(), Registered: map[string]string{}}
+	global, c, err := a.loadFreshEra()
+	if err != nil {
+		return response, err
+	}
+	if err := c.CheckEmpty(); err != nil {
+		response.CatalogError = sqlerr.Convert(err).Message
+	}
+	for name, entry := range listRegistrations(global) {
+		response.Registered[name] = entry.id
+	}
+	names, err := a.directory.ListNames()
+	if err != nil {
+		response.DirectoryError = err.Error()
+	}
+	for _, name := range names {
+		summary := Summary{Header: archive.Header{Name: name}}
+		if err := a.useBackup(&Request{Name: name}, summary.load); err != nil {
+			summary.Error = err.Error()
+		}
+		response.Backups = append(response.Backups, summary)
+	}
+	return response, nil
+}
+
+func (s *Summary) load(b *archive.Backup) error {
+	manifest, err := b.ReadManifest()
+	s.Header, s.Seal = b.Header, manifest.Seal
+	for _, segment := range manifest.Segments {
+		s.RowCount, s.ByteCount = s.RowCount+segment.RowCount, s.ByteCount+segment.ByteCount
+	}
+	return err
+}
+
+// awaitEra returns once every fresh read in this region sees era.
+func (a *Agent) awaitEra(era txn.Era) error {
+	for startedAt := time.Now(); a.Runner.GetHomeEra() < era; time.Sleep(pollInterval) {
+		if time.Since(startedAt) > eraTimeout {
+			return fmt.Errorf("region %q has not entered era %d within %v", a.directory.Region, era, eraTimeout)
+		}
+	}
+	return nil
+}
+
+// sleep returns after duration, or with the cause of the end of ctx.
+func sleep(ctx context.Context, duration time.Duration) error {
+	select {
+	case <-time.After(duration):
+	case <-ctx.Done():
+	}
+	return context.Cause(ctx)
+}
+
+// awaitCheckpoint returns once the store of watcher has every write to homes at or below seal.
+func (a *Agent) awaitCheckpoint(ctx context.Context, watcher *storage.Watcher, homes txn.HomeSet, seal txn.Seal) error {
+	for isFinished := false; !isFinished; {
+		if err := sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+		a.Runner.View(func(x *executor.Executor) { isFinished = x.CheckFinishedThrough(homes, seal) })
+	}
+	// The next checkpoint may have been taken already.
+	for count, target := -1, watcher.GetCheckpointCount()+2; watcher.GetCheckpointCount() < target; {
+		if current := watcher.GetCheckpointCount(); current != count {
+			count = current
+			a.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() })
+		}
+		if !watcher.IsCurrent(a.Store) {
+			return errors.New("this node has replaced its checkpoint with a snapshot")
+		}
+		if err := sleep(ctx, pollInterval); err != nil {
+			return err
+		}
+	}
+	return nil
+}

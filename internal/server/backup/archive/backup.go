@@ -1,0 +1,128 @@
+package archive
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"regexp"
+	"strconv"
+	"strings"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	headerFileName   = "header"
+	manifestFileName = "manifest"
+	segmentPrefix    = "rows-"
+	// temporaryPrefix and the ID of a node is the segment that it is writing.
+	temporaryPrefix = ".writing-"
+)
+
+// filePattern matches the files that a backup's directory can have. NFS renames a deleted file that is open to .nfs*.
+var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
+
+// ErrIncomplete marks a backup without a manifest.
+var ErrIncomplete = errors.New("the backup is incomplete: it is still running, or was interrupted")
+
+// Header identifies a backup.
+type Header struct {
+	Name, ID string
+	// Lineage is shared by a cluster and all that are restored from its backups.
+	Lineage   string
+	CreatedAt time.Time
+	// Regions is the cluster's region list, whose indexes are the homes in keys.
+	Regions []string
+	// Region is the one whose part this is.
+	Region string
+}
+
+// Manifest lists a region's segments. It has no node names: a restore does not depend on who wrote them.
+type Manifest struct {
+	BackupID, Region string
+	// Seal is the position of the backup, the same in every region.
+	Seal     txn.Seal
+	Segments []Segment
+}
+
+// Segment describes one file of rows of one home.
+type Segment struct {
+	Name                string
+	Home                txn.Home
+	RowCount, ByteCount int64
+	Checksum            uint32
+}
+
+// Backup is one region's part of a backup.
+type Backup struct {
+	Header
+	root *os.Root
+}
+
+// Close releases b.
+func (b *Backup) Close() { _ = b.root.Close() } // it has no buffered writes
+
+// useFile calls use with the named file, and adds its path to an error.
+func (b *Backup) useFile(name string, flag int, use func(*os.File, *fileReader) error) error {
+	file, err := b.root.OpenFile(name, flag, 0)
+	if err == nil {
+		var info fs.FileInfo
+		if info, err = file.Stat(); err == nil {
+			err = use(file, &fileReader{file: file, size: info.Size()})
+		}
+		err = errors.Join(err, file.Close())
+	}
+	if err != nil {
+		return fmt.Errorf("%s: %w", filepath.Join(b.root.Name(), name), err)
+	}
+	return nil
+}
+
+func (b *Backup) readDescription(name string, description any) error {
+	return b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error { return r.readDescription(description) })
+}
+
+// ReadManifest returns ErrIncomplete if b has none.
+func (b *Backup) ReadManifest() (manifest Manifest, err error) {
+	if err = b.readDescription(manifestFileName, &manifest); errors.Is(err, fs.ErrNotExist) {
+		return Manifest{}, ErrIncomplete
+	} else if err == nil && (manifest.BackupID != b.ID || manifest.Region != b.Region) {
+		return Manifest{}, fmt.Errorf("the manifest in %s belongs to another backup or region", b.root.Name())
+	}
+	return manifest, err
+}
+
+// Complete writes the manifest. It fails unless b has every segment, also those that other nodes wrote.
+func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
+	if _, err := b.ReadManifest(); !errors.Is(err, ErrIncomplete) {
+		return errors.Join(fmt.Errorf("%s already has a manifest", b.root.Name()), err)
+	}
+	for _, segment := range segments {
+		if info, err := b.root.Stat(segment.Name); err != nil || info.Size() != segment.ByteCount {
+			return fmt.Errorf("%s lacks %q: all nodes of a region must share its backup directory", b.root.Name(), segment.Name)
+		}
+	}
+	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
+	return writeFile(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data)
+}
+
+// ListSegmentNames returns the segments that b has now. It deletes each unfinished one for which isAbandoned
+// holds, since that may have personal values too.
+func (b *Backup) ListSegmentNames(isAbandoned func(writer txn.NodeID, modifiedAt time.Time) bool) (names []string, err error) {
+	entries, err := fs.ReadDir(b.root.FS(), ".")
+	for _, entry := range entries {
+		if strings.HasPrefix(entry.Name(), segmentPrefix) {
+			names = append(names, entry.Name())
+		} else if suffix, isTemporary := strings.CutPrefix(entry.Name(), temporaryPrefix); isTemporary {
+			writer, _ := strconv.ParseUint(suffix, 10, 16) // 0 is no node
+			// Info fails if the writer has finished meanwhile.
+			if info, infoErr := entry.Info(); infoErr == nil && isAbandoned(txn.NodeID(writer), info.ModTime()) {
+				err = errors.Join(err, b.root.RemoveAll(entry.Name()), syncDirectory(b.root))
+			}
+		}
+	}
+	return names, err
+}

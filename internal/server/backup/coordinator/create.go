@@ -1,0 +1,119 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+// CreateBackup takes the backup name with one zone of each region. maxRowsPerSecond limits each node, unless
+// it is 0. After an error it deletes what it has written, as far as it can.
+func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecond int) (Backup, error) {
+	if err := archive.ValidateName(name); err != nil {
+		return Backup{}, err
+	}
+	zones, err := c.connectToRegions(ctx, connectToZone)
+	if err != nil {
+		return Backup{}, err
+	}
+	defer slices.Concat(zones...).close()
+	var leaders clientSet
+	for _, zone := range zones {
+		leaders = append(leaders, zone[0])
+	}
+	existing, err := listBackups(ctx, leaders)
+	if err != nil {
+		return Backup{}, err
+	} else if _, err := existing.findBackup(name); err == nil {
+		return Backup{}, fmt.Errorf("backup %q already exists", name)
+	}
+	for _, region := range existing {
+		// Creating the directory anew would hide that a volume with earlier backups is not mounted.
+		if region.DirectoryError != "" && len(region.Registered) > 0 {
+			return Backup{}, fmt.Errorf("region %s cannot reach the earlier backups: %s", region.Region, region.DirectoryError)
+		}
+	}
+	request := backup.Request{Name: name, ID: rand.Text(), JobID: rand.Text(), CreatedAt: time.Now().UTC(), MaxRowsPerSecond: maxRowsPerSecond}
+	if err := c.writeBackup(ctx, zones, leaders, request); err != nil {
+		if cleanupErr := c.deleteOwnBackup(context.WithoutCancel(ctx), request); cleanupErr != nil {
+			err = errors.Join(err, fmt.Errorf("the incomplete backup may remain; remove it with 'domicile backup delete %s': %w", name, cleanupErr))
+		}
+		return Backup{}, err
+	}
+	if existing, err = listBackups(ctx, leaders); err != nil {
+		return Backup{}, err
+	}
+	return existing.findBackup(name)
+}
+
+func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders clientSet, request backup.Request) error {
+	// The directories come first: a registered backup without one holds back the purge.
+	if _, err := leaders.runCommand(ctx, backup.Create, request); err != nil {
+		return err
+	}
+	registered, err := leaders[0].runCommand(ctx, backup.Register, request)
+	if err != nil {
+		return err
+	}
+	request.Token = registered.Token
+	writers := slices.Concat(zones...)
+	if request.Seal, err = startExports(ctx, zones, request); err == nil {
+		_, err = writers.runCommand(ctx, backup.SetSeal, request)
+	}
+	if err != nil {
+		writers.cancelJobs(ctx, request)
+		return err
+	}
+	responses, err := c.awaitJobs(ctx, writers, request, "writing")
+	if err != nil {
+		return err
+	}
+	for _, zone := range zones {
+		request.Segments = nil
+		for _, response := range responses[:len(zone)] {
+			request.Segments = append(request.Segments, response.Segments...)
+		}
+		if _, err := zone[0].runCommand(ctx, backup.Complete, request); err != nil {
+			return err
+		}
+		responses = responses[len(zone):]
+	}
+	return nil
+}
+
+// startExports returns the lowest seal at which every node can write its rows.
+func startExports(ctx context.Context, zones []clientSet, request backup.Request) (seal txn.Seal, err error) {
+	responses, err := slices.Concat(zones...).runCommand(ctx, backup.Export, request)
+	for _, response := range responses {
+		seal = txn.MaxSeal(seal, response.Seal)
+	}
+	for i := 0; i < len(zones) && err == nil; i++ {
+		if !hasAllParts(responses[:len(zones[i])]) {
+			err = fmt.Errorf("rows are moving between the nodes of zone %q; take the backup afterwards", zones[i][0].Zone)
+		}
+		responses = responses[len(zones[i]):]
+	}
+	return seal, err
+}
+
+// deleteOwnBackup deletes only what has the ID of request. It connects again, since a node may have failed.
+func (c *Cluster) deleteOwnBackup(ctx context.Context, request backup.Request) error {
+	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
+		for i, region := range existing {
+			if slices.ContainsFunc(region.Backups, func(summary backup.Summary) bool { return summary.ID == request.ID }) {
+				if _, err := regions[i].runCommand(ctx, backup.Delete, request); err != nil {
+					return err
+				}
+			}
+		}
+		_, err := regions[0].runCommand(ctx, backup.Unregister, request)
+		return err
+	})
+}

@@ -1,0 +1,132 @@
+package coordinator
+
+import (
+	"cmp"
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+// Backup describes a backup in all regions. Its Error says why it cannot be restored, or is "".
+type Backup struct {
+	backup.Summary
+	// IsRegistered means that the cluster purges it.
+	IsRegistered bool
+}
+
+// listing is the response of each region to backup.List.
+type listing []backup.Response
+
+func listBackups(ctx context.Context, regions clientSet) (listing, error) {
+	responses, err := regions.runCommand(ctx, backup.List, backup.Request{})
+	if err != nil {
+		return nil, err
+	}
+	var reached []string
+	for _, response := range responses {
+		reached = append(reached, response.Region)
+	}
+	if expected := responses[0].Regions; !slices.Equal(slices.Sorted(slices.Values(reached)), slices.Sorted(slices.Values(expected))) {
+		return nil, fmt.Errorf("reached nodes of the regions %v, expected %v", reached, expected)
+	}
+	return responses, nil
+}
+
+// useRegions calls use with a connection to one node of each region.
+func (c *Cluster) useRegions(ctx context.Context, use func(clientSet, listing) error) error {
+	groups, err := c.connectToRegions(ctx, connectToNode)
+	if err != nil {
+		return err
+	}
+	regions := slices.Concat(groups...)
+	defer regions.close()
+	existing, err := listBackups(ctx, regions)
+	if err != nil {
+		return err
+	}
+	return use(regions, existing)
+}
+
+// findBackup fails if no region has files of name and it is not registered.
+func (l listing) findBackup(name string) (Backup, error) {
+	var found Backup
+	var rowCount, byteCount int64
+	var firstError string
+	registeredID, exists := l[0].Registered[name]
+	for _, region := range l {
+		index := slices.IndexFunc(region.Backups, func(summary backup.Summary) bool { return summary.Name == name })
+		problem := cmp.Or(region.DirectoryError, "the backup directory has no part of it")
+		if index >= 0 {
+			part := region.Backups[index]
+			if problem, exists = part.Error, true; found.ID == "" {
+				found.Summary = part
+			} else if problem == "" && (part.ID != found.ID || firstError == "" && part.Seal != found.Seal) {
+				problem = "the files belong to another backup of that name"
+			}
+			rowCount, byteCount = rowCount+part.RowCount, byteCount+part.ByteCount
+		}
+		if problem != "" {
+			firstError = cmp.Or(firstError, fmt.Sprintf("region %s: %s", region.Region, problem))
+		}
+	}
+	if !exists {
+		return Backup{}, fmt.Errorf("no region has a backup %q (%s)", name, firstError)
+	}
+	found.Name, found.RowCount, found.ByteCount, found.Error = name, rowCount, byteCount, firstError
+	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID)
+	return found, nil
+}
+
+// listAll returns the backups, oldest first.
+func (l listing) listAll() (backups []Backup) {
+	names := slices.Collect(maps.Keys(l[0].Registered))
+	for _, region := range l {
+		for _, summary := range region.Backups {
+			names = append(names, summary.Name)
+		}
+	}
+	slices.Sort(names)
+	for _, name := range slices.Compact(names) {
+		found, _ := l.findBackup(name) // it exists
+		backups = append(backups, found)
+	}
+	slices.SortStableFunc(backups, func(a, b Backup) int { return a.CreatedAt.Compare(b.CreatedAt) })
+	return backups
+}
+
+// ListBackups returns the backups that are in the backup directories or registered, oldest first.
+func (c *Cluster) ListBackups(ctx context.Context) (backups []Backup, err error) {
+	err = c.useRegions(ctx, func(_ clientSet, existing listing) error {
+		backups = existing.listAll()
+		return nil
+	})
+	return backups, err
+}
+
+// DeleteBackup removes the files of a backup in every region, and then its registration. If isForced is set,
+// it does the latter even if files may remain.
+func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) error {
+	if err := archive.ValidateName(name); err != nil {
+		return err
+	}
+	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
+		if _, err := existing.findBackup(name); err != nil {
+			return err
+		}
+		for _, region := range existing {
+			if region.DirectoryError != "" && !isForced {
+				return fmt.Errorf("region %s: %s\nif you have destroyed these files yourself, repeat with --force", region.Region, region.DirectoryError)
+			}
+		}
+		request := backup.Request{Name: name}
+		if _, err := regions.runCommand(ctx, backup.Delete, request); err != nil && !isForced {
+			return err
+		}
+		_, err := regions[0].runCommand(ctx, backup.Unregister, request)
+		return err
+	})
+}

@@ -1,0 +1,94 @@
+package coordinator
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+// Restore loads the backup name into the cluster, which must be new. It changes nothing until every file has
+// passed its checksums. From then on the cluster purges every backup of the same lineage, which takes from a
+// newer one the personal values that name lacks. So it refuses if there is one, unless purgesNewer is set.
+func (c *Cluster) Restore(ctx context.Context, name string, purgesNewer bool) (restored Backup, err error) {
+	if err := archive.ValidateName(name); err != nil {
+		return Backup{}, err
+	}
+	err = c.useRegions(ctx, func(regions clientSet, existing listing) error {
+		if restored, err = existing.findBackup(name); err != nil {
+			return err
+		}
+		request := backup.Request{Name: name, ID: restored.ID, JobID: rand.Text()}
+		if request.Adopted, err = existing.planRestore(restored, purgesNewer); err != nil {
+			return err
+		}
+		if err := c.runJobs(ctx, regions, backup.Verify, &request, "verifying"); err != nil {
+			return fmt.Errorf("backup %q cannot be restored: %w", name, err)
+		}
+		begun, err := regions[0].runCommand(ctx, backup.BeginRestore, request)
+		if err != nil {
+			return err
+		}
+		request.Token = begun.Token
+		if err = c.runJobs(ctx, regions, backup.Import, &request, "restoring"); err == nil {
+			err = c.runJobs(ctx, regions[:1], backup.EndRestore, &request, "restoring global tables")
+		}
+		if err != nil {
+			return fmt.Errorf("%w\nthe backup is unchanged; delete the data directories of all nodes, and restore again", err)
+		}
+		return regions.awaitPosition(ctx, request.Token)
+	})
+	return restored, err
+}
+
+// planRestore returns backup.Request.Adopted, or the reason why restored cannot be restored.
+func (l listing) planRestore(restored Backup, purgesNewer bool) (map[string]string, error) {
+	switch {
+	case restored.ID != "" && !slices.Equal(restored.Regions, l[0].Regions):
+		return nil, fmt.Errorf("backup %q has the regions %v, and the cluster has %v: they must be the same, in the same order",
+			restored.Name, restored.Regions, l[0].Regions)
+	case restored.Error != "":
+		return nil, fmt.Errorf("backup %q cannot be restored: %s", restored.Name, restored.Error)
+	case l[0].CatalogError != "":
+		return nil, errors.New(l[0].CatalogError)
+	}
+	adopted := map[string]string{}
+	for _, other := range l.listAll() {
+		if other.Lineage != restored.Lineage {
+			continue
+		}
+		if adopted[other.Name] = other.ID; other.Error == "" && other.CreatedAt.After(restored.CreatedAt) && !purgesNewer {
+			return nil, fmt.Errorf("backup %q is newer, and would lose the personal values that %q lacks; restore it instead, or pass --purge-newer",
+				other.Name, restored.Name)
+		}
+	}
+	return adopted, nil
+}
+
+// runJobs runs command to its end on all of s, and advances request.Token past their writes.
+func (c *Cluster) runJobs(ctx context.Context, s clientSet, command backup.Command, request *backup.Request, activity string) error {
+	if _, err := s.runCommand(ctx, command, *request); err != nil {
+		s.cancelJobs(ctx, *request)
+		return err
+	}
+	responses, err := c.awaitJobs(ctx, s, *request, activity)
+	for _, response := range responses {
+		request.Token = txn.MaxPosition(request.Token, response.Token)
+	}
+	return err
+}
+
+// awaitPosition returns once every region serves the catalog at position, to new sessions too.
+func (s clientSet) awaitPosition(ctx context.Context, position txn.Position) error {
+	for _, c := range s {
+		if _, err := c.runCommand(ctx, backup.AwaitToken, backup.Request{Token: position}); err != nil {
+			return fmt.Errorf("the restore is complete, but a region does not serve it yet: %w", err)
+		}
+	}
+	return nil
+}

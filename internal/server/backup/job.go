@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+// jobLease is how long a job runs without a GetStatus, so that a lost coordinator leaves nothing open.
+const jobLease = time.Minute
+
+// job is a command that outlasts its statement.
+type job struct {
+	request *Request
+	cancel  context.CancelCauseFunc
+	lease   *time.Timer
+	// seals receives the argument of SetSeal.
+	seals    chan txn.Seal
+	rowCount atomic.Int64
+
+	// The remaining fields belong to the job's goroutine until done is closed.
+	done     chan struct{}
+	err      error
+	token    txn.Position
+	segments []archive.Segment
+}
+
+func (j *job) isDone() bool {
+	select {
+	case <-j.done:
+		return true
+	default:
+		return false
+	}
+}
+
+// jobRunner runs one job at a time, and keeps the last one for its result.
+type jobRunner struct {
+	mutex     sync.Mutex
+	last      *job
+	isStopped bool
+}
+
+var errNodeStopping = errors.New("the node is stopping")
+
+func (r *jobRunner) startJob(request *Request, run func(context.Context, *job) error) error {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.isStopped {
+		return errNodeStopping
+	}
+	if r.last != nil && !r.last.isDone() {
+		return fmt.Errorf("this node is running the step %q of backup %q", r.last.request.Command, r.last.request.Name)
+	}
+	ctx, cancel := context.WithCancelCause(context.Background())
+	j := &job{request: request, cancel: cancel, seals: make(chan txn.Seal, 1), done: make(chan struct{})}
+	j.lease = time.AfterFunc(jobLease, func() { cancel(fmt.Errorf("the client has been silent for %v", jobLease)) })
+	r.last = j
+	go func() {
+		defer close(j.done)
+		defer cancel(nil)
+		j.err = run(ctx, j)
+	}()
+	return nil
+}
+
+func (r *jobRunner) controlJob(request *Request) (Response, error) {
+	r.mutex.Lock()
+	j := r.last
+	r.mutex.Unlock()
+	if j == nil || j.request.JobID != request.JobID {
+		return Response{}, errors.New("the node has no such job: it may have restarted")
+	}
+	if request.Command == Cancel {
+		j.cancel(errors.New("the client has canceled the job"))
+		<-j.done
+		return Response{}, nil
+	}
+	if request.Command == SetSeal {
+		select {
+		case j.seals <- request.Seal:
+		default:
+		}
+	}
+	if j.lease.Reset(jobLease); !j.isDone() {
+		return Response{RowCount: j.rowCount.Load()}, nil
+	}
+	return Response{IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments}, j.err
+}
+
+// stop cancels the job in progress and waits for it.
+func (r *jobRunner) stop() {
+	r.mutex.Lock()
+	j := r.last
+	r.isStopped = true
+	r.mutex.Unlock()
+	if j != nil {
+		j.cancel(errNodeStopping)
+		<-j.done
+	}
+}

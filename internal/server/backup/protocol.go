@@ -1,0 +1,107 @@
+package backup
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+// ProtocolVersion is the version of Request and Response.
+const ProtocolVersion = 1
+
+// Command names one step of a backup or a restore.
+type Command string
+
+// The commands that return when they are done.
+const (
+	// List returns the fields of Response from Backups on.
+	List Command = "list"
+	// ListParts returns Response.Parts.
+	ListParts Command = "list_parts"
+	// Create makes the region's directory for Name, ID and CreatedAt.
+	Create Command = "create"
+	// Register puts Name and ID under the cluster's purge, and returns Response.Token.
+	Register Command = "register"
+	// Complete writes the region's manifest, with Seal and Segments.
+	Complete Command = "complete"
+	// Delete removes the region's files of Name. If ID is set, it removes only a backup with that ID.
+	Delete Command = "delete"
+	// Unregister undoes Register.
+	Unregister Command = "unregister"
+	// BeginRestore reserves the empty cluster for the restore JobID, and returns Response.Token.
+	BeginRestore Command = "begin_restore"
+	// AwaitToken waits until the region serves the catalog at Token.
+	AwaitToken Command = "await_token"
+	// GetStatus returns the progress of the job JobID. A job that is not polled is canceled.
+	GetStatus Command = "get_status"
+	// Cancel ends the job JobID.
+	Cancel Command = "cancel"
+	// SetSeal lets the Export job JobID proceed at Seal.
+	SetSeal Command = "set_seal"
+)
+
+// The commands that start the job JobID. A node runs one at a time.
+const (
+	// Export returns Response.Parts and the lowest Response.Seal at which the node can write them, and writes them after SetSeal.
+	Export Command = "export"
+	// Verify reads the region's files.
+	Verify Command = "verify"
+	// Import writes the region's rows to the cluster.
+	Import Command = "import"
+	// EndRestore writes the global rows, installs the catalog and registers Adopted.
+	EndRestore Command = "end_restore"
+)
+
+// Request is the argument of domicile.backup_command, as JSON.
+type Request struct {
+	Version int
+	Command Command
+	// Name and ID are those of the backup.
+	Name, ID  string
+	JobID     string
+	CreatedAt time.Time
+	// Token is a position that the command follows.
+	Token    txn.Position
+	Seal     txn.Seal
+	Segments []archive.Segment
+	// MaxRowsPerSecond limits Export, unless it is 0.
+	MaxRowsPerSecond int
+	// Adopted maps names to IDs.
+	Adopted map[string]string
+}
+
+// Response is the result of domicile.backup_command, as JSON. It holds no personal value.
+type Response struct {
+	Token txn.Position
+	Seal  txn.Seal
+	Parts []Part
+
+	IsDone   bool
+	RowCount int64
+	// Segments is set once an Export is done.
+	Segments []archive.Segment
+
+	Backups []Summary
+	// DirectoryError says why the region's backup directory cannot be listed, or is "".
+	DirectoryError string
+	// Registered maps the names of the backups that the cluster purges to their IDs.
+	Registered map[string]string
+	// CatalogError says why the cluster cannot take a restore, or is "".
+	CatalogError string
+	// Region and Regions are the node's and the cluster's.
+	Region  string
+	Regions []string
+}
+
+// Part is the rows of one virtual node: share Index of the Count that make up a zone.
+type Part struct{ Index, Count int }
+
+// Summary describes one region's part of a backup.
+type Summary struct {
+	archive.Header
+	Seal                txn.Seal
+	RowCount, ByteCount int64
+	// Error says why it cannot be restored, as far as its header and manifest show, or is "".
+	Error string
+}

@@ -1,0 +1,226 @@
+package membership
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// SuspensionLifetime is how long a virtual node stays stopped after the last call of Host.Suspend. It
+	// outlasts the check and the transaction that follow.
+	SuspensionLifetime = 15 * time.Second
+	// suspensionTimeout exceeds the longest drain of a node.
+	suspensionTimeout      = time.Minute
+	suspensionPollInterval = 20 * time.Millisecond
+)
+
+// ErrRetryable marks a refusal that may end by itself.
+var ErrRetryable = errors.New("cannot change the placement now")
+
+// ErrSpare is what the HTTP port of a process without a virtual node answers.
+var ErrSpare = errors.New("this node runs no virtual node, so it serves no client")
+
+var errPlacementChanged = fmt.Errorf("%w: another change came first", ErrRetryable)
+
+// Host is the process in which a Coordinator runs.
+type Host interface {
+	BuildReport() Report
+	// Suspend starts an orderly stop of those of assignments that are the process's own.
+	Suspend(assignments []Assignment)
+	// ReadPlacement returns a committed value of the region's placement row, or nil.
+	ReadPlacement() ([]byte, error)
+	// SwapPlacement stores next if the row has expectedVersion, and returns the row's value afterwards.
+	SwapPlacement(expectedVersion uint32, next []byte) ([]byte, error)
+}
+
+// Coordinator makes the changes of its region that reach this process, and rebuilds dead nodes.
+type Coordinator struct {
+	Self      Member
+	Region    txn.Home
+	Topology  *placement.Topology
+	Directory *Directory
+	Host      Host
+	// NewTLSConfig is nil without TLS. Its result must accept only the certificate of the Member.
+	NewTLSConfig func(Member) *tls.Config
+	// RebuildAfter is how long a node may be dead before its virtual nodes move. If negative, they never do.
+	RebuildAfter time.Duration
+	Logger       *slog.Logger
+
+	mutex sync.Mutex // serializes the changes of this process
+}
+
+// GetPlacement returns the newest known Placement of the process's region.
+func (c *Coordinator) GetPlacement() *Placement { return c.Directory.GetPlacement(c.Region) }
+
+// ApplyChange returns once change is committed, which starts its moves. After an error it may have
+// been committed too, and can be repeated.
+func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if change.Leave == c.Self.Name {
+		return fmt.Errorf("node %s cannot coordinate its own removal", c.Self.Name)
+	}
+	if err := c.refreshPlacement(); err != nil {
+		return fmt.Errorf("%w: %w", ErrRetryable, err)
+	}
+	current := c.GetPlacement()
+	probed, err := c.listAffectedMembers(current, change)
+	if err != nil {
+		return err
+	}
+	reports := c.collectReports(ctx, probed, nil)
+	plan := func(base *Placement) (*Placement, error) {
+		return base.planChange(change, func(m Member) bool { return reports[m.ID] != nil })
+	}
+	next, err := plan(current)
+	if next == nil {
+		return err
+	}
+	moves := current.listMoves(next)
+	if err := c.checkRedundancy(ctx, moves); err != nil {
+		return err
+	}
+	// A stop hands the leadership of the logs over, which an incarnation cannot do once it is superseded.
+	hasSuspended := c.suspendVirtualNodes(ctx, slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil }))
+	if slices.ContainsFunc(moves, func(a Assignment) bool { return c.listPeerVoters(a.VirtualNode) != nil }) {
+		if current, err = c.announceVoterMove(ctx, current, moves); err == nil {
+			next, err = plan(current)
+		}
+	} else if hasSuspended {
+		err = c.checkRedundancy(ctx, moves)
+	}
+	if err != nil {
+		return err
+	}
+	if err := c.commitPlacement(next); err != nil {
+		return err
+	}
+	c.Logger.Info("changed the placement", "version", next.Version, "moved_virtual_nodes", len(moves))
+	c.collectReports(ctx, slices.DeleteFunc(probed, func(m Member) bool { return reports[m.ID] == nil }), nil)
+	return nil
+}
+
+// listAffectedMembers returns the processes of the zone that change concerns.
+func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]Member, error) {
+	subject := current.FindMemberByName(change.Leave)
+	if change.Join != nil {
+		subject = change.Join
+		if other, isKnown := c.Directory.FindMember(subject.ID); isKnown && other.Name != subject.Name {
+			return nil, fmt.Errorf("node %s has id %d, which belongs to %s", subject.Name, subject.ID, other.Name)
+		}
+	}
+	if subject == nil {
+		return nil, nil
+	}
+	return append(current.listZoneMembers(subject), *subject), nil
+}
+
+// checkRedundancy fails unless the logs and buckets of moves survive without them. Together with the
+// compare-and-swap this keeps two replicas from being emptied at once: a later change sees the new
+// incarnation, and waits until that is complete.
+func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment) error {
+	for _, move := range moves {
+		replicas := c.Topology.ListBucketReplicas(move.VirtualNode)
+		if _, err := c.requireComplete(ctx, replicas, len(replicas)); err != nil {
+			return err
+		}
+		if err := c.checkVoterMove(ctx, move.VirtualNode); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// requireComplete fails unless minCount of virtualNodes have caught up and vote. It returns the
+// placements by which it has judged them, which include those of every answer.
+func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID, minCount int) (*view, error) {
+	var hosts []Member
+	for _, id := range virtualNodes {
+		hosts = append(hosts, c.Directory.GetHost(id))
+	}
+	reports := c.collectReports(ctx, hosts, nil)
+	current, completeCount := c.Directory.current.Load(), len(virtualNodes)
+	for i, id := range virtualNodes {
+		a := *current.placements[c.Topology.GetLocation(id).Region].getAssignment(id)
+		if problem := reports[a.Host].findProblem(a); problem != "" {
+			if completeCount--; completeCount < minCount {
+				return nil, fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
+			}
+		}
+	}
+	return current, nil
+}
+
+// suspendVirtualNodes returns once they have stopped or do not answer, and reports whether there were any.
+func (c *Coordinator) suspendVirtualNodes(ctx context.Context, assignments []Assignment) bool {
+	var hosts []Member
+	for _, a := range assignments {
+		hosts = append(hosts, c.Directory.GetHost(a.VirtualNode))
+	}
+	ctx, cancel := context.WithTimeout(ctx, suspensionTimeout)
+	defer cancel()
+	for {
+		reports := c.collectReports(ctx, hosts, assignments)
+		if !slices.ContainsFunc(assignments, func(a Assignment) bool {
+			return reports[a.Host] != nil && reports[a.Host].findProblem(a) != problemNotRunning
+		}) {
+			return len(assignments) > 0
+		}
+		time.Sleep(suspensionPollInterval)
+	}
+}
+
+func (c *Coordinator) commitPlacement(next *Placement) error {
+	encoded := encodeJSON(next)
+	stored, err := c.Host.SwapPlacement(next.Version-1, encoded)
+	if err != nil {
+		return fmt.Errorf("%w: %w", ErrRetryable, err)
+	}
+	if err := c.adoptStored(stored); err != nil {
+		return err
+	}
+	if string(stored) != string(encoded) {
+		return errPlacementChanged
+	}
+	return nil
+}
+
+// refreshPlacement adopts a change whose coordinator failed before it told anyone.
+func (c *Coordinator) refreshPlacement() error {
+	stored, err := c.Host.ReadPlacement()
+	if err != nil {
+		return err
+	}
+	return c.adoptStored(stored)
+}
+
+func (c *Coordinator) adoptStored(stored []byte) error {
+	if len(stored) == 0 {
+		return nil
+	}
+	var p Placement
+	if err := json.Unmarshal(stored, &p); err != nil {
+		return err
+	}
+	return c.Directory.adoptPlacements(&p)
+}
+
+// ListUnpurgedNodes returns the members of the region that may still have files of a virtual node that has left.
+func (c *Coordinator) ListUnpurgedNodes() (names []string) {
+	for _, member := range c.GetPlacement().Members {
+		if member.UnpurgedVersion != 0 {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}

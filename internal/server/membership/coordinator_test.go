@@ -1,0 +1,213 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/config"
+)
+
+// placementRow is the row of one region.
+type placementRow struct {
+	mutex   sync.Mutex
+	version uint32
+	data    []byte
+	// beforeSwap may be nil.
+	beforeSwap func()
+}
+
+// testProcess is a Host whose moved virtual nodes never catch up. A suspension lasts for one report, as if
+// the process then restarted.
+type testProcess struct {
+	*Coordinator
+	row                        *placementRow
+	isUnreachable, isSuspended atomic.Bool
+}
+
+func (p *testProcess) BuildReport() Report {
+	report := Report{Name: p.Self.Name}
+	if p.isSuspended.Swap(false) {
+		return report
+	}
+	for _, a := range p.GetPlacement().ListAssignments(p.Self.ID) {
+		running := VirtualNodeReport{Assignment: a}
+		if a.Incarnation != 0 {
+			running.Problem = "it is catching up"
+		}
+		report.Running = append(report.Running, running)
+	}
+	return report
+}
+
+func (p *testProcess) Suspend([]Assignment) { p.isSuspended.Store(true) }
+
+func (p *testProcess) ReadPlacement() ([]byte, error) {
+	p.row.mutex.Lock()
+	defer p.row.mutex.Unlock()
+	return p.row.data, nil
+}
+
+func (p *testProcess) SwapPlacement(expectedVersion uint32, next []byte) ([]byte, error) {
+	if p.row.beforeSwap != nil {
+		p.row.beforeSwap()
+	}
+	p.row.mutex.Lock()
+	defer p.row.mutex.Unlock()
+	if p.row.version == expectedVersion {
+		p.row.version, p.row.data = expectedVersion+1, next
+	}
+	return p.row.data, nil
+}
+
+// startProcesses returns, by name, two processes for each zone of regions. The second is an added one.
+func startProcesses(t *testing.T, regions ...string) map[string]*testProcess {
+	cluster := &config.Cluster{Version: config.FormatVersion, Regions: regions}
+	var listeners []net.Listener
+	for number := 1; number <= 2; number++ {
+		for _, region := range regions {
+			for _, zone := range []string{"a", "b", "c"} {
+				listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+				require.NoError(t, err)
+				listeners = append(listeners, listener)
+				cluster.Nodes = append(cluster.Nodes, config.Node{
+					ID: txn.NodeID((number - 1) * len(listeners)), Name: fmt.Sprintf("%s-%s-%d", region, zone, number), Region: region, Zone: zone,
+					DataDirectory: t.TempDir(), PeerAddress: listener.Addr().String(),
+				})
+			}
+		}
+	}
+	topology, err := cluster.BuildTopology()
+	require.NoError(t, err)
+	processes, rows, logger := map[string]*testProcess{}, make([]placementRow, len(regions)), slog.New(slog.DiscardHandler)
+	var acceptors sync.WaitGroup
+	t.Cleanup(acceptors.Wait)
+	for i, node := range cluster.Nodes {
+		directory, err := OpenDirectory(cluster, node)
+		require.NoError(t, err)
+		p := &testProcess{row: &rows[directory.region]}
+		p.Coordinator = &Coordinator{Self: convertEntry(cluster, i), Region: directory.region, Topology: topology, Directory: directory, Host: p, Logger: logger}
+		acceptor := &transport.Acceptor{Listener: listeners[i], Logger: logger, MaxConnectionCount: 100, Serve: func(connection net.Conn, preamble transport.Preamble) {
+			if !p.isUnreachable.Load() {
+				p.ServeExchange(connection, preamble)
+			}
+		}}
+		acceptors.Go(func() { acceptor.Run(t.Context()) })
+		processes[node.Name] = p
+	}
+	return processes
+}
+
+// replaceHost moves the virtual node of a zone, such as "eu-a", to its added process.
+func replaceHost(t *testing.T, processes map[string]*testProcess, coordinator, zone string) error {
+	return processes[coordinator].ApplyChange(t.Context(), Change{Join: &processes[zone+"-2"].Self, Leave: zone + "-1"})
+}
+
+func TestSimultaneousVoterMovesLeaveAQuorum(t *testing.T) {
+	processes := startProcesses(t, "eu", "us", "br", "in", "jp")
+	// These zones have the voters. Every change passes its first check before any is committed.
+	coordinators := map[string]string{"eu-a": "eu-b-1", "us-b": "us-c-1", "br-c": "br-a-1"}
+	var barrier, changes sync.WaitGroup
+	var movedCount atomic.Int32
+	barrier.Add(len(coordinators))
+	for zone, coordinator := range coordinators {
+		arrive := sync.OnceFunc(barrier.Done)
+		processes[coordinator].row.beforeSwap = func() {
+			arrive()
+			barrier.Wait()
+		}
+		changes.Go(func() {
+			for deadline := time.Now().Add(time.Minute); movedCount.Load() < 2 && time.Now().Before(deadline); arrive() {
+				if err := replaceHost(t, processes, coordinator, zone); err == nil {
+					movedCount.Add(1)
+					return
+				} else if !assert.ErrorIs(t, err, ErrRetryable) {
+					return
+				}
+				time.Sleep(clientPollInterval)
+			}
+		})
+	}
+	changes.Wait()
+	require.EqualValues(t, 2, movedCount.Load(), "five voters can spare two")
+	for _, coordinator := range coordinators {
+		require.False(t, processes[coordinator].GetPlacement().IsMovingVoter, coordinator)
+	}
+}
+
+func TestAbandonedAnnouncementBlocksOnlyVoterMovesUntilItExpires(t *testing.T) {
+	processes := startProcesses(t, "eu", "us", "br", "in", "jp")
+	us := processes["us-b-1"]
+	announced := us.GetPlacement().buildSuccessor()
+	announced.IsMovingVoter = true
+	require.NoError(t, us.commitPlacement(announced))
+	require.ErrorContains(t, replaceHost(t, processes, "eu-b-1", "eu-a"), "region us is moving its voter")
+
+	// A region that is cut off still moves its other replicas.
+	for _, p := range processes {
+		p.isUnreachable.Store(p.Self.Region != "br")
+	}
+	require.NoError(t, replaceHost(t, processes, "br-b-1", "br-a"))
+	for _, p := range processes {
+		p.isUnreachable.Store(false)
+	}
+
+	var observed observedAnnouncement
+	now := time.Now()
+	us.expireAnnouncement(now, &observed)
+	us.expireAnnouncement(now.Add(announcementLifetime/2), &observed)
+	require.True(t, us.GetPlacement().IsMovingVoter)
+	us.expireAnnouncement(now.Add(announcementLifetime), &observed)
+	require.NoError(t, replaceHost(t, processes, "eu-b-1", "eu-a"))
+}
+
+// eu-a-1 has forgotten that eu-c-1 was replaced, and eu-c-1 has never heard of it. They would be a quorum.
+func TestOldDiskDoesNotStartBesideASupersededIncarnation(t *testing.T) {
+	processes := startProcesses(t, "eu", "us")
+	old, informed := processes["eu-a-1"], processes["eu-b-1"]
+	moved, err := informed.GetPlacement().planChange(Change{Join: &processes["eu-c-2"].Self, Leave: "eu-c-1"}, reachAll)
+	require.NoError(t, err)
+	for name, p := range processes {
+		if p.Self.Region == "us" || slices.Contains([]string{"eu-b-1", "eu-c-2"}, name) {
+			require.NoError(t, p.Directory.adoptPlacements(moved))
+			p.isUnreachable.Store(p.Self.Region == "eu")
+		}
+	}
+	// On a loaded machine a survey may time out before any answer, which is the documented limit.
+	for isBlocked, deadline := false, time.Now().Add(time.Minute); !isBlocked; {
+		require.True(t, time.Now().Before(deadline), "the node starts without the move")
+		ctx, cancel := context.WithTimeout(t.Context(), 2*startupSurveyTimeout)
+		require.NoError(t, old.VerifyDirectory(ctx))
+		isBlocked = errors.Is(ctx.Err(), context.DeadlineExceeded) && old.Directory.hasMissedMove()
+		cancel()
+	}
+	require.Zero(t, old.GetPlacement().Version, "another region has no authority over the placement")
+
+	informed.isUnreachable.Store(false)
+	require.NoError(t, old.VerifyDirectory(t.Context()))
+	require.Equal(t, moved, old.GetPlacement())
+	require.EqualValues(t, moved.Version, old.Directory.SumIncarnations())
+}
+
+func TestNodeStartsIfNoOtherAnswers(t *testing.T) {
+	processes := startProcesses(t, "eu", "us")
+	for _, p := range processes {
+		p.isUnreachable.Store(true)
+	}
+	ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+	defer cancel()
+	require.NoError(t, processes["eu-a-1"].VerifyDirectory(ctx))
+	require.NoError(t, ctx.Err())
+}

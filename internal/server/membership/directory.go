@@ -1,0 +1,283 @@
+package membership
+
+import (
+	"bytes"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cespare/xxhash/v2"
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/config"
+)
+
+// directoryFileName is a file of two lines: the checksum of the second, and a directoryFile.
+const directoryFileName = "membership"
+
+type directoryFile struct {
+	Format int `json:"format"`
+	// Node is the name of the process that owns the data directory.
+	Node string `json:"node"`
+	// Layout is a hash of what the IDs of the virtual nodes follow from.
+	Layout string `json:"layout"`
+	// Placements holds those above version 0.
+	Placements []*Placement `json:"placements"`
+}
+
+// view is one immutable state of a Directory.
+type view struct {
+	placements []*Placement // by region
+	// members has the placements' members and the nodes of the cluster file, whose addresses take precedence.
+	members map[txn.NodeID]Member
+	routes  transport.Routes
+}
+
+// Directory is the newest Placement of each region that one process knows. It implements
+// transport.Directory, and its methods are goroutine-safe.
+type Directory struct {
+	cluster            *config.Cluster
+	initial            []*Placement
+	name, path, layout string
+	region             txn.Home
+	// Changed is signalled after each adoption.
+	Changed chan struct{}
+
+	mutex   sync.Mutex // serializes adoptions
+	current atomic.Pointer[view]
+	// isCorrupt keeps the file as it is until Coordinator.VerifyDirectory has finished.
+	isCorrupt atomic.Bool
+	// foreignCopy is the newest Placement of the own region that Merge has refused, or nil.
+	foreignCopy atomic.Pointer[Placement]
+}
+
+// OpenDirectory reads or creates the file in the data directory of own.
+func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error) {
+	d := &Directory{
+		cluster: cluster, initial: buildInitialPlacements(cluster), region: txn.Home(slices.Index(cluster.Regions, own.Region)),
+		name: own.Name, path: filepath.Join(own.DataDirectory, directoryFileName), Changed: make(chan struct{}, 1),
+	}
+	var layout []byte
+	for _, index := range cluster.ListInitialHosts() {
+		layout = fmt.Appendln(layout, cluster.Nodes[index].Name, cluster.Nodes[index].Region, cluster.Nodes[index].Zone)
+	}
+	d.layout = formatChecksum(layout)
+	d.current.Store(d.buildView(d.initial))
+	data, err := os.ReadFile(d.path)
+	if errors.Is(err, fs.ErrNotExist) {
+		if err := os.MkdirAll(own.DataDirectory, 0o700); err != nil {
+			return nil, err
+		}
+		return d, d.saveFile(nil)
+	}
+	if err != nil {
+		return nil, err
+	}
+	checksum, content, _ := bytes.Cut(data, []byte("\n"))
+	if string(checksum) != formatChecksum(content) {
+		d.isCorrupt.Store(true)
+		return d, nil
+	}
+	var file directoryFile
+	switch err := json.Unmarshal(content, &file); {
+	case err != nil:
+		return nil, fmt.Errorf("read %s: %w", d.path, err)
+	case file.Format != formatVersion:
+		return nil, fmt.Errorf("%s has format version %d, and this release reads version %d", d.path, file.Format, formatVersion)
+	case file.Node != own.Name:
+		return nil, fmt.Errorf("%s belongs to node %s, and this is %s", own.DataDirectory, file.Node, own.Name)
+	case file.Layout != d.layout:
+		return nil, fmt.Errorf("%s was written for another layout: the nodes without an id, their order and virtual_nodes_per_zone must stay as "+
+			"they were at the first start of the cluster, and each added node needs an id", d.path)
+	}
+	placements, _, err := d.selectNewer(file.Placements)
+	if err != nil {
+		return nil, fmt.Errorf("%s: %w", d.path, err)
+	}
+	d.current.Store(d.buildView(placements))
+	return d, nil
+}
+
+// GetRoutes implements transport.Directory.
+func (d *Directory) GetRoutes() *transport.Routes { return &d.current.Load().routes }
+
+// GetPlacement returns the newest known Placement of region.
+func (d *Directory) GetPlacement(region txn.Home) *Placement {
+	return d.current.Load().placements[region]
+}
+
+// FindMember returns a member of any region, or a node of the cluster file that has yet to join.
+func (d *Directory) FindMember(id txn.NodeID) (Member, bool) {
+	member, isKnown := d.current.Load().members[id]
+	return member, isKnown
+}
+
+// GetHost returns the member that runs virtualNode.
+func (d *Directory) GetHost(virtualNode txn.NodeID) Member {
+	current := d.current.Load()
+	return current.members[current.routes.ByVirtualNode[virtualNode-1].Host]
+}
+
+// Merge implements transport.Directory. A placement makes nodes delete their files, so no region takes its
+// own from another.
+func (d *Directory) Merge(encoded []byte, isForeign bool) error {
+	if len(encoded) == 0 || bytes.Equal(encoded, d.GetRoutes().Placements) {
+		return nil
+	}
+	var received []*Placement
+	if err := json.Unmarshal(encoded, &received); err != nil {
+		return err
+	}
+	own := d.GetPlacement(d.region)
+	index := slices.IndexFunc(received, func(p *Placement) bool { return p != nil && p.Region == own.Region && p.Version > own.Version })
+	if !isForeign || index < 0 {
+		return d.adoptPlacements(received...)
+	}
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	if known := d.foreignCopy.Load(); known == nil || known.Version < received[index].Version {
+		d.foreignCopy.Store(received[index])
+	}
+	return transport.ErrSuperseded
+}
+
+// hasMissedMove reports whether another region has shown a move in the own region that d does not have.
+func (d *Directory) hasMissedMove() bool {
+	own, shown := d.GetPlacement(d.region), d.foreignCopy.Load()
+	return shown != nil && shown.Version > own.Version && !slices.Equal(shown.Assignments, own.Assignments)
+}
+
+// SumIncarnations returns a number that grows whenever d learns of a move in any region.
+func (d *Directory) SumIncarnations() (sum uint64) {
+	for _, route := range d.GetRoutes().ByVirtualNode {
+		sum += uint64(route.Incarnation)
+	}
+	return sum
+}
+
+// adoptPlacements makes the newer ones durable before anything acts on them.
+func (d *Directory) adoptPlacements(received ...*Placement) error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	placements, isChanged, err := d.selectNewer(received)
+	if err != nil || !isChanged {
+		return err
+	}
+	if !d.isCorrupt.Load() {
+		if err := d.saveFile(listChanged(placements)); err != nil {
+			return err
+		}
+	}
+	d.current.Store(d.buildView(placements))
+	select {
+	case d.Changed <- struct{}{}:
+	default:
+	}
+	return nil
+}
+
+func (d *Directory) selectNewer(received []*Placement) (placements []*Placement, isChanged bool, err error) {
+	placements = slices.Clone(d.current.Load().placements)
+	for _, p := range received {
+		if p == nil || !slices.Contains(d.cluster.Regions, p.Region) {
+			return nil, false, fmt.Errorf("a placement is not of one of the regions %q", d.cluster.Regions)
+		}
+		if region := slices.Index(d.cluster.Regions, p.Region); p.Version > placements[region].Version {
+			if err := p.validate(d.initial[region]); err != nil {
+				return nil, false, err
+			}
+			placements[region], isChanged = p, true
+		}
+	}
+	return placements, isChanged, checkUniqueIDs(placements)
+}
+
+func checkUniqueIDs(placements []*Placement) error {
+	names := map[txn.NodeID]string{}
+	for _, p := range placements {
+		for _, member := range p.Members {
+			if other, isUsed := names[member.ID]; isUsed {
+				return fmt.Errorf("nodes %s and %s both have id %d", other, member.Name, member.ID)
+			}
+			names[member.ID] = member.Name
+		}
+	}
+	return nil
+}
+
+func listChanged(placements []*Placement) []*Placement {
+	return slices.DeleteFunc(slices.Clone(placements), func(p *Placement) bool { return p.Version == 0 })
+}
+
+func (d *Directory) buildView(placements []*Placement) *view {
+	v := &view{placements: placements, members: map[txn.NodeID]Member{}}
+	for index := range d.cluster.Nodes {
+		member := convertEntry(d.cluster, index)
+		v.members[member.ID] = member
+	}
+	virtualNodeCount := 0
+	for _, p := range placements {
+		virtualNodeCount += len(p.Assignments)
+		for _, member := range p.Members {
+			if listed := v.members[member.ID]; listed.Name == member.Name {
+				member.PeerAddress = listed.PeerAddress
+			}
+			v.members[member.ID] = member
+		}
+	}
+	v.routes.ByVirtualNode = make([]transport.Route, virtualNodeCount)
+	for _, p := range placements {
+		for _, a := range p.Assignments {
+			v.routes.ByVirtualNode[a.VirtualNode-1] = transport.Route{
+				Endpoint: transport.Endpoint{Host: a.Host, Incarnation: a.Incarnation}, Address: v.members[a.Host].PeerAddress,
+			}
+		}
+	}
+	if changed := listChanged(placements); len(changed) > 0 {
+		v.routes.Placements = encodeJSON(changed)
+	}
+	return v
+}
+
+// encodeJSON is for the types of this package, all of which can be encoded.
+func encodeJSON(value any) []byte {
+	data, err := json.Marshal(value)
+	if err != nil {
+		panic(err)
+	}
+	return data
+}
+
+func formatChecksum(data []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(data)) }
+
+func (d *Directory) replaceCorruptFile() error {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.isCorrupt.Store(false)
+	return d.saveFile(listChanged(d.current.Load().placements))
+}
+
+func (d *Directory) saveFile(placements []*Placement) error {
+	file, err := os.OpenFile(d.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
+	if err != nil {
+		return err
+	}
+	content := encodeJSON(directoryFile{Format: formatVersion, Node: d.name, Layout: d.layout, Placements: placements})
+	_, err = fmt.Fprintf(file, "%s\n%s", formatChecksum(content), content)
+	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
+		return err
+	}
+	if err := os.Rename(file.Name(), d.path); err != nil {
+		return err
+	}
+	return filesync.SyncDirectory(vfs.Default, filepath.Dir(d.path))
+}

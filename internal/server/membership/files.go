@@ -1,0 +1,64 @@
+package membership
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strconv"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
+)
+
+var (
+	subdirectoryPattern = regexp.MustCompile(`^virtual-\d+-(\d+)$`)
+	// rootEntryPattern matches what the logs and the store create. Other files may be the operator's.
+	rootEntryPattern = regexp.MustCompile(`^(rows|personal|resetting|(personal-)?log(\.corrupt-.*)?)$`)
+)
+
+// GetDirectory returns where a's files are. The virtual node with which a member was founded uses
+// dataDirectory itself. No two incarnations share a directory, so each starts empty.
+func (a Assignment) GetDirectory(dataDirectory string) string {
+	if a.Incarnation == 0 && a.VirtualNode == a.Host {
+		return dataDirectory
+	}
+	return filepath.Join(dataDirectory, fmt.Sprintf("virtual-%d-%d", a.VirtualNode, a.Incarnation))
+}
+
+// CreateDirectory makes the result of GetDirectory durable.
+func (a Assignment) CreateDirectory(dataDirectory string) error {
+	if err := os.MkdirAll(a.GetDirectory(dataDirectory), 0o700); err != nil {
+		return err
+	}
+	return filesync.SyncDirectory(vfs.Default, dataDirectory)
+}
+
+// DeleteRetiredFiles durably deletes the files of every virtual node in dataDirectory but those of kept,
+// which are the assignments of a placement version. It keeps the files of later versions too.
+func DeleteRetiredFiles(dataDirectory string, kept []Assignment, version uint32) error {
+	entries, err := os.ReadDir(dataDirectory)
+	if err != nil {
+		return err
+	}
+	for _, entry := range entries {
+		path := filepath.Join(dataDirectory, entry.Name())
+		owner := path
+		if rootEntryPattern.MatchString(entry.Name()) {
+			owner = dataDirectory
+		} else if match := subdirectoryPattern.FindStringSubmatch(entry.Name()); match == nil {
+			continue
+		} else if incarnation, err := strconv.ParseUint(match[1], 10, 32); err != nil || uint32(incarnation) > version {
+			continue
+		}
+		if slices.ContainsFunc(kept, func(a Assignment) bool { return a.GetDirectory(dataDirectory) == owner }) {
+			continue
+		}
+		if err := os.RemoveAll(path); err != nil {
+			return err
+		}
+	}
+	return filesync.SyncDirectory(vfs.Default, dataDirectory)
+}

@@ -1,0 +1,132 @@
+// Package membership decides which process runs which virtual node, and changes that online.
+//
+// The virtual nodes of a cluster, with their buckets and log replicas, are fixed: they are the nodes of
+// package placement. A move starts one with an empty disk in another process of its zone, under a new
+// incarnation, so the rest of the system sees a lost disk and recovers from the other two zones.
+//
+// Each region changes its own Placement by a compare-and-swap in its log. Every process keeps the newest
+// Placement of each region that it has heard of in its Directory.
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/config"
+)
+
+// formatVersion is the version of a Placement's JSON, in the log, on disk and on the wire.
+const formatVersion = 1
+
+// Member is a process that belongs, or has belonged, to a region.
+type Member struct {
+	ID          txn.NodeID `json:"id"`
+	Name        string     `json:"name"`
+	Region      string     `json:"region"`
+	Zone        string     `json:"zone"`
+	PeerAddress string     `json:"peer_address"`
+	// IsRemoved is final. The entry stays, so that neither the ID nor the name is used again.
+	IsRemoved bool `json:"removed,omitempty"`
+	// UnpurgedVersion is the Placement that last took a virtual node away, until the member has deleted its files.
+	UnpurgedVersion uint32 `json:"unpurged_version,omitempty"`
+}
+
+// Assignment puts a virtual node on a Member.
+type Assignment struct {
+	VirtualNode txn.NodeID `json:"virtual_node"`
+	Host        txn.NodeID `json:"host"`
+	// Incarnation is the Version of the Placement that made the Assignment.
+	Incarnation uint32 `json:"incarnation"`
+}
+
+// Placement is the immutable membership of one region. Version 0 follows from the cluster file.
+type Placement struct {
+	Format      int          `json:"format"`
+	Region      string       `json:"region"`
+	Version     uint32       `json:"version"`
+	Members     []Member     `json:"members"`
+	Assignments []Assignment `json:"assignments"`
+	// IsMovingVoter announces that the next version may move the region's only voter of a cross-region log.
+	// It holds for this version alone, so any other successor withdraws it.
+	IsMovingVoter bool `json:"moving_voter,omitempty"`
+}
+
+// NewMember returns the Member of the node with the given name in cluster.
+func NewMember(cluster *config.Cluster, name string) (Member, error) {
+	number, err := cluster.FindNode(name)
+	if err != nil {
+		return Member{}, err
+	}
+	return convertEntry(cluster, int(number)-1), nil
+}
+
+func convertEntry(cluster *config.Cluster, index int) Member {
+	node := cluster.Nodes[index]
+	return Member{ID: cmp.Or(node.ID, txn.NodeID(index+1)), Name: node.Name, Region: node.Region, Zone: node.Zone, PeerAddress: node.PeerAddress}
+}
+
+// buildInitialPlacements returns version 0 of each region.
+func buildInitialPlacements(cluster *config.Cluster) []*Placement {
+	placements := make([]*Placement, len(cluster.Regions))
+	for i, region := range cluster.Regions {
+		placements[i] = &Placement{Format: formatVersion, Region: region}
+	}
+	for i, hostIndex := range cluster.ListInitialHosts() {
+		host := convertEntry(cluster, hostIndex)
+		p := placements[slices.Index(cluster.Regions, host.Region)]
+		if p.Assignments = append(p.Assignments, Assignment{VirtualNode: txn.NodeID(i + 1), Host: host.ID}); i == hostIndex {
+			p.Members = append(p.Members, host)
+		}
+	}
+	return placements
+}
+
+// FindMember returns the Member with the given ID, or nil.
+func (p *Placement) FindMember(id txn.NodeID) *Member {
+	return p.selectMember(func(m Member) bool { return m.ID == id })
+}
+
+// FindMemberByName returns the Member with the given name, or nil.
+func (p *Placement) FindMemberByName(name string) *Member {
+	return p.selectMember(func(m Member) bool { return m.Name == name })
+}
+
+func (p *Placement) selectMember(matches func(Member) bool) *Member {
+	if index := slices.IndexFunc(p.Members, matches); index >= 0 {
+		return &p.Members[index]
+	}
+	return nil
+}
+
+// getAssignment returns the Assignment of a virtual node of the region.
+func (p *Placement) getAssignment(virtualNode txn.NodeID) *Assignment {
+	return &p.Assignments[slices.IndexFunc(p.Assignments, func(a Assignment) bool { return a.VirtualNode == virtualNode })]
+}
+
+// ListAssignments returns the virtual nodes of host, oldest first. The first one runs its gateway, and
+// leaves only together with all others.
+func (p *Placement) ListAssignments(host txn.NodeID) []Assignment {
+	hosted := slices.DeleteFunc(slices.Clone(p.Assignments), func(a Assignment) bool { return a.Host != host })
+	slices.SortStableFunc(hosted, func(a, b Assignment) int { return cmp.Compare(a.Incarnation, b.Incarnation) })
+	return hosted
+}
+
+// validate checks that p has the virtual nodes of initial, each on a member of the same region and zone.
+// That keeps personal values in their home, and the replicas of a log in three zones.
+func (p *Placement) validate(initial *Placement) error {
+	if p.Format != formatVersion {
+		return fmt.Errorf("the placement of region %q has format version %d, and this release reads version %d", p.Region, p.Format, formatVersion)
+	}
+	if len(p.Assignments) != len(initial.Assignments) {
+		return fmt.Errorf("the placement of region %q has %d virtual nodes, and the cluster file gives %d", p.Region, len(p.Assignments), len(initial.Assignments))
+	}
+	for i, a := range p.Assignments {
+		host, first := p.FindMember(a.Host), initial.FindMember(initial.Assignments[i].Host)
+		if a.VirtualNode != initial.Assignments[i].VirtualNode || host == nil || host.IsRemoved || host.Region != first.Region || host.Zone != first.Zone {
+			return fmt.Errorf("the placement of region %q does not put virtual node %d on a member of zone %q", p.Region, initial.Assignments[i].VirtualNode, first.Zone)
+		}
+	}
+	return nil
+}

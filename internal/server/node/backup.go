@@ -1,0 +1,32 @@
+package node
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/server/backup"
+)
+
+// newBackupAgent needs the gateway and the purge tracker, and connects the agent to both.
+func (n *node) newBackupAgent() *backup.Agent {
+	agent := backup.NewAgent(backup.Config{
+		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
+		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Logger: n.logger,
+	})
+	n.gateway.RunBackupCommand = agent.RunCommand
+	n.purge.AddHolder(agent.GetPurgePoint)
+	return agent
+}
+
+// listPendingHolders returns pending_nodes of an erasure whose transaction started at startedAt.
+func (n *node) listPendingHolders(startedAt txn.Time) []string {
+	return append(n.purge.ListPendingNodes(executor.ReadClock(), startedAt), n.backups.ListPendingBackups(startedAt)...)
+}
+
+func (h *host) listBackupAgents() (agents []*backup.Agent) {
+	for _, n := range h.listNodes() {
+		if n.isAssembled.Load() {
+			agents = append(agents, n.backups)
+		}
+	}
+	return agents
+}

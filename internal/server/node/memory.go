@@ -1,0 +1,76 @@
+package node
+
+import (
+	"context"
+	"net"
+	"os"
+	"runtime"
+	"runtime/debug"
+	runtimemetrics "runtime/metrics"
+	"time"
+
+	"github.com/KimMachineGun/automemlimit/memlimit"
+	"golang.org/x/sys/unix"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/config"
+)
+
+const (
+	// The shares of a node's memory. The Go heap contains the row cache, but not the block cache.
+	rowCachePercent, blockCachePercent, heapPercent = 40, 20, 70
+	// The heap may grow by minGCPercent between collections even if that exceeds its share.
+	minGCPercent, maxGCPercent = 25, 200
+	pacingInterval             = 250 * time.Millisecond
+	// maxHugePageBytes keeps the reservation within what the kernel lets a process overcommit.
+	maxHugePageBytes = 2 << 30
+)
+
+// memoryBudget is the memory that a node aims to use, in bytes.
+type memoryBudget int64
+
+func findMemoryBudget(cluster *config.Cluster, own config.Node) memoryBudget {
+	if cluster.MemoryMiB != 0 {
+		return memoryBudget(cluster.MemoryMiB) << 20
+	}
+	available, _ := memlimit.FromSystem()
+	if limit, err := memlimit.FromCgroup(); err == nil {
+		available = min(available, limit)
+	}
+	ownHost, _, _ := net.SplitHostPort(own.PeerAddress)
+	var nodeCount uint64
+	for _, other := range cluster.Nodes {
+		if host, _, _ := net.SplitHostPort(other.PeerAddress); host == ownHost {
+			nodeCount++
+		}
+	}
+	return memoryBudget(max(available/2/nodeCount, config.MinMemoryMiB<<20))
+}
+
+func (b memoryBudget) getShare(percent int64) int64 { return int64(b) * percent / 100 }
+
+// paceCollector lets the heap grow to its share between two collections, unless the environment sets GOGC.
+// A fixed limit would make the collector run without pause while a large transaction exceeds it.
+func (b memoryBudget) paceCollector(ctx context.Context) error {
+	if os.Getenv("GOGC") != "" {
+		return nil
+	}
+	samples, current := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	return tickUntilDone(ctx, pacingInterval, func(txn.Time) {
+		runtimemetrics.Read(samples)
+		live := max(int64(samples[0].Value.Uint64()), 1)
+		if percent := int(min(max(100*(b.getShare(heapPercent)-live)/live, minGCPercent), maxGCPercent)); percent != current {
+			debug.SetGCPercent(percent)
+			current = percent
+		}
+	})
+}
+
+// adviseHugePages asks the kernel to back the next byteCount bytes of the Go heap with huge pages.
+// Rows and versions are read at random, so with small pages most accesses also miss the TLB. The
+// runtime never gives this advice itself, but it reuses the addresses of a freed object, and they keep
+// it. No memory is touched here, and a kernel without huge pages just refuses.
+func adviseHugePages(byteCount int64) {
+	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	runtime.GC()
+}

@@ -1,0 +1,98 @@
+package node
+
+import (
+	"io/fs"
+	"path/filepath"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/collectors"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+type metrics struct {
+	registry      *prometheus.Registry
+	attempts      *prometheus.CounterVec
+	deferredSteps *prometheus.CounterVec
+	expiredRows   prometheus.Counter
+}
+
+// newMetrics registers the node's metrics. They read n only when scraped.
+func newMetrics(n *node) *metrics {
+	registry := prometheus.NewRegistry()
+	registry.MustRegister(collectors.NewGoCollector(), collectors.NewProcessCollector(collectors.ProcessCollectorOpts{}))
+	factory := promauto.With(registry)
+	addCounter := func(name, help string, read func() uint64) {
+		factory.NewCounterFunc(prometheus.CounterOpts{Name: name, Help: help}, func() float64 { return float64(read()) })
+	}
+	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
+		factory.NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
+	}
+	getStatistics := func() (statistics shard.Statistics) {
+		n.executor.View(func(x *executor.Executor) { statistics = x.GetStatistics() })
+		return statistics
+	}
+
+	addCounter("domicile_wan_sent_bytes_total", "Bytes sent to other regions.",
+		func() uint64 { return n.transport.GetCounters().WideAreaSentBytes })
+	addCounter("domicile_dropped_messages_total", "Messages that the transport could not send.",
+		func() uint64 { return n.transport.GetCounters().DroppedMessages })
+	addCounter("domicile_checkpoints_total", "Checkpoints written.", func() uint64 { return n.executor.GetCheckpointCount() })
+	addCounter("domicile_installed_snapshots_total", "Snapshots taken from another zone.", func() uint64 { return n.executor.GetSnapshotCount() })
+	registry.MustRegister(n.listRetentionMetrics()...)
+	addGauge("domicile_outbox_entries", "Finished transactions whose inputs are retained for other nodes.", nil,
+		func() float64 { return float64(getStatistics().OutboxCount) })
+	addCounter("domicile_executed_commits_total", "Transactions that this node executed and that committed.",
+		func() uint64 { return getStatistics().CommittedCount })
+	addCounter("domicile_ambiguous_adds_total", "Executions repeated because a bounded add needed the exact row.",
+		func() uint64 { return getStatistics().AmbiguousAddCount })
+	addCounter("domicile_missing_personal_values_total", "References stored at home without their value. Any is a bug.",
+		func() uint64 { return getStatistics().MissingValueCount })
+	addGauge("domicile_pending_transactions", "Sequenced transactions that have not finished on this node.", nil,
+		func() float64 { return float64(getStatistics().PendingCount) })
+	addCounter("domicile_overload_refusals_total", "Calls that this gateway refused with 53000.",
+		func() uint64 { return n.gateway.GetLimiter().GetRefusedCount() })
+	addGauge("domicile_admission_limit", "Calls that this gateway runs at once. It is 2147483647 unless the node is overloaded.", nil,
+		func() float64 { return float64(n.gateway.GetLimiter().GetLimit()) })
+	addGauge("domicile_clock_error_seconds", "How far this machine's clock is ahead of the zones' median.", nil,
+		func() float64 { return n.clock.Load().GetWallClockError().Seconds() })
+	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
+		func() float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) })
+	addGauge("domicile_forked_mirrors", "Mirrors led by this node whose home's log has forked. Any means lost commits.", nil,
+		func() float64 { return float64(n.logs.GetStatus().CountForkedMirrors()) })
+	addGauge("domicile_kept_outcomes", "Outcomes that this node keeps for domicile.transaction_status.", nil, func() (count float64) {
+		n.executor.View(func(x *executor.Executor) { count = float64(x.GetOutcomeCount()) })
+		return count
+	})
+	addGauge("domicile_view_number", "Number of the newest view that this node knows. It grows with each removal and readmission of a region.", nil,
+		func() (number float64) {
+			n.executor.View(func(x *executor.Executor) { number = float64(x.GetNewestView().Number) })
+			return number
+		})
+	addGauge("domicile_version_chains", "Keys with versions in memory.", nil, func() float64 { return float64(getStatistics().ChainCount) })
+	addGauge("domicile_disk_bytes", "Size of the files in the data directory.", nil,
+		func() float64 { return float64(measureDirectory(n.own.DataDirectory)) })
+
+	expiredRows := factory.NewCounter(prometheus.CounterOpts{Name: "domicile_expired_rows_total", Help: "Expired system rows that this gateway deleted."})
+	deferredSteps := factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "domicile_deferred_steps_total", Help: "This gateway's attempts on deferred calls, by outcome.",
+	}, []string{"outcome"})
+	return &metrics{registry: registry, deferredSteps: deferredSteps, expiredRows: expiredRows, attempts: factory.NewCounterVec(prometheus.CounterOpts{
+		Name: "domicile_attempts_total", Help: "Records that this gateway submitted or refused with 55P03, by path and outcome.",
+	}, []string{"path", "outcome"})}
+}
+
+// measureDirectory sums the sizes of the files below directory. It skips those that vanish meanwhile.
+func measureDirectory(directory string) (size int64) {
+	_ = filepath.WalkDir(directory, func(_ string, entry fs.DirEntry, err error) error {
+		if err == nil && !entry.IsDir() {
+			if info, err := entry.Info(); err == nil {
+				size += info.Size()
+			}
+		}
+		return nil
+	})
+	return size
+}

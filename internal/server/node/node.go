@@ -1,0 +1,274 @@
+// Package node assembles one Domicile process: the SQL and HTTP listeners, and for each of its virtual
+// nodes a transport, log server, executor and gateway. No lower package imports it.
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"sync/atomic"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/release"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/frontend/pgwire"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
+	"github.com/domicile-db/domicile/internal/net/netbatch"
+	"github.com/domicile-db/domicile/internal/net/relay"
+	"github.com/domicile-db/domicile/internal/net/security"
+	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/backup"
+	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/membership"
+	"github.com/domicile-db/domicile/internal/server/status"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	defaultCheckpointIntervalMS = 10_000
+	// requestBatchInterval is how long clients' requests gather under load. They share wake-ups and a read index.
+	requestBatchInterval = 2 * time.Millisecond
+)
+
+// node holds the parts of a running virtual node.
+type node struct {
+	host       *host
+	assignment membership.Assignment
+	// isPrimary is set for the one virtual node of the process that has its clock, and its SQL and HTTP ports.
+	isPrimary bool
+	// own is the entry of the process, and directory holds the files of this virtual node.
+	own       config.Node
+	directory string
+	// requestStop starts the drain. hasClock and stopped are closed as run proceeds.
+	requestStop       context.CancelFunc
+	hasClock, stopped chan struct{}
+
+	cluster  *config.Cluster
+	self     txn.NodeID
+	topology *placement.Topology
+	memory   memoryBudget
+	logger   *slog.Logger
+	// credentials is nil without TLS and authentication.
+	credentials *security.Credentials
+
+	store     *storage.ReplaceableStore
+	transport *transport.Transport
+	router    *relay.Router
+	logs      *logserver.Runner
+	executor  *executor.Runner
+	reads     *readclient.Client
+	gateway   *gateway.Gateway
+	purge     *purge.Tracker
+	backups   *backup.Agent
+	statuses  *status.Collector
+	// isAssembled is set once the fields above are, and messages can be delivered.
+	isAssembled, hasTransport atomic.Bool
+	clock                     atomic.Pointer[clock.Clock]
+
+	sqlServer  *pgwire.Server
+	isDraining atomic.Bool
+}
+
+// run returns when the virtual node fails, or when ctx has ended and it has drained.
+func (n *node) run(ctx context.Context) (err error) {
+	own := n.own
+	var sqlListener, httpListener net.Listener
+	if n.isPrimary {
+		if sqlListener, err = new(net.ListenConfig).Listen(ctx, "tcp", own.SQLAddress); err != nil {
+			return err
+		}
+		defer sqlListener.Close() //nolint:errcheck // its server may have closed it already
+		if httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", own.HTTPAddress); err != nil {
+			return err
+		}
+		defer httpListener.Close() //nolint:errcheck // its server may have closed it already
+	}
+	if err := n.assignment.CreateDirectory(own.DataDirectory); err != nil {
+		return err
+	}
+	// The store's lock keeps a second process out of the data directory, so it is opened first.
+	n.store, err = storage.OpenReplaceable(storage.Options{
+		Directory: n.directory, DisableCompression: n.cluster.DisableCompression,
+		CacheBytes: n.memory.getShare(blockCachePercent), Logger: n.logger,
+	})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, n.store.Close()) }()
+	if n.transport, err = n.startTransport(); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	if n.hasTransport.Store(true); n.isPrimary {
+		if err := n.startClock(ctx, own.Name); err != nil {
+			return err
+		}
+	}
+	close(n.hasClock)
+
+	// The parts outlive the request to stop, since the drain needs them.
+	stopRequested := ctx.Done()
+	ctx, stop := context.WithCancel(context.WithoutCancel(ctx))
+	defer stop()
+	group, ctx := errgroup.WithContext(ctx)
+	metrics := newMetrics(n)
+	if err := n.assemble(n.directory, ctx.Done(), metrics); err != nil {
+		return err
+	}
+	poller, err := netbatch.NewPoller(netbatch.Config{Interval: requestBatchInterval, TakeMark: n.reads.TakeMark})
+	if err != nil {
+		return err
+	}
+	defer func() { err = errors.Join(err, poller.Close()) }()
+	sqlServer := pgwire.NewServer(n.gateway, n.logger)
+	sqlServer.CheckReady, sqlServer.AdoptSocket = n.gateway.CheckCaughtUp, poller.Adopt
+	n.sqlServer = sqlServer
+	n.registerStatusMetrics(metrics.registry)
+	httpServer := n.host.newHTTPServer(n.newHTTPHandler(metrics))
+	checkpointInterval := time.Duration(cmp.Or(n.cluster.CheckpointIntervalMS, defaultCheckpointIntervalMS)) * time.Millisecond
+	checkpointInterval = min(checkpointInterval, n.getPurgeDeadline().GetMaxCheckpointInterval())
+	group.Go(func() error { return n.logs.Run(ctx) })
+	group.Go(func() error { return n.executor.Run(ctx, checkpointInterval, n.store) })
+	group.Go(func() error {
+		n.gateway.RunBackgroundWork(ctx)
+		return nil
+	})
+	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
+	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
+	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
+	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
+	group.Go(func() error { return n.backups.Run(ctx) })
+	if n.isPrimary {
+		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)
+		group.Go(func() error { return n.tickClock(ctx) })
+		group.Go(func() error { return sqlServer.Serve(sqlListener) })
+		group.Go(func() error {
+			if err := httpServer.Serve(httpListener); !errors.Is(err, http.ErrServerClosed) {
+				return err
+			}
+			return nil
+		})
+	}
+	group.Go(func() (err error) {
+		select {
+		case <-stopRequested:
+			if !n.isSuperseded() {
+				err = n.drain(ctx)
+			}
+		case <-ctx.Done():
+		}
+		stop()
+		return errors.Join(err, sqlServer.Close(), httpServer.Close())
+	})
+	n.logger.Info("node started", "release", release.GetVersion(), "sql_address", own.SQLAddress, "http_address", own.HTTPAddress)
+	return group.Wait()
+}
+
+func (n *node) startTransport() (*transport.Transport, error) {
+	return transport.New(transport.Config{
+		Self: n.self, Topology: n.topology, Directory: n.host.directory, Deliver: n.deliver, Logger: n.logger,
+		Endpoint: transport.Endpoint{Host: n.assignment.Host, Incarnation: n.assignment.Incarnation}, NewTLSConfig: n.host.getPeerTLS(),
+	})
+}
+
+func (n *node) deliver(m message.Message) {
+	switch {
+	case m.Kind.IsForClock():
+		n.deliverToClock(m)
+	case !n.isAssembled.Load():
+	case relay.IsRouterKind(m.Kind):
+		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
+	case m.Kind == message.PurgeReport:
+		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
+	case m.Kind == message.StatusRequest || m.Kind == message.StatusReply:
+		n.logMalformedMessage(m, n.statuses.Receive(m))
+	case m.Kind.IsForLogServer():
+		n.logs.Deliver(m)
+	case m.Kind.IsForReadClient():
+		n.logMalformedMessage(m, n.reads.Step(executor.ReadClock(), m))
+	default:
+		n.executor.Deliver(m)
+	}
+}
+
+// logMalformedMessage logs err, the result of handling m, unless it is nil.
+func (n *node) logMalformedMessage(m message.Message, err error) {
+	if err != nil {
+		n.logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
+	}
+}
+
+func tickUntilDone(ctx context.Context, interval time.Duration, tick func(now txn.Time)) error {
+	for now := range clock.IterateTicks(ctx, interval) {
+		tick(now)
+	}
+	return nil
+}
+
+func newRandom() *rand.Rand { return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())) }
+
+// assemble recovers the executor and the logs from the data directory, and creates the gateway.
+func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metrics) error {
+	state, personalState, err := n.store.LoadState()
+	if err != nil {
+		return err
+	}
+	n.router = relay.NewRouter(n.self, n.topology, n.transport.Send)
+	engine := sql.NewEngine(n.topology.GetRegionNames())
+	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
+	x, err := executor.New(executor.ReadClock(), executor.Config{
+		IsClockUsable: n.clock.Load().IsUsable,
+		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
+		Evaluate: newSQLEvaluator(engine), Send: n.router.Send, Random: newRandom(), Logger: n.logger,
+		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
+		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)),
+	})
+	if err != nil {
+		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)
+	}
+	n.executor = executor.NewRunner(x)
+	n.gateway = gateway.New(gateway.Config{
+		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads,
+		Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
+		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
+	})
+	n.logs, err = logserver.NewRunner(logserver.Config{
+		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.router.Send, IsRemote: n.router.IsRemote,
+		IsBusy:     n.gateway.IsBusy,
+		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
+		Retention: logserver.Retention{
+			MaxAge: time.Duration(n.cluster.LogRetentionS) * time.Second, MaxBytes: uint64(n.cluster.LogRetentionMiB) << 20,
+			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,
+			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
+		},
+		Storage:       raftlog.Options{SegmentAge: n.getPurgeDeadline().GetSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations},
+		IsClockUsable: n.clock.Load().IsUsable,
+	}, n.logger)
+	if err != nil {
+		return fmt.Errorf("open the logs in %s: %w", directory, err)
+	}
+	n.purge = n.newPurgeTracker(metrics.registry)
+	n.gateway.Purge = n.purge
+	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
+	n.statuses = status.NewCollector(n.transport.Send)
+	n.isAssembled.Store(true)
+	return nil
+}

@@ -1,0 +1,57 @@
+package node
+
+import (
+	"cmp"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+)
+
+func (n *node) getPurgeDeadline() purge.Deadline {
+	return cmp.Or(purge.Deadline(time.Duration(n.cluster.PurgeDeadlineS)*time.Second), purge.DefaultDeadline)
+}
+
+// newPurgeTracker needs the executor and the logs.
+func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
+	config := purge.Config{
+		Self: n.self, Topology: n.topology, Deadline: n.getPurgeDeadline(), Send: n.transport.Send, Logger: n.logger,
+		ReadLocalState: n.readPurgeState, FindOldestCopy: n.gateway.FindOldestCopy,
+		ReadFrontier: func() (frontier txn.Seal) {
+			n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(n.topology.GetLocation(n.self).Region) })
+			return frontier
+		},
+		RequestCheckpoint: func() { n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() }) },
+		GetNodeName:       func(id txn.NodeID) string { return n.host.directory.GetHost(id).Name },
+		ListRetiredHosts:  n.host.coordinator.ListUnpurgedNodes,
+	}
+	tracker := purge.NewTracker(executor.ReadClock(), config)
+	tracker.AddHolder(func() (point purge.Point) {
+		n.executor.View(func(x *executor.Executor) { point = x.GetDroppedPurgePoint() })
+		return point
+	})
+	addGauge := func(name, help string, read func() float64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
+	}
+	addGauge("domicile_unpurged_erasures", "Erasures in this node's buckets that some node of the region has not purged.",
+		func() float64 { return float64(tracker.GetBacklog().Count) })
+	addGauge("domicile_oldest_unpurged_erasure_seconds", "Age of the oldest of domicile_unpurged_erasures, or 0.",
+		func() float64 { return tracker.GetBacklog().GetAge(executor.ReadClock()).Seconds() })
+	addGauge("domicile_purge_deadline_seconds", "The configured purge deadline.", time.Duration(config.Deadline).Seconds)
+	addGauge("domicile_purged_through_timestamp_seconds", "Time through which this node's files hold no erased, deleted or overwritten value.",
+		func() float64 { return tracker.ReadOwnPoint().Through.Time.Sub(0).Seconds() })
+	return tracker
+}
+
+func (n *node) readPurgeState() purge.LocalState {
+	logs := n.logs.GetPurgeStatus()
+	state := purge.LocalState{
+		LogsPurgedThrough: logs.PurgedThrough, LogsStartSeal: logs.StartSeal, OldestSegment: logs.Oldest, NewestSegment: logs.Newest,
+	}
+	n.executor.View(func(x *executor.Executor) { state.Checkpoint, state.IsCaughtUp = x.GetPurgePoint(), x.IsCaughtUp() })
+	return state
+}

@@ -1,0 +1,166 @@
+package node
+
+import (
+	"encoding/json"
+	"errors"
+	"fmt"
+	"net/http"
+	"time"
+
+	"github.com/prometheus/client_golang/prometheus"
+	"github.com/prometheus/client_golang/prometheus/promauto"
+	"golang.org/x/sys/unix"
+
+	"github.com/domicile-db/domicile/internal/base/release"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/server/status"
+)
+
+var processStart = time.Now()
+
+// checkServing returns why this node cannot serve its own region's rows, or nil.
+func (n *node) checkServing() error {
+	return n.checkHomes(txn.NewHomeSet(n.topology.GetLocation(n.self).Region))
+}
+
+// checkReady returns why this node cannot serve every statement, or nil.
+func (n *node) checkReady() error { return n.checkHomes(n.topology.GetHomes().With(txn.Global)) }
+
+func (n *node) checkHomes(homes txn.HomeSet) error {
+	if n.isDraining.Load() {
+		return errors.New("the node is draining")
+	}
+	if err := n.gateway.CheckCaughtUp(); err != nil {
+		return err
+	}
+	for home := range homes.All() {
+		if !n.gateway.IsHomeCurrent(home) {
+			return fmt.Errorf("the log of %s is not current", n.topology.GetHomeName(home))
+		}
+	}
+	// An operator waits for this before taking another zone down.
+	if count := n.logs.GetStatus().CountRejoiningReplicas(homes.Contains(txn.Global)); count > 0 {
+		return fmt.Errorf("%d log replicas are rejoining", count)
+	}
+	return nil
+}
+
+func (n *node) measureState() (status.State, string) {
+	if err := n.checkServing(); err != nil && n.isDraining.Load() {
+		return status.Draining, err.Error()
+	} else if err != nil {
+		return status.Unavailable, err.Error()
+	}
+	if err := n.checkReady(); err != nil {
+		return status.Degraded, err.Error()
+	}
+	return status.Ready, ""
+}
+
+func (n *node) measureLink(home txn.Home) status.Link {
+	link := status.Link{Home: n.topology.GetHomeName(home), IsCurrent: n.gateway.IsHomeCurrent(home)}
+	n.executor.View(func(x *executor.Executor) {
+		health := x.GetHomeHealth(executor.ReadClock(), home)
+		link.LagSeconds, link.RoundTripSeconds = max(health.Lag, health.Silence).Seconds(), x.GetRoundTrip(home).Seconds()
+	})
+	return link
+}
+
+func (n *node) measureInDoubt() status.Backlog {
+	quarantine := n.executor.GetQuarantine()
+	if quarantine == nil {
+		return status.Backlog{}
+	}
+	return status.Backlog{Count: quarantine.CountTransactions(), OldestSeconds: executor.ReadClock().Sub(quarantine.Since).Seconds()}
+}
+
+// measureDisk returns zeros if the file system of the data directory does not answer.
+func (n *node) measureDisk() (availableBytes, capacityBytes uint64) {
+	var disk unix.Statfs_t
+	_ = unix.Statfs(n.own.DataDirectory, &disk)
+	return disk.Bavail * uint64(disk.Bsize), disk.Blocks * uint64(disk.Bsize)
+}
+
+func (n *node) buildReport() status.Report {
+	erasures := n.purge.GetBacklog()
+	report := status.Report{
+		Release: release.GetVersion(), UptimeSeconds: time.Since(processStart).Seconds(),
+		ConnectionCount: n.sqlServer.GetSessionCount(), LeaderCount: n.logs.GetStatus().CountLeaders(), InDoubt: n.measureInDoubt(),
+		Erasures: status.Backlog{Count: erasures.Count, OldestSeconds: erasures.GetAge(executor.ReadClock()).Seconds()},
+		Requests: map[string][]uint64{}, ErrorCount: n.sqlServer.Statistics.CountErrors(),
+	}
+	report.State, report.Problem = n.measureState()
+	report.DiskAvailableBytes, report.DiskCapacityBytes = n.measureDisk()
+	for home := range n.topology.GetHomes().All() {
+		report.Links = append(report.Links, n.measureLink(home))
+	}
+	for class := requeststats.Read; class < requeststats.ClassCount; class++ {
+		totals := n.sqlServer.Statistics.SumClass(class)
+		report.Requests[class.String()] = totals.Buckets[:]
+	}
+	return report
+}
+
+func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
+	var ids []txn.NodeID
+	for region := range n.topology.GetRegions().All() {
+		ids = append(ids, n.topology.ListRegionNodes(region)...)
+	}
+	reports := n.statuses.CollectReports(ids)
+	nodes := make([]status.Node, len(ids))
+	for i, id := range ids {
+		entry := n.host.directory.GetHost(id)
+		nodes[i] = status.Node{Name: n.host.formatNodeName(id), Region: entry.Region, Zone: entry.Zone, Report: status.Report{State: status.Unreachable}}
+		if report, hasAnswered := reports[id]; hasAnswered {
+			nodes[i].Report = report
+		}
+	}
+	w.Header().Set("Content-Type", "application/json")
+	w.Header().Set("Cache-Control", "no-store")
+	_ = json.NewEncoder(w).Encode(status.Summarize(n.own.Name, nodes, time.Duration(n.getPurgeDeadline())))
+}
+
+// registerStatusMetrics exports what a status.Report holds and no other metric does. It needs the SQL server.
+func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
+	registry.MustRegister(&n.sqlServer.Statistics)
+	addGauge := func(name, help string, labels prometheus.Labels, read func() float64) {
+		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help, ConstLabels: labels}, read)
+	}
+	own := n.own
+	addGauge("domicile_node_info", "The identity and the release of this node. Always 1.",
+		prometheus.Labels{"node": own.Name, "region": own.Region, "zone": own.Zone, "release": release.GetVersion()}, func() float64 { return 1 })
+	for name, check := range map[string]func() error{"healthz": n.checkServing, "readyz": n.checkReady} {
+		addGauge("domicile_probe_passing", "1 if the HTTP probe answers 200, else 0.", prometheus.Labels{"probe": name}, func() float64 {
+			if check() != nil {
+				return 0
+			}
+			return 1
+		})
+	}
+	for home := range n.topology.GetHomes().All() {
+		labels := prometheus.Labels{"home": n.topology.GetHomeName(home)}
+		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", labels, func() float64 { return n.measureLink(home).LagSeconds })
+		addGauge("domicile_home_round_trip_seconds", "Round trip to the leader of a home's log.", labels,
+			func() float64 { return n.measureLink(home).RoundTripSeconds })
+	}
+	addGauge("domicile_connections", "Open client sessions.", nil, func() float64 { return float64(n.sqlServer.GetSessionCount()) })
+	addGauge("domicile_led_logs", "Logs and mirrors that this node leads.", nil, func() float64 { return float64(n.logs.GetStatus().CountLeaders()) })
+	addGauge("domicile_leaderless_logs", "Logs and mirrors on this node that have no known leader.", nil, func() (count float64) {
+		for _, replica := range n.logs.GetStatus().Replicas {
+			if replica.Leader == 0 {
+				count++
+			}
+		}
+		return count
+	})
+	addGauge("domicile_in_doubt_transactions", "Overdue cross-border transactions in this zone, with those that wait for them.", nil,
+		func() float64 { return float64(n.measureInDoubt().Count) })
+	addGauge("domicile_oldest_in_doubt_seconds", "Age of the oldest of domicile_in_doubt_transactions, or 0.", nil,
+		func() float64 { return n.measureInDoubt().OldestSeconds })
+	addGauge("domicile_disk_available_bytes", "Free space in the file system of the data directory.", nil, func() float64 {
+		availableBytes, _ := n.measureDisk()
+		return float64(availableBytes)
+	})
+}

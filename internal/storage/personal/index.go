@@ -1,0 +1,60 @@
+package personal
+
+import "github.com/domicile-db/domicile/internal/base/txn"
+
+// maxLinearLookupCount is the number of searches of all lists after which an Index builds a hash table.
+const maxLinearLookupCount = 16
+
+// maxShortListBytes bounds a list that is cheaper to search than to hash.
+const maxShortListBytes = 512
+
+// Index finds values in a growing set of lists. Most transactions look up a few values, for which a
+// linear search is cheapest. The zero value is empty.
+type Index struct {
+	// lists holds the lists that are not in table.
+	lists       []Values
+	table       map[txn.Reference][]byte
+	lookupCount int
+	// lastIndex is the list of the last hit. Values are mostly looked up in the order of their rows.
+	lastIndex int
+}
+
+// NewIndex returns an Index of lists, which it does not modify.
+func NewIndex(lists []Values) Index { return Index{lists: lists[:len(lists):len(lists)]} }
+
+// Add adds a list.
+func (x *Index) Add(values Values) {
+	if len(values) > 0 {
+		x.lists = append(x.lists, values)
+	}
+}
+
+// Find returns the value of reference.
+func (x *Index) Find(reference txn.Reference) ([]byte, bool) {
+	for index := x.lastIndex; index < min(x.lastIndex+2, len(x.lists)) && len(x.lists[index]) <= maxShortListBytes; index++ {
+		if value, isFound := x.lists[index].Find(reference); isFound {
+			x.lastIndex = index
+			return value, true
+		}
+	}
+	if x.lookupCount++; x.lookupCount <= maxLinearLookupCount {
+		for index, values := range x.lists {
+			if value, isFound := values.Find(reference); isFound {
+				x.lastIndex = index
+				return value, true
+			}
+		}
+		return nil, false
+	}
+	if x.table == nil {
+		x.table = map[txn.Reference][]byte{}
+	}
+	for _, values := range x.lists {
+		for reference, value := range values.All() {
+			x.table[reference] = value
+		}
+	}
+	x.lists, x.lastIndex = nil, 0
+	value, isFound := x.table[reference]
+	return value, isFound
+}

@@ -1,0 +1,231 @@
+package personal
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"hash/crc32"
+	"io"
+	"math/bits"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+)
+
+const (
+	// maxFileBytes is the size of a full file, unless one slot is larger.
+	maxFileBytes = 64 << 20
+	minSlotBytes = 32
+	// slotHeaderBytes holds the checksum and the length of the contents.
+	slotHeaderBytes = 8
+	// clearChunkBytes is the unit in which ranges are read and zeroed.
+	clearChunkBytes = 256 << 10
+)
+
+var (
+	checksumTable = crc32.MakeTable(crc32.Castagnoli)
+	zeroChunk     [clearChunkBytes]byte
+)
+
+// pool identifies the files whose slots are interchangeable.
+type pool struct {
+	slotBytes int
+	// isVolatile separates the entries that replace another from first entries. Most of the former are
+	// replaced again soon, and would otherwise dirty the pages of entries that never change.
+	isVolatile bool
+}
+
+// computeSlotBytes returns the smallest slot size for contentBytes. There are four sizes for each power of two.
+func computeSlotBytes(contentBytes int) int {
+	size := max(slotHeaderBytes+contentBytes, minSlotBytes)
+	step := 1 << (bits.Len(uint(size)) - 3)
+	return (size + step - 1) / step * step
+}
+
+// computeChecksum covers the key and the generation, so a slot that has been reused, even for the same
+// row, is invalid for a reader of the earlier entry.
+func computeChecksum(generation uint32, key, lengthAndContents []byte) uint32 {
+	return crc32.Update(crc32.Update(generation, checksumTable, key), checksumTable, lengthAndContents)
+}
+
+// slotFile is an array of equal slots. Between checkpoints, every byte outside its used slots is zero.
+type slotFile struct {
+	pool
+	number uint32
+	handle vfs.File
+	// slotCount is the length of the array. freeSlots lists its unused elements in ascending order.
+	slotCount uint32
+	freeSlots []uint32
+
+	// writes and releasedSlots are the changes of the checkpoint in progress.
+	writes        []slotWrite
+	releasedSlots []uint32
+}
+
+// slotWrite is the new contents of adjacent slots.
+type slotWrite struct {
+	offset int64
+	data   []byte
+}
+
+func formatFileName(number uint32) string { return fmt.Sprintf("%010d.values", number) }
+
+func (f *slotFile) getOffset(slot uint32) int64 { return int64(slot) * int64(f.slotBytes) }
+
+func (f *slotFile) isFull() bool {
+	return len(f.freeSlots) == 0 && f.getOffset(f.slotCount) >= maxFileBytes
+}
+
+func (f *slotFile) isEmpty() bool { return len(f.freeSlots) == int(f.slotCount) }
+
+// addEntry takes the lowest unused slot, and queues the write of contents to it.
+func (f *slotFile) addEntry(key, contents []byte, generation uint32) (slot uint32) {
+	if len(f.freeSlots) > 0 {
+		slot, f.freeSlots = f.freeSlots[0], f.freeSlots[1:]
+	} else {
+		slot, f.slotCount = f.slotCount, f.slotCount+1
+	}
+	if last := len(f.writes) - 1; last < 0 || f.writes[last].offset+int64(len(f.writes[last].data)) != f.getOffset(slot) {
+		f.writes = append(f.writes, slotWrite{offset: f.getOffset(slot)})
+	}
+	write := &f.writes[len(f.writes)-1]
+	write.data = append(write.data, make([]byte, f.slotBytes)...)
+	encoded := write.data[len(write.data)-f.slotBytes:][:slotHeaderBytes+len(contents)]
+	binary.BigEndian.PutUint32(encoded[4:], uint32(len(contents)))
+	copy(encoded[slotHeaderBytes:], contents)
+	binary.BigEndian.PutUint32(encoded, computeChecksum(generation, key, encoded[4:]))
+	return slot
+}
+
+// readEntry returns the contents that were stored for key in slot, or ErrInvalidSlot.
+func (f *slotFile) readEntry(key []byte, slot, generation uint32) ([]byte, error) {
+	encoded := make([]byte, f.slotBytes)
+	if _, err := f.handle.ReadAt(encoded, f.getOffset(slot)); err != nil && !errors.Is(err, io.EOF) {
+		return nil, err
+	}
+	end := slotHeaderBytes + int(binary.BigEndian.Uint32(encoded[4:]))
+	if end == slotHeaderBytes || end > len(encoded) || binary.BigEndian.Uint32(encoded) != computeChecksum(generation, key, encoded[4:end]) {
+		return nil, fmt.Errorf("slot %d of %s: %w", slot, formatFileName(f.number), ErrInvalidSlot)
+	}
+	return encoded[slotHeaderBytes:end:end], nil
+}
+
+// flushWrites makes the queued writes durable.
+func (f *slotFile) flushWrites() error {
+	if len(f.writes) == 0 {
+		return nil
+	}
+	for _, write := range f.writes {
+		if _, err := f.handle.WriteAt(write.data, write.offset); err != nil {
+			return err
+		}
+	}
+	f.writes = nil
+	return f.handle.SyncData()
+}
+
+// visitRuns calls visit for each maximal run of adjacent slots. slots is in ascending order.
+func visitRuns(slots []uint32, visit func(first, count uint32) error) error {
+	for len(slots) > 0 {
+		count := 1
+		for count < len(slots) && slots[count] == slots[0]+uint32(count) {
+			count++
+		}
+		if err := visit(slots[0], uint32(count)); err != nil {
+			return err
+		}
+		slots = slots[count:]
+	}
+	return nil
+}
+
+// clearReleasedSlots durably overwrites the released slots with zeros.
+func (f *slotFile) clearReleasedSlots() error {
+	err := visitRuns(f.releasedSlots, func(first, count uint32) error {
+		for offset, end := f.getOffset(first), f.getOffset(first+count); offset < end; offset += clearChunkBytes {
+			if _, err := f.handle.WriteAt(zeroChunk[:min(end-offset, clearChunkBytes)], offset); err != nil {
+				return err
+			}
+		}
+		return nil
+	})
+	if f.releasedSlots = nil; err != nil {
+		return err
+	}
+	return f.handle.SyncData()
+}
+
+// clearUnusedBytes durably zeroes what an interrupted checkpoint has left outside the used slots.
+func (f *slotFile) clearUnusedBytes() error {
+	info, err := f.handle.Stat()
+	if err != nil {
+		return err
+	}
+	if info.Size() < f.getOffset(f.slotCount) {
+		return fmt.Errorf("%s has %d bytes, expected %d: %w", formatFileName(f.number), info.Size(), f.getOffset(f.slotCount), codec.ErrCorrupt)
+	}
+	buffer := make([]byte, clearChunkBytes)
+	clearRange := func(offset, end int64) error {
+		for ; offset < end; offset += clearChunkBytes {
+			chunk := buffer[:min(end-offset, clearChunkBytes)]
+			_, err := f.handle.ReadAt(chunk, offset)
+			if err == nil && !bytes.Equal(chunk, zeroChunk[:len(chunk)]) {
+				_, err = f.handle.WriteAt(zeroChunk[:len(chunk)], offset)
+			}
+			if err != nil {
+				return err
+			}
+		}
+		return nil
+	}
+	err = visitRuns(f.freeSlots, func(first, count uint32) error { return clearRange(f.getOffset(first), f.getOffset(first+count)) })
+	return errors.Join(err, clearRange(f.getOffset(f.slotCount), info.Size()), f.handle.SyncData())
+}
+
+// encodeAllocation returns the file's pool and its unused slots, as runs.
+func (f *slotFile) encodeAllocation() []byte {
+	var w codec.Writer
+	w.PutUint(uint64(f.slotBytes))
+	w.PutBool(f.isVolatile)
+	w.PutUint(uint64(f.slotCount))
+	var previousEnd uint32
+	_ = visitRuns(f.freeSlots, func(first, count uint32) error {
+		w.PutUint(uint64(first - previousEnd))
+		w.PutUint(uint64(count))
+		previousEnd = first + count
+		return nil
+	})
+	return w
+}
+
+func (f *slotFile) decodeAllocation(encoded []byte) error {
+	r := codec.NewReader(encoded)
+	f.slotBytes, f.isVolatile, f.slotCount = int(r.GetUint()), r.GetBool(), uint32(r.GetUint())
+	for slot := uint64(0); len(r.GetRemaining()) > 0; {
+		slot += r.GetUint()
+		end := slot + r.GetUint()
+		if end > uint64(f.slotCount) {
+			r.Fail()
+			break
+		}
+		for ; slot < end; slot++ {
+			f.freeSlots = append(f.freeSlots, uint32(slot))
+		}
+	}
+	if f.slotBytes < minSlotBytes {
+		r.Fail()
+	}
+	return r.Err()
+}
+
+// mergeReleasedSlots adds the released slots to the unused ones. No entry may be added until they are cleared.
+func (f *slotFile) mergeReleasedSlots() {
+	if len(f.releasedSlots) > 0 {
+		slices.Sort(f.releasedSlots)
+		f.freeSlots = slices.Concat(f.freeSlots, f.releasedSlots)
+		slices.Sort(f.freeSlots)
+	}
+}

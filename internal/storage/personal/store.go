@@ -1,0 +1,265 @@
+package personal
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"maps"
+	"slices"
+	"sync"
+	"sync/atomic"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/lsm"
+)
+
+const (
+	storeFormatVersion = 1
+	// stampFileName holds the format version twice, in 4 bytes each, and in 8 the newest checkpoint that reached Finish.
+	stampFileName = "CHECKPOINT"
+	stampBytes    = 16
+	// rootRecord lists the files and the relations that have ever had an entry, and locates the state.
+	rootRecord = "personal"
+)
+
+// ErrInvalidSlot reports a slot that does not hold the entry of the requested row. Either a checkpoint
+// has replaced the row since it was read, or the file is corrupt.
+var ErrInvalidSlot = fmt.Errorf("the personal values do not match their row: %w", codec.ErrCorrupt)
+
+func formatAllocationRecord(number uint32) string { return fmt.Sprintf("personal/%d", number) }
+
+type relationPrefix = [txn.KeyPrefixLength]byte
+
+// Locator is the address of an entry. The zero Locator means that there is none.
+type Locator struct {
+	file, slot uint32
+	// generation is the low bits of the number of the checkpoint that wrote the entry.
+	generation uint32
+}
+
+// Encode appends l.
+func (l Locator) Encode(w *codec.Writer) {
+	if w.PutUint(uint64(l.file)); l.file != 0 {
+		w.PutUint(uint64(l.slot))
+		w.PutUint(uint64(l.generation))
+	}
+}
+
+// DecodeLocator consumes a Locator.
+func DecodeLocator(r *codec.Reader) (l Locator) {
+	if l.file = uint32(r.GetUint()); l.file != 0 {
+		l.slot, l.generation = uint32(r.GetUint()), uint32(r.GetUint())
+	}
+	return l
+}
+
+// Store keeps on disk the values that checkpointed rows refer to. The values of one row are one entry,
+// in one slot of a file. An entry is never copied, and its slot is overwritten with zeros by the
+// checkpoint that replaces it, so the cost of a purge does not depend on the size of the Store.
+//
+// The row store holds each row's Locator and the records that say which slots are used, and so commits
+// all of them atomically. Get may run concurrently with any method; the others need one goroutine, and
+// after an error the Store must be reopened.
+type Store struct {
+	fs        vfs.FS
+	directory string
+	stamp     vfs.File
+	// filesMutex guards changes of files, and is held for reading during each read of a file.
+	filesMutex     sync.RWMutex
+	files          map[uint32]*slotFile
+	lastFileNumber uint32
+	// relations spares a lookup for the checkpointed rows of all other relations and homes.
+	relations    map[relationPrefix]struct{}
+	stateLocator Locator
+
+	finishCount, diskUsage atomic.Uint64
+}
+
+// OpenStore opens or creates the Store that belongs with rows, whose newest checkpoint has the given
+// number, or 0. It removes every value that this checkpoint does not refer to.
+func OpenStore(fs vfs.FS, directory string, rows *lsm.Store, checkpointNumber uint64) (*Store, error) {
+	s := &Store{fs: fs, directory: directory, files: map[uint32]*slotFile{}, relations: map[relationPrefix]struct{}{}}
+	err := s.openStamp(checkpointNumber)
+	if err == nil {
+		err = s.openFiles(rows)
+	}
+	if err == nil {
+		err = s.removeUnlistedFiles()
+	}
+	if err != nil {
+		return nil, fmt.Errorf("open %s: %w", directory, errors.Join(err, s.Close()))
+	}
+	s.measureFiles()
+	return s, nil
+}
+
+// openStamp fails unless the files belong with checkpointNumber. Recovery would otherwise zero live values.
+func (s *Store) openStamp(checkpointNumber uint64) (err error) {
+	if err := s.fs.MkdirAll(s.directory, 0o700); err != nil {
+		return err
+	}
+	if s.stamp, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.directory, stampFileName), vfs.WriteCategoryUnspecified); err != nil {
+		return err
+	}
+	var stamp [stampBytes]byte
+	if _, err := s.stamp.ReadAt(stamp[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return err
+	}
+	versionCopy, version, finished := binary.BigEndian.Uint32(stamp[:]), binary.BigEndian.Uint32(stamp[4:]), binary.BigEndian.Uint64(stamp[8:])
+	// One wrong copy is damage, not the work of another release.
+	if version != 0 && version != storeFormatVersion && versionCopy != storeFormatVersion {
+		return fmt.Errorf("%w: format version is \"%d\", expected \"%d\"", lsm.ErrFormatVersion, version, storeFormatVersion)
+	}
+	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
+		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", finished, checkpointNumber)
+	}
+	return errors.Join(s.writeStamp(checkpointNumber), filesync.SyncDirectory(s.fs, s.fs.PathDir(s.directory)))
+}
+
+func (s *Store) writeStamp(checkpointNumber uint64) error {
+	stamp := binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(nil, storeFormatVersion<<32|storeFormatVersion), checkpointNumber)
+	if _, err := s.stamp.WriteAt(stamp, 0); err != nil {
+		return err
+	}
+	return s.stamp.SyncData()
+}
+
+func (s *Store) getFilePath(number uint32) string {
+	return s.fs.PathJoin(s.directory, formatFileName(number))
+}
+
+// encodeRoot lists the files that have a used slot.
+func (s *Store) encodeRoot() []byte {
+	var w codec.Writer
+	w.PutUint(uint64(s.lastFileNumber))
+	s.stateLocator.Encode(&w)
+	prefixes := slices.SortedFunc(maps.Keys(s.relations), func(a, b relationPrefix) int { return slices.Compare(a[:], b[:]) })
+	codec.PutList(&w, prefixes, func(prefix relationPrefix, w *codec.Writer) { w.PutBytes(prefix[:]) })
+	codec.PutList(&w, slices.DeleteFunc(s.listFiles(), (*slotFile).isEmpty), func(f *slotFile, w *codec.Writer) { w.PutUint(uint64(f.number)) })
+	return w
+}
+
+func (s *Store) openFiles(rows *lsm.Store) error {
+	root, err := rows.GetRecord(rootRecord)
+	if root == nil || err != nil {
+		return err
+	}
+	r := codec.NewReader(root)
+	s.lastFileNumber, s.stateLocator = uint32(r.GetUint()), DecodeLocator(&r)
+	for _, prefix := range codec.GetList(&r, txn.DecodeKey) {
+		s.relations[relationPrefix(prefix)] = struct{}{}
+	}
+	numbers := codec.GetList(&r, (*codec.Reader).GetUint)
+	if err := r.Finish(); err != nil {
+		return fmt.Errorf("record %q: %w", rootRecord, err)
+	}
+	for _, number := range numbers {
+		f := &slotFile{number: uint32(number)}
+		allocation, err := rows.GetRecord(formatAllocationRecord(f.number))
+		if err == nil {
+			err = f.decodeAllocation(allocation)
+		}
+		if err == nil {
+			err = s.openFile(f)
+		}
+		if err == nil {
+			err = f.clearUnusedBytes()
+		}
+		if err != nil {
+			return fmt.Errorf("file %d: %w", number, err)
+		}
+	}
+	return nil
+}
+
+func (s *Store) openFile(f *slotFile) (err error) {
+	if f.handle, err = s.fs.OpenReadWrite(s.getFilePath(f.number), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption); err != nil {
+		return err
+	}
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
+	s.files[f.number] = f
+	return nil
+}
+
+func (s *Store) removeFile(f *slotFile) error {
+	s.filesMutex.Lock()
+	delete(s.files, f.number)
+	s.filesMutex.Unlock()
+	return errors.Join(f.handle.Close(), s.fs.Remove(s.getFilePath(f.number)))
+}
+
+func (s *Store) removeUnlistedFiles() error {
+	names, err := s.fs.List(s.directory)
+	for _, name := range names {
+		var number uint32
+		if _, parseError := fmt.Sscanf(name, "%d.values", &number); parseError == nil && s.files[number] == nil {
+			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
+		}
+	}
+	return errors.Join(err, filesync.SyncDirectory(s.fs, s.directory))
+}
+
+func (s *Store) listFiles() []*slotFile {
+	return slices.SortedFunc(maps.Values(s.files), func(a, b *slotFile) int { return int(a.number) - int(b.number) })
+}
+
+func (s *Store) measureFiles() {
+	var size int64
+	for _, f := range s.files {
+		size += f.getOffset(f.slotCount)
+	}
+	s.diskUsage.Store(uint64(size))
+}
+
+func (s *Store) readEntry(key []byte, locator Locator) ([]byte, error) {
+	if locator == (Locator{}) {
+		return nil, nil
+	}
+	s.filesMutex.RLock()
+	defer s.filesMutex.RUnlock()
+	if s.files == nil {
+		return nil, lsm.ErrClosed
+	}
+	f := s.files[locator.file]
+	if f == nil {
+		return nil, fmt.Errorf("%s does not exist: %w", formatFileName(locator.file), ErrInvalidSlot)
+	}
+	return f.readEntry(key, locator.slot, locator.generation)
+}
+
+// Get returns the values of the row r at key, which was stored with locator. ErrInvalidSlot means
+// corruption only if GetFinishCount has not changed since before the row was read.
+func (s *Store) Get(key txn.Key, r row.Row, locator Locator) (Values, error) {
+	stored, err := s.readEntry(key, locator)
+	return selectReferenced(r, stored), err
+}
+
+// GetFinishCount returns the number of calls of Update.Finish that have started.
+func (s *Store) GetFinishCount() uint64 { return s.finishCount.Load() }
+
+// LoadState returns the state of the newest checkpoint, or nil if it was empty.
+func (s *Store) LoadState() ([]byte, error) { return s.readEntry(nil, s.stateLocator) }
+
+// GetDiskUsage returns the size of the Store's files in bytes.
+func (s *Store) GetDiskUsage() uint64 { return s.diskUsage.Load() }
+
+// Close waits for the reads in progress and releases the Store.
+func (s *Store) Close() (err error) {
+	s.filesMutex.Lock()
+	defer s.filesMutex.Unlock()
+	for _, f := range s.files {
+		err = errors.Join(err, f.handle.Close())
+	}
+	if s.stamp != nil {
+		err = errors.Join(err, s.stamp.Close())
+	}
+	s.files, s.stamp = nil, nil
+	return err
+}

@@ -1,0 +1,55 @@
+// Package personal holds personal values, which exist only on the nodes of their home. Code that
+// handles other regions' logs must not import it.
+package personal
+
+import (
+	"iter"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Values is an immutable encoded list of references with their values: the personal section of one
+// record, or the values that one row refers to. Concatenating two lists gives a list.
+type Values []byte
+
+// Append returns v with one more value.
+func (v Values) Append(reference txn.Reference, value []byte) Values {
+	w := codec.Writer(v)
+	reference.Encode(&w)
+	w.PutBytes(value)
+	return Values(w)
+}
+
+// BuildSection returns the personal section of a record that stores values, and their slots.
+func BuildSection(values iter.Seq2[txn.Reference, []byte]) (section Values, slots []uint32) {
+	for reference, value := range values {
+		section, slots = section.Append(reference, value), append(slots, reference.Slot)
+	}
+	return section, slots
+}
+
+// All yields each reference and its value. It stops at malformed input.
+func (v Values) All() iter.Seq2[txn.Reference, []byte] {
+	return func(yield func(txn.Reference, []byte) bool) {
+		for r := codec.NewReader(v); len(r.GetRemaining()) > 0; {
+			reference, value := txn.DecodeReference(&r), r.GetBytes()
+			if r.Err() != nil || !yield(reference, value) {
+				return
+			}
+		}
+	}
+}
+
+// Find returns the value of reference, in time linear in the length of v.
+func (v Values) Find(reference txn.Reference) ([]byte, bool) {
+	for candidate, value := range v.All() {
+		if candidate == reference {
+			return value, true
+		}
+	}
+	return nil, false
+}
+
+// String keeps the values out of logs and error messages.
+func (Values) String() string { return "<personal>" }

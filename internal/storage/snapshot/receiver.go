@@ -1,0 +1,97 @@
+package snapshot
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	requestInterval = 400 * time.Millisecond
+	// firstChunkTimeout is how long a source may take to send the first chunk. It doubles after each
+	// round of silent sources, up to chunkTimeout.
+	firstChunkTimeout = time.Second
+	// chunkTimeout applies to the later chunks. It outlasts a checkpoint, during which a source is silent.
+	chunkTimeout = 16 * time.Second
+)
+
+// incomingTransfer is the receiver's side of one transfer.
+type incomingTransfer struct {
+	source txn.NodeID
+	// next is the chunk that was last requested, at requestedAt. The one before arrived at advancedAt.
+	next                    chunkID
+	requestedAt, advancedAt txn.Time
+	timeout                 time.Duration
+	isRefused               bool
+
+	rowCount             int
+	state, personalState []byte
+}
+
+func (e *Endpoint) tickIncoming(now txn.Time) {
+	t := e.incoming
+	if t != nil && !now.HasElapsed(t.requestedAt, requestInterval) {
+		return
+	}
+	if t == nil || t.isRefused || now.HasElapsed(t.advancedAt, t.timeout) {
+		e.incoming = &incomingTransfer{
+			source: e.replicas[e.attemptCount%len(e.replicas)], next: chunkID{transfer: e.config.Random.Uint64()}, advancedAt: now,
+			timeout: min(firstChunkTimeout<<min(e.attemptCount/len(e.replicas), 8), chunkTimeout),
+		}
+		e.attemptCount++
+	}
+	e.requestChunk(now)
+}
+
+func (e *Endpoint) requestChunk(now txn.Time) {
+	t := e.incoming
+	t.requestedAt = now
+	e.config.Send(message.Message{To: t.source, Kind: message.SnapshotRequest, Public: t.next.encode()})
+}
+
+func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bool, err error) {
+	t, r := e.incoming, codec.NewReader(m.Public)
+	if decodeChunkID(&r) != t.next {
+		return false, nil
+	}
+	if t.isRefused = m.Kind == message.SnapshotRefusal; t.isRefused {
+		return false, nil
+	}
+	received, err := decodeChunk(&r, m.Personal)
+	if err != nil {
+		e.config.Logger.Warn("dropped a malformed snapshot chunk", "from", m.From, "error", err)
+		return false, nil
+	}
+	isFirst := t.next.number == 0
+	t.next.number++
+	t.advancedAt, t.timeout = now, chunkTimeout
+	if !received.isLast {
+		// The source reads the next chunk while this one is written.
+		e.requestChunk(now)
+	}
+	if isFirst {
+		e.config.Logger.Info("receiving a snapshot", "source", t.source)
+		clear(e.outgoing)
+		if err := e.config.Store.Reset(); err != nil {
+			return false, err
+		}
+	}
+	t.rowCount += len(received.rows)
+	t.state, t.personalState = append(t.state, received.state...), append(t.personalState, received.personalState...)
+	checkpoint := storage.Checkpoint{Rows: received.rows, State: []byte(storage.IncompleteState)}
+	if received.isLast {
+		checkpoint.State, checkpoint.PersonalState = t.state, t.personalState
+	}
+	if err := e.config.Store.WriteCheckpoint(checkpoint); err != nil {
+		e.incoming = nil
+		return false, err
+	}
+	if received.isLast {
+		e.config.Logger.Info("installed a snapshot", "source", t.source, "row_count", t.rowCount, "chunk_count", t.next.number)
+		e.incoming, e.attemptCount = nil, 0
+	}
+	return received.isLast, nil
+}

@@ -1,0 +1,104 @@
+package sim
+
+import (
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/commit"
+)
+
+// fenceOracle evaluates the fences of the complete global log for one record at a time, in the way of
+// models/commit_rule. It shares only the encoding of proposals with package commit, and knows nothing
+// of certificates: whatever the nodes commit on a certificate must also lie below every fence.
+type fenceOracle struct {
+	topology *placement.Topology
+	// members holds the members of view txn.InitialView + index.
+	members []txn.HomeSet
+	// log holds the reports and the effective removals, in order.
+	log []commit.Proposal
+}
+
+func (o *fenceOracle) getNewestView() txn.ViewNumber {
+	return txn.InitialView + txn.ViewNumber(len(o.members)-1)
+}
+
+func (o *fenceOracle) observe(record *txn.Record) error {
+	p, err := commit.DecodeProposal(record)
+	switch members := o.members[len(o.members)-1]; {
+	case err != nil:
+		return err
+	case p.Kind == commit.Report:
+		o.log = append(o.log, p)
+	case p.View != o.getNewestView():
+	case p.Kind == commit.Readmit && !members.Contains(p.Home):
+		o.members = append(o.members, members.With(p.Home))
+	case p.Kind == commit.Remove && members.Contains(p.Home) && members.Count() > 2:
+		o.members, o.log = append(o.members, members.Without(p.Home)), append(o.log, p)
+	}
+	return nil
+}
+
+// checkTag requires a cross-border record to name only home world and members of its view.
+func (o *fenceOracle) checkTag(header *txn.Header) error {
+	if header.View > o.getNewestView() || header.Homes.Without(o.topology.GetWorld())&^o.members[header.View-txn.InitialView] != 0 {
+		return fmt.Errorf("record %v names homes %b, which are not all in its view %d", header.ID, header.Homes, header.View)
+	}
+	return nil
+}
+
+// isFencedOff reports whether the fence of one of a record's homes closed below it.
+func (o *fenceOracle) isFencedOff(header *txn.Header) bool {
+	for home := range header.Homes.All() {
+		if header.IsCrossBorder() && o.isFencedOffAt(home, header) {
+			return true
+		}
+	}
+	return false
+}
+
+func (o *fenceOracle) isFencedOffAt(home txn.Home, header *txn.Header) bool {
+	type mirror struct {
+		region    txn.Home
+		partition uint8
+	}
+	witnesses, partitionCount := o.members[header.View-txn.InitialView].Without(home), o.topology.GetPartitionCount(home)
+	isOpen, reported, covered := false, map[mirror]bool{}, map[uint8]bool{}
+	for _, p := range o.log {
+		switch {
+		case p.Home != home:
+		case p.Kind == commit.Remove:
+			isOpen = isOpen || p.View >= header.View
+		case isOpen && p.View > header.View && witnesses.Contains(p.Witness):
+			if reported[mirror{p.Witness, p.Partition}] = true; p.Seal.Covers(header.Position) {
+				covered[p.Partition] = true
+			}
+			if len(reported) == witnesses.Count()*partitionCount {
+				return len(covered) < partitionCount
+			}
+		}
+	}
+	return false
+}
+
+// checkFencedOutcomes requires that no fenced record was acknowledged, and that every gateway that
+// stayed up has learned of its fenced records, unless it had abandoned them.
+func (s *simulation) checkFencedOutcomes() error {
+	statuses := map[txn.ID]shard.Status{}
+	for _, a := range s.attempts {
+		statuses[a.outcome.ID] = a.outcome.Status
+	}
+	for _, logged := range s.observer.listRecords() {
+		id := logged.record.ID
+		switch status, isComplete := statuses[id]; {
+		case status == shard.StatusNotSequenced || !s.observer.fences.isFencedOff(&logged.record.Header):
+		case status != executor.StatusUnknown:
+			return fmt.Errorf("record %v was acknowledged with status %d, but a fence aborts it", id, status)
+		case !isComplete && s.nodes[id.Origin-1].bootCount == 0:
+			return fmt.Errorf("the gateway of record %v did not learn of its fence", id)
+		}
+	}
+	return nil
+}

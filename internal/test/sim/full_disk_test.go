@@ -1,0 +1,26 @@
+package sim_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/test/sim"
+)
+
+var fullDiskSeedCount = flag.Uint64("full-disk-seeds", 2, "the number of seeds with full disks, from -first-seed")
+
+func deriveFullDiskOptions(seed uint64) sim.Options {
+	options := sim.DeriveOptions(seed)
+	options.Scenario, options.LoadDuration = sim.FullDisks, 10*time.Second
+	return options
+}
+
+func TestFullDiskLosesNothingAcknowledged(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *fullDiskSeedCount, deriveFullDiskOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.FullDiskCount)
+	})
+}

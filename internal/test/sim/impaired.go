@@ -1,0 +1,66 @@
+package sim
+
+import (
+	"fmt"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// handoverTimeout is how long a node with slow links may keep leading a group.
+	handoverTimeout   = 6 * time.Second
+	delayStep         = 100 * time.Millisecond
+	maxDelayStepCount = 9
+)
+
+// findLeader returns the node that sealed the newest batch of stream.
+func (s *simulation) findLeader(stream txn.Stream) *node {
+	newest, _ := s.findNewestBatch(stream)
+	return s.nodes[max(newest.Leader, 1)-1]
+}
+
+// injectQuorumLoss crashes the two other zones in the region of home world's leader. That node keeps its
+// quorum in the other regions, and its own region stops mirroring the global log.
+func (s *simulation) injectQuorumLoss() {
+	location := s.topology.GetLocation(s.findLeader(txn.Stream{Home: s.topology.GetWorld()}).id)
+	for _, id := range s.topology.ListRegionNodes(location.Region) {
+		if s.topology.GetLocation(id).Zone != location.Zone {
+			s.nodes[id-1].crash()
+		}
+	}
+	s.checkCut(s.topology.GetRegions().Without(location.Region), regionCutDuration)
+	s.scheduleUnlessDraining(regionCutDuration, func() {
+		s.startAllNodes()
+		s.injectCut()
+	})
+}
+
+// injectSlowLeader delays the links of the leader of a random stream. It must hand over every group, and
+// all regions must keep committing with each other.
+func (s *simulation) injectSlowLeader() {
+	streams := s.topology.ListStreams()
+	slow := s.findLeader(streams[s.random.IntN(len(streams))])
+	s.network.slowNode, s.network.slowNodeDelay = slow.id, 0
+	// The delay grows in steps, since one gap above the election timeout would replace the leader.
+	for step := range 2 + s.random.IntN(maxDelayStepCount-1) {
+		s.scheduleUnlessDraining(time.Duration(step)*delayStep, func() { s.network.slowNodeDelay += delayStep })
+	}
+	s.scheduleUnlessDraining(handoverTimeout, func() {
+		for _, replica := range slow.logs.GetStatus().Replicas {
+			if replica.Leader == slow.id {
+				slow.check(fmt.Errorf("it still leads stream %v with its links delayed by %v", replica.Stream, s.network.slowNodeDelay))
+			}
+		}
+		for region := range s.topology.GetRegions().All() {
+			for home := range s.topology.GetHomes().Without(region).All() {
+				s.checkCommits(region, home, commitWindow)
+			}
+		}
+	})
+	s.scheduleUnlessDraining(handoverTimeout+commitWindow+time.Millisecond, func() {
+		s.network.slowNode = 0
+		s.summary.CheckedCutCount++
+		s.injectCut()
+	})
+}

@@ -1,0 +1,46 @@
+package sim_test
+
+import (
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/test/sim"
+)
+
+var longCutSeedCount = flag.Uint64("long-cut-seeds", 3, "the number of seeds with a cut past retention, from -first-seed")
+
+func deriveLongCutOptions(seed uint64) sim.Options {
+	return sim.Options{
+		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed%7/6), PartitionCount: 1 + int(seed%5/3),
+		HasUnequalRegions: seed%3 == 2, HasClientTimeouts: seed%4 >= 2,
+		LoadDuration: 48 * time.Second, Scenario: sim.LongCut, RegionRetentionBytes: 64 << 10,
+	}
+}
+
+func TestRegionThatIsCutOffPastRetentionCopiesTheOtherHomes(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *longCutSeedCount, deriveLongCutOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.HomeTransferCount)
+	})
+}
+
+func TestCopyThatOmitsRowsIsCaught(t *testing.T) {
+	t.Parallel()
+	options := deriveLongCutOptions(*firstSeed)
+	options.Defect = sim.DropCopiedRows
+	_, err := sim.Run(options)
+	require.Error(t, err)
+	require.Regexp(t, "diverged|serial execution", err.Error())
+}
+
+func TestCutWithinRetentionHealsByReplay(t *testing.T) {
+	t.Parallel()
+	options := deriveLongCutOptions(1)
+	options.RegionRetentionBytes, options.LoadDuration = 0, 34*time.Second
+	summary, err := sim.Run(options)
+	require.NoError(t, err)
+	require.Zero(t, summary.HomeTransferCount)
+}

@@ -1,0 +1,204 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+)
+
+// The relations of the simulated schema. A row is an integer followed by an optional reference.
+const (
+	// accounts has keys (id).
+	accounts txn.RelationID = iota + 1
+	// items has keys (id, number).
+	items
+	// rates has keys (id) in the Global home.
+	rates
+)
+
+type operationKind uint8
+
+const (
+	// readValue adds the key's integer to the accumulator.
+	readValue operationKind = iota
+	// writeValue sets the key's integer from Amount and the accumulator, keeping its reference.
+	writeValue
+	deleteRow
+	// addGuarded adds Amount unless the result would be negative, in which case the transaction fails.
+	addGuarded
+	// appendItem increments the account at Key, and inserts an item whose key holds the new value.
+	appendItem
+	// scanForward and scanReverse add up to Amount rows under the prefix Key to the accumulator.
+	scanForward
+	scanReverse
+	// storePersonal gives the row at Key the reference that the program defines.
+	storePersonal
+	// copyPersonal copies the account's reference to its item number Amount.
+	copyPersonal
+	// eraseSubject removes the references of the account at Key and of its items.
+	eraseSubject
+)
+
+type operation struct {
+	Kind   operationKind
+	Key    txn.Key
+	Amount int64
+}
+
+// program stands in for SQL: it uses every method of kv.Store, and its result depends on all that it
+// read.
+type program struct {
+	Operations []operation
+	Reference  txn.Reference
+}
+
+var errGuardFailed = errors.New("guard failed")
+
+func buildRow(number int64, reference *txn.Reference) row.Row {
+	built := row.Row(nil).AppendInt(number)
+	if reference != nil {
+		built = built.AppendReference(*reference)
+	}
+	return built
+}
+
+func parseRow(encoded row.Row) (number int64, reference *txn.Reference) {
+	var field row.Field
+	rest := encoded.DecodeNext(&field)
+	number = field.Int
+	if rest.DecodeNext(&field); field.Tag == row.TagReference {
+		reference = &field.Reference
+	}
+	return number, reference
+}
+
+// buildItemPrefix returns the prefix of the items of an account.
+func buildItemPrefix(account txn.Key) txn.Key {
+	return append(txn.NewKey(account.GetHome(), items), account.PartitionValue()...)
+}
+
+// evaluate is the simulation's globallog.Evaluator.
+func evaluate(_ *globallog.Snapshot, store kv.Store, encoded []byte, _ bool) ([]byte, bool, error) {
+	var p program
+	if err := json.Unmarshal(encoded, &p); err != nil {
+		return nil, false, err
+	}
+	accumulator, err := p.run(store)
+	results := row.Row(nil).AppendInt(accumulator)
+	if errors.Is(err, errGuardFailed) {
+		return results, false, nil
+	}
+	return results, err == nil, err
+}
+
+func (p *program) run(store kv.Store) (int64, error) {
+	execution := programExecution{store: store, reference: p.Reference}
+	for _, o := range p.Operations {
+		if err := execution.apply(o); err != nil {
+			return execution.accumulator, err
+		}
+	}
+	return execution.accumulator, nil
+}
+
+type programExecution struct {
+	store       kv.Store
+	reference   txn.Reference
+	accumulator int64
+}
+
+func (x *programExecution) accumulate(number int64) {
+	x.accumulator = (x.accumulator*31 + number + 1) % 1_000_003
+}
+
+func (x *programExecution) apply(o operation) error {
+	switch o.Kind {
+	case addGuarded:
+		return x.addGuarded(o)
+	case scanForward, scanReverse:
+		return x.scan(o)
+	case deleteRow:
+		return x.store.Put(o.Key, nil)
+	case eraseSubject:
+		if err := x.erase(o.Key); err != nil {
+			return err
+		}
+		return x.erase(buildItemPrefix(o.Key))
+	}
+	current, err := x.store.Get(o.Key, 0)
+	if err != nil {
+		return err
+	}
+	number, reference := parseRow(current)
+	x.accumulate(number)
+	switch o.Kind {
+	case writeValue:
+		return x.store.Put(o.Key, buildRow(o.Amount+x.accumulator%7, reference))
+	case appendItem:
+		if err := x.store.Put(o.Key, buildRow(number+1, reference)); err != nil {
+			return err
+		}
+		return x.store.Put(buildItemPrefix(o.Key).AppendInt(number%16), buildRow(x.accumulator, nil))
+	case storePersonal:
+		return x.store.Put(o.Key, buildRow(number, &x.reference))
+	case copyPersonal:
+		return x.store.Put(buildItemPrefix(o.Key).AppendInt(o.Amount), buildRow(number, reference))
+	default:
+		return nil
+	}
+}
+
+func (x *programExecution) addGuarded(o operation) error {
+	return x.store.Add(o.Key, []row.Delta{{Field: 0, Amount: o.Amount}}, func(low, high row.Row) (kv.Decision, error) {
+		lowest, _ := parseRow(low)
+		highest, _ := parseRow(high)
+		switch {
+		case low == nil:
+			return kv.Skip, nil
+		case highest+o.Amount < 0:
+			return kv.Skip, errGuardFailed
+		case lowest+o.Amount < 0:
+			return kv.Ambiguous, nil
+		default:
+			x.accumulate(o.Amount)
+			return kv.Apply, nil
+		}
+	})
+}
+
+func (x *programExecution) scan(o operation) error {
+	var flags kv.Flags
+	if o.Kind == scanReverse {
+		flags = kv.Reverse
+	}
+	remaining := o.Amount
+	return x.store.Scan(txn.NewPrefixSpan(o.Key), flags, func(key txn.Key, value row.Row) (bool, error) {
+		number, _ := parseRow(value)
+		x.accumulate(number + int64(key[len(key)-1]))
+		remaining--
+		return remaining > 0, nil
+	})
+}
+
+func (x *programExecution) erase(prefix txn.Key) error {
+	span := txn.NewPrefixSpan(prefix)
+	if err := x.store.Erase(span); err != nil {
+		return err
+	}
+	var keys []txn.Key
+	var numbers []int64
+	err := x.store.Scan(span, 0, func(key txn.Key, value row.Row) (bool, error) {
+		if number, reference := parseRow(value); reference != nil {
+			keys, numbers = append(keys, key), append(numbers, number)
+		}
+		return true, nil
+	})
+	for i := 0; i < len(keys) && err == nil; i++ {
+		err = x.store.Put(keys[i], buildRow(numbers[i], nil))
+	}
+	return err
+}

@@ -1,0 +1,322 @@
+// Package sim runs a whole cluster on one goroutine with simulated time, links and disks. The log
+// servers (Raft, sequencers, mirrors) and executors (commit rule, shards, eras, checkpoints) are the
+// production code; a small key-value language stands in for SQL. Everything that clients see is then
+// compared with serial execution in position order. A run is a function of its Options.
+package sim
+
+import (
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
+	"github.com/domicile-db/domicile/internal/test/sim/eventqueue"
+)
+
+const (
+	startTime = txn.Time(1_800_000_000_000_000)
+	// recoveryTimeout is how long a healed cluster may take to finish everything that was sequenced.
+	recoveryTimeout = 60 * time.Second
+	clientInterval  = 4 * time.Millisecond
+)
+
+// Defect is a fault outside the promises, planted to show that the checks can fail.
+type Defect uint8
+
+// The defects.
+const (
+	NoDefect Defect = iota
+	// LoseSyncedWrites makes a crash of all nodes also lose the last second of synced data.
+	LoseSyncedWrites
+	// CorruptExecution makes the nodes of one region skip the writes of some transactions.
+	CorruptExecution
+	// LeakPersonalSection copies personal sections into a message to another region.
+	LeakPersonalSection
+	// VoteWithEmptyDisk lets a replica whose logs were wiped vote at once.
+	VoteWithEmptyDisk
+	// DropSnapshotRows makes the receiver of a snapshot store only the rows of its last chunk.
+	DropSnapshotRows
+	// SkipCertification makes each home take its own log as certified.
+	SkipCertification
+	// SkipFreeze makes mirrors report their frontiers without freezing.
+	SkipFreeze
+	// DropReports keeps every fence open.
+	DropReports
+	// DropDetours loses every message that takes a detour.
+	DropDetours
+	// TrustOwnClock makes each node use its wall clock without the correction.
+	TrustOwnClock
+	// AcknowledgeBeforeSync reports each write job as finished before its files are written.
+	AcknowledgeBeforeSync
+	// KeepSupersededNode lets the old incarnation of a moved node talk to nodes that know of the move.
+	KeepSupersededNode
+	// DropCopiedRows makes the source of a copy past retention omit the rows of each page.
+	DropCopiedRows
+)
+
+// Options determines a run.
+type Options struct {
+	Seed                                      uint64
+	RegionCount, NodesPerZone, PartitionCount int
+	// LoadDuration is how long clients and faults run.
+	LoadDuration time.Duration
+	Scenario     Scenario
+	// LogRetention is logserver.Retention.MaxAge.
+	LogRetention time.Duration
+	// RegionRetentionBytes is logserver.Retention.MaxRegionBytes.
+	RegionRetentionBytes uint64
+	// HasUnequalRegions gives each zone of the first region one more node.
+	HasUnequalRegions bool
+	Defect            Defect
+	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
+	// node fails.
+	OutageNode txn.NodeID
+	// HasClientTimeouts makes clients abandon some records, and then ask for their status.
+	HasClientTimeouts bool
+	// In the scenario SlowRegion, AddedRoundTrip slows the region that is SlowRegionOffset after that of the
+	// global log's leader.
+	AddedRoundTrip   time.Duration
+	SlowRegionOffset txn.Home
+}
+
+// DeriveOptions returns the cluster shape and duration that a seed is run on.
+func DeriveOptions(seed uint64) Options {
+	options := Options{
+		Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1 + int(seed/2%3), PartitionCount: 1 + int(seed/6%2),
+		LoadDuration: 8 * time.Second, LogRetention: time.Duration(1+seed%7) * 500 * time.Millisecond,
+	}
+	if seed%5 == 2 {
+		// Long enough for nodes to restart on truncated logs.
+		options.LoadDuration = 3 * txn.MaxRecordLifetime
+	}
+	return options
+}
+
+// Summary says what a run exercised.
+type Summary struct {
+	// Trace is a hash of every delivered message and its time.
+	Trace         uint64
+	OutcomeCounts map[shard.Status]int
+	// TicketCounts counts the records with an unknown outcome by their last status.
+	TicketCounts [txnstatus.Committed + 1]int
+	// CrossBorderCount is the number of cross-border records that the commit rule commits, and
+	// PartialCount the number that only some homes accepted.
+	CrossBorderCount, PartialCount           int
+	ReadCount, CrashCount, AmbiguousAddCount int
+	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
+	WipedLogCount, RestoredLogCount int
+	// SnapshotCount is the number of snapshots that nodes installed.
+	SnapshotCount int
+	// HomeTransferCount is the number of times that a node completed a copy of other homes' rows.
+	HomeTransferCount int
+	// FullDiskCount is the number of times that a node stopped because a log write failed.
+	FullDiskCount int
+	// UnansweredCount is the number of records whose node is still waiting for their outcome.
+	UnansweredCount int
+	// MaxHomedLatency is the longest time from submitting a record that is not global to its outcome.
+	MaxHomedLatency time.Duration
+	// FencedCount is the number of records that a fence aborted, and FencedAcceptedCount the number of
+	// those that every home had accepted.
+	ViewChangeCount, FencedCount, FencedAcceptedCount int
+	// CheckedCutCount is the number of cuts during which progress was required, and MaxSettleTime the
+	// longest time that a transaction was in doubt on the connected side of one.
+	CheckedCutCount int
+	MaxSettleTime   time.Duration
+	ClockFaultCount int
+	MoveCount       int
+	Latencies       []LatencySample
+}
+
+type simulation struct {
+	options  Options
+	random   *rand.Rand
+	topology *placement.Topology
+	now      txn.Time
+	events   eventqueue.Queue
+	failure  error
+
+	nodes    []*node
+	network  network
+	observer *logObserver
+	seals    sealChecker
+	trace    *xxhash.Digest
+	summary  Summary
+
+	nextReferenceSerial uint64
+	attempts            []attempt
+	reads               []observedRead
+	tickets             []*ticketHistory
+	// acknowledged holds, by region and home, the highest position that the region has acknowledged.
+	acknowledged [][]txn.Position
+	isDraining   bool
+	// isRestoringLogs is set while a zone is given old log files, which no other fault may overlap.
+	isRestoringLogs bool
+	// isolatedProcesses is a cut that tells the incarnations of one node apart.
+	isolatedProcesses map[*node]bool
+	// finalSeal lies above every record, and every node has executed through it.
+	finalSeal txn.Seal
+}
+
+// Run simulates a cluster under load and faults, heals it, and returns the first broken promise.
+func Run(options Options) (Summary, error) {
+	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, trace: xxhash.New()}
+	var err error
+	if s.topology, err = options.buildTopology(); err != nil {
+		return Summary{}, err
+	}
+	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
+	for range options.RegionCount {
+		s.acknowledged = append(s.acknowledged, make([]txn.Position, s.topology.GetHomes().Count()))
+	}
+	for id := range s.topology.GetNodeCount() {
+		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
+	}
+	s.startClockFaults()
+	s.startAllNodes()
+	s.schedule(time.Second, s.runClient)
+	switch options.Scenario {
+	case MixedFaults:
+		s.schedule(2*time.Second, s.injectFaults)
+	case FullDisks:
+		s.schedule(2*time.Second, s.injectFullDisk)
+	case Moves:
+		s.schedule(2*time.Second, s.injectMove)
+	case SlowRegion:
+		s.network.disorderRate = 0
+		s.schedule(4*time.Second, s.injectSlowRegion)
+	case LongCut:
+		s.followHomeLogs()
+		s.schedule(2*time.Second, s.injectLongCut)
+	default:
+		// Round trips of up to 300 ms, as between the farthest real regions.
+		s.network.wideAreaDelay *= 2
+		s.schedule(2*time.Second, s.injectCut)
+	}
+	s.runFor(options.LoadDuration)
+
+	s.isDraining = true
+	s.network.heal()
+	s.startAllNodes()
+	s.awaitQuiescence()
+	if s.failure == nil {
+		s.check(s.checkHistory())
+	}
+	return s.summarize(), s.failure
+}
+
+// check ends the run if err is the first failure.
+func (s *simulation) check(err error) {
+	if err != nil && s.failure == nil {
+		s.failure = fmt.Errorf("%+v, at %v: %w", s.options, s.now.Sub(startTime), err)
+	}
+}
+
+func (s *simulation) schedule(delay time.Duration, run func()) {
+	s.events.Push(s.now.Add(delay), run)
+}
+
+func (s *simulation) runFor(duration time.Duration) {
+	end := s.now.Add(duration)
+	for s.failure == nil && s.events.HasEventBy(end) {
+		next := s.events.Pop()
+		s.now = next.Time
+		next.Run()
+	}
+	if s.failure == nil {
+		s.now = end
+	}
+}
+
+// drawDuration returns a uniform duration below limit.
+func (s *simulation) drawDuration(limit time.Duration) time.Duration {
+	return time.Duration(s.random.Int64N(int64(limit)))
+}
+
+// drawDelay returns a delay that is usually short and now and then long.
+func (s *simulation) drawDelay() time.Duration {
+	if s.random.IntN(50) == 0 {
+		return s.drawDuration(30 * time.Millisecond)
+	}
+	return s.drawDuration(500 * time.Microsecond)
+}
+
+func (s *simulation) pickNode() *node { return s.nodes[s.random.IntN(len(s.nodes))] }
+
+func (s *simulation) runClient() {
+	if s.isDraining || s.options.Scenario == SlowRegion {
+		return
+	}
+	if n := s.pickNode(); n.executor != nil && s.random.IntN(3) == 0 {
+		s.startRead(n)
+	} else if n.executor != nil {
+		s.startTransaction(n)
+	}
+	s.schedule(s.drawDuration(2*s.getClientInterval()), s.runClient)
+}
+
+// awaitQuiescence runs the healed cluster until every node has executed everything.
+func (s *simulation) awaitQuiescence() {
+	// After this no record is in flight, since each has reached its log or expired.
+	s.runFor(10 * time.Second)
+	for deadline := s.now.Add(recoveryTimeout); s.failure == nil; {
+		s.finalSeal = s.nodes[0].executor.GetFrontier(0)
+		s.runFor(time.Second)
+		if s.failure != nil || s.isQuiescent() {
+			return
+		}
+		if s.now > deadline {
+			s.check(errors.New("the healed cluster did not finish its transactions"))
+		}
+	}
+}
+
+func (s *simulation) isQuiescent() bool {
+	for _, n := range s.nodes {
+		if !n.executor.IsCaughtUp() || n.executor.GetStatistics().PendingCount > 0 || n.executor.GetNewestEra() != s.finalSeal.Era ||
+			n.executor.GetNewestView().Members != s.topology.GetRegions() {
+			return false
+		}
+		for home := range s.topology.GetHomes().All() {
+			if n.executor.GetFrontier(home).Less(s.finalSeal) {
+				return false
+			}
+		}
+	}
+	return s.now.Sub(s.finalSeal.Time) < 2*time.Second
+}
+
+func (s *simulation) summarize() Summary {
+	summary := s.summary
+	summary.Trace, summary.ReadCount, summary.OutcomeCounts = s.trace.Sum64(), len(s.reads), map[shard.Status]int{}
+	for _, a := range s.attempts {
+		summary.OutcomeCounts[a.outcome.Status]++
+	}
+	summary.ViewChangeCount = len(s.observer.fences.members) - 1
+	for _, logged := range s.observer.records {
+		isFencedOff := s.observer.fences.isFencedOff(&logged.record.Header)
+		if isFencedOff {
+			summary.FencedCount++
+		}
+		if logged.homes != logged.record.Homes {
+			summary.PartialCount++
+		} else if isFencedOff {
+			summary.FencedAcceptedCount++
+		} else if logged.record.IsCrossBorder() {
+			summary.CrossBorderCount++
+		}
+	}
+	for _, n := range s.nodes {
+		if n.executor != nil {
+			summary.HomeTransferCount += int(n.executor.GetHomeTransferCount())
+			summary.UnansweredCount += n.unansweredCount
+			summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
+		}
+	}
+	return summary
+}

@@ -1,0 +1,80 @@
+package sim
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+const (
+	// The scenario SlowRegion measures for healthyDuration, and then for slowDuration with the fault and for
+	// healedDuration after it.
+	healthyDuration, slowDuration, healedDuration = 5 * time.Second, 12 * time.Second, 3 * time.Second
+	maxRealRoundTrip                              = 300 * time.Millisecond
+	globalWriteInterval                           = time.Second
+	latencyProbeInterval                          = 20 * time.Millisecond
+)
+
+// LatencySample is one transaction of the scenario SlowRegion that does not involve the slow region.
+type LatencySample struct {
+	// StartedAt is relative to the start of the fault.
+	StartedAt time.Duration
+	// Latency includes the retries.
+	Latency      time.Duration
+	Region, Home txn.Home
+	LateCount    int
+}
+
+// getWideAreaDelay returns the one-way delay between two different regions.
+func (w *network) getWideAreaDelay(source, destination txn.Home) time.Duration {
+	s := w.simulation
+	if s.options.Scenario != SlowRegion {
+		return w.wideAreaDelay
+	}
+	roundTrip, err := devcluster.RTTZalenta.GetRoundTrip(s.topology.GetHomeName(source), s.topology.GetHomeName(destination))
+	if s.check(err); w.slowRegions.Contains(source) || w.slowRegions.Contains(destination) {
+		roundTrip += s.options.AddedRoundTrip
+	}
+	return roundTrip / 2
+}
+
+// injectSlowRegion adds Options.AddedRoundTrip at once to the links of one region, and measures the writes
+// of the others. These conflict with nothing, so any wait is the system's own.
+func (s *simulation) injectSlowRegion() {
+	if !s.isRecovered() {
+		s.scheduleUnlessDraining(cutCheckInterval, s.injectSlowRegion)
+		return
+	}
+	leaderRegion := s.findLeader(txn.GlobalStream).region
+	slow := (leaderRegion + s.options.SlowRegionOffset) % txn.Home(s.options.RegionCount)
+	others, delay := s.topology.GetRegions().Without(slow), healthyDuration+s.drawDuration(time.Second)
+	faultAt := s.now.Add(delay)
+	s.scheduleUnlessDraining(delay, func() { s.network.slowRegions = txn.NewHomeSet(slow) })
+	s.scheduleUnlessDraining(delay+slowDuration, func() { s.network.slowRegions = 0 })
+	for offset := time.Duration(0); offset < delay+slowDuration+healedDuration; offset += latencyProbeInterval {
+		s.scheduleUnlessDraining(offset, func() { s.startLatencyProbe(faultAt, s.pickRegion(others), s.pickRegion(others)) })
+		if offset%globalWriteInterval == 0 {
+			s.scheduleUnlessDraining(offset, func() {
+				write := operation{Kind: writeValue, Key: txn.NewKey(txn.Global, rates).AppendInt(0), Amount: s.random.Int64N(30)}
+				s.submit(&clientTransaction{node: s.pickNode(), program: program{Operations: []operation{write}}})
+			})
+		}
+	}
+}
+
+// startLatencyProbe writes new rows of region and of home through a node of region.
+func (s *simulation) startLatencyProbe(faultAt txn.Time, region, home txn.Home) {
+	nodes, startedAt, index := s.topology.ListRegionNodes(region), s.now, len(s.summary.Latencies)
+	t := &clientTransaction{node: s.nodes[nodes[s.random.IntN(len(nodes))]-1]}
+	for _, home := range slices.Compact([]txn.Home{region, home}) {
+		t.program.Operations = append(t.program.Operations, operation{Kind: writeValue, Key: txn.NewKey(home, accounts).AppendInt(int64(accountCount + index))})
+	}
+	// A transaction that never commits keeps this latency.
+	s.summary.Latencies = append(s.summary.Latencies, LatencySample{StartedAt: startedAt.Sub(faultAt), Latency: time.Hour, Region: region, Home: home})
+	t.onCommit = func() {
+		s.summary.Latencies[index].Latency, s.summary.Latencies[index].LateCount = s.now.Sub(startedAt), t.lateCount
+	}
+	s.submit(t)
+}

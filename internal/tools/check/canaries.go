@@ -1,0 +1,47 @@
+package check
+
+import (
+	"github.com/domicile-db/domicile/internal/tools/audit"
+	"github.com/domicile-db/domicile/internal/tools/check/history"
+	"github.com/domicile-db/domicile/internal/tools/check/verify"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+// checkCanaries searches the files of a stopped cluster for personal values outside their home. A
+// search that could find nothing would prove nothing, so it must also find each region's own values on
+// its nodes, and a shared value on every node and on the links.
+func checkCanaries(report verify.Report, manifest *devcluster.Manifest, captureDirectory string) {
+	search := func(root, text string, isExpected bool) {
+		switch paths, err := audit.ListFilesWith(root, text); {
+		case err != nil:
+			report.CheckNoError(verify.Residency, "search "+root, err)
+		case isExpected:
+			report.Check(verify.Residency, len(paths) > 0, "the search is not valid: it found no %q in %s", text, root)
+		default:
+			report.Check(verify.Residency, len(paths) == 0, "found %q in %v", text, paths)
+		}
+	}
+	for _, node := range manifest.Nodes {
+		search(node.LogFile, history.CanaryPrefix, false)
+		search(node.DataDirectory, history.SharedMarker, true)
+		search(node.DataDirectory, history.RefusedCanary, false)
+		for _, home := range manifest.ListRegions() {
+			if home != node.Region {
+				search(node.DataDirectory, history.CanaryPrefix+home+"-", false)
+			}
+		}
+	}
+	for _, home := range manifest.ListRegions() {
+		// With several nodes in a zone, some store none of a home's few subjects.
+		isFound := false
+		for _, node := range manifest.Nodes {
+			if node.Region == home && !isFound {
+				paths, _ := audit.ListFilesWith(node.DataDirectory, history.CanaryPrefix+home+"-")
+				isFound = len(paths) > 0
+			}
+		}
+		report.Check(verify.Residency, isFound, "the search is not valid: it found no personal value of %s in its home", home)
+	}
+	search(captureDirectory, history.CanaryPrefix, false)
+	search(captureDirectory, history.SharedMarker, true)
+}

@@ -1,0 +1,63 @@
+package client
+
+import (
+	"context"
+	"fmt"
+
+	"github.com/domicile-db/domicile/internal/tools/check/history"
+)
+
+// PurgeEvidence says which personal values the files of a home must and must not hold.
+type PurgeEvidence struct {
+	// Live holds the values that rows refer to. Dead holds every other value that a client sent.
+	Live, Dead []string
+}
+
+// WaitForPurge makes one more erasure in each home, and returns once domicile.erasures reports every erasure
+// purged. It changes subjects, so it must follow ReadFinalState.
+func (w *Workload) WaitForPurge(ctx context.Context) (evidence PurgeEvidence, err error) {
+	isLive := map[string]bool{}
+	for _, home := range w.regions {
+		erased, control := history.CanaryPrefix+home+"-last-erased", history.CanaryPrefix+home+"-control"
+		evidence.Dead = append(evidence.Dead, erased)
+		collectValues := func(rows [][]string) error {
+			for _, row := range rows {
+				isLive[row[1]] = true
+			}
+			return nil
+		}
+		for _, s := range []*statement{
+			newStatement(updateSecret, home, 0, erased), newStatement(updateSecret, home, 1, control),
+			newStatement(fmt.Sprintf("CALL domicile.erase('subjects', '%s', 0)", home)),
+			newStatement(selectSubjects, home).withConsumer(collectValues), newStatement(selectCopies, home).withConsumer(collectValues),
+		} {
+			if err := w.retryAfterAnyError(ctx, w.gateways[home][0], func(c *connection) error { return c.runStatements(ctx, s) }); err != nil {
+				return PurgeEvidence{}, err
+			}
+		}
+		evidence.Live = append(evidence.Live, control)
+	}
+	// The homes purge concurrently, so the waits start after the last erasure.
+	for _, home := range w.regions {
+		s := newStatement("SELECT count(*), count(purged_at), max(pending_nodes) FROM domicile.erasures").withConsumer(func(rows [][]string) error {
+			if total, purged := rows[0][0], rows[0][1]; total == "0" || purged != total {
+				return fmt.Errorf("%s of %s erasures are purged in %s, pending on %q", purged, total, home, rows[0][2])
+			}
+			return nil
+		})
+		if err := w.retryAfterAnyError(ctx, w.gateways[home][0], func(c *connection) error { return c.runStatements(ctx, s) }); err != nil {
+			return PurgeEvidence{}, err
+		}
+	}
+	for _, o := range w.history.Operations {
+		if o.Kind != history.KindWriteSecret {
+			continue
+		}
+		if value := o.Secrets[0].Value; isLive[value] {
+			evidence.Live = append(evidence.Live, value)
+		} else {
+			evidence.Dead = append(evidence.Dead, value)
+		}
+	}
+	return evidence, nil
+}

@@ -1,0 +1,83 @@
+package csvimport
+
+import (
+	"context"
+	"fmt"
+	"maps"
+	"slices"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+)
+
+// ledgerVersion starts each digest. It covers the table's definition, the chunk boundaries and the hash.
+const ledgerVersion = "1:"
+
+// ledger is the rows of table domicile_imports for one import. A chunk's transaction inserts its
+// entry, so the primary key lets each chunk commit at most once, and the entry proves that it has.
+type ledger struct {
+	// schema is that of the target, because a write of a global table may touch no homed row.
+	schema     string
+	tableOID   uint32
+	importName string
+}
+
+// digestsByLine maps the first line of each chunk to its digest.
+type digestsByLine map[int]string
+
+func (l ledger) getTableName() string { return l.schema + ".domicile_imports" }
+
+func (l ledger) createTable(ctx context.Context, connection *pgx.Conn) error {
+	var exists bool
+	if err := connection.QueryRow(ctx, "SELECT to_regclass($1) IS NOT NULL", l.getTableName()).Scan(&exists); err != nil || exists {
+		return err
+	}
+	homeType := "region"
+	if l.schema == "global" {
+		homeType = "text"
+	}
+	statement := fmt.Sprintf("CREATE TABLE IF NOT EXISTS %s (home %s, table_oid bigint, name text, first_line bigint, row_count bigint NOT NULL, "+
+		"digest text NOT NULL, PRIMARY KEY (home, table_oid, name, first_line))", l.getTableName(), homeType)
+	_, err := connection.Exec(ctx, statement)
+	if getCode(err) == sqlerr.InsufficientPrivilege {
+		return fmt.Errorf("%w; have a superuser run: %s; GRANT SELECT, INSERT ON %s TO %s",
+			err, statement, l.getTableName(), pgx.Identifier{connection.Config().User}.Sanitize())
+	}
+	return err
+}
+
+func (l ledger) formatInsert(c *chunk) string {
+	return fmt.Sprintf("INSERT INTO %s VALUES (%s, %d, %s, %d, %d, '%s')",
+		l.getTableName(), builtin.QuoteLiteral(c.home), l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines), c.digest)
+}
+
+// hasEntry reports whether c has committed.
+func (l ledger) hasEntry(ctx context.Context, connection *pgx.Conn, c *chunk) (exists bool, err error) {
+	err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+l.getTableName()+" WHERE home = $1 AND table_oid = $2 AND name = $3 AND first_line = $4 AND digest = $5)",
+		c.home, l.tableOID, l.importName, c.lines[0], c.digest).Scan(&exists)
+	return exists, err
+}
+
+// loadEntries returns the committed chunks. It fails if one is not among expected, the file's chunks.
+func (l ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine) (digestsByLine, error) {
+	rows, _ := connection.Query(ctx, "SELECT first_line, digest FROM "+l.getTableName()+" WHERE table_oid = $1 AND name = $2", l.tableOID, l.importName)
+	committed, differing := digestsByLine{}, digestsByLine{}
+	var line int
+	var digest string
+	if _, err := pgx.ForEachRow(rows, []any{&line, &digest}, func() error {
+		if committed[line] = digest; digest != expected[line] {
+			differing[line] = digest
+		}
+		return nil
+	}); err != nil {
+		return nil, err
+	}
+	if len(differing) > 0 {
+		return nil, fmt.Errorf("line %d: the chunk that starts there differs from the one that import %q has committed; "+
+			"restore those lines and their line numbers, or use another --name if this is a new file",
+			slices.Min(slices.Collect(maps.Keys(differing))), l.importName)
+	}
+	return committed, nil
+}

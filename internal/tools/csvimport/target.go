@@ -1,0 +1,105 @@
+package csvimport
+
+import (
+	"context"
+	"fmt"
+	"regexp"
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// target describes the table, and the gateway that the rows are sent to.
+type target struct {
+	oid          uint32
+	schema, name string
+	// home is the home of all rows, or "" if a column names it.
+	home          string
+	gatewayRegion string
+	columns       []column
+}
+
+type column struct {
+	name                                 string
+	valueType                            value.Type
+	isHome, isPersonal, isKey, isNotNull bool
+}
+
+func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*target, error) {
+	rows, _ := connection.Query(ctx, `
+		SELECT t.oid, d.table_schema, d.table_name, coalesce(d.table_home, ''), domicile.current_region(),
+			d.column_name, a.atttypid, d.is_home, d.is_personal, a.attnotnull,
+			EXISTS (SELECT FROM pg_constraint k WHERE k.conrelid = t.oid AND k.contype = 'p' AND a.attnum = ANY (k.conkey))
+		FROM pg_class t JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_attribute a ON a.attrelid = t.oid
+			JOIN domicile.columns d ON d.table_schema = n.nspname AND d.table_name = t.relname AND d.column_name = a.attname
+		WHERE t.oid = to_regclass($1) ORDER BY a.attnum`, table)
+	var t target
+	var c column
+	var typeOID uint32
+	_, err := pgx.ForEachRow(rows, []any{
+		&t.oid, &t.schema, &t.name, &t.home, &t.gatewayRegion, &c.name, &typeOID, &c.isHome, &c.isPersonal, &c.isNotNull, &c.isKey,
+	}, func() error {
+		c.valueType, _ = value.LookupOID(typeOID)
+		t.columns = append(t.columns, c)
+		return nil
+	})
+	if err == nil && len(t.columns) == 0 {
+		err = fmt.Errorf("table %q does not exist", table)
+	}
+	return &t, err
+}
+
+// resolveColumns returns the column for each of names, ignoring case unless a name
+// matches exactly. Its error does not quote a name, which is a value if the file has no header.
+func (t *target) resolveColumns(names []string) ([]column, error) {
+	var columns []column
+	for position, name := range names {
+		index := slices.IndexFunc(t.columns, func(c column) bool { return c.name == name })
+		if index < 0 {
+			index = slices.IndexFunc(t.columns, func(c column) bool { return strings.EqualFold(c.name, name) })
+		}
+		if index < 0 && name != strings.TrimSpace(name) {
+			return nil, fmt.Errorf("field %d has surrounding spaces, which in CSV are part of a field", position+1)
+		}
+		if index < 0 {
+			return nil, fmt.Errorf("field %d names no column of %s (%s)", position+1, t.name, formatColumnList(t.columns))
+		}
+		if slices.Contains(columns, t.columns[index]) {
+			return nil, fmt.Errorf("field %d repeats column %q", position+1, t.columns[index].name)
+		}
+		columns = append(columns, t.columns[index])
+	}
+	return columns, nil
+}
+
+func formatColumnList(columns []column) string {
+	names := make([]string, len(columns))
+	for index, c := range columns {
+		names[index] = pgx.Identifier{c.name}.Sanitize()
+	}
+	return strings.Join(names, ", ")
+}
+
+// unambiguousDate matches the start of a date whose fields have only one reading.
+var unambiguousDate = regexp.MustCompile(`^\s*(\d{4}|[+-]?(?i:infinity))`)
+
+// checkField returns an error that does not quote f: in a malformed row any field may be personal.
+func (c *column) checkField(f field) error {
+	switch kind := c.valueType.Kind; {
+	case f.isNull && c.isNotNull:
+		return fmt.Errorf("column %q must not be NULL", c.name)
+	case f.isNull || kind.IsText():
+		return nil
+	case (kind == value.Date || kind == value.Timestamp || kind == value.Timestamptz) && !unambiguousDate.MatchString(f.text):
+		return fmt.Errorf("column %q needs a date that starts with its year, such as 2024-01-31", c.name)
+	}
+	if _, err := value.ParseText(c.valueType, f.text, time.UTC); err != nil {
+		return fmt.Errorf("column %q has an invalid value for type %s (SQLSTATE %s)", c.name, c.valueType, sqlerr.Convert(err).Code)
+	}
+	return nil
+}

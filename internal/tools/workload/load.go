@@ -1,0 +1,241 @@
+package workload
+
+import (
+	"context"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"strconv"
+	"strings"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+)
+
+const (
+	// ridersPerBlock riders, with their accounts, drivers and trips, are the unit of work of one session.
+	ridersPerBlock = 250
+	rowsPerInsert  = 250
+	// Concurrent inserts into a personal unique index conflict when they share one of its coarse buckets,
+	// so riders are inserted in small transactions. All drivers together run about totalRiderInsertCount at a time.
+	ridersPerInsert       = 25
+	totalRiderInsertCount = 16
+	minRiderInsertCount   = 4
+	loadSessionsPerRegion = 24
+	// ridersPerRound bounds how far the foreign copies fall behind: a region never applies backpressure to
+	// another, so the loader waits for all regions between rounds.
+	ridersPerRound = 50_000
+)
+
+// Load creates the schema and inserts about riderCount riders with their accounts, drivers and trips. It resumes an
+// interrupted load. If the database already has a dataset, that dataset's size applies instead of riderCount.
+// With several drivers each inserts its share, and driver 0 creates the schema.
+func Load(ctx context.Context, unchecked Target, riderCount int64) error {
+	target, err := unchecked.normalize()
+	if err != nil {
+		return err
+	}
+	if riderCount < 1 {
+		return fmt.Errorf("rider count %d must be positive", riderCount)
+	}
+	status, token, err := initializeSchema(ctx, target, riderCount)
+	if err != nil {
+		return err
+	}
+	if !slices.Contains(status.isComplete, false) {
+		target.printProgress("load: using the %d riders that the database already holds", status.data.countRiders())
+		return nil
+	}
+	if len(status.isComplete) != target.DriverCount {
+		return fmt.Errorf("the incomplete load started with driver count %d and cannot resume with driver count %d",
+			len(status.isComplete), target.DriverCount)
+	}
+	if status.isComplete[target.DriverIndex] {
+		return nil
+	}
+	if err := loadHomes(ctx, target, status.data, token); err != nil {
+		return err
+	}
+	s := newSession(target, 0, 0, token)
+	defer s.close()
+	_, err = s.query(ctx, "UPDATE global.workload_loads SET is_complete = true WHERE loader_index = $1", int64(target.DriverIndex))
+	return err
+}
+
+// initializeSchema returns the load's status and a token that covers the schema.
+func initializeSchema(ctx context.Context, target *Target, riderCount int64) (*loadStatus, string, error) {
+	s := newSession(target, 0, 0, "")
+	defer s.close()
+	for {
+		status, err := readLoadStatus(ctx, s)
+		switch {
+		case err != nil:
+		case status != nil:
+			token, err := s.readTokenAfter(ctx, "SELECT count(*) FROM global.workload_loads")
+			return status, token, err
+		case target.DriverIndex == 0:
+			err = createSchema(ctx, s, riderCount)
+		default:
+			target.printProgress("load: waiting for driver 0 to create the schema")
+			err = sleep(ctx, time.Second)
+		}
+		if err != nil {
+			return nil, "", err
+		}
+	}
+}
+
+// createSchema runs atomic steps and skips those that an earlier attempt committed. The last step publishes the load.
+func createSchema(ctx context.Context, s *session, riderCount int64) error {
+	s.target.printProgress("load: creating the schema")
+	if err := executeSchemaScripts(ctx, s, RidesSQL, loadTableSQL); err != nil {
+		return err
+	}
+	var fareRules, loads [][]any
+	for i, product := range products {
+		fareRules = append(fareRules, []any{product, int64(250 + 50*i), int64(100 + 20*i)})
+	}
+	for i := range s.target.DriverCount {
+		loads = append(loads, []any{int64(i), s.target.joinRegionNames(), riderCount, false})
+	}
+	if err := insertRows(ctx, s, "global.fare_rules", fareRules); err != nil {
+		return err
+	}
+	return insertRows(ctx, s, "global.workload_loads", loads)
+}
+
+// insertRows inserts rows in one transaction. The division of the dataset into transactions is deterministic,
+// so a duplicate key means that an earlier attempt committed all these rows. Run checks the row counts.
+func insertRows(ctx context.Context, s *session, table string, rows [][]any) error {
+	if len(rows) == 0 {
+		return nil
+	}
+	sql := []byte("INSERT INTO " + table + " VALUES ")
+	arguments := make([]any, 0, len(rows)*len(rows[0]))
+	for _, row := range rows {
+		sql = append(sql, '(')
+		for _, field := range row {
+			arguments = append(arguments, field)
+			sql = append(strconv.AppendInt(append(sql, '$'), int64(len(arguments)), 10), ',')
+		}
+		sql = append(sql[:len(sql)-1], "),"...)
+	}
+	_, err := s.query(ctx, strings.TrimSuffix(string(sql), ","), arguments...)
+	if hasCode(err, sqlerr.UniqueViolation) {
+		return nil
+	}
+	return err
+}
+
+func loadHomes(ctx context.Context, target *Target, data dataset, token string) error {
+	start, total := time.Now(), data.countRiders()
+	roundCount := (total + ridersPerRound - 1) / ridersPerRound
+	target.printProgress("load: inserting %d riders and %d trips", total, total*loadedTripsPerRider)
+	for round := range roundCount {
+		group, groupContext := errgroup.WithContext(ctx)
+		for _, home := range data {
+			loader := &homeLoader{homeDataset: home, riderInserts: make(chan struct{}, max(totalRiderInsertCount/target.DriverCount, minRiderInsertCount))}
+			var tasks []sessionTask
+			if round == 0 {
+				// Every driver inserts these, because waitForReplay needs the cities.
+				tasks = append(tasks, loader.insertSharedRows)
+			}
+			blockCount := (home.riderCount + ridersPerBlock - 1) / ridersPerBlock
+			for block := blockCount * round / roundCount; block < blockCount*(round+1)/roundCount; block++ {
+				if int(block)%target.DriverCount == target.DriverIndex {
+					tasks = append(tasks, func(ctx context.Context, s *session) error { return loader.insertBlock(ctx, s, block) })
+				}
+			}
+			group.Go(func() error { return runTasks(groupContext, target, home.index, loadSessionsPerRegion, token, tasks) })
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+		if _, err := waitForReplay(ctx, target); err != nil {
+			return err
+		}
+		target.printProgress("load: %3d%% of %d riders in %.0f s", 100*(round+1)/roundCount, total, time.Since(start).Seconds())
+	}
+	if !target.IsPostgres {
+		return nil
+	}
+	s := newSession(target, 0, 0, "")
+	defer s.close()
+	return s.executeScript(ctx, "ANALYZE")
+}
+
+// homeLoader inserts the rows of one home.
+type homeLoader struct {
+	homeDataset
+	// riderInserts is a semaphore.
+	riderInserts chan struct{}
+}
+
+func (l *homeLoader) insertSharedRows(ctx context.Context, s *session) error {
+	var cities, ledgers [][]any
+	for id := int64(1); id <= cityCount; id++ {
+		cities = append(cities, []any{l.name, id, int64(100)})
+		ledgers = append(ledgers, []any{l.name, id, l.countLoadedTrips(id), int64(0)})
+	}
+	if err := insertRows(ctx, s, "cities", cities); err != nil {
+		return err
+	}
+	if err := insertRows(ctx, s, "city_ledgers", ledgers); err != nil {
+		return err
+	}
+	return l.insertAccounts(ctx, s, l.riderCount+1, l.countAccounts())
+}
+
+func (l *homeLoader) insertAccounts(ctx context.Context, s *session, firstID, lastID int64) error {
+	var accounts [][]any
+	for id := firstID; id <= lastID; id++ {
+		accounts = append(accounts, []any{l.name, id, l.getLoadedBalance(id)})
+	}
+	return insertRows(ctx, s, "accounts", accounts)
+}
+
+func (l *homeLoader) insertBlock(ctx context.Context, s *session, block int64) error {
+	firstID, lastID := block*ridersPerBlock+1, min((block+1)*ridersPerBlock, l.riderCount)
+	canaries := canarySource(rand.Uint64())
+	requestedAt := time.Now().Add(-24 * time.Hour)
+	var riders, drivers, trips [][]any
+	for id := firstID; id <= lastID; id++ {
+		riders = append(riders, []any{l.name, id, canaries.generateText(l.name), canaries.generateText(l.name),
+			canaries.generateText(l.name), l.getPayingAccount(id)})
+		if id%ridersPerDriver == 0 {
+			driverID := id / ridersPerDriver
+			cityID := int64(cityDistribution.selectIndex(l.hashAttribute(driverID, attributeCity)) + 1)
+			drivers = append(drivers, []any{l.name, driverID, canaries.generateText(l.name), canaries.generateCoordinate(),
+				canaries.generateCoordinate(), cityID, (driverID-1)%l.countCells() + 1, true, int64(0)})
+		}
+		for i := range loadedTripsPerRider {
+			tripID := getLoadedTripID(id, i)
+			trips = append(trips, []any{l.name, id, tripID, l.name, tripID%l.countDrivers() + 1, getLoadedTripCity(id),
+				tripCompleted.String(), int64(loadedFareCents), requestedAt.Add(time.Duration(i) * time.Hour),
+				canaries.generateCoordinate(), canaries.generateCoordinate(), canaries.generateText(l.name)})
+		}
+	}
+
+	if err := l.insertAccounts(ctx, s, firstID, lastID); err != nil {
+		return err
+	}
+	if err := insertRows(ctx, s, "drivers", drivers); err != nil {
+		return err
+	}
+	for rows := range slices.Chunk(riders, ridersPerInsert) {
+		l.riderInserts <- struct{}{}
+		err := insertRows(ctx, s, "riders (home, id, name, phone, card_token, account_id)", rows)
+		<-l.riderInserts
+		if err != nil {
+			return err
+		}
+	}
+	for rows := range slices.Chunk(trips, rowsPerInsert) {
+		if err := insertRows(ctx, s, "trips", rows); err != nil {
+			return err
+		}
+	}
+	return nil
+}
