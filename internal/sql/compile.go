@@ -56,7 +56,7 @@ func (c *code) setColumns(columns []plan.Column) {
 }
 
 // compileStatement compiles the text of source, whatever its fingerprint.
-func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStatement, err error) {
+func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStatement, err error) {
 	defer recoverAsError(&err)
 	declaredTypes, literalCount, text, err := source.decodeSource()
 	if err != nil {
@@ -68,6 +68,7 @@ func compileStatement(c *catalog.Catalog, source descriptor) (s *compiledStateme
 	}
 	s = &compiledStatement{}
 	linker, err := plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
+		l.IsVersion1 = e.isVersion1
 		scope := l.NewScope()
 		scope.Parameters, scope.LiteralCount = slices.Clone(declaredTypes), literalCount
 		s.code, err = compileNode(l, scope, node, text)

@@ -16,7 +16,7 @@ type definitionResult struct {
 func compileDefinition(text string) code {
 	return code{effects: plan.Effects{WritesGlobal: true}, run: func(x *execution) (int64, error) {
 		result, err := ddl.Execute(&x.Context, ddl.Request{
-			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, ValidateRoutine: validateRoutine,
+			Text: text, Catalog: x.Catalog, Committed: x.committedCatalog, ValidateRoutine: x.validateRoutine,
 		})
 		if err != nil {
 			return 0, err
@@ -28,6 +28,6 @@ func compileDefinition(text string) code {
 
 func (c *code) isDefinition() bool { return c.command == "" }
 
-func validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
-	return plpgsql.Validate(c, systemRoutines, definition)
+func (x *execution) validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
+	return plpgsql.Validate(c, systemRoutines, definition, x.IsVersion1)
 }

@@ -39,6 +39,9 @@ type Engine struct {
 	// dependencies are unchanged.
 	statements *cache.Cache[*compiledStatement]
 	executions sync.Pool
+	// version1 compiles and caches the statements of programs of version 1. Its isVersion1 is set.
+	version1   *Engine
+	isVersion1 bool
 }
 
 // NewEngine returns an Engine for a cluster whose region with Home h is regionNames[h].
@@ -47,6 +50,7 @@ func NewEngine(regionNames []string) *Engine {
 		regionNames: slices.Clone(regionNames),
 		catalogs:    cache.New[*catalog.Catalog](catalogCacheCapacity),
 		statements:  cache.New[*compiledStatement](statementCacheCapacity),
+		version1:    &Engine{isVersion1: true, statements: cache.New[*compiledStatement](statementCacheCapacity)},
 		executions:  sync.Pool{New: func() any { return newExecution() }},
 	}
 }

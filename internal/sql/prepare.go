@@ -93,7 +93,7 @@ func (e *Engine) findOrCompile(c *catalog.Catalog, key descriptor) (*compiledSta
 	if cached, isCached := e.statements.GetBytes(key); isCached && cached.dependencies.areCurrent(c) {
 		return cached, nil
 	}
-	compiled, err := compileStatement(c, key)
+	compiled, err := e.compileStatement(c, key)
 	if err == nil {
 		e.cacheStatement(key, compiled)
 	}

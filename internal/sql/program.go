@@ -26,7 +26,9 @@ import (
 //	    the principal of this and later calls, if it has one
 //	    the time zone of this and later calls, if it has one
 //	    one value for each parameter
-const programVersion = 1
+//
+// The version also selects the evaluator: see eval.Context.IsVersion1.
+const programVersion = 2
 
 // The flags in the header of a call.
 const (
@@ -136,6 +138,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	if err := x.decodeEnvironment(&r); err != nil {
 		return err
 	}
+	if x.IsVersion1 {
+		e = e.version1
+	}
 	for range r.GetCount() {
 		header := r.GetUint()
 		s, err := e.decodeStatement(x, &r, header>>callFlagCount)
@@ -188,7 +193,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 }
 
 func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
-	if r.GetByte() != programVersion {
+	version := r.GetByte()
+	x.IsVersion1 = version == 1
+	if version != programVersion && !x.IsVersion1 {
 		r.Fail()
 	}
 	x.Now = txn.Time(r.GetInt())

@@ -55,7 +55,7 @@ func (b *tableBuilder) appendColumn(definition *pg_query.ColumnDef, ifNotExists 
 		ordinal--
 	}
 	column := &t.Columns[ordinal]
-	if err := plan.ValidateTable(b.Catalog, t); err != nil {
+	if err := plan.ValidateTable(b.Catalog, t, b.ctx.IsVersion1); err != nil {
 		return err
 	}
 	if err := b.setDefaultOfExistingRows(column); err != nil {
@@ -101,12 +101,12 @@ func (b *tableBuilder) setDefaultOfExistingRows(column *catalog.Column) error {
 	if column.Default == "" {
 		return nil
 	}
-	evaluate, err := compileRowExpression(b.Catalog, b.table, column.Default, column.DefaultTimeZone, column.Type)
+	// The default is volatile if it draws a random number, or fails for the lack of a gateway.
+	trial := &eval.Context{Environment: b.ctx.Environment, Store: b.ctx.Store, Catalog: b.Catalog, Mode: eval.Replay, IsVersion1: b.ctx.IsVersion1}
+	evaluate, err := compileRowExpression(trial, b.table, column.Default, column.DefaultTimeZone, column.Type)
 	if err != nil {
 		return err
 	}
-	// The default is volatile if it draws a random number, or fails for the lack of a gateway.
-	trial := &eval.Context{Environment: b.ctx.Environment, Store: b.ctx.Store, Catalog: b.Catalog, Mode: eval.Replay}
 	result, err := evaluate(trial)
 	switch isVolatile := trial.Random != b.ctx.Random || trial.GatewayCallCount > 0 || len(b.sequences) > 0; {
 	case column.Type.IsPersonal && (isVolatile || err != nil || !result.IsNull()):

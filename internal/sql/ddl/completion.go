@@ -22,7 +22,7 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 	var err error
 	for i, check := range t.Checks {
 		if check.IsValidating && err == nil {
-			conditions[i], err = compileRowExpression(ctx.Catalog, t, check.Expression, check.TimeZone, value.NewType(value.Bool))
+			conditions[i], err = compileRowExpression(ctx, t, check.Expression, check.TimeZone, value.NewType(value.Bool))
 		}
 	}
 	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Check: func(index int, values []value.Value) (bool, error) {
@@ -43,7 +43,7 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 	for ordinal, column := range t.Columns {
 		if column.FillExpression != "" && err == nil {
 			completion.Fill = fill
-			fills[ordinal], err = compileRowExpression(ctx.Catalog, t, column.FillExpression, column.DefaultTimeZone, column.Type)
+			fills[ordinal], err = compileRowExpression(ctx, t, column.FillExpression, column.DefaultTimeZone, column.Type)
 		}
 	}
 	if err != nil {
@@ -53,12 +53,12 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 }
 
 // compileRowExpression compiles a stored expression of t, which reads a row's columns from the slots.
-func compileRowExpression(c *catalog.Catalog, t *catalog.Table, text, timeZone string, result value.Type) (eval.Expr, error) {
+func compileRowExpression(ctx *eval.Context, t *catalog.Table, text, timeZone string, result value.Type) (eval.Expr, error) {
 	node, err := parseExpression(text)
 	if err != nil {
 		return nil, err
 	}
-	scope := &plan.Scope{Catalog: c, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC"), ResolveVariable: func(names []string) (*plan.Variable, error) {
+	scope := &plan.Scope{Catalog: ctx.Catalog, IsVersion1: ctx.IsVersion1, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC"), ResolveVariable: func(names []string) (*plan.Variable, error) {
 		ordinal, err := t.ResolveColumn(names[len(names)-1])
 		if err != nil {
 			return nil, err

@@ -51,6 +51,9 @@ type Context struct {
 
 	Store kv.Store
 	Mode  Mode
+	// IsVersion1 is set in the replay of a program of version 1, which must give the results that it gave in
+	// that version. Later changes of the evaluator do not apply to it.
+	IsVersion1 bool
 	// Catalog is the catalog that the running statement sees. domicile.resolve needs it, because its
 	// argument names a table at run time.
 	Catalog *catalog.Catalog

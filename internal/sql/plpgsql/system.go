@@ -53,8 +53,9 @@ func (scan ViewFunc) collectRows(c *eval.Context, _ []value.Value) (rows [][]val
 }
 
 // InferEffects returns what definition, a routine of c, may do, in the routines that it calls too.
-func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine) (effects plan.Effects, err error) {
+func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, isVersion1 bool) (effects plan.Effects, err error) {
 	_, err = Link(c, system, func(l *Linker) error {
+		l.IsVersion1 = isVersion1
 		r, err := l.compileRoutine(definition)
 		if err == nil {
 			effects = r.effects
