@@ -91,10 +91,10 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	var goroutines sync.WaitGroup
 	defer goroutines.Wait()
 	defer stopServices()
+	group, ctx := errgroup.WithContext(ctx)
 	goroutines.Go(func() { h.acceptor.Run(services) })
 	goroutines.Go(func() { h.coordinator.Run(ctx) })
 	goroutines.Go(func() { _ = h.memory.paceCollector(services) })
-	group, ctx := errgroup.WithContext(ctx)
 	group.Go(func() error { return h.followPlacement(ctx, group) })
 	return group.Wait()
 }
