@@ -3,9 +3,14 @@ package filesync
 
 import (
 	"errors"
+	"io"
+	"os"
+	"path/filepath"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
+
+const rewriteChunkBytes = 256 << 10
 
 // SyncDirectory returns once the creations, renames and removals in the directory path are durable.
 func SyncDirectory(fileSystem vfs.FS, path string) error {
@@ -14,4 +19,57 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 		return err
 	}
 	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// SyncRoot is SyncDirectory for the directory of root.
+func SyncRoot(root *os.Root) error {
+	directory, err := root.Open(".")
+	if err != nil {
+		return err
+	}
+	return errors.Join(directory.Sync(), directory.Close())
+}
+
+// ReplaceFile atomically and durably makes data the content of the file at path. Calls for one path must
+// not overlap.
+func ReplaceFile(path string, data []byte, mode os.FileMode) error {
+	root, err := os.OpenRoot(filepath.Dir(path))
+	if err != nil {
+		return err
+	}
+	name := filepath.Base(path)
+	return errors.Join(ReplaceFileInRoot(root, name+".tmp", name, data, mode), root.Close())
+}
+
+// ReplaceFileInRoot is ReplaceFile for the entry name of root. It writes data to temporaryName first.
+func ReplaceFileInRoot(root *os.Root, temporaryName, name string, data []byte, mode os.FileMode) error {
+	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, mode)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
+		err = root.Rename(temporaryName, name)
+	}
+	if err != nil {
+		return errors.Join(err, root.Remove(temporaryName))
+	}
+	return SyncRoot(root)
+}
+
+// RewriteFile makes the readable content of the file at path durable, whatever an earlier process did to it.
+// A sync alone does not: after a failed sync, Linux keeps the unwritten pages in its cache and marks them
+// clean. The caller must exclude other writers, and must read the content only afterwards.
+func RewriteFile(fileSystem vfs.FS, path string) error {
+	info, err := fileSystem.Stat(path)
+	if err != nil {
+		return err
+	}
+	file, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	buffer := make([]byte, min(info.Size()+1, rewriteChunkBytes))
+	_, err = io.CopyBuffer(io.NewOffsetWriter(file, 0), io.NewSectionReader(file, 0, info.Size()), buffer)
+	return errors.Join(err, file.Sync(), file.Close())
 }

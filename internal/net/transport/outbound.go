@@ -139,7 +139,7 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 	}
 	preamble := Preamble{
 		Source: t.config.Endpoint.Host, SourceVirtualNode: t.config.Self, SourceIncarnation: t.config.Endpoint.Incarnation,
-		Destination: route.Host, DestinationVirtualNode: p.node, DestinationIncarnation: route.Incarnation,
+		Destination: route.Host, DestinationVirtualNode: p.node, DestinationIncarnation: route.Incarnation, ClusterID: routes.ClusterID,
 	}
 	dialer := net.Dialer{Timeout: dialTimeout, Control: setRetransmissionTimeout}
 	socket, err := dialer.DialContext(t.lifetime, "tcp", route.Address)

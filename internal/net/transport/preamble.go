@@ -10,17 +10,23 @@ import (
 
 const (
 	// PreambleSize is the encoded size of a Preamble in bytes.
-	PreambleSize = 24
+	PreambleSize = 40
 	// WireVersion is the version of the preamble, the framing and the message payloads.
-	WireVersion = 1
+	WireVersion = 2
 
 	preambleMagic = "DMCL"
+	// clusterIDCallFlag is the only defined bit of the flags field.
+	clusterIDCallFlag = 1
 )
 
 // Preamble is the first thing that the dialer writes on a peer connection.
 type Preamble struct {
 	// Source and Destination are processes.
 	Source, Destination txn.NodeID
+	// ClusterID is that of Source. Destination closes the connection if it has another, unless
+	// IsClusterIDCall is set: that Call is how processes learn each other's IDs.
+	ClusterID       ClusterID
+	IsClusterIDCall bool
 	// The other fields are 0 on a connection between the processes themselves.
 	SourceVirtualNode, DestinationVirtualNode txn.NodeID
 	SourceIncarnation, DestinationIncarnation uint32
@@ -36,11 +42,16 @@ func (p Preamble) Append(buffer []byte) []byte {
 	buffer = binary.BigEndian.AppendUint16(buffer, WireVersion)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Source))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.Destination))
-	buffer = binary.BigEndian.AppendUint16(buffer, 0)
+	var flags uint16
+	if p.IsClusterIDCall {
+		flags = clusterIDCallFlag
+	}
+	buffer = binary.BigEndian.AppendUint16(buffer, flags)
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.SourceVirtualNode))
 	buffer = binary.BigEndian.AppendUint16(buffer, uint16(p.DestinationVirtualNode))
 	buffer = binary.BigEndian.AppendUint32(buffer, p.SourceIncarnation)
-	return binary.BigEndian.AppendUint32(buffer, p.DestinationIncarnation)
+	buffer = binary.BigEndian.AppendUint32(buffer, p.DestinationIncarnation)
+	return append(buffer, p.ClusterID[:]...)
 }
 
 // ReadPreamble reads exactly PreambleSize bytes from reader and validates them.
@@ -55,12 +66,16 @@ func ReadPreamble(reader io.Reader) (Preamble, error) {
 	if version := binary.BigEndian.Uint16(data[4:]); version != WireVersion {
 		return Preamble{}, fmt.Errorf("preamble has wire version %d, expected %d", version, WireVersion)
 	}
-	if reserved := binary.BigEndian.Uint16(data[10:]); reserved != 0 {
-		return Preamble{}, fmt.Errorf("preamble has reserved field %d, expected 0", reserved)
+	flags := binary.BigEndian.Uint16(data[10:])
+	if flags&^clusterIDCallFlag != 0 {
+		return Preamble{}, fmt.Errorf("preamble has flags %#x, expected 0 or %#x", flags, clusterIDCallFlag)
 	}
 	return Preamble{
 		Source:      txn.NodeID(binary.BigEndian.Uint16(data[6:])),
 		Destination: txn.NodeID(binary.BigEndian.Uint16(data[8:])),
+
+		ClusterID:       ClusterID(data[24:]),
+		IsClusterIDCall: flags == clusterIDCallFlag,
 
 		SourceVirtualNode:      txn.NodeID(binary.BigEndian.Uint16(data[12:])),
 		DestinationVirtualNode: txn.NodeID(binary.BigEndian.Uint16(data[14:])),

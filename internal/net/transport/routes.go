@@ -29,6 +29,7 @@ type Route struct {
 
 // Routes is an immutable view of the whole cluster.
 type Routes struct {
+	ClusterID ClusterID
 	// ByVirtualNode is indexed by NodeID-1.
 	ByVirtualNode []Route
 	// Placements is the argument of Directory.Merge that gives another process this view. It is empty

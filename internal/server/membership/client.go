@@ -17,6 +17,8 @@ import (
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
+const maxResponseBytes = 16 << 20
+
 const (
 	statusTimeout      = 2 * exchangeTimeout
 	clientPollInterval = 250 * time.Millisecond
@@ -80,7 +82,7 @@ func (c *Client) callNode(ctx context.Context, node config.Node, method string, 
 		return nil, err
 	}
 	defer func() { _ = response.Body.Close() }()
-	data, err := io.ReadAll(io.LimitReader(response.Body, maxExchangeBytes))
+	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	switch {
 	case err != nil:
 		return nil, err

@@ -12,16 +12,13 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"github.com/cespare/xxhash/v2"
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
-// directoryFileName is a file of two lines: the checksum of the second, and a directoryFile.
+// directoryFileName is a checksummed file that holds a directoryFile.
 const directoryFileName = "membership"
 
 type directoryFile struct {
@@ -52,8 +49,9 @@ type Directory struct {
 	// Changed is signalled after each adoption.
 	Changed chan struct{}
 
-	mutex   sync.Mutex // serializes adoptions
-	current atomic.Pointer[view]
+	mutex     sync.Mutex // serializes adoptions
+	clusterID transport.ClusterID
+	current   atomic.Pointer[view]
 	// isCorrupt keeps the file as it is until Coordinator.VerifyDirectory has finished.
 	isCorrupt atomic.Bool
 	// foreignCopy is the newest Placement of the own region that Merge has refused, or nil.
@@ -70,22 +68,21 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 	for _, index := range cluster.ListInitialHosts() {
 		layout = fmt.Appendln(layout, cluster.Nodes[index].Name, cluster.Nodes[index].Region, cluster.Nodes[index].Zone)
 	}
-	d.layout = formatChecksum(layout)
+	d.layout = filesync.FormatChecksum(layout)
 	d.current.Store(d.buildView(d.initial))
-	data, err := os.ReadFile(d.path)
+	content, err := filesync.ReadChecksummedFile(d.path)
 	if errors.Is(err, fs.ErrNotExist) {
 		if err := os.MkdirAll(own.DataDirectory, 0o700); err != nil {
 			return nil, err
 		}
 		return d, d.saveFile(nil)
 	}
-	if err != nil {
-		return nil, err
-	}
-	checksum, content, _ := bytes.Cut(data, []byte("\n"))
-	if string(checksum) != formatChecksum(content) {
+	if errors.Is(err, filesync.ErrChecksum) {
 		d.isCorrupt.Store(true)
 		return d, nil
+	}
+	if err != nil {
+		return nil, err
 	}
 	var file directoryFile
 	switch err := json.Unmarshal(content, &file); {
@@ -109,6 +106,14 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 
 // GetRoutes implements transport.Directory.
 func (d *Directory) GetRoutes() *transport.Routes { return &d.current.Load().routes }
+
+// SetClusterID sets the ID that the process's later connections carry.
+func (d *Directory) SetClusterID(id transport.ClusterID) {
+	d.mutex.Lock()
+	defer d.mutex.Unlock()
+	d.clusterID = id
+	d.current.Store(d.buildView(d.current.Load().placements))
+}
 
 // GetPlacement returns the newest known Placement of region.
 func (d *Directory) GetPlacement(region txn.Home) *Placement {
@@ -219,7 +224,7 @@ func listChanged(placements []*Placement) []*Placement {
 }
 
 func (d *Directory) buildView(placements []*Placement) *view {
-	v := &view{placements: placements, members: map[txn.NodeID]Member{}}
+	v := &view{placements: placements, members: map[txn.NodeID]Member{}, routes: transport.Routes{ClusterID: d.clusterID}}
 	for index := range d.cluster.Nodes {
 		member := convertEntry(d.cluster, index)
 		v.members[member.ID] = member
@@ -257,8 +262,6 @@ func encodeJSON(value any) []byte {
 	return data
 }
 
-func formatChecksum(data []byte) string { return fmt.Sprintf("%016x", xxhash.Sum64(data)) }
-
 func (d *Directory) replaceCorruptFile() error {
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
@@ -267,17 +270,6 @@ func (d *Directory) replaceCorruptFile() error {
 }
 
 func (d *Directory) saveFile(placements []*Placement) error {
-	file, err := os.OpenFile(d.path+".tmp", os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
 	content := encodeJSON(directoryFile{Format: formatVersion, Node: d.name, Layout: d.layout, Placements: placements})
-	_, err = fmt.Fprintf(file, "%s\n%s", formatChecksum(content), content)
-	if err = errors.Join(err, file.Sync(), file.Close()); err != nil {
-		return err
-	}
-	if err := os.Rename(file.Name(), d.path); err != nil {
-		return err
-	}
-	return filesync.SyncDirectory(vfs.Default, filepath.Dir(d.path))
+	return filesync.WriteChecksummedFile(d.path, content)
 }

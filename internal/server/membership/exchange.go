@@ -6,7 +6,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"io"
 	"net"
 	"sync"
 	"time"
@@ -18,10 +17,7 @@ import (
 // An exchange is one request and one reply between two processes, on a connection of its own to the peer
 // port. Both carry the sender's placements. It reaches spares and removed nodes too, which run no virtual node.
 
-const (
-	exchangeTimeout  = 3 * time.Second
-	maxExchangeBytes = 16 << 20
-)
+const exchangeTimeout = 3 * time.Second
 
 // Report describes one process.
 type Report struct {
@@ -94,22 +90,16 @@ func (c *Coordinator) isForeign(member Member) bool {
 func (c *Coordinator) callMember(ctx context.Context, member Member, request exchangeRequest, reply *exchangeReply) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	socket, err := new(net.Dialer).DialContext(ctx, "tcp", member.PeerAddress)
-	if err != nil {
-		return err
+	preamble := transport.Preamble{Source: c.Self.ID, Destination: member.ID, ClusterID: c.Directory.GetRoutes().ClusterID}
+	return transport.Call(ctx, member.PeerAddress, preamble, c.buildTLSConfig(member), request, reply)
+}
+
+// buildTLSConfig returns nil without TLS.
+func (c *Coordinator) buildTLSConfig(member Member) *tls.Config {
+	if c.NewTLSConfig == nil {
+		return nil
 	}
-	context.AfterFunc(ctx, func() { _ = socket.Close() })
-	if _, err := socket.Write(transport.Preamble{Source: c.Self.ID, Destination: member.ID}.Append(nil)); err != nil {
-		return err
-	}
-	connection := socket
-	if c.NewTLSConfig != nil {
-		connection = tls.Client(socket, c.NewTLSConfig(member))
-	}
-	if _, err := connection.Write(encodeJSON(request)); err != nil {
-		return err
-	}
-	return json.NewDecoder(io.LimitReader(connection, maxExchangeBytes)).Decode(reply)
+	return c.NewTLSConfig(member)
 }
 
 // ServeExchange answers a connection whose preamble names no virtual node.
@@ -118,28 +108,21 @@ func (c *Coordinator) ServeExchange(connection net.Conn, preamble transport.Prea
 	if !isKnown || preamble.Destination != c.Self.ID || connection.SetDeadline(time.Now().Add(exchangeTimeout)) != nil {
 		return
 	}
-	if c.NewTLSConfig != nil {
-		connection = tls.Server(connection, c.NewTLSConfig(source))
-	}
-	var request exchangeRequest
-	if json.NewDecoder(io.LimitReader(connection, maxExchangeBytes)).Decode(&request) != nil {
-		return
-	}
+	transport.AnswerCall(connection, c.buildTLSConfig(source), func(request exchangeRequest) *exchangeReply { return c.answerExchange(source, request) })
+}
+
+func (c *Coordinator) answerExchange(source Member, request exchangeRequest) *exchangeReply {
 	if err := c.Directory.Merge(request.Placements, c.isForeign(source)); err != nil {
 		if !errors.Is(err, transport.ErrSuperseded) {
 			c.Logger.Error("cannot adopt the placements of another node", "node", source.Name, "error", err)
 		}
-		return
+		return nil
 	}
 	if !c.isForeign(source) && len(request.Suspend) > 0 {
 		c.Host.Suspend(request.Suspend)
 	}
 	// The placements are read last, so they are as new as the report.
-	reply := exchangeReply{Report: c.Host.BuildReport(), Placements: c.Directory.GetRoutes().Placements}
-	if _, err := connection.Write(encodeJSON(reply)); err == nil {
-		// The caller closes first, so that no proxy drops the reply with the connection.
-		_, _ = connection.Read(make([]byte, 1))
-	}
+	return &exchangeReply{Report: c.Host.BuildReport(), Placements: c.Directory.GetRoutes().Placements}
 }
 
 // collectReports exchanges with members concurrently. The result omits those that do not answer.

@@ -12,6 +12,8 @@ import (
 	"strings"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
 )
 
 // The entries of a cluster's directory.
@@ -62,11 +64,7 @@ func writeClusterFile(directory, name string, value any) error {
 	if current, err := os.ReadFile(path); err == nil && bytes.Equal(current, data) {
 		return nil
 	}
-	temporaryPath := path + ".tmp"
-	if err := os.WriteFile(temporaryPath, data, 0o644); err != nil {
-		return err
-	}
-	return os.Rename(temporaryPath, path)
+	return filesync.ReplaceFile(path, data, 0o644)
 }
 
 // lockDirectory waits for an exclusive lock, which serializes commands across processes.

@@ -11,6 +11,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -106,7 +107,7 @@ func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 		}
 	}
 	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
-	return writeFile(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data)
+	return filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600)
 }
 
 // ListSegmentNames returns the segments that b has now. It deletes each unfinished one for which isAbandoned
@@ -120,7 +121,7 @@ func (b *Backup) ListSegmentNames(isAbandoned func(writer txn.NodeID, modifiedAt
 			writer, _ := strconv.ParseUint(suffix, 10, 16) // 0 is no node
 			// Info fails if the writer has finished meanwhile.
 			if info, infoErr := entry.Info(); infoErr == nil && isAbandoned(txn.NodeID(writer), info.ModTime()) {
-				err = errors.Join(err, b.root.RemoveAll(entry.Name()), syncDirectory(b.root))
+				err = errors.Join(err, b.root.RemoveAll(entry.Name()), filesync.SyncRoot(b.root))
 			}
 		}
 	}

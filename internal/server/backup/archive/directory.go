@@ -8,6 +8,8 @@ import (
 	"path/filepath"
 	"regexp"
 	"strings"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
 )
 
 const regionFileName = ".region"
@@ -55,32 +57,7 @@ func (d Directory) initialize() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeFile(root, temporaryPrefix+d.Region, regionFileName, []byte(d.Region+"\n")), root.Close())
-}
-
-// writeFile makes name appear with all of data, durably, by way of the file temporaryName.
-func writeFile(root *os.Root, temporaryName, name string, data []byte) error {
-	file, err := root.OpenFile(temporaryName, os.O_WRONLY|os.O_CREATE|os.O_TRUNC, 0o600)
-	if err != nil {
-		return err
-	}
-	_, err = file.Write(data)
-	if err = errors.Join(err, file.Sync(), file.Close()); err == nil {
-		err = root.Rename(temporaryName, name)
-	}
-	if err != nil {
-		_ = root.Remove(temporaryName) // otherwise the next purge removes it
-		return err
-	}
-	return syncDirectory(root)
-}
-
-func syncDirectory(root *os.Root) error {
-	directory, err := root.Open(".")
-	if err != nil {
-		return err
-	}
-	return errors.Join(directory.Sync(), directory.Close())
+	return errors.Join(filesync.ReplaceFileInRoot(root, temporaryPrefix+d.Region, regionFileName, []byte(d.Region+"\n"), 0o600), root.Close())
 }
 
 // Create starts the backup that header describes. It fails if one has that name.
@@ -108,7 +85,7 @@ func (d Directory) Create(header Header) error {
 		return err
 	}
 	header.Region = d.Region
-	return errors.Join(writeFile(created, headerFileName+".new", headerFileName, newFileBuilder(header).data), created.Close(), syncDirectory(root))
+	return errors.Join(filesync.ReplaceFileInRoot(created, headerFileName+".new", headerFileName, newFileBuilder(header).data, 0o600), created.Close(), filesync.SyncRoot(root))
 }
 
 // Open returns the backup with name, which may be incomplete. Unless id is "", the backup must have that ID.
@@ -180,5 +157,5 @@ func (d Directory) Delete(name string) error {
 	if err := root.RemoveAll(filepath.Join(name, manifestFileName)); err != nil {
 		return err
 	}
-	return errors.Join(root.RemoveAll(name), syncDirectory(root))
+	return errors.Join(root.RemoveAll(name), filesync.SyncRoot(root))
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -84,7 +85,7 @@ func (s *SegmentBuilder) Write(writer txn.NodeID) (Segment, error) {
 	s.finishBlock()
 	s.file.appendFrame(nil)
 	s.segment.ByteCount, s.segment.Checksum = int64(len(s.file.data)), s.file.checksum
-	return s.segment, writeFile(s.backup.root, fmt.Sprint(temporaryPrefix, writer), s.segment.Name, s.file.data)
+	return s.segment, filesync.ReplaceFileInRoot(s.backup.root, fmt.Sprint(temporaryPrefix, writer), s.segment.Name, s.file.data, 0o600)
 }
 
 // slot is the location of one personal value.
