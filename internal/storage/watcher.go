@@ -29,6 +29,7 @@ type WatchOptions struct {
 // Watcher collects the keys that checkpoints write. It belongs to one Store, so after
 // ReplaceableStore.Reset its reads fail and never return the rows of a partial snapshot.
 type Watcher struct {
+	owner    *ReplaceableStore
 	store    *Store
 	options  WatchOptions
 	snapshot *lsm.Snapshot
@@ -47,7 +48,7 @@ func (s *ReplaceableStore) Watch(options WatchOptions) (*Watcher, error) {
 	}
 	store.checkpointMutex.Lock()
 	defer store.checkpointMutex.Unlock()
-	w := &Watcher{store: store, options: options, keys: map[string]struct{}{}}
+	w := &Watcher{owner: s, store: store, options: options, keys: map[string]struct{}{}}
 	if options.KeepsSnapshot {
 		var err error
 		if w.snapshot, err = store.rows.OpenSnapshot(); err != nil {
@@ -118,7 +119,13 @@ func (w *Watcher) TakeKeys() ([]txn.Key, error) {
 func (w *Watcher) IsCurrent(s *ReplaceableStore) bool { return s.store.Load() == w.store }
 
 // Get returns the version at key in the newest checkpoint, with its personal values.
-func (w *Watcher) Get(key txn.Key) (Version, error) { return w.store.Get(key) }
+func (w *Watcher) Get(key txn.Key) (Version, error) {
+	version, err := w.store.Get(key)
+	if w.IsCurrent(w.owner) {
+		err = w.owner.classifyError(err)
+	}
+	return version, err
+}
 
 // GetRow returns the row at key in the newest checkpoint, or nil.
 func (w *Watcher) GetRow(key txn.Key) (row.Row, error) {

@@ -83,12 +83,16 @@ func SortKeys(count int, getKey func(index int) []byte) []int {
 	return indexes
 }
 
-// Commit applies batch atomically and durably. After an error it may or may not have been applied.
+// Commit applies batch atomically and durably. After an error it may or may not have been applied. It fails
+// once any read or compaction has found corruption, so that the caller replaces the store.
 func (s *Store) Commit(batch *Batch) error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}
 	defer s.endOperation()
+	if corruption := s.logger.corruption.Load(); corruption != nil {
+		return *corruption
+	}
 	// Records get a table of their own, so that the entries' table spans only the entries' keys.
 	var paths []string
 	for index, writes := range [...][]write{batch.entries, batch.records} {

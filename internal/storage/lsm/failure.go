@@ -4,7 +4,10 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2"
 )
 
 // closeTimeout is how long after a fatal error the Store must have been closed.
@@ -20,6 +23,8 @@ type pebbleLogger struct {
 	failure error
 	// released is closed once no caller can be waiting for Pebble.
 	released chan struct{}
+	// corruption is the first one that any read or compaction has found.
+	corruption atomic.Pointer[error]
 }
 
 func newPebbleLogger(logger *slog.Logger) *pebbleLogger {
@@ -32,6 +37,17 @@ func (l *pebbleLogger) Infof(format string, arguments ...any) {
 
 func (l *pebbleLogger) Errorf(format string, arguments ...any) {
 	l.logger.Error("pebble: " + fmt.Sprintf(format, arguments...))
+}
+
+func (l *pebbleLogger) recordCorruption(info pebble.DataCorruptionInfo) {
+	l.recordError(fmt.Errorf("file %s: %w: %w", info.Path, pebble.ErrCorruption, info.Details))
+}
+
+// recordError logs only the first corruption, because Pebble retries a failed compaction at once.
+func (l *pebbleLogger) recordError(err error) {
+	if !pebble.IsCorruptionError(err) || l.corruption.CompareAndSwap(nil, &err) {
+		l.Errorf("%v", err)
+	}
 }
 
 // Fatalf must not return. It blocks with Pebble's locks held, so the files stay as after a crash. If a

@@ -88,10 +88,8 @@ func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 		// threshold starts one after about eight batches.
 		L0CompactionThreshold: 16,
 		L0StopWritesThreshold: 1000,
-		// Pebble's default handler ends the process. The failed read also returns the error.
-		EventListener: &pebble.EventListener{DataCorruption: func(info pebble.DataCorruptionInfo) {
-			options.Logger.Error("file is corrupt", "path", info.Path)
-		}},
+		// Pebble's default handler of DataCorruption ends the process.
+		EventListener: &pebble.EventListener{DataCorruption: logger.recordCorruption, BackgroundError: logger.recordError},
 	}
 	result.TargetFileSizes[0] = 8 << 20
 	result.Levels[0].FilterPolicy = bloom.FilterPolicy(10)

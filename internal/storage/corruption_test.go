@@ -1,0 +1,68 @@
+package storage
+
+import (
+	"errors"
+	"slices"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// corruptFiles damages the files of a subdirectory that have suffix and at least minBytes.
+func corruptFiles(t *testing.T, fs vfs.FS, subdirectory, suffix string, minBytes int64) {
+	names, err := fs.List(fs.PathJoin(testDirectory, subdirectory))
+	require.NoError(t, err)
+	for _, name := range names {
+		path := fs.PathJoin(testDirectory, subdirectory, name)
+		info, err := fs.Stat(path)
+		require.NoError(t, err)
+		if strings.HasSuffix(name, suffix) && info.Size() >= minBytes {
+			require.NoError(t, invertMiddleBytes(fs, path))
+		}
+	}
+}
+
+// Only a compaction reads the corrupt blocks. ErrCorrupt from a checkpoint makes the node take a snapshot.
+func TestCorruptionFoundByACompactionFailsTheNextCheckpoint(t *testing.T) {
+	buildCheckpoint := func(keyStep int64) (checkpoint Checkpoint) {
+		for id := int64(0); id <= 1000; id += keyStep {
+			version := Version{Row: row.Row{}.AppendString(strings.Repeat("x", 100))}
+			checkpoint.Rows = append(checkpoint.Rows, KeyVersion{Key: txn.NewKey(0, 1).AppendInt(id), Version: version})
+		}
+		return checkpoint
+	}
+	fs := vfs.NewMem()
+	store := openReplaceable(t, fs)
+	require.NoError(t, store.WriteCheckpoint(buildCheckpoint(1)))
+	require.NoError(t, store.Close())
+	corruptFiles(t, fs, rowsDirectory, ".sst", 64<<10)
+
+	store = openReplaceable(t, fs)
+	require.NoError(t, store.WriteCheckpoint(buildCheckpoint(1000)))
+	for range 40 {
+		_ = store.WriteCheckpoint(buildCheckpoint(1000))
+	}
+	require.Eventually(t, func() bool { return errors.Is(store.WriteCheckpoint(Checkpoint{}), ErrCorrupt) }, 20*time.Second, 100*time.Millisecond)
+	require.NoError(t, store.Reset())
+	require.NoError(t, store.WriteCheckpoint(buildCheckpoint(1)))
+}
+
+func TestCorruptionFoundByAWatcherFailsTheNextCheckpoint(t *testing.T) {
+	fs, _ := createCheckpoint(t)
+	corruptFiles(t, fs, personalDirectory, ".values", 0)
+	store := openReplaceable(t, fs)
+	watcher, err := store.Watch(WatchOptions{})
+	require.NoError(t, err)
+	defer watcher.Close()
+	require.True(t, slices.ContainsFunc(listTestKeys(), func(key txn.Key) bool {
+		_, err := watcher.Get(key)
+		return err != nil
+	}))
+	require.ErrorIs(t, store.WriteCheckpoint(Checkpoint{}), ErrCorrupt)
+}
