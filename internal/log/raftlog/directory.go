@@ -87,15 +87,13 @@ func (d *directory) writeAndSync(segment uint32, offset int, data []byte) error 
 	return filesync.SyncDirectory(d.fs, d.path)
 }
 
-// syncSegment syncs a file that an earlier process wrote, if it exists.
-func (d *directory) syncSegment(segment uint32) error {
-	file, err := d.fs.Open(d.getSegmentPath(segment))
+// rewriteSegment is filesync.RewriteFile for a file that an earlier process wrote, if it exists.
+func (d *directory) rewriteSegment(segment uint32) error {
+	err := filesync.RewriteFile(d.fs, d.getSegmentPath(segment))
 	if errors.Is(err, fs.ErrNotExist) {
 		return nil
-	} else if err != nil {
-		return err
 	}
-	return errors.Join(file.Sync(), file.Close())
+	return err
 }
 
 func (d *directory) removeSegments(segments []uint32) error {

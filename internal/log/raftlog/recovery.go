@@ -16,10 +16,6 @@ func (s *Store) recoverSegments() error {
 		if err := s.replayFromCheckpoint(number, frames); err != nil {
 			return err
 		}
-		// If only the process died, its last Job may be complete in the page cache but not on disk.
-		if err := errors.Join(s.public.syncSegment(number), s.personal.syncSegment(number)); err != nil {
-			return err
-		}
 	}
 	if err := s.verifyPersonalSections(); err != nil {
 		return err
@@ -30,13 +26,17 @@ func (s *Store) recoverSegments() error {
 }
 
 // readNewestSegment returns the frames of the complete Jobs of the newest segment that has any. It
-// returns none for a new store.
+// makes them durable, and returns none for a new store.
 func (s *Store) readNewestSegment() (uint32, []publicFrame, error) {
 	numbers, err := s.public.listSegments()
 	if err != nil || len(numbers) == 0 {
 		return 0, nil, err
 	}
 	number := numbers[len(numbers)-1]
+	// The last Job may be complete in the page cache but not on disk. Every earlier one is durable.
+	if err := errors.Join(s.public.rewriteSegment(number), s.personal.rewriteSegment(number)); err != nil {
+		return 0, nil, err
+	}
 	frames, err := s.readCompleteJobs(number)
 	if err != nil || len(frames) > 0 || number == 1 {
 		return number, frames, err

@@ -1,7 +1,6 @@
 package personal
 
 import (
-	"bytes"
 	"encoding/binary"
 	"errors"
 	"fmt"
@@ -21,7 +20,7 @@ const (
 	minSlotBytes = 32
 	// slotHeaderBytes holds the checksum and the length of the contents.
 	slotHeaderBytes = 8
-	// clearChunkBytes is the unit in which ranges are read and zeroed.
+	// clearChunkBytes is the unit in which ranges are zeroed.
 	clearChunkBytes = 256 << 10
 )
 
@@ -142,23 +141,34 @@ func visitRuns(slots []uint32, visit func(first, count uint32) error) error {
 	return nil
 }
 
-// clearReleasedSlots durably overwrites the released slots with zeros.
-func (f *slotFile) clearReleasedSlots() error {
-	err := visitRuns(f.releasedSlots, func(first, count uint32) error {
-		for offset, end := f.getOffset(first), f.getOffset(first+count); offset < end; offset += clearChunkBytes {
-			if _, err := f.handle.WriteAt(zeroChunk[:min(end-offset, clearChunkBytes)], offset); err != nil {
-				return err
-			}
+// writeZeros overwrites the bytes from offset up to end.
+func (f *slotFile) writeZeros(offset, end int64) error {
+	for ; offset < end; offset += clearChunkBytes {
+		if _, err := f.handle.WriteAt(zeroChunk[:min(end-offset, clearChunkBytes)], offset); err != nil {
+			return err
 		}
-		return nil
-	})
-	if f.releasedSlots = nil; err != nil {
+	}
+	return nil
+}
+
+// clearSlots overwrites slots, which is in ascending order, with zeros, and syncs the file.
+func (f *slotFile) clearSlots(slots []uint32) error {
+	err := visitRuns(slots, func(first, count uint32) error { return f.writeZeros(f.getOffset(first), f.getOffset(first+count)) })
+	if err != nil {
 		return err
 	}
 	return f.handle.SyncData()
 }
 
-// clearUnusedBytes durably zeroes what an interrupted checkpoint has left outside the used slots.
+// clearReleasedSlots durably overwrites the released slots with zeros.
+func (f *slotFile) clearReleasedSlots() error {
+	released := f.releasedSlots
+	f.releasedSlots = nil
+	return f.clearSlots(released)
+}
+
+// clearUnusedBytes durably zeroes what an interrupted checkpoint has left outside the used slots. That
+// includes bytes that read as zero, because after a failed sync the zeros may be only in the page cache.
 func (f *slotFile) clearUnusedBytes() error {
 	info, err := f.handle.Stat()
 	if err != nil {
@@ -167,22 +177,7 @@ func (f *slotFile) clearUnusedBytes() error {
 	if info.Size() < f.getOffset(f.slotCount) {
 		return fmt.Errorf("%s has %d bytes, expected %d: %w", formatFileName(f.number), info.Size(), f.getOffset(f.slotCount), codec.ErrCorrupt)
 	}
-	buffer := make([]byte, clearChunkBytes)
-	clearRange := func(offset, end int64) error {
-		for ; offset < end; offset += clearChunkBytes {
-			chunk := buffer[:min(end-offset, clearChunkBytes)]
-			_, err := f.handle.ReadAt(chunk, offset)
-			if err == nil && !bytes.Equal(chunk, zeroChunk[:len(chunk)]) {
-				_, err = f.handle.WriteAt(zeroChunk[:len(chunk)], offset)
-			}
-			if err != nil {
-				return err
-			}
-		}
-		return nil
-	}
-	err = visitRuns(f.freeSlots, func(first, count uint32) error { return clearRange(f.getOffset(first), f.getOffset(first+count)) })
-	return errors.Join(err, clearRange(f.getOffset(f.slotCount), info.Size()), f.handle.SyncData())
+	return errors.Join(f.writeZeros(f.getOffset(f.slotCount), info.Size()), f.clearSlots(f.freeSlots))
 }
 
 // encodeAllocation returns the file's pool and its unused slots, as runs.
