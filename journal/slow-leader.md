@@ -40,9 +40,17 @@ gap in the heartbeats caused an election by itself. The delay now grows in steps
 | A seal of home `world` "held back" by 2 s | The check. It took 50 newly committed batches for new ones, and that log allows 64 in flight | 65 for that log |
 | A `stale` read in the first second saw no table, or no accounts | The workload. That mode may read from before the setup | The setup waits until every gateway reads its result in that mode |
 
-## Open
+## A slow leader of the global log
 
-A sweep of `daa2724` passed 30 of 30 real-process schedules (seeds 201 to 230) and 10,032 of 10,035 simulation seeds. Seeds 1871, 6908
-and 7667 of `TestSlowLeaderHandsOver` fail: another region commits nothing with the slow leader's home in the fault's last 2 s. All three have two
-partitions and two view changes, so the home was probably removed before both leaders had moved, and readmitted too late. That is not confirmed.
-`scripts/fault-sweep sim 6908 6908 DIR` repeats one.
+A sweep of `daa2724` passed 10,032 of 10,035 simulation seeds. In seeds 1871, 6908 and 7667 of `TestSlowLeaderHandsOver`, another region
+committed nothing with the slow leader's home in the fault's last 2 s. The first guess was that the leaders of two partitions had to move.
+
+Only one was slow, but it also led the global log. An era's lead is 2.5 times the leader's own round trip, so it scheduled eras 5 s ahead.
+Eras start in order, so the home's readmission waited behind them, although the next leader was fast.
+
+The global log now appends nothing while its leader has a better successor. That ends with the handover, or with the first round of probes
+that finds none. A leader that has handed over in the last 20 s cannot do so again, and appends. So the wait is at most five rounds, which
+removes the objection in [slow-region.md](slow-region.md) that an overloaded machine would block view changes. Home logs keep appending: their seals
+do not depend on the round trip.
+
+The three seeds pass. `TestSlowGlobalLeaderDelaysNoReadmission` forces the same schedule, and failed in 6 of 6 seeds before the change.

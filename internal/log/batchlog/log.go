@@ -22,6 +22,8 @@ const readOverheadBytes = 256
 type Appender interface {
 	// CanAppend reports whether fewer than maxInFlight appends are uncommitted and the disk keeps up.
 	CanAppend(maxInFlight int) bool
+	// IsHandoverPending is raftlog.Group.IsHandoverPending.
+	IsHandoverPending() bool
 	// Append proposes batches as one entry. Only an entry with one batch may have a personal section.
 	Append(batches []feed.EncodedBatch) error
 }
@@ -138,6 +140,9 @@ func (l *Log) GetNextDeadline() txn.Time {
 func (l *Log) CanAppend(maxInFlight int) bool {
 	return l.inFlightCount < maxInFlight && !l.group.IsBacklogged()
 }
+
+// IsHandoverPending implements Appender.
+func (l *Log) IsHandoverPending() bool { return l.group.IsHandoverPending() }
 
 // Append implements Appender.
 func (l *Log) Append(batches []feed.EncodedBatch) error {

@@ -75,6 +75,8 @@ func (l *testLink) ReadBatches(sequence uint64, _ int) ([]feed.EncodedBatch, err
 
 func (l *testLink) CanAppend(maxInFlight int) bool { return len(l.uncommitted) < maxInFlight }
 
+func (l *testLink) IsHandoverPending() bool { return false }
+
 func (l *testLink) Append(batches []feed.EncodedBatch) error {
 	l.uncommitted, l.appendCount = append(l.uncommitted, append([]feed.EncodedBatch(nil), batches...)), l.appendCount+1
 	return nil

@@ -81,6 +81,12 @@ func (g *Group) tickHandover(now txn.Time) {
 	}
 }
 
+// IsHandoverPending reports whether this replica is a slow leader that will hand over within slowRoundCount
+// rounds of probes, unless its links recover. It is current as of the last Tick.
+func (g *Group) IsHandoverPending() bool {
+	return g.findSuccessor() != 0 && g.tickedAt.HasElapsed(g.handover.handedOverAt, handoverInterval)
+}
+
 // findSuccessor returns the peer that is closest to a quorum, if this replica leads and takes more than
 // twice as long as that peer plus half a heartbeat interval. Otherwise it returns 0.
 func (g *Group) findSuccessor() (successor txn.NodeID) {

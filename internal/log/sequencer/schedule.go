@@ -65,7 +65,7 @@ func (s *Sequencer) findNextMultiple(t txn.Time, interval time.Duration) txn.Tim
 }
 
 // GetNextDeadline implements batchlog.Writer. It returns the time of the next seal, or txn.NoDeadline
-// if that waits for a commit, a record or the clock.
+// if that waits for a commit, a record, a handover or the clock.
 func (s *Sequencer) GetNextDeadline() txn.Time {
 	leader := s.leader
 	switch {
@@ -73,6 +73,9 @@ func (s *Sequencer) GetNextDeadline() txn.Time {
 		return txn.NoDeadline
 	case leader.sealedAt == 0 && s.config.IsClockUsable != nil && !s.config.IsClockUsable():
 		// A seal by a clock that is far ahead could never be taken back.
+		return txn.NoDeadline
+	case s.isGlobal() && leader.log.IsHandoverPending():
+		// The era's lead would follow this node's slow links, and every later era must start after it.
 		return txn.NoDeadline
 	case leader.sealedAt == 0:
 		// The first batch of a leadership tells gateways where to submit.

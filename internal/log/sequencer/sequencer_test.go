@@ -25,6 +25,7 @@ type testLog struct {
 	t           *testing.T
 	now         txn.Time
 	isStalled   bool
+	isSlow      bool
 	uncommitted []feed.EncodedBatch
 	committed   []txn.Batch
 	personal    []byte
@@ -42,6 +43,8 @@ func newTestLog(t *testing.T, home txn.Home, partitionCount int) *testLog {
 }
 
 func (l *testLog) CanAppend(maxInFlight int) bool { return len(l.uncommitted) < maxInFlight }
+
+func (l *testLog) IsHandoverPending() bool { return l.isSlow }
 
 func (l *testLog) Append(batches []feed.EncodedBatch) error {
 	l.uncommitted = append(l.uncommitted, batches...)
@@ -338,5 +341,19 @@ func TestOnlyTheFirstBatchOfALeadershipStartsATerm(t *testing.T) {
 	require.Greater(t, len(l.committed), firstTermLength+1)
 	for i, batch := range l.committed {
 		require.Equal(t, i == 0 || i == firstTermLength, batch.StartsTerm, "batch %d", i)
+	}
+}
+
+func TestOnlyTheGlobalLogWaitsForAPendingHandover(t *testing.T) {
+	for home, expectedCount := range map[txn.Home]int{0: 1, txn.Global: 0} {
+		l := newTestLog(t, home, 1)
+		record := l.newRecord(1)
+		l.isSlow = true
+		l.submit(record)
+		l.advance(2 * minEraInterval)
+		require.Len(t, l.findSeals(record), expectedCount)
+		l.isSlow = false
+		l.advance(minEraInterval)
+		require.Len(t, l.findSeals(record), 1)
 	}
 }

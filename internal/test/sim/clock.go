@@ -116,7 +116,7 @@ func (s *simulation) checkSeals() {
 			// A measured round trip may include the delay of a reordered message in each direction.
 			delay := s.network.wideAreaDelay + 110*time.Millisecond
 			switch s.options.Scenario {
-			case SlowLeaders:
+			case SlowLeaders, SlowGlobalLeaders:
 				delay += maxDelayStepCount * delayStep
 			case SlowRegion:
 				delay = (maxRealRoundTrip + s.options.AddedRoundTrip) / 2

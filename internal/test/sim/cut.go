@@ -35,6 +35,8 @@ const (
 	Moves
 	// SlowRegion delays all links of one region, under a load of its own on the round trips of real regions.
 	SlowRegion
+	// SlowGlobalLeaders delays the links of the global log's leader while its region's removal is proposed.
+	SlowGlobalLeaders
 )
 
 const (
@@ -101,6 +103,8 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectQuorumLoss)
 	case s.options.Scenario == SlowLeaders:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowLeader)
+	case s.options.Scenario == SlowGlobalLeaders:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowGlobalLeader)
 	default:
 		region, delay := s.pickRegion(s.topology.GetRegions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
 		// The records that a fence decides are those submitted within a round trip of the cut.

@@ -47,6 +47,10 @@ func TestSlowLeaderHandsOver(t *testing.T) {
 	runCutSeeds(t, *cutSeedCount/2, sim.SlowLeaders, 12*time.Second, requireCheckedCut)
 }
 
+func TestSlowGlobalLeaderDelaysNoReadmission(t *testing.T) {
+	runCutSeeds(t, *cutSeedCount/2, sim.SlowGlobalLeaders, 12*time.Second, requireCheckedCut)
+}
+
 // A defect shows only if a cut strikes a transaction in the right state, so each gets several seeds.
 func TestPlantedFenceDefectsAreCaught(t *testing.T) {
 	t.Parallel()

@@ -4,7 +4,9 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
 )
 
 const (
@@ -12,6 +14,8 @@ const (
 	handoverTimeout   = 6 * time.Second
 	delayStep         = 100 * time.Millisecond
 	maxDelayStepCount = 9
+	// homeSilenceDuration exceeds the silence after which a region's removal is proposed.
+	homeSilenceDuration = 1500 * time.Millisecond
 )
 
 // findLeader returns the node that sealed the newest batch of stream.
@@ -36,14 +40,30 @@ func (s *simulation) injectQuorumLoss() {
 	})
 }
 
-// injectSlowLeader delays the links of the leader of a random stream. It must hand over every group, and
-// all regions must keep committing with each other.
+// injectSlowLeader delays the links of the leader of a random stream.
 func (s *simulation) injectSlowLeader() {
 	streams := s.topology.ListStreams()
-	slow := s.findLeader(streams[s.random.IntN(len(streams))])
+	s.delayNode(s.findLeader(streams[s.random.IntN(len(streams))]), 2+s.random.IntN(maxDelayStepCount-1))
+}
+
+// injectSlowGlobalLeader delays the links of the global log's leader by the maximum. It also silences the
+// log of that node's region briefly, so that the others propose its removal to the slow leader.
+func (s *simulation) injectSlowGlobalLeader() {
+	slow := s.findLeader(txn.GlobalStream)
+	s.delayNode(slow, maxDelayStepCount)
+	s.network.isBlocked = func(m message.Message) bool {
+		stream, err := feed.PeekStream(m)
+		return m.Kind == message.MirrorBatches && err == nil && stream.Home == slow.region
+	}
+	s.scheduleUnlessDraining(homeSilenceDuration, func() { s.network.isBlocked = nil })
+}
+
+// delayNode delays the links of slow by stepCount times delayStep. It must hand over every group, and all
+// regions must keep committing with each other.
+func (s *simulation) delayNode(slow *node, stepCount int) {
 	s.network.slowNode, s.network.slowNodeDelay = slow.id, 0
 	// The delay grows in steps, since one gap above the election timeout would replace the leader.
-	for step := range 2 + s.random.IntN(maxDelayStepCount-1) {
+	for step := range stepCount {
 		s.scheduleUnlessDraining(time.Duration(step)*delayStep, func() { s.network.slowNodeDelay += delayStep })
 	}
 	s.scheduleUnlessDraining(handoverTimeout, func() {
