@@ -6,8 +6,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 )
 
-// batchVersion is the format version of batches and of the records in them.
-const batchVersion = 1
+// batchVersion is the format version of batches and of the records in them. Version 1 differs only in that
+// no record has an InputLimit.
+const batchVersion = 2
 
 // Certificate states that region Witness durably mirrored a stream through Seal before it froze any
 // view from FrozenBelow on. It counts for each of those views that Witness is a member of.
@@ -88,8 +89,8 @@ func (b *Batch) Encode(w *codec.Writer) {
 // DecodeBatch decodes a batch. The result aliases data.
 func DecodeBatch(data []byte) (Batch, error) {
 	r := codec.NewReader(data)
-	if version := r.GetByte(); version != batchVersion {
-		return Batch{}, fmt.Errorf("batch format version %d, expected %d: %w", version, batchVersion, codec.ErrCorrupt)
+	if version := r.GetByte(); version < 1 || version > batchVersion {
+		return Batch{}, fmt.Errorf("batch format version %d, expected 1 to %d: %w", version, batchVersion, codec.ErrCorrupt)
 	}
 	batch := Batch{
 		Sequence: r.GetUint(), Seal: DecodeSeal(&r), PreviousHash: r.GetFixed64(), Leader: NodeID(r.GetUint()), StartsTerm: r.GetBool(),

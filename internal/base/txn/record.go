@@ -72,6 +72,8 @@ type Record struct {
 	Reported SerialRange
 	// Program is the statements and their arguments, in the SQL engine's encoding.
 	Program []byte
+	// InputLimit is the last field of the encoding, which omits NoInputLimit.
+	InputLimit InputLimit
 }
 
 // Encode returns the encoding of record.
@@ -91,6 +93,9 @@ func (record *Record) Encode() []byte {
 	w.PutBytes(record.Program)
 	w.PutUint(record.ID.Serial - record.Reported.End)
 	w.PutUint(record.Reported.End - record.Reported.Start)
+	if record.InputLimit != NoInputLimit {
+		w.PutByte(byte(record.InputLimit))
+	}
 	return w
 }
 
@@ -142,6 +147,13 @@ func (d *RecordDecoder) Decode(data []byte, record *Record) error {
 	record.PersonalHome, record.ReferenceOwner, record.ReturnsPersonal, record.Program = Home(r.GetByte()), DecodeID(&r), r.GetBool(), r.GetBytes()
 	record.Reported.End = record.ID.Serial - r.GetUint()
 	record.Reported.Start = record.Reported.End - r.GetUint()
+	record.InputLimit = NoInputLimit
+	if len(r.GetRemaining()) > 0 {
+		record.InputLimit = InputLimit(r.GetByte())
+		if record.InputLimit == NoInputLimit || record.InputLimit > maxInputLimit {
+			r.Fail()
+		}
+	}
 	return r.Finish()
 }
 

@@ -5,7 +5,6 @@ package workspace
 
 import (
 	"bytes"
-	"slices"
 
 	"github.com/tidwall/btree"
 
@@ -69,10 +68,9 @@ func scanWithWrites(scan func(txn.Span, kv.Flags, Visitor) error, writes []Write
 	if len(writes) == 0 {
 		return scan(span, flags, visit)
 	}
-	direction := 1
+	direction, next, end := 1, 0, len(writes)
 	if flags&kv.Reverse != 0 {
-		slices.Reverse(writes)
-		direction = -1
+		direction, next, end = -1, len(writes)-1, -1
 	}
 	proceed := true
 	var err error
@@ -83,12 +81,12 @@ func scanWithWrites(scan func(txn.Span, kv.Flags, Visitor) error, writes []Write
 		}
 	}
 	scanErr := scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
-		for ; proceed && len(writes) > 0 && bytes.Compare(writes[0].Key, key)*direction < 0; writes = writes[1:] {
-			emit(writes[0].Key, writes[0].Row)
+		for ; proceed && next != end && bytes.Compare(writes[next].Key, key)*direction < 0; next += direction {
+			emit(writes[next].Key, writes[next].Row)
 		}
 		if proceed {
-			if len(writes) > 0 && bytes.Equal(writes[0].Key, key) {
-				value, writes = writes[0].Row, writes[1:]
+			if next != end && bytes.Equal(writes[next].Key, key) {
+				value, next = writes[next].Row, next+direction
 			}
 			emit(key, value)
 		}
@@ -97,8 +95,8 @@ func scanWithWrites(scan func(txn.Span, kv.Flags, Visitor) error, writes []Write
 	if scanErr != nil {
 		return scanErr
 	}
-	for ; proceed && len(writes) > 0; writes = writes[1:] {
-		emit(writes[0].Key, writes[0].Row)
+	for ; proceed && next != end; next += direction {
+		emit(writes[next].Key, writes[next].Row)
 	}
 	return err
 }

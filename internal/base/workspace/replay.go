@@ -24,8 +24,10 @@ type KeyInput struct {
 type Inputs struct {
 	// Keys is parallel to Footprint.Keys.
 	Keys []KeyInput
-	// SpanRows is the rows in Footprint.Spans, in key order.
+	// SpanRows is the rows in Footprint.Spans, in key order, other than those of Streamed.
 	SpanRows []Write
+	// Streamed, if set, supplies rows in Footprint.Spans on demand.
+	Streamed Source
 }
 
 // Effect is what an execution did to one declared key.
@@ -214,6 +216,9 @@ func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if index, exists := d.findSpanRow(key); exists {
 		return d.inputs.SpanRows[index].Row, nil
 	}
+	if d.inputs.Streamed != nil {
+		return d.inputs.Streamed.Get(key, flags)
+	}
 	return nil, nil
 }
 
@@ -244,8 +249,6 @@ func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error 
 	if span.Start.GetHome() == txn.Global {
 		return d.global.Scan(span, flags, visit)
 	}
-	first, _ := d.findSpanRow(span.Start)
-	end, _ := d.findSpanRow(span.End)
 	var writes []Write
 	keys := d.record.Footprint.Keys
 	for index, _ := d.record.Footprint.FindKey(span.Start); index < len(keys) && span.Contains(keys[index].Key); index++ {
@@ -253,7 +256,16 @@ func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error 
 			writes = append(writes, Write{Key: keys[index].Key, Row: d.effects[index].Row})
 		}
 	}
-	return scanWithWrites(SortedRows(d.inputs.SpanRows[first:end]).Scan, writes, span, flags, visit)
+	return scanWithWrites(d.scanInputs, writes, span, flags, visit)
+}
+
+func (d *declaredRows) scanInputs(span txn.Span, flags kv.Flags, visit Visitor) error {
+	first, _ := d.findSpanRow(span.Start)
+	end, _ := d.findSpanRow(span.End)
+	if d.inputs.Streamed != nil {
+		return scanWithWrites(d.inputs.Streamed.Scan, d.inputs.SpanRows[first:end], span, flags, visit)
+	}
+	return SortedRows(d.inputs.SpanRows[first:end]).Scan(span, flags, visit)
 }
 
 // SortedRows is present rows in key order.

@@ -22,8 +22,6 @@ const (
 	progressInterval = time.Second
 	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
 	earlyCheckpointRowCount = 300_000
-	// earlyCheckpointShare is the part of the row cache that does the same, when it holds unsaved versions.
-	earlyCheckpointShare = 0.25
 	// maxDirtyRowCount is the number of changed rows at which the node stops taking batches until the
 	// checkpoint in progress is durable.
 	maxDirtyRowCount = 4 * earlyCheckpointRowCount
@@ -51,12 +49,11 @@ type Checkpoint struct {
 // IsCheckpointUrgent reports whether so many rows have changed, or await deletion, that a checkpoint
 // should start now.
 func (x *Executor) IsCheckpointUrgent() bool {
-	statistics := x.shards.GetStatistics()
-	return statistics.DirtyCount >= earlyCheckpointRowCount || statistics.UnsavedShare >= earlyCheckpointShare || len(x.dropped.spans) > 0 || x.backlog.transfers.IsCheckpointAwaited()
+	return x.shards.GetStatistics().DirtyCount >= earlyCheckpointRowCount || x.shards.IsCheckpointUrgent() || len(x.dropped.spans) > 0 || x.backlog.transfers.IsCheckpointAwaited()
 }
 
 func (x *Executor) isCheckpointOverdue() bool {
-	return x.shards.GetStatistics().DirtyCount >= maxDirtyRowCount
+	return x.shards.GetStatistics().DirtyCount >= maxDirtyRowCount || x.shards.IsCheckpointOverdue()
 }
 
 // describeLayout returns the facts of the topology that this node's stored data depends on. They are

@@ -46,8 +46,8 @@ type Config struct {
 	Reads *readclient.Client
 	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
 	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
-	// OutboxBytes and CacheBytes are those of shard.Config.
-	OutboxBytes, CacheBytes int
+	// These are the fields of shard.Limits.
+	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes int
 	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
 	TransferPageKeyCount int
 }
@@ -88,8 +88,9 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self)}
 	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
 	x.shards = shard.NewEngine(shard.Config{
-		Self: config.Self, Topology: config.Topology, Storage: config.Storage, CacheBytes: config.CacheBytes, Eras: eraSource{x}, Send: config.Send,
-		OnOutcome: x.completeSubmission, OutboxBytes: config.OutboxBytes, OnExecuted: x.recordOutcome,
+		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
+		OnOutcome: x.completeSubmission, OnExecuted: x.recordOutcome,
+		Limits: shard.Limits{CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes},
 		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
 		},

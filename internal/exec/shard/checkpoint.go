@@ -141,7 +141,7 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 			return err
 		}
 	}
-	e.outbox.restore(r)
+	e.outbox.restore(r, e.LargeInputBytes)
 	if err := errors.Join(r.Err(), private.Finish()); err != nil {
 		return fmt.Errorf("shard checkpoint: %w", err)
 	}

@@ -20,6 +20,8 @@ const (
 func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	e.requestMissingInputs(now)
 	e.maintainOutbox(now)
+	e.resumePostponed()
+	e.limitHistory()
 	e.collectVersions(now, oldestSnapshot)
 	e.advanceEraHorizons(oldestSnapshot)
 }
@@ -97,7 +99,8 @@ func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 	rows := e.rows
 	for home := range e.homes {
-		e.collectGeneration(txn.Home(home), now, e.findHorizon(txn.Home(home), oldestSnapshot))
+		minHorizon := e.homes[home].transfer.limitHorizon(e.minHorizons[home])
+		e.collectGeneration(txn.Home(home), now, max(e.findHorizon(txn.Home(home), oldestSnapshot), minHorizon))
 	}
 	rows.applyFills()
 	rows.log.Clean(now, rows.durableEpoch, func() *versionlog.Retention {
@@ -130,7 +133,8 @@ func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
 		state.sealed[i].seenAt = now
 	}
 	oldest := &state.sealed[0]
-	if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || !now.HasElapsed(oldest.seenAt, minVersionRetention) {
+	isRecent := oldest.newestTime > e.minHorizons[home] && !now.HasElapsed(oldest.seenAt, minVersionRetention)
+	if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || isRecent {
 		return
 	}
 	state.collectedTime = max(state.collectedTime, oldest.newestTime)

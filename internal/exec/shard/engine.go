@@ -16,7 +16,6 @@
 package shard
 
 import (
-	"cmp"
 	"fmt"
 	"slices"
 	"sync"
@@ -53,20 +52,13 @@ type Config struct {
 	Send     message.Sender
 	// OnOutcome receives the outcomes of records that Self submitted.
 	OnOutcome func(Outcome)
-	// OutboxBytes is the size above which inputs are no longer retained for a node that is down, which
-	// then needs a snapshot. 0 means DefaultOutboxBytes.
-	OutboxBytes int
-	// CacheBytes is the memory for rows and their versions. 0 means DefaultCacheBytes.
-	CacheBytes int
+	Limits
 	// OnExecuted, if set, learns of every record that this node executes. It must not retain record.
 	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)
 }
 
 // maxHeldCount is the number of held records in a home above which its leading streams are paused.
 const maxHeldCount = 200_000
-
-// DefaultCacheBytes is the default of Config.CacheBytes.
-const DefaultCacheBytes = 256 << 20
 
 // homeState is the progress of one home's shard.
 type homeState struct {
@@ -100,6 +92,7 @@ type Engine struct {
 
 	fetcher
 	exchanger
+	memoryState
 	// parkedMutex orders the concurrent calls of TryReadOrPark.
 	parkedMutex  sync.Mutex
 	parkedReads  []parkedRead
@@ -117,24 +110,24 @@ type Statistics struct {
 	PendingCount, ChainCount, DirtyCount, OutboxCount int
 	// CacheBytes is the memory of the rows and their versions.
 	CacheBytes int
-	// UnsavedShare is the part of Config.CacheBytes that only a checkpoint can free.
-	UnsavedShare float64
 }
 
 // NewEngine returns an Engine with no history. Restore loads a checkpoint into it.
 func NewEngine(config Config) *Engine {
+	config.Limits = config.applyDefaults()
 	location := config.Topology.GetLocation(config.Self)
 	e := &Engine{
 		Config: config, region: location.Region,
 		peers:    config.Topology.ListZoneNodes(location.Region, location.Zone),
 		evidence: commit.NewEvidence(config.Topology, location.Region),
 		homes:    make([]homeState, config.Topology.GetHomes().Count()),
-		rows:     newVersionStore(config.Storage, config.Topology.GetHomes().Count(), cmp.Or(config.CacheBytes, DefaultCacheBytes)),
+		rows:     newVersionStore(config.Storage, config.Topology.GetHomes().Count(), config.CacheBytes),
 		tracker:  tracker{transactions: map[txn.Position]*transaction{}},
 	}
 	for home := range e.homes {
 		e.homes[home].seals = make([]txn.Seal, config.Topology.GetPartitionCount(txn.Home(home)))
 	}
+	e.minHorizons = make([]txn.Time, len(e.homes))
 	e.exchanger = newExchanger(config.Topology, config.Self)
 	return e
 }
@@ -147,7 +140,7 @@ func (e *Engine) GetStatistics() Statistics {
 	statistics := e.statistics
 	statistics.PendingCount, statistics.OutboxCount = e.pending.count, e.outbox.entryCount
 	statistics.ChainCount, statistics.DirtyCount = len(e.rows.chains), e.rows.log.GetDirtyCount()
-	statistics.CacheBytes, statistics.UnsavedShare = e.rows.log.GetByteCount(), e.rows.log.GetUnsavedShare()
+	statistics.CacheBytes = e.rows.log.GetByteCount()
 	return statistics
 }
 

@@ -9,15 +9,17 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 const (
-	// maxEarlyInputsCount bounds the inputs kept for records that have not arrived. The rest are
+	// These bound the inputs kept for records that have not arrived. The rest are
 	// requested later.
-	maxEarlyInputsCount = 100_000
+	maxEarlyInputsCount, maxEarlyInputsBytes = 100_000, 32 << 20
 	// messageFlushBytes is the size at which a batch of items is sent without waiting for more.
 	messageFlushBytes = 1 << 20
 )
@@ -34,6 +36,8 @@ type exchange struct {
 	own sharedInputs
 	// received holds the newest inputs from each of the other readers.
 	received []sharedInputs
+	// downloads holds the large inputs that other readers have offered, until they are in received.
+	downloads []download
 	// wasWaiting is set by one request round and acted on by the next.
 	wasWaiting bool
 	// discardedBy is a reader that reported that it no longer has its inputs, or 0. discardedRoundCount
@@ -48,7 +52,10 @@ type sharedInputs struct {
 	from     txn.NodeID
 	position txn.Position
 	homes    txn.HomeSet
-	payload  []byte
+	// payload is empty if these inputs alone exceed the limits of the record.
+	payload []byte
+	// checksum is not 0 if payload is large, and is then offered instead of sent.
+	checksum uint64
 	// values is set only if the record returns personal values. Checkpoints do not keep it.
 	values personal.Values
 }
@@ -59,6 +66,8 @@ type itemBatch struct {
 	// previousLength is the length of the last message, up to maxBufferBytes.
 	previousLength int
 }
+
+func (b *itemBatch) isFull() bool { return len(b.public)+len(b.personal) >= messageFlushBytes }
 
 // addPosition appends an item that names a transaction.
 func (b *itemBatch) addPosition(position txn.Position, homes txn.HomeSet) {
@@ -90,6 +99,7 @@ type exchanger struct {
 	// divides the buckets differently, and is empty.
 	peerStates  [placement.ZonesPerRegion][]peerState
 	earlyInputs map[txn.Position][]sharedInputs
+	earlyBytes  int
 	requestedAt txn.Time
 	// hasLostInputs is set once a transaction needs inputs that no reachable replica has.
 	hasLostInputs bool
@@ -165,23 +175,20 @@ func (e *Engine) planExchange(t *transaction) *exchange {
 }
 
 // shareInputs sends t's local inputs, which are complete, to the other writers, unless it has already.
-func (e *Engine) shareInputs(t *transaction) {
+// It may postpone t instead.
+func (e *Engine) shareInputs(t *transaction) error {
 	if t.exchange.sent != nil {
-		return
+		return nil
 	}
-	payload := codec.Writer(t.exchange.own.payload[:0])
-	for i, input := range t.inputs.Keys {
-		if t.keys[i].owner == e.Self {
-			payload.PutBytes(input.Row)
-			payload.PutBytes(input.High)
+	t.exchange.own = sharedInputs{from: e.Self, position: t.position, homes: t.record.Homes, payload: t.exchange.own.payload[:0]}
+	if hasRecipient := len(t.exchange.writers) > 1 || t.exchange.writers[0] != e.Self; hasRecipient && !t.isTooLarge() {
+		if t.localSize.KeyBytes+t.localSize.SpanBytes > e.LargeInputBytes && !e.admitLargeInputs(t) {
+			return nil
+		}
+		if err := e.encodeLocalInputs(t); err != nil {
+			return err
 		}
 	}
-	payload.PutCount(len(t.spanRows))
-	for _, input := range t.spanRows {
-		payload.PutBytes(input.Key)
-		payload.PutBytes(input.Row)
-	}
-	t.exchange.own = sharedInputs{from: e.Self, position: t.position, homes: t.record.Homes, payload: payload}
 	t.exchange.sent = &t.exchange.own
 	if t.record.ReturnsPersonal {
 		t.exchange.sent.values = slices.Concat(t.values...)
@@ -197,16 +204,51 @@ func (e *Engine) shareInputs(t *transaction) {
 			}
 		}
 	}
+	return nil
+}
+
+// encodeLocalInputs sets the payload of t.exchange.own.
+func (e *Engine) encodeLocalInputs(t *transaction) (err error) {
+	// A key and a row below 2 MiB need at most this much for their lengths.
+	const lengthBytes = 5
+	own, size := &t.exchange.own, t.localSize
+	payload := codec.Writer(slices.Grow(own.payload, size.KeyBytes+size.SpanBytes+lengthBytes*(1+len(t.keys)+size.SpanRowCount)))
+	for i, input := range t.inputs.Keys {
+		if t.keys[i].owner == e.Self {
+			payload.PutBytes(input.Row)
+			payload.PutBytes(input.High)
+		}
+	}
+	payload.PutCount(size.SpanRowCount)
+	own.payload = payload
+	for _, input := range t.spanRows {
+		own.appendSpanRow(input.Key, input.Row)
+	}
+	if e.isStreamed(t) {
+		err = e.visitSpanRows(t, false, func(found storage.KeyVersion) { own.appendSpanRow(found.Key, found.Row) })
+	}
+	own.setChecksumIfLarge(e.LargeInputBytes)
+	return err
+}
+
+func (s *sharedInputs) appendSpanRow(key txn.Key, value row.Row) {
+	w := (*codec.Writer)(&s.payload)
+	w.PutBytes(key)
+	w.PutBytes(value)
 }
 
 func (e *Engine) sendInputs(to txn.NodeID, inputs *sharedInputs) {
+	if inputs.checksum != 0 {
+		e.offerInputs(to, inputs)
+		return
+	}
 	pending := &e.getPeer(to).inputs
 	if pending.public == nil {
 		pending.public = make(codec.Writer, 0, pending.previousLength+len(inputs.payload)+64)
 	}
 	inputs.encode(&pending.public)
 	pending.personal.PutBytes(inputs.values)
-	if len(pending.public) >= messageFlushBytes {
+	if pending.isFull() {
 		e.flushBatch(to, message.Inputs, pending)
 	}
 }
@@ -221,21 +263,27 @@ func decodeSharedInputs(r *codec.Reader, from txn.NodeID) sharedInputs {
 	return sharedInputs{from: from, position: txn.DecodePosition(r), homes: txn.HomeSet(r.GetUint()), payload: r.GetBytes()}
 }
 
-// assembleInputs fills in the inputs of the other readers. It returns false if one is missing.
-func (t *transaction) assembleInputs() bool {
-	if len(t.exchange.received) < len(t.exchange.readers)-1 {
-		return false
-	}
-	spanRows := slices.Clip(t.spanRows)
+// assembleInputs fills in the inputs of the other readers. It reports whether all inputs together are within
+// the limits of the record.
+func (t *transaction) assembleInputs() (isWithinLimits bool) {
+	spanRows, size := slices.Clip(t.spanRows), t.localSize
 	for _, received := range t.exchange.received {
+		if len(received.payload) == 0 {
+			return false
+		}
 		r := codec.NewReader(received.payload)
 		for i := range t.keys {
 			if t.keys[i].owner == received.from {
 				t.inputs.Keys[i] = workspace.KeyInput{Row: r.GetBytes(), High: r.GetBytes()}
+				size.AddKeyRow(t.record.Footprint.Keys[i].Mode, len(t.inputs.Keys[i].Row))
 			}
 		}
-		for range r.GetCount() {
-			spanRows = append(spanRows, workspace.Write{Key: txn.DecodeKey(&r), Row: r.GetBytes()})
+		rowCount := r.GetCount()
+		spanRows = slices.Grow(spanRows, rowCount)
+		for range rowCount {
+			input := workspace.Write{Key: txn.DecodeKey(&r), Row: r.GetBytes()}
+			spanRows = append(spanRows, input)
+			size.AddSpanRow(input.Key, len(input.Row))
 		}
 		if r.Finish() != nil {
 			panic(fmt.Sprintf("shard: inputs from node %d do not match the record at %v", received.from, t.position))
@@ -245,7 +293,14 @@ func (t *transaction) assembleInputs() bool {
 		slices.SortFunc(spanRows, func(a, b workspace.Write) int { return bytes.Compare(a.Key, b.Key) })
 	}
 	t.inputs.SpanRows = spanRows
-	return true
+	return !t.record.InputLimit.IsExceededBy(size)
+}
+
+func measureInputs(list []sharedInputs) (byteCount int) {
+	for i := range list {
+		byteCount += len(list[i].payload) + len(list[i].values)
+	}
+	return byteCount
 }
 
 func findInputs(list []sharedInputs, from txn.NodeID) int {
@@ -281,6 +336,12 @@ func (e *Engine) Step(m message.Message) error {
 				e.getPeer(reader).isBypassed = m.From != reader
 			}
 		})
+	case message.InputsOffer:
+		return e.receiveOffer(reader, m)
+	case message.InputsChunkRequest:
+		return e.answerChunkRequest(m)
+	case message.InputsChunk:
+		return e.receiveChunk(reader, m)
 	case message.InputsRequest:
 		return decodePositions(m, func(position txn.Position, homes txn.HomeSet) { e.answerInputsRequest(m.From, position, homes) })
 	case message.InputsDiscarded:
@@ -321,6 +382,7 @@ func decodePositions(m message.Message, visit func(txn.Position, txn.HomeSet)) e
 func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
 	if t := e.transactions[inputs.position]; t != nil {
 		t.exchange.received, isFirst = replaceInputs(t.exchange.received, inputs)
+		t.exchange.removeDownload(inputs.from)
 		// A transaction that is still gathering is scheduled by its blocker.
 		if t.exchange.sent != nil {
 			e.schedule(t)
@@ -332,8 +394,11 @@ func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
 			return false // already finished here
 		}
 	}
-	if len(e.earlyInputs) < maxEarlyInputsCount {
-		e.earlyInputs[inputs.position], isFirst = replaceInputs(e.earlyInputs[inputs.position], inputs)
+	if len(e.earlyInputs) < maxEarlyInputsCount && e.earlyBytes < maxEarlyInputsBytes {
+		early := e.earlyInputs[inputs.position]
+		e.earlyBytes -= measureInputs(early)
+		early, isFirst = replaceInputs(early, inputs)
+		e.earlyInputs[inputs.position], e.earlyBytes = early, e.earlyBytes+measureInputs(early)
 	}
 	return isFirst
 }
@@ -344,6 +409,7 @@ func (e *Engine) claimEarlyInputs(t *transaction) {
 	}
 	if early := e.earlyInputs[t.position]; early != nil {
 		t.exchange.received = append(t.exchange.received, early...)
+		e.earlyBytes -= measureInputs(early)
 		delete(e.earlyInputs, t.position)
 	}
 }

@@ -14,11 +14,15 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// execute runs t, whose inputs are complete, and keeps the writes to this node's buckets.
-func (e *Engine) execute(t *transaction) error {
+// execute runs t, whose inputs are complete, and keeps the writes to this node's buckets. If isTooLarge is set,
+// it only reports that.
+func (e *Engine) execute(t *transaction, isTooLarge bool) error {
 	isResponder := e.isResponder(t)
 	outcome := Outcome{ID: t.record.ID, Position: t.position, Status: StatusTooLarge}
-	if len(t.inputs.SpanRows) <= MaxSpanRowCount {
+	if !isTooLarge {
+		if e.isStreamed(t) {
+			t.inputs.Streamed = e.openStream(t)
+		}
 		e.replay.Reset(&t.record, &t.inputs, e.Eras.GetSource(t.position.Era))
 		results, isCommit, err := e.Evaluate(t.position.Era, &e.replay, t.record.Program, isResponder)
 		outcome.Results = results
@@ -74,7 +78,17 @@ func (e *Engine) demandExactRow(t *transaction, index int) {
 // applyWrites turns the effects of the execution in e.replay into versions.
 func (e *Engine) applyWrites(t *transaction) (err error) {
 	// A transaction stores its own new values, or copies within one subject, whose rows share a bucket.
-	t.retainValues(t.section)
+	inputValueCount := len(t.values)
+	if len(t.section) > 0 {
+		t.values = append(t.values, t.section)
+	}
+	if t.hasOmittedValues {
+		loaded, err := e.loadWrittenValues(t)
+		if err != nil {
+			return err
+		}
+		t.values = append(t.values, loaded)
+	}
 	values := personal.NewIndex(t.values)
 	effects := e.replay.GetEffects()
 	for i := range effects {
@@ -110,9 +124,7 @@ func (e *Engine) applyWrites(t *transaction) (err error) {
 			e.rows.erasePersonal(span, t.position)
 		}
 	}
-	if len(t.section) > 0 {
-		t.values = t.values[:len(t.values)-1]
-	}
+	t.values = t.values[:inputValueCount]
 	return err
 }
 
@@ -140,7 +152,8 @@ func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, val
 	return nil
 }
 
-// collectValues returns the personal values of all of t's inputs.
+// collectValues returns the personal values that t's readers have retained. The gateway takes any other from
+// its reconnaissance.
 func (t *transaction) collectValues() personal.Values {
 	values := slices.Concat(t.values...)
 	if t.exchange != nil {

@@ -43,11 +43,12 @@ func (e *Engine) requestMissingInputs(now txn.Time) {
 			continue
 		}
 		for _, reader := range t.exchange.readers {
-			if t.exchange.wasWaiting && reader != e.Self && findInputs(t.exchange.received, reader) < 0 {
+			if t.exchange.wasWaiting && reader != e.Self && findInputs(t.exchange.received, reader) < 0 && t.exchange.findDownload(reader).isStalled() {
 				e.requestInputs(t, e.getPeer(reader))
 			}
 		}
 		t.exchange.wasWaiting = true
+		e.retryDownloads(t)
 	}
 }
 
@@ -62,18 +63,25 @@ func (e *Engine) requestInputs(t *transaction, reader *peerState) {
 	}
 }
 
+// findOwnInputs returns the inputs that this node has shared for the transaction at position.
+func (e *Engine) findOwnInputs(position txn.Position) (inputs sharedInputs, isFound bool) {
+	if t := e.transactions[position]; t == nil {
+		inputs, isFound = e.outbox.find(position)
+		inputs.values = e.outboxValues[position]
+	} else if t.exchange != nil && t.exchange.sent != nil {
+		return *t.exchange.sent, true
+	}
+	return inputs, isFound
+}
+
 // answerInputsRequest sends this node's inputs of a committed transaction, or reports that it has
 // discarded them. It sends nothing if it has yet to gather them.
 func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position, homes txn.HomeSet) {
-	if t := e.transactions[position]; t != nil {
-		if t.exchange != nil && t.exchange.sent != nil {
-			e.sendInputs(from, t.exchange.sent)
-		}
+	if inputs, isFound := e.findOwnInputs(position); isFound {
+		e.sendInputs(from, &inputs)
 		return
 	}
-	if inputs, isRetained := e.outbox.find(position); isRetained {
-		inputs.values = e.outboxValues[position]
-		e.sendInputs(from, &inputs)
+	if e.transactions[position] != nil {
 		return
 	}
 	for home := range homes.All() {

@@ -16,14 +16,17 @@ const (
 	prefetchKeyCount = 64
 	// maxQueuedFillCount bounds the rows that reads leave for the next Run to cache.
 	maxQueuedFillCount = 4096
+	// maxFetchedBytes bounds the rows that fetches and reads have loaded and the log does not have yet.
+	maxFetchedBytes = 32 << 20
 	// maxFetchingCount is the number of a home's records that may wait for a Fetch before IsFetchBehind.
 	maxFetchingCount = 1024
 )
 
 // fillQueue holds the rows that concurrent reads took from storage, since they cannot change the log.
 type fillQueue struct {
-	mutex sync.Mutex
-	rows  []storage.KeyVersion
+	mutex     sync.Mutex
+	rows      []storage.KeyVersion
+	byteCount int
 }
 
 // readStored returns the stored version of a key that the log does not have, and has it cached later.
@@ -32,7 +35,8 @@ func (s *versionStore) readStored(key txn.Key) (storage.Version, error) {
 	if err == nil && !s.log.IsFull() {
 		s.fills.mutex.Lock()
 		defer s.fills.mutex.Unlock()
-		if len(s.fills.rows) < maxQueuedFillCount {
+		if len(s.fills.rows) < maxQueuedFillCount && s.fills.byteCount < maxFetchedBytes {
+			s.fills.byteCount += len(version.Row) + len(version.Personal)
 			s.fills.rows = append(s.fills.rows, storage.KeyVersion{Key: slices.Clone(key), Version: version})
 		}
 	}
@@ -45,7 +49,7 @@ func (s *versionStore) applyFills() {
 		s.fillIfMissing(&s.fills.rows[i])
 	}
 	clear(s.fills.rows)
-	s.fills.rows = s.fills.rows[:0]
+	s.fills.rows, s.fills.byteCount = s.fills.rows[:0], 0
 }
 
 func (s *versionStore) fillIfMissing(stored *storage.KeyVersion) {
@@ -127,13 +131,18 @@ func (e *Engine) StartFetch() (fetch *Fetch) {
 func (f *Fetch) GetRowCount() int { return len(f.rows) }
 
 // Load reads the row with index. It does not touch the Engine, so it may run on any goroutine. After an
-// error Run reads the row again, and reports that.
+// error Run reads the row again, and reports that. Run also reads the rows beyond maxFetchedBytes.
 func (f *Fetch) Load(index int) {
 	stored := &f.rows[index]
+	if f.store.fetchedBytes.Load() >= maxFetchedBytes {
+		stored.Key = nil
+		return
+	}
 	var err error
 	if stored.Version, err = f.store.storage.Get(stored.Key); err != nil {
 		stored.Key = nil
 	}
+	f.store.fetchedBytes.Add(int64(len(stored.Row) + len(stored.Personal)))
 }
 
 // FinishFetch takes a Fetch whose rows have all been loaded. Run then executes what has become possible.
@@ -142,11 +151,14 @@ func (e *Engine) FinishFetch(fetch *Fetch) {
 		return
 	}
 	e.fetches = slices.DeleteFunc(e.fetches, func(other *Fetch) bool { return other == fetch })
+	byteCount := 0
 	for i := range fetch.rows {
+		byteCount += len(fetch.rows[i].Row) + len(fetch.rows[i].Personal)
 		if fetch.rows[i].Key != nil && e.rows.durableEpoch < fetch.epoch {
 			e.rows.fillIfMissing(&fetch.rows[i])
 		}
 	}
+	e.rows.fetchedBytes.Add(-int64(byteCount))
 }
 
 // IsFetchBehind reports whether so many records of home wait for storage that the caller should append no

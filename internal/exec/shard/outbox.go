@@ -1,7 +1,6 @@
 package shard
 
 import (
-	"cmp"
 	"maps"
 	"slices"
 	"time"
@@ -13,14 +12,13 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// DefaultOutboxBytes is the default of Config.OutboxBytes.
-const DefaultOutboxBytes = 64 << 20
-
 const (
 	// noticeInterval is the time between repeats of a checkpoint notice, and between outbox sweeps.
 	noticeInterval = 500 * time.Millisecond
 	// maxSilentSweepCount is the number of sweeps without a notice after which a node counts as down.
 	maxSilentSweepCount = 6
+	// maxBlockedSweepCount is the number of sweeps for which a lagging node may postpone large inputs.
+	maxBlockedSweepCount = 40
 	// Above laggingOutboxFactor times Config.OutboxBytes, inputs are not retained for a lagging node
 	// either. Above fullOutboxFactor times, the node takes no batches.
 	laggingOutboxFactor, fullOutboxFactor = 4, 8
@@ -45,6 +43,8 @@ type outboxState struct {
 	outboxValues map[txn.Position]personal.Values
 	sweptAt      txn.Time
 	sweepCount   int
+	// blockedSweepCount counts the consecutive sweeps that left no room for postponed large inputs.
+	blockedSweepCount int
 }
 
 func (e *Engine) retainInputs(t *transaction) {
@@ -66,12 +66,10 @@ func (e *Engine) retainInputs(t *transaction) {
 	}
 }
 
-func (e *Engine) getOutboxLimit() int { return cmp.Or(e.OutboxBytes, DefaultOutboxBytes) }
-
 // IsOutboxFull reports whether the caller should stop appending batches, because two replicas of some
 // buckets have stopped checkpointing and the inputs that they need cannot be discarded.
 func (e *Engine) IsOutboxFull() bool {
-	return e.outbox.measureBytes() > fullOutboxFactor*e.getOutboxLimit()
+	return e.outbox.measureBytes() > fullOutboxFactor*e.OutboxBytes
 }
 
 // buildNotice describes a checkpoint of the current state.
@@ -136,6 +134,10 @@ func (e *Engine) maintainOutbox(now txn.Time) {
 	e.outbox.sweep(func(chunkIndex int) bool { return isSmall || (chunkIndex+e.sweepCount)%outboxSweepPeriod == 0 }, func(entry *outboxEntry) bool {
 		return slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
 	})
+	e.blockedSweepCount++
+	if !slices.ContainsFunc(e.postponed, func(t *transaction) bool { return e.outbox.measureLargeBytes(t.position) > e.OutboxBytes }) {
+		e.blockedSweepCount = 0
+	}
 }
 
 // isRetainedFor reports whether inputs must be kept for the writers at index in their zones. A large
@@ -156,8 +158,8 @@ func (e *Engine) isRetainedFor(index int, inputs *sharedInputs) bool {
 	if unfinished == nil || finishedCount < 2 {
 		return unfinished != nil
 	}
-	if unfinished.silentSweepCount > maxSilentSweepCount {
-		return e.outbox.measureBytes() <= e.getOutboxLimit()
+	if unfinished.silentSweepCount > maxSilentSweepCount || e.blockedSweepCount > maxBlockedSweepCount {
+		return e.outbox.measureBytes() <= e.OutboxBytes
 	}
-	return e.outbox.measureBytes() <= laggingOutboxFactor*e.getOutboxLimit()
+	return e.outbox.measureBytes() <= laggingOutboxFactor*e.OutboxBytes
 }

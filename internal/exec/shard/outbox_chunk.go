@@ -59,13 +59,21 @@ func (c *outboxChunk) decodeAt(offset int, entry *outboxEntry) (end int) {
 
 // outboxChunks is the entries, oldest first.
 type outboxChunks struct {
-	chunks                []outboxChunk
+	chunks []outboxChunk
+	// large holds the entries whose payloads are offered. It shares those instead of copying them.
+	large                 []outboxEntry
 	entryCount, byteCount int
 }
 
 func (o *outboxChunks) measureBytes() int { return o.byteCount + outboxEntryOverhead*o.entryCount }
 
 func (o *outboxChunks) add(entry *outboxEntry) {
+	if entry.inputs.checksum != 0 {
+		large := outboxEntry{inputs: entry.inputs, writers: slices.Clone(entry.writers)}
+		large.inputs.values = nil
+		o.large, o.entryCount, o.byteCount = append(o.large, large), o.entryCount+1, o.byteCount+len(large.inputs.payload)
+		return
+	}
 	position := entry.inputs.position
 	if count := len(o.chunks); count == 0 || len(o.chunks[count-1].data) > outboxChunkBytes {
 		o.chunks = append(o.chunks, outboxChunk{lowest: position, highest: position})
@@ -79,8 +87,23 @@ func (o *outboxChunks) add(entry *outboxEntry) {
 	o.entryCount, o.byteCount = o.entryCount+1, o.byteCount+len(c.data)-c.lastOffset
 }
 
+// measureLargeBytes returns the size of the large payloads below position.
+func (o *outboxChunks) measureLargeBytes(position txn.Position) (byteCount int) {
+	for i := range o.large {
+		if inputs := &o.large[i].inputs; inputs.position.Less(position) {
+			byteCount += len(inputs.payload)
+		}
+	}
+	return byteCount
+}
+
 // find returns the inputs of the transaction at position, without personal values.
 func (o *outboxChunks) find(position txn.Position) (_ sharedInputs, isFound bool) {
+	for i := range o.large {
+		if o.large[i].inputs.position == position {
+			return o.large[i].inputs, true
+		}
+	}
 	var entry outboxEntry
 	for i := range slices.Backward(o.chunks) {
 		c := &o.chunks[i]
@@ -105,6 +128,13 @@ func (o *outboxChunks) find(position txn.Position) (_ sharedInputs, isFound bool
 // sweep drops entries that are not retained, oldest first. It examines a chunk only if its last entry can
 // be dropped, or if isDue selects its index.
 func (o *outboxChunks) sweep(isDue func(chunkIndex int) bool, isRetained func(*outboxEntry) bool) {
+	o.large = slices.DeleteFunc(o.large, func(entry outboxEntry) bool {
+		if isRetained(&entry) {
+			return false
+		}
+		o.entryCount, o.byteCount = o.entryCount-1, o.byteCount-len(entry.inputs.payload)
+		return true
+	})
 	var entry outboxEntry
 	chunks := o.chunks
 	o.chunks = nil
@@ -126,10 +156,13 @@ func (o *outboxChunks) sweep(isDue func(chunkIndex int) bool, isRetained func(*o
 
 // capture returns a function that appends the current entries, and may run on another goroutine.
 func (o *outboxChunks) capture() func(*codec.Writer) {
-	chunks, entryCount, byteCount := slices.Clone(o.chunks), o.entryCount, o.byteCount
+	chunks, large, entryCount, byteCount := slices.Clone(o.chunks), slices.Clone(o.large), o.entryCount, o.byteCount
 	return func(w *codec.Writer) {
 		w.PutCount(entryCount)
-		*w = slices.Grow(*w, byteCount)
+		*w = slices.Grow(*w, byteCount+outboxEntryOverhead*len(large))
+		for i := range large {
+			large[i].encode(w)
+		}
 		for i := range chunks {
 			*w = append(*w, chunks[i].data...)
 		}
@@ -137,10 +170,11 @@ func (o *outboxChunks) capture() func(*codec.Writer) {
 }
 
 // restore consumes what capture's function appended.
-func (o *outboxChunks) restore(r *codec.Reader) {
+func (o *outboxChunks) restore(r *codec.Reader, largeInputBytes int) {
 	var entry outboxEntry
 	for range r.GetCount() {
 		entry.decode(r)
+		entry.inputs.setChecksumIfLarge(largeInputBytes)
 		o.add(&entry)
 	}
 }

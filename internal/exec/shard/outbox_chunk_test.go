@@ -25,7 +25,7 @@ func TestOutboxKeepsRetainedEntriesThroughSweepsAndCheckpoints(t *testing.T) {
 	var w codec.Writer
 	outbox.capture()(&w)
 	r := codec.NewReader(w)
-	restored.restore(&r)
+	restored.restore(&r, outboxChunkBytes)
 	require.NoError(t, r.Finish())
 	require.Equal(t, outbox.byteCount, restored.byteCount)
 	for index := range entryCount {

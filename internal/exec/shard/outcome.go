@@ -17,7 +17,7 @@ const (
 	StatusFailed
 	// StatusStaleGuess is kv.ErrStaleGuess.
 	StatusStaleGuess
-	// StatusTooLarge means that the spans held more than MaxSpanRowCount rows.
+	// StatusTooLarge means that the rows in the footprint exceeded the record's txn.InputLimit.
 	StatusTooLarge
 	// StatusNotSequenced means that a home's seal passed the record's position or expiry without it,
 	// or that a view or a fence excludes the record. The submitter infers it; no shard reports it.
@@ -52,12 +52,16 @@ func (e *Engine) reportOutcome(outcome Outcome) {
 		e.OnOutcome(outcome)
 		return
 	}
-	pending := &e.getPeer(outcome.ID.Origin).outcomes
+	peer := e.getPeer(outcome.ID.Origin)
+	pending := &peer.outcomes
 	outcome.ID.Encode(&pending.public)
 	outcome.Position.Encode(&pending.public)
 	pending.public.PutByte(byte(outcome.Status))
 	pending.public.PutBytes(outcome.Results)
 	pending.personal.PutBytes(outcome.Values)
+	if pending.isFull() {
+		e.flushOutcomes(peer)
+	}
 }
 
 func (e *Engine) receiveOutcomes(m message.Message) error {

@@ -70,23 +70,17 @@ func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) *Q
 // appendPendingWrites appends the keys and spans in which readers on this node wait for t.
 func (e *Engine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
 	var spans []txn.SpanAccess
-	var lastKeys []txn.Key
 	for i, access := range t.record.Footprint.Keys {
-		switch last := len(spans) - 1; {
+		switch {
 		case t.keys[i].chain == nil:
 		case len(t.keys) <= maxListedKeyCount:
 			writes.Keys = append(writes.Keys, access)
-		case last >= 0 && getRelationKey(spans[last].Start) == getRelationKey(access.Key):
-			lastKeys[last] = access.Key
 		default:
-			spans, lastKeys = append(spans, txn.SpanAccess{Span: txn.Span{Start: access.Key}, Mode: txn.Write}), append(lastKeys, access.Key)
+			spans = coverKey(spans, access.Key)
 		}
 	}
-	for i := range spans {
-		spans[i].End = lastKeys[i].GetSuccessor()
-	}
 	writes.Spans = append(writes.Spans, spans...)
-	for _, access := range t.record.Footprint.Spans {
+	for _, access := range t.listSpans() {
 		if access.Mode == txn.Write && t.installed.Contains(access.Start.GetHome()) && e.ownsPartOf(access.Span) {
 			writes.Spans = append(writes.Spans, access)
 		}

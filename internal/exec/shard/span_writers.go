@@ -15,9 +15,25 @@ type spanWriter struct {
 // spanWriters holds the span writers of one home by relation, in the order of their installation. It has no empty list.
 type spanWriters map[relationKey][]spanWriter
 
+// coverKey extends spans, which has one for each relation, to key. The keys come in ascending order.
+func coverKey(spans []txn.SpanAccess, key txn.Key) []txn.SpanAccess {
+	if len(spans) == 0 || getRelationKey(spans[len(spans)-1].Start) != getRelationKey(key) {
+		spans = append(spans, txn.SpanAccess{Span: txn.Span{Start: key}, Mode: txn.Write})
+	}
+	// This is key.GetSuccessor(), in the memory of the previous end.
+	last := &spans[len(spans)-1]
+	last.End = append(append(last.End[:0], key...), 0)
+	return spans
+}
+
+// listSpans returns the spans of t's footprint and its coveringSpans.
+func (t *transaction) listSpans() []txn.SpanAccess {
+	return append(slices.Clip(t.record.Footprint.Spans), t.coveringSpans...)
+}
+
 func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 	state := &e.homes[home]
-	for _, access := range t.record.Footprint.Spans {
+	for _, access := range t.listSpans() {
 		if access.Mode != txn.Write || access.Start.GetHome() != home || !e.ownsPartOf(access.Span) {
 			continue
 		}
@@ -31,7 +47,7 @@ func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 
 func (e *Engine) removeSpanWriter(t *transaction) {
 	var previous relationKey
-	for _, access := range t.record.Footprint.Spans {
+	for _, access := range t.listSpans() {
 		home, relation := access.Start.GetHome(), getRelationKey(access.Start)
 		if access.Mode != txn.Write || !t.installed.Contains(home) || relation == previous {
 			continue

@@ -43,7 +43,7 @@ func (e *Engine) decodeTransaction(encoded []byte) (*transaction, error) {
 
 // reuse puts t, to which nothing refers, on the free list.
 func (e *Engine) reuse(t *transaction) {
-	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 ||
+	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 || t.exchangeBuffer.own.checksum != 0 ||
 		cap(t.intervalRows)+cap(t.exchangeBuffer.own.payload) > maxBufferBytes {
 		return
 	}
@@ -51,7 +51,7 @@ func (e *Engine) reuse(t *transaction) {
 	clear(t.record.Footprint.Keys)
 	clear(t.inputs.Keys)
 	clear(t.exchangeBuffer.received)
-	t.exchangeBuffer.own.values = nil
+	t.exchangeBuffer.own.values, t.exchangeBuffer.downloads = nil, nil
 	clear(t.values[:cap(t.values)])
 	t.transactionState = transactionState{keys: t.keys[:0], inputs: workspace.Inputs{Keys: t.inputs.Keys[:0]}, values: t.values[:0]}
 	t.record.Program = nil

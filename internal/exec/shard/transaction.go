@@ -6,12 +6,11 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
-	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// MaxSpanRowCount is the most rows that the spans of one transaction may contain when it executes.
-const MaxSpanRowCount = 1_000_000
+// MaxSpanRowCount is txn.MaxSpanRowCount.
+const MaxSpanRowCount = txn.MaxSpanRowCount
 
 // transaction is a record that this node has a part in and has not finished.
 type transaction struct {
@@ -33,6 +32,8 @@ type transactionState struct {
 	isCommitted, isScheduled, isFinished bool
 	// hasWaited is set once the transaction has been among the waiters of another.
 	hasWaited bool
+	// isPostponed is set while the transaction waits for memory.
+	isPostponed bool
 	// waiters is the transactions to schedule when this one finishes.
 	waiters []*transaction
 
@@ -41,12 +42,19 @@ type transactionState struct {
 	// inputs.Keys is filled for the local keys below nextKey, and for the keys of peers that sent theirs.
 	inputs  workspace.Inputs
 	nextKey int
-	// spanRows holds the local rows of the spans below nextSpan, and of that span below spanCursor.
+	// spanRows holds the local rows of the spans below nextSpan, and of that span below spanCursor. It is
+	// nil if they are streamed.
 	spanRows   []workspace.Write
 	nextSpan   int
 	spanCursor txn.Key
-	// values holds the personal values of the local inputs.
-	values []personal.Values
+	// localSize measures the local inputs that have been gathered.
+	localSize txn.InputSize
+	// values holds the personal values of the local inputs: all of them, unless hasOmittedValues is set.
+	values           []personal.Values
+	valueBytes       int
+	hasOmittedValues bool
+	// coveringSpans stands in for the placeholders of the written keys whose rows install has not loaded.
+	coveringSpans []txn.SpanAccess
 	// exchange is nil if this node owns the whole footprint.
 	exchange *exchange
 }
@@ -59,6 +67,8 @@ type keyState struct {
 	chain *chain
 	// needsExact is set once an interval has proved too wide for this key's bounded add.
 	needsExact bool
+	// isMeasured is set once localSize counts the row.
+	isMeasured bool
 }
 
 // planTransaction prepares t, whose record is decoded, and reports whether this node owns any of its footprint.
@@ -98,13 +108,24 @@ func (e *Engine) ownsPartOf(span txn.Span) bool {
 // install adds t's placeholders in home. Later readers of those keys and spans wait for t.
 func (e *Engine) install(t *transaction, home txn.Home) error {
 	t.installed = t.installed.With(home)
+	loadedBytes := 0
 	for i, access := range t.record.Footprint.Keys {
 		if access.Mode == txn.Read || access.Key.GetHome() != home || t.keys[i].owner != e.Self {
 			continue
 		}
-		newest, err := e.rows.load(access.Key, t.keys[i].hash)
-		if err != nil {
-			return err
+		newest := e.rows.log.Find(access.Key, t.keys[i].hash)
+		if newest == nil {
+			// A placeholder keeps its row in memory, and nothing has bounded the size of these rows yet.
+			if loadedBytes > e.LargeInputBytes {
+				t.coveringSpans = coverKey(t.coveringSpans, access.Key)
+				continue
+			}
+			var err error
+			newest, err = e.rows.load(access.Key, t.keys[i].hash)
+			if err != nil {
+				return err
+			}
+			loadedBytes += newest.GetDataLength()
 		}
 		t.keys[i].chain = e.rows.openChain(access.Key, t.keys[i].hash, newest)
 		t.keys[i].chain.insert(pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
@@ -118,11 +139,16 @@ func (e *Engine) advanceTransaction(t *transaction) error {
 	if t.isFinished {
 		return nil
 	}
+	if e.IsCheckpointOverdue() {
+		e.postpone(t)
+		return nil
+	}
+	t.isPostponed = false
 	blocker, err := e.gatherKeys(t)
-	if blocker == nil && err == nil {
+	if blocker == nil && err == nil && !t.isPostponed && !t.isTooLarge() {
 		blocker, err = e.gatherSpans(t)
 	}
-	if err != nil {
+	if err != nil || t.isPostponed {
 		return err
 	}
 	if blocker != nil {
@@ -130,98 +156,22 @@ func (e *Engine) advanceTransaction(t *transaction) error {
 		return nil
 	}
 	t.inputs.SpanRows = t.spanRows
+	isTooLarge := t.isTooLarge()
 	if t.exchange != nil {
-		e.shareInputs(t)
+		if err := e.shareInputs(t); err != nil || t.isPostponed {
+			return err
+		}
 		if !slices.Contains(t.exchange.writers, e.Self) {
 			e.finish(t)
 			return nil
 		}
-		if !t.assembleInputs() {
+		if !isTooLarge && len(t.exchange.received) < len(t.exchange.readers)-1 {
+			e.startDownloads(t)
 			return nil
 		}
+		isTooLarge = isTooLarge || !t.assembleInputs()
 	}
-	return e.execute(t)
-}
-
-// gatherKeys reads t's local keys, or returns the transaction that it must wait for.
-func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
-	position := t.position.GetPredecessor()
-	for ; t.nextKey < len(t.keys); t.nextKey++ {
-		state, access := &t.keys[t.nextKey], &t.record.Footprint.Keys[t.nextKey]
-		if state.owner != e.Self {
-			continue
-		}
-		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
-			return blocker, nil
-		}
-		newest, err := e.rows.load(access.Key, state.hash)
-		if err != nil {
-			return nil, err
-		}
-		c := state.chain
-		if c == nil {
-			c = e.rows.findChain(newest)
-		}
-		if !c.isPendingAt(position) {
-			input := e.rows.readResolved(newest, position)
-			t.inputs.Keys[t.nextKey] = workspace.KeyInput{Row: input.Row}
-			t.retainValues(input.Personal)
-			continue
-		}
-		isBounded := false
-		if access.Mode == txn.Add && !state.needsExact {
-			t.inputs.Keys[t.nextKey], isBounded = c.readInterval(newest.GetVersion().Row, position, &t.intervalRows)
-		}
-		if !isBounded {
-			return c.findBlocker(position), nil
-		}
-	}
-	return nil, nil
-}
-
-// gatherSpans reads the local rows of t's spans, or returns the transaction that it must wait for.
-// It stops one row past MaxSpanRowCount, so every placement agrees on whether the limit is exceeded.
-func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
-	position := t.position.GetPredecessor()
-	for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
-		span := spans[t.nextSpan].Span
-		if !e.ownsPartOf(span) {
-			continue
-		}
-		if t.spanCursor != nil {
-			span.Start = t.spanCursor
-		}
-		if blocker = e.findSpanWriter(span, position); blocker != nil {
-			return blocker, nil
-		}
-		err = e.rows.scan(span, false, span.Start.GetHome() == e.region, func(newest *versionlog.Entry, input storage.KeyVersion) bool {
-			if len(t.spanRows) > MaxSpanRowCount {
-				return false
-			}
-			if newest != nil {
-				if blocker = e.rows.findChain(newest).findBlocker(position); blocker != nil {
-					t.spanCursor = input.Key
-					return false
-				}
-				input.Version = e.rows.readResolved(newest, position)
-			}
-			if input.Row != nil {
-				t.spanRows = append(t.spanRows, workspace.Write{Key: input.Key, Row: input.Row})
-				t.retainValues(input.Personal)
-			}
-			return true
-		})
-		if blocker != nil || err != nil {
-			return blocker, err
-		}
-	}
-	return nil, nil
-}
-
-func (t *transaction) retainValues(values personal.Values) {
-	if len(values) > 0 {
-		t.values = append(t.values, values)
-	}
+	return e.execute(t, isTooLarge)
 }
 
 // finish removes the placeholders that t has not filled, and wakes what waits for it.
@@ -239,6 +189,7 @@ func (e *Engine) finish(t *transaction) {
 	}
 	if t.exchange != nil {
 		e.retainInputs(t)
+		e.releaseLargeInputs(t)
 	}
 	e.untrack(t)
 }

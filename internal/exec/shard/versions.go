@@ -2,6 +2,7 @@ package shard
 
 import (
 	"slices"
+	"sync/atomic"
 	"unsafe"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -29,6 +30,8 @@ type versionStore struct {
 	homes        []homeVersions
 	durableEpoch uint64
 	fills        fillQueue
+	// fetchedBytes is the size of the rows in the unfinished fetches.
+	fetchedBytes atomic.Int64
 	rowBuffer    row.Row
 }
 

@@ -12,8 +12,8 @@ const (
 	// but not below 1/minCleanedShare of that capacity.
 	maxGarbageFactor, minCleanedShare = 4, 8
 	// One Clean frees one segment, plus cleaningRateFactor times what was appended since the last one, plus
-	// 1/sweepCallCount of the log.
-	cleaningRateFactor, sweepCallCount = 3, 4096
+	// 1/sweepCallCount of the log, plus 1/excessCallCount of what exceeds the capacity.
+	cleaningRateFactor, sweepCallCount, excessCallCount = 3, 4096, 16
 	// sweepInterval is the shortest time between the starts of two sweeps.
 	sweepInterval = 2 * time.Minute
 )
@@ -66,13 +66,16 @@ func (l *Log) Clean(now txn.Time, durableEpoch uint64, getRetention func() *Rete
 	}
 	getRetention = sync.OnceValue(getRetention)
 	l.scrubValues(durableEpoch, getRetention)
-	count := min(1+cleaningRateFactor*int((l.next-l.cleanedAt)>>l.shift)+len(l.segments)/sweepCallCount, len(l.segments))
+	excessBytes := max(l.GetByteCount()-l.capacityBytes, 0)
+	appendedCount, excessCount := int((l.next-l.cleanedAt)>>l.shift), excessBytes/unitSize>>l.shift
+	count := min(1+cleaningRateFactor*appendedCount+excessCount/excessCallCount+len(l.segments)/sweepCallCount, len(l.segments))
+	start := l.next
 	for ; count > 0 && len(l.segments) > 0 && l.epochs[0] <= durableEpoch && (l.sweptSegmentCount > 0 || l.isOversized()); count-- {
 		if !l.cleanSegment(getRetention()) {
 			break
 		}
 	}
-	l.cleanedAt = l.next
+	l.cleanedAt, l.movedUnits = l.next, l.movedUnits+l.next-start
 }
 
 // cleanSegment drops the oldest segment, and reports whether that freed at least a tenth of it.

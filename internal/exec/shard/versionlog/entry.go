@@ -60,6 +60,9 @@ func (e *Entry) getPayload(offset, length uint32) []byte {
 // GetKey returns the key. Like a row, it keeps the whole segment in memory.
 func (e *Entry) GetKey() txn.Key { return e.getPayload(0, e.keyLength) }
 
+// GetDataLength returns the length of the row and its personal values.
+func (e *Entry) GetDataLength() int { return int(e.rowLength) + int(e.personalLength) }
+
 // GetPosition returns the position of the version.
 func (e *Entry) GetPosition() txn.Position {
 	return txn.Position{Era: e.era, Time: e.time, TieBreak: e.tieBreak}

@@ -64,10 +64,13 @@ type Log struct {
 	dirty      []address
 	epoch      uint64
 	epochStart address
+	// movedUnits is what Clean has appended since epochStart.
+	movedUnits address
 
 	capacityBytes, indexBytes int
 	// newestBytes is the size of the entries that are not superseded.
-	newestBytes int
+	newestBytes     int
+	supersededBytes int
 	cleaner
 
 	// prefetchSum keeps the compiler from removing the loads of a prefetch.
@@ -96,13 +99,16 @@ func (l *Log) GetDirtyCount() int { return len(l.dirty) }
 // GetEpoch returns the number of the next checkpoint. The first has number 1.
 func (l *Log) GetEpoch() uint64 { return l.epoch }
 
-// GetUnsavedShare returns the part of the capacity that cannot be freed before the next checkpoint.
-func (l *Log) GetUnsavedShare() float64 {
+// GetUnsavedBytes returns the growth of l that cannot be freed before the next checkpoint.
+func (l *Log) GetUnsavedBytes() int {
 	if len(l.dirty) == 0 {
 		return 0
 	}
-	return float64(l.next-l.epochStart) * unitSize / float64(l.capacityBytes)
+	return int(l.next-l.epochStart-l.movedUnits) * unitSize
 }
+
+// GetSupersededBytes returns the size of all versions that have been superseded so far, dropped ones included.
+func (l *Log) GetSupersededBytes() int { return l.supersededBytes }
 
 // closeSegment makes the next entry start a new segment.
 func (l *Log) closeSegment() { l.free, l.next = nil, l.first+address(len(l.segments))<<l.shift }
@@ -169,6 +175,7 @@ func (l *Log) appendNewest(slot *uint64, previous *Entry, key txn.Key, hash Hash
 		l.countInsertion(hash)
 	} else {
 		entry.flags, l.newestBytes = previous.flags&flagPending, l.newestBytes-previous.getSize()
+		l.supersededBytes += previous.getSize()
 	}
 	return entry, a
 }
@@ -178,7 +185,7 @@ func (l *Log) appendNewest(slot *uint64, previous *Entry, key txn.Key, hash Hash
 func (l *Log) Write(key txn.Key, hash Hash, version *storage.Version) (isFirst bool) {
 	slot, previous := l.findSlot(key, hash)
 	if len(l.dirty) == 0 {
-		l.epochStart = l.next
+		l.epochStart, l.movedUnits = l.next, 0
 	}
 	index := uint32(len(l.dirty))
 	if isFirst = previous == nil || !l.isDirtyAt(previous, address(*slot)); isFirst {
