@@ -11,8 +11,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 )
 
-// MaxMessageSize bounds len(Public) + len(Personal) of a message between two nodes.
-const MaxMessageSize = 128 << 20
+// maxFrameBytes bounds len(Public) + len(Personal) of a frame. A larger message takes several.
+const maxFrameBytes = 128 << 20
 
 // A frame is a header, Public and Personal. The header holds the kind in one byte, and then three
 // big-endian uint32s: the two lengths, and the CRC-32C of everything else in the frame.
@@ -42,7 +42,29 @@ func appendFrameHeader(buffer []byte, m message.Message) []byte {
 	return binary.BigEndian.AppendUint32(buffer, addPayloadToChecksum(crc32.Checksum(buffer[start:], castagnoliTable), m))
 }
 
-// readFrame returns the next message, without From and To. Its two parts are separate allocations,
+// splitMessage returns the first frame of m, and the rest of m if that frame is of kind message.Continued.
+func splitMessage(m message.Message) (frame, rest message.Message) {
+	if len(m.Public)+len(m.Personal) <= maxFrameBytes {
+		return m, rest
+	}
+	publicLength := min(len(m.Public), maxFrameBytes)
+	personalLength := maxFrameBytes - publicLength
+	return message.Message{Kind: message.Continued, Public: m.Public[:publicLength], Personal: m.Personal[:personalLength]},
+		message.Message{Kind: m.Kind, Public: m.Public[publicLength:], Personal: m.Personal[personalLength:]}
+}
+
+// readMessage joins the frames of the next message.
+func readMessage(reader *bufio.Reader, allowPersonal bool) (message.Message, error) {
+	m, err := readFrame(reader, allowPersonal)
+	for err == nil && m.Kind == message.Continued {
+		var frame message.Message
+		frame, err = readFrame(reader, allowPersonal)
+		m = message.Message{Kind: frame.Kind, Public: append(m.Public, frame.Public...), Personal: append(m.Personal, frame.Personal...)}
+	}
+	return m, err
+}
+
+// readFrame returns the next frame, without From and To. Its two parts are separate allocations,
 // so a receiver that retains Public does not keep personal values in memory.
 func readFrame(reader *bufio.Reader, allowPersonal bool) (message.Message, error) {
 	header, err := reader.Peek(frameHeaderSize)
@@ -57,8 +79,8 @@ func readFrame(reader *bufio.Reader, allowPersonal bool) (message.Message, error
 	if personalLength > 0 && !allowPersonal {
 		return message.Message{}, fmt.Errorf("%w: message of kind %d from another region has a personal part", errProtocol, m.Kind)
 	}
-	if size := uint64(publicLength) + uint64(personalLength); size > MaxMessageSize {
-		return message.Message{}, fmt.Errorf("%w: message size %d exceeds %d", errProtocol, size, MaxMessageSize)
+	if size := uint64(publicLength) + uint64(personalLength); size > maxFrameBytes {
+		return message.Message{}, fmt.Errorf("%w: frame size %d exceeds %d", errProtocol, size, maxFrameBytes)
 	}
 	if _, err = reader.Discard(frameHeaderSize); err != nil {
 		return message.Message{}, err

@@ -22,7 +22,7 @@ func (c *FrameCursor) Advance(data []byte) (isInsidePayload bool) {
 		count := min(frameHeaderSize-len(c.header), len(data))
 		if c.header, data = append(c.header, data[:count]...), data[count:]; len(c.header) == frameHeaderSize {
 			c.payloadBytes = int(binary.BigEndian.Uint32(c.header[publicLengthOffset:])) + int(binary.BigEndian.Uint32(c.header[personalLengthOffset:]))
-			c.header, c.isInvalid = c.header[:0], c.payloadBytes > MaxMessageSize
+			c.header, c.isInvalid = c.header[:0], c.payloadBytes > maxFrameBytes
 		}
 	}
 	return c.payloadBytes > 0 && !c.isInvalid

@@ -41,7 +41,7 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 	source.replaceInbound(connection)
 	reader := bufio.NewReaderSize(input, readBufferSize)
 	for {
-		m, err := readFrame(reader, !source.isWideArea)
+		m, err := readMessage(reader, !source.isWideArea)
 		switch {
 		case err != nil:
 			return fmt.Errorf("node %d: %w", source.node, err)

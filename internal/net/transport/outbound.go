@@ -201,14 +201,25 @@ func (c *outboundConnection) writeBatch(batch []message.Message) error {
 		}
 	}
 	for _, m := range batch {
-		c.buffer = appendFrameHeader(c.buffer, m)
-		for _, part := range [...][]byte{m.Public, m.Personal} {
-			if err := c.writePart(part); err != nil {
-				return err
-			}
+		if err := c.writeMessage(m); err != nil {
+			return err
 		}
 	}
 	return c.flushBuffer()
+}
+
+func (c *outboundConnection) writeMessage(m message.Message) error {
+	frame, rest := splitMessage(m)
+	c.buffer = appendFrameHeader(c.buffer, frame)
+	for _, part := range [...][]byte{frame.Public, frame.Personal} {
+		if err := c.writePart(part); err != nil {
+			return err
+		}
+	}
+	if frame.Kind == message.Continued {
+		return c.writeMessage(rest)
+	}
+	return nil
 }
 
 func (c *outboundConnection) writePart(part []byte) error {

@@ -42,7 +42,7 @@ type Counters struct {
 	SentBytes uint64
 	// WideAreaSentBytes is the part of SentBytes that went to other regions.
 	WideAreaSentBytes uint64
-	// DroppedMessages counts the messages discarded because of their size, a full queue, or a failed
+	// DroppedMessages counts the messages discarded because of a full queue or a failed
 	// dial or write.
 	DroppedMessages uint64
 	// RefusedConnections counts the connections closed for a wrong certificate or a protocol violation.
@@ -109,11 +109,6 @@ func (t *Transport) Send(m message.Message) {
 	p := t.peers[m.To]
 	if p.isWideArea && len(m.Personal) > 0 {
 		panic(fmt.Sprintf("transport: message of kind %d has a personal part, but node %d is in another region", m.Kind, m.To))
-	}
-	if size := len(m.Public) + len(m.Personal); size > MaxMessageSize {
-		t.config.Logger.Error("dropped a message above the size limit", "kind", m.Kind, "size", size, "limit", MaxMessageSize)
-		t.droppedMessages.Add(1)
-		return
 	}
 	if !p.enqueueMessage(m) {
 		t.droppedMessages.Add(1)
