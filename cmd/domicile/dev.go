@@ -38,6 +38,7 @@ func newDevCommand() *cobra.Command {
 		newClusterCommand("heal --dir D", "Remove all cuts and delays", 0, 0, runHeal),
 		newProcessCommand("stop", "Send SIGTERM to A's nodes, and wait until they have drained", "stopped", (*devcluster.Cluster).Stop),
 		newProcessCommand("kill", "Send SIGKILL to A's nodes", "killed", (*devcluster.Cluster).Kill),
+		newProcessCommand("power-off", "Kill A's nodes and delete their marks, as a reboot does", "powered off", (*devcluster.Cluster).PowerOff),
 		newProcessCommand("pause", "Send SIGSTOP to A's nodes", "paused", (*devcluster.Cluster).Pause),
 		newProcessCommand("resume", "Send SIGCONT to A's nodes", "resumed", (*devcluster.Cluster).Resume),
 		newProcessCommand("wipe", "Kill A's nodes and delete their data", "wiped", (*devcluster.Cluster).Wipe),

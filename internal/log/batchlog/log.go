@@ -176,6 +176,9 @@ func (l *Log) GetPromise() raftlog.Promise { return l.group.GetPromise() }
 // CheckPromise is raftlog.Group.CheckPromise.
 func (l *Log) CheckPromise(promise raftlog.Promise) { l.group.CheckPromise(promise) }
 
+// ListAwaitedPeers is raftlog.Group.ListAwaitedPeers.
+func (l *Log) ListAwaitedPeers() []txn.NodeID { return l.group.ListAwaitedPeers() }
+
 // GetSourceState implements feed.Source.
 func (l *Log) GetSourceState() feed.SourceState {
 	return feed.SourceState{

@@ -32,7 +32,8 @@ const (
 // testNode is a log server and a stand-in for the node's executor, which follows every stream.
 type testNode struct {
 	id txn.NodeID
-	fs *vfs.MemFS
+	// memory holds the mark, which survives crashNode.
+	fs, memory *vfs.MemFS
 	// server is nil while the node is down.
 	server      *Server
 	job         *raftlog.Job
@@ -73,7 +74,7 @@ func newTestCluster(t *testing.T, seed uint64, partitionCount int) *testCluster 
 		history: newHistory(), now: startTime, trace: xxhash.New(),
 	}
 	for i := range topology.GetNodeCount() {
-		node := &testNode{id: txn.NodeID(i + 1), fs: vfs.NewCrashableMem()}
+		node := &testNode{id: txn.NodeID(i + 1), fs: vfs.NewCrashableMem(), memory: vfs.NewMem()}
 		for _, stream := range c.streams {
 			node.checkpoint = append(node.checkpoint, StreamSequence{Stream: stream})
 		}
@@ -125,7 +126,9 @@ func (c *testCluster) startNode(node *testNode) {
 	send := func(m message.Message) { c.send(node, m) }
 	server, err := New(c.getClock(node), Config{
 		Self: node.id, Topology: c.topology, FS: node.fs, Directory: "data", Send: send,
-		Storage:    raftlog.Options{SegmentBytes: 16 << 10, SegmentAge: time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10},
+		Storage: raftlog.Options{
+			SegmentBytes: 16 << 10, SegmentAge: time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10, MarkFS: node.memory, MarkPath: "mark",
+		},
 		Rand:       rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		GetEraLead: func() time.Duration { return 260 * time.Millisecond },
 	})

@@ -12,9 +12,10 @@ import (
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
 
+// replaceDisk reboots node on fs.
 func (c *testCluster) replaceDisk(node *testNode, fs *vfs.MemFS) {
 	c.crashNode(node)
-	node.fs = fs
+	node.fs, node.memory = fs, vfs.NewMem()
 	c.startNode(node)
 }
 

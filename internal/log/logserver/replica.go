@@ -89,12 +89,13 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
 	group := raftlog.GroupConfig{
 		Timing: regionalTiming, ID: r.id, Voters: r.voters, PreferredLeader: r.preferredLeader,
-		Rand: config.Rand, Send: config.Send, HasWitnesses: !r.isCrossRegion && config.Topology.GetRegions().Count() > 1,
+		Rand: config.Rand, Send: config.Send,
 	}
 	if r.isCrossRegion {
 		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self).Region)
 	}
 	if !r.isCrossRegion {
+		group.Witnesses = listWitnesses(config.Topology, config.Self)
 		r.checkpoints = newCheckpointTracker(config.Topology, config.Topology.GetLocation(config.Self).Region, config.Retention)
 	}
 	log, err := batchlog.Start(now, store, group, r.createWriter(config))

@@ -167,6 +167,8 @@ type ReplicaStatus struct {
 	Seal txn.Seal
 	// GapDuration is batchlog.Log.MeasureGap.
 	GapDuration time.Duration
+	// AwaitedPeers is raftlog.Group.ListAwaitedPeers.
+	AwaitedPeers []txn.NodeID
 }
 
 // Status describes a Server for metrics.
@@ -175,12 +177,17 @@ type Status struct {
 	Replicas []ReplicaStatus
 }
 
-// CountRejoiningReplicas returns the replicas that do not vote yet. It counts those of the
-// cross-region groups only if includesCrossRegion is set.
+// IsRejoining reports whether the replica does not vote yet. One of a cross-region group counts only if
+// includesCrossRegion is set.
+func (r *ReplicaStatus) IsRejoining(includesCrossRegion bool) bool {
+	return r.Phase != raftlog.PhaseActive && (includesCrossRegion || !r.IsCrossRegion)
+}
+
+// CountRejoiningReplicas returns the number of replicas for which IsRejoining holds.
 func (s Status) CountRejoiningReplicas(includesCrossRegion bool) int {
 	count := 0
 	for _, replica := range s.Replicas {
-		if replica.Phase != raftlog.PhaseActive && (includesCrossRegion || !replica.IsCrossRegion) {
+		if replica.IsRejoining(includesCrossRegion) {
 			count++
 		}
 	}
@@ -205,7 +212,7 @@ func (s *Server) GetStatus() Status {
 		source := r.log.GetSourceState()
 		status.Replicas = append(status.Replicas, ReplicaStatus{
 			GroupStatus: r.log.GetGroupStatus(), Stream: r.stream, IsMirror: r.mirror != nil, IsCrossRegion: r.isCrossRegion,
-			IsForked:      r.mirror != nil && r.mirror.IsForked(),
+			IsForked: r.mirror != nil && r.mirror.IsForked(), AwaitedPeers: r.log.ListAwaitedPeers(),
 			FirstSequence: source.FirstSequence, LastSequence: source.LastSequence, Seal: r.log.GetTail().Seal, GapDuration: r.log.MeasureGap(),
 		})
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 // A witness is a node of another region that records the promises of this node's replicas. It exposes
-// an old disk when the only peer that knows better is down.
+// an old disk even if the peers that knew better have old disks too.
 
 // promiseReportInterval leaves time for several reports while a replica verifies its disk.
 const promiseReportInterval = 200 * time.Millisecond

@@ -7,8 +7,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// ErrFork reports a leader whose log lacks an entry that this replica knows to be committed. Only an old
-// disk that no reachable node recognized can cause that.
+// ErrFork reports a leader whose log lacks an entry that this replica knows to be committed. That takes
+// the loss of every other copy, or an operator who has given this one up.
 var ErrFork = errors.New("the log has forked: this node's data directory may hold the only copy of acknowledged commits, so keep it")
 
 // checkCommittedEntries returns ErrFork if a current leader's message contradicts a committed entry. Raft

@@ -50,10 +50,10 @@ type GroupConfig struct {
 	GetCampaignDelay func(lastLeader txn.NodeID) time.Duration
 	// QuorumTimeout, unless 0, is how long a leader keeps sending without hearing a quorum.
 	QuorumTimeout time.Duration
-	// HasWitnesses makes a starting replica wait for a call of CheckPromise, up to a timeout.
-	HasWitnesses bool
-	Rand         *rand.Rand
-	Send         message.Sender
+	// Witnesses lists nodes outside the group that record this replica's promises.
+	Witnesses []txn.NodeID
+	Rand      *rand.Rand
+	Send      message.Sender
 }
 
 // heldMessage waits until Job number job has finished.
@@ -84,6 +84,7 @@ type Group struct {
 	logger       *slog.Logger
 
 	rejoin          rejoinState
+	mark            *groupMark
 	hasReportedLoss bool
 	promise         Promise
 	pendingReplies  []pendingReply
@@ -107,6 +108,7 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 	}
 	g := &Group{config: config, self: s.config.Self, store: s, log: s.logs[logIndex], stateMachine: stateMachine, hasWork: true}
 	g.logger, g.tickedAt = s.config.getLogger().With("group", fmt.Sprintf("%#x", config.ID)), now
+	g.mark = &s.mark.groups[logIndex]
 	for _, voter := range config.Voters {
 		g.log.voters = append(g.log.voters, uint64(voter))
 	}
@@ -213,7 +215,10 @@ func (g *Group) Tick(now txn.Time) error {
 func (g *Group) advance(now txn.Time) {
 	defer g.recoverReadFailure()
 	g.tickRejoin(now, g.measureElapsed(now, g.tickedAt))
-	g.tickedAt = now
+	g.tickedAt, g.failure = now, cmp.Or(g.failure, g.store.saveMark())
+	if g.failure != nil {
+		return
+	}
 	g.tickHandover(now)
 	err := errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
 	if g.failure = cmp.Or(g.failure, err); g.failure == nil {

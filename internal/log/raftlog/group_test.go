@@ -14,7 +14,7 @@ import (
 )
 
 type testReplica struct {
-	fs                      *vfs.MemFS
+	fs, memory              *vfs.MemFS
 	store                   *Store
 	group                   *Group
 	applied                 []string
@@ -65,14 +65,23 @@ func newSizedTestCluster(t *testing.T, voterCount int, seed uint64, options Opti
 	return c
 }
 
-// startReplica replaces replica i with one that starts on fs.
+// startReplica replaces replica i with one that starts on fs after a reboot.
 func (c *testCluster) startReplica(i int, fs *vfs.MemFS) *testReplica {
+	return c.startProcess(i, fs, vfs.NewMem())
+}
+
+// restartProcess replaces replica i with one that starts on fs, and finds the mark of its predecessor.
+func (c *testCluster) restartProcess(i int, fs *vfs.MemFS) *testReplica {
+	return c.startProcess(i, fs, c.replicas[i].memory)
+}
+
+func (c *testCluster) startProcess(i int, fs, memory *vfs.MemFS) *testReplica {
 	config := newStoreConfig(fs)
 	config.Self, config.Groups, config.UnsafeTrustDisk = txn.NodeID(i+1), []GroupID{7}, c.options.UnsafeTrustDisk
-	config.GetMembershipVersion = c.options.GetMembershipVersion
+	config.GetMembershipVersion, config.MarkFS, config.MarkPath = c.options.GetMembershipVersion, memory, "mark"
 	store, err := OpenOrSetAside(c.now, config)
 	require.NoError(c.t, err)
-	r := &testReplica{fs: fs, store: store}
+	r := &testReplica{fs: fs, memory: memory, store: store}
 	r.group, err = store.StartGroup(c.now, GroupConfig{
 		Timing: Timing{50 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond},
 		ID:     7, Voters: c.voters, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(c.random.Uint64(), 0)),

@@ -51,6 +51,8 @@ func (g *Group) receiveQuery(m message.Message) error {
 	}
 	if !slices.ContainsFunc(g.pendingReplies, func(reply pendingReply) bool { return reply.peer == m.From }) {
 		g.pendingReplies, g.hasWork = append(g.pendingReplies, pendingReply{peer: m.From, nonce: nonce}), true
+		// The peer may be a new incarnation, which the mark must know of before the reply.
+		g.store.mark.isChanged = true
 	}
 	return nil
 }

@@ -15,13 +15,8 @@ import (
 // journal/log-rejoin.md has the safety argument.
 
 const (
-	// verificationTimeout is how long a started replica waits for its remaining peers, and for the
-	// witnesses in other regions, once enough peers for a quorum have replied.
-	verificationTimeout = time.Second
 	// firstQueryInterval doubles after each query, up to the heartbeat interval.
 	firstQueryInterval = 2 * time.Millisecond
-	// trailingElectionCount is the length of PhaseTrailing in maximum election timeouts.
-	trailingElectionCount = 4
 	// initialTerm is the term of a replica that has joined a new group. No leader has it.
 	initialTerm = 1
 )
@@ -34,8 +29,8 @@ type Phase uint8
 const (
 	// PhaseVerifying asks the peers what they know of this replica, and ignores Raft's messages.
 	PhaseVerifying Phase = iota
-	// PhaseTrailing has a shorter log than a peer had at the start. It follows a leader, but votes only
-	// for a log as long as that peer's. This covers a loss too recent for any recorded promise.
+	// PhaseTrailing may have acknowledged more than its log holds. It follows a leader, but votes only for
+	// a log that has all of that.
 	PhaseTrailing
 	// PhaseFencing asks the peers for their terms, and ignores Raft's messages.
 	PhaseFencing
@@ -49,7 +44,9 @@ func (p Phase) String() string {
 	return [...]string{"verifying", "trailing", "fencing", "catching up", "active"}[p]
 }
 
-func (p Phase) isQuerying() bool { return p == PhaseVerifying || p == PhaseFencing }
+func (p Phase) ignoresRaft() bool { return p == PhaseVerifying || p == PhaseFencing }
+
+func (p Phase) isQuerying() bool { return p.ignoresRaft() || p == PhaseTrailing }
 
 // entryID identifies the last entry of a log. Raft prefers the log with the higher one.
 type entryID struct{ term, index uint64 }
@@ -78,31 +75,35 @@ type rejoinState struct {
 	queryInterval time.Duration
 	// isWitnessed is set once a witness has replied.
 	isWitnessed bool
-	// waited is the time that counts toward the phase's timeout.
+	// waited is the time that counts toward evidenceDelay.
 	waited time.Duration
-	// highestPeerEntry is set in PhaseTrailing, and fenceTerm in PhaseCatchingUp.
-	highestPeerEntry entryID
-	fenceTerm        uint64
+	// requiredEntry is set in PhaseTrailing. Once the log has reached it, Job number requiredJob makes that durable.
+	requiredEntry    entryID
+	hasRequiredEntry bool
+	requiredJob      uint64
+	// fenceTerm is set in PhaseCatchingUp.
+	fenceTerm uint64
 }
 
 func (g *Group) enterPhase(phase Phase) {
-	g.rejoin = rejoinState{phase: phase, nonce: g.config.Rand.Uint64(), queryInterval: firstQueryInterval / 2}
-	g.rejoin.membershipVersion = g.getMembershipVersion()
+	g.rejoin = rejoinState{phase: phase}
+	g.restartQueries()
+	if phase != PhaseVerifying {
+		g.mark.isProven, g.store.mark.isChanged = phase == PhaseActive, true
+	}
 }
 
-func (g *Group) getMembershipVersion() uint64 {
-	if g.store.config.GetMembershipVersion == nil {
-		return 0
-	}
-	return g.store.config.GetMembershipVersion()
+func (g *Group) restartQueries() {
+	state := &g.rejoin
+	state.nonce, state.membershipVersion = g.config.Rand.Uint64(), g.store.getMembershipVersion()
+	state.replies, state.queryInterval = nil, firstQueryInterval/2
 }
 
 // discardSupersededReplies queries the peers again after a move. A replica that had forgotten the move may
 // hold a reply of the old incarnation, which says nothing of the votes and entries of the new one.
 func (g *Group) discardSupersededReplies() {
-	if previous := g.rejoin; previous.phase.isQuerying() && previous.membershipVersion != g.getMembershipVersion() {
-		g.enterPhase(previous.phase)
-		g.rejoin.isWitnessed = previous.isWitnessed
+	if g.rejoin.phase.isQuerying() && g.rejoin.membershipVersion != g.store.getMembershipVersion() {
+		g.restartQueries()
 	}
 }
 
@@ -111,7 +112,7 @@ func (g *Group) startRejoin() {
 	case g.store.config.UnsafeTrustDisk:
 		g.enterPhase(PhaseActive)
 	case g.log.state.hasLostData:
-		g.reportLoss("an earlier rejoin did not finish, or corrupt files were set aside")
+		g.reportLoss("the files are older than the mark, corrupt files were set aside, or an earlier rejoin did not finish")
 	default:
 		g.enterPhase(PhaseVerifying)
 	}
@@ -139,7 +140,7 @@ func (g *Group) reportOldDisk(evidence string) {
 	g.reportLoss(evidence)
 }
 
-// reportLoss starts a rejoin. The mark is durable no later than any higher term, which would hide
+// reportLoss starts a rejoin. hardState.hasLostData is durable no later than any higher term, which would hide
 // the evidence from the next start.
 func (g *Group) reportLoss(evidence string) {
 	g.logger.Warn("a log replica has lost data and will not vote until it has caught up",
@@ -166,7 +167,7 @@ func (g *Group) raiseTerm(term uint64) {
 // admitMessage reports whether Raft may see a message from a peer.
 func (g *Group) admitMessage(m *raftpb.Message) bool {
 	phase, lastIndex := g.rejoin.phase, g.log.getLastIndex()
-	if phase.isQuerying() {
+	if phase.ignoresRaft() {
 		return false
 	}
 	switch kind := m.GetType(); kind {
@@ -183,7 +184,8 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 		}
 	case raftpb.MsgPreVote, raftpb.MsgVote:
 		candidateEntry := entryID{term: m.GetLogTerm(), index: m.GetIndex()}
-		if phase == PhaseCatchingUp || candidateEntry.compare(g.rejoin.highestPeerEntry) < 0 {
+		mayHaveVoted := kind == raftpb.MsgVote && m.GetTerm() < g.mark.firstVoteTerm
+		if phase == PhaseCatchingUp || mayHaveVoted || candidateEntry.compare(g.rejoin.requiredEntry) < 0 {
 			return false
 		}
 		// With the next case, this lets a term have a candidate only once a quorum durably has the term
@@ -236,11 +238,7 @@ func (g *Group) tickRejoin(now txn.Time, elapsed time.Duration) {
 	}
 	state := &g.rejoin
 	if state.phase == PhaseTrailing {
-		// Without evidence of a loss, the peer with the longer log must not be needed for long.
-		state.waited += elapsed
-		if g.log.getLastEntryID().compare(state.highestPeerEntry) >= 0 || state.waited >= trailingElectionCount*g.config.MaxElectionTimeout {
-			g.enterPhase(PhaseActive)
-		}
+		g.tickTrailing()
 	}
 	if state.phase.isQuerying() && now.HasElapsed(state.queriedAt, state.queryInterval) {
 		state.queriedAt, state.queryInterval = now, min(2*state.queryInterval, g.config.HeartbeatInterval)
@@ -250,66 +248,25 @@ func (g *Group) tickRejoin(now txn.Time, elapsed time.Duration) {
 
 func (g *Group) getQuorumSize() int { return len(g.config.Voters)/2 + 1 }
 
-func (g *Group) tickVerifying(now txn.Time, elapsed time.Duration) {
-	state, term := &g.rejoin, g.getTerm()
-	isComplete := len(state.replies) == len(g.config.Voters)-1
-	hasHistory, hasEmptyPeer := term > initialTerm, false
-	var highestTerm uint64
-	var highestEntry entryID
-	for _, reply := range state.replies {
-		hasHistory = hasHistory || reply.term > initialTerm || reply.hasLostData
-		hasEmptyPeer, highestTerm = hasEmptyPeer || reply.term == 0, max(highestTerm, reply.term)
-		if reply.lastEntry.compare(highestEntry) > 0 {
-			highestEntry = reply.lastEntry
-		}
-	}
-	// A new group starts in two steps: each voter stores initialTerm once it has seen that no voter is
-	// further, and takes part once all have stored it. So an empty disk in a group with history was wiped.
-	switch {
-	case term == 0 && hasHistory:
-		g.reportLoss("the disk is empty and the group is not new")
-		return
-	case term == 0:
-		if isComplete {
-			g.raiseTerm(initialTerm)
-			state.queryInterval = firstQueryInterval / 2
-		}
-		return
-	case !hasHistory && (!isComplete || hasEmptyPeer):
-		return
-	}
-	if len(state.replies)+1 >= g.getQuorumSize() {
-		state.waited += elapsed
-	}
-	// The peers may all have old disks too, and an election would hide that by raising the term.
-	isWitnessed := state.isWitnessed || !g.config.HasWitnesses || !hasHistory
-	if isComplete && isWitnessed || state.waited >= verificationTimeout {
-		g.raiseTerm(highestTerm)
-		g.enterPhase(PhaseTrailing)
-		g.rejoin.highestPeerEntry = highestEntry
-		g.startElectionTimer(now)
-	}
-}
+// getFenceTerm returns a term above every term that has had a candidate, if the intact peers include a member of every quorum.
+func (peers replySummary) getFenceTerm() uint64 { return peers.highestTerm + 2 }
 
 // tickFencing moves to a term above every vote and acknowledgement that the replica may have lost.
 // Its reply to the next heartbeat then ends the leader's term, and with it the leader's record of the
 // lost acknowledgements.
 func (g *Group) tickFencing() {
-	intactCount, highestTerm := 0, uint64(0)
-	for _, reply := range g.rejoin.replies {
-		if highestTerm = max(highestTerm, reply.term); reply.isIntact {
-			intactCount++
-		}
-	}
-	// So many peers include a member of every quorum. No term above highestTerm+1 has had a candidate.
-	if intactCount > len(g.config.Voters)-g.getQuorumSize() {
-		g.raiseTerm(highestTerm + 2)
+	peers := g.rejoin.summarizeReplies()
+	if peers.intactCount > len(g.config.Voters)-g.getQuorumSize() {
+		g.raiseTerm(peers.getFenceTerm())
 		g.enterPhase(PhaseCatchingUp)
-		g.rejoin.fenceTerm = highestTerm + 2
+		g.rejoin.fenceTerm = peers.getFenceTerm()
 	}
 }
 
 func (g *Group) getRejoinDeadline() txn.Time {
+	if g.canFinishTrailing() {
+		return 0
+	}
 	if !g.rejoin.phase.isQuerying() {
 		return txn.NoDeadline
 	}

@@ -171,8 +171,8 @@ func TestTwoReplicasResumeWithoutTheThird(t *testing.T) {
 		c.commit("a")
 		c.replicas[0].isCutOff, c.replicas[1].isCutOff = true, true
 		c.advance(3 * time.Second)
-		c.startReplica(returning, c.replicas[returning].copyDisk())
-		c.advance(verificationTimeout + time.Second)
+		c.restartProcess(returning, c.replicas[returning].copyDisk())
+		c.advance(evidenceDelay + time.Second)
 		c.commit("b")
 		c.requireRecovered("a", "b")
 	}
@@ -246,9 +246,25 @@ func TestCorruptEntryStopsTheLeaderWhichThenRejoins(t *testing.T) {
 	require.ElementsMatch(t, []string{"log", "personal-log", "log" + suffix}, listDirectories())
 }
 
-// runRandomWipes wipes, restarts and isolates replicas while messages are delayed across restarts. It
-// returns an error if two replicas ever commit different entries at one index.
-func runRandomWipes(t *testing.T, seed uint64, options Options) (*testCluster, error) {
+// diskFault may restart replica index on other files.
+type diskFault func(c *testCluster, index int)
+
+// wipeMinority wipes the replica unless a majority might then lack its data.
+func wipeMinority(c *testCluster, index int) {
+	lostCount := 0
+	for _, r := range c.replicas {
+		if r.group.log.state.hasLostData || r.group.log.state.term == 0 || r.getPhase() == PhaseVerifying {
+			lostCount++
+		}
+	}
+	if lostCount < len(c.replicas)/2 && !slices.ContainsFunc(c.replicas, func(r *testReplica) bool { return r.isDiskStalled }) {
+		c.startReplica(index, vfs.NewCrashableMem())
+	}
+}
+
+// runRandomFaults applies loseDisk, and restarts and isolates replicas, while messages are delayed across
+// restarts. It returns an error if two replicas ever commit different entries at one index.
+func runRandomFaults(t *testing.T, seed uint64, options Options, loseDisk diskFault) (*testCluster, error) {
 	c := newSizedTestCluster(t, 3+2*int(seed%2), seed, options)
 	c.advance(50 * time.Millisecond)
 	slowNode := 0
@@ -258,17 +274,9 @@ func runRandomWipes(t *testing.T, seed uint64, options Options) (*testCluster, e
 	var committed []string
 	for step := range 400 {
 		index := c.random.IntN(len(c.replicas))
-		lostCount := 0
-		for _, r := range c.replicas {
-			if r.group.log.state.hasLostData || r.group.log.state.term == 0 || r.getPhase() == PhaseVerifying {
-				lostCount++
-			}
-		}
 		switch r := c.replicas[index]; c.random.IntN(16) {
 		case 0:
-			if lostCount < len(c.replicas)/2 && !slices.ContainsFunc(c.replicas, func(r *testReplica) bool { return r.isDiskStalled }) {
-				c.startReplica(index, vfs.NewCrashableMem())
-			}
+			loseDisk(c, index)
 		case 1:
 			c.startReplica(index, r.copyDisk())
 		case 2:
@@ -315,7 +323,7 @@ func TestCommitsSurviveRandomWipes(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			c, err := runRandomWipes(t, seed, Options{})
+			c, err := runRandomFaults(t, seed, Options{}, wipeMinority)
 			require.NoError(t, err)
 			c.commit("last")
 		})
@@ -325,7 +333,7 @@ func TestCommitsSurviveRandomWipes(t *testing.T) {
 func TestRandomWipesLoseCommitsIfDisksAreTrusted(t *testing.T) {
 	t.Parallel()
 	for seed := range uint64(40) {
-		if _, err := runRandomWipes(t, 2*seed, Options{UnsafeTrustDisk: true}); err != nil && !errors.Is(err, errNotRecovered) {
+		if _, err := runRandomFaults(t, 2*seed, Options{UnsafeTrustDisk: true}, wipeMinority); err != nil && !errors.Is(err, errNotRecovered) {
 			return
 		}
 	}

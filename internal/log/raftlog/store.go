@@ -35,6 +35,10 @@ type Options struct {
 	// GetMembershipVersion, unless nil, returns a number that changes when the node learns that a voter has
 	// moved to another process, before any later message is delivered.
 	GetMembershipVersion func() uint64
+	// MarkPath, unless empty, is the store's mark in MarkFS, which must lose its files whenever the machine does
+	// not keep them current. Without a mark, every start needs the proof that one after a reboot does.
+	MarkPath string
+	MarkFS   vfs.FS
 }
 
 // Config configures a Store.
@@ -80,6 +84,7 @@ type Store struct {
 	// firstNewSegment is the segment that Open started.
 	firstNewSegment uint32
 	promises        promiseTable
+	mark            markFile
 	// setAsidePaths lists the personal directories of earlier, corrupt stores.
 	setAsidePaths []string
 	removals      []*personalRemoval
@@ -128,7 +133,7 @@ func (s *Store) initialize(now txn.Time) error {
 	if err := s.recoverSegments(); err != nil {
 		return err
 	}
-	if err := s.findSetAsideDirectories(); err != nil {
+	if err := errors.Join(s.findSetAsideDirectories(), s.loadMark()); err != nil {
 		return err
 	}
 	// A new segment records where the valid data of the last one ends, so nothing follows a torn tail.
@@ -139,12 +144,12 @@ func (s *Store) initialize(now txn.Time) error {
 	}
 	s.FinishJob(job)
 	s.firstNewSegment = job.segment
-	return nil
+	return s.openMark()
 }
 
 // Close releases the files without writing anything. No Job may be running.
 func (s *Store) Close() error {
-	err := errors.Join(s.public.closeFiles(), s.personal.closeFiles())
+	err := errors.Join(s.public.closeFiles(), s.personal.closeFiles(), closeFile(&s.mark.file))
 	if s.lock != nil {
 		err = errors.Join(err, s.lock.Close())
 		s.lock = nil
@@ -177,6 +182,7 @@ func (s *Store) FinishJob(job *Job) {
 		panic(fmt.Sprintf("raftlog: job %d is not running", job.number))
 	}
 	s.finishedJob, s.runningBytes = job.number, 0
+	s.mark.position, s.mark.isChanged = s.getEndPosition(), true
 	s.writtenBytes += uint64(len(job.public) + len(job.personal))
 	for _, log := range s.logs {
 		log.shrinkCache(s.config.CacheBytes)

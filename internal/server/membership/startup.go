@@ -9,11 +9,13 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// startupSurveyTimeout equals the time for which a starting log replica waits for its witnesses.
+// startupSurveyTimeout bounds the search for evidence of a missed move. Its end proves nothing.
 const startupSurveyTimeout = time.Second
 
-// VerifyDirectory returns once the process may start its virtual nodes, or ctx has ended. An empty or
-// old disk may lack a move, and its replicas could form a quorum with the superseded incarnation.
+// VerifyDirectory returns once the process may start its virtual nodes, or ctx has ended. An empty or old
+// disk may lack a move. Its log replicas do not rely on this check: they vote only if their mark has no later
+// move, or once their peers have replied, which sends them the move. This check covers a region in which
+// those peers have forgotten the move too, if another region is reachable.
 func (c *Coordinator) VerifyDirectory(ctx context.Context) error {
 	if c.Directory.isCorrupt.Load() {
 		return c.recoverDirectory(ctx)

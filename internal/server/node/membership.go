@@ -36,10 +36,7 @@ func (n *node) checkComplete() error {
 	if err := n.checkServing(); err != nil {
 		return err
 	}
-	if count := n.logs.GetStatus().CountRejoiningReplicas(true); count > 0 {
-		return fmt.Errorf("%d replicas of cross-region logs are rejoining", count)
-	}
-	return nil
+	return n.checkReplicasActive(true)
 }
 
 // checkReady returns why the process is not ready in all of its virtual nodes, or nil.

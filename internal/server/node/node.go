@@ -156,6 +156,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return n.backups.Run(ctx) })
+	group.Go(func() error { return n.logRejoinWaits(ctx) })
 	if n.isPrimary {
 		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)
 		group.Go(func() error { return n.tickClock(ctx) })
@@ -259,7 +260,10 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 			MaxRegionBytes: uint64(n.cluster.RegionRetentionMiB) << 20,
 			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
-		Storage:       raftlog.Options{SegmentAge: n.getPurgeDeadline().GetSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations},
+		Storage: raftlog.Options{
+			SegmentAge: n.getPurgeDeadline().GetSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations,
+			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default,
+		},
 		IsClockUsable: n.clock.Load().IsUsable,
 	}, n.logger)
 	if err != nil {

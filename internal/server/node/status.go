@@ -32,6 +32,10 @@ func (n *node) checkHomes(homes txn.HomeSet) error {
 	if n.isDraining.Load() {
 		return errors.New("the node is draining")
 	}
+	// An operator waits for this before taking another zone down. It comes first because it causes the others.
+	if err := n.checkReplicasActive(homes.Contains(txn.Global)); err != nil {
+		return err
+	}
 	if err := n.gateway.CheckCaughtUp(); err != nil {
 		return err
 	}
@@ -39,10 +43,6 @@ func (n *node) checkHomes(homes txn.HomeSet) error {
 		if !n.gateway.IsHomeCurrent(home) {
 			return fmt.Errorf("the log of %s is not current", n.topology.GetHomeName(home))
 		}
-	}
-	// An operator waits for this before taking another zone down.
-	if count := n.logs.GetStatus().CountRejoiningReplicas(homes.Contains(txn.Global)); count > 0 {
-		return fmt.Errorf("%d log replicas are rejoining", count)
 	}
 	return nil
 }

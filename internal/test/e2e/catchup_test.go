@@ -22,14 +22,8 @@ var checkpointDirectories = []string{"rows", "personal"}
 
 // getHealthStatus returns the status code of /healthz, or 0 if the node does not answer.
 func getHealthStatus(t *testing.T, node devcluster.Node) int {
-	request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+"/healthz", nil)
-	require.NoError(t, err)
-	response, err := http.DefaultClient.Do(request)
-	if err != nil {
-		return 0
-	}
-	require.NoError(t, response.Body.Close())
-	return response.StatusCode
+	status, _ := fetchHealth(t, node)
+	return status
 }
 
 func waitUntilHealthy(t *testing.T, node devcluster.Node) {

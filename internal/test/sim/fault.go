@@ -33,7 +33,7 @@ func (s *simulation) injectFault() {
 	switch choice := s.random.IntN(10); {
 	case choice == 0 || isPlanted:
 		for _, n := range s.nodes {
-			n.crash()
+			n.powerOff()
 		}
 		s.schedule(duration/4, s.startAllNodes)
 	case choice < 7:
@@ -57,7 +57,7 @@ func (s *simulation) rollBackAllDisks() {
 	for _, n := range s.nodes {
 		older := n.logFiles.CrashClone(vfs.CrashCloneCfg{})
 		s.schedule(time.Second, func() {
-			n.crash()
+			n.powerOff()
 			n.logFiles, n.storage = older, storagetest.Memory{}
 		})
 	}

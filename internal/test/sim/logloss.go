@@ -13,6 +13,7 @@ const (
 	settleDelay = 2 * time.Second
 	// witnessDelay is enough for a witness to learn of a promise, or to report one, despite a lost message.
 	witnessDelay = 800 * time.Millisecond
+	markPath     = "mark"
 )
 
 // injectLogLoss now and then takes the log files from one zone, and schedules the next fault. It
@@ -34,7 +35,7 @@ func (s *simulation) injectLogLoss() bool {
 	case choice == 0 || isPlanted:
 		s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), true)
 	case choice == 1:
-		// An old disk is detected only if a node that knows better is reachable, so no other fault overlaps.
+		// Another fault could destroy the remaining copy of what the old disk lacks, so none overlaps.
 		s.isRestoringLogs = true
 		s.schedule(settleDelay, func() { s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), false) })
 	default:
@@ -57,9 +58,15 @@ func (s *simulation) hasAllLogs(region txn.Home) bool {
 	return true
 }
 
-// replaceLogFiles crashes n and gives it oldFiles, or no files if that is nil.
-func (s *simulation) replaceLogFiles(n *node, oldFiles *vfs.MemFS) {
+// powerOff is a crash that also loses the mark.
+func (n *node) powerOff() {
 	n.crash()
+	n.memoryFiles = vfs.NewMem()
+}
+
+// replaceLogFiles powers n off and gives it oldFiles, or no files if that is nil.
+func (s *simulation) replaceLogFiles(n *node, oldFiles *vfs.MemFS) {
+	n.powerOff()
 	if n.logFiles = oldFiles; oldFiles == nil {
 		n.logFiles = vfs.NewCrashableMem()
 		s.summary.WipedLogCount++

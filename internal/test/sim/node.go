@@ -34,6 +34,8 @@ type node struct {
 	clock                   *clock.Clock
 	// logFiles loses unsynced writes in a crash. A checkpoint in flight is lost whole.
 	logFiles *vfs.MemFS
+	// memoryFiles holds the mark of logFiles. It survives a crash, but not powerOff.
+	memoryFiles *vfs.MemFS
 	// remainingWriteCount, unless 0, counts the operations on logFiles up to the first that finds it full.
 	remainingWriteCount int
 	storage             storagetest.Memory
@@ -65,7 +67,7 @@ type node struct {
 func newNode(s *simulation, id txn.NodeID) *node {
 	return &node{
 		simulation: s, id: id, region: s.topology.GetLocation(id).Region,
-		clockOffset: s.drawDuration(2*maxClockOffset) - maxClockOffset, logFiles: vfs.NewCrashableMem(),
+		clockOffset: s.drawDuration(2*maxClockOffset) - maxClockOffset, logFiles: vfs.NewCrashableMem(), memoryFiles: vfs.NewMem(),
 	}
 }
 
@@ -114,7 +116,7 @@ func (n *node) start() {
 		Self: n.id, Topology: s.topology, FS: n.openLogFiles(), Directory: "data", Rand: newRandom(), Send: n.send, IsRemote: n.router.IsRemote,
 		Storage: raftlog.Options{
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
-			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk,
+			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath,
 		},
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
 		IsClockUsable: n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention, MaxRegionBytes: s.options.RegionRetentionBytes},

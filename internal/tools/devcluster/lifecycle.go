@@ -35,8 +35,12 @@ func (c *Cluster) Up(ctx context.Context) error {
 	return nil
 }
 
-// Down stops all processes, paused ones included, and keeps the data.
-func (c *Cluster) Down() error { return c.updateProcesses(stopProcesses) }
+// Down stops all processes, paused ones included, and keeps the data. Nothing remains outside the cluster's directory.
+func (c *Cluster) Down() error {
+	return c.updateProcesses(func(processes processTable) error {
+		return errors.Join(stopProcesses(processes), removeMarks(c.loadConfig().Nodes))
+	})
+}
 
 // Start launches the stopped nodes of selector (see Manifest.SelectNodes), and the proxy if it is not
 // running. It does not wait for them. Like Kill, Pause, Resume and Wipe, it returns the names of the
