@@ -41,7 +41,7 @@ func TestCorruptionFoundByACompactionFailsTheNextCheckpoint(t *testing.T) {
 	store := openReplaceable(t, fs)
 	require.NoError(t, store.WriteCheckpoint(buildCheckpoint(1)))
 	require.NoError(t, store.Close())
-	corruptFiles(t, fs, rowsDirectory, ".sst", 64<<10)
+	corruptFiles(t, fs, RowsDirectory, ".sst", 64<<10)
 
 	store = openReplaceable(t, fs)
 	require.NoError(t, store.WriteCheckpoint(buildCheckpoint(1000)))

@@ -153,7 +153,7 @@ func (s *ReplaceableStore) Reset() error {
 
 // removeSubdirectories removes the store's files, and then the reset marker.
 func (s *ReplaceableStore) removeSubdirectories() error {
-	for _, name := range [...]string{rowsDirectory, personalDirectory, resetMarkerName} {
+	for _, name := range [...]string{RowsDirectory, personalDirectory, resetMarkerName} {
 		if err := errors.Join(s.options.FS.RemoveAll(s.getPath(name)), s.syncDirectory()); err != nil {
 			return err
 		}

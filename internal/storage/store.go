@@ -26,7 +26,8 @@ const (
 	numberRecord = "number"
 	stateRecord  = "state"
 
-	rowsDirectory     = "rows"
+	// RowsDirectory is the subdirectory of Options.Directory that holds the rows.
+	RowsDirectory     = "rows"
 	personalDirectory = "personal"
 )
 
@@ -76,7 +77,7 @@ func Open(options Options) (*Store, error) {
 	s := &Store{}
 	var err error
 	s.rows, err = lsm.Open(lsm.Options{
-		FS: fs, Directory: fs.PathJoin(options.Directory, rowsDirectory), BlockCache: blockCache,
+		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache,
 		DisableCompression: options.DisableCompression, Logger: cmp.Or(options.Logger, slog.New(slog.DiscardHandler)),
 	}, rowsFormatVersion)
 	if err != nil {

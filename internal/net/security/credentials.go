@@ -83,21 +83,33 @@ func (c *Credentials) GetExpiry() time.Time {
 
 // NewPeerConfig returns the configuration for either end of a connection with the node expected.
 func (c *Credentials) NewPeerConfig(expected Identity) *tls.Config {
+	config := c.NewAnyPeerConfig()
+	config.VerifyConnection = func(state tls.ConnectionState) error { return c.verifyPeer(state.PeerCertificates, expected) }
+	return config
+}
+
+// NewAnyPeerConfig is NewPeerConfig for any node that has a certificate of the cluster's authority.
+func (c *Credentials) NewAnyPeerConfig() *tls.Config {
 	return &tls.Config{
 		MinVersion: tls.VersionTLS13, Certificates: []tls.Certificate{c.peer},
 		// A node's identity is not a host name, so VerifyConnection replaces the built-in verification.
 		InsecureSkipVerify: true, ClientAuth: tls.RequireAnyClientCert,
-		VerifyConnection: func(state tls.ConnectionState) error { return c.verifyPeer(state.PeerCertificates, expected) },
+		VerifyConnection: func(state tls.ConnectionState) error { return c.verifyChain(state.PeerCertificates) },
 		// A ticket would be data from the acceptor, which the dialer takes for the end of the connection.
 		SessionTicketsDisabled: true, DynamicRecordSizingDisabled: true,
 	}
 }
 
-func (c *Credentials) verifyPeer(chain []*x509.Certificate, expected Identity) error {
+func (c *Credentials) verifyChain(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return errors.New("the peer presented no certificate")
 	}
-	if _, err := chain[0].Verify(x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}}); err != nil {
+	_, err := chain[0].Verify(x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	return err
+}
+
+func (c *Credentials) verifyPeer(chain []*x509.Certificate, expected Identity) error {
+	if err := c.verifyChain(chain); err != nil {
 		return err
 	}
 	if actual, expectedURI := chain[0].URIs, expected.listURIs()[0]; len(actual) != 1 || actual[0].String() != expectedURI.String() {

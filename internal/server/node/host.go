@@ -21,6 +21,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/clusterid"
 	"github.com/domicile-db/domicile/internal/server/config"
 	"github.com/domicile-db/domicile/internal/server/membership"
 )
@@ -43,6 +44,7 @@ type host struct {
 	credentials *security.Credentials
 	directory   *membership.Directory
 	coordinator *membership.Coordinator
+	clusterID   *clusterid.Agent
 	acceptor    *transport.Acceptor
 
 	// appliedVersion is membership.Report.AppliedVersion.
@@ -95,6 +97,7 @@ func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) 
 	goroutines.Go(func() { h.acceptor.Run(services) })
 	goroutines.Go(func() { h.coordinator.Run(ctx) })
 	goroutines.Go(func() { _ = h.memory.paceCollector(services) })
+	group.Go(func() error { return h.clusterID.Run(ctx) })
 	group.Go(func() error { return h.followPlacement(ctx, group) })
 	return group.Wait()
 }
@@ -120,10 +123,19 @@ func (h *host) assemble(listener net.Listener) (err error) {
 		Listener: listener, Serve: h.serveConnection, Logger: h.logger,
 		MaxConnectionCount: 2*h.topology.GetNodeCount()*len(h.topology.ListZoneNodes(region, 0)) + spareConnectionCount,
 	}
-	return nil
+	h.clusterID, err = h.openClusterID()
+	return err
 }
 
 func (h *host) serveConnection(connection net.Conn, preamble transport.Preamble) {
+	if preamble.IsClusterIDCall {
+		h.clusterID.ServeCall(connection, preamble)
+		return
+	}
+	// h.clusterID logs the nodes whose IDs keep differing.
+	if preamble.ClusterID != h.directory.GetRoutes().ClusterID {
+		return
+	}
 	if preamble.DestinationVirtualNode == 0 {
 		h.coordinator.ServeExchange(connection, preamble)
 	}
@@ -143,6 +155,7 @@ func (h *host) listNodes() []*node {
 // followPlacement runs each virtual node as a goroutine of group, until ctx ends.
 func (h *host) followPlacement(ctx context.Context, group *errgroup.Group) error {
 	defer h.closeSpareServer()
+	h.waitForSharedID(ctx)
 	if err := h.coordinator.VerifyDirectory(ctx); err != nil || ctx.Err() != nil {
 		return err
 	}

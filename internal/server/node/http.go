@@ -16,8 +16,8 @@ import (
 
 func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux := http.NewServeMux()
-	mux.HandleFunc("GET /healthz", newProbeHandler(n.checkServing))
-	mux.HandleFunc("GET /readyz", newProbeHandler(n.host.checkReady))
+	mux.HandleFunc("GET /healthz", newProbeHandler(n.host.addClusterIDReason(n.checkServing)))
+	mux.HandleFunc("GET /readyz", newProbeHandler(n.host.addClusterIDReason(n.host.checkReady)))
 	mux.HandleFunc("GET /status", n.serveStatus)
 	console.Register(mux)
 	n.host.coordinator.RegisterHandlers(mux)

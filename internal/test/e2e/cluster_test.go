@@ -41,13 +41,18 @@ func requireEqualDigests(t *testing.T, cluster *devtest.Cluster) {
 	require.NoError(t, check.CompareDigests(ctx, cluster.ReadManifest()))
 }
 
-// restartAllNodes kills every node with SIGKILL and starts it again.
-func restartAllNodes(t *testing.T, cluster *devtest.Cluster) {
+func killAllNodes(t *testing.T, cluster *devtest.Cluster) {
 	t.Helper()
 	for _, region := range cluster.GetSettings().Regions {
 		_, err := cluster.Kill(region)
 		require.NoError(t, err)
 	}
+}
+
+// restartAllNodes kills every node with SIGKILL and starts it again.
+func restartAllNodes(t *testing.T, cluster *devtest.Cluster) {
+	t.Helper()
+	killAllNodes(t, cluster)
 	time.Sleep(200 * time.Millisecond)
 	require.NoError(t, cluster.Up(t.Context()))
 }

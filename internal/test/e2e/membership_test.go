@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"io/fs"
 	"os"
 	"path/filepath"
 	"strings"
@@ -103,9 +104,9 @@ func TestAddingReplacingAndRemovingNodesFailsNoTransaction(t *testing.T) {
 	name, err := cluster.ReplaceNode(newProgressContext(t), replaced.Name)
 	require.NoError(t, err)
 	requireState(name, memberState{2, "ready"})
-	entries, err := os.ReadDir(replaced.DataDirectory)
+	fileNames, err := fs.Glob(os.DirFS(replaced.DataDirectory), "*")
 	require.NoError(t, err)
-	require.Len(t, entries, 1, "only the placement may be left")
+	require.Equal(t, []string{"cluster-id", "cluster-id.copy", "membership"}, fileNames, "only the ID and the placement may be left")
 
 	require.NoError(t, cluster.RemoveNode(newProgressContext(t), "eu-a-2"))
 	requireState("eu-a-1", memberState{2, "ready"})

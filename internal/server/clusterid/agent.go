@@ -1,0 +1,221 @@
+package clusterid
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/membership"
+)
+
+const (
+	// callTimeout covers a TLS handshake and a call over links that are several seconds slow.
+	callTimeout = 20 * time.Second
+	// A peer is called again until it has the same ID. A peer that starts or changes its ID calls at once.
+	minRetryDelay = 50 * time.Millisecond
+	maxRetryDelay = 2 * time.Second
+	// regionalQuorumDelay is how long after its start an empty disk waits for a majority of all nodes.
+	regionalQuorumDelay = 500 * time.Millisecond
+	// problemLogInterval outlasts the differences between IDs at a first start.
+	problemLogInterval = 10 * time.Second
+)
+
+// ErrForeignDisk reports that a majority of the nodes has another ID than this one's data directory.
+var ErrForeignDisk = errors.New("the data directory belongs to another cluster")
+
+// Config holds the parameters of an Agent.
+type Config struct {
+	Self          membership.Member
+	Peers         []Peer
+	DataDirectory string
+	// ReadFingerprints returns hashes of the data in DataDirectory that no other cluster has, or none if it
+	// holds no data. It is called only if DataDirectory has no ID.
+	ReadFingerprints func() ([]uint64, error)
+	// SetID receives the process's ID, and each later one, once it is durable.
+	SetID func(transport.ClusterID)
+	// NewTLSConfig is membership.Coordinator.NewTLSConfig. AnswerTLSConfig must accept the certificate of
+	// every node, since a node needs the ID before it can join. Both are nil without TLS.
+	NewTLSConfig    func(membership.Member) *tls.Config
+	AnswerTLSConfig *tls.Config
+	Logger          *slog.Logger
+}
+
+// Agent keeps the ID of one process. Its methods are goroutine-safe.
+type Agent struct {
+	config Config
+	// wakeups has a channel for each peer, which ends the wait before its next call.
+	wakeups map[txn.NodeID]chan struct{}
+	// Shared is closed once a peer has been seen with the same ID.
+	Shared      chan struct{}
+	closeShared func()
+
+	mutex  sync.Mutex
+	survey survey
+}
+
+// Open reads or creates the ID in config.DataDirectory.
+func Open(config Config) (*Agent, error) {
+	own, err := loadRecord(config.DataDirectory, config.ReadFingerprints)
+	if err == nil {
+		// This also repairs a corrupt copy, and syncs a rename that the previous process did not.
+		err = saveRecord(config.DataDirectory, own)
+	}
+	if err != nil {
+		return nil, err
+	}
+	config.SetID(own.ID)
+	a := &Agent{
+		config: config, wakeups: map[txn.NodeID]chan struct{}{}, Shared: make(chan struct{}),
+		survey: survey{self: config.Self, peers: config.Peers, own: own, answers: map[txn.NodeID]answer{}},
+	}
+	a.closeShared = sync.OnceFunc(func() { close(a.Shared) })
+	for _, peer := range config.Peers {
+		a.wakeups[peer.ID] = make(chan struct{}, 1)
+	}
+	return a, nil
+}
+
+// Run compares IDs with the peers until ctx ends. After an error, such as ErrForeignDisk, the process must stop.
+func (a *Agent) Run(ctx context.Context) error {
+	group, ctx := errgroup.WithContext(ctx)
+	for _, peer := range a.config.Peers {
+		group.Go(func() error { return a.pollPeer(ctx, peer) })
+	}
+	group.Go(func() error { return a.runTimers(ctx) })
+	return group.Wait()
+}
+
+func (a *Agent) runTimers(ctx context.Context) (err error) {
+	quorumTimer, logTicker := time.After(regionalQuorumDelay), time.Tick(problemLogInterval)
+	for err == nil {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-quorumTimer:
+			err = a.updateSurvey(func(s *survey) { s.allowsRegionalQuorum = true })
+		case <-logTicker:
+			a.logProblem()
+		}
+	}
+	return err
+}
+
+func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
+	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
+		received, callErr := a.callPeer(ctx, peer)
+		var retry <-chan time.Time
+		err := a.updateSurvey(func(s *survey) {
+			s.answers[peer.ID] = received
+			if callErr != nil {
+				delete(s.answers, peer.ID)
+			}
+			if !s.hasOwnID(peer) {
+				retry = time.After(delay)
+			}
+		})
+		if err != nil {
+			return err
+		}
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-a.wakeups[peer.ID]:
+		case <-retry:
+		}
+	}
+}
+
+func (a *Agent) callPeer(ctx context.Context, peer Peer) (answer, error) {
+	ctx, cancel := context.WithTimeout(ctx, callTimeout)
+	defer cancel()
+	var tlsConfig *tls.Config
+	if a.config.NewTLSConfig != nil {
+		tlsConfig = a.config.NewTLSConfig(peer.Member)
+	}
+	a.mutex.Lock()
+	preamble := transport.Preamble{Source: a.config.Self.ID, Destination: peer.ID, ClusterID: a.survey.own.ID, IsClusterIDCall: true}
+	a.mutex.Unlock()
+	var reply record
+	err := transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, struct{}{}, &reply)
+	return newAnswer(preamble.ClusterID, reply), err
+}
+
+// ServeCall answers a connection whose preamble has IsClusterIDCall.
+func (a *Agent) ServeCall(connection net.Conn, preamble transport.Preamble) {
+	if preamble.Destination != a.config.Self.ID || connection.SetDeadline(time.Now().Add(callTimeout)) != nil {
+		return
+	}
+	transport.AnswerCall(connection, a.config.AnswerTLSConfig, func(struct{}) *record {
+		a.mutex.Lock()
+		defer a.mutex.Unlock()
+		if a.survey.answers[preamble.Source].ID != preamble.ClusterID {
+			a.wakePoller(preamble.Source)
+		}
+		return new(a.survey.buildReply(preamble.ClusterID))
+	})
+}
+
+func (a *Agent) wakePoller(peer txn.NodeID) {
+	select {
+	case a.wakeups[peer] <- struct{}{}:
+	default:
+	}
+}
+
+// updateSurvey applies change, and then stores and announces the record that follows from it.
+func (a *Agent) updateSurvey(change func(*survey)) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	s, previous := &a.survey, a.survey.own
+	change(s)
+	s.updateRecord()
+	if s.own.ID != previous.ID || len(s.own.Fingerprints) != len(previous.Fingerprints) {
+		if err := saveRecord(a.config.DataDirectory, s.own); err != nil {
+			s.own = previous
+			return err
+		}
+	}
+	if s.own.ID != previous.ID {
+		a.config.Logger.Info("adopted a cluster ID", "cluster_id", s.own.ID)
+		a.config.SetID(s.own.ID)
+		for _, peer := range s.peers {
+			a.wakePoller(peer.ID)
+		}
+	}
+	if majority := s.findForeignMajority(); majority != nil {
+		return fmt.Errorf("%w: %s has cluster ID %s, and %s; start this node on its own data directory, or on an empty one",
+			ErrForeignDisk, a.config.DataDirectory, s.own.ID, majority)
+	}
+	if slices.ContainsFunc(s.peers, s.hasOwnID) {
+		a.closeShared()
+	}
+	return nil
+}
+
+// CheckAccepted returns an error if the process has no ID yet, or if peers answer only with other IDs.
+func (a *Agent) CheckAccepted() error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if slices.ContainsFunc(a.survey.peers, a.survey.hasOwnID) {
+		return nil
+	}
+	return a.survey.findProblem()
+}
+
+func (a *Agent) logProblem() {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if problem := a.survey.findProblem(); problem != nil {
+		a.config.Logger.Warn("nodes with different cluster IDs refuse each other's connections", "cause", problem)
+	}
+}

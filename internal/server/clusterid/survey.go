@@ -1,0 +1,148 @@
+package clusterid
+
+import (
+	"bytes"
+	"maps"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/transport"
+	"github.com/domicile-db/domicile/internal/server/membership"
+)
+
+// creatorNode is the only process that creates the ID of a new cluster.
+const creatorNode txn.NodeID = 1
+
+// Peer is another node of the cluster file.
+type Peer struct {
+	membership.Member
+	// IsInitial is set for the nodes that the first start of the cluster needs.
+	IsInitial bool
+}
+
+// answer is the record of a peer.
+type answer struct {
+	record
+	// isRelated is set if the peer has had this process's ID, or shares its history.
+	isRelated bool
+}
+
+func newAnswer(callerID transport.ClusterID, reply record) answer {
+	return answer{record: reply, isRelated: reply.ID == callerID}
+}
+
+// survey decides the ID of one process from the answers of its peers. It is a state machine.
+type survey struct {
+	self  membership.Member
+	peers []Peer
+	own   record
+	// answers has the peers whose last call succeeded.
+	answers map[txn.NodeID]answer
+	// allowsRegionalQuorum is set once the peers have had time to contradict such a quorum.
+	allowsRegionalQuorum bool
+}
+
+// holderGroup is the peers that have one ID.
+type holderGroup struct {
+	record record
+	peers  []Peer
+}
+
+// buildReply returns s.own, without the lists that a caller with the same ID does not need.
+func (s *survey) buildReply(callerID transport.ClusterID) record {
+	if callerID == s.own.ID {
+		return record{ID: callerID}
+	}
+	return s.own
+}
+
+// updateRecord advances s.own as far as the answers allow. The caller stores it before it tells any peer.
+func (s *survey) updateRecord() {
+	if s.own.IsProvisional {
+		s.own = s.chooseFirstRecord()
+	}
+	for s.mergeRelatedAnswer() {
+	}
+}
+
+// chooseFirstRecord returns the record of an empty disk, which is s.own while it has to wait.
+func (s *survey) chooseFirstRecord() record {
+	groups := s.groupUnrelatedPeers()
+	for _, group := range groups {
+		isRegionalQuorum := s.allowsRegionalQuorum && len(groups) == 1 && s.countOwnZones(group.peers) > 1
+		if slices.Contains(group.record.InitialDisks, s.own.ID) || s.isMajority(group.peers) || isRegionalQuorum {
+			return group.record
+		}
+	}
+	if s.self.ID != creatorNode || len(groups) > 0 || slices.ContainsFunc(s.listSilentPeers(), func(p Peer) bool { return p.IsInitial }) {
+		return s.own
+	}
+	created := newRecord(nil)
+	created.IsProvisional = false
+	for _, a := range s.answers {
+		created.InitialDisks = append(created.InitialDisks, a.ID)
+	}
+	return created
+}
+
+// mergeRelatedAnswer takes the fingerprints of one more peer that shares this disk's history, and its ID if
+// that is lower. It returns false if there is no such peer.
+func (s *survey) mergeRelatedAnswer() bool {
+	for id, a := range s.answers {
+		if a.isRelated || !s.own.sharesHistory(a.record) {
+			continue
+		}
+		s.answers[id] = answer{record: a.record, isRelated: true}
+		s.own.Fingerprints = mergeFingerprints(s.own.Fingerprints, a.Fingerprints)
+		if bytes.Compare(a.ID[:], s.own.ID[:]) < 0 {
+			s.own.ID = a.ID
+		}
+		return true
+	}
+	return false
+}
+
+// findForeignMajority returns the peers that prove this disk to be of another cluster, or nil.
+func (s *survey) findForeignMajority() *holderGroup {
+	// A silent node of this region may share history with both this disk and the majority.
+	mayFindHistory := len(s.own.Fingerprints) > 0 && s.countOwnZones(s.listSilentPeers()) > 0
+	for _, group := range s.groupUnrelatedPeers() {
+		if s.isMajority(group.peers) && (!mayFindHistory || len(group.record.Fingerprints) == 0) {
+			return &group
+		}
+	}
+	return nil
+}
+
+// groupUnrelatedPeers returns the peers that belong to another cluster than s.own, ordered by ID.
+func (s *survey) groupUnrelatedPeers() []holderGroup {
+	groups := map[transport.ClusterID]holderGroup{}
+	for _, peer := range s.peers {
+		if a, hasAnswered := s.answers[peer.ID]; hasAnswered && !a.IsProvisional && !a.isRelated && a.ID != s.own.ID {
+			groups[a.ID] = holderGroup{record: a.record, peers: append(groups[a.ID].peers, peer)}
+		}
+	}
+	return slices.SortedFunc(maps.Values(groups), func(a, b holderGroup) int { return bytes.Compare(a.record.ID[:], b.record.ID[:]) })
+}
+
+func (s *survey) listSilentPeers() []Peer {
+	return slices.DeleteFunc(slices.Clone(s.peers), func(p Peer) bool {
+		_, hasAnswered := s.answers[p.ID]
+		return hasAnswered
+	})
+}
+
+func (s *survey) hasOwnID(peer Peer) bool { return s.answers[peer.ID].ID == s.own.ID }
+
+func (s *survey) isMajority(peers []Peer) bool { return 2*len(peers) > len(s.peers)+1 }
+
+// countOwnZones returns the number of zones of this process's region that have one of peers.
+func (s *survey) countOwnZones(peers []Peer) int {
+	zones := map[string]bool{}
+	for _, peer := range peers {
+		if peer.Region == s.self.Region {
+			zones[peer.Zone] = true
+		}
+	}
+	return len(zones)
+}
