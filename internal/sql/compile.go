@@ -116,6 +116,9 @@ func (e *Engine) cacheStatement(key descriptor, s *compiledStatement) {
 func compileNode(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node, text string) (code, error) {
 	switch {
 	case parser.ClassifyNode(node) == parser.DDL:
+		if err := parser.RefuseIgnoredSyntax(node); err != nil && !scope.IsVersion1 {
+			return code{}, err
+		}
 		return compileDefinition(text), nil
 	case node.GetExplainStmt() != nil:
 		return compileExplain(l, scope, node.GetExplainStmt())

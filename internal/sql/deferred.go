@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -94,7 +95,7 @@ func DecodeDeferredCall(stored row.Row) *DeferredCall {
 
 // resolveRoutine returns the routine of call in c, and the arguments converted to its input types. They
 // are parsed from their text, so a string literal can stand for any type, as in a direct call.
-func (call *DeferredCall) resolveRoutine(c *catalog.Catalog, zone *time.Location) (*catalog.Routine, []value.Value, error) {
+func (call *DeferredCall) resolveRoutine(c *catalog.Catalog, env *builtin.Environment) (*catalog.Routine, []value.Value, error) {
 	routine := c.FindRoutine(call.schema, call.name)
 	if routine == nil {
 		return nil, nil, sqlerr.New(sqlerr.UndefinedFunction, `routine "%s" does not exist`, formatRoutineName(call.schema, call.name))
@@ -114,7 +115,7 @@ func (call *DeferredCall) resolveRoutine(c *catalog.Catalog, zone *time.Location
 			continue
 		}
 		var err error
-		if arguments[i], err = value.ParseText(inputs[i].Type, argument.FormatText(zone), zone); err != nil {
+		if arguments[i], err = env.ParseText(inputs[i].Type, argument.FormatText(env.TimeZone), env.TimeZone); err != nil {
 			return nil, nil, err
 		}
 	}
@@ -133,7 +134,7 @@ func quoteIdentifier(name string) string { return `"` + strings.ReplaceAll(name,
 // NewInvocation returns the statement that calls the routine as c defines it, and the types of its
 // parameters. The statement returns none of the results of a function.
 func (call *DeferredCall) NewInvocation(c *catalog.Catalog) (invocation InternalCall, parameterOIDs []uint32, err error) {
-	routine, arguments, err := call.resolveRoutine(c, nil)
+	routine, arguments, err := call.resolveRoutine(c, &builtin.Environment{})
 	if err != nil {
 		return InternalCall{}, nil, err
 	}
@@ -200,7 +201,7 @@ func deferCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		call.TimeZone = c.TimeZone.String()
 	}
 	call.schema, call.name = parser.SplitQualifiedName(arguments[0].GetText())
-	_, converted, err := call.resolveRoutine(c.Catalog, c.TimeZone)
+	_, converted, err := call.resolveRoutine(c.Catalog, &c.Environment)
 	if err != nil {
 		return value.Null, err
 	}

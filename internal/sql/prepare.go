@@ -30,6 +30,8 @@ type Prepared struct {
 	UsesPersonal, ReturnsPersonal bool
 	// Erases means that the statement may call domicile.erase. It implies WritesHomed.
 	Erases bool
+	// LocksRows means that the statement may reach a locking clause, such as FOR UPDATE.
+	LocksRows bool
 
 	// argumentTypes has the types of the client's parameters and literals as written. Bind casts each
 	// to the type that compiled declares.
@@ -82,7 +84,7 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 	effects := compiled.effects
 	return &Prepared{
 		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
-		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases,
+		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases, LocksRows: effects.LocksRows,
 		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal,
 		argumentTypes: compiled.parameterTypes, compiled: e.findPublicForm(c, compiled),
 	}, nil

@@ -45,6 +45,9 @@ const (
 	Reconnaissance
 	// ReconnaissanceAllBranches also runs, inside Store.Probe, the statements that routines skip.
 	ReconnaissanceAllBranches
+	// ReadOnlyTransaction is ReadOnly for a transaction that is READ ONLY. It refuses a write or a locking
+	// clause only when it is reached.
+	ReadOnlyTransaction
 )
 
 // Transaction is a gateway's state of one transaction, across its statements and its attempts. It is
@@ -145,14 +148,16 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 		return nil, kv.ErrStaleGuess
 	}
 	evalMode := eval.Reconnaissance
-	if mode == ReadOnly {
-		if evalMode = eval.ReadOnly; s.effects.HasWrites() {
+	if mode == ReadOnly || mode == ReadOnlyTransaction {
+		evalMode = eval.ReadOnly
+		if mode == ReadOnly && s.effects.HasWrites() || s.isDefinition() {
 			return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot write in a read-only transaction")
 		}
 	}
 	x := t.acquireExecution(c, store, call, evalMode)
 	defer t.engine.releaseExecution(x)
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches
+	x.RefusesWrites = mode == ReadOnlyTransaction
 	t.oracle.DefineBound(store)
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{

@@ -30,7 +30,7 @@ type Settings struct {
 	LockTimeout time.Duration
 	TimeZone    *time.Location
 	Role        string
-	// IsReadOnly makes statements that may write fail with 25006.
+	// IsReadOnly makes statements that write or lock rows fail with 25006.
 	IsReadOnly bool
 	// IdempotencyKey is the key of the next write transaction, or "".
 	IdempotencyKey string
@@ -87,6 +87,8 @@ type Session interface {
 	Cancel()
 	// Discard releases the advisory locks and forgets the values of currval.
 	Discard()
+	// DiscardSequences forgets the values of currval and lastval.
+	DiscardSequences()
 	// Close releases the session.
 	Close()
 }

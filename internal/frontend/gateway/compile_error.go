@@ -35,12 +35,12 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 // statementErrorClasses are the SQLSTATE classes of errors in a statement's names, literals or dependencies.
 var statementErrorClasses = []string{"22", "2B", "42"}
 
-// refuseWrites returns 25006, with the results of the calls before the first one that may write.
+// refuseWrites runs calls as reads. It returns 25006, with the earlier results, at the first one that writes.
 func (s *session) refuseWrites(calls []Call) ([]*sql.Result, error) {
-	index := slices.IndexFunc(calls, func(call Call) bool {
-		return call.Statement.Parsed.Kind == parser.DDL || mayWrite(call.Statement.Prepared)
-	})
-	if index <= 0 {
+	index := slices.IndexFunc(calls, func(call Call) bool { return call.Statement.Parsed.Kind == parser.DDL })
+	if index < 0 {
+		return s.read(calls)
+	} else if index == 0 {
 		return nil, newReadOnlyError()
 	}
 	results, err := s.read(calls[:index])

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -137,8 +138,8 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		return nil, err
 	}
 	writes := mayWrite(prepared)
-	if writes && s.settings.IsReadOnly {
-		return nil, newReadOnlyError()
+	if s.settings.IsReadOnly && (writes || prepared.LocksRows) {
+		return t.runWithoutWrites(c, prepared, call)
 	}
 	if writes {
 		if err := s.checkInteractiveKey(&t.transaction); err != nil {
@@ -177,5 +178,22 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		call.Arguments = nil // it is never bound again
 	}
 	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)
+	return result, err
+}
+
+// runWithoutWrites runs a call that may write or lock rows while t is READ ONLY. A replay would not refuse its
+// writes, so t cannot be sequenced afterwards.
+func (t *interactiveTransaction) runWithoutWrites(c *catalog.Catalog, prepared *sql.Prepared, call Call) (*sql.Result, error) {
+	bound, err := t.sql.Bind(prepared, call.Arguments)
+	if err != nil {
+		return nil, err
+	}
+	result, err := t.sql.Run(c, t.recorder, bound, sql.ReadOnlyTransaction)
+	if !sqlerr.HasCode(err, sqlerr.ReadOnlySQLTransaction) {
+		t.writeRefusal = sqlerr.NewUnsupported("a write in a transaction that also calls, while it is READ ONLY, a routine that may write or lock rows")
+		if t.writes {
+			return nil, t.writeRefusal
+		}
+	}
 	return result, err
 }

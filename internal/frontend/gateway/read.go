@@ -44,7 +44,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			}
 			p.plans = append(p.plans, prepared)
 		}
-		if slices.ContainsFunc(p.plans, mayWrite) {
+		if !s.settings.IsReadOnly && slices.ContainsFunc(p.plans, mayWrite) {
 			s.observe(txn.Position{Era: era.number})
 			return nil, errMayWrite
 		}
@@ -85,12 +85,16 @@ func (s *session) loadSnapshotEra(p *snapshot) (*eraState, error) {
 func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 	t, store := s.newTransaction(), workspace.NewResolver(src)
 	results := make([]*sql.Result, 0, len(calls))
+	mode := sql.ReadOnly
+	if s.settings.IsReadOnly {
+		mode = sql.ReadOnlyTransaction
+	}
 	for i, call := range calls {
 		bound, err := t.sql.Bind(src.snapshot.plans[i], call.Arguments)
 		if err != nil {
 			return results, err
 		}
-		result, err := t.sql.Run(src.era.catalog, store, bound, sql.ReadOnly)
+		result, err := t.sql.Run(src.era.catalog, store, bound, mode)
 		if err == nil {
 			err = t.sql.Reveal(result, store.Resolve)
 		}

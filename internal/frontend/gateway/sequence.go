@@ -67,8 +67,8 @@ func (s *session) drawValue(sequence *catalog.Sequence) (value.Value, error) {
 		return value.Null, sqlerr.New(sequenceLimitExceeded, `nextval: region %q has drawn all its values of sequence "%s"`, g.Topology.GetHomeName(g.region), sequence.Name)
 	}
 	r.Index, r.remainingCount = r.Index+1, r.remainingCount-1
-	s.functions.currentValues[sequence.CounterID], s.functions.lastValue = drawn, value.NewInt(drawn)
-	return s.functions.lastValue, nil
+	s.functions.currentValues[sequence.CounterID], s.functions.lastSequence = drawn, sequence
+	return value.NewInt(drawn), nil
 }
 
 func (s *session) lockReservedValues(r *reservedValues) error {
@@ -115,4 +115,12 @@ func (s *session) setSequenceValue(sequence *catalog.Sequence, base int64, isDra
 		s.functions.currentValues[sequence.CounterID] = base
 	}
 	return value.NewInt(base), err
+}
+
+// DiscardSequences implements Session.
+func (s *session) DiscardSequences() {
+	if s.functions != nil {
+		clear(s.functions.currentValues)
+		s.functions.lastSequence = nil
+	}
 }

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -20,9 +21,9 @@ type functionState struct {
 	results map[string]value.Value
 	// hasFailed means that a function has failed during the client's current call.
 	hasFailed bool
-	// currentValues holds currval by CounterID. lastValue is NULL until the first nextval.
+	// currentValues holds currval by CounterID. lastSequence is that of the last nextval, or nil.
 	currentValues map[int64]int64
-	lastValue     value.Value
+	lastSequence  *catalog.Sequence
 	locks         sessionLocks
 }
 
@@ -76,10 +77,10 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 		}
 		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `currval of sequence "%s" is not yet defined in this session`, call.Sequence.Name)
 	case "lastval":
-		if f.lastValue.IsNull() {
+		if f.lastSequence == nil {
 			return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 		}
-		return f.lastValue, nil
+		return value.NewInt(f.currentValues[f.lastSequence.CounterID]), nil
 	case "current_setting", "set_config":
 		return s.runSettingFunction(call)
 	case sql.BackupFunction:

@@ -59,6 +59,10 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 	if !c.transaction.isBlock() {
 		return nil, sqlerr.New(sqlerr.NoActiveSQLTransaction, "DECLARE CURSOR can only be used in transaction blocks")
 	}
+	if query.Prepared.WritesHomed || query.Prepared.WritesGlobal {
+		// The whole query runs at once, so it would also write for the rows that are never fetched.
+		return nil, sqlerr.NewUnsupported("a cursor whose query may write")
+	}
 	if err := c.checkNewPortal(name); err != nil {
 		return nil, err
 	}

@@ -229,6 +229,8 @@ func (s *fakeSession) Cancel() {
 
 func (*fakeSession) Discard() {}
 
+func (*fakeSession) DiscardSequences() {}
+
 func (s *fakeSession) Close() { s.recordEvent("close") }
 
 const testSessionLimit = 4

@@ -49,6 +49,8 @@ func (c *connection) runSavepointControl(node *pg_query.TransactionStmt) (string
 	if node.Kind == pg_query.TransactionStmtKind_TRANS_STMT_RELEASE {
 		err := c.runInternalCall(sql.NewSavepointRelease(index))
 		if err == nil {
+			// Unlike the other settings, READ ONLY ends with the subtransaction that set it.
+			s.setValue(readOnlyIndex, t.savepoints[index].current[readOnlyIndex], true)
 			t.savepoints = t.savepoints[:index]
 		}
 		return "RELEASE", err

@@ -99,6 +99,9 @@ func (c *connection) runDiscard(node *pg_query.DiscardStmt) (string, error) {
 		c.settings.setValue(roleIndex, c.settings.initial[roleIndex], false)
 		c.settings.commitChanges()
 	}
+	if node.Target == pg_query.DiscardMode_DISCARD_SEQUENCES {
+		c.session.DiscardSequences()
+	}
 	// A session has no plans or temporary tables of its own to discard.
 	return strings.ReplaceAll(node.Target.String(), "_", " "), nil
 }

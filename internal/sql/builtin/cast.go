@@ -106,7 +106,7 @@ func selectConversion(fromType, toType value.Type) UnaryFunc {
 	switch {
 	case from != to && (to == value.Name || to == value.InternalChar):
 		return func(env *Environment, v value.Value) (value.Value, error) {
-			return value.ParseText(toType, castToText(env, v), nil)
+			return env.ParseText(toType, castToText(env, v), nil)
 		}
 	case from == to || isPlainText(from) && isPlainText(to) || from.IsInteger() && to.IsInteger() && from < to:
 		return nil
@@ -142,7 +142,7 @@ func newTextConversion(from, to value.Type) UnaryFunc {
 		to.Modifier = 0
 	}
 	return func(env *Environment, v value.Value) (value.Value, error) {
-		return value.ParseText(to, v.FormatText(env.getTimeZone()), env.getTimeZone())
+		return env.ParseText(to, v.FormatText(env.getTimeZone()), env.getTimeZone())
 	}
 }
 
@@ -227,4 +227,12 @@ func castDatetime(v value.Value, to value.Kind, zone *time.Location) (value.Valu
 		timestamp, err = v.GetTimestamp().ToLocal(zone)
 	}
 	return newTimestamp(to, timestamp), err
+}
+
+// ParseText is value.ParseText in the program version of env.
+func (env *Environment) ParseText(t value.Type, text string, zone *time.Location) (value.Value, error) {
+	if env.IsVersion1 {
+		return value.ParseVersion1Text(t, text, zone)
+	}
+	return value.ParseText(t, text, zone)
 }

@@ -1,6 +1,7 @@
 package builtin
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -121,8 +122,11 @@ func listTimestampFunctions(kind, otherKind value.Kind, volatility Volatility) [
 			return newTimestamp(kind, truncated), err
 		}).withVolatility(volatility),
 		declare("timezone", otherKind, value.Interval, kind),
-		defineBinary("timezone", value.Text, kind, otherKind, func(_ *Environment, name, v value.Value) (value.Value, error) {
+		defineBinary("timezone", value.Text, kind, otherKind, func(env *Environment, name, v value.Value) (value.Value, error) {
 			zone, err := datetime.LookupZone(name.GetText())
+			if err != nil && !env.IsVersion1 {
+				err = cmp.Or(datetime.RefuseAbbreviation(name.GetText()), err)
+			}
 			if err != nil && v.GetTimestamp().IsFinite() {
 				return value.Null, err
 			}

@@ -102,7 +102,7 @@ func (b *tableBuilder) setDefaultOfExistingRows(column *catalog.Column) error {
 		return nil
 	}
 	// The default is volatile if it draws a random number, or fails for the lack of a gateway.
-	trial := &eval.Context{Environment: b.ctx.Environment, Store: b.ctx.Store, Catalog: b.Catalog, Mode: eval.Replay, IsVersion1: b.ctx.IsVersion1}
+	trial := &eval.Context{Environment: b.ctx.Environment, Store: b.ctx.Store, Catalog: b.Catalog, Mode: eval.Replay}
 	evaluate, err := compileRowExpression(trial, b.table, column.Default, column.DefaultTimeZone, column.Type)
 	if err != nil {
 		return err

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -68,7 +69,7 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 			return err
 		}
 	}
-	if err := checkForeignKeyTypes(t, parent, &key); err != nil {
+	if err := b.checkForeignKeyTypes(t, parent, &key); err != nil {
 		return err
 	}
 	if key.IsSubjectLink, err = b.isSubjectLink(parent, &key); err != nil {
@@ -120,13 +121,16 @@ func findParentIndex(parent *catalog.Table, ordinals []int) (txn.RelationID, err
 
 // checkForeignKeyTypes requires that each pair of columns has one key encoding, because the values
 // of either side are looked up in the other without a cast.
-func checkForeignKeyTypes(child, parent *catalog.Table, key *catalog.ForeignKey) error {
+func (e *execution) checkForeignKeyTypes(child, parent *catalog.Table, key *catalog.ForeignKey) error {
 	if len(key.Columns) != len(key.ParentColumns) {
 		return sqlerr.New(sqlerr.InvalidForeignKey, "number of referencing and referenced columns for foreign key disagree")
 	}
 	for i, ordinal := range key.Columns {
 		source, target := child.Columns[ordinal], parent.Columns[key.ParentColumns[i]]
 		if getKeyEncoding(source.Type.Kind) != getKeyEncoding(target.Type.Kind) {
+			if builtin.CanCast(source.Type, target.Type, builtin.Implicit) && !e.ctx.IsVersion1 {
+				return sqlerr.NewUnsupported("a foreign key from type %s to type %s", source.Type.Kind, target.Type.Kind)
+			}
 			return sqlerr.New(sqlerr.DatatypeMismatch, `foreign key constraint "%s" cannot be implemented`, key.Name).
 				WithDetail(`Key columns "%s" and "%s" are of incompatible types: %s and %s.`, source.Name, target.Name, source.Type.Kind, target.Type.Kind)
 		}

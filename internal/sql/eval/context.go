@@ -51,9 +51,6 @@ type Context struct {
 
 	Store kv.Store
 	Mode  Mode
-	// IsVersion1 is set in the replay of a program of version 1, which must give the results that it gave in
-	// that version. Later changes of the evaluator do not apply to it.
-	IsVersion1 bool
 	// Catalog is the catalog that the running statement sees. domicile.resolve needs it, because its
 	// argument names a table at run time.
 	Catalog *catalog.Catalog
@@ -70,6 +67,12 @@ type Context struct {
 	FetchTransactionStatus func(id string) (string, error)
 	// RunAtGateway implements CallGateway. A replay has none.
 	RunAtGateway func(*GatewayCall) (value.Value, error)
+	// StatementSnapshot reads the rows as they were when the running statement started, or the statement that
+	// called the running STABLE routine. It is nil if Store gives the same rows.
+	StatementSnapshot kv.Store
+	// RefusesWrites makes a statement that writes or locks rows fail with 25006 when it is reached. It implies
+	// mode ReadOnly.
+	RefusesWrites bool
 	// Savepoints is the Store once the transaction has set a savepoint, and else nil.
 	Savepoints *UndoLog
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
@@ -110,6 +113,14 @@ func (c *Context) PushValues(count int) []value.Value {
 func (c *Context) PopValues(values []value.Value) {
 	clear(values)
 	c.stack = c.stack[:len(c.stack)-len(values)]
+}
+
+// CheckWritable returns 25006 if RefusesWrites is set.
+func (c *Context) CheckWritable() error {
+	if c.RefusesWrites {
+		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot write or lock rows in a read-only transaction")
+	}
+	return nil
 }
 
 // AddNotice queues a notice for the client.

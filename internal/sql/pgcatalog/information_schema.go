@@ -181,6 +181,11 @@ func listCheckRows(s *snapshot) (rows []fields) {
 
 func listStandardSequenceRows(s *snapshot) (rows []fields) {
 	for _, c := range s.listClasses(sequenceKind) {
+		if owner := s.catalog.GetTable(c.sequence.OwnerTable); owner != nil && !s.isVersion1 && slices.ContainsFunc(owner.Columns, func(column catalog.Column) bool {
+			return column.Field == c.sequence.OwnerField && column.Identity != ""
+		}) {
+			continue
+		}
 		rows = append(rows, fields{
 			"sequence_schema": c.schema, "sequence_name": c.name, "data_type": c.sequence.Kind, "start_value": c.sequence.Start,
 			"minimum_value": c.sequence.Min, "maximum_value": c.sequence.Max, "increment": c.sequence.Increment,

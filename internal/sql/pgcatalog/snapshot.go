@@ -79,7 +79,9 @@ type routine struct {
 
 // snapshot is one catalog with OIDs. It is immutable and goroutine-safe.
 type snapshot struct {
-	catalog     *catalog.Catalog
+	catalog *catalog.Catalog
+	// isVersion1 selects the rows that a program of version 1 saw.
+	isVersion1  bool
 	classes     []*class
 	constraints []*constraint
 	routines    []*routine
@@ -97,10 +99,11 @@ func loadSnapshot(c *eval.Context) (*snapshot, error) {
 	if _, err := catalog.ReadVersion(c.Store); err != nil {
 		return nil, err
 	}
-	key := fmt.Sprintf("%p", c.Catalog)
+	key := fmt.Sprintf("%p %t", c.Catalog, c.IsVersion1)
 	s, isCached := snapshots.Get(key)
 	if !isCached {
 		s = newSnapshot(c.Catalog)
+		s.isVersion1 = c.IsVersion1
 		snapshots.Put(key, s, 1)
 	}
 	return s, nil

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -257,6 +258,9 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 			"proretset": r.ReturnsSet, "pronargs": len(inputTypes), "prorettype": r.ReturnType.OID(), "proargtypes": inputTypes, "prosrc": r.Body,
 			"proallargtypes": selectIf(hasOutputs, allTypes), "proargmodes": selectIf(hasOutputs, modes), "proacl": formatGrants(r.Grants),
 			"proargnames": selectIf(slices.ContainsFunc(names, func(name string) bool { return name != "" }), names),
+		}
+		if !s.isVersion1 {
+			row["provolatile"], row["prosecdef"] = parser.ParseVolatility(r.Source), r.IsSecurityDefiner
 		}
 		if r.Language == catalog.LanguagePLpgSQL {
 			row["prolang"] = plpgsqlLanguageOID

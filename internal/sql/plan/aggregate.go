@@ -36,9 +36,9 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 	case node.AggWithinGroup || node.FuncVariadic:
 		abortUnsupported("WITHIN GROUP or VARIADIC")
 	case len(node.Args) == 0 && !node.AggStar && name == "count":
-		abort(sqlerr.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
+		abortMissingStar()
 	}
-	a := &aggregate{isDistinct: node.AggDistinct}
+	a, volatileCount := &aggregate{isDistinct: node.AggDistinct}, b.volatileCount
 	for _, argument := range node.Args {
 		a.inputs = append(a.inputs, b.bindInClause(clause, argument))
 	}
@@ -69,12 +69,16 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 			b.markPersonal(argument)
 		}
 	}
-	if index := slices.IndexFunc(q.aggregates, a.isEqual); index >= 0 {
+	if index := slices.IndexFunc(q.aggregates, a.isEqual); index >= 0 && (b.volatileCount == volatileCount || b.scope.IsVersion1) {
 		return b.recordUse(q.aggregates[index].result.newRead())
 	}
 	a.result = b.newTemporary(typ, arguments...)
 	q.aggregates = append(q.aggregates, a)
 	return b.recordUse(a.result.newRead())
+}
+
+func abortMissingStar() {
+	abort(sqlerr.WrongObjectType, "count(*) must be used to call a parameterless aggregate function")
 }
 
 // findAggregatingQuery returns the query whose rows a aggregates.
@@ -142,6 +146,36 @@ func (q *query) isGroupKey(e *expr) bool {
 	return slices.ContainsFunc(q.groupKeys, func(key *expr) bool { return areEqual(key, e) })
 }
 
+// storeVolatileKeys makes the expressions after the grouping read the value that each volatile key had, since
+// evaluating it again would give another.
+func (b *compiler) storeVolatileKeys(q *query) {
+	for i, key := range q.groupKeys {
+		if !key.isVolatile {
+			continue
+		}
+		stored := b.newTemporary(key.typ, key)
+		replaceKey := func(exprs ...*expr) []*expr {
+			return replaceNodes(exprs, func(node *expr) *expr {
+				if !areEqual(node, key) {
+					return nil
+				}
+				return stored.newRead().withType(node.typ)
+			})
+		}
+		for j, target := range q.targets {
+			q.targets[j].expr = replaceKey(target.expr)[0]
+		}
+		for _, w := range q.windows {
+			w.keys = replaceKey(w.keys...)
+			for _, call := range w.calls {
+				call.args = replaceKey(call.args...)
+			}
+		}
+		q.having, q.volatileKeys = replaceKey(q.having...), append(q.volatileKeys, stored.relation)
+		q.groupKeys[i] = newNode(expr{op: opLet, typ: key.typ, column: stored, args: []*expr{key, stored.newRead()}})
+	}
+}
+
 // aggregator is a generated aggregate.
 type aggregator struct {
 	function   *builtin.Aggregate
@@ -186,7 +220,7 @@ type groupTable struct {
 
 // listResultRelations returns the registers that hold a row of q before its targets are evaluated.
 func (q *query) listResultRelations() []*relation {
-	relations := slices.Concat(listRelations(q.from...), listRelations(q.targetSets...), q.listWindowResults())
+	relations := slices.Concat(listRelations(q.from...), listRelations(q.targetSets...), q.listWindowResults(), q.volatileKeys)
 	for _, a := range q.aggregates {
 		relations = append(relations, a.result.relation)
 	}
@@ -212,7 +246,7 @@ func (b *compiler) buildGrouping(q *query, input *operator) *operator {
 	keys, label := b.generateKeys(q.groupKeys), "Aggregate"
 	var registers []int
 	if len(keys) > 0 {
-		registers, label = listUsedRegisters(listRelations(q.from...)...), "HashAggregate"
+		registers, label = listUsedRegisters(append(listRelations(q.from...), q.volatileKeys...)...), "HashAggregate"
 	}
 	return newOperator(label, func(c *eval.Context, next consumer) error {
 		t := &groupTable{aggregators: aggregators, firstRows: rowBuffer{registers: registers}}

@@ -34,8 +34,10 @@ func (b *compiler) bindExpr(node *pg_query.Node) *expr {
 	case *pg_query.Node_CollateClause:
 		return b.bindCollation(n.CollateClause)
 	case *pg_query.Node_CaseExpr:
+		defer b.forbidSets()()
 		return b.bindCase(n.CaseExpr)
 	case *pg_query.Node_CoalesceExpr:
+		defer b.forbidSets()()
 		return b.newCoalesce("COALESCE", b.bindAll(n.CoalesceExpr.Args)...)
 	case *pg_query.Node_MinMaxExpr:
 		return b.bindMinMax(n.MinMaxExpr)
@@ -56,6 +58,13 @@ func (b *compiler) bindExpr(node *pg_query.Node) *expr {
 	}
 	abortUnsupported("the expression %s", getNodeName(node))
 	return nil
+}
+
+// forbidSets refuses set-returning functions, which a condition cannot skip, until its result is called.
+func (b *compiler) forbidSets() func() {
+	level, allowsSet := b.names.level, b.names.level.allowsSet
+	level.allowsSet = allowsSet && b.scope.IsVersion1
+	return func() { level.allowsSet = allowsSet }
 }
 
 func getNodeName(node *pg_query.Node) string {
@@ -123,7 +132,7 @@ func (b *compiler) bindLogical(logical *pg_query.BoolExpr) *expr {
 // bindNullTest tests a row field by field, so a row may be neither NULL nor NOT NULL.
 func (b *compiler) bindNullTest(node *pg_query.Node, isNegated bool) *expr {
 	fields := []*expr{b.bindExpr(node)}
-	if fields[0].isCall(recordName) && len(fields[0].args) > 0 {
+	if fields[0].isCall(recordName) && (len(fields[0].args) > 0 || !b.scope.IsVersion1) {
 		fields = slices.Clone(fields[0].args)
 	}
 	for i, field := range fields {

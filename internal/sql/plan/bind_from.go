@@ -38,6 +38,14 @@ type fromItem struct {
 	// build is set for a source that is not a table, and outer lists the columns that it reads.
 	build func() *operator
 	outer []*column
+	// inputs lists the queries of a subquery, a common table or a set operation that may refer to a recursive query.
+	inputs []*query
+	// query is set for a subquery.
+	query *query
+	// restrict, if set, is called before build with conditions on the rows. It returns those that build does not apply.
+	restrict func(conjuncts []*expr) []*expr
+	// isRepeatable means that each run of build's operator in one statement produces the same rows.
+	isRepeatable bool
 
 	kind        joinKind
 	left, right *fromItem
@@ -88,6 +96,13 @@ func checkJoinedCount(items ...*fromItem) {
 
 // bindFromItem binds node, which sees the names in lateral if it is LATERAL or a function.
 func (b *compiler) bindFromItem(node *pg_query.Node, lateral nameList) (item *fromItem, names nameList) {
+	volatileCount := b.volatileCount
+	outer := b.collectOuterUses(func() { item, names = b.bindFromNode(node, lateral) })
+	item.isRepeatable = len(outer) == 0 && b.volatileCount == volatileCount
+	return item, names
+}
+
+func (b *compiler) bindFromNode(node *pg_query.Node, lateral nameList) (item *fromItem, names nameList) {
 	switch n := node.Node.(type) {
 	case *pg_query.Node_RangeVar:
 		item = b.bindRelationName(n.RangeVar)
@@ -163,7 +178,12 @@ func (b *compiler) newDerivedRelation(q *query) (*relation, []*expr) {
 
 func (b *compiler) newQueryItem(q *query) *fromItem {
 	r, exprs := b.newDerivedRelation(q)
-	return &fromItem{relation: r, outer: q.outer, build: func() *operator {
+	b.deferFailures(q, r)
+	restrict := func(conjuncts []*expr) (rest []*expr) {
+		q, rest = b.specializeQuery(q, r, conjuncts)
+		return rest
+	}
+	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, query: q, restrict: restrict, build: func() *operator {
 		return buildProjection(b.buildQuery(q), b.generateProjection(r, exprs))
 	}}
 }

@@ -29,6 +29,8 @@ func (call *functionCall) hasNamedArgument() bool {
 
 func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 	switch schema, name := splitQualifiedName(node.Funcname); {
+	case node.AggWithinGroup && !b.scope.IsVersion1:
+		abortUnsupported("WITHIN GROUP")
 	case node.Over != nil:
 		return b.bindWindowCall(node)
 	case isBuiltinSchema(schema) && builtin.IsAggregate(name):
@@ -57,6 +59,7 @@ func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 	call := &functionCall{}
 	call.schema, call.name = splitQualifiedName(node.Funcname)
+	b.refuseUnsupportedFunction(call.schema, call.name, node)
 	switch {
 	case node.Over != nil:
 		abort(windowingError, "window functions are not allowed in functions in FROM")
@@ -134,6 +137,13 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	return nil, nil
 }
 
+// refuseUnsupportedFunction fails with 0A000 if call can only be of a function of PostgreSQL that is not implemented.
+func (b *compiler) refuseUnsupportedFunction(schema, name string, call *pg_query.FuncCall) {
+	if !b.scope.IsVersion1 && isBuiltinSchema(schema) && builtin.IsMissingFunction(name, len(call.Args)) && b.scope.Catalog.FindRoutine(schema, name) == nil {
+		abortUnsupported("function %s", name)
+	}
+}
+
 func abortUndefinedFunction(schema, name string, args []*expr) {
 	if schema != "" {
 		name = schema + "." + name
@@ -148,11 +158,7 @@ func abortUndefinedFunction(schema, name string, args []*expr) {
 
 // passArguments converts args to the parameters of routine, and records its effects.
 func (b *compiler) passArguments(args []*expr, routine *Routine) []*expr {
-	b.summary.Merge(routine.Effects)
-	if routine.Effects.HasWrites() {
-		b.volatileCount++
-		b.needsSnapshot = true
-	}
+	b.recordCall(routine)
 	passed := make([]*expr, len(args))
 	for i, arg := range args {
 		passed[i] = b.assign(arg, "parameter", routine.Parameters[i], builtin.Implicit)
@@ -172,7 +178,7 @@ func (b *compiler) newRoutineCall(name string, args []*expr, routine *Routine) *
 	}
 	return newNode(expr{
 		op: opRoutine, typ: typ, name: name, routine: routine, args: b.passArguments(args, routine),
-		isVolatile: routine.Effects.HasWrites(),
+		isVolatile: b.isVolatileCall(routine),
 	})
 }
 
@@ -191,10 +197,12 @@ func callRoutine[T any](c *eval.Context, args []eval.Expr, function func(*eval.C
 func (b *compiler) generateRoutineCall(e *expr) eval.Expr {
 	args, routine := b.generateAll(e.args), e.routine
 	if routine.Call != nil {
-		return func(c *eval.Context) (value.Value, error) { return callRoutine(c, args, routine.Call) }
+		call := applyVisibility(routine, routine.Call)
+		return func(c *eval.Context) (value.Value, error) { return callRoutine(c, args, call) }
 	}
+	call := applyVisibility(routine, routine.Rows)
 	return func(c *eval.Context) (value.Value, error) {
-		rows, err := callRoutine(c, args, routine.Rows)
+		rows, err := callRoutine(c, args, call)
 		switch {
 		case err != nil || len(rows) == 0:
 			return value.Null, err
@@ -216,9 +224,9 @@ func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, o
 		output.origins = args
 	}
 	return &fromItem{relation: r, outer: outer, build: func() *operator {
-		arguments := b.generateAll(args)
+		arguments, call := b.generateAll(args), applyVisibility(routine, routine.Rows)
 		return &operator{label: "Function Scan on " + name, run: func(c *eval.Context, next consumer) error {
-			rows, err := callRoutine(c, arguments, routine.Rows)
+			rows, err := callRoutine(c, arguments, call)
 			for i := 0; err == nil && i < len(rows); i++ {
 				copy(r.getValues(c), rows[i])
 				err = produceRow(c, next)
@@ -251,6 +259,8 @@ var seriesSignatures = func() (signatures [][]value.Type) {
 	return signatures
 }()
 
+func isNonFinite(numeric value.Value) bool { return !numeric.GetNumeric().IsFinite() }
+
 func (b *compiler) newSeriesItem(call *functionCall, outer []*column) *fromItem {
 	signature := seriesSignatures[abortOnError(builtin.SelectOverload(call.name, listTypes(call.args), seriesSignatures))]
 	var args []*expr
@@ -273,6 +283,9 @@ func (b *compiler) newSeriesItem(call *functionCall, outer []*column) *fromItem 
 				return err
 			}
 			current, stop, step := bounds[0], bounds[1], bounds[2]
+			if typ.Kind == value.Numeric && !c.IsVersion1 && slices.ContainsFunc(bounds[:], isNonFinite) {
+				return sqlerr.New(sqlerr.InvalidParameterValue, "start value, stop value and step size cannot be NaN or infinity")
+			}
 			direction := value.Compare(step, zero)
 			if direction == 0 {
 				return sqlerr.New(sqlerr.InvalidParameterValue, "step size cannot equal zero")

@@ -20,13 +20,13 @@ func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
 	_, name := splitQualifiedName(node.Name)
 	switch node.Kind {
 	case pg_query.A_Expr_Kind_AEXPR_IN:
-		return b.bindListComparison(name, name == "=", node.Lexpr, node.Rexpr.GetList().Items)
+		return b.bindListComparison(name, name == "=", node.Lexpr, node.Rexpr.GetList().Items, b.newInComparison)
 	case pg_query.A_Expr_Kind_AEXPR_OP_ANY, pg_query.A_Expr_Kind_AEXPR_OP_ALL:
 		isAny, elements := node.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ANY, node.Rexpr.GetAArrayExpr().GetElements()
 		if len(elements) == 0 {
 			return b.bindArrayComparison(name, isAny, b.bindExpr(node.Lexpr), b.bindExpr(node.Rexpr))
 		}
-		return b.bindListComparison(name, isAny, node.Lexpr, elements)
+		return b.bindListComparison(name, isAny, node.Lexpr, elements, b.newConstructorComparison)
 	case pg_query.A_Expr_Kind_AEXPR_DISTINCT:
 		return b.bindDistinct(node.Lexpr, node.Rexpr)
 	case pg_query.A_Expr_Kind_AEXPR_NOT_DISTINCT:
@@ -42,6 +42,9 @@ func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
 		operand := b.bindExpr(node.Rexpr)
 		function := abortOnError(builtin.ResolvePrefixOperator(name, operand.typ.GetBase()))
 		return b.newCall(name, function, b.coerceArguments([]*expr{operand}, function.Parameters)...)
+	}
+	if b.isInsertionTest(name, node) {
+		return b.newOperator(name, b.names.xmax.newRead(), b.bindExpr(node.Rexpr))
 	}
 	if link := node.Rexpr.GetSubLink(); node.Lexpr.GetRowExpr() != nil && link.GetSubLinkType() == pg_query.SubLinkType_EXPR_SUBLINK {
 		return b.bindComparingSubquery(rowSubquery, name, node.Lexpr, link.Subselect)
@@ -124,14 +127,26 @@ func (b *compiler) compareRows(name string, left, right []*expr) *expr {
 		case "<>":
 			result = newLogical(opOr, compareField(name, i), result)
 		case "<", "<=", ">", ">=":
-			// In this form the first conjunct can bound a key range.
-			strict := name[:1]
-			result = newLogical(opAnd, compareField(strict+"=", i), newLogical(opOr, compareField(strict, i), result))
+			result = b.compareLeadingField(name[:1], left[i], right[i], result)
 		default:
 			abortUnsupported("the row comparison operator %s", name)
 		}
 	}
 	return result
+}
+
+// compareLeadingField returns `left strict right`, or rest if the two are equal.
+func (b *compiler) compareLeadingField(strict string, left, right, rest *expr) *expr {
+	compare := func(left, right *expr) *expr {
+		// In this form the first conjunct can bound a key range.
+		return newLogical(opAnd, b.newOperator(strict+"=", left, right), newLogical(opOr, b.newOperator(strict, left, right), rest))
+	}
+	if b.scope.IsVersion1 {
+		return compare(left, right)
+	}
+	return b.evaluateOnce(left, func(left *expr) *expr {
+		return b.evaluateOnce(right, func(right *expr) *expr { return compare(left, right) })
+	})
 }
 
 func (b *compiler) bindBetween(node *pg_query.A_Expr) *expr {
@@ -203,57 +218,4 @@ func getBinary(function *builtin.Function) builtin.BinaryFunc {
 	return func(env *builtin.Environment, x, y value.Value) (value.Value, error) {
 		return function.Variadic(env, []value.Value{x, y})
 	}
-}
-
-// bindListComparison compares a value with each element of a list: IN, NOT IN, ANY and ALL.
-func (b *compiler) bindListComparison(name string, isAny bool, testedNode *pg_query.Node, nodes []*pg_query.Node) *expr {
-	tested := b.bindOperand(testedNode)
-	elements := make([]operand, len(nodes))
-	scalars, hasRow := slices.Clone(tested.fields), tested.isRow
-	for i, node := range nodes {
-		elements[i] = b.bindOperand(node)
-		scalars, hasRow = append(scalars, elements[i].fields...), hasRow || elements[i].isRow
-	}
-	if !hasRow && len(elements) > 1 {
-		if comparison := b.newListComparison(name, isAny, scalars); comparison != nil {
-			return comparison
-		}
-	}
-	comparisons := make([]*expr, len(elements))
-	for i, element := range elements {
-		comparisons[i] = b.coerceForClause(b.compareOperands(name, tested, element), boolType, "IN")
-	}
-	if isAny {
-		return newLogical(opOr, comparisons...)
-	}
-	return newLogical(opAnd, comparisons...)
-}
-
-// newListComparison compares args[0] with the rest in one call. It returns nil if they have no common type.
-func (b *compiler) newListComparison(name string, isAny bool, args []*expr) *expr {
-	common, err := builtin.SelectCommonType("IN", listTypes(args))
-	if err != nil || slices.ContainsFunc(args, func(arg *expr) bool {
-		return !builtin.CanCast(arg.typ.GetBase(), common, builtin.Implicit)
-	}) {
-		return nil
-	}
-	common.Modifier = 0
-	comparison := abortOnError(builtin.ResolveOperator(name, args[0].typ.GetBase(), common))
-	if comparison.Result.Kind != value.Bool {
-		abort(sqlerr.WrongObjectType, "op ANY/ALL (array) requires operator to yield boolean")
-	}
-	if common.Kind.IsInteger() && isExactAsNumeric(name, args[0]) {
-		b.widenToNumeric(args[1:])
-	}
-	args[0] = b.coerce(args[0], comparison.Parameters[0], builtin.Implicit)
-	for i, element := range args[1:] {
-		if args[i+1] = b.coerce(element, common, builtin.Implicit); comparison.Parameters[1] != common {
-			args[i+1] = b.coerce(args[i+1], comparison.Parameters[1], builtin.Implicit)
-		}
-	}
-	compare := getBinary(comparison)
-	compareAll := func(env *builtin.Environment, arguments []value.Value) (value.Value, error) {
-		return compareQuantified(env, compare, isAny, arguments[0], len(arguments)-1, func(index int) value.Value { return arguments[index+1] })
-	}
-	return b.newCall(name+formatQuantifier(isAny), &builtin.Function{Result: boolType, Volatility: comparison.Volatility, Variadic: compareAll}, args...)
 }

@@ -16,7 +16,9 @@ type query struct {
 	// outer lists the columns that the query reads from the queries around it.
 	outer []*column
 	// isVolatile means that the query has a volatile call.
-	isVolatile   bool
+	isVolatile bool
+	// mustEvaluate means that the query has a volatile call, or one of a routine that is declared VOLATILE.
+	mustEvaluate bool
 	commonTables []*commonTable
 
 	from  []*fromItem
@@ -27,10 +29,12 @@ type query struct {
 	windowDefinitions []*pg_query.Node
 	windows           []*window
 
-	isGrouped  bool
-	groupKeys  []*expr
-	aggregates []*aggregate
-	having     []*expr
+	isGrouped bool
+	groupKeys []*expr
+	// volatileKeys holds the registers that receive the values of the volatile groupKeys.
+	volatileKeys []*relation
+	aggregates   []*aggregate
+	having       []*expr
 
 	// targets holds the columnCount result columns, and then the keys that only ORDER BY or DISTINCT ON uses.
 	targets     []namedExpr
@@ -78,13 +82,14 @@ func (b *compiler) bindQuery(statement *pg_query.SelectStmt) *query {
 		abortUnsupported("WITH TIES")
 	}
 	q := &query{firstRelationID: b.relationCount, windowDefinitions: statement.WindowClause}
-	volatileCount := b.volatileCount
+	volatileCount, declaredVolatileCount := b.volatileCount, b.declaredVolatileCount
 	q.outer = b.collectOuterUses(func() {
 		defer b.enterNamespace(&queryLevel{query: q})()
 		q.commonTables = b.bindWith(statement.WithClause)
 		b.bindQueryClauses(q, statement)
 	})
 	q.isVolatile = b.volatileCount > volatileCount
+	q.mustEvaluate = q.isVolatile || b.declaredVolatileCount > declaredVolatileCount
 	columns := make([]Column, len(q.targets))
 	for i, target := range q.targets {
 		columns[i] = Column{target.name, target.expr.typ}
@@ -136,6 +141,11 @@ func (b *compiler) bindQueryClauses(q *query, statement *pg_query.SelectStmt) {
 	}
 	if len(statement.LockingClause) > 0 && (q.isGrouped || isSetOperation || len(statement.DistinctClause) > 0) {
 		abort(sqlerr.FeatureNotSupported, "FOR UPDATE is not allowed with aggregates, DISTINCT or set operations")
+	}
+	if !b.scope.IsVersion1 {
+		b.storeVolatileKeys(q)
+		q.checkWindowNames()
+		b.bindLockingClauses(q, statement)
 	}
 }
 

@@ -59,7 +59,10 @@ func isWindowFunction(name string) bool {
 func (b *compiler) bindWindowCall(node *pg_query.FuncCall) *expr {
 	schema, name := splitQualifiedName(node.Funcname)
 	level := b.names.level
+	b.refuseUnsupportedFunction(schema, name, node)
 	switch {
+	case name == "count" && len(node.Args) == 0 && !node.AggStar && !b.scope.IsVersion1:
+		abortMissingStar()
 	case !isBuiltinSchema(schema) || !isWindowFunction(name) && !builtin.IsAggregate(name):
 		abort(sqlerr.WrongObjectType, "OVER specified, but %s is not a window function nor an aggregate function", name)
 	case level.clause != "":
@@ -216,6 +219,17 @@ func (q *query) listWindowResults() (results []*relation) {
 		}
 	}
 	return results
+}
+
+// checkWindowNames verifies the names in the WINDOW clause of q, in definitions that no call uses too.
+func (q *query) checkWindowNames() {
+	for i, node := range q.windowDefinitions {
+		name := node.GetWindowDef().Name
+		if slices.ContainsFunc(q.windowDefinitions[:i], func(earlier *pg_query.Node) bool { return earlier.GetWindowDef().Name == name }) {
+			abort(windowingError, `window "%s" is already defined`, name)
+		}
+		q.expandWindowDefinition(node.GetWindowDef(), i)
+	}
 }
 
 // checkWindows verifies that nothing that is evaluated before the windows reads their results.

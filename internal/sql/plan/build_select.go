@@ -16,6 +16,8 @@ const minTruncatedRowCount = 1024
 
 // buildQuery returns the operator that produces the rows of q in q.outputs.
 func (b *compiler) buildQuery(q *query) *operator {
+	defer func(saved bool) { b.isCorrelated = saved }(b.isCorrelated)
+	b.isCorrelated = b.isCorrelated || len(q.outer) > 0
 	input, isSorted := b.buildFrom(q.from, q.where, q.describeOrder())
 	if q.isGrouped {
 		input = b.buildFilter(b.buildGrouping(q, input), q.having)
@@ -23,14 +25,23 @@ func (b *compiler) buildQuery(q *query) *operator {
 	for _, w := range q.windows {
 		input = b.buildWindow(q, w, input)
 	}
-	input = buildTargetSets(input, q.targetSets)
+	// As in PostgreSQL, sets that no key reads are expanded after ORDER BY and DISTINCT ON.
+	isOrdered := len(q.order) > 0 && !b.scope.IsVersion1
+	var lateSets []*fromItem
+	if isOrdered && !q.hasSetInKey() {
+		lateSets = q.targetSets
+	} else {
+		input = buildTargetSets(input, q.targetSets)
+	}
 	needsSort := len(q.order) > 0 && !isSorted
 
 	// A target that has effects or needs a personal value is evaluated only for the rows that LIMIT keeps.
 	var early, late projection
 	for i, target := range q.targets {
-		step := assignment{q.outputs.base + i, b.generate(target.expr)}
-		if needsSort && !q.isKeyTarget(i) && (target.expr.isVolatile || target.expr.contains((*expr).isComputation)) {
+		step := b.generateAssignment(q.outputs.columns[i], target.expr)
+		isLate := target.expr.mustEvaluate() && isOrdered || target.expr.readsAny(listRelations(lateSets...)) ||
+			needsSort && (target.expr.isVolatile || target.expr.contains((*expr).isComputation))
+		if isLate && !q.isKeyTarget(i) {
 			late = append(late, step)
 		} else {
 			early = append(early, step)
@@ -56,7 +67,7 @@ func (b *compiler) buildQuery(q *query) *operator {
 		}
 		input = buildDistinct(input, b.generateKeys(keys))
 	}
-	input = buildProjection(input, late)
+	input = buildProjection(buildTargetSets(input, lateSets), late)
 	if window != nil {
 		input = buildLimit(input, window)
 	}
@@ -65,6 +76,17 @@ func (b *compiler) buildQuery(q *query) *operator {
 
 func (q *query) isKeyTarget(target int) bool {
 	return slices.Contains(q.distinctTargets, target) || slices.ContainsFunc(q.order, func(key sortKey) bool { return key.target == target })
+}
+
+// hasSetInKey reports whether ORDER BY or DISTINCT reads a set-returning function of the target list.
+func (q *query) hasSetInKey() bool {
+	sets := listRelations(q.targetSets...)
+	for i, target := range q.targets {
+		if q.isKeyTarget(i) && target.expr.readsAny(sets) {
+			return true
+		}
+	}
+	return false
 }
 
 // describeOrder returns the ORDER BY of q if the order of a table's key could satisfy it, or nil.

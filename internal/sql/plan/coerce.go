@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -30,13 +32,17 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 		return e
 	}
 	cast := abortOnError(builtin.ResolveCast(e.typ.GetBase(), target, context))
+	kinds := []value.Kind{e.typ.Kind, target.Kind}
+	if slices.Contains(kinds, value.InternalChar) && slices.Contains(kinds, value.Int4) && !b.scope.IsVersion1 {
+		abortUnsupported(`a cast between "char" and integer`)
+	}
 	if cast.Convert == nil || e.isNullConstant() {
 		target.IsPersonal = e.isPersonal()
 		return e.withType(target)
 	}
 	if e.op == opConstant && e.typ.Kind == value.Unknown {
 		// A malformed literal is an error even if it is never evaluated.
-		abortOnError(cast.Convert(&builtin.Environment{}, e.constant))
+		abortOnError(cast.Convert(&builtin.Environment{IsVersion1: b.scope.IsVersion1}, e.constant))
 		if zone := b.scope.LiteralTimeZone; zone != "" && cast.Volatility != builtin.Immutable {
 			converted := abortOnError(cast.Convert(&builtin.Environment{TimeZone: abortOnError(value.LoadTimeZone(zone))}, e.constant))
 			return newNode(expr{op: opConstant, typ: target, constant: converted, isLiteral: e.isLiteral})
@@ -130,7 +136,7 @@ func (b *compiler) newCall(name string, function *builtin.Function, args ...*exp
 	}
 	b.recordWidenings(name, function, args)
 	if !hasPersonal(args) {
-		return foldConstants(e)
+		return b.foldConstants(e)
 	}
 	if function.Volatility == builtin.Volatile {
 		abortUnsupported("the volatile function %s on a personal value", name)
@@ -143,7 +149,7 @@ func (b *compiler) newCall(name string, function *builtin.Function, args ...*exp
 }
 
 // foldConstants evaluates an immutable call on constants. A call that fails stays, since it may never run.
-func foldConstants(call *expr) *expr {
+func (b *compiler) foldConstants(call *expr) *expr {
 	if call.function.Volatility != builtin.Immutable {
 		return call
 	}
@@ -155,7 +161,7 @@ func foldConstants(call *expr) *expr {
 		}
 		arguments[i], isLiteral = arg.constant, isLiteral || arg.isLiteral
 	}
-	result, err := call.function.Call(&builtin.Environment{}, arguments)
+	result, err := call.function.Call(&builtin.Environment{IsVersion1: b.scope.IsVersion1}, arguments)
 	if err != nil || result.GetSize() > maxFoldedSize {
 		return call
 	}

@@ -58,8 +58,10 @@ type compiler struct {
 	registerCount int
 	cacheCount    int
 	// volatileCount counts the volatile calls bound so far.
-	volatileCount    int
-	commonTableCount int
+	volatileCount int
+	// declaredVolatileCount counts the calls of routines with IsDeclaredVolatile bound so far.
+	declaredVolatileCount int
+	commonTableCount      int
 	// commonTableUseCount counts the references to common tables bound so far.
 	commonTableUseCount int
 	// scanned lists the tables in FROM clauses and the targets of UPDATE and DELETE.
@@ -67,6 +69,15 @@ type compiler struct {
 	tableUses []tableUse
 	// needsSnapshot means that the statement may read a table after it has written.
 	needsSnapshot bool
+	// writes starts as that of the previous pass. dependsOnWrites means that binding has used it.
+	writes          writeSet
+	dependsOnWrites bool
+	// isCorrelated is set while a correlated query, or a part of one, is being built.
+	isCorrelated bool
+	// hasCursors means that a scan may stay suspended while other operators run.
+	hasCursors bool
+	// locksRows is Effects.LocksRows without the routines that the statement calls.
+	locksRows bool
 	// resolvesPersonal is Effects.ResolvesPersonal without the routines that the statement calls.
 	resolvesPersonal bool
 	subplans         []*operator
@@ -84,10 +95,11 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 			panic(failure)
 		}
 	}()
+	var writes writeSet
 	for range maxPassCount {
 		b := &compiler{
 			scope: scope, names: &namespace{level: &queryLevel{clause: "this expression"}},
-			parameterUses: make([]parameterUse, len(scope.Parameters)),
+			parameterUses: make([]parameterUse, len(scope.Parameters)), writes: writes,
 		}
 		build := bind(b)
 		for i := range scope.Parameters {
@@ -95,7 +107,10 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 				scope.Parameters[i].Kind, b.hasChangedParameters = value.Text, true
 			}
 		}
-		if !b.hasChangedParameters {
+		hasOutdatedCalls := b.dependsOnWrites && b.writes != writes
+		writes = b.writes
+		if !b.hasChangedParameters && !hasOutdatedCalls {
+			b.summary.IsVolatile = b.volatileCount > 0
 			scope.ConvertedKinds = b.listConvertedKinds()
 			b.reportRequirements()
 			return build(), nil
@@ -133,6 +148,8 @@ type column struct {
 	indexUseCount int
 	// isNamed means that the text of the statement reads the column.
 	isNamed bool
+	// mayHoldFailure means that the register may hold a value.NewFailure, whose error a read returns.
+	mayHoldFailure bool
 	// meetsPersonal means that markPersonal has visited the origins.
 	meetsPersonal bool
 }
@@ -173,9 +190,7 @@ func (b *compiler) newCacheIndex() int {
 }
 
 func (b *compiler) addDependency(definition *catalog.Table) {
-	if !slices.Contains(b.summary.Tables, definition) {
-		b.summary.Tables = append(b.summary.Tables, definition)
-	}
+	b.summary.Tables = AppendTables(b.summary.Tables, definition)
 }
 
 // getValues returns the registers of r.

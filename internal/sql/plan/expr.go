@@ -111,6 +111,20 @@ func (e *expr) withArguments(args ...*expr) *expr {
 	return newNode(changed)
 }
 
+// replaceNodes returns exprs with each node for which findReplacement returns an expression replaced by it.
+// It does not enter subqueries.
+func replaceNodes(exprs []*expr, findReplacement func(*expr) *expr) []*expr {
+	replaced := slices.Clone(exprs)
+	for i, e := range exprs {
+		if replacement := findReplacement(e); replacement != nil {
+			replaced[i] = replacement
+		} else if args := replaceNodes(e.args, findReplacement); !slices.Equal(args, e.args) {
+			replaced[i] = e.withArguments(args...)
+		}
+	}
+	return replaced
+}
+
 func (e *expr) isPersonal() bool { return e.typ.IsPersonal }
 
 func (e *expr) isNullConstant() bool { return e.op == opConstant && e.constant.IsNull() }

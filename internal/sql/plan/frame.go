@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -10,23 +12,38 @@ import (
 
 // statementState is eval.Frame.Statement for a statement that has caches or a snapshot.
 type statementState struct {
-	caches   []cache
-	snapshot *snapshot
+	caches []cache
+	// outerStore and outerSnapshot are the Store and the StatementSnapshot that leave restores.
+	outerStore, outerSnapshot kv.Store
 }
 
-// cache holds the result of a subquery or a common table in one of three forms.
+// cache holds the result of a subquery or a common table in one of several forms.
 type cache struct {
 	isFilled bool
 	value    value.Value
 	rows     rowBuffer
 	keys     keyTable
+	// cursor appends to rows on demand.
+	cursor *cursor
+	// partitions is parallel to the numbers of keys, for a hashLookup.
+	partitions []*lookupTable
 }
 
 func getState(c *eval.Context) *statementState { return c.Statement.(*statementState) }
 
 func getCache(c *eval.Context, index int) *cache { return &getState(c).caches[index] }
 
+func (k *cache) stopCursor() {
+	if k.cursor != nil {
+		k.cursor.stop()
+	}
+}
+
 func (k *cache) clear(c *eval.Context) {
+	k.stopCursor()
+	for _, t := range k.partitions {
+		t.release(c)
+	}
 	k.rows.release(c)
 	k.keys.release(c)
 	*k = cache{}
@@ -40,15 +57,20 @@ type frameLayout struct {
 	snapshotRelations []txn.RelationID
 	snapshotFlags     kv.Flags
 	resolvesPersonal  bool
+	// writesOrLocks means that the statement itself, and not only a routine, writes or locks rows.
+	writesOrLocks    bool
+	needsCursorGuard bool
 }
 
 // getLayout is complete only after building.
 func (b *compiler) getLayout() frameLayout {
 	layout := frameLayout{registerCount: b.registerCount, cacheCount: b.cacheCount, resolvesPersonal: b.resolvesPersonal}
+	layout.writesOrLocks = b.writes.target != nil || b.locksRows
 	if !b.needsSnapshot {
+		layout.needsCursorGuard = b.hasCursors && b.writes.target != nil && len(b.scanned) > 0
 		return layout
 	}
-	for _, definition := range b.scanned {
+	for _, definition := range slices.Concat(b.scanned, b.summary.RoutineReads.Stable) {
 		layout.snapshotRelations = append(layout.snapshotRelations, definition.ID)
 		for _, index := range definition.Indexes {
 			layout.snapshotRelations = append(layout.snapshotRelations, index.ID)
@@ -66,12 +88,20 @@ func (l *frameLayout) enter(c *eval.Context) (eval.Frame, error) {
 	if l.resolvesPersonal && c.Mode != eval.ReadOnly {
 		return outer, sqlerr.NewUnsupported("sorting, grouping, joining or aggregating on personal values in a write transaction")
 	}
+	if l.writesOrLocks {
+		if err := c.CheckWritable(); err != nil {
+			return outer, err
+		}
+	}
 	c.Row, c.Statement = c.PushValues(l.registerCount), nil
 	if l.cacheCount > 0 || len(l.snapshotRelations) > 0 {
-		state := &statementState{caches: make([]cache, l.cacheCount)}
-		if len(l.snapshotRelations) > 0 {
-			state.snapshot = &snapshot{Store: c.Store, relations: l.snapshotRelations, flags: l.snapshotFlags}
-			c.Store = state.snapshot
+		state := &statementState{caches: make([]cache, l.cacheCount), outerStore: c.Store, outerSnapshot: c.StatementSnapshot}
+		// A statement of a STABLE routine keeps the snapshot of the statement that called it.
+		if len(l.snapshotRelations) > 0 && c.StatementSnapshot == nil {
+			s := &snapshot{Store: c.Store, relations: l.snapshotRelations, flags: l.snapshotFlags}
+			c.Store, c.StatementSnapshot = s, snapshotReader{s}
+		} else if l.needsCursorGuard {
+			c.Store = &cursorGuard{c.Store, state.caches}
 		}
 		c.Statement = state
 	}
@@ -84,9 +114,7 @@ func (l *frameLayout) leave(c *eval.Context, outer eval.Frame) {
 		for i := range state.caches {
 			state.caches[i].clear(c)
 		}
-		if state.snapshot != nil {
-			c.Store = state.snapshot.Store
-		}
+		c.Store, c.StatementSnapshot = state.outerStore, state.outerSnapshot
 	}
 	c.PopValues(c.Row)
 	c.Frame = outer

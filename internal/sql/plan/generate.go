@@ -48,6 +48,9 @@ func (b *compiler) generateNode(e *expr) eval.Expr {
 		return func(c *eval.Context) (value.Value, error) { return c.Slots[slot], nil }
 	case opColumn:
 		register := e.column.register
+		if e.column.mayHoldFailure {
+			return func(c *eval.Context) (value.Value, error) { return c.Row[register], c.Row[register].GetFailure() }
+		}
 		return func(c *eval.Context) (value.Value, error) { return c.Row[register], nil }
 	case opFunction:
 		if e.hasVariableCost() {
@@ -87,7 +90,7 @@ type leaf struct {
 func newLeaf(e *expr) (leaf, bool) {
 	switch e.op {
 	case opColumn:
-		return leaf{op: opColumn, index: e.column.register}, true
+		return leaf{op: opColumn, index: e.column.register}, !e.column.mayHoldFailure
 	case opParameter, opVariable:
 		return leaf{op: opVariable, index: e.slot}, true
 	}

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // insertion is a bound INSERT.
@@ -25,6 +26,8 @@ type insertion struct {
 	checks      *checkSet
 	conflict    *conflictClause
 	returning   *returningClause
+	// xmax receives 0 for an inserted row and 1 for an updated one. It is set with ON CONFLICT.
+	xmax *column
 }
 
 // conflictClause is a bound ON CONFLICT.
@@ -61,6 +64,10 @@ func (b *compiler) bindInsert(statement *pg_query.InsertStmt, into []Column) fun
 	n.checks = b.bindChecks(definition, nil)
 	if statement.OnConflictClause != nil {
 		b.bindAfterWrites(func() { n.conflict = b.bindConflict(n, statement.OnConflictClause) })
+		n.xmax = b.newTemporary(int4Type)
+		if !b.scope.IsVersion1 {
+			b.names.xmax = n.xmax
+		}
 	}
 	b.names.nameList = n.target.names
 	n.returning = b.bindReturning(statement.ReturningList, into)
@@ -117,6 +124,10 @@ func (b *compiler) completeRows(n *insertion, ordinals []int, override pg_query.
 
 func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause) *conflictClause {
 	conflict := chooseArbiters(n.target.table.Definition, clause.Infer)
+	if !b.scope.IsVersion1 {
+		// Every predicate selects the same indexes, since none is partial.
+		b.withNames(n.target.names, func() { b.bindCondition("WHERE", clause.Infer.GetWhereClause()) })
+	}
 	if clause.Action == pg_query.OnConflictAction_ONCONFLICT_NOTHING {
 		return conflict
 	}
@@ -171,7 +182,7 @@ func (b *compiler) buildInsert(n *insertion) *Plan {
 	} else {
 		source = b.buildValues(n.proposed, n.rows)
 	}
-	if n.readsTables && (n.query != nil || len(n.rows) > 1) {
+	if n.readsTables && !b.interleavesWrites() && (n.query != nil || len(n.rows) > 1) {
 		source = buildBuffer(source, n.proposed.listRegisters())
 	}
 	stored, proposed, newCheck := n.target.table, n.proposed, b.generateChecks(n.checks)
@@ -217,6 +228,7 @@ type upsert struct {
 	indexes          []*catalog.Index
 	flags            kv.Flags
 	proposed         *relation
+	xmaxRegister     int
 
 	// The rest is set for DO UPDATE. reader decodes the conflicting row into existing.
 	reader            *table.Reader
@@ -226,7 +238,7 @@ type upsert struct {
 }
 
 func (b *compiler) generateUpsert(n *insertion) *upsert {
-	u := &upsert{checksPrimaryKey: n.conflict.checksPrimaryKey, indexes: n.conflict.indexes, proposed: n.proposed}
+	u := &upsert{checksPrimaryKey: n.conflict.checksPrimaryKey, indexes: n.conflict.indexes, proposed: n.proposed, xmaxRegister: n.xmax.register}
 	if update := n.conflict.update; update != nil {
 		u.reader, u.flags = n.target.table.NewReader(nil, n.target.table.ListAllColumns()), b.getReadFlags(n.target.row)
 		u.existing, u.updated = n.target.row, update.row
@@ -238,6 +250,7 @@ func (b *compiler) generateUpsert(n *insertion) *upsert {
 // upsertRow writes the proposed row. written holds the keys that DO UPDATE must not change again.
 func (u *upsert) upsertRow(c *eval.Context, w *rowWriter, written *keyTable) error {
 	stored, err := w.FindConflict(u.proposed.getValues(c), u.checksPrimaryKey, u.indexes, u.flags)
+	c.Row[u.xmaxRegister] = value.NewInt(value.NewBool(stored.Exists()).GetInt())
 	switch {
 	case err != nil:
 	case !stored.Exists():

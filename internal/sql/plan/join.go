@@ -99,10 +99,36 @@ type hashTable struct {
 	isMatched  []bool
 }
 
+func (t *hashTable) release(c *eval.Context) {
+	t.rows.release(c)
+	t.keys.release(c)
+}
+
+// addRow stores the current row under the values of keys.
+func (t *hashTable) addRow(c *eval.Context, keys []eval.Expr) error {
+	index, isNew, err := t.keys.addValues(c, keys)
+	if err != nil {
+		return err
+	}
+	if isNew {
+		t.rowIndexes = append(t.rowIndexes, nil)
+	}
+	t.rowIndexes[index] = append(t.rowIndexes[index], int32(t.rows.rowCount))
+	return t.rows.saveRow(c)
+}
+
+// findRows returns the ascending indexes of the rows whose keys equal the values of keys.
+func (t *hashTable) findRows(c *eval.Context, keys []eval.Expr) ([]int32, error) {
+	key, hasNull, err := t.keys.encodeKey(c, keys)
+	if index, exists := t.keys.indexes[string(key)]; exists && !hasNull && err == nil {
+		return t.rowIndexes[index], nil
+	}
+	return nil, err
+}
+
 func (j *hashJoin) run(c *eval.Context, next consumer) error {
 	t := &hashTable{rows: rowBuffer{registers: j.rightRegisters}}
-	defer t.rows.release(c)
-	defer t.keys.release(c)
+	defer t.release(c)
 	err := j.left.run(c, func(c *eval.Context) error { return j.joinRow(c, t, next) })
 	if err != nil || j.kind != fullJoin {
 		return err
@@ -129,17 +155,7 @@ func (j *hashJoin) fillTable(c *eval.Context, t *hashTable) error {
 		return nil
 	}
 	t.isFilled = true
-	err := j.right.run(c, func(c *eval.Context) error {
-		index, isNew, err := t.keys.addValues(c, j.rightKeys)
-		if err != nil {
-			return err
-		}
-		if isNew {
-			t.rowIndexes = append(t.rowIndexes, nil)
-		}
-		t.rowIndexes[index] = append(t.rowIndexes[index], int32(t.rows.rowCount))
-		return t.rows.saveRow(c)
-	})
+	err := j.right.run(c, func(c *eval.Context) error { return t.addRow(c, j.rightKeys) })
 	t.isMatched = make([]bool, t.rows.rowCount)
 	return err
 }
@@ -148,13 +164,9 @@ func (j *hashJoin) joinRow(c *eval.Context, t *hashTable, next consumer) error {
 	if err := j.fillTable(c, t); err != nil {
 		return err
 	}
-	key, hasNull, err := t.keys.encodeKey(c, j.leftKeys)
+	candidates, err := t.findRows(c, j.leftKeys)
 	if err != nil {
 		return err
-	}
-	var candidates []int32
-	if index, exists := t.keys.indexes[string(key)]; exists && !hasNull {
-		candidates = t.rowIndexes[index]
 	}
 	hasMatch := false
 	for _, index := range candidates {

@@ -1,8 +1,6 @@
 package plan
 
-import (
-	"slices"
-)
+import "slices"
 
 // Terms of the score by which the next item to join is chosen, on the scale of accessPath.score.
 const (
@@ -167,9 +165,17 @@ func (p *joinPlanner) buildItem(item *fromItem, conjuncts []*expr) *operator {
 	if item.table != nil {
 		path := p.chooseAccessPath(item, conjuncts)
 		p.isSorted = p.isSorted || path.isSorted
-		source = p.generateScan(path).buildOperator()
+		source = p.buildHashLookup(path, func(conjuncts []*expr) *operator {
+			path.conjuncts = conjuncts
+			return p.generateScan(path).buildOperator()
+		})
 	} else {
-		source = p.buildFilter(item.build(), conjuncts)
+		source = p.buildHashLookup(&accessPath{item: item, conjuncts: conjuncts}, func(conjuncts []*expr) *operator {
+			if item.restrict != nil {
+				conjuncts = item.restrict(conjuncts)
+			}
+			return p.buildFilter(item.build(), conjuncts)
+		})
 	}
 	p.pending, p.order = subtractRelations(p.pending, listRelations(item)), nil
 	return source
@@ -201,10 +207,18 @@ func (p *joinPlanner) buildJoin(kind joinKind, left *operator, leftRelations []*
 		return kind == fullJoin || conjunct.isVolatile || conjunct.readsAny(leftRelations)
 	})
 	isLookup := kind != fullJoin && p.scoreItem(item, conditions) >= p.scoreItem(item, local)+rangeScore
+	// A hash join would read item again in each run of a correlated query, whereas a hashLookup keeps its table.
+	isLookup = isLookup || p.isCorrelated && kind != fullJoin && p.canHashLookup(item, conditions, leftRelations)
 	if isLookup || item.readsAny(leftRelations) {
 		return buildNestedLoop(kind, left, p.buildItem(item, conditions), listUsedRegisters(own...))
 	}
 	return p.buildHashJoin(kind, left, p.buildItem(item, local), leftRelations, own, joining)
+}
+
+// canHashLookup reports whether a hashLookup can find the rows of item that join a row of left.
+func (p *joinPlanner) canHashLookup(item *fromItem, conditions []*expr, left []*relation) bool {
+	return item.relation != nil && item.isRepeatable && !p.scope.IsVersion1 && hasSelectiveKey(conditions, left, listRelations(item)) &&
+		!slices.ContainsFunc(conditions, func(conjunct *expr) bool { return !conjunct.isRepeatable() })
 }
 
 // deriveEqualities adds `b = x` to conjuncts for each `a = b` between columns, if conjuncts or facts

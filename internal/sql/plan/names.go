@@ -46,6 +46,8 @@ type namespace struct {
 	// laterCommonTables holds the queries of WITH RECURSIVE after the one that is being bound.
 	laterCommonTables []*pg_query.Node
 	level             *queryLevel
+	// xmax is insertion.xmax in the RETURNING clause of an INSERT, and else nil.
+	xmax *column
 }
 
 // queryLevel is the binding state that the clauses of one query share.
@@ -196,7 +198,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	found := b.findColumn(path)
 	variable, err := b.findVariable(path)
 	switch {
-	case found != nil && variable != nil:
+	case found != nil && variable != nil && !b.scope.PrefersColumns:
 		abortWith(sqlerr.New(sqlerr.AmbiguousColumn, `column reference "%s" is ambiguous`, strings.Join(path, ".")).
 			WithDetail("It could refer to either a PL/pgSQL variable or a table column."))
 	case found != nil:
@@ -211,6 +213,7 @@ func (b *compiler) bindColumnReference(node *pg_query.Node) *expr {
 	} else if entry != nil {
 		return b.newWholeRow(entry)
 	}
+	b.refuseSystemColumn(path[len(path)-1])
 	if len(path) == 1 {
 		abort(sqlerr.UndefinedColumn, `column "%s" does not exist`, path[0])
 	}

@@ -95,7 +95,7 @@ type projection []assignment
 func (b *compiler) generateProjection(r *relation, exprs []*expr) projection {
 	p := make(projection, len(exprs))
 	for i, e := range exprs {
-		p[i] = assignment{r.base + i, b.generate(e)}
+		p[i] = b.generateAssignment(r.columns[i], e)
 	}
 	return p
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -85,6 +86,7 @@ func Compile(scope *Scope, statement *pg_query.Node) (*Plan, error) {
 // target as CompileAssignment does. A target of kind Unknown leaves its column as it is.
 func CompileInto(scope *Scope, statement *pg_query.Node, targets []Column) (*Plan, error) {
 	return compilePlan(scope, func(b *compiler) func() *Plan {
+		b.refuseIgnoredSyntax(statement)
 		switch n := statement.GetNode().(type) {
 		case *pg_query.Node_SelectStmt:
 			return b.bindSelect(n.SelectStmt, targets)
@@ -106,6 +108,7 @@ func CompileArguments(scope *Scope, arguments []*pg_query.Node, parameters []Col
 	return compilePlan(scope, func(b *compiler) func() *Plan {
 		exprs, columns := make([]*expr, len(arguments)), make([]Column, len(arguments))
 		for i, argument := range arguments {
+			b.refuseIgnoredSyntax(argument)
 			exprs[i] = b.assign(b.bindInClause("CALL arguments", argument), "parameter", parameters[i], builtin.Implicit)
 			columns[i] = Column{parameters[i].Name, exprs[i].typ}
 		}
@@ -200,14 +203,14 @@ func ignoreStop(err error) error {
 
 // CompileExpression compiles an expression with its own type, which may be personal.
 func CompileExpression(scope *Scope, node *pg_query.Node) (*Expression, error) {
-	return compileExpression(scope, func(b *compiler) *expr { return b.resolveUnknown(b.bindExpr(node)) })
+	return compileExpression(scope, func(b *compiler) *expr { return b.resolveUnknown(b.bindRoot(node)) })
 }
 
 // CompileAssignment compiles an expression and converts it to target as PL/pgSQL does. It fails with
 // 42501 if that would move a personal value to a shared target, or public text to a personal one.
 func CompileAssignment(scope *Scope, node *pg_query.Node, target Column) (*Expression, error) {
 	return compileExpression(scope, func(b *compiler) *expr {
-		return b.assign(b.bindExpr(node), "variable", target, builtin.Procedural)
+		return b.assign(b.bindRoot(node), "variable", target, builtin.Procedural)
 	})
 }
 
@@ -215,7 +218,7 @@ func CompileAssignment(scope *Scope, node *pg_query.Node, target Column) (*Expre
 // condition is a branch.
 func CompileCondition(scope *Scope, node *pg_query.Node) (*Expression, error) {
 	return compileExpression(scope, func(b *compiler) *expr {
-		return b.newBranch(b.coerce(b.bindExpr(node), boolType, builtin.Procedural))
+		return b.newBranch(b.coerce(b.bindRoot(node), boolType, builtin.Procedural))
 	})
 }
 
@@ -226,13 +229,25 @@ func CompileCoercion(source Variable, target Column) (*Expression, error) {
 	})
 }
 
+// bindRoot binds an expression that is not part of a statement.
+func (b *compiler) bindRoot(node *pg_query.Node) *expr {
+	b.refuseIgnoredSyntax(node)
+	return b.bindExpr(node)
+}
+
+func (b *compiler) refuseIgnoredSyntax(root *pg_query.Node) {
+	if !b.scope.IsVersion1 {
+		abortOnError(root, parser.RefuseIgnoredSyntax(root))
+	}
+}
+
 func compileExpression(scope *Scope, bind func(*compiler) *expr) (*Expression, error) {
 	return compile(scope, func(b *compiler) func() *Expression {
 		e := bind(b)
 		return func() *Expression {
 			evaluate := b.generate(e)
 			compiled, layout := &Expression{Summary: b.summary, Type: e.typ, Evaluate: evaluate}, b.getLayout()
-			if layout.registerCount == 0 && layout.cacheCount == 0 {
+			if layout.registerCount == 0 && layout.cacheCount == 0 && len(layout.snapshotRelations) == 0 {
 				return compiled
 			}
 			compiled.Evaluate = func(c *eval.Context) (value.Value, error) {

@@ -1,6 +1,8 @@
 package plan
 
 import (
+	"slices"
+
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -62,8 +64,33 @@ func (b *compiler) newWorkingTableItem(common *commonTable) *fromItem {
 	}}
 }
 
+// checkRecursiveTerm refuses the forms of r that PostgreSQL does.
+func (r *recursion) checkRecursiveTerm(step *query) {
+	if s := r.statement; len(s.SortClause) > 0 || isPresent(s.LimitCount) || isPresent(s.LimitOffset) {
+		abortUnsupported("ORDER BY, LIMIT or OFFSET in a recursive query")
+	}
+	if !r.isReadMonotonically(step) {
+		abort(invalidRecursion, "recursive reference must not appear within a subquery, an outer join, an aggregate, INTERSECT or EXCEPT")
+	}
+}
+
+// isReadMonotonically reports whether q has the reference to r at a position where more rows of r give only more rows.
+func (r *recursion) isReadMonotonically(q *query) bool {
+	var hasReference func(*fromItem) bool
+	hasReference = func(item *fromItem) bool {
+		if item.relation == nil {
+			return item.kind != fullJoin && hasReference(item.left) || item.kind == innerJoin && hasReference(item.right)
+		}
+		return item.relation == r.working && len(q.aggregates) == 0 || slices.ContainsFunc(item.inputs, r.isReadMonotonically)
+	}
+	return slices.ContainsFunc(q.from, hasReference)
+}
+
 // newRecursiveUnion returns the rows of r, whose columns have the types of its non-recursive term.
 func (b *compiler) newRecursiveUnion(r *recursion, step *query) *fromItem {
+	if !b.scope.IsVersion1 {
+		r.checkRecursiveTerm(step)
+	}
 	if len(step.aggregates) > 0 {
 		abort(invalidRecursion, "aggregate functions are not allowed in a recursive query's recursive term")
 	}

@@ -27,6 +27,8 @@ type tableScan struct {
 	isPoint      bool
 	// usesSnapshot means that the statement may have written by the time that the scan runs.
 	usesSnapshot bool
+	// maySuspend means that the scan may be part of a cursor, and so cannot hold values on the Context's stack.
+	maySuspend bool
 }
 
 // keyValues is the values that one key column may have.
@@ -95,7 +97,7 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		label: path.describe(), relation: item.relation, stored: item.stored,
 		reader: item.table.NewReader(path.index, item.relation.listUsedOrdinals()), flags: b.getReadFlags(item.relation),
 		hasHome: path.home != nil, lower: b.generateBound(path.lower), upper: b.generateBound(path.upper),
-		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), usesSnapshot: b.needsSnapshot,
+		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), usesSnapshot: b.needsSnapshot, maySuspend: b.hasCursors,
 	}
 	if item.stored != nil {
 		s.flags |= kv.ForWrite
@@ -222,11 +224,11 @@ func (s *tableScan) getRow(c *eval.Context) (stored table.Stored, err error) {
 	return stored, nil
 }
 
-// selectStore switches c to the statement's snapshot if s needs it, and returns the Store to restore.
+// selectStore switches c to the statement's snapshot if it has one, and returns the Store to restore.
 func (s *tableScan) selectStore(c *eval.Context) kv.Store {
 	store := c.Store
-	if s.usesSnapshot {
-		c.Store = snapshotReader{getState(c).snapshot}
+	if c.StatementSnapshot != nil {
+		c.Store = c.StatementSnapshot
 	}
 	return store
 }
@@ -243,8 +245,13 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 	}
 	const typicalEqualityCount = 4 // a constant capacity keeps lists off the heap
 	lists := make([][]value.Value, 0, typicalEqualityCount)
-	values := c.PushValues(len(s.equalities))
-	defer c.PopValues(values)
+	var values []value.Value
+	if s.maySuspend {
+		values = make([]value.Value, len(s.equalities))
+	} else {
+		values = c.PushValues(len(s.equalities))
+		defer c.PopValues(values)
+	}
 	for i := range values {
 		list, err := s.equalities[i].evaluate(c, values[i:i:i+1], s.flags&kv.Reverse != 0)
 		if err != nil {
@@ -254,16 +261,18 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 	}
 	// The consumer's error bypasses the Store, which then records only the visited part of the range.
 	var consumerErr error
+	store := s.selectStore(c)
+	defer func() { c.Store = store }()
 	visit := func(stored table.Stored) (bool, error) {
+		c.Store = store // the consumer may call a VOLATILE routine
 		if s.saveStored(c, stored); s.usesSnapshot {
 			consumerErr = next(c)
 		} else {
 			consumerErr = s.filterRow(c, next)
 		}
+		s.selectStore(c)
 		return consumerErr == nil, nil
 	}
-	store := s.selectStore(c)
-	defer func() { c.Store = store }()
 	return visitCombinations(lists, values, 0, func() error {
 		keys.Home, keys.Prefix = s.splitHome(values)
 		if err := c.ChargeStep(); err != nil {

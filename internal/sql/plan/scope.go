@@ -35,6 +35,11 @@ type Scope struct {
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are
 	// public, so one that meets a personal value is refused.
 	IsDefinition bool
+	// IsStored marks the body of a routine that is in the catalog already. It may have the locking options
+	// that an earlier release accepted.
+	IsStored bool
+	// PrefersColumns resolves a name of both a column and a variable to the column, as LANGUAGE sql does.
+	PrefersColumns bool
 	// LiteralTimeZone names the time zone of the literals of a stored expression. With "" it is the session's.
 	LiteralTimeZone string
 	// ResolveVariable returns the variable that a dotted name such as [v], [record, field] or
@@ -88,6 +93,11 @@ type Routine struct {
 	Columns    []Column
 	ReturnsSet bool
 	Effects    Effects
+	Reads      RoutineReads
+	// IsStable makes the statements of the routine read the snapshot of the calling statement.
+	IsStable bool
+	// IsDeclaredVolatile means that a call must be evaluated even if its result is not used.
+	IsDeclaredVolatile bool
 	// Call evaluates a call in an expression. If it is nil, the plan uses Rows: a row of several
 	// columns becomes a record.
 	Call func(c *eval.Context, arguments []value.Value) (value.Value, error)
@@ -108,6 +118,10 @@ type Effects struct {
 	// ResolvesPersonal means sorting, grouping or aggregating on personal values, which fails with
 	// 0A000 unless the mode is eval.ReadOnly.
 	ResolvesPersonal bool
+	// LocksRows means a locking clause, such as FOR UPDATE, on a table.
+	LocksRows bool
+	// IsVolatile means that the number of evaluations is observable, as with nextval or random.
+	IsVolatile bool
 }
 
 // Merge adds other to e.
@@ -117,6 +131,8 @@ func (e *Effects) Merge(other Effects) {
 	e.UsesPersonal = e.UsesPersonal || other.UsesPersonal
 	e.Discloses = e.Discloses || other.Discloses
 	e.Branches = e.Branches || other.Branches
+	e.LocksRows = e.LocksRows || other.LocksRows
+	e.IsVolatile = e.IsVolatile || other.IsVolatile
 	e.Erases = e.Erases || other.Erases
 	e.ResolvesPersonal = e.ResolvesPersonal || other.ResolvesPersonal
 }
@@ -130,4 +146,6 @@ type Summary struct {
 	// Tables lists the definitions that the compiled code depends on, in order of first use. The
 	// caller tracks the routines that its hooks returned.
 	Tables []*catalog.Table
+	// RoutineReads covers the routines that the code calls.
+	RoutineReads RoutineReads
 }

@@ -32,7 +32,17 @@ func (b *compiler) bindSetOperation(statement *pg_query.SelectStmt) *fromItem {
 	for i, output := range r.columns {
 		output.origins, reads[i] = pairs[i], output.newRead()
 	}
-	return &fromItem{relation: r, build: func() *operator {
+	if op == pg_query.SetOperation_SETOP_UNION && keepsDuplicates {
+		b.deferFailures(left, r)
+		b.deferFailures(right, r)
+	}
+	inputs := []*query{left, right}
+	if op != pg_query.SetOperation_SETOP_UNION && keepsDuplicates {
+		inputs = nil
+	} else if op == pg_query.SetOperation_SETOP_EXCEPT {
+		inputs = inputs[:1]
+	}
+	return &fromItem{relation: r, inputs: inputs, build: func() *operator {
 		leftInput := buildProjection(b.buildQuery(left), b.generateProjection(r, selectColumn(pairs, 0)))
 		rightInput := buildProjection(b.buildQuery(right), b.generateProjection(r, selectColumn(pairs, 1)))
 		if op == pg_query.SetOperation_SETOP_UNION {

@@ -218,7 +218,7 @@ func (b *compiler) buildModification(m *modification) *Plan {
 	return p
 }
 
-// buildModifiedRows reads every target row and computes its new version before it produces the first.
+// buildModifiedRows produces the target rows and their new versions, for a consumer that writes.
 func (b *compiler) buildModifiedRows(m *modification, f *modifier) *operator {
 	source, _ := b.buildFrom(m.from, m.where, nil)
 	stored := m.from[0].stored
@@ -230,17 +230,14 @@ func (b *compiler) buildModifiedRows(m *modification, f *modifier) *operator {
 	if m.returning != nil {
 		registers = append(registers, listUsedRegisters(listRelations(m.from[1:]...)...)...)
 	}
-	if f.updated == nil {
-		return buildBuffer(source, registers)
+	if f.updated != nil {
+		source = buildRowStep("", source, func(c *eval.Context) (bool, error) { return true, computeUpdate(c, f.old, f.updated, f.projection) })
+		registers = append(registers, f.updated.listRegisters()...)
 	}
-	return buildBuffer(newOperator("", func(c *eval.Context, next consumer) error {
-		return source.run(c, func(c *eval.Context) error {
-			if err := computeUpdate(c, f.old, f.updated, f.projection); err != nil {
-				return err
-			}
-			return next(c)
-		})
-	}, source), append(registers, f.updated.listRegisters()...))
+	if b.interleavesWrites() {
+		return source
+	}
+	return buildBuffer(source, registers)
 }
 
 func (f *modifier) modifyPoint(c *eval.Context, scan *tableScan, emit Emit) (int64, error) {

@@ -22,6 +22,8 @@ type commonTable struct {
 	// cacheIndex holds the rows if isCached.
 	cacheIndex int
 	isCached   bool
+	// isMaterialized is set by AS MATERIALIZED.
+	isMaterialized bool
 	// recursion is set while a query of WITH RECURSIVE is being bound.
 	recursion *recursion
 }
@@ -40,6 +42,7 @@ func (b *compiler) bindWith(clause *pg_query.WithClause) []*commonTable {
 			abortUnsupported("SEARCH or CYCLE")
 		}
 		common := &commonTable{name: definition.Ctename, columnNames: listStrings(definition.Aliascolnames)}
+		common.isMaterialized = definition.Ctematerialized == pg_query.CTEMaterialize_CTEMaterializeAlways
 		if slices.ContainsFunc(b.names.commonTables, func(other *commonTable) bool { return other.name == common.name }) {
 			abort(sqlerr.DuplicateAlias, `WITH query name "%s" specified more than once`, common.name)
 		}
@@ -77,11 +80,22 @@ func (b *compiler) newCommonTableItem(common *commonTable) *fromItem {
 	}
 	common.referenceCount++
 	b.commonTableUseCount++
+	b.hasCursors = b.hasCursors || b.isLazy(common)
 	// A query that reads a correlated common table is correlated too.
 	b.uses = append(b.uses, common.query.outer...)
 	r, exprs := b.newDerivedRelation(common.query)
 	common.nameColumns(r)
-	return &fromItem{relation: r, build: func() *operator {
+	isMerged := !common.isMaterialized && !common.query.mustEvaluate
+	if isMerged {
+		b.deferFailures(common.query, r)
+	}
+	restrict := func(conjuncts []*expr) []*expr {
+		if isMerged && common.referenceCount == 1 {
+			common.query, conjuncts = b.specializeQuery(common.query, r, conjuncts)
+		}
+		return conjuncts
+	}
+	return &fromItem{relation: r, inputs: []*query{common.query}, restrict: restrict, build: func() *operator {
 		source := b.buildCommonTable(common)
 		scan := newOperator("CTE Scan on "+common.name, source.run)
 		return buildProjection(scan, b.generateProjection(r, exprs))
@@ -95,13 +109,22 @@ func (common *commonTable) nameColumns(r *relation) {
 	}
 }
 
+// isLazy reports whether the rows of common are computed only as far as they are read.
+func (b *compiler) isLazy(common *commonTable) bool {
+	return common.query.isVolatile && !b.scope.IsVersion1
+}
+
 // buildCommonTable streams a query that has one reader and no volatile call, and caches any other.
 func (b *compiler) buildCommonTable(common *commonTable) *operator {
 	if common.source == nil {
 		common.source = b.buildQuery(common.query)
 		if common.isCached = common.referenceCount > 1 || common.query.isVolatile; common.isCached {
 			common.cacheIndex = b.newCacheIndex()
-			common.source = buildCache(common.source, common.query.outputs.listRegisters(), common.cacheIndex)
+			build := buildCache
+			if b.isLazy(common) {
+				build = buildLazyCache
+			}
+			common.source = build(common.source, common.query.outputs.listRegisters(), common.cacheIndex)
 		}
 		b.subplans = append(b.subplans, newOperator("CTE "+common.name, nil, common.source))
 	}

@@ -21,6 +21,7 @@ type writeTarget struct {
 
 func (b *compiler) bindWriteTarget(name *pg_query.RangeVar, privilege catalog.Privileges) *writeTarget {
 	definition := b.resolveTable(name)
+	b.writes.target = definition
 	if definition.Kind == catalog.Global {
 		b.summary.WritesGlobal = true
 	} else {
@@ -66,11 +67,12 @@ func (b *compiler) bindReturning(nodes []*pg_query.Node, into []Column) *returni
 }
 
 // bindAfterWrites calls bind for a clause that is evaluated between the statement's writes. Its
-// subqueries must not see them.
+// subqueries must not see them, and its volatile calls alternate with those that compute the rows.
 func (b *compiler) bindAfterWrites(bind func()) {
-	scannedCount, commonTableUseCount := len(b.scanned), b.commonTableUseCount
+	scannedCount, commonTableUseCount, volatileCount := len(b.scanned), b.commonTableUseCount, b.volatileCount
 	bind()
-	b.needsSnapshot = b.needsSnapshot || len(b.scanned) > scannedCount || b.commonTableUseCount > commonTableUseCount
+	b.needsSnapshot = b.needsSnapshot || len(b.scanned) > scannedCount || b.commonTableUseCount > commonTableUseCount ||
+		b.volatileCount > volatileCount && !b.scope.IsVersion1
 }
 
 // writeResult is a generated RETURNING clause.

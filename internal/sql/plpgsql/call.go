@@ -67,6 +67,7 @@ func (l *Linker) CompileBlock(body string) (*ProcedureCall, error) {
 		Name: "inline_code_block", IsProcedure: true, ReturnType: value.NewType(value.Void),
 		Language: catalog.LanguagePLpgSQL, Body: body,
 	})
+	l.newDefinition = r.definition
 	var err error
 	if r.effects, err = compileBody(l, r); err != nil {
 		return nil, err
@@ -121,6 +122,10 @@ func (b *bodyCompiler) compileCall(node *pg_query.CallStmt) statement {
 		return b.deferStatement(err)
 	}
 	b.effects.Merge(call.Effects)
+	b.addSummary(call.arguments.Summary)
+	var callee plan.Routine
+	b.linker.describeVolatility(call.site.routine, &callee)
+	b.routine.reads.Merge(callee.Reads)
 	guards, firstSlot := b.takeGuards(), b.routine.slotCount
 	statements := sequence{func(c *eval.Context) (flow, error) {
 		if err := guards.checkShapes(c); err != nil {

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -50,6 +51,11 @@ func compileBody(l *Linker, r *routine) (plan.Effects, error) {
 	}
 	b := &bodyCompiler{linker: l, routine: r, scope: l.NewScope()}
 	b.scope.IsDefinition, b.scope.ResolveVariable = true, b.resolveVariable
+	b.scope.IsStored = definition != l.newDefinition
+	if !l.IsVersion1 {
+		b.scope.PrefersColumns = definition.Language == catalog.LanguageSQL
+		r.isStable = parser.ParseVolatility(definition.Source) != parser.Volatile
+	}
 	b.declareParameters()
 	b.found = b.allocateVariable("found", value.NewType(value.Bool))
 	b.rowCount = b.allocateVariable("row_count", value.NewType(value.Int8))
@@ -140,6 +146,8 @@ func (b *bodyCompiler) deferStatement(err error) statement {
 func (b *bodyCompiler) addSummary(summary plan.Summary) {
 	b.effects.Merge(summary.Effects)
 	b.linker.AddTables(summary.Tables...)
+	b.routine.reads.Merge(summary.RoutineReads)
+	b.routine.reads.Merge(plan.RoutineReads{Stable: summary.Tables})
 }
 
 // finishExpression takes the results of one of plan's expression compilers.

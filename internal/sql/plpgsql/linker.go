@@ -64,6 +64,8 @@ type Linker struct {
 	knownEffects map[*catalog.Routine]plan.Effects
 	needsPass    bool
 	depth        int
+	// newDefinition is the routine that is being created, or the DO block. It is nil for other statements.
+	newDefinition *catalog.Routine
 	// current is the routine being compiled, or nil for the statement itself. It is the key of requirements.
 	current      *catalog.Routine
 	requirements map[*catalog.Routine][]catalog.Requirement
@@ -87,6 +89,7 @@ func Link(c *catalog.Catalog, system []SystemRoutine, compile func(*Linker) erro
 func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, isVersion1 bool) error {
 	_, err := Link(c, system, func(l *Linker) error {
 		l.IsVersion1 = isVersion1
+		l.newDefinition = definition
 		r, err := l.compileRoutine(definition)
 		if err != nil {
 			return err
@@ -103,11 +106,7 @@ func (l *Linker) NewScope() *plan.Scope {
 
 // AddTables records tables as dependencies.
 func (l *Linker) AddTables(tables ...*catalog.Table) {
-	for _, table := range tables {
-		if !slices.Contains(l.Tables, table) {
-			l.Tables = append(l.Tables, table)
-		}
-	}
+	l.Tables = plan.AppendTables(l.Tables, tables...)
 }
 
 func (l *Linker) compileRoutine(definition *catalog.Routine) (*routine, error) {
@@ -175,6 +174,7 @@ func (l *Linker) resolveFunction(call plan.RoutineCall) (*plan.Routine, error) {
 		Parameters: site.listParameters(), Result: r.definition.ReturnType, Columns: r.columns,
 		ReturnsSet: r.definition.ReturnsSet, Effects: r.effects, Rows: site.callForRows,
 	}
+	l.describeVolatility(r, resolved)
 	if !resolved.ReturnsSet && len(r.columns) == 1 {
 		resolved.Call = site.callForValue
 	}

@@ -137,7 +137,9 @@ func (p *bodyParser) parseStatement() syntaxStatement {
 	case label != "":
 		p.failSyntax()
 	}
-	if operator, _ := p.peekAfterName(); operator == ":=" || operator == "=" {
+	if operator, _ := p.peekAfterName(); operator == "[" {
+		p.fail(sqlerr.NewUnsupported("assigning to a subscript"))
+	} else if operator == ":=" || operator == "=" {
 		target := p.readQualifiedName()
 		p.next++
 		return &assignmentSyntax{target: target, source: p.readExpression()}

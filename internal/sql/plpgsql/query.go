@@ -23,6 +23,7 @@ func (b *bodyCompiler) compileQuery(node *pg_query.Node, targets []target) (*que
 	default:
 		return nil, sqlerr.NewUnsupported("a statement other than SELECT, INSERT, UPDATE, DELETE or CALL in a routine")
 	}
+	b.checkVolatility(node)
 	columns := make([]plan.Column, len(targets))
 	for i := range targets {
 		columns[i] = targets[i].getColumn()
@@ -56,6 +57,7 @@ func (s statusSlots) setRowCount(c *eval.Context, rowCount int64) {
 
 func (b *bodyCompiler) compileSQL(syntax *sqlSyntax) statement {
 	if call := syntax.statement.GetCallStmt(); call != nil && syntax.targets == nil {
+		b.checkVolatility(syntax.statement)
 		return b.compileCall(call)
 	}
 	if syntax.targets != nil {

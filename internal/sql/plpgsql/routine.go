@@ -38,6 +38,10 @@ type routine struct {
 	resultSlot int
 	slotCount  int
 	effects    plan.Effects
+	// isStable is set for STABLE and IMMUTABLE.
+	isStable bool
+	// reads has the tables of the body as Stable, and those of the routines that it calls.
+	reads plan.RoutineReads
 	// body is nil during compilation.
 	body        statement
 	isRecursive bool
@@ -82,6 +86,11 @@ func newSystemRoutine(system SystemRoutine) *routine {
 	r := newRoutine(system.Definition)
 	r.system, r.effects = &system, system.Effects
 	r.body = func(c *eval.Context) (flow, error) {
+		if system.Effects.HasWrites() {
+			if err := c.CheckWritable(); err != nil {
+				return flowReturn, err
+			}
+		}
 		result, err := system.Run(c, c.Slots[:len(system.Definition.Parameters)])
 		if r.resultSlot >= 0 {
 			c.Slots[r.resultSlot] = result

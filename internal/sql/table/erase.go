@@ -31,7 +31,7 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 		return sqlerr.New(sqlerr.InvalidParameterValue, `table "%s" is homed in region "%s", not "%s"`, subject.Name, ctx.GetHomeName(subject.Home), home)
 	}
 	idType := value.NewType(subject.Columns[subject.GetKeyColumns()[0]].Type.Kind)
-	if id, err = value.ParseText(idType, id.FormatText(ctx.TimeZone), ctx.TimeZone); err != nil {
+	if id, err = ctx.ParseText(idType, id.FormatText(ctx.TimeZone), ctx.TimeZone); err != nil {
 		return err
 	}
 	for _, definition := range c.ListOwnedTables(subject) {

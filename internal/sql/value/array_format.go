@@ -47,7 +47,7 @@ func appendVector(buffer []byte, vector Value) []byte {
 }
 
 func parseVector(t Type, text string) (Value, error) {
-	array, err := parseArray(t, "{"+strings.Join(strings.Fields(text), ",")+"}", nil)
+	array, err := parseArray(t, "{"+strings.Join(strings.Fields(text), ",")+"}", nil, parseUnmodified)
 	if err != nil {
 		return Null, err
 	}
@@ -57,7 +57,7 @@ func parseVector(t Type, text string) (Value, error) {
 var arrayBoundsPattern = regexp.MustCompile(`^\[(?:([-+]?[0-9]{1,10}):)?([-+]?[0-9]{1,10})\]\s*=\s*`)
 
 // parseArray ignores the modifier of t.
-func parseArray(t Type, text string, zone *time.Location) (Value, error) {
+func parseArray(t Type, text string, zone *time.Location, parseElement scalarParser) (Value, error) {
 	malformed := func() (Value, error) {
 		return Null, sqlerr.New(sqlerr.InvalidTextRepresentation, `malformed array literal: "%s"`, text)
 	}
@@ -84,7 +84,7 @@ func parseArray(t Type, text string, zone *time.Location) (Value, error) {
 		var element Value
 		var err error
 		if rest = remaining[1:]; !isNull {
-			element, err = parseUnmodified(NewType(t.Kind.GetElement()), elementText, zone)
+			element, err = parseElement(NewType(t.Kind.GetElement()), elementText, zone)
 		}
 		if err == nil {
 			err = builder.Append(element)

@@ -3,6 +3,7 @@ package value
 import (
 	"encoding/hex"
 	"errors"
+	"regexp"
 	"strconv"
 	"strings"
 	"time"
@@ -25,11 +26,52 @@ func ValidateText(text string) error {
 // ParseText converts PostgreSQL's text format to a plain value of t, and applies t's modifier as an
 // assignment does. It ignores t.IsPersonal. A nil zone is UTC.
 func ParseText(t Type, text string, zone *time.Location) (Value, error) {
+	return parseText(t, text, zone, parseScalar)
+}
+
+// ParseVersion1Text is ParseText for the replay of a program of version 1.
+func ParseVersion1Text(t Type, text string, zone *time.Location) (Value, error) {
+	return parseText(t, text, zone, parseUnmodified)
+}
+
+// scalarParser converts text to a type that is not an array. It ignores the modifier of t, except for an interval's fields.
+type scalarParser func(t Type, text string, zone *time.Location) (Value, error)
+
+func parseText(t Type, text string, zone *time.Location, parse scalarParser) (v Value, err error) {
 	if err := ValidateText(text); err != nil {
 		return Null, err
 	}
-	v, err := parseUnmodified(t, text, zone)
+	if t.Kind > Array {
+		v, err = parseArray(t, text, zone, parse)
+	} else {
+		v, err = parse(t, text, zone)
+	}
 	return finishInput(t, v, err)
+}
+
+// parseScalar is parseUnmodified, with 0A000 for text that PostgreSQL may accept and this package does not.
+func parseScalar(t Type, text string, zone *time.Location) (Value, error) {
+	if t.Kind == InternalChar {
+		return parseInternalChar(text)
+	}
+	v, err := parseUnmodified(t, text, zone)
+	if err != nil && sqlerr.HasCode(err, sqlerr.InvalidDatetimeFormat) && datetime.IsUnsupportedFormat(text, t.Kind == Interval) {
+		return Null, sqlerr.NewUnsupported(`the format of the %s "%s"`, t.Kind, text).WithHint("Use the format in which such values are displayed.")
+	}
+	return v, err
+}
+
+var octalEscapePattern = regexp.MustCompile(`^\\[0-7]{3}$`)
+
+func parseInternalChar(text string) (Value, error) {
+	character := (text + "\x00")[0]
+	if octalEscapePattern.MatchString(text) {
+		character = (text[1]-'0')<<6 | (text[2]-'0')<<3 | (text[3] - '0')
+	}
+	if character >= utf8.RuneSelf {
+		return Null, sqlerr.NewUnsupported(`a "char" outside ASCII`)
+	}
+	return NewText(strings.TrimRight(string(rune(character)), "\x00")), nil
 }
 
 func finishInput(t Type, v Value, err error) (Value, error) {
@@ -93,9 +135,6 @@ func parseUnmodified(t Type, text string, zone *time.Location) (Value, error) {
 		return truncateText(text, 1), nil
 	case Int2Vector, OIDVector:
 		return parseVector(t, text)
-	}
-	if t.Kind.IsArray() {
-		return parseArray(t, text, zone)
 	}
 	if t.Kind.IsOIDAlias() {
 		return parseOIDAlias(t.Kind, text)

@@ -22,6 +22,9 @@ const MaxSize = 64 << 20
 // kindReference marks a Value that holds a Reference. No Type has this kind.
 const kindReference Kind = 0x7F
 
+// kindFailure marks a Value that holds an error. No Type has this kind.
+const kindFailure Kind = 0x3F
+
 // Value is one immutable SQL value. The zero Value is NULL. Two Values are == only if their
 // representations are identical; SQL equality is Compare.
 //
@@ -79,6 +82,22 @@ func NewJSON(text string) Value { return Value{kind: JSON, data: text} }
 
 // NewVoid returns the value of kind Void, which prints as an empty string.
 func NewVoid() Value { return Value{kind: Void} }
+
+// NewFailure returns a placeholder for a value whose computation failed. It may only be copied, and
+// passed to GetFailure.
+func NewFailure(failure *sqlerr.Error) Value {
+	var w codec.Writer
+	failure.Encode(&w)
+	return Value{kind: kindFailure, data: viewString(w)}
+}
+
+// GetFailure returns the error of a result of NewFailure, and nil for any other value.
+func (v Value) GetFailure() error {
+	if v.kind != kindFailure {
+		return nil
+	}
+	return sqlerr.DecodeError(new(codec.NewReader([]byte(v.data))))
+}
 
 // NewRecord returns an anonymous composite value. The caller passes its Size to CheckSize.
 func NewRecord(fields []Value) Value {

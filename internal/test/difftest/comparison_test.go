@@ -3,9 +3,11 @@ package difftest
 import (
 	"context"
 	"fmt"
+	"strings"
 	"testing"
 	"time"
 
+	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 )
 
@@ -121,5 +123,23 @@ func (c *comparison) requireCoverage(codes ...string) {
 	require.Positive(c.t, c.rowCount)
 	for _, code := range codes {
 		require.Positive(c.t, c.errorCounts[code], "no request raised SQLSTATE %s", code)
+	}
+}
+
+// compareLines compares each line of script as one request. After "! " it must fail on the reference. After
+// "? " it runs only on Domicile, which must refuse it with 0A000.
+func (c *comparison) compareLines(script string) {
+	c.t.Helper()
+	for line := range strings.Lines(script) {
+		text, mustFail := strings.CutPrefix(strings.TrimSpace(line), "! ")
+		text, isUnsupported := strings.CutPrefix(text, "? ")
+		switch {
+		case text == "" || strings.HasPrefix(text, "--"):
+		case !isUnsupported:
+			expected := c.compare(newSimpleRequest(text))
+			require.Equal(c.t, mustFail, expected.errorCode != "", "%s: %s", text, expected.errorMessage)
+		case c.usesTokens:
+			assert.Equal(c.t, "0A000", c.send(c.subjects[c.region], newSimpleRequest(text)).errorCode, text)
+		}
 	}
 }

@@ -23,6 +23,7 @@ var suites = map[string]func(*comparison){
 	"expressions":    compareEdgeCases,
 	"routines":       compareRoutines,
 	"constructs":     compareConstructs,
+	"evaluation":     compareEvaluation,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
 }

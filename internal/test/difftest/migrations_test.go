@@ -3,9 +3,6 @@ package difftest
 import (
 	_ "embed"
 	"fmt"
-	"strings"
-
-	"github.com/stretchr/testify/require"
 )
 
 //go:embed testdata/migrations.sql
@@ -13,12 +10,7 @@ var migrationsSQL string
 
 // compareMigrations stays in one region, whose sequences then give PostgreSQL's values.
 func compareMigrations(c *comparison) {
-	for line := range strings.Lines(migrationsSQL) {
-		if text, mustFail := strings.CutPrefix(strings.TrimSpace(line), "! "); text != "" && !strings.HasPrefix(text, "--") {
-			expected := c.compare(newSimpleRequest(text))
-			require.Equal(c.t, mustFail, expected.errorCode != "", "%s: %s", text, expected.errorMessage)
-		}
-	}
+	c.compareLines(migrationsSQL)
 	c.requireCoverage("23502", "23503", "23505", "23514", "25P02", "3B001", "428C9")
 }
 

@@ -106,6 +106,9 @@ func Compare(a, b Decimal) int {
 // Int64 rounds finite d half away from zero, and returns false if the result does not fit.
 func (d Decimal) Int64() (int64, bool) { return d.rescale(0, true).GetCoefficient() }
 
+// IsFinite reports whether d is neither NaN nor an infinity.
+func (d Decimal) IsFinite() bool { return d.form == Finite }
+
 // IsInteger reports whether d is finite and has no nonzero fractional digit.
 func (d Decimal) IsInteger() bool { return d.form == Finite && Compare(d, d.rescale(0, false)) == 0 }
 

@@ -1,0 +1,195 @@
+package plan
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+const (
+	// unhashedRunCount is the number of runs on one partition before it gets a hash table.
+	unhashedRunCount = 4
+	// A hash table first holds minHashedRowCount rows, and grows by hashGrowthFactor.
+	minHashedRowCount = 64
+	hashGrowthFactor  = 4
+	// maxLookupMemoryBytes is the memory use of a statement above which no hash table grows.
+	maxLookupMemoryBytes = eval.MaxMemoryBytes / 4
+)
+
+// hashLookup finds the rows of a FROM item that equal values of an outer row, where no index does. It is the
+// inner side of a hash semi join for a correlated EXISTS, of an anti join for NOT EXISTS, and serves any other
+// correlated subquery alike. It produces the rows of a filter over source, in the same order.
+type hashLookup struct {
+	// source produces the same rows in all runs in which partitionKeys have the same values.
+	source        *operator
+	partitionKeys []eval.Expr
+	registers     []int
+	// innerKeys read a row of source, and outerKeys do not. conditions includes their equalities.
+	innerKeys, outerKeys []eval.Expr
+	conditions           filter
+	cacheIndex           int
+}
+
+// lookupTable holds the first rows of one partition. It grows only when a run has not found enough among them,
+// so an EXISTS that always matches early does not read the whole partition.
+type lookupTable struct {
+	hashTable
+	runCount int
+	// isFrozen means that the table cannot grow, for lack of memory or because a later row has an error.
+	isFrozen bool
+}
+
+// isRepeatable reports whether e depends only on its columns within one statement, and has no personal value.
+func (e *expr) isRepeatable() bool {
+	return !e.isVolatile && !e.contains(func(node *expr) bool { return node.op == opRoutine || node.op == opSubquery || node.isPersonal() })
+}
+
+// readsOutside reports whether e reads a column that is not in r.
+func (e *expr) readsOutside(r *relation) bool {
+	return e.contains(func(node *expr) bool { return node.op == opColumn && node.column.relation != r })
+}
+
+// listPartitionKeys returns the operands of path that may differ between its runs. It returns false if their
+// values do not determine the rows.
+func (path *accessPath) listPartitionKeys() (keys []*expr, isDetermined bool) {
+	for _, k := range append(slices.Clone(path.listEqualities()), path.lower, path.upper) {
+		switch {
+		case k == nil || k.subquery != nil:
+		case !k.conjunct.isRepeatable():
+			return nil, false
+		case k.conjunct.readsOutside(path.item.relation):
+			keys = append(keys, k.operands...)
+		}
+	}
+	return keys, true
+}
+
+// buildHashLookup produces the rows of path, through a hashLookup if that applies. buildSource returns the
+// rows of path that satisfy only the given conjuncts.
+func (b *compiler) buildHashLookup(path *accessPath, buildSource func(conjuncts []*expr) *operator) *operator {
+	r := path.item.relation
+	local, correlated := partition(path.listResidualConjuncts(), func(conjunct *expr) bool { return conjunct.isRepeatable() && !conjunct.readsOutside(r) })
+	var innerKeys, outerKeys []*expr
+	for _, conjunct := range correlated {
+		var outer []*relation
+		for read := range conjunct.iterateColumns() {
+			if read.relation != r {
+				outer = append(outer, read.relation)
+			}
+		}
+		if outerKey, innerKey, isKey := splitJoinKey(conjunct, outer, []*relation{r}); isKey && conjunct.isRepeatable() {
+			innerKeys, outerKeys = append(innerKeys, innerKey), append(outerKeys, outerKey)
+		}
+	}
+	partitionKeys, isDetermined := path.listPartitionKeys()
+	if len(innerKeys) == 0 || !isDetermined || path.isUnique || !path.item.isRepeatable || b.scope.IsVersion1 {
+		return buildSource(path.conjuncts)
+	}
+	// A condition that may fail stays behind the conditions that guard it.
+	local = slices.DeleteFunc(local, func(conjunct *expr) bool { return !conjunct.isSimpleTest() })
+	conditions := slices.DeleteFunc(path.listResidualConjuncts(), func(conjunct *expr) bool { return slices.Contains(local, conjunct) })
+	h := &hashLookup{
+		source: buildSource(local), partitionKeys: b.generateAll(partitionKeys), registers: listUsedRegisters(listRelations(path.item)...),
+		innerKeys: b.generateAll(innerKeys), outerKeys: b.generateAll(outerKeys), conditions: b.generateFilter(conditions),
+		cacheIndex: b.newCacheIndex(),
+	}
+	return newOperator("Hash Lookup", h.run, h.source)
+}
+
+// isSimpleTest reports whether e only compares operands that cannot fail, or tests them for NULL.
+func (e *expr) isSimpleTest() bool {
+	return !e.contains(func(node *expr) bool {
+		isComparison := node.op == opFunction && commutedComparisons[node.name] != "" || node.isCall("<>") || node.isCall(inListName)
+		return node.mayFail() && !isComparison && (node.op < opAnd || node.op > opIsNull)
+	})
+}
+
+// findTable returns the table of the current partition, or nil if the run should not use one.
+func (h *hashLookup) findTable(c *eval.Context) (*lookupTable, error) {
+	cached := getCache(c, h.cacheIndex)
+	key, _, err := cached.keys.encodeKey(c, h.partitionKeys)
+	if _, exists := cached.keys.indexes[string(key)]; err != nil || !exists && c.MemoryBytes > maxLookupMemoryBytes {
+		return nil, err
+	}
+	index, isNew, err := cached.keys.add(c, key)
+	if isNew {
+		cached.partitions = append(cached.partitions, &lookupTable{hashTable: hashTable{rows: rowBuffer{registers: h.registers}}})
+		err = cached.keys.reserve(c, 3*entryOverheadBytes)
+	}
+	t := cached.partitions[index]
+	t.runCount++
+	if t.runCount <= unhashedRunCount {
+		return nil, err
+	}
+	return t, err
+}
+
+func (h *hashLookup) run(c *eval.Context, next consumer) error {
+	filterRow := func(c *eval.Context) error {
+		if isAccepted, err := h.conditions.accepts(c); !isAccepted {
+			return err
+		}
+		return next(c)
+	}
+	t, err := h.findTable(c)
+	if err != nil {
+		return err
+	}
+	// searchedCount is the number of leading rows of source whose matches have been produced.
+	searchedCount := 0
+	for t != nil {
+		candidates, err := t.findRows(c, h.outerKeys)
+		if eval.FindRecoverableError(err) != nil {
+			break // conditions returns the error if a row reaches that equality
+		}
+		for i := 0; err == nil && i < len(candidates); i++ {
+			if index := int(candidates[i]); index >= searchedCount {
+				t.rows.restoreRow(c, index)
+				err = produceRow(c, filterRow)
+			}
+		}
+		if err != nil || t.isFilled {
+			return err
+		}
+		searchedCount = t.rows.rowCount
+		if t.isFrozen {
+			break
+		}
+		if err := h.growTable(c, t); err != nil {
+			return err
+		}
+	}
+	return h.runSource(c, searchedCount, filterRow)
+}
+
+// runSource passes the rows of source after the first skippedCount to next.
+func (h *hashLookup) runSource(c *eval.Context, skippedCount int, next consumer) error {
+	return h.source.run(c, func(c *eval.Context) error {
+		if skippedCount > 0 {
+			skippedCount--
+			return nil
+		}
+		return next(c)
+	})
+}
+
+func (h *hashLookup) growTable(c *eval.Context, t *lookupTable) error {
+	rowLimit := max(t.rows.rowCount*hashGrowthFactor, minHashedRowCount)
+	err := h.runSource(c, t.rows.rowCount, func(c *eval.Context) error {
+		t.isFrozen = c.MemoryBytes > maxLookupMemoryBytes
+		if t.isFrozen || t.rows.rowCount == rowLimit {
+			return errEnoughRows
+		}
+		return t.addRow(c, h.innerKeys)
+	})
+	switch {
+	case err == nil:
+		t.isFilled = true
+	case eval.FindRecoverableError(err) != nil:
+		t.isFrozen = true
+	case !errors.Is(err, errEnoughRows):
+		return err
+	}
+	return nil
+}
