@@ -18,6 +18,7 @@ import (
 // programVersion starts a program. The rest is:
 //
 //	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
+//	the exponent of the replay's step limit (not in version 1)
 //	the memo of personal computations
 //	the number of calls, and for each:
 //	    statement index << 3 | has time zone << 2 | has principal << 1 | has digest
@@ -52,6 +53,7 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	}
 	encodeTimeZone(&w, zone)
 	w.PutString(role)
+	w.PutByte(t.attempt.budget.GetReplayLimitExponent())
 	t.oracle.Encode(&w)
 
 	w.PutCount(len(calls))
@@ -206,6 +208,9 @@ func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 		x.previousRole = string(role)
 	}
 	x.Role = x.previousRole
+	if !x.IsVersion1 {
+		x.ReplayLimitExponent = r.GetByte()
+	}
 	x.Oracle = eval.DecodeOracle(r)
 	return err
 }

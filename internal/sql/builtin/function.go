@@ -34,6 +34,8 @@ type Environment struct {
 	IsVersion1 bool
 
 	personalRegexps *regexpCache
+	stepCount       int
+	chargedPatterns map[string]bool
 }
 
 // SetSeed resets the random state to the sequence of seed.

@@ -30,16 +30,16 @@ func listPatternFunctions() []*Function {
 				}))
 		}
 	}
-	addMatcher("~~", value.Bytea, value.Bytea, func(_ *Environment, text, pattern string) (bool, error) {
-		return matchLike(text, pattern, false)
+	addMatcher("~~", value.Bytea, value.Bytea, func(env *Environment, text, pattern string) (bool, error) {
+		return matchLike(env, text, pattern, false)
 	})
 	// The padding of a Char takes part in matching.
 	for _, kind := range [...]value.Kind{value.Text, value.Char} {
-		addMatcher("~~", kind, value.Text, func(_ *Environment, text, pattern string) (bool, error) {
-			return matchLike(text, pattern, true)
+		addMatcher("~~", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
+			return matchLike(env, text, pattern, true)
 		})
-		addMatcher("~~*", kind, value.Text, func(_ *Environment, text, pattern string) (bool, error) {
-			return matchLike(lowercaseASCII(text), lowercaseASCII(pattern), true)
+		addMatcher("~~*", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
+			return matchLike(env, lowercaseASCII(text), lowercaseASCII(pattern), true)
 		})
 		addMatcher("~", kind, value.Text, func(env *Environment, text, pattern string) (bool, error) {
 			return matchRegexp(env, text, pattern, false)
@@ -52,7 +52,7 @@ func listPatternFunctions() []*Function {
 }
 
 // matchLike backtracks only to the latest %, since an earlier one cannot then give a new match.
-func matchLike(text, pattern string, isUTF8 bool) (bool, error) {
+func matchLike(env *Environment, text, pattern string, isUTF8 bool) (bool, error) {
 	skipCharacter := func(s string) string {
 		size := 1
 		if isUTF8 {
@@ -61,7 +61,9 @@ func matchLike(text, pattern string, isUTF8 bool) (bool, error) {
 		return s[size:]
 	}
 	var retryText, retryPattern string
-	for stepCount := 0; text != ""; stepCount++ {
+	stepCount := 0
+	defer func() { env.addSteps(stepCount / likeComparisonsPerStep) }()
+	for ; text != ""; stepCount++ {
 		literal := strings.TrimPrefix(pattern, `\`)
 		switch {
 		case stepCount > maxMatchSteps:

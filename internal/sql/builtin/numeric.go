@@ -19,6 +19,21 @@ func defineNumericBinary(names string, apply func(a, b decimal.Decimal) (decimal
 	})
 }
 
+func defineNumericSeries(name string, apply func(decimal.Decimal) (decimal.Decimal, error)) *Function {
+	return defineUnary(name, value.Numeric, value.Numeric, func(env *Environment, a value.Value) (value.Value, error) {
+		result, err := apply(a.GetNumeric())
+		env.addSteps(decimal.CountSeriesSteps(a.GetNumeric(), result))
+		return wrapNumeric(result, err)
+	})
+}
+
+func raiseNumeric(env *Environment, a, b value.Value) (value.Value, error) {
+	base, exponent := a.GetNumeric(), b.GetNumeric()
+	result, err := decimal.Power(base, exponent)
+	env.addSteps(decimal.CountPowerSteps(base, exponent, result))
+	return wrapNumeric(result, err)
+}
+
 func listNumericFunctions() []*Function {
 	return []*Function{
 		defineNumericBinary("+", decimal.Add),
@@ -26,13 +41,13 @@ func listNumericFunctions() []*Function {
 		defineNumericBinary("*", decimal.Multiply),
 		defineNumericBinary("/", decimal.Divide),
 		defineNumericBinary("% mod", decimal.Modulo),
-		defineNumericBinary("^ power pow", decimal.Power),
+		defineBinary("^ power pow", value.Numeric, value.Numeric, value.Numeric, raiseNumeric),
 		defineUnary("+", value.Numeric, value.Numeric, returnArgument),
 		defineNumericUnary("ceil ceiling", decimal.Decimal.Ceil),
 		defineNumericUnary("floor", decimal.Decimal.Floor),
 		defineNumericUnary("sqrt", decimal.Decimal.Sqrt),
-		defineNumericUnary("exp", decimal.Decimal.Exp),
-		defineNumericUnary("ln", decimal.Decimal.Ln),
+		defineNumericSeries("exp", decimal.Decimal.Exp),
+		defineNumericSeries("ln", decimal.Decimal.Ln),
 		defineNumericUnary("-", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Negate(), nil }),
 		defineNumericUnary("@ abs", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Abs(), nil }),
 		defineNumericUnary("round", func(d decimal.Decimal) (decimal.Decimal, error) { return d.Round(0) }),
@@ -43,10 +58,12 @@ func listNumericFunctions() []*Function {
 			}
 			return decimal.New(int64(d.GetSign()), 0), nil
 		}),
-		defineBinary("round", value.Numeric, value.Int4, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
+		defineBinary("round", value.Numeric, value.Int4, value.Numeric, func(env *Environment, a, b value.Value) (value.Value, error) {
+			env.addSteps(decimal.CountRoundSteps(int32(b.GetInt())))
 			return wrapNumeric(a.GetNumeric().Round(int32(b.GetInt())))
 		}),
-		defineBinary("trunc", value.Numeric, value.Int4, value.Numeric, func(_ *Environment, a, b value.Value) (value.Value, error) {
+		defineBinary("trunc", value.Numeric, value.Int4, value.Numeric, func(env *Environment, a, b value.Value) (value.Value, error) {
+			env.addSteps(decimal.CountRoundSteps(int32(b.GetInt())))
 			return value.NewNumeric(a.GetNumeric().Truncate(int32(b.GetInt()))), nil
 		}),
 	}

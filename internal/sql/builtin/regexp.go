@@ -73,7 +73,7 @@ func (e *Environment) selectRegexpCache() *regexpCache {
 }
 
 func matchRegexp(env *Environment, text, pattern string, isCaseInsensitive bool) (bool, error) {
-	compiled, err := env.selectRegexpCache().findOrCompile(pattern, isCaseInsensitive)
+	compiled, err := env.loadRegexp(text, pattern, isCaseInsensitive)
 	if err != nil {
 		return false, err
 	}

@@ -42,7 +42,7 @@ func findMatches(env *Environment, text, pattern string, flags []value.Value) ([
 	if strings.Trim(letters, "gi") != "" {
 		return nil, sqlerr.NewUnsupported("a regular expression flag other than g and i")
 	}
-	compiled, err := env.selectRegexpCache().findOrCompile(pattern, strings.Contains(letters, "i"))
+	compiled, err := env.loadRegexp(text, pattern, strings.Contains(letters, "i"))
 	if err != nil {
 		return nil, err
 	}
@@ -54,19 +54,24 @@ func findMatches(env *Environment, text, pattern string, flags []value.Value) ([
 	if searchCount == 0 {
 		return nil, newMatchLimitError()
 	}
+	env.addSteps(len(pattern))
 	matcher := *compiled.Regexp
 	if !hasLazyQuantifier(pattern) {
 		matcher.Longest() // as in POSIX
 	}
 	matches := matcher.FindAllStringSubmatchIndex(text, matchCount)
+	if matchCount > 1 {
+		env.addSteps(len(matches) * (1 + len(text)*compiled.instructionCount/regexpTransitionsPerStep/2))
+	}
 	if matchCount > 1 && len(matches) == matchCount {
 		return nil, newMatchLimitError()
 	}
 	if matchCount > 1 && (matcher.MatchString("") || strings.Contains(strings.ToLower(pattern), `\y`)) {
+		env.addSteps(stepsPerRegexpInstruction * compiled.instructionCount)
 		matches, err = addAdjacentMatches(&matcher, text, matches)
 	}
 	if err == nil && compiled.ambiguousTree != nil {
-		err = divideMatches(compiled.ambiguousTree, text, matches, hasLazyQuantifier(pattern))
+		err = divideMatches(env, compiled.ambiguousTree, text, matches, hasLazyQuantifier(pattern))
 	}
 	if err != nil {
 		return nil, err
@@ -149,6 +154,7 @@ func replaceMatches(env *Environment, arguments []value.Value) (value.Value, err
 	if err != nil {
 		return value.Null, err
 	}
+	env.addSteps(len(tokens) * (1 + len(matches)/8))
 	var parts []string
 	copied := 0
 	for _, match := range matches {

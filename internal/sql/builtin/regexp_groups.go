@@ -74,8 +74,9 @@ type matchDivider struct {
 }
 
 // divideMatches replaces the groups of matches, which package regexp found for tree in text.
-func divideMatches(tree *syntax.Regexp, text string, matches [][]int, hasLazyQuantifier bool) error {
+func divideMatches(env *Environment, tree *syntax.Regexp, text string, matches [][]int, hasLazyQuantifier bool) error {
 	d := matchDivider{text: text}
+	defer func() { env.addSteps(d.stepCount / regexpDivisionStepsPerStep) }()
 	for _, d.match = range matches {
 		start, end := d.match[0], d.match[1]
 		if hasLazyQuantifier {

@@ -1,10 +1,16 @@
 package eval
 
-import "github.com/domicile-db/domicile/internal/base/sqlerr"
+import (
+	"math/bits"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+)
 
 // Limits of one transaction. Replicas must agree on them, so they are part of the log format.
 const (
-	// MaxStepCount bounds the statements, loop iterations and intermediate rows of a sequenced transaction.
+	// MaxStepCount bounds the work of a sequenced transaction. A step is a statement, a loop iteration, an intermediate
+	// row, or the work of an expression that takes about as long.
 	MaxStepCount = 20_000_000
 	// MaxRowCount bounds the stored rows that a sequenced transaction reads or writes.
 	MaxRowCount = 4_000_000
@@ -28,6 +34,19 @@ type Budget struct {
 	RowIDCount, GatewayCallCount int
 	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.
 	MayHaveHomedWrites bool
+	// ReplayLimitExponent is the result of GetReplayLimitExponent after the reconnaissance of a replayed program, or else 0.
+	ReplayLimitExponent uint8
+	// allocatedBytes counts large values since the last measurement of the stack.
+	allocatedBytes int
+}
+
+// A replay may take replayStepFactor times the steps of its reconnaissance, and at least minReplayStepCount.
+const replayStepFactor, minReplayStepCount = 2, 1<<16 - 1
+
+// GetReplayLimitExponent returns n such that a replay that passes 2^n steps has met very different rows than the
+// reconnaissance that used b. It then aborts, so that the gateway, and not every replica, finds its real cost.
+func (b *Budget) GetReplayLimitExponent() uint8 {
+	return uint8(bits.Len(uint(max(replayStepFactor*b.StepCount, minReplayStepCount))))
 }
 
 // ChargeStep counts one statement, loop iteration or intermediate row, and polls Interrupt.
@@ -38,8 +57,21 @@ func (c *Context) ChargeStep() error {
 	return c.checkSteps()
 }
 
+// ChargeSteps is ChargeStep, count times.
+func (c *Context) ChargeSteps(count int) error {
+	previousCount := c.StepCount
+	c.StepCount += count
+	if c.StepCount/interruptInterval == previousCount/interruptInterval {
+		return nil
+	}
+	return c.checkSteps()
+}
+
 func (c *Context) checkSteps() error {
-	if c.StepCount > MaxStepCount && c.Mode != ReadOnly {
+	if c.ReplayLimitExponent != 0 && c.StepCount>>c.ReplayLimitExponent != 0 {
+		return kv.ErrStaleGuess
+	}
+	if c.StepCount-c.StepCount%interruptInterval > MaxStepCount && c.Mode != ReadOnly {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "write transaction exceeds the limit of %d steps", MaxStepCount)
 	}
 	if c.Interrupt != nil {

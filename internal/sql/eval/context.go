@@ -84,8 +84,10 @@ type Context struct {
 	// Arena holds the keys and references that the execution builds.
 	Arena value.Arena
 
-	stack      []value.Value
-	probeDepth int
+	stack []value.Value
+	// outgrownStacks holds the earlier arrays of stack, in which running statements may still have values.
+	outgrownStacks [][]value.Value
+	probeDepth     int
 }
 
 // Reset returns c to its zero value, but retains its memory for reuse.
@@ -103,6 +105,7 @@ func (c *Context) PushValues(count int) []value.Value {
 	start := len(c.stack)
 	if start+count > cap(c.stack) {
 		// Earlier callers keep their slices of the old array, so its contents need no copy.
+		c.outgrownStacks = append(c.outgrownStacks, c.stack)
 		c.stack = make([]value.Value, start, 2*(start+count)+32)
 	}
 	c.stack = c.stack[:start+count]

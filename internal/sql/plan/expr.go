@@ -75,6 +75,8 @@ type expr struct {
 	// isVolatile means that the number of evaluations is observable.
 	isVolatile bool
 	generated  eval.Expr
+	// unchargedOperationCount counts the operations of generated for which its parent must charge.
+	unchargedOperationCount int
 }
 
 // newNode completes e from its arguments.

@@ -3,7 +3,6 @@ package plan
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -11,7 +10,7 @@ import (
 // generate returns the closure that evaluates e.
 func (b *compiler) generate(e *expr) eval.Expr {
 	if e.generated == nil {
-		e.generated = b.generateNode(e)
+		e.generated = b.addCharges(e, b.generateNode(e))
 	}
 	return e.generated
 }
@@ -53,7 +52,7 @@ func (b *compiler) generateNode(e *expr) eval.Expr {
 		}
 		return func(c *eval.Context) (value.Value, error) { return c.Row[register], nil }
 	case opFunction:
-		if e.hasVariableCost() {
+		if b.hasVariableCost(e) {
 			return b.generateChargedCall(e)
 		}
 		return b.generateCall(e)
@@ -111,7 +110,7 @@ func (b *compiler) generateCall(e *expr) eval.Expr {
 	function, isStrict := e.function, e.function.IsStrict
 	switch {
 	case function.Unary != nil:
-		apply, operand := function.Unary, b.generate(e.args[0])
+		apply, operand := function.Unary, b.generateOperand(e, 0)
 		return func(c *eval.Context) (value.Value, error) {
 			x, err := operand(c)
 			if err != nil || isStrict && x.IsNull() {
@@ -120,7 +119,7 @@ func (b *compiler) generateCall(e *expr) eval.Expr {
 			return apply(&c.Environment, x)
 		}
 	case function.Binary != nil:
-		return b.generateBinaryCall(function.Binary, isStrict, e.args[0], e.args[1])
+		return b.generateBinaryCall(e)
 	}
 	apply, args := function.Variadic, b.generateAll(e.args)
 	return func(c *eval.Context) (result value.Value, err error) {
@@ -133,9 +132,10 @@ func (b *compiler) generateCall(e *expr) eval.Expr {
 	}
 }
 
-func (b *compiler) generateBinaryCall(apply builtin.BinaryFunc, isStrict bool, left, right *expr) eval.Expr {
-	leftLeaf, isLeftLeaf := newLeaf(left)
-	if rightLeaf, isRightLeaf := newLeaf(right); isLeftLeaf && isRightLeaf {
+func (b *compiler) generateBinaryCall(e *expr) eval.Expr {
+	apply, isStrict := e.function.Binary, e.function.IsStrict
+	leftLeaf, isLeftLeaf := newLeaf(e.args[0])
+	if rightLeaf, isRightLeaf := newLeaf(e.args[1]); isLeftLeaf && isRightLeaf && !slices.ContainsFunc(e.args, mayBeLarge) {
 		return func(c *eval.Context) (value.Value, error) {
 			x, y := leftLeaf.read(c), rightLeaf.read(c)
 			if isStrict && (x.IsNull() || y.IsNull()) {
@@ -144,7 +144,7 @@ func (b *compiler) generateBinaryCall(apply builtin.BinaryFunc, isStrict bool, l
 			return apply(&c.Environment, x, y)
 		}
 	}
-	evaluateLeft, evaluateRight := b.generate(left), b.generate(right)
+	evaluateLeft, evaluateRight := b.generateOperand(e, 0), b.generateOperand(e, 1)
 	return func(c *eval.Context) (value.Value, error) {
 		x, err := evaluateLeft(c)
 		if err != nil {

@@ -226,6 +226,11 @@ type keyTable struct {
 
 // add returns the number of key, and whether it is new.
 func (t *keyTable) add(c *eval.Context, key txn.Key) (index int, isNew bool, err error) {
+	if len(key) >= processedBytesPerStep && !c.IsVersion1 {
+		if err := c.ChargeSteps(len(key) / processedBytesPerStep); err != nil {
+			return 0, false, err
+		}
+	}
 	if index, exists := t.indexes[string(key)]; exists {
 		return index, false, nil
 	}

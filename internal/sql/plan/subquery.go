@@ -162,6 +162,9 @@ func generateCachedValue(evaluate eval.Expr, cacheIndex int) eval.Expr {
 				return value.Null, err
 			}
 			cached.isFilled = true
+			if cached.value.IsLarge() && !c.IsVersion1 {
+				return cached.value, cached.rows.reserve(c, cached.value.GetSize())
+			}
 		}
 		return cached.value, nil
 	}

@@ -137,7 +137,7 @@ func raiseToInteger(base Decimal, count int64) (Decimal, error) {
 	if base.GetSign() == 0 && count != 0 {
 		return New(0, scale), nil
 	}
-	if magnitude*(int64(base.coefficient.BitLen())+4*int64(base.scale)) <= maxExactPowerBits {
+	if base.countPowerBits(count) <= maxExactPowerBits {
 		var coefficient apd.BigInt
 		coefficient.Exp(&base.coefficient, apd.NewBigInt(magnitude), nil)
 		power := newFinite(&coefficient, base.scale*int32(magnitude))

@@ -1,0 +1,43 @@
+package builtin
+
+// The work of pattern matching, in steps of a transaction's budget. These rates are part of the program format.
+const (
+	likeComparisonsPerStep     = 64
+	regexpTransitionsPerStep   = 64
+	regexpDivisionStepsPerStep = 8
+	stepsPerRegexpInstruction  = 8
+	// maxChargedPatternCount is the number of patterns that an execution may alternate between without paying to compile
+	// them again.
+	maxChargedPatternCount = 32
+)
+
+// addSteps counts work that does not follow from the sizes of a call's arguments and result. e is nil at compile time.
+func (e *Environment) addSteps(count int) {
+	if e != nil {
+		e.stepCount += count
+	}
+}
+
+// TakeSteps returns the work that calls have counted since the last TakeSteps.
+func (e *Environment) TakeSteps() (count int) {
+	count, e.stepCount = e.stepCount, 0
+	return count
+}
+
+// loadRegexp compiles pattern, and counts the work of that and of one search of text. The count does not depend on
+// what the process has cached.
+func (e *Environment) loadRegexp(text, pattern string, isCaseInsensitive bool) (compiledRegexp, error) {
+	compiled, err := e.selectRegexpCache().findOrCompile(pattern, isCaseInsensitive)
+	if e == nil || e.HasPersonalArguments {
+		return compiled, err
+	}
+	if !e.chargedPatterns[pattern] {
+		if e.chargedPatterns == nil || len(e.chargedPatterns) == maxChargedPatternCount {
+			e.chargedPatterns = map[string]bool{}
+		}
+		e.chargedPatterns[pattern] = err == nil
+		e.addSteps(stepsPerRegexpInstruction * max(compiled.instructionCount, len(pattern)))
+	}
+	e.addSteps(len(text) * compiled.instructionCount / regexpTransitionsPerStep)
+	return compiled, err
+}
