@@ -240,3 +240,6 @@ func formatReport(severity string, report *sqlerr.Error) string {
 	}
 	return text
 }
+
+// convertToVersion1 returns program as a gateway of that version would have encoded it.
+func convertToVersion1(program []byte) []byte { return append([]byte{1}, program[2:]...) }

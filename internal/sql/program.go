@@ -17,8 +17,8 @@ import (
 
 // programVersion starts a program. The rest is:
 //
-//	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
 //	the exponent of the replay's step limit (not in version 1)
+//	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
 //	the memo of personal computations
 //	the number of calls, and for each:
 //	    statement index << 3 | has time zone << 2 | has principal << 1 | has digest
@@ -44,6 +44,7 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	environment := &t.environment
 	w := make(codec.Writer, 0, 256)
 	w.PutByte(programVersion)
+	w.PutByte(t.attempt.budget.GetReplayLimitExponent())
 	w.PutInt(int64(environment.Now))
 	w.PutFixed64(environment.Seed)
 	w.PutByte(byte(environment.Home))
@@ -53,7 +54,6 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	}
 	encodeTimeZone(&w, zone)
 	w.PutString(role)
-	w.PutByte(t.attempt.budget.GetReplayLimitExponent())
 	t.oracle.Encode(&w)
 
 	w.PutCount(len(calls))
@@ -195,9 +195,12 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 }
 
 func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
-	version := r.GetByte()
-	x.IsVersion1 = version == 1
-	if version != programVersion && !x.IsVersion1 {
+	switch r.GetByte() {
+	case programVersion:
+		x.ReplayLimitExponent = r.GetByte()
+	case 1:
+		x.IsVersion1 = true
+	default:
 		r.Fail()
 	}
 	x.Now = txn.Time(r.GetInt())
@@ -208,9 +211,6 @@ func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 		x.previousRole = string(role)
 	}
 	x.Role = x.previousRole
-	if !x.IsVersion1 {
-		x.ReplayLimitExponent = r.GetByte()
-	}
 	x.Oracle = eval.DecodeOracle(r)
 	return err
 }

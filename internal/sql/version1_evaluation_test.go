@@ -22,7 +22,7 @@ func (d *testDatabase) replayAsVersion1(text string) string {
 	call, err := run.Bind(prepared, nil)
 	require.NoError(d.t, err, text)
 	program := run.EncodeProgram([]*Call{call})
-	program[0] = 1
+	program = convertToVersion1(program)
 	encoded, commit, err := d.replica.Replay(c, run.store, program, true)
 	require.NoError(d.t, err, text)
 	if commit {

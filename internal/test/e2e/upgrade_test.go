@@ -149,7 +149,9 @@ func checkReleasedDataDirectories(t *testing.T) {
 	cluster := devtest.Create(t, devtest.Options{Settings: upgradeSettings})
 	runTar(t, "-xJf", releasedArchive, "-C", cluster.GetDirectory())
 	var state releasedState
-	require.NoError(t, json.Unmarshal([]byte(readText(t, filepath.Join(cluster.GetDirectory(), releasedStateFile))), &state))
+	statePath := filepath.Join(cluster.GetDirectory(), releasedStateFile)
+	require.NoError(t, json.Unmarshal([]byte(readText(t, statePath)), &state))
+	require.NoError(t, os.Remove(statePath))
 	require.Equal(t, "1|3|0;2|3|0", state.Results[0], "the archive must hold results of the released evaluator")
 	require.NoError(t, cluster.Up(t.Context()))
 
