@@ -83,11 +83,12 @@ func (b *Backup) PurgeKeys(name string, index SegmentIndex, keys []txn.Key, isDe
 	})
 }
 
-// appendDeadSlots includes the slots whose purge another node has begun, or a crash has interrupted.
+// appendDeadSlots includes the slots that are marked as purged. Their purge may have been interrupted, or its
+// sync may have failed, which leaves the zeros only in the page cache.
 func (b *block) appendDeadSlots(dead []slot, isDead DeathTest) ([]slot, error) {
 	for _, s := range b.slots {
-		needsPurge := slices.ContainsFunc(s.data[1:], func(b byte) bool { return b != 0 })
-		if s.data[0] != slotPurged {
+		needsPurge := s.data[0] == slotPurged
+		if !needsPurge {
 			var err error
 			if needsPurge, err = isDead(b.rows[s.rowIndex].Key, s.reference); err != nil {
 				return dead, err
