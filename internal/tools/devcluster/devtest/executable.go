@@ -6,23 +6,37 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"strings"
 	"sync"
 	"syscall"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 // BuildExecutable returns the path of the domicile binary, which it builds once for each test process.
 func BuildExecutable(t testing.TB) string {
 	t.Helper()
 	path, err := buildExecutableOnce()
-	if err != nil {
-		t.Fatal(err)
-	}
+	require.NoError(t, err)
 	return path
 }
 
-var buildExecutableOnce = sync.OnceValues(func() (string, error) {
+// BuildRaceExecutable is BuildExecutable with the race detector.
+func BuildRaceExecutable(t testing.TB) string {
+	t.Helper()
+	path, err := buildRaceExecutableOnce()
+	require.NoError(t, err)
+	return path
+}
+
+var (
+	buildExecutableOnce     = sync.OnceValues(func() (string, error) { return buildExecutable("domicile") })
+	buildRaceExecutableOnce = sync.OnceValues(func() (string, error) { return buildExecutable("domicile-race", "-race") })
+)
+
+func buildExecutable(name string, flags ...string) (string, error) {
 	directory, err := createProcessDirectoryOnce()
 	if err != nil {
 		return "", err
@@ -33,14 +47,14 @@ var buildExecutableOnce = sync.OnceValues(func() (string, error) {
 	}
 	moduleRoot := filepath.Dir(strings.TrimSpace(string(moduleFile)))
 	declareSourceDependencies(moduleRoot)
-	path := filepath.Join(directory, "domicile")
-	command := exec.Command("go", "build", "-buildvcs=false", "-o", path, "./cmd/domicile")
+	path := filepath.Join(directory, name)
+	command := exec.Command("go", slices.Concat([]string{"build", "-buildvcs=false", "-o", path}, flags, []string{"./cmd/domicile"})...)
 	command.Dir = moduleRoot
 	if output, err := command.CombinedOutput(); err != nil {
 		return "", fmt.Errorf("go build ./cmd/domicile: %w\n%s", err, output)
 	}
 	return path, nil
-})
+}
 
 // declareSourceDependencies lists the binary's source directories. 'go test' invalidates a cached
 // result when an entry changes in a directory that the test opened; otherwise it would report a
