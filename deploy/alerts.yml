@@ -29,4 +29,4 @@ groups:
       - alert: DomicileHomeTransferIsBlocked
         expr: domicile_home_transfer_blocked > 0
       - alert: DomicileDataIsDamaged
-        expr: domicile_forked_mirrors > 0 or domicile_missing_personal_values_total > 0
+        expr: domicile_forked_mirrors > 0 or domicile_diverged_homes > 0 or domicile_missing_personal_values_total > 0

@@ -17,6 +17,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/digestcheck"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -66,6 +67,7 @@ type Executor struct {
 	submissions submitter
 	outcomes    outcomeState
 	status      statusExchange
+	digests     *digestcheck.Checker
 	checkpoints checkpointState
 	recovery    recoveryState
 	views       viewState
@@ -100,6 +102,9 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
 	x.outcomes = newOutcomeState(x.submissions.nextSerial + 1)
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
+	x.digests = digestcheck.New(digestcheck.Config{
+		Self: config.Self, Topology: config.Topology, CollectDigests: x.CollectDigests, Send: config.Send, Logger: config.Logger,
+	})
 	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
 	x.initializeBacklog()
 	x.shards.SetReadable(false)
@@ -152,6 +157,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.stepTransfer(now, m)
 	case message.Departure:
 		x.receiveDeparture(now, m.From)
+	case message.DigestRequest, message.DigestReply, message.DivergenceNotice:
+		err = x.digests.Step(m)
 	case message.ShardStatus:
 		err = x.receiveStatus(now, m)
 	default:
@@ -207,7 +214,7 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.exchangeQuarantines(now)
 	x.forgetOldOutcomes()
 	x.reportProgress(now)
-	if err := x.exchangeStatus(now); err != nil {
+	if err := errors.Join(x.exchangeStatus(now), x.digests.Tick(now)); err != nil {
 		return err
 	}
 	x.shards.Tick(now, x.status.oldestSnapshot)
@@ -240,6 +247,9 @@ func (x *Executor) GetStatistics() shard.Statistics { return x.shards.GetStatist
 
 // CollectDigests returns the digest of each region's home on this node.
 func (x *Executor) CollectDigests() []shard.Digest { return x.shards.CollectDigests() }
+
+// GetDifferingHomes is digestcheck.Checker.GetDifferingHomes.
+func (x *Executor) GetDifferingHomes() txn.HomeSet { return x.digests.GetDifferingHomes() }
 
 // periodicTimer fires at most once per interval. The zero value fires at once.
 type periodicTimer struct{ firedAt txn.Time }

@@ -1,16 +1,12 @@
 package node
 
 import (
-	"encoding/json"
 	"fmt"
 	"net/http"
 	"net/http/pprof"
 
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
-	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/server/console"
 )
 
@@ -22,7 +18,7 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	console.Register(mux)
 	n.host.coordinator.RegisterHandlers(mux)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
-	mux.HandleFunc("GET /digests", n.serveDigests)
+	n.publishDigests(mux, metrics.registry)
 	// Profiles hold call stacks and counts, never data.
 	mux.HandleFunc("GET /debug/pprof/", pprof.Index)
 	mux.HandleFunc("GET /debug/pprof/profile", pprof.Profile)
@@ -39,26 +35,4 @@ func newProbeHandler(check func() error) http.HandlerFunc {
 		}
 		_, _ = fmt.Fprintln(w, "ok")
 	}
-}
-
-// serveDigests answers with the digest of each home, by name, over all virtual nodes of the process.
-func (n *node) serveDigests(w http.ResponseWriter, _ *http.Request) {
-	digests := map[string]shard.Digest{}
-	for i, hosted := range n.host.listNodes() {
-		if !hosted.isAssembled.Load() {
-			http.Error(w, "a virtual node is starting", http.StatusServiceUnavailable)
-			return
-		}
-		hosted.executor.Update(func(x *executor.Executor, _ txn.Time) {
-			for home, digest := range x.CollectDigests() {
-				name := n.topology.GetHomeName(txn.Home(home))
-				if sum := digests[name]; i > 0 {
-					digest = sum.Add(&digest)
-				}
-				digests[name] = digest
-			}
-		})
-	}
-	w.Header().Set("Content-Type", "application/json")
-	_ = json.NewEncoder(w).Encode(digests)
 }

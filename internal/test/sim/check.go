@@ -119,6 +119,9 @@ func (s *simulation) checkDigests() error {
 		if sumsByZone[zone] == nil {
 			sumsByZone[zone] = make([]uint64, s.topology.GetHomes().Count())
 		}
+		if homes := n.executor.GetDifferingHomes(); homes != 0 {
+			return fmt.Errorf("node %d has found that the digests of homes %b differ between regions", n.id, homes)
+		}
 		for home, digest := range n.executor.CollectDigests() {
 			sum, isFinal := digest.SumBelow(limit)
 			if !isFinal {

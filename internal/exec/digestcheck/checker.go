@@ -1,0 +1,156 @@
+// Package digestcheck compares the writes of the regions. Every region replays every log, so the digests of
+// any zone's nodes add up to the same sums, whatever the number of those nodes.
+//
+// One node of each zone asks all nodes for their sums below a recent limit. A region has a sum if two of its
+// zones agree on it. A region whose sum differs from that of a majority of the regions stops.
+package digestcheck
+
+import (
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// roundInterval is how long a round collects replies, and the age of its limits when it starts.
+const roundInterval = 2 * time.Second
+
+// ErrRegionDiverged reports that a majority of the regions agree on other writes than this node's region has made.
+var ErrRegionDiverged = errors.New("this region has diverged, so keep its data directories")
+
+// Config holds the parameters of a Checker.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	// CollectDigests is shard.Engine.CollectDigests.
+	CollectDigests func() []shard.Digest
+	Send           message.Sender
+	Logger         *slog.Logger
+}
+
+// Checker is one node's part of the comparison. It is a state machine.
+type Checker struct {
+	config Config
+	region txn.Home
+	// runsRounds is set on one node of each zone.
+	runsRounds bool
+	round      round
+	startedAt  txn.Time
+	nextLimits []txn.Seal
+	// differingHomes have had different sums in two regions. In outvotedHomes this region has had the minority's.
+	differingHomes, outvotedHomes txn.HomeSet
+	// announcedHomes become outvotedHomes one round later, so that the node sends its notices before it stops.
+	announcedHomes txn.HomeSet
+}
+
+// New returns a Checker that has compared nothing.
+func New(config Config) *Checker {
+	region := config.Topology.GetLocation(config.Self).Region
+	return &Checker{config: config, region: region, runsRounds: slices.Contains(config.Topology.ListReplicas(region, txn.GlobalStream), config.Self)}
+}
+
+// GetDifferingHomes returns the homes in which this node has found two regions to differ.
+func (c *Checker) GetDifferingHomes() txn.HomeSet { return c.differingHomes }
+
+// Tick finishes and starts rounds. After an error the node must stop.
+func (c *Checker) Tick(now txn.Time) error {
+	if c.runsRounds && now.HasElapsed(c.startedAt, roundInterval) {
+		c.finishRound()
+		c.startRound(now)
+	}
+	if c.outvotedHomes == 0 {
+		return nil
+	}
+	var names []string
+	for home := range c.outvotedHomes.All() {
+		names = append(names, c.config.Topology.GetHomeName(home))
+	}
+	return fmt.Errorf("the digests of homes %v differ from those of a majority of the regions: %w", names, ErrRegionDiverged)
+}
+
+func (c *Checker) startRound(now txn.Time) {
+	c.round, c.startedAt, c.nextLimits = round{limits: c.nextLimits, replies: map[txn.NodeID][]optionalSum{}}, now, nil
+	for _, digest := range c.config.CollectDigests() {
+		c.nextLimits = append(c.nextLimits, digest.FinalBelow)
+	}
+	if c.round.limits == nil {
+		return
+	}
+	var w codec.Writer
+	codec.PutList(&w, c.round.limits, txn.Seal.Encode)
+	for index := range c.config.Topology.GetNodeCount() {
+		c.config.Send(message.Message{To: txn.NodeID(index + 1), Kind: message.DigestRequest, Public: w})
+	}
+}
+
+func (c *Checker) finishRound() {
+	topology := c.config.Topology
+	c.outvotedHomes |= c.announcedHomes
+	for home := range topology.GetHomes().All() {
+		sums := c.round.listRegionSums(topology, home)
+		if hasDifference(sums) && !c.differingHomes.Contains(home) {
+			c.differingHomes = c.differingHomes.With(home)
+			c.config.Logger.Error("the regions have made different writes", "home", topology.GetHomeName(home),
+				"below", c.round.limits[home], "regions", topology.GetRegionNames(), "digests", fmt.Sprint(sums))
+		}
+		if hasDifference([]optionalSum{sums[c.region], findMajority(sums)}) {
+			c.announcedHomes = c.announcedHomes.With(home)
+		}
+	}
+	if c.announcedHomes != 0 {
+		c.announceDivergence()
+	}
+}
+
+// announceDivergence stops the other nodes of the region.
+func (c *Checker) announceDivergence() {
+	var w codec.Writer
+	w.PutUint(uint64(c.announcedHomes))
+	for _, node := range c.config.Topology.ListRegionNodes(c.region) {
+		if node != c.config.Self {
+			c.config.Send(message.Message{To: node, Kind: message.DivergenceNotice, Public: w})
+		}
+	}
+}
+
+// Step handles one message. An error means that it is malformed.
+func (c *Checker) Step(m message.Message) error {
+	r := codec.NewReader(m.Public)
+	switch m.Kind {
+	case message.DigestRequest:
+		return c.answerRequest(m, &r)
+	case message.DigestReply:
+		limits, sums := codec.GetList(&r, txn.DecodeSeal), codec.GetList(&r, decodeOptionalSum)
+		if r.Finish() == nil && len(sums) == c.config.Topology.GetHomes().Count() && slices.Equal(limits, c.round.limits) {
+			c.round.replies[m.From] = sums
+		}
+	default:
+		homes := txn.HomeSet(r.GetUint())
+		if r.Finish() == nil && c.config.Topology.GetLocation(m.From).Region == c.region {
+			c.outvotedHomes |= homes & c.config.Topology.GetHomes()
+		}
+	}
+	return r.Err()
+}
+
+func (c *Checker) answerRequest(request message.Message, r *codec.Reader) error {
+	limits, digests := codec.GetList(r, txn.DecodeSeal), c.config.CollectDigests()
+	if r.Finish() != nil || len(limits) != len(digests) {
+		return codec.ErrCorrupt
+	}
+	sums := make([]optionalSum, len(limits))
+	for home, limit := range limits {
+		sums[home].value, sums[home].isKnown = digests[home].SumBelow(limit)
+	}
+	w := codec.Writer(slices.Clone(request.Public))
+	codec.PutList(&w, sums, optionalSum.encode)
+	c.config.Send(message.Message{To: request.From, Kind: message.DigestReply, Public: w})
+	return nil
+}

@@ -1,0 +1,80 @@
+package digestcheck
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// optionalSum is the result of shard.Digest.SumBelow for a node, a zone or a region.
+type optionalSum struct {
+	value   uint64
+	isKnown bool
+}
+
+func (s optionalSum) String() string {
+	if !s.isKnown {
+		return "unknown"
+	}
+	return fmt.Sprintf("%016x", s.value)
+}
+
+func (s optionalSum) encode(w *codec.Writer) {
+	w.PutFixed64(s.value)
+	w.PutBool(s.isKnown)
+}
+
+func decodeOptionalSum(r *codec.Reader) optionalSum {
+	return optionalSum{value: r.GetFixed64(), isKnown: r.GetBool()}
+}
+
+// round is one comparison. limits and each reply are indexed by home.
+type round struct {
+	limits  []txn.Seal
+	replies map[txn.NodeID][]optionalSum
+}
+
+// listRegionSums returns, by region, the sum of home on which a majority of its zones agree.
+func (r *round) listRegionSums(topology *placement.Topology, home txn.Home) (sums []optionalSum) {
+	for region := range topology.GetRegions().All() {
+		var zoneSums [placement.ZonesPerRegion]optionalSum
+		for zone := range zoneSums {
+			zoneSums[zone] = r.addSums(topology.ListZoneNodes(region, zone), home)
+		}
+		sums = append(sums, findMajority(zoneSums[:]))
+	}
+	return sums
+}
+
+func (r *round) addSums(nodes []txn.NodeID, home txn.Home) optionalSum {
+	total := optionalSum{isKnown: true}
+	for _, node := range nodes {
+		reply := r.replies[node]
+		if reply == nil || !reply[home].isKnown {
+			return optionalSum{}
+		}
+		total.value += reply[home].value
+	}
+	return total
+}
+
+// findMajority returns the value of more than half of sums, or an unknown sum.
+func findMajority(sums []optionalSum) optionalSum {
+	counts := map[optionalSum]int{}
+	for _, sum := range sums {
+		counts[sum]++
+		if 2*counts[sum] > len(sums) {
+			return sum
+		}
+	}
+	return optionalSum{}
+}
+
+// hasDifference reports whether two known sums differ.
+func hasDifference(sums []optionalSum) bool {
+	known := slices.DeleteFunc(slices.Clone(sums), func(sum optionalSum) bool { return !sum.isKnown })
+	return len(slices.Compact(known)) > 1
+}
