@@ -131,21 +131,6 @@ func (c *Catalog) ListTables() []*Table { return c.sortedTables }
 // must not modify the list.
 func (c *Catalog) ListChildren(parent txn.RelationID) []*Table { return c.children[parent] }
 
-// ListOwnedTables returns root and the tables that reach it through subject links, each once.
-func (c *Catalog) ListOwnedTables(root *Table) []*Table {
-	owned := []*Table{root}
-	for i := 0; i < len(owned); i++ {
-		parent := owned[i].ID
-		for _, child := range c.children[parent] {
-			isLinked := slices.ContainsFunc(child.ForeignKeys, func(key ForeignKey) bool { return key.IsSubjectLink && key.Parent == parent })
-			if isLinked && !slices.ContainsFunc(owned, func(table *Table) bool { return table.ID == child.ID }) {
-				owned = append(owned, child)
-			}
-		}
-	}
-	return owned
-}
-
 // IsDropped reports whether id belonged to a table or index that has been dropped. DDL cannot touch
 // homed rows, so the rows of such a relation remain until storage discards them.
 func (c *Catalog) IsDropped(id txn.RelationID) bool {

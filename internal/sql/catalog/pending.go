@@ -89,7 +89,8 @@ func buildEnforcingTable(base, staged *Catalog, current, next *Table) *Table {
 		if parent == nil || !hasSameColumns(parent, staged.tables[key.Parent]) || key.ParentIndex != 0 && parent.FindIndex(key.ParentIndex) == nil {
 			return nil
 		}
-		key.IsSubjectLink = false // an erasure must not follow a key that may yet be discarded
+		// An erasure must not follow a key that may yet be discarded.
+		key.IsSubjectLink, key.IsOwnerLink, key.IsNotSubject = false, false, true
 		t.ForeignKeys = append(t.ForeignKeys, key)
 	}
 	return t

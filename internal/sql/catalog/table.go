@@ -43,7 +43,8 @@ type Table struct {
 	// Checks is sorted by name, the order in which PostgreSQL evaluates them.
 	Checks      []Check
 	ForeignKeys []ForeignKey
-	// Subject is the table of the data subjects that own this table's rows. It may be ID itself.
+	// Subject is the table at the end of this table's subject links, or ID itself. It holds the data subjects
+	// of this table's rows, unless it has an owner link.
 	Subject txn.RelationID
 	Grants  Grants `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
@@ -144,6 +145,12 @@ type ForeignKey struct {
 	// IsSubjectLink means that the key maps this table's home and partition column to the parent's,
 	// so that a row belongs to its parent's data subject.
 	IsSubjectLink bool
+	// IsOwnerLink means that the user declared the key to name the data subject, and that it maps a column
+	// outside the primary key to the parent's partition column. The two rows share a home but not a bucket.
+	// The table has one key column besides the home, and no subject link.
+	IsOwnerLink bool `json:",omitempty"`
+	// IsNotSubject means that the user declared the key not to name the data subject.
+	IsNotSubject bool `json:",omitempty"`
 	Validity
 }
 

@@ -1,0 +1,123 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// NamesSubject reports whether an erasure follows k from the parent to the referencing rows.
+func (k ForeignKey) NamesSubject() bool { return k.IsSubjectLink || k.IsOwnerLink }
+
+// FindReferencingColumn returns the ordinal that k maps to the parent's parentOrdinal, or -1.
+func (k ForeignKey) FindReferencingColumn(parentOrdinal int) int {
+	if index := slices.Index(k.ParentColumns, parentOrdinal); index >= 0 {
+		return k.Columns[index]
+	}
+	return -1
+}
+
+// FindOwner returns the parent of t's owner link, and the ordinal of t that holds the parent's partition
+// value. It returns nil and -1 if t has no owner link.
+func (c *Catalog) FindOwner(t *Table) (owner *Table, ownerColumn int) {
+	for _, key := range t.ForeignKeys {
+		if key.IsOwnerLink {
+			owner = c.tables[key.Parent]
+			return owner, key.FindReferencingColumn(owner.GetKeyColumns()[0])
+		}
+	}
+	return nil, -1
+}
+
+// FindIndexByLeadingColumn returns the oldest index that finds the rows of one home by ordinal, or nil.
+func (t *Table) FindIndexByLeadingColumn(ordinal int) *Index {
+	for _, index := range t.Indexes {
+		position := slices.Index(index.Columns, ordinal)
+		if !index.IsPersonal && (position == 0 || position == 1 && index.Columns[0] == t.GetHomeColumn()) {
+			return index
+		}
+	}
+	return nil
+}
+
+// ListOwnedTables returns root and the tables that reach it through subject links, each once. Their rows
+// with one partition value have one data subject, and are in one bucket.
+func (c *Catalog) ListOwnedTables(root *Table) []*Table {
+	return c.listDescendants(root, func(_ *Table, key ForeignKey) bool { return key.IsSubjectLink })
+}
+
+// ListErasedTables returns the tables that an erasure of a row of root reaches, each once.
+func (c *Catalog) ListErasedTables(root *Table) []*Table {
+	return c.listDescendants(root, func(_ *Table, key ForeignKey) bool { return key.NamesSubject() })
+}
+
+// listDescendants returns root and the tables that reach it through the foreign keys that isFollowed accepts.
+func (c *Catalog) listDescendants(root *Table, isFollowed func(child *Table, key ForeignKey) bool) []*Table {
+	reached := []*Table{root}
+	for i := 0; i < len(reached); i++ {
+		parent := reached[i].ID
+		for _, child := range c.children[parent] {
+			isLinked := slices.ContainsFunc(child.ForeignKeys, func(key ForeignKey) bool { return key.Parent == parent && isFollowed(child, key) })
+			if isLinked && !ContainsTable(reached, child.ID) {
+				reached = append(reached, child)
+			}
+		}
+	}
+	return reached
+}
+
+// ContainsTable reports whether one of tables has the given ID.
+func ContainsTable(tables []*Table, id txn.RelationID) bool {
+	return slices.ContainsFunc(tables, func(t *Table) bool { return t.ID == id })
+}
+
+// ListSubjectKeys returns the (home, table, partition value) of each erasure that reaches the row at key.
+// The first is key.PartitionPrefix(), and the last is the row's data subject. It returns nil if key is
+// not a row of a table.
+//
+// getRow returns the row at a key, or nil. It is called only for rows of tables with an owner link, which
+// may include key itself.
+func (c *Catalog) ListSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error)) ([]txn.Key, error) {
+	if c.tables[key.GetRelation()] == nil {
+		return nil, nil
+	}
+	keys := []txn.Key{key.PartitionPrefix()}
+	for i := 0; i < len(keys); i++ {
+		t := c.tables[keys[i].GetRelation()]
+		for _, link := range t.ForeignKeys {
+			if link.IsSubjectLink {
+				keys = append(keys, append(txn.NewKey(key.GetHome(), link.Parent), keys[i].PartitionValue()...))
+			}
+		}
+		owner, ownerColumn := c.FindOwner(t)
+		if owner == nil {
+			continue
+		}
+		stored, err := getRow(keys[i])
+		if err != nil {
+			return nil, err
+		}
+		if ownerID := t.Columns[ownerColumn].decodeValue(stored); !ownerID.IsNull() {
+			keys = append(keys, ownerID.AppendKey(txn.NewKey(key.GetHome(), owner.ID)))
+		}
+	}
+	return keys, nil
+}
+
+// decodeValue returns the value of a shared column in stored, or NULL if stored is nil.
+func (column *Column) decodeValue(stored row.Row) value.Value {
+	if stored == nil {
+		return value.Null
+	}
+	var field row.Field
+	for range column.Field {
+		stored = stored.DecodeNext(&field)
+	}
+	if len(stored) == 0 {
+		stored = column.MissingField
+	}
+	stored.DecodeNext(&field)
+	return value.ConvertField(column.Type, &field)
+}
