@@ -65,7 +65,21 @@ as plain rows at one seal.
   Such a record is not cross-border, but its gateway is foreign. Its status is now reported as no longer known.
   That first applied to every earlier record too, so `domicile check` once lost the `aborted` of a transaction from a minute before the gap.
 
+## A copy without a time limit
+
+The source first pinned every version above the seal in memory, for at most 15 minutes. A larger home restarted forever.
+
+| Option | Why not |
+|---|---|
+| Remove the timeout | The pinned versions grow with the source's writes, so the memory limit would restart the copy instead |
+| Resend changed rows, as snapshots within a region do | The seal would be chosen at the end, and it never ends if the source writes faster than the link carries. Not built |
+| **Read a Pebble snapshot, corrected by the rows that had changed above the seal** | Chosen. Backups work the same way |
+
+The snapshot is opened only after a checkpoint that includes the seal. With an earlier one, a row at or below the seal could become durable and leave memory while the
+corrections are collected, and be in neither. Versions are now pinned for one checkpoint. `TestSlowExportUnderWritesFinishesInBoundedMemory` copies for over
+20 minutes under writes, and was refused at minute 15 before.
+
 ## Not done
 
-[docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. Resending changed rows, as snapshots within a region do,
-would remove the pinned versions and the 15 minutes. Pages could name their buckets, so that each node gets only its own.
+[docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. A copy does not resume after its source or its coordinator has changed.
+Pages could name their buckets, so that each node gets only its own.

@@ -41,4 +41,6 @@ type Reader interface {
 	// Scan calls visit for the rows in span, in key order or its reverse, until visit returns false.
 	// It sets Version.Personal only if withPersonal is true.
 	Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVersion) bool) error
+	// OpenSnapshot returns the rows of the newest checkpoint. The caller must close it.
+	OpenSnapshot() (RowSnapshot, error)
 }

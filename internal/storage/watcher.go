@@ -8,7 +8,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
 
 // maxWatchedKeyCount bounds the keys that a Watcher holds.
@@ -32,7 +31,7 @@ type Watcher struct {
 	owner    *ReplaceableStore
 	store    *Store
 	options  WatchOptions
-	snapshot *lsm.Snapshot
+	snapshot RowSnapshot
 
 	mutex sync.Mutex
 	// keys is nil after an overflow.
@@ -51,7 +50,7 @@ func (s *ReplaceableStore) Watch(options WatchOptions) (*Watcher, error) {
 	w := &Watcher{owner: s, store: store, options: options, keys: map[string]struct{}{}}
 	if options.KeepsSnapshot {
 		var err error
-		if w.snapshot, err = store.rows.OpenSnapshot(); err != nil {
+		if w.snapshot, err = store.OpenSnapshot(); err != nil {
 			return nil, err
 		}
 	}
@@ -136,11 +135,9 @@ func (w *Watcher) GetRow(key txn.Key) (row.Row, error) {
 // ScanSnapshot returns the first rows of span as they were when w was created, without personal values.
 // span may cover several relations. The result is empty only if span has no rows.
 func (w *Watcher) ScanSnapshot(span txn.Span, maxBytes int) (rows []KeyVersion, err error) {
-	err = w.snapshot.Scan(span.Start, span.End, func(key, value []byte) (bool, error) {
-		data := slices.Concat(key, value)
-		version, _, err := decodeStoredVersion(key, data[len(key):])
-		rows, maxBytes = append(rows, KeyVersion{Key: data[:len(key):len(key)], Version: version}), maxBytes-len(data)
-		return maxBytes > 0, err
+	err = w.snapshot.Scan(span, func(stored KeyVersion) bool {
+		rows, maxBytes = append(rows, stored), maxBytes-len(stored.Key)-len(stored.Row)
+		return maxBytes > 0
 	})
 	return rows, err
 }

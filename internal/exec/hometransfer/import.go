@@ -232,8 +232,10 @@ func (e *Endpoint) GetJoinedRound() uint64 {
 	return e.round
 }
 
-// IsCheckpointAwaited reports whether a round waits for this node's next checkpoint.
-func (e *Endpoint) IsCheckpointAwaited() bool { return e.hasJoined && e.durableRound != e.round }
+// IsCheckpointAwaited reports whether a round or an export waits for this node's next checkpoint.
+func (e *Endpoint) IsCheckpointAwaited() bool {
+	return e.hasJoined && e.durableRound != e.round || slices.ContainsFunc(e.exports, (*export).isCheckpointAwaited)
+}
 
 // FinishCheckpoint records that a checkpoint is durable at which GetJoinedRound returned round.
 func (e *Endpoint) FinishCheckpoint(round uint64) { e.durableRound = round }

@@ -65,6 +65,7 @@ func TestInputLimitDoesNotDependOnPlacement(t *testing.T) {
 
 // generatedRows is a storage.Reader whose rows take memory only while they are referenced.
 type generatedRows struct {
+	storage.Reader
 	rowCount int
 	issued   []weak.Pointer[byte]
 	// maxLiveCount is the most rows that were reachable at the end of a scan.

@@ -56,3 +56,14 @@ func (m *Memory) Scan(span txn.Span, reverse, withPersonal bool, visit func(stor
 	}
 	return nil
 }
+
+// OpenSnapshot implements storage.Reader.
+func (m *Memory) OpenSnapshot() (storage.RowSnapshot, error) { return &memorySnapshot{m.Clone()}, nil }
+
+type memorySnapshot struct{ rows Memory }
+
+func (s *memorySnapshot) Scan(span txn.Span, visit func(storage.KeyVersion) bool) error {
+	return s.rows.Scan(span, false, false, visit)
+}
+
+func (*memorySnapshot) Close() {}
