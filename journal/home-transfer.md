@@ -79,6 +79,22 @@ The snapshot is opened only after a checkpoint that includes the seal. With an e
 corrections are collected, and be in neither. Versions are now pinned for one checkpoint. `TestSlowExportUnderWritesFinishesInBoundedMemory` copies for over
 20 minutes under writes, and was refused at minute 15 before.
 
+## A stalled mirror in a connected region
+
+Suppose that eu's mirror of us stalls, and us stays in the view. Long after the excerpt, br commits X with us, and eu commits Y with br on top of X.
+eu needs X for Y and Y for the copy, and X is in the dropped batches. eu closed its gate for br on seeing X, which is too late for a Y in flight.
+
+The first guess was that stopping two of the mirror's nodes shows this. It does not: all mirrors of a partition share those nodes, so the gate closes
+for every home. The scenario `StalledMirror` therefore also stalls one Raft group, and pauses the load so that no early X closes the gate. All four such seeds
+of the first six then waited forever.
+
+| Option | Why not |
+|---|---|
+| Take Y's result from another region | It means copying the region's own home, whose personal values nobody else has. Not built |
+| Close the gate for all homes while any member lags | In a cut without a majority the view never changes, so regions on one side would stop committing with each other |
+| **Close it for each region that does not confirm that it lags too** | Chosen. It sends nothing while no home lags by 4 s |
+| The same, and the confirming region promises to refuse the home for 4 s | It would close the remaining window, but one region would hold back another after every heal (I7). Not built |
+
 ## Not done
 
 [docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. A copy does not resume after its source or its coordinator has changed.

@@ -27,6 +27,7 @@ type backlogState struct {
 	blocked      txn.HomeSet
 	// committedCount is the rounds after which the gaps have been tried again.
 	committedCount uint64
+	exchange       frontiersExchange
 }
 
 func (x *Executor) initializeBacklog() {
@@ -108,7 +109,7 @@ func (x *Executor) tickBacklog(now txn.Time) error {
 				b.blocked = b.blocked.With(home)
 			}
 		}
-		x.reportReplay()
+		x.reportReplay(now)
 	}
 	return nil
 }
@@ -126,30 +127,25 @@ func (x *Executor) abandonAwaitedSubmissions() {
 
 // reportReplay tells the home logs which fragments this region can replay. The nodes that store a partition
 // report to all its replicas, and the others only if they are blocked.
-func (x *Executor) reportReplay() {
+func (x *Executor) reportReplay(now txn.Time) {
 	progress := sequencer.ReplayProgress{NewestEra: x.history.GetNewestEra(), Blocked: x.GetAwaitedHomes()}
 	if x.IsCaughtUp() {
 		// A node that has just started is behind its region.
 		progress.Blocked |= x.backlog.blocked
 	}
-	for home := range x.config.Topology.GetHomes().All() {
-		progress.Frontiers = append(progress.Frontiers, x.shards.GetFrontier(home).Time)
-	}
 	// The members of the view commit with each other and with home world, so a fragment could come to depend
 	// on a record of one that this region has yet to copy. A region outside the view commits with none.
-	members, world := x.GetNewestView().Members, &progress.Frontiers[x.config.Topology.GetWorld()]
-	if members&x.GetAwaitedHomes() != 0 {
+	if x.GetNewestView().Members&x.GetAwaitedHomes() != 0 {
 		progress.Blocked = x.config.Topology.GetHomes()
-	}
-	for member := range members.All() {
-		// When a cut without a majority heals, home world resumes before a gap is known.
-		*world = min(*world, progress.Frontiers[member].Add(sequencer.MaxReplayLag))
 	}
 	var recipients []txn.NodeID
 	for _, f := range x.followers.byHome[x.location.Region] {
 		if replicas := x.config.Topology.ListSequencers(f.stream); progress.Blocked != 0 || slices.Contains(replicas, x.config.Self) {
 			recipients = append(recipients, replicas...)
 		}
+	}
+	if len(recipients) > 0 {
+		progress.Frontiers = x.limitFrontiers(now)
 	}
 	slices.Sort(recipients)
 	for _, recipient := range slices.Compact(recipients) {

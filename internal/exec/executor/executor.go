@@ -155,6 +155,10 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.stepTransfer(now, m)
+	case message.FrontiersRequest:
+		x.serveFrontiersRequest(now, m.From)
+	case message.FrontiersReply:
+		err = x.receiveFrontiersReply(m)
 	case message.Departure:
 		x.receiveDeparture(now, m.From)
 	case message.DigestRequest, message.DigestReply, message.DivergenceNotice:

@@ -150,7 +150,7 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 		x.submissions.globalOutcomes = append(x.submissions.globalOutcomes, outcome)
 	}
 	x.sendEraSchedule(now)
-	x.reportReplay()
+	x.reportReplay(now)
 	return err
 }
 

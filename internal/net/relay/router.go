@@ -61,7 +61,8 @@ func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sende
 // none, because its leader keeps a quorum without one region.
 func canDetour(kind message.Kind) bool {
 	switch kind {
-	case message.Submit, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation:
+	case message.Submit, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
+		message.FrontiersRequest, message.FrontiersReply:
 		return true
 	default:
 		return false

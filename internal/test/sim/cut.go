@@ -37,6 +37,8 @@ const (
 	SlowRegion
 	// SlowGlobalLeaders delays the links of the global log's leader while its region's removal is proposed.
 	SlowGlobalLeaders
+	// StalledMirror takes the quorum from one region's mirror of one log, once and for half a minute. It needs three regions.
+	StalledMirror
 )
 
 const (

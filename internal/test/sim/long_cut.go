@@ -133,7 +133,7 @@ func (o *Options) buildTopology() (*placement.Topology, error) {
 // getClientInterval returns the mean time between transactions. These clients ignore the quarantine, so
 // during a long cut most of their transactions stay pending.
 func (s *simulation) getClientInterval() time.Duration {
-	if s.options.Scenario == LongCut {
+	if s.options.Scenario == LongCut || s.options.Scenario == StalledMirror {
 		return 8 * clientInterval
 	}
 	return clientInterval

@@ -44,3 +44,16 @@ func TestCutWithinRetentionHealsByReplay(t *testing.T) {
 	require.NoError(t, err)
 	require.Zero(t, summary.HomeTransferCount)
 }
+
+func TestMirrorWithoutAQuorumPastRetentionRecovers(t *testing.T) {
+	t.Parallel()
+	deriveOptions := func(seed uint64) sim.Options {
+		return sim.Options{
+			Seed: seed, RegionCount: 3, NodesPerZone: 1 + int(seed%3/2), PartitionCount: 1 + int(seed%5/4),
+			LoadDuration: 45 * time.Second, Scenario: sim.StalledMirror, RegionRetentionBytes: 64 << 10,
+		}
+	}
+	runSeeds(t, *longCutSeedCount, deriveOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.HomeTransferCount)
+	})
+}

@@ -155,6 +155,8 @@ type simulation struct {
 	// acknowledged holds, by region and home, the highest position that the region has acknowledged.
 	acknowledged [][]txn.Position
 	isDraining   bool
+	// loadResumesAt is the time until which the random clients start nothing.
+	loadResumesAt txn.Time
 	// isRestoringLogs is set while a zone is given old log files, which no other fault may overlap.
 	isRestoringLogs bool
 	// isolatedProcesses is a cut that tells the incarnations of one node apart.
@@ -193,6 +195,9 @@ func Run(options Options) (Summary, error) {
 	case LongCut:
 		s.followHomeLogs()
 		s.schedule(2*time.Second, s.injectLongCut)
+	case StalledMirror:
+		s.followHomeLogs()
+		s.schedule(2*time.Second, s.injectStalledMirror)
 	default:
 		// Round trips of up to 300 ms, as between the farthest real regions.
 		s.network.wideAreaDelay *= 2
@@ -257,7 +262,7 @@ func (s *simulation) runClient() {
 	} else if n.executor != nil {
 		s.startTransaction(n)
 	}
-	s.schedule(s.drawDuration(2*s.getClientInterval()), s.runClient)
+	s.schedule(max(s.drawDuration(2*s.getClientInterval()), s.loadResumesAt.Sub(s.now)), s.runClient)
 }
 
 // awaitQuiescence runs the healed cluster until every node has executed everything.
