@@ -44,6 +44,8 @@ type execution struct {
 	committedCatalog *catalog.Catalog
 	// resultBytes is the size of the transaction's result rows so far.
 	resultBytes int
+	// hasWrites means that a statement so far may have written.
+	hasWrites bool
 
 	// These fields describe the statement in progress.
 	statement   *compiledStatement
@@ -83,7 +85,7 @@ func (e *Engine) releaseExecution(x *execution) {
 	clear(x.programStatements)
 	x.programStatements, x.encodedResults = x.programStatements[:0], x.encodedResults[:0]
 	clear(x.rowValues)
-	x.resultBytes, x.committedCatalog, x.statement, x.rowValues = 0, nil, nil, x.rowValues[:0]
+	x.resultBytes, x.hasWrites, x.committedCatalog, x.statement, x.rowValues = 0, false, nil, nil, x.rowValues[:0]
 	e.executions.Put(x)
 }
 
@@ -99,6 +101,11 @@ func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount i
 		return 0, err
 	}
 	tagCount, err = s.run(x)
+	// A transaction that never writes is not logged, and so may compare anything.
+	x.hasWrites = x.hasWrites || s.effects.HasWrites()
+	if refusal := x.Oracle.GetComparisonError(); refusal != nil && x.hasWrites && (err == nil || eval.FindRecoverableError(err) != nil) {
+		return 0, refusal
+	}
 	if failure, isSQL := errors.AsType[*sqlerr.Error](err); isSQL && len(x.Notices) > 0 {
 		withNotices := *failure // the original may be shared between executions
 		withNotices.Notices = x.Notices

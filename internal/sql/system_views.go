@@ -80,9 +80,11 @@ func scanDisclosures(c *eval.Context, emit func(...value.Value) error) error {
 	}
 	for _, routine := range c.Catalog.ListRoutines() {
 		// A routine that does not compile cannot run, and so discloses nothing.
-		if effects, err := plpgsql.InferEffects(c.Catalog, systemRoutines, routine, c.IsVersion1); err == nil && (effects.Discloses || effects.Branches) {
+		effects, err := plpgsql.InferEffects(c.Catalog, systemRoutines, routine, c.IsVersion1)
+		discloses := effects.Discloses || !c.IsVersion1 && effects.MayCompareWithShared()
+		if err == nil && (discloses || effects.Branches) {
 			name := value.NewText(formatRoutineName(routine.Schema, routine.Name))
-			if err := emit(name, value.NewBool(effects.Discloses), value.NewBool(effects.Branches)); err != nil {
+			if err := emit(name, value.NewBool(discloses), value.NewBool(effects.Branches)); err != nil {
 				return err
 			}
 		}

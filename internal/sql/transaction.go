@@ -66,6 +66,7 @@ type attempt struct {
 	random                    rand.PCG
 	budget                    eval.Budget
 	resultBytes               int
+	hasWrites                 bool
 	savepoints                *eval.UndoLog
 }
 
@@ -131,7 +132,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	if x.Savepoints = t.attempt.savepoints; x.Savepoints != nil {
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}
-	x.Random, x.Budget, x.resultBytes = t.attempt.random, t.attempt.budget, t.attempt.resultBytes
+	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {
@@ -162,7 +163,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
 		catalog: x.Catalog, committedCatalog: x.committedCatalog,
-		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, savepoints: x.Savepoints,
+		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	if err != nil {
 		return nil, err

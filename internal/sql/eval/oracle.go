@@ -49,6 +49,9 @@ type Oracle struct {
 	bound    []definition
 	memo     map[string]*memoEntry
 	used     []*memoEntry // in order of first use since Restart
+
+	isMixed         map[txn.Reference]bool
+	comparisonError error
 }
 
 // NewOracle returns a gateway's Oracle, whose new references derive from owner.
@@ -87,7 +90,7 @@ func (o *Oracle) Restart() {
 	for _, entry := range o.used {
 		entry.isUsed = false
 	}
-	o.used = nil
+	o.used, o.comparisonError = nil, nil
 }
 
 // Encode appends the memo of the current attempt, which is public. A nil Oracle has an empty memo.

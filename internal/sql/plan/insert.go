@@ -128,6 +128,7 @@ func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause)
 		// Every predicate selects the same indexes, since none is partial.
 		b.withNames(n.target.names, func() { b.bindCondition("WHERE", clause.Infer.GetWhereClause()) })
 	}
+	b.summary.Merge(Effects{TestsPersonal: slices.ContainsFunc(conflict.indexes, func(index *catalog.Index) bool { return index.IsPersonal })})
 	if clause.Action == pg_query.OnConflictAction_ONCONFLICT_NOTHING {
 		return conflict
 	}

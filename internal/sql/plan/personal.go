@@ -112,12 +112,15 @@ type computation struct {
 	inputs []*expr
 	// description names the function that the tree computes. It has operators and types, and no values.
 	description strings.Builder
+	check       comparisonCheck
 }
 
 // extractBody returns e as a shared expression that reads the plain value of inputs[i] from slot i.
-func (p *computation) extractBody(e *expr) *expr {
+// isTested means that a public outcome depends on e.
+func (p *computation) extractBody(e *expr, isTested bool) *expr {
 	p.description.WriteString(e.typ.String())
 	if !e.isComputation() {
+		p.check.addInput(len(p.inputs), e, isTested)
 		p.inputs = append(p.inputs, e)
 		p.description.WriteString(";")
 		return newNode(expr{op: opVariable, typ: e.typ.GetBase(), slot: len(p.inputs) - 1})
@@ -129,7 +132,7 @@ func (p *computation) extractBody(e *expr) *expr {
 	p.description.WriteString("(")
 	args := make([]*expr, len(e.args))
 	for i, arg := range e.args {
-		args[i] = p.extractBody(arg)
+		args[i] = p.extractBody(arg, isTested || isPartialCall(e))
 	}
 	p.description.WriteString(")")
 	return e.withArguments(args...).withType(e.typ.GetBase())
@@ -144,7 +147,9 @@ func (b *compiler) generateComputation(e *expr) eval.Expr {
 		root = e.args[0]
 		p.description.WriteString(strconv.Itoa(int(op)) + " ")
 	}
-	body := b.generate(p.extractBody(root))
+	body := b.generate(p.extractBody(root, root != e))
+	check := p.check
+	b.summary.Merge(Effects{MixesShared: check.hasSharedInput, TestsPersonal: root == e && len(check.testedIndexes) > 0})
 	site, inputs := eval.NewSite(p.description.String()), b.generateAll(p.inputs)
 	return func(c *eval.Context) (value.Value, error) {
 		arguments := c.PushValues(len(inputs))
@@ -152,7 +157,7 @@ func (b *compiler) generateComputation(e *expr) eval.Expr {
 		if err := evaluateAll(c, inputs, arguments); err != nil {
 			return value.Null, err
 		}
-		return c.Compute(site, arguments, func() (eval.Outcome, error) {
+		outcome, err := c.Compute(site, arguments, func() (eval.Outcome, error) {
 			result, err := evaluateResolved(c, body, arguments)
 			switch {
 			case err != nil:
@@ -164,6 +169,8 @@ func (b *compiler) generateComputation(e *expr) eval.Expr {
 			}
 			return newPersonalOutcome(result), nil
 		})
+		check.recordOutcome(c, arguments, outcome, err)
+		return outcome, err
 	}
 }
 

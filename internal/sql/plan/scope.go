@@ -122,6 +122,9 @@ type Effects struct {
 	LocksRows bool
 	// IsVolatile means that the number of evaluations is observable, as with nextval or random.
 	IsVolatile bool
+	// MixesShared means a personal computation with a shared input. TestsPersonal means a public outcome,
+	// other than a branch or a disclosure, that depends on a personal value, as the nullness of NULLIF does.
+	MixesShared, TestsPersonal bool
 }
 
 // Merge adds other to e.
@@ -133,6 +136,8 @@ func (e *Effects) Merge(other Effects) {
 	e.Branches = e.Branches || other.Branches
 	e.LocksRows = e.LocksRows || other.LocksRows
 	e.IsVolatile = e.IsVolatile || other.IsVolatile
+	e.MixesShared = e.MixesShared || other.MixesShared
+	e.TestsPersonal = e.TestsPersonal || other.TestsPersonal
 	e.Erases = e.Erases || other.Erases
 	e.ResolvesPersonal = e.ResolvesPersonal || other.ResolvesPersonal
 }

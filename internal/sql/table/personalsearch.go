@@ -146,11 +146,17 @@ func (s *personalSearch) createHashReference(rowKey txn.Key) (value.Value, error
 // hasMatch reports whether a row has the elements, without disclosing which.
 func (s *personalSearch) hasMatch() (bool, error) {
 	result, err := s.searchBucket(hasMatchSite, func(rowKey txn.Key) value.Value { return value.NewBool(rowKey != nil) })
+	if result.GetBool() && s.ctx.HasMixed(s.elements...) {
+		s.ctx.RecordComparison()
+	}
 	return result.GetBool(), err
 }
 
 // findMatch returns the key of the table row that has the elements, or nil.
 func (s *personalSearch) findMatch() (txn.Key, error) {
+	if s.ctx.HasMixed(s.elements...) {
+		s.ctx.RecordComparison()
+	}
 	result, err := s.searchBucket(findMatchSite, func(rowKey txn.Key) value.Value { return value.NewBytea(rowKey) })
 	if len(result.GetBytes()) == 0 || err != nil {
 		return nil, err
