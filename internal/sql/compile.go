@@ -2,6 +2,7 @@ package sql
 
 import (
 	"slices"
+	"sync"
 	"sync/atomic"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
@@ -22,6 +23,10 @@ type compiledStatement struct {
 	parameterTypes []value.Type
 	// convertedKinds is plan.Scope.ConvertedKinds.
 	convertedKinds []value.Kind
+	// numberCalls is plan.Scope.NumberCalls.
+	numberCalls []plan.NumberCall
+	// isConcealmentFree caches Engine.needsConcealment for coincidences, by the index of the parameter.
+	isConcealmentFree sync.Map
 	// public caches the result of Engine.findPublicForm.
 	public atomic.Pointer[compiledStatement]
 	// internalCallError refuses the statement to a client, or is nil. Replay ignores it.
@@ -72,7 +77,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 		scope := l.NewScope()
 		scope.Parameters, scope.LiteralCount = slices.Clone(declaredTypes), literalCount
 		s.code, err = compileNode(l, scope, node, text)
-		s.parameterTypes, s.convertedKinds = scope.Parameters, scope.ConvertedKinds
+		s.parameterTypes, s.convertedKinds, s.numberCalls = scope.Parameters, scope.ConvertedKinds, scope.NumberCalls
 		return err
 	})
 	if err != nil {

@@ -12,17 +12,25 @@ import (
 //
 //	fixed64  fingerprint of the dependencies; 0 in the cache key of the newest compilation
 //	varint   the number of trailing parameters that are lifted literals
-//	bytes    the declared value.Kind of each parameter
+//	bytes    the declared value.Kind of each parameter, plus personalFlag if it is declared personal
 //	rest     the canonical text
 type descriptor []byte
 
-const fingerprintBytes = 8
+const (
+	fingerprintBytes = 8
+	personalFlag     = 0x80
+)
 
-func newDescriptor(kinds []value.Kind, literalCount int, text string) descriptor {
-	w := make(codec.Writer, 0, 16+len(kinds)+len(text))
+func newDescriptor(types []value.Type, literalCount int, text string) descriptor {
+	w := make(codec.Writer, 0, 16+len(types)+len(text))
 	w.PutFixed64(0)
 	w.PutCount(literalCount)
-	codec.PutList(&w, kinds, func(kind value.Kind, w *codec.Writer) { w.PutByte(byte(kind)) })
+	codec.PutList(&w, types, func(declared value.Type, w *codec.Writer) {
+		if declared.IsPersonal {
+			declared.Kind |= personalFlag
+		}
+		w.PutByte(byte(declared.Kind))
+	})
 	return append(descriptor(w), text...)
 }
 
@@ -32,7 +40,15 @@ func (d descriptor) withFingerprint(fingerprint uint64) descriptor {
 	return clone
 }
 
-// decodeSource returns the arguments of newDescriptor, with the kinds as types.
+// withTypes returns the cache key of d, which has compiled, with other declared types. A parameter that
+// change adds or removes counts as a literal.
+func (d descriptor) withTypes(change func([]value.Type) []value.Type) descriptor {
+	types, literalCount, text, _ := d.decodeSource()
+	changed := change(types)
+	return newDescriptor(changed, literalCount+len(changed)-len(types), text)
+}
+
+// decodeSource returns the arguments of newDescriptor.
 func (d descriptor) decodeSource() (types []value.Type, literalCount int, text string, err error) {
 	r := codec.NewReader(d)
 	r.GetFixed64()
@@ -41,7 +57,8 @@ func (d descriptor) decodeSource() (types []value.Type, literalCount int, text s
 	// The list is never nil, which in a plan.Scope would mean that $n names a variable.
 	types = make([]value.Type, len(kinds))
 	for i, kind := range kinds {
-		if types[i].Kind = value.Kind(kind); !types[i].Kind.IsValid() {
+		types[i] = value.Type{Kind: value.Kind(kind &^ personalFlag), IsPersonal: kind&personalFlag != 0}
+		if !types[i].Kind.IsValid() {
 			r.Fail()
 		}
 	}

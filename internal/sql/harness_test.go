@@ -71,6 +71,41 @@ type dryRun struct {
 
 // startTransaction dry-runs script as one transaction. Each statement gets the same arguments.
 func (d *testDatabase) startTransaction(script string, mode RunMode, arguments ...string) *dryRun {
+	run := d.runStatements(script, mode, arguments...)
+	if mode != ReadOnly {
+		d.finishDryRun(run, mode)
+	}
+	return run
+}
+
+// finishDryRun repeats run until it has no shared argument that must be personal.
+func (d *testDatabase) finishDryRun(run *dryRun, mode RunMode) {
+	for run.isSubmittable {
+		isChanged, err := run.ConcealRepeatedValues(run.calls)
+		if err != nil {
+			run.results, run.err, run.isSubmittable = nil, err, false
+		}
+		if !isChanged {
+			return
+		}
+		run.Restart()
+		run.store, run.results, run.err = d.cloneStore(d.home), nil, nil
+		for c := d.loadCatalog(); run.err == nil && len(run.results) < len(run.calls); c = run.GetCatalog() {
+			run.runCall(c, run.calls[len(run.results)], mode)
+		}
+	}
+}
+
+func (run *dryRun) runCall(c *catalog.Catalog, call *Call, mode RunMode) {
+	result, err := run.Run(c, run.store, call, mode)
+	if err == nil {
+		run.results = append(run.results, result)
+	}
+	// A gateway submits neither a failed global transaction nor a residency violation.
+	run.err, run.isSubmittable = err, err == nil || !call.Prepared.WritesGlobal && !sqlerr.HasCode(err, sqlerr.InsufficientPrivilege)
+}
+
+func (d *testDatabase) runStatements(script string, mode RunMode, arguments ...string) *dryRun {
 	d.serial++
 	run := &dryRun{store: d.cloneStore(d.home), Transaction: d.gateway.NewTransaction(Environment{
 		Now: testNow, Seed: d.serial, Role: d.role, Home: d.home, ReferenceOwner: txn.ID{Origin: 1, Serial: d.serial},
@@ -83,13 +118,8 @@ func (d *testDatabase) startTransaction(script string, mode RunMode, arguments .
 			run.isSubmittable = false
 			break
 		}
-		var result *Result
-		if result, run.err = run.Run(c, run.store, call, mode); run.err == nil {
-			run.results = append(run.results, result)
-		}
-		// A gateway submits neither a failed global transaction nor a residency violation.
 		run.calls = append(run.calls, call)
-		run.isSubmittable = run.err == nil || !call.Prepared.WritesGlobal && !sqlerr.HasCode(run.err, sqlerr.InsufficientPrivilege)
+		run.runCall(c, call, mode)
 	}
 	return run
 }

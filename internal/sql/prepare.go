@@ -33,10 +33,10 @@ type Prepared struct {
 	// LocksRows means that the statement may reach a locking clause, such as FOR UPDATE.
 	LocksRows bool
 
-	// argumentTypes has the types of the client's parameters and literals as written. Bind casts each
-	// to the type that compiled declares.
-	argumentTypes []value.Type
-	compiled      *compiledStatement
+	// source has the types of the client's parameters and literals as written. Bind casts each
+	// to the type that compiled, its public form, declares.
+	source, compiled *compiledStatement
+	catalog          *catalog.Catalog
 }
 
 var literalKinds = [...]value.Kind{
@@ -57,14 +57,14 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 			return nil, sqlerr.NewUnsupported("the type with OID %d of parameter $%d", oid, i+1)
 		}
 	}
-	kinds := make([]value.Kind, 0, s.ParameterCount+len(s.Literals))
+	types := make([]value.Type, 0, s.ParameterCount+len(s.Literals))
 	for _, declared := range declaredTypes[:s.ParameterCount] {
-		kinds = append(kinds, declared.Kind)
+		types = append(types, value.NewType(declared.Kind))
 	}
 	for _, literal := range s.Literals {
-		kinds = append(kinds, literalKinds[literal.Type])
+		types = append(types, value.NewType(literalKinds[literal.Type]))
 	}
-	compiled, err := e.findOrCompile(c, newDescriptor(kinds, len(s.Literals), s.Text))
+	compiled, err := e.findOrCompile(c, newDescriptor(types, len(s.Literals), s.Text))
 	if err == nil && !s.IsInternal {
 		err = compiled.internalCallError
 	}
@@ -81,13 +81,17 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 			return nil, sqlerr.New(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 		}
 	}
+	return e.newPrepared(c, s, declaredTypes, compiled), nil
+}
+
+func (e *Engine) newPrepared(c *catalog.Catalog, s *parser.Statement, declaredTypes []value.Type, compiled *compiledStatement) *Prepared {
 	effects := compiled.effects
 	return &Prepared{
 		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
 		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases, LocksRows: effects.LocksRows,
 		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal,
-		argumentTypes: compiled.parameterTypes, compiled: e.findPublicForm(c, compiled),
-	}, nil
+		source: compiled, compiled: e.findPublicForm(c, compiled), catalog: c,
+	}
 }
 
 // findOrCompile returns the compilation for c of the text in key.

@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"fmt"
+	"math/rand/v2"
 	"strings"
 	"testing"
 
@@ -21,25 +23,28 @@ func newNumbersDatabase(t *testing.T) *testDatabase {
 
 func TestProgramIsIndependentOfPersonalNumber(t *testing.T) {
 	integers := []string{"5", " -5", "5000000000", "-5000000000"}
-	quotedIntegers := append([]string{"'5'"}, integers...)
 	numbers := append([]string{"1.5", "-1e3"}, integers...)
 	quotedNumbers := append([]string{"'5'"}, numbers...)
 	d := newNumbersDatabase(t)
 	for template, literals := range map[string][]string{
-		"INSERT INTO p (id, i, f, n, s) VALUES (2, #,#, #, #), (3, #, #, #, #)": quotedNumbers,
-		"UPDATE p SET i= #, f = f * #, n = n + #":                               quotedNumbers,
-		"UPDATE p SET f = coalesce(f, #) WHERE n IN (#, 1.25) OR f = #":         quotedNumbers,
-		"UPDATE p SET i = i + #":                                                numbers,
-		"UPDATE p SET i = # * i WHERE i <> #":                                   numbers,
-		"UPDATE p SET s = NULL WHERE i = # OR i < # OR length(s) > # OR true":   numbers,
-		"DELETE FROM p WHERE i IN (#, 1) OR i NOT IN (#, #) AND false":          numbers,
-		"UPDATE p SET f = #::float8, n = #::numeric(20, 1), i = #::bigint":      numbers,
-		"DELETE FROM p WHERE u IN (#, 1)":                                       numbers,
-		"CALL set_f(#)":                                                         quotedNumbers,
-		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":               numbers,
-		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":              quotedIntegers,
-		"DELETE FROM p WHERE length(s) = # OR i IN (#, 1)":                      quotedIntegers,
-		"INSERT INTO p (id, i) SELECT 2, CASE WHEN true THEN # END":             integers,
+		"INSERT INTO p (id, i, f, n, s) VALUES (2, #,#, #, #), (3, #, #, #, #)":                          quotedNumbers,
+		"UPDATE p SET i= #, f = f * #, n = n + #":                                                        quotedNumbers,
+		"UPDATE p SET f = coalesce(f, #) WHERE n IN (#, 1.25) OR f = #":                                  quotedNumbers,
+		"UPDATE p SET i = i + #":                                                                         numbers,
+		"UPDATE p SET i = # * i WHERE i <> #":                                                            numbers,
+		"UPDATE p SET s = NULL WHERE i = # OR i < # OR length(s) > # OR true":                            numbers,
+		"DELETE FROM p WHERE i IN (#, 1) OR i NOT IN (#, #) AND false":                                   numbers,
+		"UPDATE p SET f = #::float8, n = #::numeric(20, 1), i = #::bigint":                               numbers,
+		"DELETE FROM p WHERE u IN (#, 1)":                                                                numbers,
+		"CALL set_f(#)":                                                                                  quotedNumbers,
+		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":                                        numbers,
+		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":                                       quotedNumbers,
+		"DELETE FROM p WHERE length(s) = # OR i IN (#, 1)":                                               quotedNumbers,
+		"INSERT INTO p (id, i) SELECT 2, CASE WHEN true THEN # END":                                      numbers,
+		"UPDATE p SET i = (i + #) / # - -(i * #), f = # / i, n = abs(i % #)":                             numbers,
+		"UPDATE p SET i = coalesce(i, #), n = greatest(nullif(i, #), #)":                                 quotedNumbers,
+		"UPDATE p SET s = left(s, length(s) - 1) || i / # RETURNING i + #, length(s) / #":                quotedNumbers,
+		"UPDATE p SET i = (SELECT i / x FROM (VALUES (#)) v (x)) WHERE i / # BETWEEN # AND 1e30 OR true": numbers,
 	} {
 		var expected []byte
 		for _, literal := range literals {
@@ -91,4 +96,28 @@ func TestPublicFormKeepsResults(t *testing.T) {
 	require.Contains(t, d.mustExecute("UPDATE p SET i = 2.5, f = 0.1, n = 1.50, s = 1e3 RETURNING i, f, n, s"), "> 3 | 0.1 | 1.50 | 1000\n")
 	run := d.startTransaction("UPDATE p SET i = 1e30", Reconnaissance)
 	require.True(t, sqlerr.HasCode(run.err, sqlerr.NumericValueOutOfRange), run.err)
+}
+
+func generateArithmetic(random *rand.Rand, depth int) string {
+	if depth == 0 || random.IntN(4) == 0 {
+		leaves := []string{"x", "x", "x::int", "x::numeric", "2", "(-3)", "2.0", "0.7", "1e1", "2000000000", "5000000000"}
+		return leaves[random.IntN(len(leaves))]
+	}
+	formats := []string{
+		"(%s + %s)", "(%s - %s)", "(%s * %s)", "(%s / %s)", "(%s / %s)", "(%s %% %s)", "coalesce(%s, %s)", "least(%s, -%s)", "nullif(abs(%s), %s)",
+		"(round(%s) / %s)", "(%s::float8 * %s)", "CASE WHEN x > 3 THEN %s ELSE %s END", "(SELECT %s / y FROM (SELECT %s AS y) q)",
+	}
+	return fmt.Sprintf(formats[random.IntN(len(formats))], generateArithmetic(random, depth-1), generateArithmetic(random, depth-1))
+}
+
+func TestPersonalArithmeticEqualsSharedArithmetic(t *testing.T) {
+	d, random := newNumbersDatabase(t), rand.New(rand.NewPCG(3, 4))
+	for range 400 {
+		query := "SELECT " + generateArithmetic(random, 3) + " AS v FROM (SELECT # AS x FROM p) source"
+		expected, actual := d.executeScript(strings.Replace(query, "#", "id + 6::bigint", 1)), d.sequenceScript(strings.Replace(query, "#", "i", 1))
+		if strings.HasPrefix(expected, "ERROR") {
+			continue // a personal integer may be widened
+		}
+		require.Equal(t, expected, actual, query)
+	}
 }

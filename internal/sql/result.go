@@ -64,10 +64,10 @@ func (s *compiledStatement) formatTag(tagCount int64, definition *definitionResu
 	return s.command + " " + strconv.FormatInt(tagCount, 10)
 }
 
-func (s *compiledStatement) newResult(tagCount int64, definition *definitionResult, rows [][]value.Value, notices []*sqlerr.Error) *Result {
+func (p *Prepared) newResult(tagCount int64, definition *definitionResult, rows [][]value.Value, notices []*sqlerr.Error) *Result {
 	return &Result{
-		Columns: s.columns, Rows: rows, Tag: s.formatTag(tagCount, definition), Notices: notices,
-		MayDisclose: s.effects.Discloses,
+		Columns: p.Columns, Rows: rows, Tag: p.compiled.formatTag(tagCount, definition), Notices: notices,
+		MayDisclose: p.compiled.effects.Discloses,
 	}
 }
 
@@ -99,14 +99,14 @@ func (x *execution) encodeResult(tagCount int64, includesRows bool) {
 	*w = append(*w, x.encodedRows...)
 }
 
-func decodeResult(r *codec.Reader, s *compiledStatement) *Result {
+func decodeResult(r *codec.Reader, p *Prepared) *Result {
 	tagCount, notices := r.GetInt(), codec.GetList(r, sqlerr.DecodeError)
 	var definition definitionResult
-	if s.isDefinition() {
+	if p.compiled.isDefinition() {
 		definition.tag = r.GetString()
 	}
 	// A row may have no column and so no byte, but each value has one.
-	rowCount, width := r.GetUint(), len(s.columns)
+	rowCount, width := r.GetUint(), len(p.Columns)
 	if rowCount > maxSequencedResultBytes/rowOverheadBytes || int(rowCount)*width > len(r.GetRemaining()) {
 		r.Fail()
 		return nil
@@ -115,7 +115,7 @@ func decodeResult(r *codec.Reader, s *compiledStatement) *Result {
 	for i := range values {
 		values[i] = value.Decode(r)
 	}
-	return s.newResult(tagCount, &definition, splitRows(values, int(rowCount)), notices)
+	return p.newResult(tagCount, &definition, splitRows(values, int(rowCount)), notices)
 }
 
 // DecodeResults decodes what Replay returned for the program of calls: the results of the statements
@@ -135,7 +135,7 @@ func (t *Transaction) DecodeResults(calls []*Call, data []byte) ([]*Result, erro
 			decoded.Notices = codec.GetList(&r, sqlerr.DecodeError)
 			failure = decoded
 		case entry == entryResult && len(results) < len(calls):
-			results = append(results, decodeResult(&r, calls[len(results)].Prepared.compiled))
+			results = append(results, decodeResult(&r, calls[len(results)].Prepared))
 		default:
 			r.Fail()
 		}

@@ -58,7 +58,7 @@ func (t *Transaction) ExpectFailure(call *Call, err error) bool {
 	if failure == nil || call.Prepared.compiled.isDefinition() {
 		return false
 	}
-	call.hasDigest, call.digest = true, computeFailureDigest(failure)
+	call.expectation = newFailureExpectation(failure)
 	return true
 }
 

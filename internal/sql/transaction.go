@@ -4,7 +4,6 @@ import (
 	"math/rand/v2"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -57,6 +56,10 @@ type Transaction struct {
 	environment Environment
 	oracle      eval.Oracle
 	attempt     attempt
+	// personalValues holds the plain personal arguments of all calls, and the values that Reveal has shown
+	// to the client if isInteractive is set.
+	personalValues []value.Value
+	isInteractive  bool
 }
 
 // attempt is what one dry run carries from each call to the next, as a replay does.
@@ -67,6 +70,7 @@ type attempt struct {
 	budget                    eval.Budget
 	resultBytes               int
 	hasWrites                 bool
+	store                     kv.Store
 	savepoints                *eval.UndoLog
 }
 
@@ -78,8 +82,9 @@ type Call struct {
 	arguments   []value.Value
 	role        string
 	zone        *time.Location
-	hasDigest   bool
-	digest      uint64
+	// personalArguments has the plain value of each personal parameter, as the client wrote it.
+	personalArguments []value.Value
+	expectation
 }
 
 // NewTransaction starts a transaction.
@@ -99,7 +104,7 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 	if len(arguments) != len(p.ParameterTypes) {
 		return nil, sqlerr.New(sqlerr.UndefinedParameter, "statement has %d parameters, but %d values were supplied", len(p.ParameterTypes), len(arguments))
 	}
-	types, clientCount := p.argumentTypes, p.Statement.ParameterCount
+	types, clientCount := p.source.parameterTypes, p.Statement.ParameterCount
 	call := &Call{Prepared: p, transaction: t, role: t.environment.Role, zone: t.environment.TimeZone, arguments: make([]value.Value, len(types))}
 	copy(call.arguments, arguments[:clientCount])
 	for i, literal := range p.Statement.Literals {
@@ -111,16 +116,35 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 			return nil, err
 		}
 	}
-	for i := range types {
-		if types[i].IsPersonal {
-			plain, err := castArgument(call.arguments[i], types[i].Kind, p.compiled.parameterTypes[i].Kind)
-			if err != nil {
-				return nil, eval.RedactError(err)
-			}
-			call.arguments[i] = t.oracle.Bind(plain)
-		}
+	if err := t.bindArguments(call, call.arguments); err != nil {
+		return nil, err
 	}
 	return call, nil
+}
+
+// bindArguments gives call its arguments, and replaces the personal ones among them by references.
+func (t *Transaction) bindArguments(call *Call, arguments []value.Value) error {
+	source, publicTypes := call.Prepared.source, call.Prepared.compiled.parameterTypes
+	firstIndex := len(t.personalValues)
+	for i, sourceType := range source.parameterTypes {
+		if !sourceType.IsPersonal {
+			continue
+		}
+		if t.personalValues == nil {
+			t.personalValues = make([]value.Value, 0, len(arguments)-i)
+		}
+		t.personalValues = append(t.personalValues, arguments[i])
+		plain, err := plan.CastValue(arguments[i], sourceType.Kind, publicTypes[i].Kind)
+		if err != nil {
+			return eval.RedactError(err)
+		}
+		arguments[i] = t.oracle.Bind(plain)
+	}
+	if len(publicTypes) > len(arguments) {
+		arguments = append(arguments, t.oracle.Bind(source.listOperationKinds()))
+	}
+	call.arguments, call.personalArguments = arguments, t.personalValues[firstIndex:]
+	return nil
 }
 
 // acquireExecution returns an execution that continues the current attempt with call.
@@ -162,13 +186,17 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	t.oracle.DefineBound(store)
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
-		catalog: x.Catalog, committedCatalog: x.committedCatalog,
+		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store,
 		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
-	if err != nil {
-		return nil, err
+	var result *Result
+	if err == nil {
+		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
 	}
-	return s.newResult(tagCount, &x.definition, x.takeRows(), x.Notices), nil
+	if call.isDigestOutdated {
+		t.renewDigest(call, result, err)
+	}
+	return result, err
 }
 
 // GetCatalog returns the catalog after the last Run, uncommitted DDL included, or nil if no call has run
@@ -180,16 +208,6 @@ func (t *Transaction) GetCatalog() *catalog.Catalog { return t.attempt.catalog }
 func (t *Transaction) Restart() {
 	t.attempt = attempt{}
 	t.oracle.Restart()
-}
-
-// ExpectResult makes replay fail with 40001 unless call has the same result there. result must come
-// from a reconnaissance, and must not have been passed to Reveal.
-func (t *Transaction) ExpectResult(call *Call, result *Result) {
-	var rows codec.Writer
-	for _, row := range result.Rows {
-		encodeRow(&rows, row)
-	}
-	call.hasDigest, call.digest = true, computeDigest(result.Tag, rows, result.Notices)
 }
 
 // Reveal replaces each reference in result: by its plain value if its home is the gateway's, and else
@@ -211,9 +229,16 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 			if !isFound {
 				return eval.NewErasedError()
 			}
-			var err error
-			if row[i], err = eval.DecodePersonal(data); err != nil {
+			plain, err := eval.DecodePersonal(data)
+			if kind := result.Columns[i].Type.Kind; kind.IsInteger() && plain.GetKind() == value.Numeric {
+				plain, err = plan.CastValue(plain, value.Numeric, kind) // the public form computes with numerics
+			}
+			if err != nil {
 				return err
+			}
+			row[i] = plain
+			if t.isInteractive {
+				t.personalValues = append(t.personalValues, plain)
 			}
 		}
 	}

@@ -32,6 +32,12 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		isChanged, err := t.sql.ConcealRepeatedValues(t.bound)
+		if err != nil {
+			return nil, err
+		} else if isChanged {
+			continue
+		}
 		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
 		request.Section, request.Record.PersonalSlots = personal.BuildSection(guess.recorder.IterateStoredValues)

@@ -135,6 +135,7 @@ func (b *compiler) newCall(name string, function *builtin.Function, args ...*exp
 		b.volatileCount++
 	}
 	b.recordWidenings(name, function, args)
+	e = b.recordNumberCall(e)
 	if !hasPersonal(args) {
 		return b.foldConstants(e)
 	}

@@ -49,6 +49,7 @@ type compiler struct {
 	// hasChangedParameters means that nodes bound earlier may have outdated types.
 	hasChangedParameters bool
 	parameterUses        []parameterUse
+	numberCalls          []NumberCall
 	names                *namespace
 	// uses lists the columns that the queries being bound have read.
 	uses []*column
@@ -111,7 +112,7 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 		writes = b.writes
 		if !b.hasChangedParameters && !hasOutdatedCalls {
 			b.summary.IsVolatile = b.volatileCount > 0
-			scope.ConvertedKinds = b.listConvertedKinds()
+			scope.ConvertedKinds, scope.NumberCalls = b.listConvertedKinds(), b.numberCalls
 			b.reportRequirements()
 			return build(), nil
 		}

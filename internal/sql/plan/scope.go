@@ -30,6 +30,8 @@ type Scope struct {
 	// ConvertedKinds is an output, parallel to Parameters. The statement has the same meaning if the
 	// caller casts a parameter to this kind and declares it so.
 	ConvertedKinds []value.Kind
+	// NumberCalls is an output, in binding order.
+	NumberCalls []NumberCall
 	// LiteralCount is the number of trailing Parameters that stand for literals of the client's text.
 	LiteralCount int
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are

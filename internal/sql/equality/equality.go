@@ -1,0 +1,180 @@
+// Package equality finds the shared values of a transaction that repeat one of its personal values, in any
+// type or spelling, and tells repetitions from coincidences.
+package equality
+
+import (
+	"math"
+	"slices"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+const (
+	// minEntropy is the entropy, in decimal digits, below which every equality is a coincidence.
+	minEntropy = 5
+	// maxChance bounds the expected number of coincidences among the pairs of values that were compared.
+	maxChance = 1e-3
+	// A personal value is also searched inside longer texts if it has minEmbeddedEntropy, and at most
+	// maxEmbeddedLength letters and digits.
+	minEmbeddedEntropy = 8
+	maxEmbeddedLength  = 128
+)
+
+// Statement holds the plain arguments of one statement. References and NULLs are ignored.
+type Statement struct{ Personal, Shared []value.Value }
+
+// Match identifies an element of Statement.Shared that equals or contains a personal value.
+type Match struct {
+	StatementIndex, ArgumentIndex int
+	// IsCoincidence means that chance explains the match.
+	IsCoincidence bool
+}
+
+// personalSet indexes the personal values of a transaction.
+type personalSet struct {
+	// entropies is keyed by spelling.computeKey.
+	entropies map[string]int
+	// embeddedKeys maps the folded text of each value that is searched inside others to its key.
+	embeddedKeys      map[string]string
+	hasEmbeddedLength [maxEmbeddedLength + 1]bool
+}
+
+func (p *personalSet) addSpelling(s spelling) {
+	key, entropy := s.computeKey(), s.estimateEntropy()
+	if key == "" {
+		return
+	}
+	p.entropies[key] = max(p.entropies[key], entropy)
+	if folded := strings.TrimLeft(foldText(key), "0"); entropy >= minEmbeddedEntropy && len(folded) <= maxEmbeddedLength {
+		p.embeddedKeys[folded], p.hasEmbeddedLength[len(folded)] = key, true
+	}
+}
+
+// findEmbeddedKey returns the key of the least likely personal value among the runs of whole words of text, or "".
+func (p *personalSet) findEmbeddedKey(text string) (found string) {
+	if len(p.embeddedKeys) == 0 || len(text) <= minEmbeddedEntropy || isDigits(text) {
+		return ""
+	}
+	var folded []byte
+	var starts []int
+	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !isAlphanumeric(character) }) {
+		starts = append(starts, len(folded)+len(word)-len(strings.TrimLeft(word, "0")))
+		folded = append(folded, foldText(word)...)
+		for len(starts) > 0 && len(folded)-starts[0] > maxEmbeddedLength {
+			starts = starts[1:]
+		}
+		for _, start := range starts {
+			if !p.hasEmbeddedLength[len(folded)-start] {
+				continue
+			}
+			if key, isFound := p.embeddedKeys[string(folded[start:])]; isFound && p.entropies[key] > p.entropies[found] {
+				found = key
+			}
+		}
+	}
+	return found
+}
+
+// FindMatches returns the matches in the order of statements and arguments.
+func FindMatches(statements []Statement) (matches []Match) {
+	personal := personalSet{entropies: map[string]int{}, embeddedKeys: map[string]string{}}
+	spellings := make([]spelling, 0, 2)
+	for _, statement := range statements {
+		for _, v := range statement.Personal {
+			for _, s := range appendSpellings(spellings, v) {
+				personal.addSpelling(s)
+			}
+		}
+	}
+	var pairs *pairCounts
+	for statementIndex, statement := range statements {
+		for argumentIndex, v := range statement.Shared {
+			isFound, isCoincidence := false, true
+			for _, s := range appendSpellings(spellings, v) {
+				sharedKey := s.computeKey()
+				for _, key := range [...]string{sharedKey, personal.findEmbeddedKey(s.text)} {
+					entropy, isPersonal := personal.entropies[key]
+					if isFound = isFound || isPersonal; entropy < minEntropy {
+						continue
+					}
+					if pairs == nil {
+						pairs = countPairs(statements)
+					}
+					isCoincidence = isCoincidence && pairs.getCount(statementIndex, key, key != sharedKey) > maxChance*math.Pow10(entropy)
+				}
+			}
+			if isFound {
+				matches = append(matches, Match{statementIndex, argumentIndex, isCoincidence})
+			}
+		}
+	}
+	return matches
+}
+
+// lengthCounts counts keys, or pairs of keys, by length. Element 0 counts those of all lengths, and the
+// last one all long keys.
+type lengthCounts [32]float64
+
+func getLengthClass(key string) int { return min(len(key), len(lengthCounts{})-1) }
+
+func countKeys(keys []string) (counts lengthCounts) {
+	for _, key := range keys {
+		counts[getLengthClass(key)]++
+	}
+	counts[0] = float64(len(keys))
+	return counts
+}
+
+// pairCounts measures the opportunities for a coincidence: the pairs of a personal and a shared value. Of 100,000
+// loaded rows, some have an ID that equals another's zip code, and one may have an ID that equals its own.
+type pairCounts struct {
+	// personalKeys is sorted for each statement.
+	personalKeys     [][]string
+	personal, shared lengthCounts
+	// These count the pairs within one statement: those of equal length, and those with any shared value.
+	equalPairs, allPairs lengthCounts
+}
+
+func sortDistinct(keys []string) []string {
+	slices.Sort(keys)
+	return slices.Compact(keys)
+}
+
+func listKeys(values []value.Value) (keys []string) {
+	for _, v := range values {
+		for _, s := range appendSpellings(nil, v) {
+			keys = append(keys, s.computeKey())
+		}
+	}
+	return sortDistinct(keys)
+}
+
+func countPairs(statements []Statement) *pairCounts {
+	p := &pairCounts{}
+	var allSharedKeys []string
+	for _, statement := range statements {
+		personalKeys, sharedKeys := listKeys(statement.Personal), listKeys(statement.Shared)
+		p.personalKeys, allSharedKeys = append(p.personalKeys, personalKeys), append(allSharedKeys, sharedKeys...)
+		shared := countKeys(sharedKeys)
+		for class, personalCount := range countKeys(personalKeys) {
+			p.equalPairs[class] += personalCount * shared[class]
+			p.allPairs[class] += personalCount * shared[0]
+		}
+	}
+	p.personal, p.shared = countKeys(sortDistinct(slices.Concat(p.personalKeys...))), countKeys(sortDistinct(allSharedKeys))
+	return p
+}
+
+// getCount returns the number of pairs that are like that of the personal key and a value of the statement.
+func (p *pairCounts) getCount(statementIndex int, key string, isEmbedded bool) float64 {
+	class := getLengthClass(key)
+	inTransaction, inStatements := p.personal[class]*p.shared[class], p.equalPairs[class]
+	if isEmbedded {
+		inTransaction, inStatements = p.personal[class]*p.shared[0], p.allPairs[class]
+	}
+	if _, isInStatement := slices.BinarySearch(p.personalKeys[statementIndex], key); isInStatement {
+		return min(inTransaction, inStatements)
+	}
+	return inTransaction
+}

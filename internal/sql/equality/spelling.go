@@ -1,0 +1,98 @@
+package equality
+
+import (
+	"encoding/hex"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// dateRedundancy is the number of a date's eight digits that carry no information.
+const dateRedundancy = 3
+
+// spelling is the text of a value, or of one element of an array.
+type spelling struct {
+	text   string
+	isDate bool
+}
+
+// appendSpellings appends none for a NULL, a boolean or a reference.
+func appendSpellings(list []spelling, v value.Value) []spelling {
+	switch kind := v.GetKind(); {
+	case v.IsNull() || v.IsReference() || kind == value.Bool:
+		return list
+	case kind == value.Array:
+		for _, element := range v.ListElements() {
+			list = appendSpellings(list, element)
+		}
+		return list
+	case kind == value.Bytea:
+		if utf8.Valid(v.GetBytes()) {
+			list = append(list, spelling{text: string(v.GetBytes())})
+		}
+		return append(list, spelling{text: hex.EncodeToString(v.GetBytes())})
+	case kind == value.Float8:
+		return append(list, spelling{text: strconv.FormatFloat(v.GetFloat(), 'f', -1, 64)})
+	case kind == value.Date || kind == value.Timestamp || kind == value.Timestamptz:
+		return append(list, spelling{text: strings.TrimSuffix(strings.TrimSuffix(v.FormatText(nil), "+00"), " 00:00:00"), isDate: true})
+	}
+	return append(list, spelling{text: v.FormatText(nil)})
+}
+
+func isAlphanumeric(character rune) bool {
+	return unicode.IsLetter(character) || unicode.IsDigit(character)
+}
+
+func isDigits(text string) bool {
+	return !strings.ContainsFunc(text, func(character rune) bool { return character < '0' || character > '9' })
+}
+
+// foldText returns the letters and digits of text in lower case.
+func foldText(text string) string {
+	return strings.Map(func(character rune) rune {
+		if isAlphanumeric(character) {
+			return unicode.ToLower(character)
+		}
+		return -1
+	}, text)
+}
+
+// computeKey returns the same text for spellings that differ in case, punctuation, sign or padding zeros.
+// A decimal number keeps its point.
+func (s spelling) computeKey() string {
+	whole, fraction, hasPoint := strings.Cut(strings.Trim(s.text, " +-"), ".")
+	if hasPoint && isDigits(whole) && isDigits(fraction) {
+		return strings.TrimSuffix(strings.Trim(s.text, " +-0"), ".")
+	}
+	return strings.TrimLeft(foldText(s.text), "0")
+}
+
+// estimateEntropy returns roughly the decimal logarithm of the number of values that are as likely as s.
+// Round numbers are common, so trailing zeros count a quarter, and other repeated zeros half. A word counts
+// as one of 100,000 unless it is too long for one.
+func (s spelling) estimateEntropy() int {
+	if s.isDate {
+		return len(foldText(s.text)) - dateRedundancy
+	}
+	const commonWordDigits, longWordLength = 5, 10
+	significant := strings.TrimRight(s.text, "0.")
+	halfDigitCount, wordLength, previous := (len(s.text)-len(significant))/2, 0, ' '
+	for _, character := range significant {
+		if wordLength++; !unicode.IsLetter(character) {
+			wordLength = 0
+		}
+		switch {
+		case character == '0' && previous == '0':
+			halfDigitCount++
+		case utf8.RuneLen(character) > 2 && wordLength > 0:
+			halfDigitCount += 4 // a syllable or an ideograph
+		case isAlphanumeric(character) && (wordLength <= commonWordDigits || wordLength > longWordLength):
+			halfDigitCount += 2
+		}
+		previous = character
+	}
+	return halfDigitCount / 2
+}

@@ -1,0 +1,68 @@
+package sql
+
+import (
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+// expectation is the outcome of a call that the client has seen, and that a replay must reproduce.
+type expectation struct {
+	hasDigest bool
+	digest    uint64
+	// plainDigest is independent of which values are personal and of their references. It never leaves the gateway.
+	plainDigest uint64
+	// isDigestOutdated means that each dry run computes digest again, provided that it reproduces plainDigest.
+	isDigestOutdated bool
+}
+
+// invalidateDigest discards digest, which may be a hash of a value that has become personal.
+func (e *expectation) invalidateDigest() { e.digest, e.isDigestOutdated = 0, true }
+
+// ExpectResult makes replay fail with 40001 unless call has the same result there. result must come
+// from the last Run, a reconnaissance, and must not have been passed to Reveal.
+func (t *Transaction) ExpectResult(call *Call, result *Result) {
+	call.expectation, t.isInteractive = t.newResultExpectation(call, result), true
+}
+
+func (t *Transaction) newResultExpectation(call *Call, result *Result) expectation {
+	var rows codec.Writer
+	for _, row := range result.Rows {
+		encodeRow(&rows, row)
+	}
+	digest := computeDigest(result.Tag, rows, result.Notices)
+	if !call.Prepared.ReturnsPersonal {
+		return expectation{hasDigest: true, digest: digest, plainDigest: digest}
+	}
+	rows = rows[:0]
+	for _, row := range result.Rows {
+		for _, v := range row {
+			if v.IsReference() && v.GetReference().Owner == t.environment.ReferenceOwner {
+				encoded, _ := t.attempt.store.Resolve(v.GetReference().Reference) // Run has defined it
+				rows = append(rows, encoded...)
+			} else {
+				v.Encode(&rows)
+			}
+		}
+	}
+	return expectation{hasDigest: true, digest: digest, plainDigest: computeDigest(result.Tag, rows, result.Notices)}
+}
+
+func newFailureExpectation(failure *sqlerr.Error) expectation {
+	return expectation{hasDigest: true, digest: computeFailureDigest(failure), plainDigest: xxhash.Sum64String(string(failure.Code))}
+}
+
+// renewDigest takes the outcome of a dry run of call. If the client saw another, the replay gives 40001.
+func (t *Transaction) renewDigest(call *Call, result *Result, err error) {
+	var renewed expectation
+	if failure := eval.FindRecoverableError(err); failure != nil {
+		renewed = newFailureExpectation(failure)
+	} else if err == nil {
+		renewed = t.newResultExpectation(call, result)
+	}
+	if renewed.plainDigest == call.plainDigest {
+		call.digest = renewed.digest
+	}
+}
