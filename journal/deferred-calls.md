@@ -41,3 +41,21 @@ slots allow at that latency. The idle CPU of one of the region's nodes was 0.24 
 
 With the division of work removed, so that all zones race for every call, the test across a cut and kills
 still passes. It fails if `dequeue_call` then also ignores a missing entry.
+
+## Expensive calls
+
+600 calls of 0.4 s each finished 8 in 100 s, with 2,764 retries. The 128 slots were sized for calls that wait
+for another region. Calls that compute shared the processors until all of them timed out, and then started again.
+
+| Option | Result |
+|---|---|
+| Fewer slots | Not built: cross-border throughput is slots divided by the round trip |
+| One dry run at a time | Not built: a dry run also waits for rows and may call `pg_sleep` |
+| Stop a dry run after 3 ms of computing, and repeat it in turn | No timeouts. But the waiting calls filled all slots, and a call that had to be retried twice took 109 s to fail |
+| The same, with at most 32 waiters | Chosen. That test takes 46 s, of which 36 s are the three timeouts and their backoff |
+
+The pause after a turn is a time and not the wait for the call's outcome, because a cut could hold that for 10 s.
+
+With two regions on a shared machine, one run: 600 calls of 0.3 s completed 59 in 60 s, with no retry or
+duplicate on the node that was sampled. `/readyz` still failed 41 of 156 probes. The likely cause is that each replay occupies
+the executor for about the 300 ms that the probe allows.

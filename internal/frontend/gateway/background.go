@@ -31,8 +31,9 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	workers.Go(func() { g.reportPurges(ctx) })
 	workers.Go(func() { g.runSchemaWork(ctx) })
 	workers.Go(func() { g.settleAbandonedStages(ctx) })
+	pacer := newCallPacer()
 	for home := range g.Topology.GetHomes().All() {
-		workers.Go(func() { g.runCallQueue(ctx, home) })
+		workers.Go(func() { g.runCallQueue(ctx, pacer, home) })
 	}
 	workers.Wait()
 }

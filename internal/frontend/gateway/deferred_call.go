@@ -1,7 +1,9 @@
 package gateway
 
 import (
+	"context"
 	"errors"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -20,26 +22,36 @@ const (
 	stepFailed    deferredStep = "failed"
 	// stepRetried means a transient error, after which the entry may or may not be in its queue.
 	stepRetried deferredStep = "retried"
+	// stepPostponed means that the call is expensive, and that enough others are waiting.
+	stepPostponed deferredStep = "postponed"
 	// stepSkipped means that another transaction had taken the entry, or was pending on it, and
 	// stepDuplicated that this became known only after a record was sequenced.
 	stepSkipped    deferredStep = "skipped"
 	stepDuplicated deferredStep = "duplicated"
 )
 
-var deferredSteps = [...]deferredStep{stepCompleted, stepRequeued, stepFailed, stepRetried, stepSkipped, stepDuplicated}
+var deferredSteps = [...]deferredStep{stepCompleted, stepRequeued, stepFailed, stepRetried, stepPostponed, stepSkipped, stepDuplicated}
 
-// advanceDeferredCall runs the call of an entry in the queue for the home awaited, moves it to another
-// queue, or records its failure.
-func (g *Gateway) advanceDeferredCall(entry storage.KeyVersion, awaited txn.Home) deferredStep {
-	call := sql.DecodeDeferredCall(entry.Row)
-	s := newSession(g, &Settings{StatementTimeout: internalTimeout, Role: call.Role})
-	s.startCall()
-	s.observe(entry.Position)
-	if !s.isEntryAvailable(entry.Key) {
-		return stepSkipped
+// advanceCall runs the call of an entry, moves it to another queue, or records its failure.
+func (q *callQueue) advanceCall(ctx context.Context, entry storage.KeyVersion) deferredStep {
+	g := q.gateway
+	attempt := &deferredAttempt{}
+	step, err := q.attemptCall(attempt, entry)
+	if errors.Is(err, errNeedsTurn) {
+		if !q.pacer.acquireTurn(ctx, entry.Key) {
+			return stepPostponed
+		}
+		attempt = &deferredAttempt{mayCompute: true}
+		step, err = q.attemptCall(attempt, entry)
+		q.pacer.releaseTurn(attempt.runTime)
 	}
-	step, err := s.runDeferredCall(call, entry.Key, awaited)
-	if err != nil && !sql.IsEntryGone(err) && !isTransient(err) {
+	isFinal := err != nil && !sql.IsEntryGone(err) && !isTransient(err)
+	if !isFinal && sqlerr.HasCode(err, sqlerr.QueryCanceled) {
+		// A timeout during an outage says nothing about the call.
+		attempt.startCall()
+		isFinal = attempt.awaitHomes(txn.NewHomeSet(g.region).With(q.awaited)) == nil && !q.pacer.recordTimeout(entry.Key)
+	}
+	if isFinal {
 		step, err = stepFailed, g.writeInternal(sql.NewFailureReport(entry.Key, sqlerr.Convert(err)))
 	}
 	switch {
@@ -49,6 +61,18 @@ func (g *Gateway) advanceDeferredCall(entry storage.KeyVersion, awaited txn.Home
 		return stepRetried
 	}
 	return step
+}
+
+func (q *callQueue) attemptCall(a *deferredAttempt, entry storage.KeyVersion) (deferredStep, error) {
+	call := sql.DecodeDeferredCall(entry.Row)
+	a.session = newSession(q.gateway, &Settings{StatementTimeout: internalTimeout, Role: call.Role})
+	a.checkInterrupt = a.checkRunTime
+	a.startCall()
+	a.observe(entry.Position)
+	if !a.isEntryAvailable(entry.Key) {
+		return stepSkipped, nil
+	}
+	return a.runCall(call, entry.Key, q.awaited)
 }
 
 // isEntryAvailable reports whether the entry exists with no transaction pending on it. An attempt that
@@ -74,23 +98,27 @@ func isTransient(err error) bool {
 	return false
 }
 
-func (s *session) runDeferredCall(call *sql.DeferredCall, key txn.Key, awaited txn.Home) (deferredStep, error) {
-	t, err := s.newDeferredTransaction(call, key)
+func (a *deferredAttempt) runCall(call *sql.DeferredCall, key txn.Key, awaited txn.Home) (deferredStep, error) {
+	t, err := a.newDeferredTransaction(call, key)
 	if err != nil {
 		return stepFailed, err
 	}
-	guess, err := s.reconnoiter(t, false)
+	startedAt := time.Now()
+	guess, err := a.reconnoiter(t, false)
 	if errors.Is(err, errRestart) {
 		// The second run of a routine that writes global rows gives the error that refuses it.
-		guess, err = s.reconnoiter(t, false)
+		guess, err = a.reconnoiter(t, false)
 	}
 	if err != nil {
 		return stepFailed, err
 	}
-	if target := s.gateway.selectQueue(guess.recorder.GetAccesses().CollectHomes(), awaited); target != awaited {
-		return stepRequeued, s.gateway.writeInternal(sql.NewRequeue(key, target))
+	if target := a.gateway.selectQueue(guess.recorder.GetAccesses().CollectHomes(), awaited); target != awaited {
+		return stepRequeued, a.gateway.writeInternal(sql.NewRequeue(key, target))
 	}
-	_, err = s.write(t)
+	// The transaction gets the whole timeout, as a client's does.
+	a.mayCompute, a.runTime = true, time.Since(startedAt)
+	a.startCall()
+	_, err = a.write(t)
 	return stepCompleted, err
 }
 

@@ -35,6 +35,7 @@ var errHomeNotCurrent = errors.New("a home of the queue is not current")
 // does not depend on that division.
 type callQueue struct {
 	gateway *Gateway
+	pacer   *callPacer
 	awaited txn.Home
 	// heads is indexed by the zone whose share it describes.
 	heads [placement.ZonesPerRegion]shareHead
@@ -52,8 +53,8 @@ type shareHead struct {
 }
 
 // runCallQueue runs the calls that await a home, whenever that home is reachable, until ctx ends.
-func (g *Gateway) runCallQueue(ctx context.Context, awaited txn.Home) {
-	q := &callQueue{gateway: g, awaited: awaited, slots: make(chan struct{}, maxRunningCallCount)}
+func (g *Gateway) runCallQueue(ctx context.Context, pacer *callPacer, awaited txn.Home) {
+	q := &callQueue{gateway: g, pacer: pacer, awaited: awaited, slots: make(chan struct{}, maxRunningCallCount)}
 	defer q.workers.Wait()
 	for sleep(ctx, queuePollInterval) {
 		if !q.isRunnable() || q.runPass(ctx) != nil {
@@ -98,9 +99,9 @@ func (q *callQueue) observeHead(share int, key txn.Key) bool {
 	return time.Since(head.since) >= time.Duration(rank)*takeoverDelay
 }
 
-// startCall waits for a free slot, and runs the call of entry in it unless it is running already.
+// startCall waits for a free slot, and runs the call of entry in it unless it is running or postponed.
 func (q *callQueue) startCall(ctx context.Context, entry storage.KeyVersion) error {
-	if _, isRunning := q.running.Load(string(entry.Key)); isRunning {
+	if _, isRunning := q.running.Load(string(entry.Key)); isRunning || q.pacer.isPostponed(entry.Key) {
 		return nil
 	}
 	select {
@@ -114,7 +115,7 @@ func (q *callQueue) startCall(ctx context.Context, entry storage.KeyVersion) err
 	}
 	q.running.Store(string(entry.Key), struct{}{})
 	q.workers.Go(func() {
-		step := q.gateway.advanceDeferredCall(entry, q.awaited)
+		step := q.advanceCall(ctx, entry)
 		if q.gateway.DeferredSteps.WithLabelValues(string(step)).Inc(); step == stepRetried {
 			sleep(ctx, retryDelay)
 		}

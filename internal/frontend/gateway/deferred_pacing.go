@@ -1,0 +1,113 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"math/rand/v2"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/cache"
+)
+
+// A cheap call mostly waits for the logs, so many run at once. Calls that compute would share the processors
+// until all time out, and each then occupies the one executor of every node. So those take turns.
+
+const (
+	// maxCheapRunTime is how long a dry run may compute without a turn.
+	maxCheapRunTime = 3 * time.Millisecond
+	// pauseFactor is the mean time from the end of an expensive dry run to the next turn, in durations of that
+	// run. The three zones then use half of an executor.
+	pauseFactor = 5
+	// maxWaiterCount bounds the slots that wait for a turn, so that the others stay free for cheap calls.
+	maxWaiterCount = maxRunningCallCount / 4
+
+	// maxTimeoutCount is the number of timeouts on one node at which a call fails.
+	maxTimeoutCount = 3
+	// callRecordCapacity bounds callPacer.records.
+	callRecordCapacity = 1 << 17
+)
+
+var errNeedsTurn = errors.New("the deferred call exceeds maxCheapRunTime")
+
+// callPacer is shared by all queues of a node.
+type callPacer struct {
+	// turn has an element while an expensive call runs, and during the pause after it. waiters has one for
+	// each call that waits for it.
+	turn, waiters chan struct{}
+	// records is keyed by the key of a queue entry.
+	records *cache.Cache[callRecord]
+}
+
+// callRecord is what the earlier attempts of this node have shown about a call.
+type callRecord struct {
+	isExpensive  bool
+	timeoutCount int
+	retryAt      time.Time
+}
+
+func newCallPacer() *callPacer {
+	return &callPacer{turn: make(chan struct{}, 1), waiters: make(chan struct{}, maxWaiterCount), records: cache.New[callRecord](callRecordCapacity)}
+}
+
+// acquireTurn returns false if too many calls are waiting, or if ctx ends first.
+func (p *callPacer) acquireTurn(ctx context.Context, key txn.Key) bool {
+	select {
+	case p.waiters <- struct{}{}:
+		defer func() { <-p.waiters }()
+	default:
+		record, _ := p.records.GetBytes(key)
+		record.isExpensive = true
+		p.records.Put(string(key), record, 1)
+		return false
+	}
+	select {
+	case p.turn <- struct{}{}:
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}
+
+// releaseTurn takes the duration of the call's dry run if the call was submitted, and else 0. The pause is
+// random, so that zones that work on one share do not keep starting the same call.
+func (p *callPacer) releaseTurn(runTime time.Duration) {
+	pause := pauseFactor * runTime
+	time.AfterFunc(pause/2+rand.N(pause+1), func() { <-p.turn })
+}
+
+// recordTimeout doubles the backoff of the call at key, and reports whether it may be retried.
+func (p *callPacer) recordTimeout(key txn.Key) bool {
+	record, _ := p.records.GetBytes(key)
+	record.timeoutCount++
+	record.retryAt = time.Now().Add(retryDelay << min(record.timeoutCount, maxTimeoutCount))
+	p.records.Put(string(key), record, 1)
+	return record.timeoutCount < maxTimeoutCount
+}
+
+// isPostponed reports whether the call at key is backing off, or would get no turn.
+func (p *callPacer) isPostponed(key txn.Key) bool {
+	record, isFound := p.records.GetBytes(key)
+	return isFound && (time.Now().Before(record.retryAt) || record.isExpensive && len(p.waiters) > maxWaiterCount/2)
+}
+
+// deferredAttempt is the session of one attempt on a queue entry.
+type deferredAttempt struct {
+	*session
+	// mayCompute lifts maxCheapRunTime, which counts from firstPollAt.
+	mayCompute  bool
+	firstPollAt time.Time
+	// runTime is the duration of the dry run, once the call proceeds to be sequenced.
+	runTime time.Duration
+}
+
+// checkRunTime is the attempt's sql.Environment.Interrupt. Only a run that computes polls it.
+func (a *deferredAttempt) checkRunTime() error {
+	if a.firstPollAt.IsZero() {
+		a.firstPollAt = time.Now()
+	}
+	if !a.mayCompute && time.Since(a.firstPollAt) > maxCheapRunTime {
+		return errNeedsTurn
+	}
+	return a.checkDeadline()
+}
