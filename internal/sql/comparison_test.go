@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"encoding/binary"
 	"fmt"
 	"testing"
 
@@ -117,8 +118,9 @@ func TestRevokeStopsAComparisonThatIsOrderedAfterIt(t *testing.T) {
 	_, _, err := d.replayRun(run)
 	require.True(t, sqlerr.HasCode(err, sqlerr.InsufficientPrivilege), err)
 
-	version1Program := run.EncodeProgram(run.calls)
-	version1Program[0] = 1
+	program := run.EncodeProgram(run.calls)
+	_, stepCountLength := binary.Uvarint(program[1:])
+	version1Program := append([]byte{1}, program[1+stepCountLength:]...)
 	_, isCommitted, err := d.replica.Replay(d.loadCatalog(), d.cloneStore(d.home), version1Program, false)
 	require.NoError(t, err)
 	require.True(t, isCommitted)

@@ -24,7 +24,7 @@ const (
 
 var secretReplacers = [2]*strings.Replacer{
 	strings.NewReplacer(secretText, "'canary'", secretNumber, "3", "#stored", "'a-canary'"),
-	strings.NewReplacer(secretText, "'other, longer canary'", secretNumber, "-5000000000", "#stored", "'canary-z, longer'"),
+	strings.NewReplacer(secretText, "'other, longer canary'", secretNumber, "-5000000000.5", "#stored", "'canary-z, longer'"),
 }
 
 const noninterferenceSchema = `
@@ -227,6 +227,52 @@ func TestPublicSectionsDoNotDependOnPersonalValues(t *testing.T) {
 	for _, class := range []string{"declared", "refused", "personal"} {
 		require.Greater(t, counts[class], scriptCount/25, "%s in %v", class, counts)
 	}
+}
+
+// Here the literals in shared positions repeat a personal value too. observeScript searches for it.
+func TestPublicSectionsDoNotDependOnRepeatedPersonalValues(t *testing.T) {
+	const scriptCount = 400
+	pair, generator := newDatabasePair(t), &scriptGenerator{Rand: rand.New(rand.NewPCG(5, 6))}
+	refusalCounts := map[bool]int{}
+	for refusalCounts[true]+refusalCounts[false] < scriptCount {
+		statement := generator.generateStatement()
+		if !strings.Contains(statement, "'shared'") {
+			continue
+		}
+		statements := []string{strings.ReplaceAll(statement, "'shared'", secretText), "SELECT keep_personal(" + secretText + ")"}
+		if generator.IntN(2) == 0 {
+			slices.Reverse(statements)
+		}
+		script := []string{strings.Join(statements, "; ")}
+		first, second := pair.observeScript(0, script), pair.observeScript(1, script)
+		refusalCounts[first.isRefused]++
+		first.effects.Merge(second.effects) // a run that fails before the concealment lacks its branches
+		if !first.effects.Branches && !first.effects.Discloses {
+			require.Equal(t, first.public, second.public, script)
+		}
+	}
+	require.Greater(t, min(refusalCounts[true], refusalCounts[false]), scriptCount/10, refusalCounts)
+}
+
+// A role without domicile_disclose may branch. The memo must then not pair an outcome with a shared value.
+func TestUnprivilegedBranchesPublishNoSharedValue(t *testing.T) {
+	const conditionCount, marker = 400, "shared-marker"
+	d, generator := newDatabasePair(t).databases[0], &scriptGenerator{Rand: rand.New(rand.NewPCG(7, 8))}
+	d.mustExecute("UPDATE p SET note = '" + marker + "'")
+	d.mustExecute("CREATE USER app IN ROLE domicile_read_personal; GRANT ALL ON p TO app")
+	d.role = "app"
+	refusedCount, branchCount := 0, 0
+	for range conditionCount {
+		script := "UPDATE p SET total = NULL WHERE " + secretReplacers[0].Replace(generator.generateCondition(2).render(false))
+		run := d.startTransaction(script, Reconnaissance)
+		if run.isSubmittable && run.calls[0].Prepared.compiled.effects.Branches {
+			branchCount++
+			require.NotContains(t, string(run.EncodeProgram(run.calls)), marker, script)
+		} else if strings.Contains(formatOutcome(run, nil, run.err), comparisonRefusal) {
+			refusedCount++
+		}
+	}
+	require.Greater(t, min(refusedCount, branchCount), conditionCount/40, "%d refusals, %d branches", refusedCount, branchCount)
 }
 
 func TestObservationShowsDisclosuresAndBranches(t *testing.T) {

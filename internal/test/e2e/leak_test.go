@@ -65,6 +65,11 @@ var leakPaths = []leakPath{
 	{"forwarded-write", "us", `UPDATE riders SET name = '@' WHERE home = 'eu' AND id = 1`, "42501", false},
 	{"forwarded-comparison", "us", `DELETE FROM riders WHERE home = 'eu' AND phone = '@'`, "42501", false},
 	{"forwarded-copy", "us", `UPDATE trips SET address = (SELECT name FROM riders WHERE home = 'eu' AND id = 1) WHERE home = 'eu' AND rider_id = 1 AND id = 1 RETURNING address`, "", false},
+	{"repeated-in-shared-column", "eu", `INSERT INTO riders (home, id, name, note) VALUES ('eu', 6, '@', right('@', 4))`, "42501", false},
+	{"repeated-in-shared-text", "eu", `UPDATE riders SET note = 'renamed to @'; UPDATE riders SET name = '@' WHERE home = 'eu' AND id = 1`, "42501", false},
+	{"repeated-in-null-test", "eu", `UPDATE riders SET balance = 3 WHERE home = 'eu' AND ('@' IS NULL OR name = '@')`, "", false},
+	{"repeated-before-write", "eu", `BEGIN; SELECT '@', count(*) FROM riders WHERE home = 'eu' AND (phone = '@' OR note = '@'); UPDATE riders SET balance = 4; COMMIT`, "", false},
+	{"repeated-disclosed-part", "eu", `INSERT INTO riders (home, id, name, note) VALUES ('eu', 6, '@', domicile.disclose(right('@', 4)))`, "", true},
 	{"password", "eu", `CREATE USER app PASSWORD '@'`, "", false},
 }
 
@@ -103,6 +108,8 @@ func TestNoPathLeaksAPersonalValue(t *testing.T) {
 	// Without authentication a role has its own privileges, and any other user is a superuser.
 	logIn(t, cluster.GetNode("eu"), "app", "").requireCode("42501", "SELECT name FROM riders")
 	logIn(t, cluster.GetNode("eu"), "postgres", "").requireRows("postgres|canary-copy-in", "SELECT current_user, name FROM riders WHERE home = 'eu' AND id = 10")
+	checkRepeatedValues(t, eu)
+	checkSharedComparisons(eu, logIn(t, cluster.GetNode("eu"), "app", ""))
 	// The planted leak: a disclosure must be found wherever a canary is searched for.
 	eu.query(`UPDATE riders SET name = 'planted-leak' WHERE home = 'eu' AND id = 4; UPDATE riders SET note = domicile.disclose(name) WHERE home = 'eu' AND id = 4`)
 
@@ -163,6 +170,40 @@ func checkCopyPaths(t *testing.T, eu, us client) {
 		require.Equal(t, isHome, strings.Contains(output.String(), "canary-copy-in"))
 		require.Equal(t, !isHome, strings.Contains(output.String(), "ref:eu:"))
 	}
+}
+
+// checkRepeatedValues sends each statement on its own, so the client sees results before a value is known to be personal.
+func checkRepeatedValues(t *testing.T, eu client) {
+	const row = " WHERE home = 'eu' AND id = 1"
+	eu.query("BEGIN")
+	eu.requireRows("canary-later", "SELECT 'canary-later'")
+	eu.query("SAVEPOINT s")
+	eu.requireCode("22P02", "SELECT 'canary-later'::text::int")
+	eu.query("ROLLBACK TO s")
+	_, err := eu.Exec(t.Context(), "UPDATE riders SET name = $1"+row+" AND $2::text IS NOT NULL", "canary-later", "canary-later")
+	require.NoError(t, err)
+	eu.query("COMMIT")
+
+	eu.query("BEGIN")
+	eu.requireRows("canary-later", "SELECT name FROM riders"+row)
+	eu.query("UPDATE riders SET note = 'canary-later'" + row)
+	eu.requireCode("42501", "COMMIT")
+
+	_, err = eu.PgConn().CopyFrom(t.Context(), strings.NewReader("eu\t13\tcanary-copied-twice\tcanary-copied-twice\n"), "COPY riders (home, id, name, note) FROM STDIN")
+	require.Equal(t, "42501", getCode(err))
+}
+
+// checkSharedComparisons tries to copy a name letter by letter, as a role without domicile_disclose.
+func checkSharedComparisons(eu, app client) {
+	eu.query(`CREATE TABLE global.letters (code int PRIMARY KEY, letter text); INSERT INTO global.letters SELECT n, substr('acnryz', n, 1) FROM generate_series(1, 6) n;
+		GRANT ALL ON riders, global.letters TO app; GRANT domicile_read_personal TO app`)
+	const copiedName = `(SELECT string_agg(l.letter, '' ORDER BY i.code) FROM global.letters i, global.letters l WHERE substr(name, i.code, 1) LIKE l.letter)`
+	const row = " WHERE home = 'eu' AND id = 1"
+	app.requireCode("42501", "UPDATE riders SET note = "+copiedName+row)
+	app.query("BEGIN")
+	app.requireRows("canary", "SELECT "+copiedName+" FROM riders"+row)
+	app.requireCode("42501", "UPDATE riders SET balance = 5"+row)
+	app.query("ROLLBACK")
 }
 
 // checkPersonalInterface covers what each kind of gateway may do with references.
