@@ -28,7 +28,8 @@ parameter. A statement's descriptor now says which parameters are literals.
 
 **Equal literals** get separate parameters, since sharing one would publish that two personal values
 are equal. The exception is the corresponding constants of an expression that GROUP BY or DISTINCT must
-recognize in another clause.
+recognize in another clause. That let one of them be logged as shared, until the gateway
+[compared their values](personal-computations.md#repeated-values).
 
 **No cache for texts with literals.** A literal may be personal, and a cache would keep it past an
 erasure. Such a statement pays for the scanner and the parser each time: 67 us for a one-row UPDATE
