@@ -20,6 +20,8 @@ The rejected options below were reasoned about, not built.
 | Correlated subqueries | A hash table per FROM item and key prefix, kept for the statement. It serves `EXISTS`, scalar subqueries and `LATERAL` alike. It starts at the fifth run with 64 rows and grows fourfold | A semi join operator, which covers only `EXISTS` in `WHERE`. One table of all rows, which would read every home for `b.home = a.home` |
 | `SKIP LOCKED`, `NOWAIT` | 0A000. PostgreSQL's answer needs row locks across gateways | |
 
+The `NOT EXISTS` on 20,000 rows now takes 0.2 s (one run, two regions on a loaded machine).
+
 A deferred error can vanish where PostgreSQL reports it, as in a grouped subquery whose failing row a join discards.
 No row is wrong in that case.
 

@@ -5,6 +5,8 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // missingFunctionNames lists the other functions of PostgreSQL 15 that users may call, and that are not
@@ -21,4 +23,10 @@ func IsMissingFunction(name string, argumentCount int) bool {
 	_, isListed := slices.BinarySearch(sortedMissingFunctions, name)
 	_, isFormListed := slices.BinarySearch(sortedMissingFunctions, name+"/"+strconv.Itoa(argumentCount))
 	return isListed || isFormListed || IsUnsupported(name)
+}
+
+// IsMissingOperator is IsMissingFunction for a binary operator.
+func IsMissingOperator(name string, left, right value.Kind) bool {
+	return slices.Contains([]string{"~<~", "~<=~", "~>=~", "~>~"}, name) || left == value.JSON && (name == "#>" || name == "#>>") ||
+		left == value.JSONB && name == "-" && right == value.Array+value.Text
 }

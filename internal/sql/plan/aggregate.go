@@ -42,7 +42,7 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 	for _, argument := range node.Args {
 		a.inputs = append(a.inputs, b.bindInClause(clause, argument))
 	}
-	a.function = abortOnError(builtin.ResolveAggregate(name, listTypes(a.inputs)))
+	a.function = b.resolveAggregate(name, a.inputs)
 	a.inputs = b.coerceArguments(a.inputs, a.function.Parameters)
 	arguments := slices.Clip(a.inputs)
 	for _, sortNode := range node.AggOrder {
@@ -75,6 +75,13 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 	a.result = b.newTemporary(typ, arguments...)
 	q.aggregates = append(q.aggregates, a)
 	return b.recordUse(a.result.newRead())
+}
+
+func (b *compiler) resolveAggregate(name string, args []*expr) *builtin.Aggregate {
+	if (name == "min" || name == "max") && len(args) == 1 && args[0].typ.Kind.IsArray() && !b.scope.IsVersion1 {
+		abortUnsupported("%s of an array", name)
+	}
+	return abortOnError(builtin.ResolveAggregate(name, listTypes(args)))
 }
 
 func abortMissingStar() {

@@ -122,7 +122,7 @@ func (b *compiler) resolveWindowFunction(call *windowCall) value.Type {
 }
 
 func (b *compiler) resolveWindowAggregate(call *windowCall) value.Type {
-	call.aggregate = abortOnError(builtin.ResolveAggregate(call.name, listTypes(call.args)))
+	call.aggregate = b.resolveAggregate(call.name, call.args)
 	call.args = b.coerceArguments(call.args, call.aggregate.Parameters)
 	typ := call.aggregate.Result
 	// Counting needs only the nullness of a personal value.

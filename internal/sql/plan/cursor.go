@@ -40,6 +40,9 @@ func buildLazyCache(input *operator, registers []int, cacheIndex int) *operator 
 		}
 		for index := 0; ; index++ {
 			if index == cached.rows.rowCount {
+				if index > 0 {
+					cached.rows.restoreRow(c, index-1) // input may still use its last row, which another reader has replaced
+				}
 				_, hasRow := cached.cursor.resume()
 				if !hasRow {
 					return cached.cursor.err

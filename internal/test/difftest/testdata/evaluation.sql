@@ -59,6 +59,7 @@ BEGIN; WITH c AS (SELECT nextval('draws') n FROM cells) UPDATE cells SET v = v +
 BEGIN; UPDATE cells SET v = nextval('draws') RETURNING currval('draws'); SELECT * FROM cells; ROLLBACK
 WITH c AS (SELECT id, nextval('draws') n FROM cells) INSERT INTO cells SELECT id + 10, n FROM c LIMIT 2
 DELETE FROM cells WHERE id > 10 RETURNING v, nextval('draws')
+WITH c AS (SELECT id, unnest(ARRAY[7, 8]) u, random() FROM cells ORDER BY id) SELECT id, u, (SELECT b.id + a.id FROM c b LIMIT 1) FROM c a
 ? SELECT 1; DECLARE clearing CURSOR FOR SELECT clear_v(id) FROM cells
 
 -- A column of a subquery is evaluated only where it is needed.
@@ -159,6 +160,9 @@ WITH RECURSIVE r (n) AS (SELECT 1 UNION SELECT v + 1 FROM (SELECT n FROM r) s LE
 ? SELECT '{2024.127}'::text::date[]
 ? SELECT timestamp '12:00 2024-05-06'
 ? SELECT interval 'P0001-02-03'
+? SELECT '{}'::jsonb - ARRAY['a']
+? SELECT 'a' ~<~ 'b'
+? SELECT max(ARRAY[v]) FROM cells
 ? SELECT var_pop(1) OVER ()
 ? SELECT corr(v, id) FILTER (WHERE true) FROM cells
 ? SELECT rank(1) WITHIN GROUP (ORDER BY v) FROM cells
