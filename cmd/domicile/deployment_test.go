@@ -16,6 +16,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/membership"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
@@ -55,6 +56,7 @@ func TestSampleDeployment(t *testing.T) {
 			*address = net.JoinHostPort("127.0.0.1", fmt.Sprint(port))
 			port++
 		}
+		t.Cleanup(func() { require.NoError(t, membership.RemoveMarks(*node)) })
 		requireRun("cert", "node", "--dir", secrets, "--name", node.Name, "--region", node.Region)
 		requireRun("cert", "server", "--dir", secrets, "--name", node.Name, "--host", "127.0.0.1")
 	}

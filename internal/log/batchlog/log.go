@@ -179,6 +179,9 @@ func (l *Log) CheckPromise(promise raftlog.Promise) { l.group.CheckPromise(promi
 // ListAwaitedPeers is raftlog.Group.ListAwaitedPeers.
 func (l *Log) ListAwaitedPeers() []txn.NodeID { return l.group.ListAwaitedPeers() }
 
+// AcceptLoss is raftlog.Group.AcceptLoss.
+func (l *Log) AcceptLoss(abandoned []txn.NodeID) { l.group.AcceptLoss(abandoned) }
+
 // GetSourceState implements feed.Source.
 func (l *Log) GetSourceState() feed.SourceState {
 	return feed.SourceState{

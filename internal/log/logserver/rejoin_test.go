@@ -113,3 +113,28 @@ func TestStreamsAgreeUnderFaultsAndWipes(t *testing.T) {
 		})
 	}
 }
+
+func TestRegionResumesAfterRebootsAndAFailureWhileAZoneHasLongBeenDown(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	c.advance(time.Second)
+	zoneA, zoneB, zoneC := c.nodes[0], c.nodes[1], c.nodes[2]
+	requireCommit := func() {
+		t.Helper()
+		c.advance(4 * time.Second)
+		record := c.submitRecord(zoneB, txn.NewHomeSet(0))
+		c.advance(50 * time.Millisecond)
+		require.Contains(t, c.history.deliveredAt, homedID{record.ID, 0})
+	}
+	c.crashNode(zoneC)
+	c.advance(32 * time.Second)
+	for _, rebooted := range []*testNode{zoneB, zoneA} {
+		c.replaceDisk(rebooted, rebooted.fs.CrashClone(vfs.CrashCloneCfg{}))
+		requireCommit()
+		require.Zero(t, rebooted.server.GetStatus().CountRejoiningReplicas(true))
+	}
+	// Only the witness can now release the exclusion of zone c.
+	c.crashNode(zoneA)
+	c.startNode(zoneC)
+	requireCommit()
+}

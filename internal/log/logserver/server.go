@@ -177,10 +177,10 @@ type Status struct {
 	Replicas []ReplicaStatus
 }
 
-// IsRejoining reports whether the replica does not vote yet. One of a cross-region group counts only if
-// includesCrossRegion is set.
+// IsRejoining reports whether the replica does not vote yet, or not for every peer. One of a cross-region
+// group counts only if includesCrossRegion is set.
 func (r *ReplicaStatus) IsRejoining(includesCrossRegion bool) bool {
-	return r.Phase != raftlog.PhaseActive && (includesCrossRegion || !r.IsCrossRegion)
+	return (r.Phase != raftlog.PhaseActive || len(r.AwaitedPeers) > 0) && (includesCrossRegion || !r.IsCrossRegion)
 }
 
 // CountRejoiningReplicas returns the number of replicas for which IsRejoining holds.

@@ -94,6 +94,15 @@ func (s *Server) handlePromiseReport(m message.Message) error {
 	return nil
 }
 
+// handleExclusionRequest serves peers as well as witnessed nodes.
+func (s *Server) handleExclusionRequest(m message.Message) error {
+	reply, err := s.store.AnswerExclusionRequest(m, s.config.Rand)
+	if err == nil {
+		s.config.Send(reply)
+	}
+	return err
+}
+
 func (s *Server) handlePromiseReply(m message.Message) error {
 	recorded, err := decodePromises(m)
 	if err != nil {

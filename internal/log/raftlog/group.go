@@ -85,10 +85,13 @@ type Group struct {
 
 	rejoin          rejoinState
 	mark            *groupMark
+	exclusion       exclusionState
 	hasReportedLoss bool
 	promise         Promise
 	pendingReplies  []pendingReply
 	tickedAt        txn.Time
+	// highestPromisedTerm is the highest term in a promise that another node has recorded for this replica.
+	highestPromisedTerm uint64
 
 	role                      raft.StateType
 	leader                    txn.NodeID
@@ -131,15 +134,20 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 	g.node = node
 	g.startElectionTimer(now)
 	g.startRejoin()
+	g.startExclusion()
 	return g, nil
 }
 
-// Step handles a message from another replica of the group. An error means that the message
+// Step handles a message from a peer or a witness. An error means that the message
 // was invalid and is ignored.
 func (g *Group) Step(now txn.Time, m message.Message) error {
+	if m.Kind == message.ExclusionReply {
+		return g.receiveExclusionReply(m)
+	}
 	if m.From == g.self || !slices.Contains(g.config.Voters, m.From) {
 		return fmt.Errorf("node %d is not a peer in group %#x", m.From, g.config.ID)
 	}
+	g.setSilence(m.From, 0)
 	switch {
 	case g.failure != nil:
 		return nil
@@ -161,7 +169,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 		return err
 	}
 	g.store.RecordPromise(m.From, g.config.ID, promise)
-	if !g.admitMessage(decoded) {
+	if m.From == g.mark.exclusion.peer || !g.admitMessage(decoded) {
 		return nil
 	}
 	if g.failure = cmp.Or(g.failure, g.checkCommittedEntries(decoded)); g.failure != nil {
@@ -214,7 +222,9 @@ func (g *Group) Tick(now txn.Time) error {
 
 func (g *Group) advance(now txn.Time) {
 	defer g.recoverReadFailure()
-	g.tickRejoin(now, g.measureElapsed(now, g.tickedAt))
+	elapsed := g.measureElapsed(now, g.tickedAt)
+	g.tickRejoin(now, elapsed)
+	g.tickExclusion(elapsed)
 	g.tickedAt, g.failure = now, cmp.Or(g.failure, g.store.saveMark())
 	if g.failure != nil {
 		return
@@ -223,6 +233,7 @@ func (g *Group) advance(now txn.Time) {
 	err := errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
 	if g.failure = cmp.Or(g.failure, err); g.failure == nil {
 		g.sendReplies()
+		g.sendExclusionRequests(now)
 	}
 }
 

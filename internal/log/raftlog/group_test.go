@@ -46,9 +46,13 @@ type testCluster struct {
 	voters   []txn.NodeID
 	replicas []*testReplica
 	inFlight []message.Message
+	// witness holds exclusions as node witnessID. It is nil while it is down.
+	witness *Store
 	// holdMessage may be nil. A message for which it returns true stays in flight.
 	holdMessage func(message.Message) bool
 }
+
+const witnessID = 99
 
 func newTestCluster(t *testing.T) *testCluster { return newSizedTestCluster(t, 3, 0, Options{}) }
 
@@ -79,12 +83,17 @@ func (c *testCluster) startProcess(i int, fs, memory *vfs.MemFS) *testReplica {
 	config := newStoreConfig(fs)
 	config.Self, config.Groups, config.UnsafeTrustDisk = txn.NodeID(i+1), []GroupID{7}, c.options.UnsafeTrustDisk
 	config.GetMembershipVersion, config.MarkFS, config.MarkPath = c.options.GetMembershipVersion, memory, "mark"
+	config.ExclusionDelay = c.options.ExclusionDelay
+	var witnesses []txn.NodeID
+	if config.ExclusionDelay != 0 {
+		witnesses = []txn.NodeID{witnessID}
+	}
 	store, err := OpenOrSetAside(c.now, config)
 	require.NoError(c.t, err)
 	r := &testReplica{fs: fs, memory: memory, store: store}
 	r.group, err = store.StartGroup(c.now, GroupConfig{
 		Timing: Timing{50 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond},
-		ID:     7, Voters: c.voters, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		ID:     7, Voters: c.voters, Witnesses: witnesses, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Send: func(m message.Message) {
 			if bytes.Contains(m.Public, []byte("alice")) {
 				c.t.Fatal("a personal section is in Message.Public")
@@ -94,8 +103,34 @@ func (c *testCluster) startProcess(i int, fs, memory *vfs.MemFS) *testReplica {
 		},
 	}, r)
 	require.NoError(c.t, err)
+	// The witness records no promise.
+	r.group.CheckPromise(Promise{})
 	c.replicas[i] = r
 	return r
+}
+
+func (c *testCluster) isCutOff(node txn.NodeID) bool {
+	if node == witnessID {
+		return c.witness == nil
+	}
+	return c.replicas[node-1].isCutOff
+}
+
+func (c *testCluster) deliverMessage(m message.Message) {
+	to := &testReplica{store: c.witness}
+	if m.To != witnessID {
+		to = c.replicas[m.To-1]
+	}
+	switch {
+	case to.isPaused || c.isCutOff(m.From) || c.isCutOff(m.To):
+	case m.Kind == message.ExclusionRequest:
+		reply, err := to.store.AnswerExclusionRequest(m, c.random)
+		require.NoError(c.t, err)
+		reply.From = m.To
+		c.inFlight = append(c.inFlight, reply)
+	default:
+		require.NoError(c.t, to.group.Step(c.now, m))
+	}
 }
 
 func (c *testCluster) advanceWithError(duration time.Duration) error {
@@ -105,8 +140,8 @@ func (c *testCluster) advanceWithError(duration time.Duration) error {
 		for _, m := range messages {
 			if c.holdMessage != nil && c.holdMessage(m) {
 				c.inFlight = append(c.inFlight, m)
-			} else if to := c.replicas[m.To-1]; !to.isCutOff && !to.isPaused && !c.replicas[m.From-1].isCutOff {
-				require.NoError(c.t, to.group.Step(c.now, m))
+			} else {
+				c.deliverMessage(m)
 			}
 		}
 		for _, r := range c.replicas {

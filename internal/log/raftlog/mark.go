@@ -38,6 +38,7 @@ type groupMark struct {
 	isProven bool
 	// firstVoteTerm is above every term in which the replica may have forgotten its vote.
 	firstVoteTerm uint64
+	exclusion     exclusion
 }
 
 type mark struct {
@@ -58,6 +59,7 @@ func (m *mark) encode(w *codec.Writer) {
 	codec.PutList(w, m.groups, func(group groupMark, w *codec.Writer) {
 		w.PutBool(group.isProven)
 		w.PutUint(group.firstVoteTerm)
+		group.exclusion.encode(w)
 	})
 }
 
@@ -67,7 +69,7 @@ func decodeMark(data []byte) (decoded mark, isValid bool) {
 	decoded = mark{
 		historyID: r.GetString(), position: storePosition{segment: r.GetUint(), offset: r.GetUint()}, membershipVersion: r.GetUint(),
 		groups: codec.GetList(&r, func(r *codec.Reader) groupMark {
-			return groupMark{isProven: r.GetBool(), firstVoteTerm: r.GetUint()}
+			return groupMark{isProven: r.GetBool(), firstVoteTerm: r.GetUint(), exclusion: decodeExclusion(r)}
 		}),
 	}
 	return decoded, isValid && r.Finish() == nil

@@ -16,6 +16,8 @@ type peerReply struct {
 	lastEntry entryID
 	// isIntact is set if the peer has finished verifying and has no evidence of lost data.
 	isIntact, hasLostData bool
+	// exclusion is what the peer holds for this replica.
+	exclusion exclusion
 }
 
 // pendingReply answers a peer's query. It is built at the next Tick, when the log is current, and is
@@ -84,6 +86,7 @@ func (g *Group) encodeReply(reply *pendingReply) codec.Writer {
 	w.PutUint(lastEntry.index)
 	w.PutBool(g.rejoin.phase == PhaseTrailing || g.rejoin.phase == PhaseActive)
 	w.PutBool(g.log.state.hasLostData)
+	g.store.openExclusionRecord(replicaID{node: reply.peer, group: g.config.ID}, reply.nonce, g.config.Rand).exclusion.encode(&w)
 	g.store.RecordPromise(reply.peer, g.config.ID, Promise{}).Encode(&w)
 	return w
 }
@@ -93,14 +96,19 @@ func (g *Group) receiveReply(m message.Message) error {
 	_, nonce := r.GetUint(), r.GetFixed64()
 	reply := peerReply{
 		peer: m.From, term: r.GetUint(), lastEntry: entryID{term: r.GetUint(), index: r.GetUint()},
-		isIntact: r.GetBool(), hasLostData: r.GetBool(),
+		isIntact: r.GetBool(), hasLostData: r.GetBool(), exclusion: decodeExclusion(&r),
 	}
 	promise := DecodePromise(&r)
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("reply for group %#x: %w", g.config.ID, err)
 	}
 	g.checkPromise(promise)
-	if state := &g.rejoin; state.phase.isQuerying() && nonce == state.nonce {
+	state := &g.rejoin
+	if !state.phase.isQuerying() || nonce != state.nonce {
+		return nil
+	}
+	isUsable := g.adoptExclusion(reply)
+	if isUsable {
 		state.replies = append(slices.DeleteFunc(state.replies, func(old peerReply) bool { return old.peer == m.From }), reply)
 		g.hasWork = true
 	}

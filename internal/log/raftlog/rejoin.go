@@ -46,7 +46,7 @@ func (p Phase) String() string {
 
 func (p Phase) ignoresRaft() bool { return p == PhaseVerifying || p == PhaseFencing }
 
-func (p Phase) isQuerying() bool { return p.ignoresRaft() || p == PhaseTrailing }
+func (p Phase) isQuerying() bool { return p != PhaseActive }
 
 // entryID identifies the last entry of a log. Raft prefers the log with the higher one.
 type entryID struct{ term, index uint64 }
@@ -81,6 +81,9 @@ type rejoinState struct {
 	requiredEntry    entryID
 	hasRequiredEntry bool
 	requiredJob      uint64
+	// isLossAccepted and abandonedPeers are set by AcceptLoss.
+	isLossAccepted bool
+	abandonedPeers []txn.NodeID
 	// fenceTerm is set in PhaseCatchingUp.
 	fenceTerm uint64
 }
@@ -129,7 +132,9 @@ func (g *Group) CheckPromise(promise Promise) {
 
 // checkPromise makes the replica rejoin if its log does not cover promise.
 func (g *Group) checkPromise(promise Promise) {
-	if g.rejoin.phase != PhaseFencing && !g.store.config.UnsafeTrustDisk && !g.log.coversPromise(promise) {
+	g.highestPromisedTerm = max(g.highestPromisedTerm, promise.term)
+	isLossKnown := g.rejoin.phase == PhaseFencing || g.rejoin.phase == PhaseVerifying && g.rejoin.isLossAccepted
+	if !isLossKnown && !g.store.config.UnsafeTrustDisk && !g.log.coversPromise(promise) {
 		g.reportOldDisk("another node has recorded a later vote or acknowledgement")
 	}
 }
@@ -177,6 +182,10 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 			g.reportOldDisk("the leader has an acknowledgement beyond the end of the log")
 			return false
 		}
+		// Raft commits through that index without comparing entries. Only a new term makes the leader compare them.
+		if phase == PhaseTrailing && !g.matchesLeaderThrough(m.GetCommit(), m.GetTerm()) {
+			g.raiseTerm(m.GetTerm() + 1)
+		}
 	case raftpb.MsgAppResp:
 		if g.role == raft.StateLeader && !m.GetReject() && m.GetIndex() > lastIndex && m.GetTerm() == g.getTerm() {
 			g.reportLoss("a follower has committed entries beyond the end of the log")
@@ -199,6 +208,13 @@ func (g *Group) admitMessage(m *raftpb.Message) bool {
 	default:
 	}
 	return true
+}
+
+// matchesLeaderThrough reports whether the log is known to equal that of the leader of term through index. An
+// old disk may hold entries there that this leader had replaced.
+func (g *Group) matchesLeaderThrough(index, term uint64) bool {
+	entryTerm, _ := g.log.Term(index) // 0 for a missing entry
+	return index <= g.log.state.commit || entryTerm == term || g.promise.term == term && g.promise.index >= index
 }
 
 // notePromise records a message whose contents have become durable.
@@ -234,6 +250,8 @@ func (g *Group) tickRejoin(now txn.Time, elapsed time.Duration) {
 		g.tickVerifying(now, elapsed)
 	case PhaseFencing:
 		g.tickFencing()
+	case PhaseCatchingUp:
+		g.tickCatchingUp()
 	default:
 	}
 	state := &g.rejoin
@@ -248,6 +266,11 @@ func (g *Group) tickRejoin(now txn.Time, elapsed time.Duration) {
 
 func (g *Group) getQuorumSize() int { return len(g.config.Voters)/2 + 1 }
 
+// meetsEveryQuorum reports whether any peerCount peers include a member of every quorum.
+func (g *Group) meetsEveryQuorum(peerCount int) bool {
+	return peerCount > len(g.config.Voters)-g.getQuorumSize()
+}
+
 // getFenceTerm returns a term above every term that has had a candidate, if the intact peers include a member of every quorum.
 func (peers replySummary) getFenceTerm() uint64 { return peers.highestTerm + 2 }
 
@@ -256,10 +279,20 @@ func (peers replySummary) getFenceTerm() uint64 { return peers.highestTerm + 2 }
 // lost acknowledgements.
 func (g *Group) tickFencing() {
 	peers := g.rejoin.summarizeReplies()
-	if peers.intactCount > len(g.config.Voters)-g.getQuorumSize() {
+	if g.meetsEveryQuorum(peers.intactCount) {
 		g.raiseTerm(peers.getFenceTerm())
 		g.enterPhase(PhaseCatchingUp)
 		g.rejoin.fenceTerm = peers.getFenceTerm()
+	}
+}
+
+// tickCatchingUp ends the phase if no peer has a longer log. Rebooted peers may be trailing this replica's log,
+// and then elect no other leader.
+func (g *Group) tickCatchingUp() {
+	peers := g.rejoin.summarizeReplies()
+	if g.hasAllReplies() && g.meetsEveryQuorum(peers.intactCount) && g.log.getLastEntryID().compare(peers.highestEntry) >= 0 {
+		g.log.setLossMark(false)
+		g.startTrailing(max(peers.highestTerm, g.rejoin.fenceTerm-1), peers.highestEntry)
 	}
 }
 

@@ -35,10 +35,12 @@ type Options struct {
 	// GetMembershipVersion, unless nil, returns a number that changes when the node learns that a voter has
 	// moved to another process, before any later message is delivered.
 	GetMembershipVersion func() uint64
-	// MarkPath, unless empty, is the store's mark in MarkFS, which must lose its files whenever the machine does
-	// not keep them current. Without a mark, every start needs the proof that one after a reboot does.
+	// MarkPath, unless empty, is the store's mark in MarkFS, which no backup or restore may cover. Without a mark,
+	// every start needs the same proof as one after a reboot.
 	MarkPath string
 	MarkFS   vfs.FS
+	// ExclusionDelay is how long a peer must be silent before a replica excludes it. The default is 30 s.
+	ExclusionDelay time.Duration
 }
 
 // Config configures a Store.
@@ -85,6 +87,7 @@ type Store struct {
 	firstNewSegment uint32
 	promises        promiseTable
 	mark            markFile
+	exclusions      map[replicaID]*exclusionRecord
 	// setAsidePaths lists the personal directories of earlier, corrupt stores.
 	setAsidePaths []string
 	removals      []*personalRemoval
@@ -108,7 +111,7 @@ func Open(now txn.Time, config Config) (*Store, error) {
 	config.CacheBytes = cmp.Or(config.CacheBytes, 4<<20)
 	zeros := make([]byte, config.PreallocationBytes)
 	s := &Store{
-		config:   config,
+		config: config, exclusions: map[replicaID]*exclusionRecord{},
 		public:   directory{fs: config.FS, path: config.FS.PathJoin(config.Directory, PublicDirectory), zeros: zeros},
 		personal: directory{fs: config.FS, path: config.FS.PathJoin(config.Directory, PersonalDirectory), zeros: zeros},
 	}

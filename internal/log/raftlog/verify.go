@@ -10,7 +10,8 @@ import (
 // Nothing on an old disk shows that it is old, so a started replica votes only on one of these proofs:
 //
 //   - The store has matched its mark, in which the replica is proven.
-//   - Every peer has replied. The replica then acts as if it had the highest term and log among them.
+//   - Every peer has replied, but for an excluded one. The replica then acts as if it had the highest term
+//     and log among them.
 //   - A quorum of intact peers has replied. It then awaits a leader that they elect without it.
 //
 // No timeout replaces a proof, and evidence of lost data overrides each of them.
@@ -44,16 +45,21 @@ func (state *rejoinState) summarizeReplies() (summary replySummary) {
 
 // isAwaited reports whether voter may share a commit with this replica, and has not replied in this phase.
 func (g *Group) isAwaited(voter txn.NodeID) bool {
-	return voter != g.self && !slices.ContainsFunc(g.rejoin.replies, func(reply peerReply) bool { return reply.peer == voter })
+	isExempt := voter == g.self || slices.Contains(g.rejoin.abandonedPeers, voter) || g.rejoin.phase != PhaseFencing && g.isExclusionConfirmed(voter)
+	return !isExempt && !slices.ContainsFunc(g.rejoin.replies, func(reply peerReply) bool { return reply.peer == voter })
 }
 
 func (g *Group) hasAllReplies() bool { return !slices.ContainsFunc(g.config.Voters, g.isAwaited) }
 
 // ListAwaitedPeers returns the peers that a replica needs before it is active: those that have not replied,
 // have no intact log to fence it, or have entries that it lacks. It is empty if the replica needs only a leader.
+// An active replica without a leader may need its partner to release an exclusion.
 func (g *Group) ListAwaitedPeers() []txn.NodeID {
 	state := &g.rejoin
-	if !state.phase.isQuerying() {
+	if g.exclusion.isReleasing && g.leader == 0 && !state.phase.ignoresRaft() {
+		return []txn.NodeID{g.mark.exclusion.partner}
+	}
+	if state.phase == PhaseActive || state.phase == PhaseCatchingUp {
 		return nil
 	}
 	peers := slices.DeleteFunc(slices.Clone(g.config.Voters), func(voter txn.NodeID) bool { return !g.isAwaited(voter) })
@@ -72,6 +78,7 @@ func (g *Group) tickVerifying(now txn.Time, elapsed time.Duration) {
 	// A new group starts in two steps: each voter stores initialTerm once it has seen that no voter is
 	// further, and takes part once all have stored it. So an empty disk in a group with history was wiped.
 	switch {
+	case state.isLossAccepted:
 	case term == 0 && hasHistory:
 		g.reportLoss("the disk is empty and the group is not new")
 		return
@@ -88,7 +95,7 @@ func (g *Group) tickVerifying(now txn.Time, elapsed time.Duration) {
 		state.waited += elapsed
 	}
 	// The peers may all have old disks too, and an election would hide that by raising the term.
-	hasAllEvidence := isComplete && (state.isWitnessed || len(g.config.Witnesses) == 0 || !hasHistory)
+	hasAllEvidence := len(state.replies) == len(g.config.Voters)-1 && (state.isWitnessed || len(g.config.Witnesses) == 0 || !hasHistory)
 	switch {
 	case !hasAllEvidence && state.waited < evidenceDelay:
 		return
@@ -107,6 +114,9 @@ func (g *Group) tickVerifying(now txn.Time, elapsed time.Duration) {
 
 // startTrailing takes upper bounds of the term and of the last entry that the replica may have forgotten.
 func (g *Group) startTrailing(term uint64, requiredEntry entryID) {
+	if g.rejoin.isLossAccepted {
+		term = g.voidPromises(term)
+	}
 	g.raiseTerm(term)
 	g.mark.firstVoteTerm = term + 1
 	g.rejoin.phase, g.rejoin.requiredEntry = PhaseTrailing, requiredEntry

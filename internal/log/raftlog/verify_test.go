@@ -78,6 +78,43 @@ func TestOldDiskKeepsTrailingAPeerThatHasFailed(t *testing.T) {
 	c.requireRecovered("a", "b")
 }
 
+// The old disk of replica 0 has uncommitted entries where it later acknowledged those of another leader.
+func TestOldDiskDoesNotCommitEntriesThatTheLeaderHasReplaced(t *testing.T) {
+	c := newTestCluster(t)
+	deposed := c.electPreferredLeader()
+	deposed.isCutOff = true
+	for range 5 {
+		require.NoError(t, deposed.group.Propose([]byte("lost"), nil))
+	}
+	c.advance(2 * time.Second)
+	oldDisk := deposed.copyDisk()
+	c.commit("a")
+	c.requireRecovered("a")
+	// This is what the peers reply while the acknowledgement is still in flight.
+	for _, r := range c.replicas {
+		r.store.promises.records = nil
+	}
+	c.inFlight = nil
+	c.startReplica(0, oldDisk)
+	c.requireRecovered("a")
+}
+
+func TestRebootedPeersElectAnOldDiskThatHasTheLongestLog(t *testing.T) {
+	c := newTestCluster(t)
+	leader := c.electPreferredLeader()
+	leader.isCutOff = true
+	var oldDisk *vfs.MemFS
+	for _, public := range []string{"a", "uncommitted"} {
+		oldDisk = leader.copyDisk()
+		require.NoError(t, leader.group.Propose([]byte(public), []byte("alice")))
+		c.advance(10 * time.Millisecond)
+	}
+	require.Equal(t, PhaseFencing, c.restartProcess(0, oldDisk).getPhase())
+	c.startReplica(1, c.replicas[1].copyDisk())
+	c.startReplica(2, c.replicas[2].copyDisk())
+	c.requireRecovered("a")
+}
+
 func TestEvidenceOverridesTheMark(t *testing.T) {
 	c := newTestCluster(t)
 	c.electPreferredLeader()

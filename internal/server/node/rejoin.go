@@ -19,12 +19,13 @@ const (
 	rejoinLogInterval = 30 * time.Second
 )
 
-// rejoinReasons describes the replicas of each phase that does not vote.
-var rejoinReasons = [raftlog.PhaseActive]string{
+// rejoinReasons describes the rejoining replicas of each phase.
+var rejoinReasons = [...]string{
 	raftlog.PhaseVerifying:  "have not verified that the disk is current",
 	raftlog.PhaseTrailing:   "may lack entries that they have acknowledged",
 	raftlog.PhaseFencing:    "have lost data",
 	raftlog.PhaseCatchingUp: "are copying the data that they have lost",
+	raftlog.PhaseActive:     "cannot release the exclusion of a peer",
 }
 
 // prepareMarkPath returns "" if the machine cannot keep a mark.
