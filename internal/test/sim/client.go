@@ -120,7 +120,7 @@ func (s *simulation) submit(t *clientTransaction) {
 	s.check(err)
 	first := t.program.Operations[0]
 	request := &executor.Submission{
-		Record: txn.Record{ReferenceOwner: t.program.Reference.Owner, Program: encoded},
+		Record: txn.Record{ReferenceOwner: t.program.Reference.Owner, Program: encoded, InputLimit: s.options.InputLimit},
 		Token:  n.token, IsHomeSequenced: first.Kind == eraseSubject, LateCount: t.lateCount,
 	}
 	request.Section, request.Record.PersonalSlots = personal.BuildSection(recorder.IterateStoredValues)

@@ -110,6 +110,7 @@ func (n *node) start() {
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
+		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes,
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{

@@ -119,8 +119,8 @@ func executeSerially(observer *logObserver) (*serialState, error) {
 			continue
 		}
 		state.position = logged.position
-		outcome := shard.Outcome{ID: logged.record.ID, Position: logged.position, Status: shard.StatusStaleGuess}
-		if !state.leavesFootprint(&logged.record) {
+		outcome := shard.Outcome{ID: logged.record.ID, Position: logged.position, Status: state.findAbortStatus(&logged.record)}
+		if outcome.Status == 0 {
 			// The writes come from a run that knows nothing of footprints, intervals or shards.
 			store := workspace.NewBuffer(state)
 			results, isCommit, err := evaluate(nil, store, logged.record.Program, true)
@@ -139,22 +139,33 @@ func executeSerially(observer *logObserver) (*serialState, error) {
 	return state, nil
 }
 
-// leavesFootprint reports whether record aborts when it is given the exact serial rows as inputs.
-func (s *serialState) leavesFootprint(record *txn.Record) bool {
+// findAbortStatus returns the status with which record aborts when it is given the exact serial rows as inputs, or 0.
+func (s *serialState) findAbortStatus(record *txn.Record) shard.Status {
 	if record.Homes.Contains(txn.Global) {
-		return false
+		return 0
 	}
+	var size txn.InputSize
 	var inputs workspace.Inputs
 	for _, access := range record.Footprint.Keys {
 		inputs.Keys = append(inputs.Keys, workspace.KeyInput{Row: s.getRow(access.Key)})
+		size.AddKeyRow(access.Mode, len(s.getRow(access.Key)))
 	}
 	for _, access := range record.Footprint.Spans {
 		inputs.SpanRows = append(inputs.SpanRows, s.listRows(access.Span)...)
 	}
+	for _, input := range inputs.SpanRows {
+		size.AddSpanRow(input.Key, len(input.Row))
+	}
+	if record.InputLimit.IsExceededBy(size) {
+		return shard.StatusTooLarge
+	}
 	var replay workspace.Replay
 	replay.Reset(record, &inputs, s)
 	_, _, err := evaluate(nil, &replay, record.Program, false)
-	return errors.Is(err, kv.ErrStaleGuess)
+	if errors.Is(err, kv.ErrStaleGuess) {
+		return shard.StatusStaleGuess
+	}
+	return 0
 }
 
 func (s *serialState) getRow(key txn.Key) row.Row {

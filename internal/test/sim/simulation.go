@@ -83,6 +83,10 @@ type Options struct {
 	// global log's leader.
 	AddedRoundTrip   time.Duration
 	SlowRegionOffset txn.Home
+	// UnsavedBytes and LargeInputBytes are those of shard.Limits.
+	UnsavedBytes, LargeInputBytes int
+	// InputLimit is that of every record.
+	InputLimit txn.InputLimit
 }
 
 // DeriveOptions returns the cluster shape and duration that a seed is run on.
