@@ -21,7 +21,7 @@ import (
 const DefaultCacheBytes = 256 << 20
 
 const (
-	rowsFormatVersion = 1
+	rowsFormatVersion = 2
 	// numberRecord counts the committed checkpoints, and stateRecord is the newest one's State.
 	numberRecord = "number"
 	stateRecord  = "state"
@@ -200,7 +200,9 @@ func (s *Store) WriteCheckpoint(checkpoint Checkpoint) error {
 
 func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	const estimatedHeaderSize = 20
-	byteCount := len(checkpoint.State)
+	// The margin covers the other records and the keys of their parts, so that the batch is allocated once.
+	const marginBytes = 64 << 10
+	byteCount := len(checkpoint.State) + marginBytes
 	for i := range checkpoint.Rows {
 		byteCount += len(checkpoint.Rows[i].Key) + estimatedHeaderSize + len(checkpoint.Rows[i].Row)
 	}

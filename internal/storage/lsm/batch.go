@@ -20,6 +20,8 @@ type Batch struct {
 	data    []byte
 	entries []write
 	records []write
+	// partCounts holds the number of parts of each record, by name.
+	partCounts map[string]uint32
 }
 
 // write locates a key, followed by its value, in Batch.data.
@@ -35,11 +37,6 @@ func (b *Batch) Grow(entryCount, byteCount int) {
 
 // Set writes the entry at key.
 func (b *Batch) Set(key, value []byte) { b.entries = append(b.entries, b.appendData(key, value)) }
-
-// SetRecord writes a named record.
-func (b *Batch) SetRecord(name string, value []byte) {
-	b.records = append(b.records, b.appendData([]byte(recordPrefix+name), value))
-}
 
 func (b *Batch) appendData(key, value []byte) write {
 	offset := len(b.data)
@@ -92,6 +89,9 @@ func (s *Store) Commit(batch *Batch) error {
 	defer s.endOperation()
 	if corruption := s.logger.corruption.Load(); corruption != nil {
 		return *corruption
+	}
+	if err := s.deleteStaleParts(batch); err != nil {
+		return err
 	}
 	// Records get a table of their own, so that the entries' table spans only the entries' keys.
 	var paths []string

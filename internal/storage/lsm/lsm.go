@@ -24,7 +24,7 @@ import (
 // ErrClosed is returned by operations that start after Close.
 var ErrClosed = errors.New("store is closed")
 
-// ErrFormatVersion is returned by Open for a store that another release has written.
+// ErrFormatVersion is returned by Open for a store that a later release has written.
 var ErrFormatVersion = errors.New("unsupported format version")
 
 const (
@@ -70,7 +70,7 @@ func Open(options Options, formatVersion int) (*Store, error) {
 		return nil, fmt.Errorf("open %s: %w", options.Directory, err)
 	}
 	if err = s.resetStagingDirectory(); err == nil {
-		err = s.checkFormatVersion(strconv.Itoa(formatVersion))
+		err = s.upgradeFormatVersion(formatVersion)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("open %s: %w", options.Directory, errors.Join(err, s.Close()))
@@ -116,15 +116,18 @@ func (s *Store) resetStagingDirectory() error {
 	return s.options.FS.MkdirAll(s.stagingDirectory, 0o700)
 }
 
-func (s *Store) checkFormatVersion(expected string) error {
+// upgradeFormatVersion stamps an empty store, or one of an earlier version, with formatVersion.
+func (s *Store) upgradeFormatVersion(formatVersion int) error {
+	expected := strconv.Itoa(formatVersion)
 	actual, err := s.GetRecord(formatRecord)
 	if err != nil || string(actual) == expected {
 		return err
 	}
-	if actual != nil {
+	stored, _ := strconv.Atoi(string(actual))
+	if actual != nil && (stored < 1 || stored > formatVersion) {
 		return fmt.Errorf("%w: format version is %q, expected %q", ErrFormatVersion, actual, expected)
 	}
-	if s.database.Metrics().Total().TablesCount > 0 {
+	if actual == nil && s.database.Metrics().Total().TablesCount > 0 {
 		return fmt.Errorf("the store has data but no format version, expected %q", expected)
 	}
 	var batch Batch
@@ -159,9 +162,6 @@ func (s *Store) Get(key []byte) (value []byte, err error) {
 	}
 	return value, errors.Join(err, s.releaseCursor(c))
 }
-
-// GetRecord returns the value of a named record, or nil if there is none.
-func (s *Store) GetRecord(name string) ([]byte, error) { return s.Get([]byte(recordPrefix + name)) }
 
 // Scan calls visit for the entries from start up to but excluding end, as of one instant, until
 // visit returns false or an error. The arguments of visit are valid only during the call.
