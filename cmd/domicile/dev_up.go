@@ -52,6 +52,7 @@ func bindSettingsFlags(command *cobra.Command, s *devcluster.Settings) {
 	flags.DurationVar(&s.LogRetention, "log-retention", s.LogRetention, "how long logs keep batches for a node that is down (default: the node's)")
 	flags.DurationVar(&s.PurgeDeadline, "purge-deadline", s.PurgeDeadline, "time within which erased values leave every file (default: the node's)")
 	flags.StringVar(&s.BackupDirectory, "backup-dir", s.BackupDirectory, "absolute path under which each region gets its backup directory (default: D/backups)")
+	flags.IntVar(&s.MemoryMiB, "memory-mib", s.MemoryMiB, "the memory that each node aims to use (default: its part of half the machine's)")
 	flags.Int32Var(&s.RegionRetentionMiB, "region-retention-mib", s.RegionRetentionMiB, "how much of each log is kept for a region that is cut off (default: the node's)")
 	flags.DurationVar(&s.CheckpointInterval, "checkpoint-interval", s.CheckpointInterval, "time between checkpoints (default: the node's)")
 }

@@ -69,6 +69,10 @@ type Store interface {
 	// Probe calls run, keeps what it touched in the footprint and discards its writes. The SQL
 	// engine uses it during reconnaissance to cover branches that were not taken.
 	Probe(run func() error) error
+
+	// ReportMemory says that the running statement now holds byteCount bytes. Only a gateway's Store may refuse
+	// that, with 53200.
+	ReportMemory(byteCount int) error
 }
 
 // Prefetcher is implemented by the Stores of a gateway, whose rows may be on other nodes. It affects no result.

@@ -77,6 +77,7 @@ const (
 	InvalidTableDefinition       Code = "42P16"
 	IndeterminateDatatype        Code = "42P18"
 	InsufficientResources        Code = "53000"
+	OutOfMemory                  Code = "53200"
 	TooManyConnections           Code = "53300"
 	ProgramLimitExceeded         Code = "54000"
 	ObjectNotInPrerequisiteState Code = "55000"

@@ -100,6 +100,23 @@ func (f *Footprint) CollectBuckets() []Bucket {
 	return slices.Compact(buckets)
 }
 
+// IsInOneBucket reports whether f touches at most one bucket, so that no placement divides it.
+func (f *Footprint) IsInOneBucket() bool {
+	lowest, highest := Bucket(BucketCount), Bucket(0)
+	for _, access := range f.Spans {
+		bucket, isSingle := access.GetBucket()
+		if !isSingle {
+			return false
+		}
+		lowest, highest = min(lowest, bucket), max(highest, bucket)
+	}
+	for i := 0; i < len(f.Keys) && lowest >= highest; i++ {
+		bucket := f.Keys[i].Key.GetBucket()
+		lowest, highest = min(lowest, bucket), max(highest, bucket)
+	}
+	return lowest >= highest
+}
+
 // Encode appends f.
 func (f *Footprint) Encode(w *codec.Writer) {
 	codec.PutList(w, f.Keys, func(access KeyAccess, w *codec.Writer) {

@@ -76,6 +76,21 @@ type Record struct {
 	InputLimit InputLimit
 }
 
+// MeasureMaxLength returns an upper bound on the length of the encoding, whatever Header and Reported become.
+func (record *Record) MeasureMaxLength() int {
+	// Keys are shorter than 16 KiB, so their lengths take at most 2 bytes, like a bucket.
+	const fixedBytes, bucketBytes, keyBytes, spanBytes, boundBytes, slotBytes = 160, 2, 4, 5, 23, 5
+	f := &record.Footprint
+	length := fixedBytes + bucketBytes*min(len(f.Keys)+len(f.Spans), BucketCount) + slotBytes*len(record.PersonalSlots) + len(record.Program)
+	for i := range f.Keys {
+		length += keyBytes + len(f.Keys[i].Key) + boundBytes*len(f.Keys[i].Bounds)
+	}
+	for i := range f.Spans {
+		length += spanBytes + len(f.Spans[i].Start) + len(f.Spans[i].End)
+	}
+	return length
+}
+
 // Encode returns the encoding of record.
 func (record *Record) Encode() []byte {
 	w := make(codec.Writer, 0, 96+len(record.Program)+24*len(record.Footprint.Keys))

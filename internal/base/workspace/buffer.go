@@ -156,6 +156,9 @@ func (*Buffer) Resolve(txn.Reference) ([]byte, bool) { return nil, false }
 // Define implements kv.Store. A Buffer discards the value.
 func (*Buffer) Define(txn.Reference, []byte) {}
 
+// ReportMemory implements kv.Store. A Buffer has no limit.
+func (*Buffer) ReportMemory(int) error { return nil }
+
 // Probe implements kv.Store.
 func (b *Buffer) Probe(run func() error) error {
 	saved := b.writes

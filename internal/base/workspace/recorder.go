@@ -6,6 +6,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -20,6 +21,9 @@ type PersonalSource interface {
 // Resolver is a Buffer that resolves personal values. It is the kv.Store of a read-only statement.
 type Resolver struct {
 	Buffer
+	// Memory, if set, is charged for the running statement, and for the writes and accesses of a Recorder.
+	Memory         *memory.Account
+	statementBytes int
 	personalSource PersonalSource
 	defined        map[txn.Reference][]byte
 }
@@ -35,6 +39,15 @@ func (r *Resolver) Resolve(reference txn.Reference) ([]byte, bool) {
 		return value, true
 	}
 	return r.personalSource.Resolve(reference)
+}
+
+// ReportMemory implements kv.Store.
+func (r *Resolver) ReportMemory(byteCount int) error {
+	err := r.Memory.Grow(byteCount - r.statementBytes)
+	if err == nil {
+		r.statementBytes = byteCount
+	}
+	return err
 }
 
 // IsPrefetching implements kv.Prefetcher.
@@ -64,6 +77,8 @@ type Recorder struct {
 	referenceOwner txn.ID
 	accesses       Accesses
 	stored         map[txn.Reference]struct{}
+	// chargedAccessCount is the number of keys and spans in accesses that Memory has been charged for.
+	chargedAccessCount int
 }
 
 // NewRecorder returns the store of a transaction at a gateway of home, whose new references have
@@ -75,12 +90,26 @@ func NewRecorder(source PersonalSource, home txn.Home, referenceOwner txn.ID) *R
 // GetAccesses returns what has been touched so far.
 func (r *Recorder) GetAccesses() *Accesses { return &r.accesses }
 
+// accessOverheadBytes approximates the memory of one key or span in the accesses, the footprint and the buffer.
+const accessOverheadBytes = 192
+
+// chargeMemory charges for rowBytes, and for the access to key that has just been declared if it is new.
+func (r *Recorder) chargeMemory(key txn.Key, rowBytes int) error {
+	accessCount := len(r.accesses.keys) + len(r.accesses.spans)
+	newCount := accessCount - r.chargedAccessCount
+	r.chargedAccessCount = accessCount
+	return r.Memory.Grow(rowBytes + newCount*(accessOverheadBytes+2*len(key)))
+}
+
 // Get implements kv.Store.
 func (r *Recorder) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if flags&kv.ForWrite != 0 {
 		r.accesses.declareKey(key, txn.Write)
 	} else if flags&kv.Untracked == 0 {
 		r.accesses.declareKey(key, txn.Read)
+	}
+	if err := r.chargeMemory(key, 0); err != nil {
+		return nil, err
 	}
 	return r.Buffer.Get(key, flags)
 }
@@ -102,7 +131,7 @@ func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 	if flags&kv.Untracked == 0 {
 		r.accesses.declareSpan(visited, txn.Read)
 	}
-	return err
+	return cmp.Or(err, r.chargeMemory(span.Start, 0))
 }
 
 // Put implements kv.Store. It is the gateway's residency check: a value can enter a personal
@@ -122,12 +151,18 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 		r.stored[reference] = struct{}{}
 	}
 	r.accesses.declareKey(key, txn.Write)
+	if err := r.chargeMemory(key, len(value)); err != nil {
+		return err
+	}
 	return r.Buffer.Put(key, value)
 }
 
 // Add implements kv.Store. The bounds are declared even if the guard fails on the guessed row.
 func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
 	r.accesses.declareAdd(key, deltas)
+	if err := r.chargeMemory(key, 0); err != nil {
+		return err
+	}
 	return r.Buffer.Add(key, deltas, decide)
 }
 

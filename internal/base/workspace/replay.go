@@ -56,10 +56,16 @@ type Replay struct {
 // Reset prepares r to execute record on inputs and on global, the Global home in the record's era.
 func (r *Replay) Reset(record *txn.Record, inputs *Inputs, global Source) {
 	keyCount := len(record.Footprint.Keys)
+	clear(r.declared.effects)
 	effects := slices.Grow(r.declared.effects[:0], keyCount)[:keyCount]
-	clear(effects)
 	*r = Replay{declared: declaredRows{record: record, inputs: inputs, global: global, effects: effects}, deltas: r.deltas[:0]}
 	r.source = &r.declared
+}
+
+// Release drops the references to the inputs and effects of the last execution.
+func (r *Replay) Release() {
+	clear(r.declared.effects)
+	*r = Replay{declared: declaredRows{effects: r.declared.effects[:0]}, deltas: r.deltas}
 }
 
 // GetEffects returns the effects on Footprint.Keys. They are valid until the next Reset.

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
@@ -27,6 +28,9 @@ const (
 	// submissionLifetime is how long a submission is tracked before its outcome counts as unknown.
 	submissionLifetime = 60 * time.Second
 )
+
+// MaxRecordBytes bounds the encoded record and the personal section of a Submission together.
+const MaxRecordBytes = sequencer.MaxRecordBytes
 
 // StatusUnknown is the status of a submission whose outcome did not arrive. It may have committed.
 const StatusUnknown shard.Status = 0

@@ -232,6 +232,9 @@ func (e *Engine) Run(now txn.Time) error {
 	e.flushMessages()
 	e.retryParkedReads(now)
 	e.reuseFinished()
+	// These would keep the rows of the last transactions in memory.
+	clear(e.covered)
+	e.replay.Release()
 	return nil
 }
 

@@ -2,6 +2,7 @@ package shard
 
 import (
 	"cmp"
+	"math"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -69,6 +70,13 @@ func (e *Engine) IsCheckpointUrgent() bool {
 // IsCheckpointOverdue reports whether nothing executes before the next TakeSnapshot. The caller should append no batches.
 func (e *Engine) IsCheckpointOverdue() bool { return e.rows.log.GetUnsavedBytes() >= e.UnsavedBytes }
 
+// YieldCache shrinks the row cache by sessionBytes, which the node's gateway holds, and by the exchanged inputs.
+func (e *Engine) YieldCache(sessionBytes int) {
+	const minCacheFraction = 4
+	inputBytes := e.measureLargeInputs(txn.Position{Era: math.MaxUint32})
+	e.rows.log.SetCapacity(max(e.CacheBytes-sessionBytes-inputBytes, e.CacheBytes/minCacheFraction))
+}
+
 func (e *Engine) postpone(t *transaction) {
 	if !t.isPostponed {
 		t.isPostponed, t.hasWaited, e.postponed = true, true, append(e.postponed, t)
@@ -89,19 +97,24 @@ func (e *Engine) resumePostponed() {
 	e.postponed = nil
 }
 
-// admitLargeInputs reports whether t, which has an exchange, may take memory for large inputs now. Otherwise it
-// postpones t. Only the memory of lower positions counts, so these waits form no cycle across nodes.
-func (e *Engine) admitLargeInputs(t *transaction) bool {
-	byteCount := e.outbox.measureLargeBytes(t.position)
+// measureLargeInputs returns the memory that the large inputs of the transactions below position take or have been promised.
+func (e *Engine) measureLargeInputs(position txn.Position) int {
+	byteCount := e.outbox.measureLargeBytes(position)
 	for _, holder := range e.largeInputHolders {
-		if holder.position.Less(t.position) {
+		if holder.position.Less(position) {
 			byteCount += holder.localSize.KeyBytes + len(holder.exchange.own.payload) + measureInputs(holder.exchange.received)
 			for i := range holder.exchange.downloads {
 				byteCount += holder.exchange.downloads[i].length
 			}
 		}
 	}
-	if byteCount > e.OutboxBytes {
+	return byteCount
+}
+
+// admitLargeInputs reports whether t, which has an exchange, may take memory for large inputs now. Otherwise it
+// postpones t. Only the memory of lower positions counts, so these waits form no cycle across nodes.
+func (e *Engine) admitLargeInputs(t *transaction) bool {
+	if e.measureLargeInputs(t.position) > e.OutboxBytes {
 		e.postpone(t)
 		return false
 	}

@@ -9,9 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// MaxSpanRowCount is txn.MaxSpanRowCount.
-const MaxSpanRowCount = txn.MaxSpanRowCount
-
 // transaction is a record that this node has a part in and has not finished.
 type transaction struct {
 	record txn.Record

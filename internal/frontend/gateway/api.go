@@ -79,6 +79,10 @@ type Session interface {
 	// CheckErasures fails with 40001 if a personal value with one of origins, which are from a result of
 	// the open transaction, has been erased since. Rows that were held back must pass it to be sent.
 	CheckErasures(origins []sql.PersonalOrigin) error
+	// SetHeldMemory says that the caller keeps byteCount bytes of arguments and rows, and no other result of an
+	// earlier call. It fails with 53200 if that is an increase for which the node has no memory.
+	SetHeldMemory(byteCount int) error
+
 	// GetToken returns the session token.
 	GetToken() txn.Position
 	// AdvanceToken raises the session token to at least token. It refuses one from the future.

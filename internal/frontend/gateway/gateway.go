@@ -9,6 +9,7 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -26,6 +27,8 @@ type Config struct {
 	Engine   *sql.Engine
 	Runner   *executor.Runner
 	Reads    *readclient.Client
+	// Memory is the budget of the sessions of clients. If it is nil, they have no limit.
+	Memory *memory.Pool
 	// Purge must be set before the Gateway is used.
 	Purge *purge.Tracker
 	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
@@ -77,7 +80,7 @@ func New(config Config) *Gateway {
 // OpenSession implements SessionOpener.
 func (g *Gateway) OpenSession(settings *Settings) Session {
 	s := newSession(g, settings)
-	s.isClient = true
+	s.isClient, s.sessionMemory = true, newSessionMemory(g.Memory)
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}

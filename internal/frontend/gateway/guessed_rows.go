@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -12,7 +13,13 @@ import (
 type guessedRows struct {
 	mayAssumeAbsence bool
 	rows             map[string]guessedRow
+	byteCount        int
+	// readSize counts every row that was read from a shard, as often as it was read.
+	readSize txn.InputSize
 }
+
+// maxGuessedBytes bounds guessedRows.rows.
+const maxGuessedBytes = 16 << 20
 
 type guessedRow struct {
 	storage.KeyVersion
@@ -30,12 +37,20 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (storage.
 	return storage.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
 }
 
-func (g *guessedRows) add(request *shard.ReadRequest, found storage.KeyVersion) {
+// add takes the result of a point read, and returns the memory that keeping it takes.
+func (g *guessedRows) add(request *shard.ReadRequest, found storage.KeyVersion) (byteCount int) {
 	if g == nil {
-		return
+		return 0
 	}
+	g.readSize.KeyBytes += len(found.Row)
+	if g.byteCount > maxGuessedBytes {
+		return 0
+	}
+	byteCount = entryOverheadBytes + len(request.Span.Start) + len(found.Row) + len(found.Personal)
+	g.byteCount += byteCount
 	if g.rows == nil {
 		g.rows = map[string]guessedRow{}
 	}
 	g.rows[string(request.Span.Start)] = guessedRow{KeyVersion: found, withPersonal: request.WithPersonal}
+	return byteCount
 }

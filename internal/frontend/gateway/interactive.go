@@ -39,6 +39,7 @@ func (s *session) Begin() {
 // Rollback implements Session.
 func (s *session) Rollback() {
 	s.interactive = nil
+	s.storeMemory.ShrinkTo(0)
 	s.snapshotTime.Store(0)
 }
 
@@ -54,6 +55,8 @@ func (s *session) Commit() error {
 		_, err := s.commitDefinitions(t)
 		return err
 	}
+	// The dry run builds its own store.
+	t.source, t.recorder = nil, nil
 	_, err := s.writeOnce(&t.transaction)
 	return err
 }
@@ -90,6 +93,8 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	}
 	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
 	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), time.Now()
+	s.storeMemory.ShrinkTo(0)
+	t.recorder.Memory = &s.storeMemory
 	return nil
 }
 
@@ -123,7 +128,11 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 		if err == nil {
 			err = t.sql.Reveal(result, t.recorder.Resolve)
 		}
+		if err == nil {
+			err = s.chargeResult(&t.recorder.Resolver, result)
+		}
 		if err != nil {
+			_ = t.recorder.ReportMemory(0)
 			return results, err
 		}
 		results = append(results, result)
@@ -145,6 +154,9 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		if err := s.checkInteractiveKey(&t.transaction); err != nil {
 			return nil, err
 		}
+	}
+	if err := s.argumentMemory.Grow(measureCall(call)); err != nil {
+		return nil, err
 	}
 	bound, err := t.sql.Bind(prepared, call.Arguments)
 	if err != nil {

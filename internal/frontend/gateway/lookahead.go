@@ -28,6 +28,7 @@ func (s *session) lookAhead(t *transaction, latest *workspace.Accesses, runCount
 	}
 	trial := t.sql.NewTrial()
 	recorder := workspace.NewRecorder(&source{session: s, era: era, guesses: &guessedRows{mayAssumeAbsence: true}}, g.region, t.referenceOwner)
+	recorder.Memory = &s.callMemory
 	accesses, growingRunCount := recorder.GetAccesses(), 0
 	for ; growingRunCount < runCount && accesses.CountKeys() < maxLookaheadKeyCount; growingRunCount++ {
 		keyCount := accesses.CountKeys()

@@ -84,6 +84,7 @@ func (s *session) loadSnapshotEra(p *snapshot) (*eraState, error) {
 
 func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 	t, store := s.newTransaction(), workspace.NewResolver(src)
+	s.restartExecution(store)
 	results := make([]*sql.Result, 0, len(calls))
 	mode := sql.ReadOnly
 	if s.settings.IsReadOnly {
@@ -97,6 +98,9 @@ func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 		result, err := t.sql.Run(src.era.catalog, store, bound, mode)
 		if err == nil {
 			err = t.sql.Reveal(result, store.Resolve)
+		}
+		if err == nil {
+			err = s.chargeResult(store, result)
 		}
 		if err != nil {
 			return results, err

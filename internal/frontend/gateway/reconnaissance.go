@@ -14,6 +14,7 @@ import (
 // guess is the result of a dry run.
 type guess struct {
 	recorder                *workspace.Recorder
+	rows                    *guessedRows
 	erases, returnsPersonal bool
 	// ambiguousKey is the key of a bounded add that would wait for a quarantined one, or nil.
 	ambiguousKey txn.Key
@@ -54,7 +55,8 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		return guess{}, err
 	}
 	src := &source{session: s, era: era, guesses: rows}
-	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner)}
+	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
+	s.restartExecution(&result.recorder.Resolver)
 	var store kv.Store = result.recorder
 	var detector *ambiguityDetector
 	if quarantine := g.Runner.GetQuarantine(); quarantine != nil {
@@ -81,7 +83,12 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 			continue
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
-		_, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
+		var guessedResult *sql.Result
+		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
+		if failure == nil && !t.isInteractive {
+			// This stands for the real result, which cannot be refused.
+			failure = s.chargeResult(&result.recorder.Resolver, guessedResult)
+		}
 		if failure != nil && t.bound[i].IsExpectedFailure(failure) {
 			failure = nil
 		}
@@ -128,7 +135,7 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 			// A value was erased between two reads.
 			return errRestart
 		case sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded,
-			sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
+			sqlerr.OutOfMemory, sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
 			return failure
 		}
 	}

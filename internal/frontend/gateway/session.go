@@ -27,6 +27,7 @@ type session struct {
 	token    txn.Position
 	// interactive is the open transaction, if there is one.
 	interactive *interactiveTransaction
+	sessionMemory
 	// snapshotTime is the time of the open snapshot, or 0.
 	snapshotTime atomic.Int64
 	// copyFloor is set from beginCopy until finishCopy.
@@ -125,7 +126,11 @@ func (s *session) Cancel() {
 }
 
 // Close implements Session.
-func (s *session) Close() { s.gateway.removeSession(s) }
+func (s *session) Close() {
+	s.Rollback()
+	_ = s.SetHeldMemory(0)
+	s.gateway.removeSession(s)
+}
 
 // GetToken implements Session.
 func (s *session) GetToken() txn.Position { return s.token }

@@ -98,12 +98,14 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 		if len(page.Rows) > 0 {
 			found = page.Rows[0]
 		}
-		src.guesses.add(&request, found)
+		if err := src.chargeMemory(src.guesses.add(&request, found)); err != nil {
+			return nil, err
+		}
 	}
 	if found.Row != nil {
-		src.retainValues(&found, flags)
+		err = src.retainValues(&found, flags)
 	}
-	return found.Row, nil
+	return found.Row, err
 }
 
 // scanCursor is one node's part of a scan.
@@ -183,7 +185,12 @@ func (src *source) mergeCursors(cursors []scanCursor, lookups kv.Lookups, flags 
 		}
 		found := &next.rows[0]
 		next.rows = next.rows[1:]
-		src.retainValues(found, flags)
+		if src.guesses != nil {
+			src.guesses.readSize.AddSpanRow(found.Key, len(found.Row))
+		}
+		if err := src.retainValues(found, flags); err != nil {
+			return err
+		}
 		if proceed, err := visit(found.Key, found.Row); err != nil || !proceed {
 			return err
 		}
@@ -272,8 +279,12 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 	return page, err
 }
 
-func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {
+func (src *source) chargeMemory(byteCount int) error { return src.session.callMemory.Grow(byteCount) }
+
+func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) error {
+	byteCount := 0
 	if flags&kv.WithPersonal != 0 {
+		byteCount += len(found.Personal)
 		src.values.Add(found.Personal)
 		if src.samples != nil {
 			src.samples.addRow(found)
@@ -287,8 +298,10 @@ func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) {
 				src.origins = map[txn.Reference]txn.Key{}
 			}
 			src.origins[reference] = found.Key
+			byteCount += entryOverheadBytes
 		}
 	}
+	return src.chargeMemory(byteCount)
 }
 
 // Resolve implements workspace.PersonalSource.

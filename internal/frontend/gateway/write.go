@@ -52,6 +52,9 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		if guess.erases && homes.Count() > 1 {
 			return nil, newErasureScopeError(t)
 		}
+		if err := s.applyRecordLimits(request, &guess); err != nil {
+			return nil, err
+		}
 		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
 			continue
 		} else if err != nil {
@@ -71,6 +74,14 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			}
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})
+		case shard.StatusTooLarge:
+			if footprint.staleCount == 0 {
+				s.observe(outcome.Position)
+				return nil, newInputLimitError(request.Record.InputLimit)
+			}
+			// The rows that the retries have added may be the cause, so the next attempt starts without them.
+			leaveGate()
+			footprint, leaveGate = footprintState{}, func() {}
 		default:
 			s.observe(outcome.Position)
 			return s.finishWrite(t, outcome, guess.recorder)
@@ -122,9 +133,6 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 
 // finishWrite returns the client's results for a final outcome.
 func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
-	if outcome.Status == shard.StatusTooLarge {
-		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a transaction that writes may scan at most %d rows", shard.MaxSpanRowCount)
-	}
 	results, err := t.sql.DecodeResults(t.bound, outcome.Results)
 	if err != nil && outcome.Status == shard.StatusCommitted {
 		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")

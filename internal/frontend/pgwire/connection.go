@@ -256,6 +256,8 @@ func (c *connection) finishExchange(err error) error {
 }
 
 func (c *connection) sendReadyForQuery() {
+	// This releases the results that have been sent. The remaining ones have been charged already.
+	_ = c.reportHeldMemory()
 	c.settings.reportChanges(&c.output)
 	c.output.appendReadyForQuery(c.transaction.status)
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {

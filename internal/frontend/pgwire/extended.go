@@ -132,6 +132,12 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 		}
 	}
 	c.portals[m.DestinationPortal] = p
+	if m.DestinationPortal != "" {
+		if err := c.reportHeldMemory(); err != nil {
+			delete(c.portals, m.DestinationPortal)
+			return err
+		}
+	}
 	c.output.appendEmptyMessage(typeBindComplete)
 	return nil
 }

@@ -256,3 +256,5 @@ func startTestServer(t testing.TB) *testServer {
 	})
 	return &testServer{Server: server, fake: fake, address: address, url: "postgres://alice@" + address + "/test?sslmode=prefer"}
 }
+
+func (*fakeSession) SetHeldMemory(int) error { return nil }

@@ -109,7 +109,11 @@ func (c *connection) runPipeline() error {
 	c.settings.setTimeoutExemption(p.hasCopy)
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	start := requeststats.ReadClock()
-	results, err := c.session.Execute(p.calls)
+	var results []*sql.Result
+	err := c.reportHeldMemory()
+	if err == nil {
+		results, err = c.session.Execute(p.calls)
+	}
 	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
 	c.settings.setTimeoutExemption(false)
 	calls, entries, changes, staged := p.calls, p.entries, p.statementChanges, c.output.buffer

@@ -34,6 +34,8 @@ type portal struct {
 	isStarted    bool
 	result       *sql.Result
 	sentRowCount int
+	// resultBytes caches the memory of result.
+	resultBytes int
 	// suspensionTime is when the portal was first suspended, or zero.
 	suspensionTime time.Time
 }

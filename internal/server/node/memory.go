@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"net"
 	"os"
 	"runtime"
@@ -12,16 +13,26 @@ import (
 	"github.com/KimMachineGun/automemlimit/memlimit"
 	"golang.org/x/sys/unix"
 
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 const (
 	// The shares of a node's memory. The Go heap contains the row cache, but not the block cache.
 	rowCachePercent, blockCachePercent, heapPercent = 40, 20, 70
+	// The sessions of a process hold at most sessionPercent together, or minSessionBytes, which the largest COPY needs.
+	sessionPercent, minSessionBytes = 40, 384 << 20
+	// runtimePercent is the share at which the collector runs whatever its pace, which lags behind a sudden growth.
+	runtimePercent = 90
+	// runtimeOverheadBytes allows for the metadata of the runtime.
+	runtimeOverheadBytes = 32 << 20
 	// The heap may grow by minGCPercent between collections even if that exceeds its share.
 	minGCPercent, maxGCPercent = 25, 200
 	pacingInterval             = 250 * time.Millisecond
+	yieldInterval              = 100 * time.Millisecond
+	trimInterval               = time.Second
 	// maxHugePageBytes keeps the reservation within what the kernel lets a process overcommit.
 	maxHugePageBytes = 2 << 30
 )
@@ -49,21 +60,50 @@ func findMemoryBudget(cluster *config.Cluster, own config.Node) memoryBudget {
 
 func (b memoryBudget) getShare(percent int64) int64 { return int64(b) * percent / 100 }
 
+func (b memoryBudget) newSessionPool() *memory.Pool {
+	return memory.NewPool(max(b.getShare(sessionPercent), minSessionBytes))
+}
+
+func (n *node) yieldRowCache(txn.Time) {
+	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.YieldCache(int(n.gateway.Memory.GetUsedBytes())) })
+}
+
 // paceCollector lets the heap grow to its share between two collections, unless the environment sets GOGC.
 // A fixed limit would make the collector run without pause while a large transaction exceeds it.
 func (b memoryBudget) paceCollector(ctx context.Context) error {
 	if os.Getenv("GOGC") != "" {
 		return nil
 	}
-	samples, current := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}}, 0
+	samples, current := []runtimemetrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/memory/classes/heap/stacks:bytes"}, {Name: "/memory/classes/heap/unused:bytes"}}, 0
 	return tickUntilDone(ctx, pacingInterval, func(txn.Time) {
 		runtimemetrics.Read(samples)
 		live := max(int64(samples[0].Value.Uint64()), 1)
+		if os.Getenv("GOMEMLIMIT") == "" {
+			overhead := int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()) + runtimeOverheadBytes
+			debug.SetMemoryLimit(max(b.getShare(runtimePercent), live*(100+minGCPercent)/100+overhead))
+		}
 		if percent := int(min(max(100*(b.getShare(heapPercent)-live)/live, minGCPercent), maxGCPercent)); percent != current {
 			debug.SetGCPercent(percent)
 			current = percent
 		}
 	})
+}
+
+// trimAllocator frees the unused memory of the C allocator while the process exceeds its budget.
+func (b memoryBudget) trimAllocator(ctx context.Context) error {
+	return tickUntilDone(ctx, trimInterval, func(txn.Time) {
+		if readResidentBytes() > int64(b) {
+			trimCHeap()
+		}
+	})
+}
+
+// readResidentBytes returns the resident size of the process, or 0 if the kernel does not report it.
+func readResidentBytes() int64 {
+	var mappedPageCount, residentPageCount int64
+	statistics, _ := os.ReadFile("/proc/self/statm")
+	_, _ = fmt.Sscan(string(statistics), &mappedPageCount, &residentPageCount)
+	return residentPageCount * int64(os.Getpagesize())
 }
 
 // adviseHugePages asks the kernel to back the next byteCount bytes of the Go heap with huge pages.

@@ -56,6 +56,8 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return n.gateway.GetLimiter().GetRefusedCount() })
 	addGauge("domicile_admission_limit", "Calls that this gateway runs at once. It is 2147483647 unless the node is overloaded.", nil,
 		func() float64 { return float64(n.gateway.GetLimiter().GetLimit()) })
+	addGauge("domicile_session_memory_bytes", "Memory that the statements, cursors and open transactions of this gateway hold.", nil,
+		func() float64 { return float64(n.gateway.Memory.GetUsedBytes()) })
 	addGauge("domicile_clock_error_seconds", "How far this machine's clock is ahead of the zones' median.", nil,
 		func() float64 { return n.clock.Load().GetWallClockError().Seconds() })
 	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,

@@ -153,6 +153,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	})
 	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
+	group.Go(func() error { return tickUntilDone(ctx, yieldInterval, n.yieldRowCache) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return n.backups.Run(ctx) })
@@ -247,7 +248,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	}
 	n.executor = executor.NewRunner(x)
 	n.gateway = gateway.New(gateway.Config{
-		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads,
+		Self: n.self, Topology: n.topology, Engine: engine, Runner: n.executor, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
 		Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})

@@ -20,6 +20,9 @@ const (
 	MaxMemoryBytes = 512 << 20
 )
 
+// memoryReportBytes is the growth of Budget.MemoryBytes between two calls of kv.Store.ReportMemory.
+const memoryReportBytes = 64 << 10
+
 // interruptInterval is the number of steps between two polls of Context.Interrupt.
 const interruptInterval = 1024
 
@@ -101,6 +104,9 @@ func (c *Context) ChargeWrite(byteCount int) error {
 func (c *Context) ReserveMemory(byteCount int) error {
 	if c.MemoryBytes += byteCount; c.MemoryBytes > MaxMemoryBytes {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement holds more than %d MiB of rows in memory", MaxMemoryBytes>>20)
+	}
+	if c.MemoryBytes/memoryReportBytes > (c.MemoryBytes-byteCount)/memoryReportBytes && c.Store != nil {
+		return c.Store.ReportMemory(c.MemoryBytes)
 	}
 	return nil
 }

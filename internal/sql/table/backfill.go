@@ -12,7 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A step over existing rows ends after a number of rows, or once it has written maxStepBytes.
+// A step over existing rows ends after a number of rows, or once it has read or written maxStepBytes.
 const (
 	// BackfillRowCount applies while an index is building. A write that changes one of these rows' entries
 	// meanwhile makes the step start again.
@@ -63,7 +63,15 @@ func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags 
 	if len(after) > 0 {
 		span.Start = append(span.Start, after...).GetSuccessor()
 	}
-	rows, err := collectRows(ctx, span, flags, rowCount)
+	var rows []Stored
+	readBytes := 0
+	err := ctx.Store.Scan(span, flags, func(key txn.Key, encoded row.Row) (bool, error) {
+		rows, readBytes = append(rows, Stored{key, encoded}), readBytes+len(encoded)
+		if readBytes > maxStepBytes && !ctx.IsVersion1 {
+			rowCount = len(rows)
+		}
+		return len(rows) < rowCount, ctx.ChargeRow()
+	})
 	if err != nil {
 		return nil, err
 	}

@@ -51,6 +51,8 @@ type Settings struct {
 	LogRetention time.Duration `json:"log_retention_ns"`
 	// RegionRetentionMiB is config.Cluster.RegionRetentionMiB.
 	RegionRetentionMiB int32 `json:"region_retention_mib,omitempty"`
+	// MemoryMiB is config.Cluster.MemoryMiB.
+	MemoryMiB int `json:"memory_mib,omitempty"`
 	// VirtualNodesPerZone is config.Cluster.VirtualNodesPerZone.
 	VirtualNodesPerZone int `json:"virtual_nodes_per_zone,omitempty"`
 	// RebuildAfter is how long a node may be dead before its zone takes over. 0 means the nodes' default.
@@ -122,6 +124,8 @@ func (s Settings) Validate() error {
 		return fmt.Errorf("--rebuild-after is %s, expected at least 1s", s.RebuildAfter)
 	case s.BackupDirectory != "" && !filepath.IsAbs(s.BackupDirectory):
 		return fmt.Errorf("--backup-dir is %q, expected an absolute path", s.BackupDirectory)
+	case s.MemoryMiB != 0 && s.MemoryMiB < config.MinMemoryMiB:
+		return fmt.Errorf("--memory-mib is %d, expected at least %d", s.MemoryMiB, config.MinMemoryMiB)
 	case s.RegionRetentionMiB < 0:
 		return fmt.Errorf("--region-retention-mib is %d, expected a positive number", s.RegionRetentionMiB)
 	case s.CheckpointInterval != 0 && s.CheckpointInterval < time.Millisecond:
@@ -167,6 +171,7 @@ func (s Settings) buildConfig(directory string) *config.Cluster {
 		VirtualNodesPerZone:     s.VirtualNodesPerZone,
 		RebuildAfterS:           int32(s.RebuildAfter / time.Second),
 		RegionRetentionMiB:      s.RegionRetentionMiB,
+		MemoryMiB:               s.MemoryMiB,
 		IdempotencyKeyLifetimeS: s.IdempotencyKeyLifetimeS,
 	}
 	cluster.BackupDirectories = map[string]string{}

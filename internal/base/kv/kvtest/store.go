@@ -262,3 +262,6 @@ func (s *Store) Probe(run func() error) error {
 	defer func() { s.rows, s.erased = rows, erased }()
 	return run()
 }
+
+// ReportMemory implements kv.Store.
+func (*Store) ReportMemory(int) error { return nil }

@@ -90,6 +90,9 @@ func New(capacityBytes int) *Log {
 	return l
 }
 
+// SetCapacity replaces the capacityBytes of New.
+func (l *Log) SetCapacity(capacityBytes int) { l.capacityBytes = min(capacityBytes, MaxCapacityBytes) }
+
 // GetByteCount returns the memory that l uses.
 func (l *Log) GetByteCount() int { return int(l.next-l.first)*unitSize + l.indexBytes }
 
@@ -262,6 +265,12 @@ type Changes struct {
 func (l *Log) TakeChanges() Changes {
 	changes := Changes{segmentList: l.segmentList, addresses: l.dirty}
 	changes.segments = slices.Clone(l.segments)
+	for index, epoch := range l.epochs {
+		if epoch != l.epoch {
+			// Clean may drop this segment while the checkpoint is being written.
+			changes.segments[index] = nil
+		}
+	}
 	l.dirty, l.epoch = make([]address, 0, len(l.dirty)), l.epoch+1
 	return changes
 }
