@@ -89,7 +89,7 @@ type Call struct {
 
 // NewTransaction starts a transaction.
 func (e *Engine) NewTransaction(environment Environment) *Transaction {
-	return &Transaction{engine: e, environment: environment, oracle: *eval.NewOracle(environment.ReferenceOwner)}
+	return &Transaction{engine: e, environment: environment, oracle: *eval.NewOracle(environment.ReferenceOwner, e.regionNames...)}
 }
 
 // SetRole replaces Environment.Role for the calls that are bound afterwards.
@@ -222,7 +222,7 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 			reference := v.GetReference()
 			if reference.Key != nil && reference.Key.GetHome() != t.environment.Home {
 				// The column is text, or execution would have refused the row.
-				row[i] = value.NewText(plan.FormatReference(t.engine.regionNames, reference))
+				row[i] = value.NewText(eval.FormatReference(t.engine.regionNames, reference))
 				continue
 			}
 			data, isFound := resolve(reference.Reference)

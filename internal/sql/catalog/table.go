@@ -194,6 +194,17 @@ func (t *Table) HasPersonalColumn() bool {
 	return slices.ContainsFunc(t.Columns, func(column Column) bool { return column.Type.IsPersonal })
 }
 
+// ListMisleadingRegionColumns returns the ordinals of the region columns if t has personal columns and no
+// home column. Such a column looks like a row's home, but all values are stored in Home.
+func (t *Table) ListMisleadingRegionColumns() (ordinals []int) {
+	for ordinal, column := range t.Columns {
+		if t.Kind == HomedInRegion && column.Type.Kind == value.Region && t.HasPersonalColumn() {
+			ordinals = append(ordinals, ordinal)
+		}
+	}
+	return ordinals
+}
+
 // FindIndex returns the table's index with the given ID, or nil.
 func (t *Table) FindIndex(id txn.RelationID) *Index {
 	for _, index := range t.Indexes {

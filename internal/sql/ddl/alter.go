@@ -132,7 +132,7 @@ func (b *tableBuilder) replaceRowID() error {
 	}
 	for i := range t.ForeignKeys {
 		if key := &t.ForeignKeys[i]; err == nil && key.Parent != t.ID {
-			key.IsSubjectLink, err = b.isSubjectLink(b.Catalog.GetTable(key.Parent), key)
+			err = b.classifyKey(key)
 		}
 	}
 	if err != nil {

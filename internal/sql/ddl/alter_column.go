@@ -58,6 +58,11 @@ func (b *tableBuilder) appendColumn(definition *pg_query.ColumnDef, ifNotExists 
 	if err := plan.ValidateTable(b.Catalog, t, b.ctx.IsVersion1); err != nil {
 		return err
 	}
+	if column.Type.IsPersonal || column.Type.Kind == value.Region {
+		if err := b.checkRegionColumns(); err != nil {
+			return err
+		}
+	}
 	if err := b.setDefaultOfExistingRows(column); err != nil {
 		return err
 	}

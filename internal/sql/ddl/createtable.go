@@ -83,7 +83,7 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 		return e.reportDuplicate(relation.Relname, true)
 	}
 	b.table.ID = e.change.AllocateID()
-	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.assignSubject} {
+	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.checkRegionColumns, b.assignSubject} {
 		if err := step(); err != nil {
 			return err
 		}

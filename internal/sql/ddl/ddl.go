@@ -39,6 +39,8 @@ type execution struct {
 	ctx    *eval.Context
 	change *catalog.Change
 	result Result
+	// redeclaresSubject means that the statement is a declaration, which may take personal columns from a subject.
+	redeclaresSubject bool
 }
 
 // Execute runs a statement on ctx.Store. ctx.Home is the region that a table without a home column
@@ -81,7 +83,7 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		err = e.saveChange()
 	}
 	if err == nil {
-		err = checkSubjectsKept(request.Catalog, e.Catalog)
+		err = e.checkErasability(request.Catalog)
 	}
 	if err == nil {
 		err = e.completeLocalTables()

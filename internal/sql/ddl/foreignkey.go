@@ -72,7 +72,7 @@ func (b *tableBuilder) addForeignKey(definition constraint) error {
 	if err := b.checkForeignKeyTypes(t, parent, &key); err != nil {
 		return err
 	}
-	if key.IsSubjectLink, err = b.isSubjectLink(parent, &key); err != nil {
+	if err := b.classifyKey(&key); err != nil {
 		return err
 	}
 	t.ForeignKeys = append(t.ForeignKeys, key)

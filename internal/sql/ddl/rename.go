@@ -59,7 +59,10 @@ func (b *tableBuilder) renameConstraint(name, newName string) (err error) {
 	t := b.table
 	if target, _ := findConstraint(t, name); target != nil {
 		*target, err = b.chooseConstraintName(newName, nil, "")
-		return cmp.Or(err, b.addChecks())
+		if err := cmp.Or(err, b.addChecks()); err != nil {
+			return err
+		}
+		return b.redeclareKey(name, newName)
 	}
 	if name == t.PrimaryKeyName {
 		t.PrimaryKeyName, err = b.chooseIndexName(newName, nil, "")

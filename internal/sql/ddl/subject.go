@@ -27,9 +27,7 @@ func hasPrefix(ordinals, prefix []int) bool {
 // needs both rows in one home with one partition value, so that a subject is on one shard.
 func (b *tableBuilder) isSubjectLink(parent *catalog.Table, key *catalog.ForeignKey) (bool, error) {
 	child := b.table
-	// A link to the table itself, or to one that it owns, would close a cycle.
-	if slices.ContainsFunc(b.Catalog.ListOwnedTables(child), func(owned *catalog.Table) bool { return owned.ID == parent.ID }) ||
-		!hasPrefix(key.Columns, getSubjectColumns(child)) {
+	if b.closesCycle(parent) || !hasPrefix(key.Columns, getSubjectColumns(child)) {
 		return false, nil
 	}
 	if child.Kind == parent.Kind && child.Home == parent.Home && hasPrefix(key.ParentColumns, getSubjectColumns(parent)) {
@@ -66,6 +64,9 @@ func listSubjects(c *catalog.Catalog, t *catalog.Table) []txn.RelationID {
 
 // assignSubject sets the table's Subject, and refuses personal columns that have no clear one.
 func (b *tableBuilder) assignSubject() error {
+	if err := b.applyDeclaration(); err != nil {
+		return err
+	}
 	t := b.table
 	subjects := listSubjects(b.Catalog, t)
 	t.Subject = subjects[0]
@@ -112,6 +113,9 @@ func (e *execution) reportSubject(t *catalog.Table) {
 	if t.Subject != t.ID {
 		subject = e.Catalog.GetTable(t.Subject)
 	}
+	for owner, _ := e.Catalog.FindOwner(subject); owner != nil; owner, _ = e.Catalog.FindOwner(subject) {
+		subject = e.Catalog.GetTable(listSubjects(e.Catalog, owner)[0])
+	}
 	e.addNotice(`the data subject of table "%s" is "%s" (%s)`, t.Name, subject.Name, strings.Join(subject.GetColumnNames(getSubjectColumns(subject)), ", "))
 }
 
@@ -128,21 +132,4 @@ func (e *execution) reassignSubjects() {
 			}
 		}
 	}
-}
-
-// checkSubjectsKept refuses a statement after which erasing a subject would miss personal columns that it
-// reached before, unless their table can be a subject itself or the subject's table is gone.
-func checkSubjectsKept(before, after *catalog.Catalog) error {
-	for _, t := range after.ListTables() {
-		previous := before.GetTable(t.ID)
-		if previous == nil || previous.Subject == t.Subject || !t.HasPersonalColumn() || len(t.GetKeyColumns()) == 1 {
-			continue
-		}
-		if subject := after.GetTable(previous.Subject); subject != nil && !slices.Contains(after.ListOwnedTables(subject), t) {
-			return sqlerr.New(sqlerr.DependentObjectsStillExist, `the personal columns of table "%s" would lose their data subject "%s"`, t.Name, subject.Name).
-				WithDetail(`domicile.erase on "%s" would no longer reach them.`, subject.Name).
-				WithHint("Add the replacing foreign key first, or drop the personal columns.")
-		}
-	}
-	return nil
 }

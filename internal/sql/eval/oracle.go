@@ -52,14 +52,23 @@ type Oracle struct {
 
 	isMixed         map[txn.Reference]bool
 	comparisonError error
+	regionNames     []string
 }
 
-// NewOracle returns a gateway's Oracle, whose new references derive from owner.
-func NewOracle(owner txn.ID) *Oracle { return &Oracle{owner: owner} }
+// NewOracle returns a gateway's Oracle, whose new references derive from owner. It recognizes the text of a
+// reference to a value of regionNames (see IsReferenceText).
+func NewOracle(owner txn.ID, regionNames ...string) *Oracle {
+	return &Oracle{owner: owner, regionNames: regionNames}
+}
 
-func (o *Oracle) allocateReference() txn.Reference {
+// allocateReference returns a new reference for the encoded value personal.
+func (o *Oracle) allocateReference(personal []byte) txn.Reference {
 	o.nextSlot++
-	return txn.Reference{Owner: o.owner, Slot: o.nextSlot}
+	reference := txn.Reference{Owner: o.owner, Slot: o.nextSlot}
+	if encodesReferenceText(o.regionNames, personal) {
+		reference.Slot |= referenceTextSlotBit
+	}
+	return reference
 }
 
 // Bind returns a new reference to plain, a personal argument from the client. NULL stays NULL.
@@ -67,8 +76,9 @@ func (o *Oracle) Bind(plain value.Value) value.Value {
 	if plain.IsNull() {
 		return plain
 	}
-	reference := o.allocateReference()
-	o.bound = append(o.bound, definition{reference, EncodePersonal(plain)})
+	personal := EncodePersonal(plain)
+	reference := o.allocateReference(personal)
+	o.bound = append(o.bound, definition{reference, personal})
 	return value.NewReference(value.Reference{Reference: reference})
 }
 
@@ -226,7 +236,7 @@ func (c *Context) runComputation(run func() (Outcome, error)) (*memoEntry, error
 			return nil, err
 		}
 	}
-	reference := value.Reference{Reference: c.Oracle.allocateReference()}
+	reference := value.Reference{Reference: c.Oracle.allocateReference(outcome.Personal)}
 	return &memoEntry{result: value.NewReference(reference), personal: outcome.Personal}, nil
 }
 

@@ -100,6 +100,11 @@ func CheckSubject(v value.Value, key txn.Key, subject txn.RelationID) error {
 	if source := v.GetReference(); source.Key == nil || belongsToSubject(source, key, subject) {
 		return nil
 	}
+	return NewOtherSubjectError()
+}
+
+// NewOtherSubjectError returns the error for a write that would move a value to another data subject.
+func NewOtherSubjectError() *sqlerr.Error {
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "a personal value of one data subject cannot be stored under another")
 }
 

@@ -1,51 +1,16 @@
 package plan
 
 import (
-	"encoding/base64"
 	"slices"
-	"strings"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-const (
-	referencePrefix = "ref:"
-	// referenceVersion is the first byte of the opaque part, before the reference and the row key.
-	referenceVersion = 1
-)
-
 var resolveSite = eval.NewSite("domicile.resolve")
-
-// FormatReference returns the text 'ref:<home>:<opaque>' that domicile.resolve accepts. reference was
-// read from a row, so it has a Key.
-func FormatReference(regionNames []string, reference value.Reference) string {
-	opaque := codec.Writer{referenceVersion}
-	reference.Encode(&opaque)
-	opaque.PutBytes(reference.Key)
-	return referencePrefix + regionNames[reference.Key.GetHome()] + ":" + base64.RawURLEncoding.EncodeToString(opaque)
-}
-
-// parseReference is the inverse of FormatReference. The result has no Subject.
-func parseReference(c *eval.Context, text string) (value.Reference, error) {
-	rest, hasPrefix := strings.CutPrefix(text, referencePrefix)
-	homeName, encoded, _ := strings.Cut(rest, ":")
-	home, isHome := c.LookupHome(homeName)
-	isRegion := isHome && home != c.GetWorld()
-	opaque, err := base64.RawURLEncoding.DecodeString(encoded)
-	r := codec.NewReader(opaque)
-	version := r.GetByte()
-	reference := value.Reference{Reference: txn.DecodeReference(&r), Key: txn.DecodeKey(&r)}
-	if !hasPrefix || !isRegion || err != nil || r.Finish() != nil || version != referenceVersion || reference.Key.GetHome() != home {
-		return value.Reference{}, sqlerr.New(sqlerr.InvalidTextRepresentation, "invalid input syntax for a personal reference")
-	}
-	return reference, nil
-}
 
 // bindDomicileFunction binds the built-in functions of schema domicile, and returns nil for others.
 func (b *compiler) bindDomicileFunction(name string, args []*expr) *expr {
@@ -92,7 +57,7 @@ func callRef(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if reference.Key == nil {
 		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "domicile.ref needs a value that is stored in a row")
 	}
-	return value.NewText(FormatReference(c.RegionNames, reference)), nil
+	return value.NewText(eval.FormatReference(c.RegionNames, reference)), nil
 }
 
 // callResolve trusts nothing in its argument: the value must still be in the row that the argument names.
@@ -100,7 +65,7 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 	if arguments[0].IsNull() {
 		return value.Null, nil
 	}
-	reference, err := parseReference(c, arguments[0].GetText())
+	reference, err := c.ParseReference(arguments[0].GetText())
 	if err != nil {
 		return value.Null, err
 	}

@@ -15,13 +15,21 @@ type Assignment struct{ columns columnSet }
 // Writer.UpdateColumns must hold, besides those that the Writer's Check reads.
 func (t *Table) NewAssignment(ordinals []int) (Assignment, []int) {
 	assigned := newColumnSet(ordinals...)
-	if assigned&t.keySet != 0 {
+	if assigned&(t.keySet|t.ownerSet) != 0 {
 		// The row may move to another data subject, so each personal column is checked again.
 		assigned = allColumnsSet
 	}
 	required := assigned
 	if assigned&t.constrainedSet != 0 {
 		required |= t.constrainedSet
+	}
+	// The checks of a personal value read the columns that name its subject and its region.
+	personalSet, regionSet := newColumnSet(t.personalColumns...), newColumnSet(t.regionColumns...)
+	if assigned&personalSet != 0 {
+		required |= t.ownerSet
+	}
+	if regionSet != 0 {
+		required |= regionSet | personalSet
 	}
 	return Assignment{assigned}, t.listColumns(required)
 }

@@ -45,7 +45,7 @@ func newDatabase(t testing.TB, statements string) *database {
 }
 
 func (d *database) newContext(home txn.Home, mode eval.Mode, store kv.Store) *eval.Context {
-	return &eval.Context{Store: store, Mode: mode, Home: home, RegionNames: regionNames}
+	return &eval.Context{Catalog: d.catalog, Store: store, Mode: mode, Home: home, RegionNames: regionNames}
 }
 
 func (d *database) executeDDL(statements string) (result *ddl.Result) {

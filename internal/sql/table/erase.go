@@ -11,8 +11,8 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// Erase sets every personal column of one data subject to NULL: in subject, and in each table whose
-// key prefix references it, directly or transitively. It needs no personal value.
+// Erase sets every personal column of one data subject to NULL: in subject, and in each table that
+// reaches it through subject links and owner links. It needs no personal value.
 //
 // home is a region name. id is a plain value of any type, and is converted through text to the type
 // of the partition column. Its dependencies are all covered by subject.Version.
@@ -34,19 +34,12 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 	if id, err = ctx.ParseText(idType, id.FormatText(ctx.TimeZone), ctx.TimeZone); err != nil {
 		return err
 	}
-	for _, definition := range c.ListOwnedTables(subject) {
-		if !definition.HasPersonalColumn() && definition.DroppedPersonalCount == 0 {
-			continue
-		}
-		if err := definition.CheckUnlocked(); err != nil {
-			return err
-		}
-		span := txn.NewPrefixSpan(id.AppendKey(txn.NewKey(owner, definition.ID)))
-		if err := newTable(definition).eraseSpan(ctx, span); err != nil {
-			return err
-		}
+	if undeclared := c.ListUndeclaredKeys(subject); len(undeclared) > 0 && !ctx.IsVersion1 {
+		return undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
 	}
-	return nil
+	return visitOwnedSpans(ctx, c, subject, owner, id, func(definition *catalog.Table, span txn.Span) error {
+		return newTable(definition).eraseSpan(ctx, span)
+	})
 }
 
 // eraseSpan erases the rows in span. No foreign key or CHECK can fail, because DDL refuses those on

@@ -37,7 +37,10 @@ type Table struct {
 	missingFields   []row.Row
 	notNullColumns  []int
 	personalColumns []int
-	keySet          columnSet
+	// regionColumns is Definition.ListMisleadingRegionColumns.
+	regionColumns []int
+	// ownerSet holds the columns of the owner link.
+	keySet, ownerSet columnSet
 	// constrainedSet holds the columns of the primary key, of indexes and of foreign keys.
 	constrainedSet columnSet
 	indexes        []*index
@@ -103,6 +106,7 @@ func newTable(definition *catalog.Table) *Table {
 		homeColumn:    definition.GetHomeColumn(),
 		keyColumns:    definition.GetKeyColumns(),
 		keySet:        newColumnSet(definition.PrimaryKey...),
+		regionColumns: definition.ListMisleadingRegionColumns(),
 		missingFields: listMissingFields(definition),
 		fieldColumns:  slices.Repeat([]int{nullField}, definition.FieldCount),
 	}
@@ -130,6 +134,9 @@ func newTable(definition *catalog.Table) *Table {
 	}
 	for _, key := range definition.ForeignKeys {
 		t.constrainedSet |= newColumnSet(key.Columns...)
+		if key.IsOwnerLink {
+			t.ownerSet |= newColumnSet(key.Columns...)
+		}
 	}
 	t.constrainedColumns = t.newDecoder(t.fieldColumns, t.listColumns(t.constrainedSet))
 	return t

@@ -2,6 +2,7 @@ package table
 
 import (
 	"bytes"
+	"cmp"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -38,7 +39,13 @@ type image struct {
 
 // Insert adds a row and returns it, so that its references can be read back with their subject.
 func (w *Writer) Insert(values []value.Value) (Stored, error) {
-	key, err := w.validateRow(values)
+	key, copied, err := w.validateRow(values)
+	if err == nil {
+		err = copyValues(w.ctx, values, copied)
+	}
+	if err == nil {
+		err = cmp.Or(w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet), w.table.checkRegionColumns(w.ctx, values, allColumnsSet))
+	}
 	if err != nil {
 		return Stored{}, err
 	}
@@ -67,6 +74,9 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 	if err := w.checkUnmodified(old, "updated"); err != nil {
 		return Stored{}, err
 	}
+	if err := t.replaceReferenceTexts(w.ctx, old, values, assigned); err != nil {
+		return Stored{}, err
+	}
 	encoded, changed := t.encodeRow(values, old.Row, assigned)
 	key := old.Key
 	if changed&t.keySet != 0 {
@@ -80,7 +90,13 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 			}
 		}
 	}
-	if err := t.checkSubjects(w.ctx, key, values, assigned); err != nil {
+	copied, err := t.checkSubjects(w.ctx, key, values, assigned, changed&t.ownerSet != 0)
+	if err == nil && copied != nil {
+		// Version 1 stored the text of references, so a copied value may be one.
+		err = cmp.Or(copyValues(w.ctx, values, copied), t.replaceReferenceTexts(w.ctx, Stored{}, values, assigned))
+		encoded, changed = t.encodeRow(values, old.Row, assigned)
+	}
+	if err := cmp.Or(err, t.checkRegionColumns(w.ctx, values, changed)); err != nil {
 		return Stored{}, err
 	}
 	return w.applyChange(t, image{Stored: old}, image{Stored{key, encoded}, values}, changed)
@@ -100,7 +116,7 @@ func (w *Writer) Delete(old Stored) error {
 // key if checksPrimaryKey is set, and then the given unique indexes. The row is read with
 // kv.ForWrite and flags; Reader.Decode decodes it.
 func (w *Writer) FindConflict(values []value.Value, checksPrimaryKey bool, indexes []*catalog.Index, flags kv.Flags) (Stored, error) {
-	key, err := w.validateRow(values)
+	key, _, err := w.validateRow(values)
 	if err != nil {
 		return Stored{}, err
 	}
@@ -120,16 +136,17 @@ func (w *Writer) FindConflict(values []value.Value, checksPrimaryKey bool, index
 	return Stored{}, nil
 }
 
-// validateRow checks the constraints that concern only a new row itself, and returns its key.
-func (w *Writer) validateRow(values []value.Value) (txn.Key, error) {
+// validateRow checks the constraints that concern only a new row itself. It returns the row's key, and the
+// result of checkSubjects.
+func (w *Writer) validateRow(values []value.Value) (key txn.Key, copied []int, err error) {
 	if err := w.checkColumns(Stored{}, values, allColumnsSet); err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	key, err := w.table.buildRowKey(w.ctx, values)
-	if err != nil {
-		return nil, err
+	key, err = w.table.buildRowKey(w.ctx, values)
+	if err == nil {
+		copied, err = w.table.checkSubjects(w.ctx, key, values, allColumnsSet, w.table.ownerSet != 0)
 	}
-	return key, w.table.checkSubjects(w.ctx, key, values, allColumnsSet)
+	return key, copied, err
 }
 
 // checkNotNull checks the assigned columns of values. The others are those of old, which passed before.
@@ -179,27 +196,6 @@ func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) e
 	return err
 }
 
-// checkSubjects keeps each personal value within one data subject, where an erasure finds it.
-func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Value, assigned columnSet) error {
-	for _, ordinal := range t.personalColumns {
-		v := values[ordinal]
-		if v.IsNull() || !assigned.contains(ordinal) {
-			continue
-		}
-		if key.GetHome() == ctx.GetWorld() {
-			return sqlerr.New(sqlerr.InsufficientPrivilege, `personal column "%s" must be null in a row of home "%s"`,
-				t.Definition.Columns[ordinal].Name, txn.WorldName)
-		}
-		if !v.IsReference() {
-			return sqlerr.New(sqlerr.InternalError, `personal column "%s" received a plain value`, t.Definition.Columns[ordinal].Name)
-		}
-		if err := eval.CheckSubject(v, key, t.Definition.Subject); err != nil {
-			return err
-		}
-	}
-	return nil
-}
-
 // applyChange writes a validated change to a row of t, with its index entries, and queues its foreign
 // key checks. If a column in changed is constrained, it decodes the constrained columns of old.
 func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stored, error) {
@@ -208,6 +204,11 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 			old.values = w.ctx.PushValues(len(t.Definition.Columns))
 			defer w.ctx.PopValues(old.values)
 			t.constrainedColumns.decode(w.ctx, old.Key, old.Row, old.values)
+		}
+		if old.Exists() && t.ownerSet != 0 && changed&(t.ownerSet|t.keySet) != 0 {
+			if err := t.detachFromOwner(w.ctx, old, !next.Exists()); err != nil {
+				return Stored{}, err
+			}
 		}
 		if err := t.updateIndexes(w.ctx, old, &next, changed); err != nil {
 			return Stored{}, err

@@ -46,6 +46,8 @@ func TestTransactions(t *testing.T) {
 		"a global write is visible with its token":    testGlobalWrites,
 		"no read returns an erased value":             testErasure,
 		"an open transaction keeps no erased value":   testErasureDuringTransaction,
+		"an erasure follows declared foreign keys":    testDeclaredSubject,
+		"a reference is never stored as a value":      testWrittenReferences,
 		"a dropped table keeps no erased value":       testErasureAfterDrop,
 		"a personal unique index admits one of many":  testPersonalUniqueness,
 		"an index is built under concurrent writes":   testIndexBuild,

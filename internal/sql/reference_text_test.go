@@ -1,0 +1,63 @@
+package sql
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+func TestReferenceIsNeverStoredAsAValue(t *testing.T) {
+	for home, region := range testRegions[:2] {
+		t.Run(region, func(t *testing.T) {
+			d := newTestDatabase(t)
+			d.mustExecute(`CREATE TABLE people (home region, id int, name personal.text, phone personal.text, photo personal.bytea,
+					details personal.jsonb, note text, PRIMARY KEY (home, id), UNIQUE (home, name));
+				CREATE PROCEDURE rename_person(p_id int, p_name personal.text) LANGUAGE plpgsql AS $$
+					BEGIN UPDATE people SET name = p_name WHERE home = 'eu' AND id = p_id; END $$`)
+			d.mustExecute("INSERT INTO people VALUES ('eu', 1, 'canary-1', 'canary-phone'), ('eu', 2, 'canary-2', NULL)")
+			const selectReferences = "SELECT domicile.ref(name) FROM people"
+			references := d.mustExecute(selectReferences)
+			reference := regexp.MustCompile(`ref:eu:\S+`).FindString(references)
+			d.home = txn.Home(home)
+			requireOutcome := func(expected, text string) {
+				t.Helper()
+				assert.Regexp(t, expected, d.executeScript(text, reference), text)
+				assert.Regexp(t, expected, d.executeScript(strings.ReplaceAll(text, "$1", "'"+reference+"'")), text)
+				require.Equal(t, references, d.mustExecute(selectReferences), text)
+			}
+			for _, text := range []string{
+				"UPDATE people SET name = $1, note = 'saved' WHERE home = 'eu' AND id = ID",
+				"UPDATE people SET name = coalesce($1, name) WHERE id = ID",
+				"UPDATE people SET name = btrim($1::varchar) WHERE id = ID",
+				"UPDATE people SET name = v.name FROM (VALUES (ID, $1)) v (id, name) WHERE people.id = v.id",
+				"INSERT INTO people VALUES ('eu', ID, $1) ON CONFLICT (home, id) DO UPDATE SET name = excluded.name",
+				"CALL rename_person(ID, $1)",
+			} {
+				requireOutcome(`^(UPDATE 1|INSERT 0 1|CALL)$`, strings.ReplaceAll(text, "ID", "1"))
+				requireOutcome("^ERROR 42501: a reference", strings.ReplaceAll(text, "ID", "2"))
+			}
+			for _, text := range []string{
+				"INSERT INTO people VALUES ('eu', 3, $1)",
+				"INSERT INTO people VALUES ('us', 3, $1)",
+				"UPDATE people SET name = left($1, 20) WHERE id = 1",
+				"UPDATE people SET phone = $1 WHERE id = 1",
+				"UPDATE people SET phone = $1 WHERE id = 2",
+				"UPDATE people SET phone = domicile.ref(name) WHERE id = 1",
+				"UPDATE people SET photo = $1 WHERE id = 1",
+				"UPDATE people SET details = to_jsonb($1::text) WHERE id = 1",
+			} {
+				requireOutcome("^ERROR 42501: a reference", text)
+			}
+
+			d.home = 0
+			d.mustExecute("UPDATE people SET name = 'ref:order:17', note = $1 WHERE id = 1", reference)
+			require.Contains(t, d.executeScript("UPDATE people SET name = $1 WHERE id = 1", reference), "ERROR 42501")
+			require.Contains(t, d.mustExecute("SELECT name FROM people"), "> ref:order:17")
+		})
+	}
+}
