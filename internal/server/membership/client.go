@@ -72,27 +72,36 @@ func (c *Client) findCoordinator(ctx context.Context, region, excludedZone strin
 }
 
 func (c *Client) callNode(ctx context.Context, node config.Node, method string, body []byte) (*Status, error) {
-	request, err := http.NewRequestWithContext(ctx, method, c.scheme+node.HTTPAddress+Path, bytes.NewReader(body))
+	status := new(Status)
+	err := c.callPath(ctx, node, method, Path, body, status)
 	if err != nil {
 		return nil, err
+	}
+	return status, nil
+}
+
+// callPath decodes the JSON response of node into result.
+func (c *Client) callPath(ctx context.Context, node config.Node, method, path string, body []byte, result any) error {
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+node.HTTPAddress+path, bytes.NewReader(body))
+	if err != nil {
+		return err
 	}
 	request.Header.Set("Content-Type", jsonContentType)
 	response, err := c.http.Do(request)
 	if err != nil {
-		return nil, err
+		return err
 	}
 	defer func() { _ = response.Body.Close() }()
 	data, err := io.ReadAll(io.LimitReader(response.Body, maxResponseBytes))
 	switch {
 	case err != nil:
-		return nil, err
+		return err
 	case response.StatusCode == http.StatusOK:
-		status := new(Status)
-		return status, json.Unmarshal(data, status)
+		return json.Unmarshal(data, result)
 	case response.StatusCode < http.StatusInternalServerError:
-		return nil, fmt.Errorf("%w: %s", errRefused, bytes.TrimSpace(data))
+		return fmt.Errorf("%w: %s", errRefused, bytes.TrimSpace(data))
 	default:
-		return nil, fmt.Errorf("%s: %s", node.Name, bytes.TrimSpace(data))
+		return fmt.Errorf("%s: %s", node.Name, bytes.TrimSpace(data))
 	}
 }
 

@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -52,7 +53,7 @@ func (m *MemberStatus) DescribeState() string {
 // RegisterHandlers adds Path to mux.
 func (c *Coordinator) RegisterHandlers(mux *http.ServeMux) {
 	mux.HandleFunc("GET "+Path, c.serveStatus)
-	mux.HandleFunc("POST "+Path, c.serveChange)
+	mux.HandleFunc("POST "+Path, newPostHandler(c.ApplyChange, c.serveStatus))
 }
 
 // serveStatus omits the members that are removed and purged.
@@ -68,29 +69,36 @@ func (c *Coordinator) serveStatus(w http.ResponseWriter, r *http.Request) {
 		}
 		status.Members = append(status.Members, described)
 	}
-	w.Header().Set("Content-Type", jsonContentType)
-	_, _ = w.Write(encodeJSON(status))
+	writeJSON(w, status)
 }
 
-func (c *Coordinator) serveChange(w http.ResponseWriter, r *http.Request) {
-	// Browsers name the origin of a POST. No page may change a cluster that runs without a token.
-	if r.Header.Get("Origin") != "" || r.Header.Get("Content-Type") != jsonContentType {
-		http.Error(w, fmt.Sprintf("expected Content-Type %s and no Origin", jsonContentType), http.StatusForbidden)
-		return
-	}
-	var change Change
-	decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxChangeBytes))
-	decoder.DisallowUnknownFields()
-	err := decoder.Decode(&change)
-	if err == nil {
-		err = c.ApplyChange(r.Context(), change)
-	}
-	switch {
-	case errors.Is(err, ErrRetryable):
-		http.Error(w, err.Error(), http.StatusServiceUnavailable)
-	case err != nil:
-		http.Error(w, err.Error(), http.StatusBadRequest)
-	default:
-		c.serveStatus(w, r)
+func writeJSON(w http.ResponseWriter, value any) {
+	w.Header().Set("Content-Type", jsonContentType)
+	_, _ = w.Write(encodeJSON(value))
+}
+
+// newPostHandler passes the JSON body of a request to apply, and answers with serveResult if that succeeds.
+func newPostHandler[Body any](apply func(context.Context, Body) error, serveResult http.HandlerFunc) http.HandlerFunc {
+	return func(w http.ResponseWriter, r *http.Request) {
+		// Browsers name the origin of a POST. No page may change a cluster that runs without a token.
+		if r.Header.Get("Origin") != "" || r.Header.Get("Content-Type") != jsonContentType {
+			http.Error(w, fmt.Sprintf("expected Content-Type %s and no Origin", jsonContentType), http.StatusForbidden)
+			return
+		}
+		var body Body
+		decoder := json.NewDecoder(http.MaxBytesReader(w, r.Body, maxChangeBytes))
+		decoder.DisallowUnknownFields()
+		err := decoder.Decode(&body)
+		if err == nil {
+			err = apply(r.Context(), body)
+		}
+		switch {
+		case errors.Is(err, ErrRetryable):
+			http.Error(w, err.Error(), http.StatusServiceUnavailable)
+		case err != nil:
+			http.Error(w, err.Error(), http.StatusBadRequest)
+		default:
+			serveResult(w, r)
+		}
 	}
 }

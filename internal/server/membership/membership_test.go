@@ -146,7 +146,7 @@ func TestBrowserCannotPostAChange(t *testing.T) {
 	for _, header := range []http.Header{{"Content-Type": {"text/plain"}}, {"Content-Type": {jsonContentType}, "Origin": {"http://example.test"}}} {
 		request, response := httptest.NewRequestWithContext(t.Context(), http.MethodPost, Path, strings.NewReader(`{"leave":"eu-a-1"}`)), httptest.NewRecorder()
 		request.Header = header
-		new(Coordinator).serveChange(response, request)
+		newPostHandler(new(Coordinator).ApplyChange, nil)(response, request)
 		require.Equal(t, http.StatusForbidden, response.Code)
 	}
 }

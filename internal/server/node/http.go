@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus/promhttp"
 
 	"github.com/domicile-db/domicile/internal/server/console"
+	"github.com/domicile-db/domicile/internal/server/membership"
 )
 
 func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
@@ -17,6 +18,7 @@ func (n *node) newHTTPHandler(metrics *metrics) http.Handler {
 	mux.HandleFunc("GET /status", n.serveStatus)
 	console.Register(mux)
 	n.host.coordinator.RegisterHandlers(mux)
+	membership.RegisterRecoveryHandlers(mux, n.host)
 	mux.Handle("GET /metrics", promhttp.HandlerFor(metrics.registry, promhttp.HandlerOpts{}))
 	n.publishDigests(mux, metrics.registry)
 	// Profiles hold call stacks and counts, never data.

@@ -1,0 +1,80 @@
+package main
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"github.com/domicile-db/domicile/internal/server/membership"
+)
+
+type recoverOptions struct{ acceptsDataLoss, acceptsFork bool }
+
+func newRecoverCommand() *cobra.Command {
+	var options recoverOptions
+	command := &cobra.Command{
+		Use:   "recover --config FILE REGION[,REGION...]",
+		Short: "Continue a region whose logs wait for data that cannot return",
+		Long: "Continue a region whose logs wait for data that cannot return.\n" +
+			"Each log continues from the longest copy on the running nodes, without the region's other nodes.\n" +
+			"The command states what may be lost, and changes nothing without --accept-data-loss.",
+		Args: requireArguments(1, 1),
+		RunE: func(command *cobra.Command, arguments []string) error {
+			return options.recoverRegions(command, strings.Split(arguments[0], ","))
+		},
+	}
+	command.Flags().String("config", "", "the cluster `FILE` (required)")
+	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "continue, and lose the commits that no running node has")
+	command.Flags().BoolVar(&options.acceptsFork, "accept-fork", false, "continue even if another region has mirrored lost commits, or does not answer")
+	return command
+}
+
+func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string) error {
+	_, client, err := openMembershipClient(command)
+	if err != nil {
+		return err
+	}
+	plan, err := client.PlanRecovery(command.Context(), regions)
+	if err != nil {
+		return err
+	}
+	output := command.OutOrStdout()
+	if !plan.IsNeeded {
+		fmt.Fprintln(output, "No log waits for lost data. Nothing was changed.")
+		return nil
+	}
+	printRecoveryPlan(output, plan)
+	switch {
+	case len(plan.Obstacles) > 0:
+		return errors.New("nothing was changed: take the steps above, and repeat the command")
+	case !o.acceptsDataLoss:
+		return errors.New("nothing was changed: pass --accept-data-loss to continue")
+	case len(plan.Forks) > 0 && !o.acceptsFork:
+		return errors.New("nothing was changed: restore a backup into a new cluster, or pass --accept-fork")
+	}
+	client.OnProgress = newProgressPrinter(command)
+	err = client.ApplyRecovery(command.Context(), plan)
+	if err == nil {
+		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after the times above.\n", strings.Join(regions, ", "))
+	}
+	return err
+}
+
+func printRecoveryPlan(output io.Writer, plan *membership.RecoveryPlan) {
+	for _, section := range []struct {
+		heading string
+		lines   []string
+	}{
+		{"What may be lost:", plan.Losses},
+		{"These nodes do not answer. If one still has its data, start it instead. After a recovery, start them only on empty disks:", plan.AbandonedNodes},
+		{"The log may fork. A region that has mirrored lost batches can never use that home again:", plan.Forks},
+		{"Before a recovery:", plan.Obstacles},
+	} {
+		if len(section.lines) > 0 {
+			fmt.Fprintf(output, "%s\n  %s\n", section.heading, strings.Join(section.lines, "\n  "))
+		}
+	}
+}
