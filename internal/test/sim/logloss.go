@@ -21,7 +21,7 @@ const (
 func (s *simulation) injectLogLoss() bool {
 	isPlanted := s.options.Defect == VoteWithEmptyDisk
 	location := s.topology.GetLocation(s.pickNode().id)
-	if s.random.IntN(4) > 0 && !isPlanted {
+	if s.random.IntN(4) > 0 && !isPlanted && !s.options.HasOldDisks {
 		return false
 	}
 	if !s.hasAllLogs(location.Region) {
@@ -32,6 +32,8 @@ func (s *simulation) injectLogLoss() bool {
 		return s.topology.ListZoneNodes(location.Region, (location.Zone+offset)%3)
 	}
 	switch choice := s.random.IntN(3); {
+	case s.options.HasOldDisks:
+		s.injectOldDiskOrReboot(listZone(0), listZone(1), listZone(2))
 	case choice == 0 || isPlanted:
 		s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), true)
 	case choice == 1:
@@ -64,14 +66,31 @@ func (n *node) powerOff() {
 	n.memoryFiles = vfs.NewMem()
 }
 
-// replaceLogFiles powers n off and gives it oldFiles, or no files if that is nil.
-func (s *simulation) replaceLogFiles(n *node, oldFiles *vfs.MemFS) {
+// logBackup is a node's log files and its mark at one time.
+type logBackup struct{ logFiles, memoryFiles *vfs.MemFS }
+
+func (n *node) backUpLogs() *logBackup {
+	backup := &logBackup{logFiles: n.logFiles.CrashClone(vfs.CrashCloneCfg{}), memoryFiles: vfs.NewMem()}
+	_, err := vfs.Clone(n.memoryFiles, backup.memoryFiles, markPath, markPath)
+	n.check(err)
+	return backup
+}
+
+// replaceLogFiles stops n and gives it the log files of backup, or no files if that is nil.
+func (s *simulation) replaceLogFiles(n *node, backup *logBackup) {
+	currentMemory := n.memoryFiles
 	n.powerOff()
-	if n.logFiles = oldFiles; oldFiles == nil {
+	if backup == nil {
 		n.logFiles = vfs.NewCrashableMem()
 		s.summary.WipedLogCount++
-	} else {
-		s.summary.RestoredLogCount++
+		return
+	}
+	n.logFiles = backup.logFiles
+	s.summary.RestoredLogCount++
+	if s.options.Defect == KeepMarkOnDisk {
+		n.memoryFiles = backup.memoryFiles
+	} else if s.options.HasOldDisks && s.random.IntN(2) == 0 {
+		n.memoryFiles = currentMemory
 	}
 }
 
@@ -87,9 +106,9 @@ func (s *simulation) loseLogsBehindLaggingZone(losing, holding, lagging []txn.No
 		}
 	}
 	forEach(lagging, (*node).crash)
-	oldFiles := map[txn.NodeID]*vfs.MemFS{}
+	oldFiles := map[txn.NodeID]*logBackup{}
 	if !isWipe {
-		forEach(losing, func(n *node) { oldFiles[n.id] = n.logFiles.CrashClone(vfs.CrashCloneCfg{}) })
+		forEach(losing, func(n *node) { oldFiles[n.id] = n.backUpLogs() })
 	}
 	// The two zones may first need an election.
 	s.schedule(time.Second+witnessDelay, func() {
@@ -103,6 +122,9 @@ func (s *simulation) loseLogsBehindLaggingZone(losing, holding, lagging []txn.No
 		s.schedule(time.Second+s.drawDuration(2*time.Second), func() {
 			forEach(holding, (*node).start)
 			s.isRestoringLogs = false
+			if s.options.HasOldDisks {
+				s.network.isolated = nil
+			}
 			s.schedule(witnessDelay, s.injectFault)
 		})
 	})

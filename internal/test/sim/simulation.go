@@ -58,6 +58,8 @@ const (
 	KeepSupersededNode
 	// DropCopiedRows makes the source of a copy past retention omit the rows of each page.
 	DropCopiedRows
+	// KeepMarkOnDisk restores the mark together with the log files, in a run with Options.HasOldDisks.
+	KeepMarkOnDisk
 )
 
 // Options determines a run.
@@ -77,6 +79,8 @@ type Options struct {
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
 	OutageNode txn.NodeID
+	// HasOldDisks replaces the crashes and cuts of MixedFaults with old disks in cut-off regions, and reboots.
+	HasOldDisks bool
 	// HasClientTimeouts makes clients abandon some records, and then ask for their status.
 	HasClientTimeouts bool
 	// In the scenario SlowRegion, AddedRoundTrip slows the region that is SlowRegionOffset after that of the
@@ -115,6 +119,8 @@ type Summary struct {
 	ReadCount, CrashCount, AmbiguousAddCount int
 	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
 	WipedLogCount, RestoredLogCount int
+	// OutageRebootCount is the number of zones that resumed after a reboot while another zone was down.
+	OutageRebootCount int
 	// SnapshotCount is the number of snapshots that nodes installed.
 	SnapshotCount int
 	// HomeTransferCount is the number of times that a node completed a copy of other homes' rows.

@@ -40,6 +40,8 @@ var kinds = []kind{
 	{name: "clock-skew", build: buildClockSkew},
 	{name: "wipe", build: buildWipe},
 	{name: "restore-disk", build: buildDiskRestore},
+	{name: "old-disk", build: buildOldDisk},
+	{name: "reboot", build: func(t targets) Fault { return newReboot(t.chooseScope()) }},
 	{name: "corrupt-file", build: buildFileCorruption},
 	{name: "full-disk", build: buildFullDisk},
 	{name: "past-retention", build: buildCutPastRetention},
@@ -84,6 +86,13 @@ func newKill(selectors ...string) Fault {
 		Description: "kill " + strings.Join(selectors, ", "), Impaired: selectors,
 		Inject: newProcessAction((*devcluster.Cluster).Kill, selectors...), Repair: newProcessAction((*devcluster.Cluster).Start, selectors...),
 	}
+}
+
+// newReboot is a kill after which the nodes have no mark, so that they need the other zones to verify their disks.
+func newReboot(selector string) Fault {
+	f := newKill(selector)
+	f.Description, f.DamagesDisk, f.Inject = "reboot "+selector, true, newProcessAction((*devcluster.Cluster).PowerOff, selector)
+	return f
 }
 
 func newPause(selector string) Fault {

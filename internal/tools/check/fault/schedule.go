@@ -95,6 +95,7 @@ type targets struct {
 	// sibling is in another zone of node's region, and foreign in another region.
 	node, sibling, foreign devcluster.Node
 	regions                []string
+	nodes                  []devcluster.Node
 }
 
 func newTargets(random *rand.Rand, nodes []devcluster.Node) targets {
@@ -105,7 +106,7 @@ func newTargets(random *rand.Rand, nodes []devcluster.Node) targets {
 			}
 		}
 	}
-	t := targets{random: random, regions: (&devcluster.Manifest{Nodes: nodes}).ListRegions()}
+	t := targets{random: random, nodes: nodes, regions: (&devcluster.Manifest{Nodes: nodes}).ListRegions()}
 	t.node = choose(func(devcluster.Node) bool { return true })
 	t.sibling = choose(func(n devcluster.Node) bool { return n.Region == t.node.Region && n.Zone != t.node.Zone })
 	t.foreign = choose(func(n devcluster.Node) bool { return n.Region != t.node.Region })
