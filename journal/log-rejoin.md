@@ -18,6 +18,8 @@ make a leader panic. A restored disk is worse, because nothing on it shows that 
 
 ## Detection
 
+This section describes the first design, whose timeouts the [proofs](#voting-only-on-proof) have replaced.
+
 A *promise* is a replica's newest synced term, vote and acknowledged entry. It travels on every Raft
 message, and every 200 ms to one node in each other region. Receivers save it with their next write, at
 most every 200 ms. Within a term a replica never changes its vote or an acknowledged entry, so a log that
@@ -68,8 +70,53 @@ B's reply to the next heartbeat carries F and deposes the leader (`Step`, the ca
 The price is one election for each group at each loss, and that a rejoin needs both other zones. A
 learner would need them too, to commit its addition.
 
+## Voting only on proof
+
+Detection looks for evidence, and the first design took a second without any as proof of a current disk. A fault test lost an
+acknowledged commit with one old disk, whenever the only peer that knew better was down and the witnesses were cut off, slow,
+down or less than 400 ms behind. Trailing ended by a timeout too, and so did the survey of placements.
+
+| Option | Result |
+|---|---|
+| Always wait for all peers | Safe, but no process could restart while a zone is down |
+| Make witnesses mandatory | They lag by a report, and a cut-off region could not restart a node |
+| A mark of each group's promise | A higher term covers any promise, so a disk from an abandoned branch could pass |
+| **A mark of the write-ahead log's end, under a random history ID that is also on the disk** | Chosen. One write to tmpfs for each Job. The ID changes at every start without a match, so an old disk cannot count past the mark, and the mark of an earlier cluster means nothing |
+
+The mark's name has the node's name and peer address, and not its data directory, because pointing a node at a copy is one way to get an old disk.
+It is in `/dev/shm` and not in systemd's runtime directory, because a start from a shell would leave the latter stale.
+
+Without a mark there are two proofs.
+
+1. All peers have replied, with highest term M and highest last entry L. A candidate syncs its term before it asks for votes, so the replica has voted for no peer above M.
+   Each entry that it has helped, or may still help, to commit is on a peer, so L covers it. The replica moves to M, and votes only above M and for logs from L on.
+   The peers need no proof of their own, so a whole cluster can reboot.
+2. A quorum of intact peers has replied. The replica fences as in a rejoin. n-q+1 would be safe, but with an even n they are no quorum, and several rebooted voters
+   could all fence and leave nobody to elect a leader. Peers without a proof do not count: two old disks would vouch for each other.
+
+A move needs no proof of its own. A peer's reply is preceded by its placements, which discards the replies of superseded incarnations, and the mark holds the sum of the
+incarnations. The survey remains as a source of evidence.
+
+## Exclusion
+
+A and B commit while C is down, and B reboots. A cannot tell this from a cut during which B committed with C and then lost that. So either B needs A's consent
+to commit with C, or it needs C after a reboot. One of two restarts must wait.
+
+| Option | Why not |
+|---|---|
+| Commit C's removal, as a Raft configuration change or a log entry | If A then fails and C returns, the region stops, where it used to resume. An old disk also brings back an old configuration |
+| A lease on A's knowledge | A timeout would become trust again |
+| **B ignores C, and A and one witness hold that. A proof needs both, and a release either** | Chosen. Both restarts resume while one other region is reachable. Without a witness, the reboot resumes and the return of C alone waits |
+
+Holders keep exclusions in process memory only. A leader can commit an entry that it has not synced, so after a restart A may lack a commit of B and C. It holds the exclusion
+again only once its log has reached B's. A token that changes with each new nonce keeps a delayed request from restoring a released exclusion.
+
 ## Wrong guesses
 
+- Trailing looked safe once its timeout was gone, and passed 300 seeds of random old disks. The next 200, after a change had shifted the random numbers, forked twice. A heartbeat's commit
+  index rests on the leader's `Match`, and the old disk had entries there that the leader had since replaced. A trailing replica now ends such a term.
+- The same run found a deadlock. A replica that knew of its loss had the longest log, and its rebooted peers trailed it. It may now use the first proof.
+- A rebooted replica first adopted the exclusion in the first reply that had one. Both peers can hold one, of which only the second is valid.
 - A follower's acknowledgement beyond the end of the own log looked like evidence on any replica. A
   leader may send entries before it has synced them, so after a plain crash it is not. It counts only
   while the replica leads.
