@@ -106,12 +106,6 @@ func (g *Gateway) FindOldestSnapshot() txn.Time {
 	return oldest
 }
 
-func (g *Gateway) getFrontier(home txn.Home) (frontier txn.Seal) {
-	g.Runner.View(func(x *executor.Executor) { frontier = x.GetFrontier(home) })
-	return frontier
-}
+func (g *Gateway) getFrontier(home txn.Home) txn.Seal { return g.Runner.GetFrontier(home) }
 
-func (g *Gateway) getNewestEra() (era txn.Era) {
-	g.Runner.View(func(x *executor.Executor) { era = x.GetNewestEra() })
-	return era
-}
+func (g *Gateway) getNewestEra() txn.Era { return g.Runner.GetNewestEra() }

@@ -6,7 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -33,8 +32,8 @@ func (s *session) loadEra(number txn.Era) (*eraState, error) {
 	if err := s.awaitEra(number); err != nil {
 		return nil, err
 	}
-	era := &eraState{number: number}
-	if g.Runner.View(func(x *executor.Executor) { era.global = x.GetGlobalSnapshot(number) }); era.global == nil {
+	era := &eraState{number: number, global: g.Runner.GetGlobalSnapshot(number)}
+	if era.global == nil {
 		return nil, newSnapshotTooOldError()
 	}
 	var err error
