@@ -52,7 +52,7 @@ type Store interface {
 	// at the highest values that they can have; both are nil if the row is absent. If it returns
 	// Apply, the deltas are added. If it returns Ambiguous, which it must not do when the two rows
 	// are equal, Add fails with a scheduling signal. decide checks for overflow. Add retains neither
-	// deltas nor decide.
+	// deltas nor decide. It may call decide several times, and the last call counts.
 	Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (Decision, error)) error
 
 	// Erase declares span as written, and drops the personal values of all earlier versions of its

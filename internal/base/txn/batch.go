@@ -7,7 +7,7 @@ import (
 )
 
 // batchVersion is the format version of batches and of the records in them. Version 1 differs only in that
-// no record has an InputLimit.
+// no record has an InputLimit or is resolved.
 const batchVersion = 2
 
 // Certificate states that region Witness durably mirrored a stream through Seal before it froze any

@@ -74,6 +74,8 @@ type Record struct {
 	Program []byte
 	// InputLimit is the last field of the encoding, which omits NoInputLimit.
 	InputLimit InputLimit
+	// IsResolved is set if the record has committed, and Footprint.Keys and Program are the two parts of its WriteSet.
+	IsResolved bool
 }
 
 // MeasureMaxLength returns an upper bound on the length of the encoding, whatever Header and Reported become.
@@ -108,7 +110,9 @@ func (record *Record) Encode() []byte {
 	w.PutBytes(record.Program)
 	w.PutUint(record.ID.Serial - record.Reported.End)
 	w.PutUint(record.Reported.End - record.Reported.Start)
-	if record.InputLimit != NoInputLimit {
+	if record.IsResolved {
+		w.PutByte(resolvedMarker)
+	} else if record.InputLimit != NoInputLimit {
 		w.PutByte(byte(record.InputLimit))
 	}
 	return w
@@ -162,8 +166,10 @@ func (d *RecordDecoder) Decode(data []byte, record *Record) error {
 	record.PersonalHome, record.ReferenceOwner, record.ReturnsPersonal, record.Program = Home(r.GetByte()), DecodeID(&r), r.GetBool(), r.GetBytes()
 	record.Reported.End = record.ID.Serial - r.GetUint()
 	record.Reported.Start = record.Reported.End - r.GetUint()
-	record.InputLimit = NoInputLimit
-	if len(r.GetRemaining()) > 0 {
+	record.InputLimit, record.IsResolved = NoInputLimit, IsResolvedRecord(r.GetRemaining())
+	if record.IsResolved {
+		r.GetByte()
+	} else if len(r.GetRemaining()) > 0 {
 		record.InputLimit = InputLimit(r.GetByte())
 		if record.InputLimit == NoInputLimit || record.InputLimit > maxInputLimit {
 			r.Fail()

@@ -31,10 +31,13 @@ func (a *Accesses) declareKey(key txn.Key, mode txn.Mode) {
 func (a *Accesses) declareAdd(key txn.Key, deltas []row.Delta) {
 	access := txn.KeyAccess{Key: key, Mode: txn.Add}
 	for _, delta := range deltas {
-		bound := txn.AddBound{Field: delta.Field, Min: min(delta.Amount, 0), Max: max(delta.Amount, 0)}
-		access.Bounds = append(access.Bounds, bound)
+		access.Bounds = append(access.Bounds, newAddBound(delta))
 	}
 	a.mergeKey(access, sumBounds)
+}
+
+func newAddBound(delta row.Delta) txn.AddBound {
+	return txn.AddBound{Field: delta.Field, Min: min(delta.Amount, 0), Max: max(delta.Amount, 0)}
 }
 
 // boundCombiner merges two bounds on one field. It returns false if the result overflows.

@@ -17,6 +17,9 @@ import (
 // Visitor receives the rows of a scan, and returns false to stop it.
 type Visitor = func(txn.Key, row.Row) (bool, error)
 
+// ScanFunc is the Scan method of a Source.
+type ScanFunc = func(txn.Span, kv.Flags, Visitor) error
+
 // Source is the committed data below a transaction's own writes.
 type Source interface {
 	Get(key txn.Key, flags kv.Flags) (row.Row, error)
@@ -64,7 +67,7 @@ func (b *Buffer) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 }
 
 // scanWithWrites runs scan with writes, which are in key order and inside span, applied to its rows.
-func scanWithWrites(scan func(txn.Span, kv.Flags, Visitor) error, writes []Write, span txn.Span, flags kv.Flags, visit Visitor) error {
+func scanWithWrites(scan ScanFunc, writes []Write, span txn.Span, flags kv.Flags, visit Visitor) error {
 	if len(writes) == 0 {
 		return scan(span, flags, visit)
 	}

@@ -114,10 +114,10 @@ func (r *Recorder) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	return r.Buffer.Get(key, flags)
 }
 
-// Scan implements kv.Store.
-func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
+// trackScan calls scan, and returns the part of span that it visited.
+func trackScan(scan ScanFunc, span txn.Span, flags kv.Flags, visit Visitor) (txn.Span, error) {
 	visited := span
-	err := r.Buffer.Scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
+	err := scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
 		proceed, err := visit(key, value)
 		switch {
 		case proceed && err == nil:
@@ -128,6 +128,12 @@ func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 		}
 		return proceed, err
 	})
+	return visited, err
+}
+
+// Scan implements kv.Store.
+func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
+	visited, err := trackScan(r.Buffer.Scan, span, flags, visit)
 	if flags&kv.Untracked == 0 {
 		r.accesses.declareSpan(visited, txn.Read)
 	}

@@ -30,6 +30,23 @@ type Inputs struct {
 	Streamed Source
 }
 
+func (in *Inputs) findSpanRow(key txn.Key) (int, bool) {
+	return slices.BinarySearchFunc(in.SpanRows, key, func(input Write, key txn.Key) int {
+		return bytes.Compare(input.Key, key)
+	})
+}
+
+// Measure returns the size of the inputs of footprint, without the streamed ones.
+func (in *Inputs) Measure(footprint *txn.Footprint) (size txn.InputSize) {
+	for i, input := range in.Keys {
+		size.AddKeyRow(footprint.Keys[i].Mode, len(input.Row))
+	}
+	for _, input := range in.SpanRows {
+		size.AddSpanRow(input.Key, len(input.Row))
+	}
+	return size
+}
+
 // Effect is what an execution did to one declared key.
 type Effect struct {
 	// IsWritten applies to a key with mode Write, and then Row is its new value.
@@ -194,12 +211,6 @@ type declaredRows struct {
 	effects []Effect
 }
 
-func (d *declaredRows) findSpanRow(key txn.Key) (int, bool) {
-	return slices.BinarySearchFunc(d.inputs.SpanRows, key, func(input Write, key txn.Key) int {
-		return bytes.Compare(input.Key, key)
-	})
-}
-
 // Get implements Source.
 func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if key.GetHome() == txn.Global {
@@ -219,7 +230,7 @@ func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if _, isDeclared := footprint.FindSpan(key); !isDeclared {
 		return nil, kv.ErrStaleGuess
 	}
-	if index, exists := d.findSpanRow(key); exists {
+	if index, exists := d.inputs.findSpanRow(key); exists {
 		return d.inputs.SpanRows[index].Row, nil
 	}
 	if d.inputs.Streamed != nil {
@@ -266,8 +277,8 @@ func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error 
 }
 
 func (d *declaredRows) scanInputs(span txn.Span, flags kv.Flags, visit Visitor) error {
-	first, _ := d.findSpanRow(span.Start)
-	end, _ := d.findSpanRow(span.End)
+	first, _ := d.inputs.findSpanRow(span.Start)
+	end, _ := d.inputs.findSpanRow(span.End)
 	if d.inputs.Streamed != nil {
 		return scanWithWrites(d.inputs.Streamed.Scan, d.inputs.SpanRows[first:end], span, flags, visit)
 	}

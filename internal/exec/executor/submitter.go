@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -41,6 +42,8 @@ type Submission struct {
 	Record txn.Record
 	// Section is the personal section. It goes only to the log of this node's region.
 	Section personal.Values
+	// Speculation, if set, lets the leader log the write set of a record of this region's home.
+	Speculation *workspace.Speculation
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
 	Token txn.Position
 	// IsHomeSequenced lets the record's one home assign the position even if it is another region.
@@ -55,6 +58,9 @@ type submission struct {
 	header  txn.Header
 	encoded []byte
 	section personal.Values
+	// resolution and results are from Submission.Speculation.
+	resolution txn.Resolution
+	results    []byte
 	// missing is the homes whose logs have not shown the record yet.
 	missing             txn.HomeSet
 	submittedAt, sentAt txn.Time
@@ -100,6 +106,7 @@ func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
 		header: record.Header, encoded: record.Encode(), section: request.Section,
 		missing: record.Homes, submittedAt: now, done: request.Done,
 	}
+	s.attachResolution(request)
 	x.submissions.byID[record.ID] = s
 	x.submissions.unaccepted = append(x.submissions.unaccepted, s)
 	x.sendSubmission(now, s)
@@ -147,7 +154,7 @@ func (x *Executor) sendSubmission(now txn.Time, s *submission) {
 		if home == x.location.Region {
 			section = s.section
 		}
-		x.config.Send(logserver.NewSubmit(f.leader, f.stream, s.encoded, section))
+		x.config.Send(logserver.NewResolvableSubmit(f.leader, f.stream, s.encoded, section, s.resolution))
 	}
 }
 
@@ -161,12 +168,15 @@ func (x *Executor) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Batc
 		if id := txn.DecodeID(&r); id.Origin == x.config.Self {
 			if s := x.submissions.byID[id]; s != nil {
 				s.missing = s.missing.Without(stream.Home)
+				if txn.IsResolvedRecord(entry.Record) {
+					x.completeSubmission(s.buildResolvedOutcome(txn.NewLocalPosition(batch.Seal, stream, entry.Index)))
+				}
 			}
 		}
 	}
 	x.submissions.unaccepted = slices.DeleteFunc(x.submissions.unaccepted, func(s *submission) bool {
 		if s.missing == 0 || s.done == nil {
-			s.encoded, s.section = nil, nil
+			s.encoded, s.section, s.resolution, s.results = nil, nil, txn.Resolution{}, nil
 			x.submissions.awaiting = append(x.submissions.awaiting, s)
 			return true
 		}
@@ -232,7 +242,7 @@ func (x *Executor) tickSubmissions(now txn.Time) {
 	x.submissions.unaccepted = slices.DeleteFunc(x.submissions.unaccepted, isOver)
 	for _, s := range x.submissions.unaccepted {
 		// A fragment that is sent again would be late.
-		interval := resubmitInterval + transferTimePerMiB*time.Duration(len(s.encoded))>>20
+		interval := resubmitInterval + transferTimePerMiB*time.Duration(len(s.encoded)+s.resolution.GetByteCount())>>20
 		if s.missing != 0 && !s.header.IsCrossBorder() && now <= s.header.Expiry && now.Sub(s.sentAt) >= interval {
 			x.sendSubmission(now, s)
 		}

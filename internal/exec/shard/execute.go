@@ -24,7 +24,7 @@ func (e *Engine) execute(t *transaction, isTooLarge bool) error {
 			t.inputs.Streamed = e.openStream(t)
 		}
 		e.replay.Reset(&t.record, &t.inputs, e.Eras.GetSource(t.position.Era))
-		results, isCommit, err := e.Evaluate(t.position.Era, &e.replay, t.record.Program, isResponder)
+		results, isCommit, err := e.evaluateRecord(t, &e.replay, isResponder)
 		outcome.Results = results
 		switch {
 		case errors.Is(err, workspace.ErrAmbiguousAdd):

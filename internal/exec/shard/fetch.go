@@ -76,7 +76,7 @@ type uncheckedKey struct {
 
 func (e *Engine) noteUncheckedKeys(t *transaction) {
 	for i := range t.keys {
-		if t.keys[i].owner == e.Self && len(e.unchecked) < maxUncheckedKeyCount {
+		if t.keys[i].owner == e.Self && !t.keys[i].wasAbsent && len(e.unchecked) < maxUncheckedKeyCount {
 			e.unchecked, e.uncheckedHashes = append(e.unchecked, uncheckedKey{t, i}), append(e.uncheckedHashes, t.keys[i].hash)
 		}
 	}

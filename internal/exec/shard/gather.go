@@ -30,7 +30,7 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
 			return blocker, nil
 		}
-		newest, err := e.rows.load(access.Key, state.hash)
+		newest, err := e.rows.loadInput(access.Key, state)
 		if err != nil {
 			return nil, err
 		}

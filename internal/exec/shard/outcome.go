@@ -33,6 +33,8 @@ type Outcome struct {
 	Results []byte
 	// Values holds the personal values that the transaction read, if the record asked for them.
 	Values personal.Values
+	// IsResolved is set if the log holds the record as a write set.
+	IsResolved bool
 }
 
 // isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone
@@ -41,7 +43,7 @@ type Outcome struct {
 func (e *Engine) isResponder(t *transaction) bool {
 	origin := t.record.ID.Origin
 	localOrigin := e.findLocalReplica(origin)
-	if localOrigin == 0 || t.exchange != nil && t.exchange.responder != e.Self {
+	if localOrigin == 0 || t.record.IsResolved || t.exchange != nil && t.exchange.responder != e.Self {
 		return false
 	}
 	return localOrigin == origin || localOrigin != e.Self && e.getPeer(origin).replicas[0] == localOrigin

@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -25,7 +26,7 @@ const (
 	ReadWaiting ReadMode = iota
 	// ReadWithoutWaiting reports ReadBlocked at once, so that the reader can go below it.
 	ReadWithoutWaiting
-	// ReadGuessing ignores it, and Position too: it returns the newest executed versions.
+	// ReadGuessing ignores it: it returns the newest executed versions, once the frontier has reached Position.
 	ReadGuessing
 )
 
@@ -67,6 +68,8 @@ type ReadResult struct {
 	Resume txn.Key
 	// Position is the newest version examined, absent rows included, if Status is ReadServed.
 	Position txn.Position
+	// Provenance is set in mode ReadGuessing.
+	Provenance workspace.Provenance
 	// blocker is the transaction at Position, if Status is ReadBlocked.
 	blocker *transaction
 }
@@ -151,10 +154,12 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 		return result, result.Status == ReadTooOld
 	}
 	page := pageBuilder{request: *request, rows: e.rows}
-	if request.Mode != ReadGuessing {
-		if e.isBehind(request) {
-			return ReadResult{Status: ReadBehind}, false
-		}
+	if e.isBehind(request) {
+		return ReadResult{Status: ReadBehind}, false
+	}
+	if request.Mode == ReadGuessing {
+		page.result.Provenance = e.startProvenance(request.Span)
+	} else {
 		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition())); writer != nil {
 			page.markBlocked(writer)
 			// Going below a writer that lies above Position would not get past the barrier.
@@ -221,7 +226,7 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 	case newest == nil:
 	case p.request.Mode == ReadGuessing:
 		found.Version = newest.GetVersion()
-		found.Row = p.rows.findChain(newest).guessRow(found.Row)
+		found.Row = p.guessRow(p.rows.findChain(newest), found.Row)
 	default:
 		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil {
 			// The reader may need only the rows so far.

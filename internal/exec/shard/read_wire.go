@@ -78,6 +78,7 @@ func encodeReadReply(to txn.NodeID, id uint64, result ReadResult) message.Messag
 	public.PutByte(byte(result.Status))
 	result.Position.Encode(&public)
 	public.PutBytes(result.Resume)
+	encodeProvenance(&public, &result.Provenance)
 	codec.PutList(&public, result.Rows, func(found storage.KeyVersion, w *codec.Writer) {
 		w.PutBytes(found.Key)
 		w.PutBytes(found.Row)
@@ -91,6 +92,7 @@ func DecodeReadReply(m message.Message) (id uint64, result ReadResult, err error
 	public, private := codec.NewReader(m.Public), codec.NewReader(m.Personal)
 	id = public.GetFixed64()
 	result = ReadResult{Status: ReadStatus(public.GetByte()), Position: txn.DecodePosition(&public), Resume: public.GetBytes()}
+	result.Provenance = decodeProvenance(&public)
 	result.Rows = codec.GetList(&public, func(r *codec.Reader) storage.KeyVersion {
 		return storage.KeyVersion{Key: txn.DecodeKey(r), Version: storage.Version{Row: r.GetBytes(), Personal: private.GetBytes()}}
 	})

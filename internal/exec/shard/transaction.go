@@ -66,6 +66,8 @@ type keyState struct {
 	needsExact bool
 	// isMeasured is set once localSize counts the row.
 	isMeasured bool
+	// wasAbsent is txn.Assignment.WasAbsent.
+	wasAbsent bool
 }
 
 // planTransaction prepares t, whose record is decoded, and reports whether this node owns any of its footprint.
@@ -78,7 +80,11 @@ func (e *Engine) planTransaction(t *transaction) bool {
 			t.keys[i].hash = e.rows.log.ComputeHash(key)
 		}
 	}
-	if len(e.peers) > 1 {
+	if t.record.IsResolved {
+		if !e.planResolved(t) {
+			return false
+		}
+	} else if len(e.peers) > 1 {
 		if t.exchange = e.planExchange(t); !slices.Contains(t.exchange.readers, e.Self) {
 			return false
 		}

@@ -87,7 +87,7 @@ func (s *Server) handleRaft(now txn.Time, m message.Message) error {
 }
 
 func (s *Server) handleSubmit(m message.Message) error {
-	stream, record, err := decodeSubmit(m)
+	stream, record, resolution, err := decodeSubmit(m)
 	if err != nil {
 		return err
 	}
@@ -95,7 +95,7 @@ func (s *Server) handleSubmit(m message.Message) error {
 	if err != nil {
 		return err
 	}
-	return r.sequencer.Submit(m.From, record, m.Personal)
+	return r.sequencer.SubmitResolvable(m.From, record, m.Personal, resolution)
 }
 
 func (s *Server) handleCertify(m message.Message) error {

@@ -10,15 +10,23 @@ import (
 // txn.Record. stream.Partition must be the record's ID.SelectPartition. There is no reply: the record
 // either appears in the stream, at most once however often it is submitted, or expires.
 func NewSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte) message.Message {
-	w := make(codec.Writer, 0, 2+len(record))
+	return NewResolvableSubmit(to, stream, record, personal, txn.Resolution{})
+}
+
+// NewResolvableSubmit is NewSubmit for a record that may appear in the stream as resolution.Record instead.
+func NewResolvableSubmit(to txn.NodeID, stream txn.Stream, record, personal []byte, resolution txn.Resolution) message.Message {
+	w := make(codec.Writer, 0, 12+len(record)+resolution.GetByteCount())
 	stream.Encode(&w)
+	w.PutBytes(resolution.Record)
+	w.PutBytes(resolution.ReadSet)
 	return message.Message{To: to, Kind: message.Submit, Public: append(w, record...), Personal: personal}
 }
 
-func decodeSubmit(m message.Message) (stream txn.Stream, record []byte, err error) {
+func decodeSubmit(m message.Message) (stream txn.Stream, record []byte, resolution txn.Resolution, err error) {
 	r := codec.NewReader(m.Public)
 	stream = txn.DecodeStream(&r)
-	return stream, r.GetRemaining(), r.Err()
+	resolution = txn.Resolution{Record: r.GetBytes(), ReadSet: r.GetBytes()}
+	return stream, r.GetRemaining(), resolution, r.Err()
 }
 
 // StreamSequence names a batch.

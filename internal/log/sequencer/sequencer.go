@@ -38,16 +38,19 @@ type Config struct {
 	GetEraLead func() time.Duration
 	// IsClockUsable may be nil. A leader seals its first batch only once it returns true.
 	IsClockUsable func() bool
+	// NewResolver replaces package resolver in tests. It may be nil.
+	NewResolver ResolverFactory
 }
 
 // submission is a record that waits for a batch.
 type submission struct {
 	header           txn.Header
 	record, personal []byte
+	resolution       txn.Resolution
 }
 
 func (item *submission) computeCost() int {
-	return recordOverheadBytes + len(item.record) + len(item.personal)
+	return recordOverheadBytes + len(item.record) + len(item.personal) + item.resolution.GetByteCount()
 }
 
 // leaderState is what a leader knows beyond the committed log. It ends with the leadership.
@@ -72,6 +75,8 @@ type leaderState struct {
 	// certificates is ordered by witness. It is replaced on change, because batches share it.
 	certificates []txn.Certificate
 	fragments    fragmentTracker
+	// resolver is nil if the stream logs only programs.
+	resolver Resolver
 }
 
 // Sequencer is one replica's sequencer of a stream.
@@ -83,6 +88,8 @@ type Sequencer struct {
 	// committedSeal and committedSequence describe the last batch given to ObserveCommit.
 	committedSeal     txn.Seal
 	committedSequence uint64
+	// highestFragment is the highest position of a cross-border record in those batches.
+	highestFragment txn.Seal
 	// mirroredSequences is indexed by region. It holds the reports since the start.
 	mirroredSequences []uint64
 	mirroredTimes     []txn.Time
@@ -109,6 +116,9 @@ func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 			return fmt.Errorf("record %d of batch %d: %w", entry.Index, batch.Sequence, err)
 		}
 		s.committedIDs.add(header.ID, header.Expiry)
+		if header.IsCrossBorder() {
+			s.highestFragment = txn.MaxSeal(s.highestFragment, header.Position.GetSeal())
+		}
 		if s.leader != nil {
 			delete(s.leader.uncommittedIDs, header.ID)
 		}
@@ -121,6 +131,7 @@ func (s *Sequencer) ObserveCommit(batch *txn.Batch) error {
 // StartLeading implements batchlog.Writer.
 func (s *Sequencer) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
 	s.leader = &leaderState{log: log, tail: tail, demandedAt: now, certificates: tail.Certificates, uncommittedIDs: map[txn.ID]struct{}{}}
+	s.leader.resolver = s.createResolver(tail.Seal)
 }
 
 // StopLeading implements batchlog.Writer.
@@ -130,11 +141,16 @@ func (s *Sequencer) StopLeading() { s.leader = nil }
 // correct gateway sends. It drops a record silently if the replica does not lead, the record is a
 // duplicate, or the queue is full: gateways resubmit until the record appears or expires.
 func (s *Sequencer) Submit(from txn.NodeID, record, personal []byte) error {
+	return s.SubmitResolvable(from, record, personal, txn.Resolution{})
+}
+
+// SubmitResolvable is Submit for a record that resolution may replace.
+func (s *Sequencer) SubmitResolvable(from txn.NodeID, record, personal []byte, resolution txn.Resolution) error {
 	header, err := txn.DecodeHeader(record)
 	if err != nil {
 		return fmt.Errorf("submitted record: %w", err)
 	}
-	item := &submission{header: header, record: record, personal: personal}
+	item := &submission{header: header, record: record, personal: personal, resolution: resolution}
 	if err := s.checkSubmission(from, item); err != nil {
 		return err
 	}
@@ -229,6 +245,7 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	if s.isGlobal() && len(accepted) == 0 && leader.sealedAt != 0 {
 		return nil
 	}
+	s.resolveRecords(seal, accepted)
 	batch := txn.Batch{
 		Sequence: leader.tail.Sequence + 1, Seal: seal, PreviousHash: leader.tail.Hash, Leader: s.config.Self, StartsTerm: leader.sealedAt == 0,
 		MirroredSequence: max(leader.tail.MirroredSequence, s.GetMirroredSequence()), MirroredTimes: s.listMirroredTimes(seal),

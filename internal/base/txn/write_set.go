@@ -1,0 +1,98 @@
+package txn
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+)
+
+// resolvedMarker ends the encoding of a resolved record, in the field of InputLimit. Every other record ends with
+// a byte below 0x80.
+const resolvedMarker = 0xFF
+
+// IsResolvedRecord returns Record.IsResolved of an encoded record.
+func IsResolvedRecord(encoded []byte) bool {
+	return len(encoded) > 0 && encoded[len(encoded)-1] == resolvedMarker
+}
+
+// WriteSet is the effect of a committed single-home transaction. Its rows hold references, never personal values.
+type WriteSet struct {
+	// Keys is sorted. A key has mode Write, or mode Add with Min + Max as the amount of each bound.
+	Keys []KeyAccess
+	// Assignments holds one encoded Assignment for each key with mode Write.
+	Assignments codec.Writer
+}
+
+// Assignment is the new row of one key.
+type Assignment struct {
+	// Row is nil for a deletion.
+	Row []byte
+	// WasAbsent is set if the key is known to have had no row, so that its owners need not read storage.
+	WasAbsent bool
+}
+
+// Encode appends a.
+func (a Assignment) Encode(w *codec.Writer) {
+	header := uint64(len(a.Row)) << 1
+	if a.WasAbsent {
+		header |= 1
+	}
+	w.PutUint(header)
+	*w = append(*w, a.Row...)
+}
+
+// DecodeAssignment consumes an Assignment.
+func DecodeAssignment(r *codec.Reader) Assignment {
+	header := r.GetUint()
+	return Assignment{Row: r.GetRaw(int(header >> 1)), WasAbsent: header&1 != 0}
+}
+
+// ReadSet is the condition under which a WriteSet equals the execution of its program.
+type ReadSet struct {
+	// Era is that of the catalog and the global tables that the program saw.
+	Era Era
+	// Frontier is the lowest frontier at which an owner answered one of Reads.
+	Frontier Seal
+	// Reads must have no write above Frontier. A key with mode Add tolerates adds whose sums stay within its
+	// Bounds, which are its slack.
+	Reads Footprint
+}
+
+// Encode returns the encoding of s.
+func (s *ReadSet) Encode() []byte {
+	w := make(codec.Writer, 0, 32+24*len(s.Reads.Keys))
+	w.PutUint(uint64(s.Era))
+	s.Frontier.Encode(&w)
+	s.Reads.Encode(&w)
+	return w
+}
+
+// DecodeReadSet decodes a ReadSet, which aliases data and is valid until the next call on d.
+func (d *RecordDecoder) DecodeReadSet(data []byte) (ReadSet, error) {
+	r := codec.NewReader(data)
+	s := ReadSet{Era: Era(r.GetUint()), Frontier: DecodeSeal(&r), Reads: d.decodeFootprint(&r)}
+	return s, r.Finish()
+}
+
+// Resolution accompanies a submitted record. The leader logs Record instead of that one if ReadSet still holds.
+// The zero value offers no alternative.
+type Resolution struct {
+	// Record is an encoded resolved Record, and ReadSet an encoded ReadSet.
+	Record, ReadSet []byte
+}
+
+// GetByteCount returns the size of r.
+func (r Resolution) GetByteCount() int { return len(r.Record) + len(r.ReadSet) }
+
+// BuildResolved returns the record that installs writes instead of running the program of record. It also reaches
+// the owner of statusBucket, which answers domicile.transaction_status.
+func (record *Record) BuildResolved(writes *WriteSet, statusBucket Bucket) *Record {
+	resolved := *record
+	resolved.IsResolved, resolved.Position, resolved.InputLimit = true, Position{}, NoInputLimit
+	resolved.Footprint, resolved.Program = Footprint{Keys: writes.Keys}, writes.Assignments
+	resolved.Buckets = resolved.Footprint.CollectBuckets()
+	if index, isPresent := slices.BinarySearch(resolved.Buckets, statusBucket); !isPresent {
+		resolved.Buckets = slices.Insert(resolved.Buckets, index, statusBucket)
+	}
+	return &resolved
+}

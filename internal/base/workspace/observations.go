@@ -1,0 +1,141 @@
+package workspace
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// maxObservedBytes bounds the memory of one Observations.
+	maxObservedBytes = 16 << 20
+	// observationOverheadBytes approximates the memory of one observed row beyond its key and fields.
+	observationOverheadBytes = 96
+)
+
+// Provenance says how the rows of one read of a reconnaissance relate to the log of their home.
+type Provenance struct {
+	// Frontier is a seal such that each write at or below it is either reflected in the rows or pending.
+	Frontier txn.Seal
+	// HasPendingWrite is set if the read ignored a pending assignment, add, range write or erasure.
+	HasPendingWrite bool
+	// Interval bounds the row of a point read if only bounded adds are pending. Otherwise its High is nil.
+	Interval KeyInput
+}
+
+// Observations is the rows that a reconnaissance has read from the owners of one home. The zero value is empty.
+type Observations struct {
+	// frontier is the lowest of all reads, if hasFrontier is set. Two reads of one row can differ only by a write
+	// above it, so it does not matter which of them is used.
+	frontier    txn.Seal
+	hasFrontier bool
+	keys        []observedKey
+	// spanRows is the rows in the spans of scanned, in any order and possibly repeated.
+	scanned   Accesses
+	spanRows  []Write
+	byteCount int
+	// isDiscarded is set once no Speculation can follow.
+	isDiscarded bool
+}
+
+type observedKey struct {
+	key   txn.Key
+	input KeyInput
+}
+
+// Discard drops all observations, and ignores later ones.
+func (o *Observations) Discard() { *o = Observations{isDiscarded: true} }
+
+// IsDiscarded reports whether Speculate would return nil for any record.
+func (o *Observations) IsDiscarded() bool { return o.isDiscarded }
+
+// GetByteCount returns the memory that o retains.
+func (o *Observations) GetByteCount() int { return o.byteCount }
+
+func (o *Observations) lowerFrontier(frontier txn.Seal) {
+	if !o.hasFrontier || frontier.Less(o.frontier) {
+		o.frontier, o.hasFrontier = frontier, true
+	}
+}
+
+// reserveRow reports whether o can retain one more row of byteCount bytes.
+func (o *Observations) reserveRow(byteCount int) bool {
+	o.byteCount += observationOverheadBytes + byteCount
+	if o.isDiscarded || o.byteCount > maxObservedBytes {
+		o.Discard()
+	}
+	return !o.isDiscarded
+}
+
+// AddPointRead takes an owner's answer for key. value is nil for an absent row.
+func (o *Observations) AddPointRead(key txn.Key, value row.Row, provenance *Provenance) {
+	input := KeyInput{Row: value}
+	if provenance.HasPendingWrite {
+		input = provenance.Interval
+		if input.High == nil {
+			return
+		}
+	}
+	if o.reserveRow(len(key) + len(input.Row) + len(input.High)) {
+		o.lowerFrontier(provenance.Frontier)
+		o.keys = append(slices.Grow(o.keys, 4), observedKey{key: key, input: input})
+	}
+}
+
+// AddScanPage must be called for each page that the scan of an ObserveScan uses.
+func (o *Observations) AddScanPage(provenance *Provenance) {
+	o.lowerFrontier(provenance.Frontier)
+	if provenance.HasPendingWrite {
+		o.Discard()
+	}
+}
+
+// ObserveScan calls scan, and retains the part of span that it visits.
+func (o *Observations) ObserveScan(scan ScanFunc, span txn.Span, flags kv.Flags, visit Visitor) error {
+	visited, err := trackScan(scan, span, flags, func(key txn.Key, value row.Row) (bool, error) {
+		if o.reserveRow(len(key) + len(value)) {
+			o.spanRows = append(o.spanRows, Write{Key: key, Row: value})
+		}
+		return visit(key, value)
+	})
+	if err != nil {
+		o.Discard()
+	} else if o.reserveRow(len(visited.Start) + len(visited.End)) {
+		o.scanned.declareSpan(visited, txn.Read)
+	}
+	return err
+}
+
+// buildInputs returns the inputs of footprint, and which of its keys have one. It fails unless all its spans were scanned.
+func (o *Observations) buildInputs(footprint *txn.Footprint) (inputs Inputs, uses []keyUse, isComplete bool) {
+	inputs.Keys, uses = make([]KeyInput, len(footprint.Keys)), make([]keyUse, len(footprint.Keys))
+	for _, observed := range o.keys {
+		if index, isDeclared := footprint.FindKey(observed.key); isDeclared && (observed.input.High == nil || footprint.Keys[index].Mode == txn.Add) {
+			inputs.Keys[index], uses[index].isObserved = observed.input, true
+		}
+	}
+	if len(footprint.Spans) == 0 {
+		return inputs, uses, true
+	}
+	scanned := o.scanned.BuildFootprint()
+	for _, access := range footprint.Spans {
+		if index, isScanned := scanned.FindSpan(access.Start); !isScanned || bytes.Compare(scanned.Spans[index].End, access.End) < 0 {
+			return inputs, nil, false
+		}
+	}
+	slices.SortFunc(o.spanRows, func(a, b Write) int { return bytes.Compare(a.Key, b.Key) })
+	o.spanRows = slices.CompactFunc(o.spanRows, func(a, b Write) bool { return bytes.Equal(a.Key, b.Key) })
+	inputs.SpanRows = o.spanRows
+	for i, access := range footprint.Keys {
+		if _, isInSpan := footprint.FindSpan(access.Key); isInSpan {
+			inputs.Keys[i], uses[i] = KeyInput{}, keyUse{isObserved: true, isInSpan: true}
+			if index, exists := inputs.findSpanRow(access.Key); exists {
+				inputs.Keys[i].Row = inputs.SpanRows[index].Row
+			}
+		}
+	}
+	return inputs, uses, true
+}

@@ -1,0 +1,51 @@
+package shard
+
+import (
+	"math"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+)
+
+// startProvenance returns the provenance of a guessing read of span. It must precede the reading of the rows: a
+// frontier that is too low only costs a replay, but one that is too high loses an update.
+func (e *Engine) startProvenance(span txn.Span) workspace.Provenance {
+	frontier := e.homes[span.Start.GetHome()].frontier
+	return workspace.Provenance{Frontier: frontier, HasPendingWrite: e.findSpanWriter(span, txn.Position{Era: math.MaxUint32}) != nil}
+}
+
+// guessRow is chain.guessRow, and notes in the provenance what the guess ignores.
+func (p *pageBuilder) guessRow(c *chain, base row.Row) row.Row {
+	if c == nil {
+		return base
+	}
+	provenance := &p.result.Provenance
+	if p.request.Span.End == nil && !provenance.HasPendingWrite && c.weight <= maxSummedWeight {
+		low, lowFits := base.ApplyDeltas(c.sums.low)
+		high, highFits := base.ApplyDeltas(c.sums.high)
+		if lowFits && highFits {
+			provenance.Interval = workspace.KeyInput{Row: low, High: high}
+		}
+	}
+	provenance.HasPendingWrite = true
+	return c.guessRow(base)
+}
+
+func encodeProvenance(w *codec.Writer, provenance *workspace.Provenance) {
+	provenance.Frontier.Encode(w)
+	w.PutBool(provenance.HasPendingWrite)
+	if provenance.HasPendingWrite {
+		w.PutBytes(provenance.Interval.Row)
+		w.PutBytes(provenance.Interval.High)
+	}
+}
+
+func decodeProvenance(r *codec.Reader) workspace.Provenance {
+	provenance := workspace.Provenance{Frontier: txn.DecodeSeal(r), HasPendingWrite: r.GetBool()}
+	if provenance.HasPendingWrite {
+		provenance.Interval = workspace.KeyInput{Row: r.GetBytes(), High: r.GetBytes()}
+	}
+	return provenance
+}

@@ -1,0 +1,43 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// A resolved record declares exactly the keys that it writes, and takes the steps of any single-home record: it waits
+// behind lower placeholders, keeps the versions that it supersedes, and takes personal values from them. But it
+// exchanges no inputs, runs no program and reports no outcome.
+
+// planResolved reports whether this node has a part in t, which is resolved. The owner of the bucket that answers for
+// its status has one even if it writes nothing.
+func (e *Engine) planResolved(t *transaction) bool {
+	assignments := codec.NewReader(t.record.Program)
+	for i := range t.keys {
+		if t.record.Footprint.Keys[i].Mode == txn.Write {
+			t.keys[i].wasAbsent = txn.DecodeAssignment(&assignments).WasAbsent
+		}
+	}
+	return slices.ContainsFunc(t.record.Buckets, func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(e.Self, bucket) == e.Self })
+}
+
+// evaluateRecord sets the effects of replay, which has been reset for t.
+func (e *Engine) evaluateRecord(t *transaction, replay *workspace.Replay, encodeResults bool) (results []byte, isCommit bool, err error) {
+	if t.record.IsResolved {
+		return nil, true, replay.LoadWriteSet()
+	}
+	return e.Evaluate(t.position.Era, replay, t.record.Program, encodeResults)
+}
+
+// loadInput is load for a declared key that no lower transaction covers with a pending span.
+func (s *versionStore) loadInput(key txn.Key, state *keyState) (*versionlog.Entry, error) {
+	if state.wasAbsent && s.log.Find(key, state.hash) == nil {
+		return s.log.Fill(key, state.hash, &storage.Version{}), nil
+	}
+	return s.load(key, state.hash)
+}
