@@ -50,3 +50,14 @@ Three regions (eu, us, in) with the `zalenta` round trips, on one machine at loa
   table first, `CREATE TABLE IF NOT EXISTS; CREATE INDEX` leaves an index that nothing builds. Replay now aborts.
 - Filling a new column through the ordinary update path rewrites the row with the staged definition. That
   nulls a column that the same change drops, although the change may yet be discarded.
+
+## A cut during a backfill
+
+A cut during `CREATE INDEX` gave 55P03 to every local insert. Concurrent writers made the last step stale, its
+retries widened the index entries that it writes to the index's tail, and that step then waited behind one row
+in doubt. Inserts alone did not reproduce it (0 of 2 cuts), since widening needs a key that has moved. With
+one client updating the indexed column, it happened in 4 of 4 cuts made after the fourth stale guess.
+
+A step is now widened only in read mode, which blocks nobody (0 of 4). It must then need no new write, or it
+would starve. So it only reads an entry that a writer has added, and its first reconnaissance fixes its last
+key, so that deletions pull no further row into it.

@@ -68,10 +68,19 @@ func BuildClearingProgressKey(home txn.Home, id txn.RelationID) txn.Key {
 	return txn.NewKey(home, progressRelation).AppendInt(int64(id))
 }
 
+const (
+	stageStepText    = "SELECT domicile.advance_change($1, $2)"
+	clearingStepText = "SELECT domicile.clear_dropped_fields($1)"
+)
+
+// IsPassStep reports whether text is that of NewStageStep or NewClearingStep. Writers do a pass's work on the
+// rows that they change, so they can add only reads to the footprint of a step.
+func IsPassStep(text string) bool { return text == stageStepText || text == clearingStepText }
+
 // NewStageStep returns the query that does the next step of the change id in home. It returns the
 // encoded Progress.
 func NewStageStep(id int64, home txn.Home) InternalCall {
-	return newIntegerCall("SELECT domicile.advance_change($1, $2)", id, int64(home))
+	return newIntegerCall(stageStepText, id, int64(home))
 }
 
 func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -118,7 +127,7 @@ func failChange(c *eval.Context, arguments []value.Value) (value.Value, error) {
 // NewClearingStep returns the query that deletes some values of a table's dropped personal columns in
 // the gateway's home. It returns the encoded Progress.
 func NewClearingStep(id txn.RelationID) InternalCall {
-	return newIntegerCall("SELECT domicile.clear_dropped_fields($1)", int64(id))
+	return newIntegerCall(clearingStepText, int64(id))
 }
 
 func clearDroppedFields(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -67,6 +67,18 @@ func (a *Accesses) Widen(latest *Accesses, level Widening, mayCrossPartitions bo
 	}
 }
 
+// CopyAsReads returns the keys and spans of a in mode txn.Read. Widening around them makes no writer wait.
+func (a *Accesses) CopyAsReads() *Accesses {
+	reads := &Accesses{}
+	for _, access := range a.sortKeys() {
+		reads.declareKey(access.Key, txn.Read)
+	}
+	for _, access := range a.spans {
+		reads.declareSpan(access.Span, txn.Read)
+	}
+	return reads
+}
+
 func compareKeys(a, b txn.Key) int { return bytes.Compare(a, b) }
 
 // findNearestSharedPrefix returns the most whole elements that key shares with one of others, which is sorted, and

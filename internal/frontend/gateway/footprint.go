@@ -3,6 +3,7 @@ package gateway
 import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // The numbers of stale guesses after which a retry widens its footprint further.
@@ -24,6 +25,11 @@ type footprintState struct {
 // more: the next values of a counter, or else the keys of further runs, and in the end whole ranges.
 func (s *session) declareFootprint(t *transaction, f *footprintState, latest *workspace.Accesses) txn.Footprint {
 	g := s.gateway
+	moved := latest
+	if sql.IsPassStep(t.getHintKey()) {
+		// A step may wait behind any row of its table, and a written span would pass that wait on to new rows.
+		moved = latest.CopyAsReads()
+	}
 	var upcoming *workspace.Accesses
 	if f.stale != nil && !g.learnCounter(t, f.stale, latest) && f.staleCount <= len(lookaheadRunCounts) {
 		upcoming = s.lookAhead(t, latest, lookaheadRunCounts[f.staleCount-1])
@@ -37,10 +43,10 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, latest *wo
 			level = workspace.WidenPrefix
 		}
 		isLocal := f.declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(g.region)
-		f.declared.Widen(latest, level, isLocal && f.staleCount >= crossPartitionsAfter)
+		f.declared.Widen(moved, level, isLocal && f.staleCount >= crossPartitionsAfter)
 	}
 	f.declared.Unite(latest)
-	g.applyCounterHint(t, &f.declared, latest)
+	g.applyCounterHint(t, &f.declared, moved)
 	footprint := f.declared.BuildFootprint()
 	if len(footprint.Keys)+len(footprint.Spans) == 0 {
 		// Some shard must execute the record. This key belongs to no relation.

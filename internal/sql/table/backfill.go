@@ -57,21 +57,24 @@ func (c *Completion) RunStep(ctx *eval.Context, home txn.Home, after []byte) ([]
 	})
 }
 
-// visitStep visits at most rowCount rows after a cursor, and returns the next cursor or nil.
-func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags kv.Flags, rowCount int, visit func(Stored) error) ([]byte, error) {
+// visitStep visits about rowCount rows after a cursor, and returns the next cursor or nil.
+func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags kv.Flags, rowCount int, visit func(Stored) error) (endCursor []byte, err error) {
 	span := txn.NewPrefixSpan(txn.NewKey(home, t.Definition.ID))
 	if len(after) > 0 {
 		span.Start = append(span.Start, after...).GetSuccessor()
 	}
-	var rows []Stored
-	readBytes := 0
-	err := ctx.Store.Scan(span, flags, func(key txn.Key, encoded row.Row) (bool, error) {
-		rows, readBytes = append(rows, Stored{key, encoded}), readBytes+len(encoded)
-		if readBytes > maxStepBytes && !ctx.IsVersion1 {
-			rowCount = len(rows)
+	// No writer runs during the pass over a global table.
+	if home != txn.Global && !ctx.IsVersion1 {
+		lastKey, err := chooseLastKey(ctx, span, rowCount)
+		if err != nil {
+			return nil, err
 		}
-		return len(rows) < rowCount, ctx.ChargeRow()
-	})
+		if len(lastKey) > 0 {
+			span.End, endCursor = lastKey.GetSuccessor(), lastKey[txn.KeyPrefixLength:]
+		}
+		rowCount *= 2 // room for the rows that writers insert before lastKey
+	}
+	rows, err := collectRows(ctx, span, flags, rowCount)
 	if err != nil {
 		return nil, err
 	}
@@ -84,7 +87,23 @@ func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags 
 			return cursor, nil
 		}
 	}
-	return nil, nil
+	return endCursor, nil
+}
+
+var lastKeySite = eval.NewSite("last key of a step")
+
+// chooseLastKey returns the key of row number rowCount of span, or an empty key if span has fewer rows. The
+// first reconnaissance decides, and the memo carries the key to all retries and replays. Otherwise each
+// concurrent deletion would bring another row, and another write, into the step.
+func chooseLastKey(ctx *eval.Context, span txn.Span, rowCount int) (txn.Key, error) {
+	lastKey, err := ctx.Compute(lastKeySite, []value.Value{value.NewBytea(span.Start)}, func() (eval.Outcome, error) {
+		rows, err := collectRows(ctx, span, kv.Untracked, rowCount)
+		if err != nil || len(rows) < rowCount {
+			return eval.Outcome{}, err
+		}
+		return eval.Outcome{Disclosed: value.NewBytea(bytes.Clone(rows[rowCount-1].Key))}, nil
+	})
+	return lastKey.GetBytes(), err
 }
 
 func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
@@ -162,7 +181,14 @@ func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error 
 // backfillRow is idempotent. It sets the hidden field of current.Row.
 func (x *index) backfillRow(ctx *eval.Context, current *image) error {
 	if !x.IsPersonal {
-		return x.addEntry(ctx, x.buildEntry(ctx, current.Key.GetHome(), current.values), current.values)
+		e := x.buildEntry(ctx, current.Key.GetHome(), current.values)
+		if !ctx.IsVersion1 {
+			// An entry that a writer has added is only read, so the step's writes do not follow the writers'.
+			if existing, err := ctx.Store.Get(e.key, kv.ExpectAbsent); err != nil || bytes.Equal(existing, e.row) {
+				return err
+			}
+		}
+		return x.addEntry(ctx, e, current.values)
 	}
 	previous := current.Row
 	if _, hasEntry := x.getBucket(previous); hasEntry {

@@ -5,7 +5,12 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
 // A row that a pass has not reached can get a key that the pass has left behind, so the writer must do
@@ -24,4 +29,42 @@ func TestRowThatChangesItsKeyDoesNotEscapePendingWork(t *testing.T) {
 	require.NoError(t, d.write(eu, changeRows("pets", []any{"eu", 1, 8}, map[string]any{"id": 1})))
 	d.publishIndex(index)
 	requireCode(t, sqlerr.UniqueViolation, d.write(eu, insertRow("pets", "eu", 1, 2, personalText("a"))))
+}
+
+// A gateway widens only the reads of a step, so no concurrent write may give the step another key to write.
+func TestConcurrentWritesAddNoWriteToABackfillStep(t *testing.T) {
+	d := newDatabase(t, "CREATE TABLE events (home region, id bigint, serial bigint, PRIMARY KEY (home, id))")
+	var rows [][]any
+	for id := range table.BackfillRowCount + 10 {
+		rows = append(rows, []any{"eu", 2 * id, id})
+	}
+	require.NoError(t, d.write(eu, insertRows("events", rows...)))
+	index := d.createIndex("CREATE INDEX ON events (home, serial)")
+	var writtenKeys []txn.Key
+	runStep := func(x *transaction) error {
+		writtenKeys = nil
+		x.ctx.Store = putRecorder{x.ctx.Store, &writtenKeys}
+		_, err := d.runBackfillStep(x.ctx, index, eu, nil)
+		return err
+	}
+	step := d.beginTransaction(eu)
+	require.NoError(t, step.runAtGateway(eval.Reconnaissance, runStep))
+	declaredKeys := writtenKeys
+
+	require.NoError(t, d.write(eu, runInOrder(insertRow("events", "eu", 1, 1000), changeRows("events", []any{"eu", 2}, map[string]any{"serial": 1001}),
+		changeRows("events", []any{"eu", 4}, nil), changeRows("events", []any{"eu", 6}, nil))))
+	require.NoError(t, step.replayAndCommit(runStep))
+	require.Subset(t, declaredKeys, writtenKeys)
+	require.Len(t, writtenKeys, table.BackfillRowCount-3)
+}
+
+// putRecorder appends the key of each Put to keys.
+type putRecorder struct {
+	kv.Store
+	keys *[]txn.Key
+}
+
+func (r putRecorder) Put(key txn.Key, stored row.Row) error {
+	*r.keys = append(*r.keys, key)
+	return r.Store.Put(key, stored)
 }
