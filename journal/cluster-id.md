@@ -27,7 +27,8 @@ as empty, and lists their provisional IDs with it. That list tells "one node has
 otherwise look the same to the empty nodes, and it survives a crash between the creation and the adoptions.
 
 **A wiped disk** adopts the ID of a majority of the cluster file. A cut-off region must still rebuild a node, and replaced nodes stay in the
-file, so two zones of the own region suffice if no node has contradicted them within 500 ms.
+file, so two zones of the own region suffice if no node has contradicted them within 500 ms. A single remaining zone cannot be told from a
+foreign disk, so its ID is adopted only with `domicile recover`.
 
 **A disk from before IDs** proves its cluster by fingerprints: era starts, every 32nd batch hash at both ends of each log, and the
 positions of the first 16 rows of each relation. Each disk creates an ID, and two with a common fingerprint take the lower ID and the union of the

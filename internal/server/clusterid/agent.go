@@ -202,6 +202,16 @@ func (a *Agent) updateSurvey(change func(*survey)) error {
 	return nil
 }
 
+// AdoptSoleID is an operator's decision that the running nodes are what remains of the cluster. An empty disk
+// adopts their ID without a quorum, unless they have several.
+func (a *Agent) AdoptSoleID() error {
+	return a.updateSurvey(func(s *survey) {
+		if groups := s.groupUnrelatedPeers(); s.own.IsProvisional && len(groups) == 1 {
+			s.own = groups[0].record
+		}
+	})
+}
+
 // CheckAccepted returns an error if the process has no ID yet, or if peers answer only with other IDs.
 func (a *Agent) CheckAccepted() error {
 	a.mutex.Lock()

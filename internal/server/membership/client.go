@@ -17,9 +17,8 @@ import (
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
-const maxResponseBytes = 16 << 20
-
 const (
+	maxResponseBytes   = 16 << 20
 	statusTimeout      = 2 * exchangeTimeout
 	clientPollInterval = 250 * time.Millisecond
 )

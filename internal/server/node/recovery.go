@@ -35,6 +35,10 @@ func (h *host) ListReplicas() (reports []membership.ReplicaReport, err error) {
 
 // AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.
 func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
+	err := h.clusterID.AdoptSoleID()
+	if err != nil {
+		h.logger.Error("cannot adopt the cluster ID of the remaining nodes", "error", err)
+	}
 	var abandoned []txn.NodeID
 	for index := range h.topology.GetNodeCount() {
 		if id := txn.NodeID(index + 1); slices.Contains(loss.AbandonedNodes, h.directory.GetHost(id).Name) {

@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"testing"
 	"time"
@@ -89,4 +90,23 @@ func TestEveryDiskWithoutAnIDJoinsItsCluster(t *testing.T) {
 	changeAllDisks(t, cluster, func(directory string) { removeClusterID(t, directory) })
 	require.NoError(t, cluster.Up(t.Context()))
 	connect(t, cluster, "eu-c").requireRows("100", "SELECT count(*) FROM counters")
+}
+
+// One remaining disk may be of another cluster, so only an operator can make the empty ones adopt its ID.
+func TestRecoverGivesEmptyDisksTheIDOfTheLastZone(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	applyFault(t, cluster.Wipe, "eu-a")
+	connect(t, cluster, "eu-c").query("CREATE TABLE counters (id bigint PRIMARY KEY)")
+	connect(t, cluster, "eu-c").query("INSERT INTO counters VALUES (7)")
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	for _, zone := range []string{"eu-a", "eu-b"} {
+		waitUntilReasonIsGiven(t, cluster.GetNode(zone), "the cluster ID of eu-c-1 is")
+	}
+	arguments := []string{"recover", "--config", filepath.Join(cluster.GetDirectory(), "config.json"), "eu", "--accept-data-loss"}
+	output, err := exec.CommandContext(newProgressContext(t), devtest.BuildExecutable(t), arguments...).CombinedOutput()
+	require.NoError(t, err, "%s", output)
+	require.NoError(t, cluster.Up(newProgressContext(t)))
+	connect(t, cluster, "eu-a").requireRows("7", "SELECT id FROM counters")
 }
