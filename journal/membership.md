@@ -41,6 +41,8 @@ unreachable only from its coordinator.
 The price is that a region which dies between the two commits blocks the other regions' voter moves until it returns. The first version published a withdrawal
 only with its next attempt, which defeated the random backoff: in one test run of eight, two regions collided for a minute. With the fix, 40 runs took at most 3.7 s.
 
+The announcements were removed when [every zone got a voter](cross-region-voters.md).
+
 ## Fencing
 
 A wiped replica is dead, and a moved one may only be cut off. Refusing an old incarnation's connections is enough for three voters, since the new one

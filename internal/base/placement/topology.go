@@ -187,20 +187,28 @@ func (t *Topology) ListReplicas(region txn.Home, stream txn.Stream) []txn.NodeID
 	return replicas
 }
 
-// ListSequencers returns the voters of the Raft group that sequences stream. A cross-region group
-// survives the loss of one region plus one zone if there are three regions or more: it has one voter
-// in each region from five regions up, and one in each zone below that.
+// ListSequencers returns the voters of the Raft group that sequences stream. A cross-region group has one in
+// every zone. So each quorum spans a majority of the regions, and one remains without a zone of every region or,
+// from three regions up, without one region and one zone.
 func (t *Topology) ListSequencers(stream txn.Stream) []txn.NodeID {
 	if !t.IsCrossRegion(stream.Home) {
 		return t.ListReplicas(stream.Home, stream)
 	}
 	var voters []txn.NodeID
 	for region := range t.GetRegions().All() {
-		replicas := t.ListReplicas(region, stream)
-		if len(t.regionNames) >= 5 {
-			replicas = replicas[int(region)%ZonesPerRegion:][:1]
-		}
-		voters = append(voters, replicas...)
+		voters = append(voters, t.ListReplicas(region, stream)...)
+	}
+	return voters
+}
+
+// ListFormerSequencers returns the voters that the first release gave the group that sequences stream, or nil if
+// they equal ListSequencers. From five regions up, a cross-region group had one in each region.
+func (t *Topology) ListFormerSequencers(stream txn.Stream) (voters []txn.NodeID) {
+	if !t.IsCrossRegion(stream.Home) || len(t.regionNames) < 5 {
+		return nil
+	}
+	for region := range t.GetRegions().All() {
+		voters = append(voters, t.ListReplicas(region, stream)[int(region)%ZonesPerRegion])
 	}
 	return voters
 }

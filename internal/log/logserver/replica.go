@@ -47,6 +47,8 @@ type replica struct {
 	isCrossRegion   bool
 	voters          []txn.NodeID
 	preferredLeader txn.NodeID
+	// formerVoters is raftlog.GroupConfig.FormerVoters.
+	formerVoters []txn.NodeID
 
 	log       *batchlog.Log
 	publisher *feed.Publisher
@@ -80,15 +82,30 @@ func listReplicas(topology *placement.Topology, self txn.NodeID) []*replica {
 		if voters := topology.ListSequencers(stream); slices.Contains(voters, self) {
 			replicas = append(replicas, &replica{
 				id: newGroupID(stream, true), stream: stream, isCrossRegion: true, voters: voters, preferredLeader: voters[0],
+				formerVoters: topology.ListFormerSequencers(stream),
 			})
 		}
 	}
 	return replicas
 }
 
+func buildStoreConfig(config Config, replicas []*replica) raftlog.Config {
+	store := raftlog.Config{Options: config.Storage, Self: config.Self, FS: config.FS, Directory: config.Directory, Logger: config.Logger}
+	for _, r := range replicas {
+		store.Groups = append(store.Groups, r.id)
+		if !r.holdsPersonal(config.Topology.GetLocation(config.Self).Region) {
+			store.PublicGroups = append(store.PublicGroups, r.id)
+		}
+		if r.formerVoters != nil && !slices.Contains(r.formerVoters, config.Self) {
+			store.AddedGroups = append(store.AddedGroups, r.id)
+		}
+	}
+	return store
+}
+
 func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error {
 	group := raftlog.GroupConfig{
-		Timing: regionalTiming, ID: r.id, Voters: r.voters, PreferredLeader: r.preferredLeader,
+		Timing: regionalTiming, ID: r.id, Voters: r.voters, FormerVoters: r.formerVoters, PreferredLeader: r.preferredLeader,
 		Rand: config.Rand, Send: config.Send,
 	}
 	if r.isCrossRegion {

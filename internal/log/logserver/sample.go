@@ -26,11 +26,7 @@ type HistorySample struct {
 // SampleHistory reads the logs in config.Directory without starting them. Corrupt logs give an empty sample.
 func SampleHistory(now txn.Time, config Config) (sample HistorySample, err error) {
 	replicas := listReplicas(config.Topology, config.Self)
-	storeConfig := raftlog.Config{Self: config.Self, FS: config.FS, Directory: config.Directory}
-	for _, r := range replicas {
-		storeConfig.Groups = append(storeConfig.Groups, r.id)
-	}
-	store, err := raftlog.Open(now, storeConfig)
+	store, err := raftlog.Open(now, buildStoreConfig(config, replicas))
 	if errors.Is(err, raftlog.ErrCorrupt) {
 		return sample, nil
 	} else if err != nil {

@@ -74,17 +74,7 @@ func New(now txn.Time, config Config) (*Server, error) {
 	}
 	s := &Server{config: config, region: config.Topology.GetLocation(config.Self).Region, truncatedAt: now}
 	s.replicas, s.witnesses = listReplicas(config.Topology, config.Self), listWitnesses(config.Topology, config.Self)
-	groups := make([]raftlog.GroupID, len(s.replicas))
-	var publicGroups []raftlog.GroupID
-	for i, r := range s.replicas {
-		if groups[i] = r.id; !r.holdsPersonal(s.region) {
-			publicGroups = append(publicGroups, r.id)
-		}
-	}
-	store, err := raftlog.OpenOrSetAside(now, raftlog.Config{
-		Options: config.Storage, Self: config.Self, FS: config.FS, Directory: config.Directory, Groups: groups, Logger: config.Logger,
-		PublicGroups: publicGroups,
-	})
+	store, err := raftlog.OpenOrSetAside(now, buildStoreConfig(config, s.replicas))
 	if err != nil {
 		return nil, err
 	}

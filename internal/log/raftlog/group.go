@@ -43,6 +43,8 @@ type GroupConfig struct {
 	Timing
 	ID     GroupID
 	Voters []txn.NodeID
+	// FormerVoters lists the voters of an earlier release, if those were fewer.
+	FormerVoters []txn.NodeID
 	// PreferredLeader campaigns as soon as it starts. The others wait longer than usual at their start.
 	PreferredLeader txn.NodeID
 	// GetCampaignDelay, unless nil, postpones this replica's campaigns, but not its votes for others.

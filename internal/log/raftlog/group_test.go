@@ -48,6 +48,8 @@ type testCluster struct {
 	inFlight []message.Message
 	// witness holds exclusions as node witnessID. It is nil while it is down.
 	witness *Store
+	// formerVoters is set by addVoters.
+	formerVoters []txn.NodeID
 	// holdMessage may be nil. A message for which it returns true stays in flight.
 	holdMessage func(message.Message) bool
 }
@@ -88,12 +90,15 @@ func (c *testCluster) startProcess(i int, fs, memory *vfs.MemFS) *testReplica {
 	if config.ExclusionDelay != 0 {
 		witnesses = []txn.NodeID{witnessID}
 	}
+	if c.formerVoters != nil && i >= len(c.formerVoters) {
+		config.AddedGroups = config.Groups
+	}
 	store, err := OpenOrSetAside(c.now, config)
 	require.NoError(c.t, err)
 	r := &testReplica{fs: fs, memory: memory, store: store}
 	r.group, err = store.StartGroup(c.now, GroupConfig{
 		Timing: Timing{50 * time.Millisecond, 300 * time.Millisecond, 500 * time.Millisecond},
-		ID:     7, Voters: c.voters, Witnesses: witnesses, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
+		ID:     7, Voters: c.voters, FormerVoters: c.formerVoters, Witnesses: witnesses, PreferredLeader: 1, Rand: rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		Send: func(m message.Message) {
 			if bytes.Contains(m.Public, []byte("alice")) {
 				c.t.Fatal("a personal section is in Message.Public")

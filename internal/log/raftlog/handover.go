@@ -21,6 +21,9 @@ const (
 	probeHeartbeatCount = 4
 	// sampleLifetimeRounds is the number of rounds for which a probe's reply is used.
 	sampleLifetimeRounds = 3
+	// The probes grow with the square of the voters. With more than maxFullProbeVoterCount, a follower sends them
+	// only once in sampleLifetimeRounds, which still refreshes its reply before slowRoundCount rounds have passed.
+	maxFullProbeVoterCount = 9
 	// slowRoundCount is the number of consecutive rounds in which a leader must have a better successor.
 	slowRoundCount = 5
 	// handoverInterval is the shortest time between two handovers of one replica. It bounds the elections
@@ -66,10 +69,12 @@ func (g *Group) tickHandover(now txn.Time) {
 	}
 	state.probedAt, state.round = now, state.round+1
 	state.distances = slices.DeleteFunc(state.distances, func(d peerDistance) bool { return state.round-d.round > sampleLifetimeRounds })
-	var w codec.Writer
-	w.PutUint(uint64(g.config.ID))
-	w.PutInt(int64(now))
-	g.sendToPeers(message.DistanceProbe, w)
+	if g.role == raft.StateLeader || len(g.config.Voters) <= maxFullProbeVoterCount || state.round%sampleLifetimeRounds == 1 {
+		var w codec.Writer
+		w.PutUint(uint64(g.config.ID))
+		w.PutInt(int64(now))
+		g.sendToPeers(message.DistanceProbe, w)
+	}
 
 	successor := g.findSuccessor()
 	if state.slowRounds++; successor == 0 {

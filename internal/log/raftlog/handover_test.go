@@ -54,3 +54,14 @@ func TestLeaderStaysUnlessAPeerIsCloserToAQuorum(t *testing.T) {
 		require.EqualValues(t, initialTerm+1, leader.group.GetLeadershipTerm())
 	}
 }
+
+func TestSlowLeaderOfALargeGroupIsReplacedOnce(t *testing.T) {
+	c := newSizedTestCluster(t, 2*maxFullProbeVoterCount, 0, Options{})
+	c.electPreferredLeader()
+	c.advance(time.Second)
+	c.delayLinks(100*time.Millisecond, 1, 2, 3)
+	c.advance(2500 * time.Millisecond)
+	status := c.replicas[3].group.GetStatus()
+	require.Greater(t, status.Leader, txn.NodeID(3))
+	require.EqualValues(t, initialTerm+2, status.Term)
+}

@@ -108,12 +108,13 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 	for _, item := range newest.snapshots {
 		groups = append(groups, item.group)
 	}
-	if newest.node != s.config.Self || !slices.Equal(groups, s.config.Groups) {
+	if newest.node != s.config.Self || !s.adoptGroups(groups) {
 		return fmt.Errorf("the files belong to node %d with groups %#x, but this is node %d with groups %#x",
 			newest.node, groups, s.config.Self, s.config.Groups)
 	}
-	for i, item := range newest.snapshots {
-		s.logs[i].snapshot, s.logs[i].purgedIndex, s.logs[i].firstSegment = item.snapshot, item.purgedIndex, item.firstSegment
+	for _, item := range newest.snapshots {
+		log := s.logs[s.findLog(item.group)]
+		log.snapshot, log.purgedIndex, log.firstSegment = item.snapshot, item.purgedIndex, item.firstSegment
 	}
 	for _, extent := range newest.segments {
 		_, frames, endOffset, err := s.readFrames(extent.number)

@@ -50,8 +50,10 @@ type Config struct {
 	FS   vfs.FS
 	// Directory receives the subdirectories PublicDirectory and PersonalDirectory.
 	Directory string
-	// Groups lists the node's groups. The list must be the same at every start.
+	// Groups lists the node's groups. The list must be the same at every start, apart from AddedGroups.
 	Groups []GroupID
+	// AddedGroups lists those of Groups that the files of an earlier release lack.
+	AddedGroups []GroupID
 	// PublicGroups lists those of Groups whose entries never have a personal section.
 	PublicGroups []GroupID
 	// Logger receives reports of lost data. It may be nil.

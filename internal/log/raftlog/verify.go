@@ -46,7 +46,8 @@ func (state *rejoinState) summarizeReplies() (summary replySummary) {
 // isAwaited reports whether voter may share a commit with this replica, and has not replied in this phase.
 func (g *Group) isAwaited(voter txn.NodeID) bool {
 	isExempt := voter == g.self || slices.Contains(g.rejoin.abandonedPeers, voter) || g.rejoin.phase != PhaseFencing && g.isExclusionConfirmed(voter)
-	return !isExempt && !slices.ContainsFunc(g.rejoin.replies, func(reply peerReply) bool { return reply.peer == voter })
+	hasReplied := slices.ContainsFunc(g.rejoin.replies, func(reply peerReply) bool { return reply.peer == voter })
+	return !isExempt && (!hasReplied || g.isInLostFormerQuorum(voter))
 }
 
 func (g *Group) hasAllReplies() bool { return !slices.ContainsFunc(g.config.Voters, g.isAwaited) }

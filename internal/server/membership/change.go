@@ -30,7 +30,6 @@ type Change struct {
 func (p *Placement) buildSuccessor() *Placement {
 	next := *p
 	next.Version, next.Members, next.Assignments = p.Version+1, slices.Clone(p.Members), slices.Clone(p.Assignments)
-	next.IsMovingVoter = false
 	return &next
 }
 

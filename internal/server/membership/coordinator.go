@@ -92,15 +92,10 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 	}
 	// A stop hands the leadership of the logs over, which an incarnation cannot do once it is superseded.
 	hasSuspended := c.suspendVirtualNodes(ctx, slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil }))
-	if slices.ContainsFunc(moves, func(a Assignment) bool { return c.listPeerVoters(a.VirtualNode) != nil }) {
-		if current, err = c.announceVoterMove(ctx, current, moves); err == nil {
-			next, err = plan(current)
+	if hasSuspended {
+		if err := c.checkRedundancy(ctx, moves); err != nil {
+			return err
 		}
-	} else if hasSuspended {
-		err = c.checkRedundancy(ctx, moves)
-	}
-	if err != nil {
-		return err
 	}
 	if err := c.commitPlacement(next); err != nil {
 		return err
@@ -130,35 +125,29 @@ func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]
 // incarnation, and waits until that is complete.
 func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment) error {
 	for _, move := range moves {
-		replicas := c.Topology.ListBucketReplicas(move.VirtualNode)
-		if _, err := c.requireComplete(ctx, replicas, len(replicas)); err != nil {
-			return err
-		}
-		if err := c.checkVoterMove(ctx, move.VirtualNode); err != nil {
+		if err := c.requireComplete(ctx, c.Topology.ListBucketReplicas(move.VirtualNode)); err != nil {
 			return err
 		}
 	}
 	return nil
 }
 
-// requireComplete fails unless minCount of virtualNodes have caught up and vote. It returns the
-// placements by which it has judged them, which include those of every answer.
-func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID, minCount int) (*view, error) {
+// requireComplete fails unless all of virtualNodes have caught up and vote, by placements that include those
+// of every answer.
+func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID) error {
 	var hosts []Member
 	for _, id := range virtualNodes {
 		hosts = append(hosts, c.Directory.GetHost(id))
 	}
 	reports := c.collectReports(ctx, hosts, nil)
-	current, completeCount := c.Directory.current.Load(), len(virtualNodes)
+	current := c.Directory.current.Load()
 	for i, id := range virtualNodes {
 		a := *current.placements[c.Topology.GetLocation(id).Region].getAssignment(id)
 		if problem := reports[a.Host].findProblem(a); problem != "" {
-			if completeCount--; completeCount < minCount {
-				return nil, fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
-			}
+			return fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
 		}
 	}
-	return current, nil
+	return nil
 }
 
 // suspendVirtualNodes returns once they have stopped or do not answer, and reports whether there were any.

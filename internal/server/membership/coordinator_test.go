@@ -116,61 +116,34 @@ func replaceHost(t *testing.T, processes map[string]*testProcess, coordinator, z
 }
 
 func TestSimultaneousVoterMovesLeaveAQuorum(t *testing.T) {
-	processes := startProcesses(t, "eu", "us", "br", "in", "jp")
-	// These zones have the voters. Every change passes its first check before any is committed.
-	coordinators := map[string]string{"eu-a": "eu-b-1", "us-b": "us-c-1", "br-c": "br-a-1"}
-	var barrier, changes sync.WaitGroup
+	regions := []string{"eu", "us", "br", "in", "jp"}
+	processes := startProcesses(t, regions...)
+	// Every zone has a voter. Every change passes its checks before any is committed.
+	coordinatorZones := map[string]string{"a": "b", "b": "c", "c": "a"}
+	var changes sync.WaitGroup
 	var movedCount atomic.Int32
-	barrier.Add(len(coordinators))
-	for zone, coordinator := range coordinators {
-		arrive := sync.OnceFunc(barrier.Done)
-		processes[coordinator].row.beforeSwap = func() {
-			arrive()
-			barrier.Wait()
+	mayCommit := make(chan struct{})
+	for _, region := range regions {
+		hasPassedChecks := make(chan struct{}, 2*len(coordinatorZones))
+		processes[region+"-a-1"].row.beforeSwap = func() {
+			hasPassedChecks <- struct{}{}
+			<-mayCommit
 		}
-		changes.Go(func() {
-			for deadline := time.Now().Add(time.Minute); movedCount.Load() < 2 && time.Now().Before(deadline); arrive() {
-				if err := replaceHost(t, processes, coordinator, zone); err == nil {
+		for zone, coordinatorZone := range coordinatorZones {
+			changes.Go(func() {
+				err := replaceHost(t, processes, region+"-"+coordinatorZone+"-1", region+"-"+zone)
+				if err == nil {
 					movedCount.Add(1)
-					return
-				} else if !assert.ErrorIs(t, err, ErrRetryable) {
-					return
+				} else if !assert.ErrorIs(t, err, errPlacementChanged) {
+					hasPassedChecks <- struct{}{}
 				}
-				time.Sleep(clientPollInterval)
-			}
-		})
+			})
+			<-hasPassedChecks
+		}
 	}
+	close(mayCommit)
 	changes.Wait()
-	require.EqualValues(t, 2, movedCount.Load(), "five voters can spare two")
-	for _, coordinator := range coordinators {
-		require.False(t, processes[coordinator].GetPlacement().IsMovingVoter, coordinator)
-	}
-}
-
-func TestAbandonedAnnouncementBlocksOnlyVoterMovesUntilItExpires(t *testing.T) {
-	processes := startProcesses(t, "eu", "us", "br", "in", "jp")
-	us := processes["us-b-1"]
-	announced := us.GetPlacement().buildSuccessor()
-	announced.IsMovingVoter = true
-	require.NoError(t, us.commitPlacement(announced))
-	require.ErrorContains(t, replaceHost(t, processes, "eu-b-1", "eu-a"), "region us is moving its voter")
-
-	// A region that is cut off still moves its other replicas.
-	for _, p := range processes {
-		p.isUnreachable.Store(p.Self.Region != "br")
-	}
-	require.NoError(t, replaceHost(t, processes, "br-b-1", "br-a"))
-	for _, p := range processes {
-		p.isUnreachable.Store(false)
-	}
-
-	var observed observedAnnouncement
-	now := time.Now()
-	us.expireAnnouncement(now, &observed)
-	us.expireAnnouncement(now.Add(announcementLifetime/2), &observed)
-	require.True(t, us.GetPlacement().IsMovingVoter)
-	us.expireAnnouncement(now.Add(announcementLifetime), &observed)
-	require.NoError(t, replaceHost(t, processes, "eu-b-1", "eu-a"))
+	require.EqualValues(t, len(regions), movedCount.Load(), "each region must move exactly one of its three voters")
 }
 
 // eu-a-1 has forgotten that eu-c-1 was replaced, and eu-c-1 has never heard of it. They would be a quorum.

@@ -21,7 +21,6 @@ const (
 // who has deleted retired files, and rebuilds a member that stays silent.
 func (c *Coordinator) Run(ctx context.Context) {
 	rebuildAt := map[txn.NodeID]time.Time{}
-	var announcement observedAnnouncement
 	for ctx.Err() == nil {
 		// The read fails while this process has no gateway. The exchanges then bring the placement.
 		isServing := c.refreshPlacement() == nil
@@ -36,7 +35,6 @@ func (c *Coordinator) Run(ctx context.Context) {
 		reports := c.collectReports(ctx, targets, nil)
 		if isServing {
 			c.recordPurges(current, reports)
-			c.expireAnnouncement(time.Now(), &announcement)
 		}
 		rebuildAt = c.rebuildSilentMembers(ctx, slices.DeleteFunc(watched, func(m Member) bool { return reports[m.ID] != nil }), rebuildAt)
 		select {

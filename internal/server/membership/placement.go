@@ -48,9 +48,6 @@ type Placement struct {
 	Version     uint32       `json:"version"`
 	Members     []Member     `json:"members"`
 	Assignments []Assignment `json:"assignments"`
-	// IsMovingVoter announces that the next version may move the region's only voter of a cross-region log.
-	// It holds for this version alone, so any other successor withdraws it.
-	IsMovingVoter bool `json:"moving_voter,omitempty"`
 }
 
 // NewMember returns the Member of the node with the given name in cluster.

@@ -39,6 +39,8 @@ const (
 	SlowGlobalLeaders
 	// StalledMirror takes the quorum from one region's mirror of one log, once and for half a minute. It needs three regions.
 	StalledMirror
+	// ZoneLosses crashes one zone of every region in even seeds, and one region plus one zone in odd ones.
+	ZoneLosses
 )
 
 const (
@@ -67,6 +69,11 @@ func (s *simulation) cutRegion(region txn.Home) {
 
 func (s *simulation) pickRegion(regions txn.HomeSet) txn.Home {
 	return slices.Collect(regions.All())[s.random.IntN(regions.Count())]
+}
+
+func (s *simulation) pickRunningNode(region txn.Home) *node {
+	nodes := slices.DeleteFunc(s.topology.ListRegionNodes(region), func(id txn.NodeID) bool { return s.nodes[id-1].executor == nil })
+	return s.nodes[nodes[s.random.IntN(len(nodes))]-1]
 }
 
 // scheduleUnlessDraining schedules a step of a scenario, which the end of the load cancels.
@@ -103,6 +110,8 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectLinkCut)
 	case s.options.Scenario == QuorumLosses:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectQuorumLoss)
+	case s.options.Scenario == ZoneLosses:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectZoneLosses)
 	case s.options.Scenario == SlowLeaders:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowLeader)
 	case s.options.Scenario == SlowGlobalLeaders:
@@ -237,7 +246,7 @@ func (s *simulation) checkCut(majority txn.HomeSet, duration time.Duration) {
 // checkSettling requires, until the time end, that no node of regions is in doubt for settleTimeout.
 func (s *simulation) checkSettling(regions txn.HomeSet, end txn.Time) {
 	for _, n := range s.nodes {
-		if !regions.Contains(n.region) {
+		if !regions.Contains(n.region) || n.executor == nil {
 			continue
 		}
 		if oldest := n.executor.FindOldestUnsettled(); oldest < s.now {
@@ -255,9 +264,9 @@ func (s *simulation) checkSettling(regions txn.HomeSet, end txn.Time) {
 // checkCommits submits writes to home through the gateways of region during the first half of window. It
 // requires that the region commits a cross-border record that names home, at a position inside window.
 func (s *simulation) checkCommits(region, home txn.Home, window time.Duration) {
-	since, nodes := s.now, s.topology.ListRegionNodes(region)
+	since := s.now
 	for range probeCount {
-		s.scheduleUnlessDraining(s.drawDuration(window/2), func() { s.startWrite(s.nodes[nodes[s.random.IntN(len(nodes))]-1], home) })
+		s.scheduleUnlessDraining(s.drawDuration(window/2), func() { s.startWrite(s.pickRunningNode(region), home) })
 	}
 	s.scheduleUnlessDraining(window, func() {
 		if !slices.ContainsFunc(s.attempts, func(a attempt) bool {

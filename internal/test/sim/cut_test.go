@@ -43,6 +43,13 @@ func TestWorldCommitsWhileItsLeadersRegionHasNoQuorum(t *testing.T) {
 	runCutSeeds(t, *cutSeedCount/2, sim.QuorumLosses, 12*time.Second, requireCheckedCut)
 }
 
+func TestCrossRegionLogsSurviveAZoneOfEveryRegionOrARegionAndAZone(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, *cutSeedCount/2, func(seed uint64) sim.Options {
+		return sim.Options{Seed: seed, RegionCount: 6 - int(seed/2%4), NodesPerZone: 1, PartitionCount: 1, LoadDuration: 12 * time.Second, Scenario: sim.ZoneLosses}
+	}, requireCheckedCut)
+}
+
 func TestSlowLeaderHandsOver(t *testing.T) {
 	runCutSeeds(t, *cutSeedCount/2, sim.SlowLeaders, 12*time.Second, requireCheckedCut)
 }

@@ -1,10 +1,12 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/feed"
 )
@@ -35,6 +37,35 @@ func (s *simulation) injectQuorumLoss() {
 	}
 	s.checkCut(s.topology.GetRegions().Without(location.Region), regionCutDuration)
 	s.scheduleUnlessDraining(regionCutDuration, func() {
+		s.startAllNodes()
+		s.injectCut()
+	})
+}
+
+// injectZoneLosses crashes zones that include that of the global log's leader. Every region that keeps its
+// quorum must go on committing with the others, in home world and in the global log.
+func (s *simulation) injectZoneLosses() {
+	leader, survivors := s.topology.GetLocation(s.findLeader(txn.GlobalStream).id), s.topology.GetRegions()
+	impaired := survivors
+	if s.options.Seed%2 == 1 {
+		survivors = survivors.Without(leader.Region)
+		impaired = txn.NewHomeSet(s.pickRegion(survivors))
+	}
+	for _, n := range s.nodes {
+		isLostZone := (s.topology.GetLocation(n.id).Zone-leader.Zone-int(n.region)+int(leader.Region))%placement.ZonesPerRegion == 0
+		if !survivors.Contains(n.region) || impaired.Contains(n.region) && isLostZone {
+			n.crash()
+		}
+	}
+	s.checkCut(survivors, regionCutDuration)
+	hasGlobalCommit := false
+	for region := range survivors.All() {
+		s.scheduleUnlessDraining(settleTimeout, func() { s.startGlobalWrite(s.pickRunningNode(region), func() { hasGlobalCommit = true }) })
+	}
+	s.scheduleUnlessDraining(regionCutDuration, func() {
+		if !hasGlobalCommit {
+			s.check(errors.New("no global write committed while the zones were down"))
+		}
 		s.startAllNodes()
 		s.injectCut()
 	})

@@ -56,12 +56,15 @@ func (s *simulation) injectSlowRegion() {
 	for offset := time.Duration(0); offset < delay+slowDuration+healedDuration; offset += latencyProbeInterval {
 		s.scheduleUnlessDraining(offset, func() { s.startLatencyProbe(faultAt, s.pickRegion(others), s.pickRegion(others)) })
 		if offset%globalWriteInterval == 0 {
-			s.scheduleUnlessDraining(offset, func() {
-				write := operation{Kind: writeValue, Key: txn.NewKey(txn.Global, rates).AppendInt(0), Amount: s.random.Int64N(30)}
-				s.submit(&clientTransaction{node: s.pickNode(), program: program{Operations: []operation{write}}})
-			})
+			s.scheduleUnlessDraining(offset, func() { s.startGlobalWrite(s.pickNode(), nil) })
 		}
 	}
+}
+
+// startGlobalWrite submits a write to a global table through n. onCommit may be nil.
+func (s *simulation) startGlobalWrite(n *node, onCommit func()) {
+	write := operation{Kind: writeValue, Key: txn.NewKey(txn.Global, rates).AppendInt(0), Amount: s.random.Int64N(30)}
+	s.submit(&clientTransaction{node: n, program: program{Operations: []operation{write}}, onCommit: onCommit})
 }
 
 // startLatencyProbe writes new rows of region and of home through a node of region.
