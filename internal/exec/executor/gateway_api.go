@@ -9,10 +9,7 @@ import (
 // These methods of a Runner are for the gateway. Any goroutine may call them.
 
 // GetFrontier is Executor.GetFrontier.
-func (r *Runner) GetFrontier(home txn.Home) (frontier txn.Seal) {
-	r.View(func(x *Executor) { frontier = x.GetFrontier(home) })
-	return frontier
-}
+func (r *Runner) GetFrontier(home txn.Home) txn.Seal { return r.shards.Load().GetFrontier(home) }
 
 // GetNewestEra is Executor.GetNewestEra.
 func (r *Runner) GetNewestEra() (era txn.Era) {
@@ -52,14 +49,12 @@ func (r *Runner) HasGlobalLeader() (hasLeader bool) {
 
 // TryRead is Executor.TryRead. It may read from storage.
 func (r *Runner) TryRead(request *shard.ReadRequest) (result shard.ReadResult, isFinal bool) {
-	r.View(func(x *Executor) { result, isFinal = x.TryRead(request) })
-	return result, isFinal
+	return r.shards.Load().TryRead(request)
 }
 
 // TryReadOrPark is Executor.TryReadOrPark. It may read from storage. wake must not block.
 func (r *Runner) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
-	r.View(func(x *Executor) { result, isFinal = x.TryReadOrPark(request, wake) })
-	return result, isFinal
+	return r.shards.Load().TryReadOrPark(request, wake)
 }
 
 // AbandonSubmission makes request, which was passed to Submit, end soon: with StatusUnknown, unless its

@@ -100,14 +100,12 @@ func (r *Runner) takeReads(batch []queuedRead) []queuedRead {
 func (r *Runner) startReadServers(ctx context.Context, group *errgroup.Group) {
 	// The spare goroutines keep the processors busy while some wait for the disk.
 	const serversPerProcessor = 2
-	var send message.Sender
-	r.View(func(x *Executor) { send = x.config.Send })
 	for range serversPerProcessor * runtime.GOMAXPROCS(0) {
 		group.Go(func() error {
 			for {
 				select {
 				case <-r.readWakeup:
-					r.serveReads(send)
+					r.serveReads()
 				case <-ctx.Done():
 					return nil
 				}
@@ -116,22 +114,21 @@ func (r *Runner) startReadServers(ctx context.Context, group *errgroup.Group) {
 	}
 }
 
-func (r *Runner) serveReads(send message.Sender) {
+func (r *Runner) serveReads() {
 	replies := make([]message.Message, 0, maxReadBatchSize)
 	for _, read := range r.takeReads(make([]queuedRead, maxReadBatchSize)) {
 		var wake func()
 		if read.mayPark {
 			wake = func() { r.queueRead(queuedRead{message: read.message}) }
 		}
-		r.View(func(x *Executor) {
-			if reply, hasReply, err := x.shards.TryServeRead(read.message, wake); hasReply {
-				replies = append(replies, reply)
-			} else if err != nil {
-				x.config.Logger.Warn("dropped a malformed message", "kind", read.message.Kind, "from", read.message.From, "error", err)
-			}
-		})
+		reply, hasReply, err := r.shards.Load().TryServeRead(read.message, wake)
+		if hasReply {
+			replies = append(replies, reply)
+		} else if err != nil {
+			r.logger.Warn("dropped a malformed message", "kind", read.message.Kind, "from", read.message.From, "error", err)
+		}
 	}
 	for _, reply := range replies {
-		send(reply)
+		r.send(reply)
 	}
 }

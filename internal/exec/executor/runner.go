@@ -2,6 +2,7 @@ package executor
 
 import (
 	"context"
+	"log/slog"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -31,7 +32,12 @@ func ReadClock() txn.Time { return clock.ReadProcessClock() }
 type Runner struct {
 	mutex    sync.RWMutex
 	executor *Executor
-	fetches  *fetchPool
+	// shards is that of executor, which replaces it when it loads a snapshot. Reads use it without mutex.
+	shards atomic.Pointer[shard.Engine]
+	// send and logger are those of executor.
+	send    message.Sender
+	logger  *slog.Logger
+	fetches *fetchPool
 	// failure is the Executor's error, guarded by mutex.
 	failure       error
 	inbox         chan message.Message
@@ -47,10 +53,12 @@ type Runner struct {
 
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
-	return &Runner{
-		executor: executor, fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
+	r := &Runner{
+		executor: executor, send: executor.config.Send, logger: executor.config.Logger, fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
+	r.shards.Store(executor.shards)
+	return r
 }
 
 // Deliver queues a message without waiting for the Executor.
@@ -83,6 +91,7 @@ func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
 	now := ReadClock()
 	r.submitQueuedLocked(now)
 	change(r.executor, now)
+	r.shards.Store(r.executor.shards)
 	r.isCaughtUp.Store(r.executor.IsCaughtUp())
 	r.homeEra.Store(uint32(r.executor.GetFrontier(r.executor.location.Region).Era))
 }

@@ -27,8 +27,10 @@ type Snapshot struct {
 // stores it and calls FinishCheckpoint before it takes another.
 func (e *Engine) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{encodeOutbox: e.outbox.capture(), epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
+	e.rows.latch.beginWrite()
 	e.rows.sealGenerations()
 	snapshot.changes = e.rows.log.TakeChanges()
+	e.rows.latch.endWrite()
 
 	w := &snapshot.public
 	e.evidence.Encode(w)
@@ -110,6 +112,8 @@ func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 
 // FinishCheckpoint records that snapshot is durable.
 func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
 	e.rows.durableEpoch = snapshot.epoch
 	e.getPeer(e.Self).notice = snapshot.notice
 }
@@ -120,7 +124,7 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	e.evidence.Restore(r)
 	for home := range e.homes {
 		state := &e.homes[home]
-		state.frontier = txn.DecodeSeal(r)
+		e.setFrontier(state, txn.DecodeSeal(r))
 		versions := &e.rows.homes[home]
 		versions.foldedTime = txn.Time(r.GetInt())
 		versions.collectedTime = versions.foldedTime

@@ -62,6 +62,13 @@ func (e *Engine) findPins(isSelected func(*transaction) bool) map[string]txn.Pos
 	return pins
 }
 
+// findPinsUnlatched is findPins for a caller that holds the latch and has left the rows consistent.
+func (e *Engine) findPinsUnlatched(isSelected func(*transaction) bool) map[string]txn.Position {
+	e.rows.latch.endWrite()
+	defer e.rows.latch.beginWrite()
+	return e.findPins(isSelected)
+}
+
 // mayReadCollected reports whether t may need a version that is superseded at or below a collectedTime.
 func (e *Engine) mayReadCollected(t *transaction) bool {
 	for home := range t.installed.All() {
@@ -97,6 +104,8 @@ func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
 // collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and evicts
 // rows that are in a durable checkpoint.
 func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
 	rows := e.rows
 	for home := range e.homes {
 		minHorizon := e.homes[home].transfer.limitHorizon(e.minHorizons[home])
@@ -105,8 +114,9 @@ func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 	rows.applyFills()
 	rows.log.Clean(now, rows.durableEpoch, func() *versionlog.Retention {
 		retention := &versionlog.Retention{
-			Pins:        e.findPins(e.mayReadCollected),
-			IsDiscarded: func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
+			Pins:             e.findPinsUnlatched(e.mayReadCollected),
+			OnSegmentCleaned: rows.latch.admitReaders,
+			IsDiscarded:      func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
 			OnEvictDeletion: func(key txn.Key, position txn.Position) {
 				relation := rows.openRelation(key)
 				relation.tombstone = txn.MaxPosition(relation.tombstone, position)
@@ -138,7 +148,7 @@ func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
 		return
 	}
 	state.collectedTime = max(state.collectedTime, oldest.newestTime)
-	pins := e.findPins(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) })
+	pins := e.findPinsUnlatched(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) })
 	state.dropOldestGeneration()
 	e.foldAdds(home)
 	for key := range pins {

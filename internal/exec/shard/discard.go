@@ -39,6 +39,8 @@ func (e *Engine) ListOldestReadEras() []txn.Era {
 // DiscardRelation allows the caller to delete the stored rows of a relation that does not exist in era,
 // which ListOldestReadEras gave for home. A read in an earlier era gets ReadTooOld for a missing row.
 func (e *Engine) DiscardRelation(home txn.Home, relation txn.RelationID, era txn.Era) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
 	state, position := e.rows.openRelation(txn.NewKey(home, relation)), txn.Position{Era: era}
 	state.tombstone, state.deletion = txn.MaxPosition(state.tombstone, position), txn.MaxPosition(state.deletion, position)
 	state.isDiscarded = true

@@ -19,6 +19,7 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -64,6 +65,8 @@ const maxHeldCount = 200_000
 type homeState struct {
 	// frontier is the seal through which every record of the home is installed.
 	frontier txn.Seal
+	// publishedFrontier is a copy for goroutines that do not hold the latch.
+	publishedFrontier atomic.Pointer[txn.Seal]
 	// held is the known transactions that name the home and lie above frontier.
 	held transactionHeap
 	// uncertified is the installed cross-border transactions that await the home's certificate.
@@ -75,8 +78,8 @@ type homeState struct {
 	transfer    transferState
 }
 
-// Engine is the shards of one node. Only the Try and Get methods may run concurrently, and only
-// with each other. After a method returns an error the node must stop.
+// Engine is the shards of one node. Any goroutine may call the Try methods and GetFrontier at any time. The other
+// methods must not run concurrently with each other. After a method returns an error the node must stop.
 type Engine struct {
 	Config
 	region   txn.Home
@@ -93,11 +96,12 @@ type Engine struct {
 	fetcher
 	exchanger
 	memoryState
-	// parkedMutex orders the concurrent calls of TryReadOrPark.
-	parkedMutex  sync.Mutex
-	parkedReads  []parkedRead
-	isUnreadable bool
-	statistics   Statistics
+	// parkedMutex guards newlyParkedReads, which are those since the last Run.
+	parkedMutex      sync.Mutex
+	newlyParkedReads []parkedRead
+	parkedReads      []parkedRead
+	isUnreadable     bool
+	statistics       Statistics
 }
 
 // Statistics counts what an Engine has done since it started, and what it holds now.
@@ -125,6 +129,7 @@ func NewEngine(config Config) *Engine {
 		tracker:  tracker{transactions: map[txn.Position]*transaction{}},
 	}
 	for home := range e.homes {
+		e.homes[home].publishedFrontier.Store(&txn.Seal{})
 		e.homes[home].seals = make([]txn.Seal, config.Topology.GetPartitionCount(txn.Home(home)))
 	}
 	e.minHorizons = make([]txn.Time, len(e.homes))
@@ -133,7 +138,18 @@ func NewEngine(config Config) *Engine {
 }
 
 // GetFrontier returns the seal through which home's records are installed on this node.
-func (e *Engine) GetFrontier(home txn.Home) txn.Seal { return e.homes[home].frontier }
+func (e *Engine) GetFrontier(home txn.Home) txn.Seal { return *e.homes[home].publishedFrontier.Load() }
+
+func (e *Engine) setFrontier(state *homeState, frontier txn.Seal) {
+	if frontier == state.frontier {
+		return
+	}
+	published := frontier
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
+	state.frontier = frontier
+	state.publishedFrontier.Store(&published)
+}
 
 // GetStatistics returns the current counters.
 func (e *Engine) GetStatistics() Statistics {
@@ -252,7 +268,7 @@ func (e *Engine) advanceHome(home txn.Home) error {
 				}
 			}
 		}
-		state.frontier = frontier
+		e.setFrontier(state, frontier)
 	}
 	state.uncertified = slices.DeleteFunc(state.uncertified, func(t *transaction) bool {
 		if t.isFinished {

@@ -96,22 +96,8 @@ func (e *Engine) applyWrites(t *transaction) (err error) {
 		if state.owner != e.Self || (!effect.IsWritten && effect.Deltas == nil) {
 			continue
 		}
-		c := state.chain
-		if c != nil {
-			c.remove(t.position)
-			state.chain = nil
-		}
-		if effect.IsWritten {
-			err = e.writeRow(t, key, state.hash, effect.Row, &values)
-		} else {
-			e.homes[key.GetHome()].digest.addWrite(t.position, key, nil, effect.Deltas)
-			err = e.rows.add(key, state.hash, t.position, effect.Deltas)
-		}
-		if err != nil {
+		if err := e.applyEffect(t, key, state, effect, &values); err != nil {
 			return err
-		}
-		if c != nil {
-			e.rows.resolveChain(c)
 		}
 	}
 	e.replay.VisitWrites(func(write workspace.Write) {
@@ -126,6 +112,30 @@ func (e *Engine) applyWrites(t *transaction) (err error) {
 	}
 	t.values = t.values[:inputValueCount]
 	return err
+}
+
+// applyEffect replaces t's placeholder at key, if it has one, by effect.
+func (e *Engine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, values *personal.Index) (err error) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
+	c := state.chain
+	if c != nil {
+		c.remove(t.position)
+		state.chain = nil
+	}
+	if effect.IsWritten {
+		err = e.writeRow(t, key, state.hash, effect.Row, values)
+	} else {
+		e.homes[key.GetHome()].digest.addWrite(t.position, key, nil, effect.Deltas)
+		err = e.rows.add(key, state.hash, t.position, effect.Deltas)
+	}
+	if err != nil {
+		return err
+	}
+	if c != nil {
+		e.rows.resolveChain(c)
+	}
+	return nil
 }
 
 // writeRow stores a row that t wrote, with the values that it refers to if this is its home.

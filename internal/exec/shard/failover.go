@@ -119,9 +119,13 @@ func (e *Engine) CountPendingThrough(seals []txn.Seal) (count int) {
 
 // SetReadable sets whether reads are answered. If not, all get ReadFailed, those that wait included.
 func (e *Engine) SetReadable(isReadable bool) {
-	if e.isUnreadable = !isReadable; isReadable {
+	e.rows.latch.beginWrite()
+	e.isUnreadable = !isReadable
+	e.rows.latch.endWrite()
+	if isReadable {
 		return
 	}
+	e.collectParkedReads()
 	for i := range e.parkedReads {
 		e.tryFinishRead(&e.parkedReads[i], true)
 	}

@@ -29,22 +29,23 @@ type fillQueue struct {
 	byteCount int
 }
 
-// readStored returns the stored version of a key that the log does not have, and has it cached later.
-func (s *versionStore) readStored(key txn.Key) (storage.Version, error) {
-	version, err := s.storage.Get(key)
-	if err == nil && !s.log.IsFull() {
-		s.fills.mutex.Lock()
-		defer s.fills.mutex.Unlock()
-		if len(s.fills.rows) < maxQueuedFillCount && s.fills.byteCount < maxFetchedBytes {
-			s.fills.byteCount += len(version.Row) + len(version.Personal)
-			s.fills.rows = append(s.fills.rows, storage.KeyVersion{Key: slices.Clone(key), Version: version})
-		}
+// queueFill has the stored version of a key that the log does not have cached later. The caller holds the latch.
+func (s *versionStore) queueFill(stored *storage.KeyVersion) {
+	if s.log.IsFull() {
+		return
 	}
-	return version, err
+	s.fills.mutex.Lock()
+	defer s.fills.mutex.Unlock()
+	if len(s.fills.rows) < maxQueuedFillCount && s.fills.byteCount < maxFetchedBytes {
+		s.fills.byteCount += len(stored.Row) + len(stored.Personal)
+		s.fills.rows = append(s.fills.rows, storage.KeyVersion{Key: slices.Clone(stored.Key), Version: stored.Version})
+	}
 }
 
 // applyFills must precede every eviction: a queued row is current only if its key is still not in the log.
 func (s *versionStore) applyFills() {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
 	for i := range s.fills.rows {
 		s.fillIfMissing(&s.fills.rows[i])
 	}
@@ -54,7 +55,7 @@ func (s *versionStore) applyFills() {
 
 func (s *versionStore) fillIfMissing(stored *storage.KeyVersion) {
 	if hash := s.log.ComputeHash(stored.Key); s.log.Find(stored.Key, hash) == nil {
-		s.log.Fill(stored.Key, hash, &stored.Version)
+		s.fill(stored.Key, hash, &stored.Version)
 	}
 }
 

@@ -74,6 +74,8 @@ func (e *Engine) IsCheckpointOverdue() bool { return e.rows.log.GetUnsavedBytes(
 func (e *Engine) YieldCache(sessionBytes int) {
 	const minCacheFraction = 4
 	inputBytes := e.measureLargeInputs(txn.Position{Era: math.MaxUint32})
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
 	e.rows.log.SetCapacity(max(e.CacheBytes-sessionBytes-inputBytes, e.CacheBytes/minCacheFraction))
 }
 

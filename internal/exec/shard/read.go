@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"bytes"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -96,13 +97,41 @@ func (e *Engine) Read(now txn.Time, request ReadRequest, reply func(ReadResult))
 // TryReadOrPark is TryRead. If the answer is not final, a later Run calls wake exactly once: when TryRead
 // may have a final answer, or after maxParkedTime. So the reading is done on the reader's goroutine.
 func (e *Engine) TryReadOrPark(request *ReadRequest, wake func()) (ReadResult, bool) {
-	result, isFinal := e.TryRead(request)
-	if !isFinal {
-		e.parkedMutex.Lock()
-		defer e.parkedMutex.Unlock()
-		e.parkedReads = append(e.parkedReads, parkedRead{request: *request, blocker: result.blocker, wake: wake})
+	var result ReadResult
+	var isFinal bool
+	err := e.rows.readLatched(request, func(stored *storedPage) (isDone bool) {
+		result, isFinal, isDone = e.buildResult(request, stored)
+		if isDone && !isFinal && wake != nil {
+			// Under the latch, so that the Run which ends the wait finds the read.
+			e.parkRead(parkedRead{request: *request, blocker: result.blocker, wake: wake})
+		}
+		return isDone
+	})
+	if err != nil {
+		return ReadResult{Status: ReadFailed}, true
 	}
 	return result, isFinal
+}
+
+// TryRead answers request from the current state, and reports whether that answer is final. If it
+// is not, Read would wait. Any goroutine may call it at any time.
+func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
+	return e.TryReadOrPark(request, nil)
+}
+
+func (e *Engine) parkRead(read parkedRead) {
+	e.parkedMutex.Lock()
+	defer e.parkedMutex.Unlock()
+	e.newlyParkedReads = append(e.newlyParkedReads, read)
+}
+
+// collectParkedReads moves newlyParkedReads to parkedReads.
+func (e *Engine) collectParkedReads() {
+	e.parkedMutex.Lock()
+	defer e.parkedMutex.Unlock()
+	e.parkedReads = append(e.parkedReads, e.newlyParkedReads...)
+	clear(e.newlyParkedReads)
+	e.newlyParkedReads = e.newlyParkedReads[:0]
 }
 
 // tryFinishRead calls back and returns true, or notes what read waits for.
@@ -120,6 +149,7 @@ func (e *Engine) tryFinishRead(read *parkedRead, isExpired bool) bool {
 }
 
 func (e *Engine) retryParkedReads(now txn.Time) {
+	e.collectParkedReads()
 	remaining := e.parkedReads[:0]
 	for _, read := range e.parkedReads {
 		if read.deadline == 0 {
@@ -144,18 +174,17 @@ func (e *Engine) isBehind(request *ReadRequest) bool {
 	return !frontier.Covers(request.Position) || frontier.Less(request.Barrier)
 }
 
-// TryRead answers request from the current state, and reports whether that answer is final. If it
-// is not, Read would wait. It changes nothing.
-func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
+// buildResult is TryRead under the latch. isDone is false if it needs stored, which is nil.
+func (e *Engine) buildResult(request *ReadRequest, stored *storedPage) (_ ReadResult, isFinal, isDone bool) {
 	if e.isUnreadable {
-		return ReadResult{Status: ReadFailed}, true
+		return ReadResult{Status: ReadFailed}, true, true
 	}
 	if result, isAnswered := e.checkImportedRead(request); isAnswered {
-		return result, result.Status == ReadTooOld
+		return result, result.Status == ReadTooOld, true
 	}
 	page := pageBuilder{request: *request, rows: e.rows}
 	if e.isBehind(request) {
-		return ReadResult{Status: ReadBehind}, false
+		return ReadResult{Status: ReadBehind}, false, true
 	}
 	if request.Mode == ReadGuessing {
 		page.result.Provenance = e.startProvenance(request.Span)
@@ -163,27 +192,16 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition())); writer != nil {
 			page.markBlocked(writer)
 			// Going below a writer that lies above Position would not get past the barrier.
-			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position)
+			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position), true
 		}
 	}
-	var err error
-	if key := request.Span.Start; request.Span.End == nil {
-		stored := storage.KeyVersion{Key: key}
-		newest := e.rows.log.Use(key, e.rows.log.ComputeHash(key))
-		if newest == nil {
-			stored.Version, err = e.rows.readStored(key)
-		}
-		page.add(newest, stored)
-	} else if page.examine(e.rows.getTombstone(key)) {
-		page.result, err = page.scanSpan()
-	}
-	if err != nil {
-		return ReadResult{Status: ReadFailed}, true
+	if !page.addRows(stored) {
+		return ReadResult{}, false, false
 	}
 	if page.result.Status == ReadTooOld {
 		page.result.Position = e.homes[request.Span.Start.GetHome()].frontier.GetLastPosition()
 	}
-	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting
+	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
 }
 
 // pageBuilder accumulates the result of one request.
@@ -192,12 +210,41 @@ type pageBuilder struct {
 	rows                *versionStore
 	result              ReadResult
 	keyCount, byteCount int
+	// storedResume is storedPage.resume.
+	storedResume txn.Key
 }
 
-// scanSpan takes p by value, so that only a scan moves it to the heap.
-func (p pageBuilder) scanSpan() (ReadResult, error) {
-	err := p.rows.scan(p.request.Span, p.request.IsReverse, p.request.WithPersonal, p.add)
-	return p.result, err
+// addRows fills the page. It returns false if it needs stored, which is nil.
+func (p *pageBuilder) addRows(stored *storedPage) bool {
+	key := p.request.Span.Start
+	if p.request.Span.End == nil {
+		newest := p.rows.log.Use(key, p.rows.log.ComputeHash(key))
+		switch {
+		case newest != nil:
+			p.add(newest, storage.KeyVersion{Key: key})
+		case stored == nil:
+			return false
+		default:
+			p.rows.queueFill(&stored.rows[0])
+			p.add(nil, stored.rows[0])
+		}
+		return true
+	}
+	if !p.examine(p.rows.getTombstone(key)) {
+		return true
+	}
+	if stored == nil {
+		return false
+	}
+	p.storedResume = stored.resume
+	merger := p.rows.openMerger(p.request.Span, p.request.IsReverse)
+	for i := range stored.rows {
+		if !merger.visitThrough(stored.rows[i], p.add) {
+			return true
+		}
+	}
+	merger.visitRest(p.add)
+	return true
 }
 
 func (p *pageBuilder) markBlocked(writer *transaction) {
@@ -218,7 +265,7 @@ func (p *pageBuilder) examine(position txn.Position) bool {
 // add examines the next key, whose newest version is in the log or else in found, and reports whether the
 // page has room for more.
 func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bool {
-	if p.keyCount > 0 && (p.keyCount >= p.request.Limit || p.byteCount >= maxPageBytes) {
+	if p.keyCount > 0 && (p.keyCount >= p.request.Limit || p.byteCount >= maxPageBytes || bytes.Equal(found.Key, p.storedResume)) {
 		p.result.Resume = found.Key
 		return false
 	}

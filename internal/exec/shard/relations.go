@@ -145,28 +145,55 @@ func (c *listedCursor) advance() {
 
 // scan calls visit for each key in span that is listed or has a stored row, until visit returns false.
 // visit gets the newest version and only the key if it is listed, and otherwise nil and the stored row.
-func (s *versionStore) scan(span txn.Span, isReverse, withPersonal bool, visit func(*versionlog.Entry, storage.KeyVersion) bool) error {
-	cursor := s.openCursor(span, isReverse)
-	proceed := true
-	visitListed := func() {
-		proceed = visit(cursor.current, storage.KeyVersion{Key: cursor.current.GetKey()})
-		cursor.advance()
-	}
+func (s *versionStore) scan(span txn.Span, isReverse, withPersonal bool, visit mergeVisitor) error {
+	merger, proceed := s.openMerger(span, isReverse), true
 	err := s.storage.Scan(span, isReverse, withPersonal, func(stored storage.KeyVersion) bool {
-		for proceed && cursor.current != nil {
-			order := bytes.Compare(cursor.current.GetKey(), stored.Key)
-			if order != 0 && (order > 0) != isReverse {
-				break
-			}
-			if visitListed(); order == 0 {
-				return proceed
-			}
-		}
-		proceed = proceed && visit(nil, stored)
+		proceed = merger.visitThrough(stored, visit)
 		return proceed
 	})
-	for err == nil && proceed && cursor.current != nil {
-		visitListed()
+	if err == nil && proceed {
+		merger.visitRest(visit)
 	}
 	return err
+}
+
+// mergeVisitor is the visit function of versionStore.scan.
+type mergeVisitor = func(*versionlog.Entry, storage.KeyVersion) bool
+
+// scanMerger merges the listed keys of a span into its stored rows.
+type scanMerger struct {
+	listedCursor
+	isReverse bool
+}
+
+func (s *versionStore) openMerger(span txn.Span, isReverse bool) scanMerger {
+	return scanMerger{s.openCursor(span, isReverse), isReverse}
+}
+
+func (m *scanMerger) visitListed(visit mergeVisitor) (proceed bool) {
+	proceed = visit(m.current, storage.KeyVersion{Key: m.current.GetKey()})
+	m.advance()
+	return proceed
+}
+
+// visitThrough visits the listed keys before the next stored row, and then its key.
+func (m *scanMerger) visitThrough(stored storage.KeyVersion, visit mergeVisitor) (proceed bool) {
+	for m.current != nil {
+		order := bytes.Compare(m.current.GetKey(), stored.Key)
+		if order != 0 && (order > 0) != m.isReverse {
+			break
+		}
+		proceed = m.visitListed(visit)
+		if order == 0 || !proceed {
+			return proceed
+		}
+	}
+	return visit(nil, stored)
+}
+
+// visitRest visits the listed keys after the last stored row.
+func (m *scanMerger) visitRest(visit mergeVisitor) {
+	for proceed := true; proceed && m.current != nil; {
+		proceed = m.visitListed(visit)
+	}
 }

@@ -37,7 +37,7 @@ func (e *Engine) evaluateRecord(t *transaction, replay *workspace.Replay, encode
 // loadInput is load for a declared key that no lower transaction covers with a pending span.
 func (s *versionStore) loadInput(key txn.Key, state *keyState) (*versionlog.Entry, error) {
 	if state.wasAbsent && s.log.Find(key, state.hash) == nil {
-		return s.log.Fill(key, state.hash, &storage.Version{}), nil
+		return s.fill(key, state.hash, &storage.Version{}), nil
 	}
 	return s.load(key, state.hash)
 }

@@ -37,11 +37,13 @@ func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 		if access.Mode != txn.Write || access.Start.GetHome() != home || !e.ownsPartOf(access.Span) {
 			continue
 		}
+		e.rows.latch.beginWrite()
 		if state.spanWriters == nil {
 			state.spanWriters = spanWriters{}
 		}
 		relation := getRelationKey(access.Start)
 		state.spanWriters[relation] = append(state.spanWriters[relation], spanWriter{access.Span, t})
+		e.rows.latch.endWrite()
 	}
 }
 
@@ -54,11 +56,13 @@ func (e *Engine) removeSpanWriter(t *transaction) {
 		}
 		previous = relation
 		writers := e.homes[home].spanWriters
+		e.rows.latch.beginWrite()
 		if remaining := slices.DeleteFunc(writers[relation], func(w spanWriter) bool { return w.writer == t }); len(remaining) > 0 {
 			writers[relation] = remaining
 		} else {
 			delete(writers, relation)
 		}
+		e.rows.latch.endWrite()
 	}
 }
 

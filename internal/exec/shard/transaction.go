@@ -130,8 +130,7 @@ func (e *Engine) install(t *transaction, home txn.Home) error {
 			}
 			loadedBytes += newest.GetDataLength()
 		}
-		t.keys[i].chain = e.rows.openChain(access.Key, t.keys[i].hash, newest)
-		t.keys[i].chain.insert(pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
+		t.keys[i].chain = e.rows.addPlaceholder(access.Key, t.keys[i].hash, newest, pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
 	}
 	e.installSpanWriter(t, home)
 	return nil
@@ -182,8 +181,7 @@ func (e *Engine) finish(t *transaction) {
 	t.isFinished = true
 	for i := range t.keys {
 		if c := t.keys[i].chain; c != nil {
-			c.remove(t.position)
-			e.rows.resolveChain(c)
+			e.rows.removePlaceholder(c, t.position)
 		}
 	}
 	e.removeSpanWriter(t)

@@ -30,6 +30,8 @@ type RelationDeletion struct {
 // SetReadableFrom makes the reads of home wait, and withholds its digest, while its frontier is below seal.
 // Reads below seal then fail.
 func (e *Engine) SetReadableFrom(home txn.Home, seal txn.Seal) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
 	e.homes[home].transfer.readableFrom = seal
 }
 
@@ -146,6 +148,8 @@ func (e *Engine) ListDeletions(home txn.Home, seal txn.Seal) []RelationDeletion 
 
 // AddDeletions records deletions in home that this node did not execute.
 func (e *Engine) AddDeletions(home txn.Home, deletions []RelationDeletion) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
 	for _, deletion := range deletions {
 		state := e.rows.openRelation(txn.NewKey(home, deletion.Relation))
 		state.tombstone, state.deletion = txn.MaxPosition(state.tombstone, deletion.Position), txn.MaxPosition(state.deletion, deletion.Position)

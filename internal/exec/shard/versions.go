@@ -21,6 +21,7 @@ const (
 // versionStore is the rows of a node. The log overrides storage for every key that it has. An absent row
 // that was loaded from storage has the zero position.
 type versionStore struct {
+	latch   latch
 	storage storage.Reader
 	log     *versionlog.Log
 	// chains holds the keys that the log marks as pending.
@@ -54,7 +55,14 @@ func (s *versionStore) load(key txn.Key, hash versionlog.Hash) (*versionlog.Entr
 	if err != nil {
 		return nil, err
 	}
-	return s.log.Fill(key, hash, &stored), nil
+	return s.fill(key, hash, &stored), nil
+}
+
+// fill is versionlog.Log.Fill under the latch.
+func (s *versionStore) fill(key txn.Key, hash versionlog.Hash, stored *storage.Version) *versionlog.Entry {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
+	return s.log.Fill(key, hash, stored)
 }
 
 // readResolved returns the version that a transaction reads at position, where its key is not pending.
@@ -77,6 +85,8 @@ func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Posit
 
 // write appends version, which it copies. The log has key.
 func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage.Version) {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
 	if s.log.Write(key, hash, version) {
 		s.listKey(key)
 	}
@@ -88,6 +98,8 @@ func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage
 
 // add records an executed bounded add. It does not retain deltas.
 func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Position, deltas []row.Delta) error {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
 	newest, err := s.load(key, hash)
 	if err != nil {
 		return err
@@ -137,6 +149,23 @@ func (s *versionStore) openChain(key txn.Key, hash versionlog.Hash, newest *vers
 	return c
 }
 
+// addPlaceholder inserts placeholder in the chain of key, which it returns.
+func (s *versionStore) addPlaceholder(key txn.Key, hash versionlog.Hash, newest *versionlog.Entry, placeholder pendingVersion) *chain {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
+	c := s.openChain(key, hash, newest)
+	c.insert(placeholder)
+	return c
+}
+
+// removePlaceholder deletes the placeholder at position, whose transaction has not written c's key.
+func (s *versionStore) removePlaceholder(c *chain, position txn.Position) {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
+	c.remove(position)
+	s.resolveChain(c)
+}
+
 // resolveChain writes the rows of the adds that no placeholder lies below, and discards c if it is empty.
 func (s *versionStore) resolveChain(c *chain) {
 	for len(c.versions) > 0 && c.versions[0].writer == nil {
@@ -155,6 +184,8 @@ func (s *versionStore) resolveChain(c *chain) {
 
 // erasePersonal removes the personal values of the versions in span that are superseded below position.
 func (s *versionStore) erasePersonal(span txn.Span, position txn.Position) {
+	s.latch.beginWrite()
+	defer s.latch.endWrite()
 	for cursor := s.openCursor(span, false); cursor.current != nil; cursor.advance() {
 		s.log.ErasePersonal(cursor.current.GetKey(), position)
 	}

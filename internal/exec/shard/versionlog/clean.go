@@ -29,6 +29,8 @@ type Retention struct {
 	IsDiscarded func(key txn.Key) bool
 	// OnEvictDeletion learns of each absent row that is evicted.
 	OnEvictDeletion func(key txn.Key, position txn.Position)
+	// OnSegmentCleaned, if set, is called between segments. The Log may be read until it returns.
+	OnSegmentCleaned func()
 }
 
 type cleaner struct {
@@ -71,8 +73,12 @@ func (l *Log) Clean(now txn.Time, durableEpoch uint64, getRetention func() *Rete
 	count := min(1+cleaningRateFactor*appendedCount+excessCount/excessCallCount+len(l.segments)/sweepCallCount, len(l.segments))
 	start := l.next
 	for ; count > 0 && len(l.segments) > 0 && l.epochs[0] <= durableEpoch && (l.sweptSegmentCount > 0 || l.isOversized()); count-- {
-		if !l.cleanSegment(getRetention()) {
+		retention := getRetention()
+		if !l.cleanSegment(retention) {
 			break
+		}
+		if retention.OnSegmentCleaned != nil {
+			retention.OnSegmentCleaned()
 		}
 	}
 	l.cleanedAt, l.movedUnits = l.next, l.movedUnits+l.next-start

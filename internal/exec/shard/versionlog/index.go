@@ -75,7 +75,7 @@ func (l *Log) prefetchSlots(hashes []Hash) {
 	var sum uint64
 	for _, hash := range hashes {
 		t := l.getTable(hash)
-		sum += t.slots[t.getFirstIndex(hash)]
+		sum += atomic.LoadUint64(&t.slots[t.getFirstIndex(hash)])
 	}
 	l.prefetchSum += sum
 }
@@ -87,9 +87,9 @@ func (l *Log) Prefetch(hashes []Hash) {
 	l.addresses = l.addresses[:0]
 	for _, hash := range hashes {
 		t := l.getTable(hash)
-		for index := t.getFirstIndex(hash); t.slots[index] != 0; index = t.getNextIndex(index) {
-			if getSlotHash(t.slots[index]) == hash {
-				l.addresses = append(l.addresses, address(t.slots[index]))
+		for index := t.getFirstIndex(hash); atomic.LoadUint64(&t.slots[index]) != 0; index = t.getNextIndex(index) {
+			if slot := atomic.LoadUint64(&t.slots[index]); getSlotHash(slot) == hash {
+				l.addresses = append(l.addresses, address(slot))
 				break
 			}
 		}

@@ -1,0 +1,67 @@
+package shard
+
+import (
+	"sync"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// storedPage is the rows that storage has for one page of a read. They are loaded without the latch. A key that is
+// written meanwhile stays listed and in the log until a later checkpoint is durable, so the log overrides every
+// outdated row of the page for as long as versionStore.durableEpoch is unchanged.
+type storedPage struct {
+	rows []storage.KeyVersion
+	// resume is nil if rows exhausts the span. Otherwise it is the key of the last row, at which the page must end.
+	resume       txn.Key
+	durableEpoch uint64
+}
+
+var storedPages = sync.Pool{New: func() any { return &storedPage{} }}
+
+func (p *storedPage) load(reader storage.Reader, request *ReadRequest) error {
+	if key := request.Span.Start; request.Span.End == nil {
+		version, err := reader.Get(key)
+		p.rows = append(p.rows, storage.KeyVersion{Key: key, Version: version})
+		return err
+	}
+	byteCount, limit := 0, max(request.Limit, 1)
+	return reader.Scan(request.Span, request.IsReverse, request.WithPersonal, func(stored storage.KeyVersion) bool {
+		if len(p.rows) >= limit || byteCount >= maxPageBytes {
+			p.resume = stored.Key
+		}
+		p.rows, byteCount = append(p.rows, stored), byteCount+len(stored.Key)+len(stored.Row)+len(stored.Personal)
+		return p.resume == nil
+	})
+}
+
+func (p *storedPage) release() {
+	if p != nil {
+		clear(p.rows)
+		*p = storedPage{rows: p.rows[:0]}
+		storedPages.Put(p)
+	}
+}
+
+// readLatched calls read under the latch until it is done. stored is nil at first, and read returns false if it needs it.
+func (s *versionStore) readLatched(request *ReadRequest, read func(stored *storedPage) (isDone bool)) error {
+	var stored *storedPage
+	for {
+		s.latch.beginRead()
+		durableEpoch := s.durableEpoch
+		if stored != nil && stored.durableEpoch != durableEpoch {
+			stored = nil
+		}
+		isDone := read(stored)
+		s.latch.endRead()
+		if isDone {
+			stored.release()
+			return nil
+		}
+		stored = storedPages.Get().(*storedPage)
+		stored.durableEpoch = durableEpoch
+		if err := stored.load(s.storage, request); err != nil {
+			return err
+		}
+	}
+}
