@@ -35,6 +35,9 @@ The guess was that heartbeats and the idle batches of `world` would dominate. Tw
 Probing only one node of each other region would save more, and was dropped on paper: with zones down, followers would underestimate
 their distance to a quorum, and each new leader would hand over again.
 
+Writes cost more. Inserting 10 MB into `world` moved 96 MB between the regions before, and 194 MB now. The median latency of nine small inserts from eu was 242 and 234 ms.
+A mirror could read from its own region's voter and save a quarter of that. It was not built: a mirror tells a stalled source from an idle log by following the leader.
+
 ## Migration
 
 Raft changes several voters through a joint configuration, because a quorum of the old set and one of the new set could otherwise act at the same time
@@ -52,3 +55,6 @@ term and for a log as long as the longest of theirs. The longest has every commi
 
 The added voters would also make up for any number of wiped former ones, where the former group would have stopped. So an empty replica keeps waiting if a
 majority of the former voters has lost its data. `TestAddedVotersLoseACommitIfDisksAreTrusted` shows the loss without the proof.
+
+`TestUpgradeGivesEveryZoneAVoter` opens the files of five released regions. By hand, six released regions were killed under global and `world` writes, and one former
+voter was wiped. The new build served after 12 s with every acknowledged write, and went on committing without the zones of all six former voters.
