@@ -117,11 +117,7 @@ func (x *Executor) tickBacklog(now txn.Time) error {
 // abandonAwaitedSubmissions ends the submissions whose absence from a later batch would prove nothing.
 func (x *Executor) abandonAwaitedSubmissions() {
 	if awaited := x.GetAwaitedHomes(); awaited != 0 {
-		for _, s := range slices.Concat(x.submissions.unaccepted, x.submissions.awaiting) {
-			if s.header.Homes&awaited != 0 {
-				x.AbandonSubmission(s.header.ID)
-			}
-		}
+		x.submitter.completeSelected(StatusUnknown, func(s *submission) bool { return s.header.Homes&awaited != 0 })
 	}
 }
 

@@ -29,7 +29,12 @@ type delaySample struct {
 
 // delayEstimate summarizes the newest probes of one home.
 type delayEstimate struct {
-	samples     [delaySampleCount]delaySample
+	samples [delaySampleCount]delaySample
+	delaySummary
+}
+
+// delaySummary is the part of a delayEstimate that logStatus copies.
+type delaySummary struct {
 	sampleCount int
 	// arrival is the upper quartile of the samples: one stall does not move it, and lasting load does.
 	arrival time.Duration

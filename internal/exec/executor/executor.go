@@ -10,6 +10,7 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -21,6 +22,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -57,14 +59,17 @@ type Config struct {
 // and with nothing else. Callbacks run inside its methods and must not call back into it. After a
 // method returns an error the node must stop.
 type Executor struct {
-	config   Config
-	location placement.Location
-	history  *globallog.History
-	shards   *shard.Engine
+	config    Config
+	location  placement.Location
+	history   *globallog.History
+	shards    *shard.Engine
+	submitter *submitter
+	// published is shared with other goroutines, and publishedHistory is its copy of history.
+	published        *atomic.Pointer[logStatus]
+	publishedHistory *globallog.History
 
 	followers   followerSet
 	delays      delayEstimator
-	submissions submitter
 	outcomes    outcomeState
 	status      statusExchange
 	digests     *digestcheck.Checker
@@ -79,7 +84,8 @@ type Executor struct {
 
 // New returns an Executor that continues from the checkpoint in config.
 func New(now txn.Time, config Config) (*Executor, error) {
-	x := &Executor{}
+	x := &Executor{published: new(atomic.Pointer[logStatus])}
+	x.submitter = newSubmitter(&config, x.published)
 	if err := x.initialize(now, config); err != nil {
 		return nil, err
 	}
@@ -87,11 +93,12 @@ func New(now txn.Time, config Config) (*Executor, error) {
 }
 
 func (x *Executor) initialize(now txn.Time, config Config) error {
-	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self)}
+	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), published: x.published, submitter: x.submitter}
+	defer x.publishHistory()
 	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
-		OnOutcome: x.completeSubmission, OnExecuted: x.recordOutcome,
+		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome,
 		Limits: shard.Limits{CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes},
 		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
@@ -99,8 +106,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	})
 	x.followers = newFollowerSet(now, config.Topology)
 	x.delays = newDelayEstimator(config.Topology)
-	x.submissions = submitter{nextSerial: config.Random.Uint64(), byID: map[txn.ID]*submission{}}
-	x.outcomes = newOutcomeState(x.submissions.nextSerial + 1)
+	x.outcomes.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
 		Self: config.Self, Topology: config.Topology, CollectDigests: x.CollectDigests, Send: config.Send, Logger: config.Logger,
@@ -202,6 +208,7 @@ func (x *Executor) Tick(now txn.Time) error {
 		return err
 	}
 	if x.isAwaitingSnapshot() {
+		x.publishStatus()
 		x.reportProgress(now)
 		x.shards.RetractCheckpoint(now)
 		return nil
@@ -210,11 +217,12 @@ func (x *Executor) Tick(now txn.Time) error {
 		return err
 	}
 	x.tickFollowers(now)
+	x.publishStatus()
 	x.tickDeparture(now)
 	x.probeClocks(now)
 	x.monitorRegions(now)
 	x.requestFreezes(now)
-	x.tickSubmissions(now)
+	x.submitter.tickSubmissions(now)
 	x.exchangeQuarantines(now)
 	x.forgetOldOutcomes()
 	x.reportProgress(now)

@@ -22,18 +22,24 @@ const (
 	maxTickGap = 500 * time.Millisecond
 )
 
-// follower is this node's progress in one stream.
-type follower struct {
-	stream     txn.Stream
-	subscriber *feed.Subscriber
-	// sequence, seal and leader are those of the newest batch.
-	sequence uint64
-	seal     txn.Seal
-	leader   txn.NodeID
+// streamStatus is the part of a follower that logStatus copies.
+type streamStatus struct {
+	stream txn.Stream
+	// seal and leader are those of the newest batch.
+	seal   txn.Seal
+	leader txn.NodeID
 	// heardAt is when that batch arrived, or when the node started, plus the node's stalls since then.
 	heardAt  txn.Time
 	isHeard  bool
 	isPaused bool
+}
+
+// follower is this node's progress in one stream.
+type follower struct {
+	streamStatus
+	subscriber *feed.Subscriber
+	// sequence is that of the newest batch.
+	sequence uint64
 	// afterGap is the batch that follows a gap at which the stream has stopped, or nil.
 	afterGap *feed.Delivery
 }
@@ -46,13 +52,13 @@ type followerSet struct {
 }
 
 // measureStall returns how long this process has been stalled since the last tick.
-func (s *followerSet) measureStall(now txn.Time) time.Duration {
-	return max(now.Sub(s.tickedAt)-maxTickGap, 0)
+func measureStall(now, tickedAt txn.Time) time.Duration {
+	return max(now.Sub(tickedAt)-maxTickGap, 0)
 }
 
 // exemptStall removes a stall since the last tick from the silence of every stream.
 func (s *followerSet) exemptStall(now txn.Time) {
-	stall := s.measureStall(now)
+	stall := measureStall(now, s.tickedAt)
 	for _, f := range s.all {
 		f.heardAt = min(f.heardAt.Add(stall), max(f.heardAt, now))
 	}
@@ -62,7 +68,7 @@ func (s *followerSet) exemptStall(now txn.Time) {
 func newFollowerSet(now txn.Time, topology *placement.Topology) followerSet {
 	set := followerSet{tickedAt: now}
 	for _, stream := range topology.ListStreams() {
-		f := &follower{stream: stream, heardAt: now}
+		f := &follower{streamStatus: streamStatus{stream: stream, heardAt: now}}
 		set.all, set.byHome[stream.Home] = append(set.all, f), append(set.byHome[stream.Home], f)
 	}
 	return set
@@ -74,6 +80,11 @@ func (s *followerSet) find(stream txn.Stream) *follower {
 		return nil
 	}
 	return s.byHome[stream.Home][stream.Partition]
+}
+
+func (x *Executor) findFollower(home txn.Home, id txn.ID) *follower {
+	followers := x.followers.byHome[home]
+	return followers[id.SelectPartition(len(followers))]
 }
 
 // subscribe follows each stream from this region's replicas of it, this zone's first.
@@ -116,8 +127,13 @@ func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Deli
 	if batch.Sequence != f.sequence+1 && !x.tryCrossGap(f, delivery) {
 		return nil
 	}
+	// A submission goes to the newest leader, and needs a position above the seal. The rest can wait for a tick.
+	affectsSubmissions := batch.Leader != f.leader || batch.Seal.Time > now
 	f.sequence, f.seal, f.leader, f.heardAt, f.isHeard = batch.Sequence, batch.Seal, batch.Leader, now, true
-	x.observeBatch(now, stream, batch)
+	if affectsSubmissions {
+		x.publishStatus()
+	}
+	x.submitter.observeBatch(now, stream, batch)
 	if stream.Home == txn.Global {
 		return x.appendGlobalBatch(now, batch)
 	}
@@ -137,6 +153,7 @@ func (x *Executor) receiveCertificate(m message.Message) error {
 
 func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 	results, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
+	x.publishHistory()
 	for _, result := range results {
 		if x.recordOutcome(result.Record, result.Position, result.IsCommitted); result.Record.ID.Origin != x.config.Self {
 			continue
@@ -147,7 +164,7 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 		} else if result.IsCommitted {
 			outcome.Status = shard.StatusCommitted
 		}
-		x.submissions.globalOutcomes = append(x.submissions.globalOutcomes, outcome)
+		x.outcomes.global = append(x.outcomes.global, outcome)
 	}
 	x.sendEraSchedule(now)
 	x.reportReplay(now)
@@ -177,35 +194,8 @@ func (x *Executor) tickFollowers(now txn.Time) {
 	if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
 		x.sendEraSchedule(now)
 		x.history.DropEras(x.shards.FindOldestEra(), now.Add(-shard.MaxSnapshotAge))
+		x.publishHistory()
 	}
-}
-
-// HomeHealth describes how current this node's copy of a home's log is.
-type HomeHealth struct {
-	// IsKnown is false until the node has caught up, heard from every partition and measured the delay to
-	// the home.
-	IsKnown bool
-	// Silence is the longest time since a partition delivered a batch, without this node's own stalls.
-	Silence time.Duration
-	// Lag is the age of the frontier by the home's own clock.
-	Lag time.Duration
-	// IsPaused is set while this node takes no batches of the home because it is overloaded.
-	IsPaused bool
-}
-
-// GetHomeHealth returns the health of a home other than txn.Global.
-func (x *Executor) GetHomeHealth(now txn.Time, home txn.Home) HomeHealth {
-	estimate := x.getDelay(home)
-	health := HomeHealth{IsKnown: estimate.sampleCount > 0 && x.IsCaughtUp()}
-	for _, f := range x.followers.byHome[home] {
-		health.IsKnown = health.IsKnown && f.isHeard
-		health.IsPaused = health.IsPaused || f.isPaused
-		health.Silence = max(health.Silence, now.Sub(f.heardAt)-x.followers.measureStall(now))
-	}
-	if health.IsKnown {
-		health.Lag = now.Add(estimate.clockOffset).Sub(x.shards.GetFrontier(home).Time)
-	}
-	return health
 }
 
 // HasGlobalLeader reports whether this node knows where to submit global records.

@@ -6,59 +6,58 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// These methods of a Runner are for the gateway. Any goroutine may call them.
+// These methods of a Runner are for the gateway. Any goroutine may call them, and none waits for execution.
 
 // GetFrontier is Executor.GetFrontier.
-func (r *Runner) GetFrontier(home txn.Home) txn.Seal { return r.shards.Load().GetFrontier(home) }
-
-// GetNewestEra is Executor.GetNewestEra.
-func (r *Runner) GetNewestEra() (era txn.Era) {
-	r.View(func(x *Executor) { era = x.GetNewestEra() })
-	return era
+func (r *Runner) GetFrontier(home txn.Home) txn.Seal {
+	return r.published.Load().shards.GetFrontier(home)
 }
 
+// GetHomeEra returns the era of the frontier of this region's home.
+func (r *Runner) GetHomeEra() txn.Era { return r.GetFrontier(r.submitter.region).Era }
+
+// IsCaughtUp is Executor.IsCaughtUp.
+func (r *Runner) IsCaughtUp() bool { return r.published.Load().isCaughtUp }
+
+// GetNewestEra is Executor.GetNewestEra.
+func (r *Runner) GetNewestEra() txn.Era { return r.published.Load().history.GetNewestEra() }
+
 // GetGlobalSnapshot is Executor.GetGlobalSnapshot.
-func (r *Runner) GetGlobalSnapshot(era txn.Era) (global *globallog.Snapshot) {
-	r.View(func(x *Executor) { global = x.GetGlobalSnapshot(era) })
-	return global
+func (r *Runner) GetGlobalSnapshot(era txn.Era) *globallog.Snapshot {
+	return r.published.Load().history.GetSnapshot(era)
 }
 
 // GetHomeHealth is Executor.GetHomeHealth at the current time.
-func (r *Runner) GetHomeHealth(home txn.Home) (health HomeHealth) {
-	r.View(func(x *Executor) { health = x.GetHomeHealth(ReadClock(), home) })
-	return health
+func (r *Runner) GetHomeHealth(home txn.Home) HomeHealth {
+	return r.published.Load().getHomeHealth(ReadClock(), home)
 }
 
 // GetAdmittedHomes is Executor.GetAdmittedHomes at the current time.
-func (r *Runner) GetAdmittedHomes() (homes txn.HomeSet) {
-	r.View(func(x *Executor) { homes = x.GetAdmittedHomes(ReadClock()) })
-	return homes
+func (r *Runner) GetAdmittedHomes() txn.HomeSet {
+	return r.published.Load().getAdmittedHomes(ReadClock())
 }
 
 // GetViewMembers returns the regions in the newest view.
-func (r *Runner) GetViewMembers() (members txn.HomeSet) {
-	r.View(func(x *Executor) { members = x.GetNewestView().Members })
-	return members
+func (r *Runner) GetViewMembers() txn.HomeSet {
+	return r.published.Load().history.GetViews().GetNewest().Members
 }
 
 // HasGlobalLeader is Executor.HasGlobalLeader.
-func (r *Runner) HasGlobalLeader() (hasLeader bool) {
-	r.View(func(x *Executor) { hasLeader = x.HasGlobalLeader() })
-	return hasLeader
-}
+func (r *Runner) HasGlobalLeader() bool { return r.published.Load().global.leader != 0 }
 
-// TryRead is Executor.TryRead. It may read from storage.
+// TryRead is shard.Engine.TryRead. It may read from storage.
 func (r *Runner) TryRead(request *shard.ReadRequest) (result shard.ReadResult, isFinal bool) {
-	return r.shards.Load().TryRead(request)
+	return r.published.Load().shards.TryRead(request)
 }
 
-// TryReadOrPark is Executor.TryReadOrPark. It may read from storage. wake must not block.
+// TryReadOrPark is shard.Engine.TryReadOrPark. It may read from storage. wake must not block.
 func (r *Runner) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
-	return r.shards.Load().TryReadOrPark(request, wake)
+	return r.published.Load().shards.TryReadOrPark(request, wake)
 }
 
-// AbandonSubmission makes request, which was passed to Submit, end soon: with StatusUnknown, unless its
-// outcome arrives first. The caller then waits for request.Done.
-func (r *Runner) AbandonSubmission(request *Submission) {
-	r.Update(func(x *Executor, _ txn.Time) { x.AbandonSubmission(request.Record.ID) })
-}
+// Submit is Executor.Submit. It may call request.Done before it returns.
+func (r *Runner) Submit(request *Submission) { r.submitter.submit(ReadClock(), request) }
+
+// AbandonSubmission is Executor.AbandonSubmission for a request that was passed to Submit. When it returns,
+// request.Done has been called.
+func (r *Runner) AbandonSubmission(request *Submission) { r.submitter.abandon(request.Record.ID) }

@@ -8,7 +8,6 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/message"
-	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 const (
@@ -18,18 +17,12 @@ const (
 	maxReadBatchSize = 8
 )
 
-// gatewayQueues keeps the requests of gateways off a Runner's exclusive lock, which stops every read.
+// gatewayQueues holds the reads of other nodes' gateways until a goroutine serves them.
 type gatewayQueues struct {
 	readMutex sync.Mutex
 	reads     []queuedRead
 	// readWakeup has capacity 1. It wakes one goroutine, which wakes the next if it leaves reads behind.
 	readWakeup chan struct{}
-
-	submissionMutex sync.Mutex
-	// submissions has at most one element for each session.
-	submissions []*Submission
-	// submissionWakeup has capacity 1 and signals that submissions is not empty.
-	submissionWakeup chan struct{}
 }
 
 type queuedRead struct {
@@ -39,35 +32,13 @@ type queuedRead struct {
 }
 
 func newGatewayQueues() gatewayQueues {
-	return gatewayQueues{readWakeup: make(chan struct{}, 1), submissionWakeup: make(chan struct{}, 1)}
-}
-
-// Submit calls Executor.Submit soon, and before any later Update. It never waits for the Executor.
-func (r *Runner) Submit(request *Submission) {
-	r.submissionMutex.Lock()
-	defer r.submissionMutex.Unlock()
-	r.submissions = append(r.submissions, request)
-	signalWakeup(r.submissionWakeup)
+	return gatewayQueues{readWakeup: make(chan struct{}, 1)}
 }
 
 func signalWakeup(wakeup chan<- struct{}) {
 	select {
 	case wakeup <- struct{}{}:
 	default:
-	}
-}
-
-func (r *Runner) submitQueuedLocked(now txn.Time) {
-	r.submissionMutex.Lock()
-	requests := r.submissions
-	r.submissions = nil
-	select {
-	case <-r.submissionWakeup:
-	default:
-	}
-	r.submissionMutex.Unlock()
-	for _, request := range requests {
-		r.executor.Submit(now, request)
 	}
 }
 
@@ -121,7 +92,7 @@ func (r *Runner) serveReads() {
 		if read.mayPark {
 			wake = func() { r.queueRead(queuedRead{message: read.message}) }
 		}
-		reply, hasReply, err := r.shards.Load().TryServeRead(read.message, wake)
+		reply, hasReply, err := r.published.Load().shards.TryServeRead(read.message, wake)
 		if hasReply {
 			replies = append(replies, reply)
 		} else if err != nil {

@@ -2,6 +2,7 @@ package executor
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -15,17 +16,8 @@ import (
 type outcomeState struct {
 	// journal covers the records that this region's gateways submitted and this node executed.
 	journal *txnstatus.Journal
-	// reported is the newest run of this node's serials that all ended with a known outcome.
-	reported txn.SerialRange
-	// unknownSerials holds the serials from reported.End up whose outcome is StatusUnknown.
-	unknownSerials map[uint64]struct{}
-}
-
-func newOutcomeState(firstSerial uint64) outcomeState {
-	return outcomeState{
-		journal:  txnstatus.NewJournal(txnstatus.MaxEntryCount),
-		reported: txn.SerialRange{Start: firstSerial, End: firstSerial}, unknownSerials: map[uint64]struct{}{},
-	}
+	// global holds the outcomes of global transactions until this node's home has entered their eras.
+	global []shard.Outcome
 }
 
 // NewTicket returns the ticket of a record that was passed to Submit.
@@ -37,22 +29,16 @@ func NewTicket(record *txn.Record) txnstatus.Ticket {
 	return ticket
 }
 
-// AbandonSubmission completes a submission with StatusUnknown, unless it is complete already. Only a
-// submission that ended with that status has a ticket that the journals can answer.
-func (x *Executor) AbandonSubmission(id txn.ID) {
-	x.completeSubmission(shard.Outcome{ID: id, Status: StatusUnknown})
-}
-
-// advanceReportedRange returns the Reported range of the record with nextSerial.
-func (x *Executor) advanceReportedRange(nextSerial uint64) txn.SerialRange {
-	reported := &x.outcomes.reported
-	for ; reported.End != nextSerial && x.submissions.byID[txn.ID{Origin: x.config.Self, Serial: reported.End}] == nil; reported.End++ {
-		if _, isUnknown := x.outcomes.unknownSerials[reported.End]; isUnknown {
-			delete(x.outcomes.unknownSerials, reported.End)
-			reported.Start = reported.End + 1
+// releaseGlobalOutcomes acknowledges a global transaction once this region's home is in its era, so
+// that every later transaction of the region sees it.
+func (x *Executor) releaseGlobalOutcomes() {
+	x.outcomes.global = slices.DeleteFunc(x.outcomes.global, func(outcome shard.Outcome) bool {
+		isVisible := outcome.Position.Era <= x.shards.GetFrontier(x.location.Region).Era
+		if isVisible {
+			x.submitter.complete(outcome)
 		}
-	}
-	return *reported
+		return isVisible
+	})
 }
 
 func (x *Executor) isOwnRegion(origin txn.NodeID) bool {

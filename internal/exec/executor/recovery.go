@@ -4,13 +4,11 @@ import (
 	"cmp"
 	"errors"
 	"fmt"
-	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
 
@@ -71,7 +69,11 @@ func (x *Executor) RequireSnapshot(cause error) error {
 		return fmt.Errorf("this node needs a snapshot, but no other zone of its region has as many nodes as its own: %w", cause)
 	}
 	x.config.Logger.Warn("this node needs a snapshot, and answers no client until it has one", "cause", cause)
+	wasCaughtUp := x.IsCaughtUp()
 	x.recovery = recoveryState{role: snapshot.Receiver}
+	if wasCaughtUp {
+		x.publishStatus()
+	}
 	x.shards.SetReadable(false)
 	x.abandonSubmissions()
 	// Reporting no progress makes the logs retain all that their limits allow, which covers the snapshot.
@@ -91,9 +93,7 @@ func (x *Executor) Reload(now txn.Time, state, personalState []byte) error {
 }
 
 func (x *Executor) abandonSubmissions() {
-	for _, s := range slices.Concat(x.submissions.unaccepted, x.submissions.awaiting) {
-		x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: StatusUnknown})
-	}
+	x.submitter.completeSelected(StatusUnknown, func(*submission) bool { return true })
 }
 
 // tickRecovery notices that the node has caught up, or that it cannot.

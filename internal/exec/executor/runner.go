@@ -32,12 +32,12 @@ func ReadClock() txn.Time { return clock.ReadProcessClock() }
 type Runner struct {
 	mutex    sync.RWMutex
 	executor *Executor
-	// shards is that of executor, which replaces it when it loads a snapshot. Reads use it without mutex.
-	shards atomic.Pointer[shard.Engine]
-	// send and logger are those of executor.
-	send    message.Sender
-	logger  *slog.Logger
-	fetches *fetchPool
+	// These are the parts of executor that are used without mutex.
+	published *atomic.Pointer[logStatus]
+	submitter *submitter
+	send      message.Sender
+	logger    *slog.Logger
+	fetches   *fetchPool
 	// failure is the Executor's error, guarded by mutex.
 	failure       error
 	inbox         chan message.Message
@@ -45,20 +45,17 @@ type Runner struct {
 	gatewayQueues
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
-	isCaughtUp      atomic.Bool
-	homeEra         atomic.Uint32
 	maxRoundTrip    atomic.Int64
 	quarantine      atomic.Pointer[ZoneQuarantine]
 }
 
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
-	r := &Runner{
-		executor: executor, send: executor.config.Send, logger: executor.config.Logger, fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
+	return &Runner{
+		executor: executor, published: executor.published, submitter: executor.submitter, send: executor.config.Send, logger: executor.config.Logger,
+		fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
-	r.shards.Store(executor.shards)
-	return r
 }
 
 // Deliver queues a message without waiting for the Executor.
@@ -88,19 +85,8 @@ func (r *Runner) View(read func(*Executor)) {
 func (r *Runner) Update(change func(x *Executor, now txn.Time)) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	now := ReadClock()
-	r.submitQueuedLocked(now)
-	change(r.executor, now)
-	r.shards.Store(r.executor.shards)
-	r.isCaughtUp.Store(r.executor.IsCaughtUp())
-	r.homeEra.Store(uint32(r.executor.GetFrontier(r.executor.location.Region).Era))
+	change(r.executor, ReadClock())
 }
-
-// GetHomeEra returns the era of the frontier of this region's home. It never waits for the Executor.
-func (r *Runner) GetHomeEra() txn.Era { return txn.Era(r.homeEra.Load()) }
-
-// IsCaughtUp is Executor.IsCaughtUp. It never waits for the Executor.
-func (r *Runner) IsCaughtUp() bool { return r.isCaughtUp.Load() }
 
 // GetSnapshotCount returns the number of snapshots installed since the node started.
 func (r *Runner) GetSnapshotCount() uint64 { return r.snapshotCount.Load() }
@@ -141,8 +127,6 @@ func (r *Runner) processMessages(ctx context.Context) error {
 				r.quarantine.Store(x.GetQuarantine())
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 			})
-		case <-r.submissionWakeup:
-			r.Update(func(*Executor, txn.Time) {})
 		case fetch := <-r.fetches.finished:
 			r.fetches.runningCount--
 			r.finishFetch(fetch)

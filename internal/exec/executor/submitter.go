@@ -2,9 +2,12 @@ package executor
 
 import (
 	"slices"
+	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -50,7 +53,7 @@ type Submission struct {
 	IsHomeSequenced bool
 	// LateCount is the number of earlier attempts that ended with shard.StatusNotSequenced.
 	LateCount int
-	// Done is called exactly once.
+	// Done is called exactly once, on any goroutine. It must not block or call back.
 	Done func(shard.Outcome)
 }
 
@@ -68,183 +71,248 @@ type submission struct {
 	done                func(shard.Outcome)
 }
 
+// submitter sends the records of this node's gateway to the logs, and reports their outcomes. Its methods are
+// goroutine-safe, and never wait for execution. It outlives Executor.Reload.
 type submitter struct {
+	self          txn.NodeID
+	region, world txn.Home
+	send          message.Sender
+	published     *atomic.Pointer[logStatus]
+
+	// mutex guards the other fields and the submissions.
+	mutex      sync.Mutex
 	nextSerial uint64
 	byID       map[txn.ID]*submission
 	// unaccepted is the submissions that some log has not shown, and awaiting those that all have.
 	unaccepted, awaiting []*submission
-	// globalOutcomes waits for this node's home to enter their eras.
-	globalOutcomes []shard.Outcome
+	// reported is the newest run of serials that all ended with a known outcome.
+	reported txn.SerialRange
+	// unknownSerials holds the serials from reported.End up whose outcome is StatusUnknown.
+	unknownSerials map[uint64]struct{}
 	expiryTimer    periodicTimer
+}
+
+func newSubmitter(config *Config, published *atomic.Pointer[logStatus]) *submitter {
+	serial := config.Random.Uint64()
+	return &submitter{
+		self: config.Self, region: config.Topology.GetLocation(config.Self).Region, world: config.Topology.GetWorld(),
+		send: config.Send, published: published, nextSerial: serial, byID: map[txn.ID]*submission{},
+		reported: txn.SerialRange{Start: serial + 1, End: serial + 1}, unknownSerials: map[uint64]struct{}{},
+	}
 }
 
 // Submit sends a record to the logs of its homes and returns its ID.
 func (x *Executor) Submit(now txn.Time, request *Submission) txn.ID {
-	record := &request.Record
-	transferTime := transferTimePerMiB * time.Duration(len(record.Program)+len(request.Section)) >> 20
-	record.ID = x.allocateID()
-	record.Position, record.PersonalHome = request.Token, x.location.Region
-	record.Reported = x.advanceReportedRange(record.ID.Serial)
+	return x.submitter.submit(now, request)
+}
+
+// AbandonSubmission completes a submission with StatusUnknown, unless it is complete already. Only a
+// submission that ended with that status has a ticket that the journals can answer.
+func (x *Executor) AbandonSubmission(id txn.ID) { x.submitter.abandon(id) }
+
+// submit encodes and sends without the mutex, because a record may be large.
+func (u *submitter) submit(now txn.Time, request *Submission) txn.ID {
+	record, s := &request.Record, &submission{section: request.Section, submittedAt: now, done: request.Done}
+	id, reported := u.register(s)
+	record.ID, record.Reported = id, reported
+	if u.completeHeader(now, request) {
+		s.header, s.encoded, s.missing = record.Header, record.Encode(), record.Homes
+		s.attachResolution(request)
+		if transmission, isTracked := u.track(now, s); isTracked {
+			u.transmit(&transmission)
+			return id
+		}
+	}
+	u.complete(shard.Outcome{ID: id, Status: shard.StatusNotSequenced})
+	return id
+}
+
+// register returns the ID and the Reported range of s.
+func (u *submitter) register(s *submission) (txn.ID, txn.SerialRange) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	id, reported := u.allocateIDLocked(), &u.reported
+	u.byID[id] = s
+	for ; u.byID[txn.ID{Origin: u.self, Serial: reported.End}] == nil; reported.End++ {
+		if _, isUnknown := u.unknownSerials[reported.End]; isUnknown {
+			delete(u.unknownSerials, reported.End)
+			reported.Start = reported.End + 1
+		}
+	}
+	return id, *reported
+}
+
+func (u *submitter) allocateID() txn.ID {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	return u.allocateIDLocked()
+}
+
+func (u *submitter) allocateIDLocked() txn.ID {
+	u.nextSerial++
+	return txn.ID{Origin: u.self, Serial: u.nextSerial}
+}
+
+// completeHeader sets the homes, position and expiry of request's record. It returns false if the view excludes a home.
+func (u *submitter) completeHeader(now txn.Time, request *Submission) bool {
+	record, status := &request.Record, u.published.Load()
+	record.Position, record.PersonalHome = request.Token, u.region
 	if record.Homes.Contains(txn.Global) {
 		record.Expiry = now.Add(globalLifetime)
-	} else {
-		record.Homes, record.Buckets = record.Footprint.CollectHomes(), record.Footprint.CollectBuckets()
-		arrival := x.estimateArrival(now, record.Homes).Add(transferTime)
-		record.Expiry = arrival.Add(localLifetime)
-		if !request.IsHomeSequenced && record.Homes != txn.NewHomeSet(x.location.Region) {
-			seal := x.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), request.Token)
-			view, admitted := x.history.GetViews().SelectTag(seal.Era)
-			if record.Homes&^admitted.With(x.config.Topology.GetWorld()) != 0 {
-				request.Done(shard.Outcome{ID: record.ID, Status: shard.StatusNotSequenced})
-				return record.ID
-			}
-			record.View, record.Position = view, txn.NewCrossBorderPosition(seal, record.ID)
-			record.Expiry = max(record.Expiry, seal.Time)
-		}
+		return true
 	}
-	s := &submission{
-		header: record.Header, encoded: record.Encode(), section: request.Section,
-		missing: record.Homes, submittedAt: now, done: request.Done,
+	record.Homes, record.Buckets = record.Footprint.CollectHomes(), record.Footprint.CollectBuckets()
+	transferTime := transferTimePerMiB * time.Duration(len(record.Program)+len(request.Section)) >> 20
+	arrival := status.estimateArrival(now, record.Homes).Add(transferTime)
+	record.Expiry = arrival.Add(localLifetime)
+	if request.IsHomeSequenced || record.Homes == txn.NewHomeSet(u.region) {
+		return true
 	}
-	s.attachResolution(request)
-	x.submissions.byID[record.ID] = s
-	x.submissions.unaccepted = append(x.submissions.unaccepted, s)
-	x.sendSubmission(now, s)
-	return record.ID
-}
-
-func (x *Executor) allocateID() txn.ID {
-	x.submissions.nextSerial++
-	return txn.ID{Origin: x.config.Self, Serial: x.submissions.nextSerial}
-}
-
-// estimateArrival returns the highest clock that a leader of homes will show when a message sent now
-// reaches it.
-func (x *Executor) estimateArrival(now txn.Time, homes txn.HomeSet) txn.Time {
-	var arrival txn.Time
-	for home := range homes.All() {
-		arrival = max(arrival, now.Add(x.getDelay(home).arrival))
-		for _, f := range x.followers.byHome[home] {
-			arrival = max(arrival, f.seal.Time+1)
-		}
+	seal := status.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), request.Token)
+	view, admitted := status.history.GetViews().SelectTag(seal.Era)
+	if record.Homes&^admitted.With(u.world) != 0 {
+		return false
 	}
-	return arrival
+	record.View, record.Position = view, txn.NewCrossBorderPosition(seal, record.ID)
+	record.Expiry = max(record.Expiry, seal.Time)
+	return true
 }
 
-// reserveSeal returns the seal of a cross-border position: time, in the era scheduled for it, and
-// above token.
-func (x *Executor) reserveSeal(time txn.Time, token txn.Position) txn.Seal {
-	time = max(time, token.Time+1)
-	return txn.Seal{Era: max(x.history.ListStarts(time)[0].Era, token.Era), Time: time}
+// track makes later batches and fences decide s, and returns its first transmission, unless an earlier fence aborts it.
+func (u *submitter) track(now txn.Time, s *submission) (_ transmission, isTracked bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if s.isFencedOff(u.published.Load().history.GetViews()) {
+		return transmission{}, false
+	}
+	u.unaccepted = append(u.unaccepted, s)
+	return u.startTransmissionLocked(now, s), true
 }
 
-func (x *Executor) findFollower(home txn.Home, id txn.ID) *follower {
-	followers := x.followers.byHome[home]
-	return followers[id.SelectPartition(len(followers))]
+func (s *submission) isFencedOff(views *commit.Views) bool {
+	return s.header.IsCrossBorder() && views.IsFencedOff(&s.header)
 }
 
-func (x *Executor) sendSubmission(now txn.Time, s *submission) {
+// transmission is a copy of a submission, for the leaders in status.
+type transmission struct {
+	submission
+	status *logStatus
+}
+
+func (u *submitter) startTransmissionLocked(now txn.Time, s *submission) transmission {
+	status := u.published.Load()
 	s.sentAt = now
 	for home := range s.missing.All() {
-		f := x.findFollower(home, s.header.ID)
-		if s.sentTo = f.leader; f.leader == 0 {
-			continue
-		}
-		var section []byte
-		if home == x.location.Region {
-			section = s.section
-		}
-		x.config.Send(logserver.NewResolvableSubmit(f.leader, f.stream, s.encoded, section, s.resolution))
+		s.sentTo = status.findStream(home, s.header.ID).leader
 	}
+	return transmission{*s, status}
+}
+
+func (u *submitter) transmit(t *transmission) {
+	for home := range t.missing.All() {
+		var section []byte
+		if home == u.region {
+			section = t.section
+		}
+		if target := t.status.findStream(home, t.header.ID); target.leader != 0 {
+			u.send(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.resolution))
+		}
+	}
+}
+
+func (u *submitter) resendLocked(now txn.Time, s *submission) {
+	transmission := u.startTransmissionLocked(now, s)
+	u.transmit(&transmission)
 }
 
 // observeBatch notes which of this node's records a batch accepts, and which it proves absent.
-func (x *Executor) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Batch) {
-	if len(x.submissions.unaccepted) == 0 {
+func (u *submitter) observeBatch(now txn.Time, stream txn.Stream, batch *txn.Batch) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if len(u.unaccepted) == 0 {
 		return
 	}
 	for _, entry := range batch.Entries {
 		r := codec.NewReader(entry.Record)
-		if id := txn.DecodeID(&r); id.Origin == x.config.Self {
-			if s := x.submissions.byID[id]; s != nil {
+		if id := txn.DecodeID(&r); id.Origin == u.self {
+			if s := u.byID[id]; s != nil {
 				s.missing = s.missing.Without(stream.Home)
 				if txn.IsResolvedRecord(entry.Record) {
-					x.completeSubmission(s.buildResolvedOutcome(txn.NewLocalPosition(batch.Seal, stream, entry.Index)))
+					u.completeLocked(s.buildResolvedOutcome(txn.NewLocalPosition(batch.Seal, stream, entry.Index)))
 				}
 			}
 		}
 	}
-	x.submissions.unaccepted = slices.DeleteFunc(x.submissions.unaccepted, func(s *submission) bool {
+	u.unaccepted = slices.DeleteFunc(u.unaccepted, func(s *submission) bool {
 		if s.missing == 0 || s.done == nil {
 			s.encoded, s.section, s.resolution, s.results = nil, nil, txn.Resolution{}, nil
-			x.submissions.awaiting = append(x.submissions.awaiting, s)
+			u.awaiting = append(u.awaiting, s)
 			return true
 		}
-		if !s.missing.Contains(stream.Home) || x.findFollower(stream.Home, s.header.ID).stream != stream {
+		if !s.missing.Contains(stream.Home) || u.published.Load().findStream(stream.Home, s.header.ID).stream != stream {
 			return false
 		}
 		// The global log's seals lie in the future, so they prove nothing about an expiry.
 		isAbsent := stream.Home != txn.Global && batch.Seal.Time > s.header.Expiry
 		if isAbsent || s.header.IsCrossBorder() && batch.Seal.Covers(s.header.Position) {
-			x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
+			u.completeLocked(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
 			return true
 		}
 		if !s.header.IsCrossBorder() && (batch.Leader != s.sentTo || batch.StartsTerm) {
-			x.sendSubmission(now, s)
+			u.resendLocked(now, s)
 		}
 		return false
 	})
 }
 
-func (x *Executor) completeSubmission(outcome shard.Outcome) {
-	if s := x.submissions.byID[outcome.ID]; s != nil {
-		if delete(x.submissions.byID, outcome.ID); outcome.Status == StatusUnknown {
-			x.outcomes.unknownSerials[outcome.ID.Serial] = struct{}{}
+func (u *submitter) complete(outcome shard.Outcome) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	u.completeLocked(outcome)
+}
+
+func (u *submitter) abandon(id txn.ID) { u.complete(shard.Outcome{ID: id, Status: StatusUnknown}) }
+
+func (u *submitter) completeLocked(outcome shard.Outcome) {
+	if s := u.byID[outcome.ID]; s != nil {
+		if delete(u.byID, outcome.ID); outcome.Status == StatusUnknown {
+			u.unknownSerials[outcome.ID.Serial] = struct{}{}
 		}
 		s.done(outcome)
 		s.done = nil
 	}
 }
 
-// abortFencedSubmissions completes the submissions that a fence aborts, whether or not their homes'
-// logs have shown them.
-func (x *Executor) abortFencedSubmissions(views *commit.Views) {
-	for _, s := range slices.Concat(x.submissions.unaccepted, x.submissions.awaiting) {
-		if s.header.IsCrossBorder() && views.IsFencedOff(&s.header) {
-			x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: shard.StatusNotSequenced})
+// completeSelected ends the selected submissions with status, whether or not their homes' logs have shown them.
+func (u *submitter) completeSelected(status shard.Status, isSelected func(*submission) bool) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	for _, s := range slices.Concat(u.unaccepted, u.awaiting) {
+		if isSelected(s) {
+			u.completeLocked(shard.Outcome{ID: s.header.ID, Status: status})
 		}
 	}
 }
 
-// releaseGlobalOutcomes acknowledges a global transaction once this region's home is in its era, so
-// that every later transaction of the region sees it.
-func (x *Executor) releaseGlobalOutcomes() {
-	x.submissions.globalOutcomes = slices.DeleteFunc(x.submissions.globalOutcomes, func(outcome shard.Outcome) bool {
-		isVisible := outcome.Position.Era <= x.shards.GetFrontier(x.location.Region).Era
-		if isVisible {
-			x.completeSubmission(outcome)
-		}
-		return isVisible
-	})
-}
-
-func (x *Executor) tickSubmissions(now txn.Time) {
-	if !x.submissions.expiryTimer.fire(now, resubmitInterval/5) {
+func (u *submitter) tickSubmissions(now txn.Time) {
+	u.mutex.Lock()
+	defer u.mutex.Unlock()
+	if !u.expiryTimer.fire(now, resubmitInterval/5) {
 		return
 	}
 	isOver := func(s *submission) bool {
 		if now.Sub(s.submittedAt) > submissionLifetime {
-			x.completeSubmission(shard.Outcome{ID: s.header.ID, Status: StatusUnknown})
+			u.completeLocked(shard.Outcome{ID: s.header.ID, Status: StatusUnknown})
 		}
 		return s.done == nil
 	}
-	x.submissions.awaiting = slices.DeleteFunc(x.submissions.awaiting, isOver)
-	x.submissions.unaccepted = slices.DeleteFunc(x.submissions.unaccepted, isOver)
-	for _, s := range x.submissions.unaccepted {
+	u.awaiting = slices.DeleteFunc(u.awaiting, isOver)
+	u.unaccepted = slices.DeleteFunc(u.unaccepted, isOver)
+	for _, s := range u.unaccepted {
 		// A fragment that is sent again would be late.
 		interval := resubmitInterval + transferTimePerMiB*time.Duration(len(s.encoded)+s.resolution.GetByteCount())>>20
 		if s.missing != 0 && !s.header.IsCrossBorder() && now <= s.header.Expiry && now.Sub(s.sentAt) >= interval {
-			x.sendSubmission(now, s)
+			u.resendLocked(now, s)
 		}
 	}
 }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
@@ -49,7 +50,7 @@ func (x *Executor) applyViews() {
 	if views := x.history.GetViews(); views != x.views.applied {
 		x.views.applied = views
 		x.shards.SetViews(views)
-		x.abortFencedSubmissions(views)
+		x.submitter.completeSelected(shard.StatusNotSequenced, func(s *submission) bool { return s.isFencedOff(views) })
 	}
 }
 
@@ -59,8 +60,7 @@ func (x *Executor) GetNewestView() commit.View { return x.history.GetViews().Get
 // GetAdmittedHomes returns the regions that a cross-border record submitted now may name. A readmitted
 // home joins them when the era of its view starts.
 func (x *Executor) GetAdmittedHomes(now txn.Time) txn.HomeSet {
-	_, homes := x.history.GetViews().SelectTag(x.history.ListStarts(now)[0].Era)
-	return homes
+	return x.published.Load().getAdmittedHomes(now)
 }
 
 // FindOldestUnsettled is shard.Engine.FindOldestUnsettled.
@@ -114,5 +114,5 @@ func (x *Executor) sendProposal(now txn.Time, proposal commit.Proposal) {
 	}
 	x.views.proposals[subject] = sentProposal{view: proposal.View, sentTo: leader, sentAt: now}
 	expiry := now.Add(x.delays.homes[x.config.Topology.GetLocation(leader).Region].arrival + proposalLifetime)
-	x.config.Send(logserver.NewSubmit(leader, txn.GlobalStream, proposal.BuildRecord(x.allocateID(), expiry).Encode(), nil))
+	x.config.Send(logserver.NewSubmit(leader, txn.GlobalStream, proposal.BuildRecord(x.submitter.allocateID(), expiry).Encode(), nil))
 }

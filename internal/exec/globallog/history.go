@@ -45,6 +45,9 @@ func NewHistory(views *commit.Views) *History {
 	return h
 }
 
+// CopyReadOnly returns a History that later changes of h do not affect. Only its Get and List methods may be called.
+func (h *History) CopyReadOnly() *History { return &History{eras: h.eras, views: h.views} }
+
 // GetNewestEra returns the highest era that has been opened, though its start may lie in the future.
 func (h *History) GetNewestEra() txn.Era { return h.eras[len(h.eras)-1].start.Era }
 
