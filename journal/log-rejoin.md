@@ -128,3 +128,7 @@ again only once its log has reached B's. A token that changes with each new nonc
 `Options.UnsafeTrustDisk` turns the mechanism off, for the tests that must fail without it. With it on,
 the random test in `raftlog` applies different entries at one index, and `sim` returns a read index below
 an acknowledged write. With the mechanism, 600 seeds of the former and 40 of `logserver` passed.
+
+The proofs' planted defect restores the mark together with the disk, and both `raftlog` and `sim` catch it. Without it, 900 seeds of random old disks passed, 900 more
+with exclusions, and 26 seeds of `sim`. A build that took every disk as proven failed `domicile check --faults old-disk` at its first fault: seven reads returned an erased value.
+The cost of the mark's write has not been measured.
