@@ -16,11 +16,13 @@ func FuzzRecord(f *testing.F) {
 	record := Record{Footprint: Footprint{Keys: []KeyAccess{{Key: key}}}, PersonalSlots: []uint32{1, 2}, Program: []byte("program")}
 	record.Buckets = []Bucket{1}
 	f.Add(record.Encode())
+	f.Add(record.BuildResolved(&WriteSet{Keys: []KeyAccess{{Key: key, Mode: Write}}, Assignments: []byte{0}}, 1).Encode())
 	f.Fuzz(func(t *testing.T, data []byte) {
 		decoded, err := DecodeRecord(data)
 		if err != nil {
 			return
 		}
+		require.Equal(t, decoded.IsResolved, IsResolvedRecord(data))
 		header, err := DecodeHeader(data)
 		require.NoError(t, err)
 		require.Equal(t, decoded.Header, header)
@@ -29,6 +31,19 @@ func FuzzRecord(f *testing.F) {
 		require.Equal(t, decoded, again)
 		decoded.Footprint.CollectHomes()
 		decoded.Footprint.CollectBuckets()
+	})
+}
+
+func FuzzReadSet(f *testing.F) {
+	f.Add((&ReadSet{Era: 1, Reads: Footprint{Keys: []KeyAccess{{Key: NewKey(1, 1), Mode: Add, Bounds: make([]AddBound, 1)}}}}).Encode())
+	f.Fuzz(func(t *testing.T, data []byte) {
+		decoded, err := new(RecordDecoder).DecodeReadSet(data)
+		if err != nil {
+			return
+		}
+		again, err := new(RecordDecoder).DecodeReadSet(decoded.Encode())
+		require.NoError(t, err)
+		require.Equal(t, decoded, again)
 	})
 }
 

@@ -131,10 +131,7 @@ func (o *Observations) buildInputs(footprint *txn.Footprint) (inputs Inputs, use
 	inputs.SpanRows = o.spanRows
 	for i, access := range footprint.Keys {
 		if _, isInSpan := footprint.FindSpan(access.Key); isInSpan {
-			inputs.Keys[i], uses[i] = KeyInput{}, keyUse{isObserved: true, isInSpan: true}
-			if index, exists := inputs.findSpanRow(access.Key); exists {
-				inputs.Keys[i].Row = inputs.SpanRows[index].Row
-			}
+			inputs.Keys[i], uses[i] = KeyInput{Row: inputs.getSpanRow(access.Key)}, keyUse{isObserved: true, isInSpan: true}
 		}
 	}
 	return inputs, uses, true

@@ -36,6 +36,13 @@ func (in *Inputs) findSpanRow(key txn.Key) (int, bool) {
 	})
 }
 
+func (in *Inputs) getSpanRow(key txn.Key) row.Row {
+	if index, exists := in.findSpanRow(key); exists {
+		return in.SpanRows[index].Row
+	}
+	return nil
+}
+
 // Measure returns the size of the inputs of footprint, without the streamed ones.
 func (in *Inputs) Measure(footprint *txn.Footprint) (size txn.InputSize) {
 	for i, input := range in.Keys {

@@ -87,7 +87,7 @@ func (s *Server) handleRaft(now txn.Time, m message.Message) error {
 }
 
 func (s *Server) handleSubmit(m message.Message) error {
-	stream, record, resolution, err := decodeSubmit(m)
+	stream, record, resolution, err := DecodeSubmit(m)
 	if err != nil {
 		return err
 	}

@@ -22,7 +22,8 @@ func NewResolvableSubmit(to txn.NodeID, stream txn.Stream, record, personal []by
 	return message.Message{To: to, Kind: message.Submit, Public: append(w, record...), Personal: personal}
 }
 
-func decodeSubmit(m message.Message) (stream txn.Stream, record []byte, resolution txn.Resolution, err error) {
+// DecodeSubmit decodes a message of Kind Submit.
+func DecodeSubmit(m message.Message) (stream txn.Stream, record []byte, resolution txn.Resolution, err error) {
 	r := codec.NewReader(m.Public)
 	stream = txn.DecodeStream(&r)
 	resolution = txn.Resolution{Record: r.GetBytes(), ReadSet: r.GetBytes()}

@@ -16,13 +16,16 @@ type Resolver interface {
 // ResolverFactory returns the Resolver of one leadership. Its parameters are those of resolver.New.
 type ResolverFactory func(tail, highestFragment txn.Seal) Resolver
 
+// SetResolverFactory lets a test supply the Resolver of each later leadership.
+func (s *Sequencer) SetResolverFactory(factory ResolverFactory) { s.resolverFactory = factory }
+
 // createResolver returns nil unless the stream is the only partition of a region's home, and so has all its writes.
 func (s *Sequencer) createResolver(tail txn.Seal) Resolver {
 	switch {
 	case s.isGlobal() || s.isWorld() || s.usesGrid():
 		return nil
-	case s.config.NewResolver != nil:
-		return s.config.NewResolver(tail, s.highestFragment)
+	case s.resolverFactory != nil:
+		return s.resolverFactory(tail, s.highestFragment)
 	}
 	return resolver.New(tail, s.highestFragment, resolver.DefaultHistoryBytes)
 }

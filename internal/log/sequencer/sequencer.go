@@ -38,8 +38,6 @@ type Config struct {
 	GetEraLead func() time.Duration
 	// IsClockUsable may be nil. A leader seals its first batch only once it returns true.
 	IsClockUsable func() bool
-	// NewResolver replaces package resolver in tests. It may be nil.
-	NewResolver ResolverFactory
 }
 
 // submission is a record that waits for a batch.
@@ -94,6 +92,8 @@ type Sequencer struct {
 	mirroredSequences []uint64
 	mirroredTimes     []txn.Time
 	gate              replayGate
+	// resolverFactory is nil outside tests.
+	resolverFactory ResolverFactory
 	// leader is nil unless the replica leads.
 	leader *leaderState
 }

@@ -82,7 +82,7 @@ func (s *simulation) checkZone(serial *serialState, n *node) error {
 		for _, relation := range []txn.RelationID{accounts, items} {
 			read := observedRead{span: txn.NewPrefixSpan(txn.NewKey(home, relation)), position: s.finalSeal.GetLastPosition()}
 			var err error
-			if read.rows, err = s.readZone(n, shard.ReadRequest{Span: read.span, Position: read.position, WithPersonal: true}); err != nil {
+			if read.rows, err = s.readZone(n, shard.ReadRequest{Span: read.span, Position: read.position, WithPersonal: true}, func(*shard.ReadResult) {}); err != nil {
 				return err
 			}
 			if err := compareRows(serial, read); err != nil {

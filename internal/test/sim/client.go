@@ -3,16 +3,13 @@ package sim
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"slices"
+	"time"
 
-	"github.com/domicile-db/domicile/internal/base/kv"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -86,6 +83,10 @@ type clientTransaction struct {
 	staleCount, lateCount int
 	// onCommit, unless nil, also lifts the limit on lateCount.
 	onCommit func()
+	// submissionDelay separates the reconnaissance from the submission.
+	submissionDelay time.Duration
+	// positionLead is how far ahead a cross-border record reserves its position, at least.
+	positionLead time.Duration
 }
 
 // startTransaction submits a random program through n.
@@ -98,6 +99,9 @@ func (s *simulation) startTransaction(n *node) {
 		t.program.Operations = []operation{{Kind: writeValue, Key: key, Amount: s.random.Int64N(30)}}
 	case choice < 5:
 		t.program.Operations = []operation{{Kind: eraseSubject, Key: s.pickAccount(s.pickHome(n.region))}}
+	case s.options.HasResolverLoad && n.executor.IsCaughtUp():
+		s.startResolverTransaction(t)
+		return
 	default:
 		for range 1 + s.random.IntN(3) {
 			t.program.Operations = append(t.program.Operations, s.generateOperation(n.region))
@@ -111,16 +115,17 @@ func (s *simulation) submit(t *clientTransaction) {
 	if n.executor == nil || !n.executor.IsCaughtUp() {
 		return
 	}
-	recorder := workspace.NewRecorder(guessSource{s, n, n.executor.GetGlobalSnapshot(n.executor.GetNewestEra())}, n.region, t.program.Reference.Owner)
+	source := s.newGuessSource(n)
+	recorder := workspace.NewRecorder(source, n.region, t.program.Reference.Owner)
 	recorder.Define(t.program.Reference, getCanary(n.region, t.program.Reference))
-	if _, err := t.program.run(recorder); err != nil && !errors.Is(err, errGuardFailed) {
+	if _, err := t.program.run(recorder); err != nil && !isProgramFailure(err) {
 		return // a node of the zone is down
 	}
 	encoded, err := json.Marshal(t.program)
 	s.check(err)
 	first := t.program.Operations[0]
 	request := &executor.Submission{
-		Record: txn.Record{ReferenceOwner: t.program.Reference.Owner, Program: encoded, InputLimit: s.options.InputLimit},
+		Record: txn.Record{ReferenceOwner: t.program.Reference.Owner, PersonalHome: n.region, Program: encoded, InputLimit: s.options.InputLimit},
 		Token:  n.token, IsHomeSequenced: first.Kind == eraseSubject, LateCount: t.lateCount,
 	}
 	request.Section, request.Record.PersonalSlots = personal.BuildSection(recorder.IterateStoredValues)
@@ -135,7 +140,23 @@ func (s *simulation) submit(t *clientTransaction) {
 			return
 		}
 	}
-	submittedAt := s.now
+	request.Speculation = source.speculate(&request.Record)
+	if t.positionLead > 0 && t.declared.CollectHomes().Without(n.region) != 0 {
+		request.Token = txn.MaxPosition(request.Token, txn.Position{Era: source.era, Time: n.readClock(s.now).Add(t.positionLead)})
+	}
+	if t.submissionDelay > 0 {
+		n.schedule(t.submissionDelay, func(txn.Time) { s.sendAttempt(t, request) })
+	} else {
+		s.sendAttempt(t, request)
+	}
+}
+
+// sendAttempt submits request, and starts the next attempt of t if it needs one.
+func (s *simulation) sendAttempt(t *clientTransaction, request *executor.Submission) {
+	n, submittedAt := t.node, s.now
+	if !n.executor.IsCaughtUp() {
+		return
+	}
 	n.unansweredCount++
 	request.Done = func(outcome shard.Outcome) {
 		if n.unansweredCount--; !request.Record.Homes.Contains(txn.Global) {
@@ -164,7 +185,9 @@ func (s *simulation) submit(t *clientTransaction) {
 			}
 		}
 	}
-	s.scheduleTimeout(n, n.executor.Submit(n.readClock(s.now), request))
+	id := n.executor.Submit(n.readClock(s.now), request)
+	s.observer.submitted[id] = &request.Record
+	s.scheduleTimeout(n, id)
 }
 
 // startRead reads one account's items, or the account, through n as read mode fresh does.
@@ -199,11 +222,16 @@ func (s *simulation) startRead(n *node) {
 	})
 }
 
-// readZone returns the rows of request.Span on all nodes in the zone of n, if they can answer now.
-func (s *simulation) readZone(n *node, request shard.ReadRequest) ([]storage.KeyVersion, error) {
+// readZone returns the rows of request.Span on all nodes in the zone of n, if they can answer now. It passes
+// each answer to observePage.
+func (s *simulation) readZone(n *node, request shard.ReadRequest, observePage func(*shard.ReadResult)) ([]storage.KeyVersion, error) {
 	var rows []storage.KeyVersion
 	request.Limit = 1 << 20
-	for _, owner := range s.topology.ListSpanOwners(n.id, request.Span) {
+	owners := []txn.NodeID{s.topology.GetBucketOwner(n.id, request.Span.Start.GetBucket())}
+	if request.Span.End != nil {
+		owners = s.topology.ListSpanOwners(n.id, request.Span)
+	}
+	for _, owner := range owners {
 		if request.Mode == shard.ReadGuessing {
 			owner = s.selectGuessReplica(owner)
 		}
@@ -215,39 +243,12 @@ func (s *simulation) readZone(n *node, request shard.ReadRequest) ([]storage.Key
 		if result.Status != shard.ReadServed || result.Resume != nil {
 			return nil, fmt.Errorf("node %d answers a read of home %d with status %d", owner, request.Span.Start.GetHome(), result.Status)
 		}
+		observePage(&result)
 		rows = append(rows, result.Rows...)
 	}
 	slices.SortFunc(rows, func(a, b storage.KeyVersion) int { return bytes.Compare(a.Key, b.Key) })
 	return rows, nil
 }
-
-// guessSource is the data of a client's reconnaissance.
-type guessSource struct {
-	simulation *simulation
-	node       *node
-	global     *globallog.Snapshot
-}
-
-func (g guessSource) Get(key txn.Key, flags kv.Flags) (found row.Row, err error) {
-	err = g.Scan(txn.Span{Start: key, End: key.GetSuccessor()}, flags, func(_ txn.Key, value row.Row) (bool, error) {
-		found = value
-		return false, nil
-	})
-	return found, err
-}
-
-func (g guessSource) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
-	if span.Start.GetHome() == txn.Global {
-		return g.global.Scan(span, flags, visit)
-	}
-	versions, err := g.simulation.readZone(g.node, shard.ReadRequest{Span: span, Mode: shard.ReadGuessing})
-	if err != nil {
-		return err
-	}
-	return dropVersions(versions).Scan(span, flags, visit)
-}
-
-func (guessSource) Resolve(txn.Reference) ([]byte, bool) { return nil, false }
 
 func dropVersions(versions []storage.KeyVersion) (rows workspace.SortedRows) {
 	for _, version := range versions {

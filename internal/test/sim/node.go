@@ -125,6 +125,7 @@ func (n *node) start() {
 	if n.check(err); s.failure != nil {
 		return
 	}
+	n.logs.SetResolverFactory(n.newResolver)
 	n.executor, n.logsWakeAt = x, 0
 	n.schedule(0, n.driveLogs)
 	n.schedule(0, n.tickExecutor)
@@ -153,6 +154,9 @@ func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []by
 
 func (n *node) receive(m message.Message) {
 	now := n.readClock(n.simulation.now)
+	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
+		m = n.removeStatusBucket(m)
+	}
 	switch defect := n.simulation.options.Defect; {
 	case n.executor == nil:
 	case m.Kind == message.Detour && defect == DropDetours, m.Kind == message.FreezeReply && defect == DropReports:

@@ -30,13 +30,15 @@ type loggedRecord struct {
 type logObserver struct {
 	subscribers map[txn.Stream]*feed.Subscriber
 	records     map[txn.ID]*loggedRecord
-	fences      fenceOracle
+	// submitted holds each record as its client built it, since a log has no program for a resolved one.
+	submitted map[txn.ID]*txn.Record
+	fences    fenceOracle
 	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
 	send message.Sender
 }
 
 func newLogObserver(topology *placement.Topology) *logObserver {
-	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}}
+	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}, submitted: map[txn.ID]*txn.Record{}}
 	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.GetRegions()}}
 	observer.send = func(message.Message) {}
 	for _, stream := range topology.ListStreams() {
@@ -119,11 +121,21 @@ func executeSerially(observer *logObserver) (*serialState, error) {
 			continue
 		}
 		state.position = logged.position
-		outcome := shard.Outcome{ID: logged.record.ID, Position: logged.position, Status: state.findAbortStatus(&logged.record)}
+		outcome, record := shard.Outcome{ID: logged.record.ID, Position: logged.position}, &logged.record
+		if record.IsResolved {
+			writes := txn.WriteSet{Keys: record.Footprint.Keys, Assignments: record.Program}
+			record = observer.submitted[record.ID]
+			_, err := workspace.VerifyWriteSet(record, state.loadInputs(record), state, bindProgram(record.Program), &writes)
+			if err != nil {
+				return nil, fmt.Errorf("serial execution of %s at %v: %w", record.Program, logged.position, err)
+			}
+		} else {
+			outcome.Status = state.findAbortStatus(record)
+		}
 		if outcome.Status == 0 {
 			// The writes come from a run that knows nothing of footprints, intervals or shards.
 			store := workspace.NewBuffer(state)
-			results, isCommit, err := evaluate(nil, store, logged.record.Program, true)
+			results, isCommit, err := evaluate(nil, store, record.Program, true)
 			if err != nil {
 				return nil, fmt.Errorf("serial execution at %v: %w", logged.position, err)
 			}
@@ -144,28 +156,22 @@ func (s *serialState) findAbortStatus(record *txn.Record) shard.Status {
 	if record.Homes.Contains(txn.Global) {
 		return 0
 	}
-	var size txn.InputSize
-	var inputs workspace.Inputs
-	for _, access := range record.Footprint.Keys {
-		inputs.Keys = append(inputs.Keys, workspace.KeyInput{Row: s.getRow(access.Key)})
-		size.AddKeyRow(access.Mode, len(s.getRow(access.Key)))
-	}
-	for _, access := range record.Footprint.Spans {
-		inputs.SpanRows = append(inputs.SpanRows, s.listRows(access.Span)...)
-	}
-	for _, input := range inputs.SpanRows {
-		size.AddSpanRow(input.Key, len(input.Row))
-	}
-	if record.InputLimit.IsExceededBy(size) {
+	inputs := s.loadInputs(record)
+	if record.InputLimit.IsExceededBy(inputs.Measure(&record.Footprint)) {
 		return shard.StatusTooLarge
 	}
 	var replay workspace.Replay
-	replay.Reset(record, &inputs, s)
+	replay.Reset(record, inputs, s)
 	_, _, err := evaluate(nil, &replay, record.Program, false)
 	if errors.Is(err, kv.ErrStaleGuess) {
 		return shard.StatusStaleGuess
 	}
 	return 0
+}
+
+func (s *serialState) loadInputs(record *txn.Record) *workspace.Inputs {
+	inputs, _ := workspace.LoadInputs(s, &record.Footprint) // a serialState has no errors
+	return inputs
 }
 
 func (s *serialState) getRow(key txn.Key) row.Row {

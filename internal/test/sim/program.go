@@ -41,7 +41,13 @@ const (
 	copyPersonal
 	// eraseSubject removes the references of the account at Key and of its items.
 	eraseSubject
+	// insertRow creates the row at Key, and fails the transaction if it exists.
+	insertRow
+	// lockRow is readValue, but declares a write.
+	lockRow
 )
+
+var readFlags = map[operationKind]kv.Flags{insertRow: kv.ForWrite | kv.ExpectAbsent, lockRow: kv.ForWrite}
 
 type operation struct {
 	Kind   operationKind
@@ -54,9 +60,19 @@ type operation struct {
 type program struct {
 	Operations []operation
 	Reference  txn.Reference
+	// ExpectedResult, if set, is what the client of an interactive transaction has seen. Any other result fails it.
+	ExpectedResult *int64 `json:",omitempty"`
 }
 
-var errGuardFailed = errors.New("guard failed")
+var (
+	errGuardFailed   = errors.New("guard failed")
+	errResultChanged = errors.New("result differs from ExpectedResult")
+)
+
+// isProgramFailure reports whether err stands for a SQL error.
+func isProgramFailure(err error) bool {
+	return errors.Is(err, errGuardFailed) || errors.Is(err, errResultChanged)
+}
 
 func buildRow(number int64, reference *txn.Reference) row.Row {
 	built := row.Row(nil).AppendInt(number)
@@ -89,7 +105,7 @@ func evaluate(_ *globallog.Snapshot, store kv.Store, encoded []byte, _ bool) ([]
 	}
 	accumulator, err := p.run(store)
 	results := row.Row(nil).AppendInt(accumulator)
-	if errors.Is(err, errGuardFailed) {
+	if isProgramFailure(err) {
 		return results, false, nil
 	}
 	return results, err == nil, err
@@ -101,6 +117,9 @@ func (p *program) run(store kv.Store) (int64, error) {
 		if err := execution.apply(o); err != nil {
 			return execution.accumulator, err
 		}
+	}
+	if p.ExpectedResult != nil && *p.ExpectedResult != execution.accumulator {
+		return execution.accumulator, errResultChanged
 	}
 	return execution.accumulator, nil
 }
@@ -129,7 +148,7 @@ func (x *programExecution) apply(o operation) error {
 		}
 		return x.erase(buildItemPrefix(o.Key))
 	}
-	current, err := x.store.Get(o.Key, 0)
+	current, err := x.store.Get(o.Key, readFlags[o.Kind])
 	if err != nil {
 		return err
 	}
@@ -143,6 +162,11 @@ func (x *programExecution) apply(o operation) error {
 			return err
 		}
 		return x.store.Put(buildItemPrefix(o.Key).AppendInt(number%16), buildRow(x.accumulator, nil))
+	case insertRow:
+		if current != nil {
+			return errGuardFailed
+		}
+		return x.store.Put(o.Key, buildRow(x.accumulator, nil))
 	case storePersonal:
 		return x.store.Put(o.Key, buildRow(number, &x.reference))
 	case copyPersonal:
@@ -153,9 +177,11 @@ func (x *programExecution) apply(o operation) error {
 }
 
 func (x *programExecution) addGuarded(o operation) error {
-	return x.store.Add(o.Key, []row.Delta{{Field: 0, Amount: o.Amount}}, func(low, high row.Row) (kv.Decision, error) {
+	isApplied := false
+	err := x.store.Add(o.Key, []row.Delta{{Field: 0, Amount: o.Amount}}, func(low, high row.Row) (kv.Decision, error) {
 		lowest, _ := parseRow(low)
 		highest, _ := parseRow(high)
+		isApplied = false
 		switch {
 		case low == nil:
 			return kv.Skip, nil
@@ -164,10 +190,14 @@ func (x *programExecution) addGuarded(o operation) error {
 		case lowest+o.Amount < 0:
 			return kv.Ambiguous, nil
 		default:
-			x.accumulate(o.Amount)
+			isApplied = true
 			return kv.Apply, nil
 		}
 	})
+	if isApplied {
+		x.accumulate(o.Amount)
+	}
+	return err
 }
 
 func (x *programExecution) scan(o operation) error {

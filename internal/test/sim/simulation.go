@@ -83,6 +83,8 @@ type Options struct {
 	HasOldDisks bool
 	// HasClientTimeouts makes clients abandon some records, and then ask for their status.
 	HasClientTimeouts bool
+	// HasResolverLoad adds inserts, locking reads, interactive transactions, slow gateways and early fragments.
+	HasResolverLoad bool
 	// In the scenario SlowRegion, AddedRoundTrip slows the region that is SlowRegionOffset after that of the
 	// global log's leader.
 	AddedRoundTrip   time.Duration
@@ -117,6 +119,8 @@ type Summary struct {
 	// PartialCount the number that only some homes accepted.
 	CrossBorderCount, PartialCount           int
 	ReadCount, CrashCount, AmbiguousAddCount int
+	// ResolvedCount is the number of records that were logged as write sets.
+	ResolvedCount int
 	// WipedLogCount and RestoredLogCount count the starts on empty and on old log files.
 	WipedLogCount, RestoredLogCount int
 	// OutageRebootCount is the number of zones that resumed after a reboot while another zone was down.
@@ -314,6 +318,9 @@ func (s *simulation) summarize() Summary {
 	}
 	summary.ViewChangeCount = len(s.observer.fences.members) - 1
 	for _, logged := range s.observer.records {
+		if logged.record.IsResolved {
+			summary.ResolvedCount++
+		}
 		isFencedOff := s.observer.fences.isFencedOff(&logged.record.Header)
 		if isFencedOff {
 			summary.FencedCount++

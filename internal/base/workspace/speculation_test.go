@@ -1,0 +1,110 @@
+package workspace_test
+
+import (
+	"cmp"
+	"math"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+)
+
+var accountKey, otherKey = txn.NewKey(0, 1).AppendInt(1), txn.NewKey(0, 2).AppendInt(1)
+
+func buildBalance(balance int64) row.Row { return row.Row(nil).AppendInt(balance) }
+
+func speculateProgram(o *workspace.Observations, footprint txn.Footprint, run func(kv.Store) error) *workspace.Speculation {
+	return o.Speculate(&txn.Record{Footprint: footprint}, 0, nil, func(store kv.Store) ([]byte, bool, error) { return nil, true, run(store) })
+}
+
+func TestSlackKeepsTheDecisionOfAnAdd(t *testing.T) {
+	const amount = 100
+	footprint := txn.Footprint{Keys: []txn.KeyAccess{{Key: accountKey, Mode: txn.Add, Bounds: []txn.AddBound{{Min: -2 * amount}}}}}
+	withdraw := func(store kv.Store) error {
+		return store.Add(accountKey, []row.Delta{{Amount: -amount}}, func(low, high row.Row) (kv.Decision, error) {
+			var lowest, highest row.Field
+			low.DecodeNext(&lowest)
+			high.DecodeNext(&highest)
+			if highest.Int < amount {
+				return kv.Skip, nil
+			} else if lowest.Int < amount {
+				return kv.Ambiguous, nil
+			}
+			return kv.Apply, nil
+		})
+	}
+	const maxSlack = 1<<56 - 1
+	for _, test := range []struct {
+		low, high int64
+		expected  *txn.AddBound
+	}{
+		{200, 200, &txn.AddBound{Max: maxSlack}},
+		{1223, 5000, &txn.AddBound{Min: -1023, Max: maxSlack}},
+		{1222, 5000, &txn.AddBound{Min: -511, Max: maxSlack}},
+		{150, 150, &txn.AddBound{Min: -31, Max: 31}},
+		{0, 96, &txn.AddBound{Min: -maxSlack, Max: 3}},
+		{math.MaxInt64 - 7, math.MaxInt64 - 7, &txn.AddBound{Min: -maxSlack, Max: 7}},
+		{199, 200, nil},
+	} {
+		var o workspace.Observations
+		interval := workspace.KeyInput{Row: buildBalance(test.low), High: buildBalance(test.high)}
+		o.AddPointRead(accountKey, interval.Row, &workspace.Provenance{HasPendingWrite: true, Interval: interval})
+		speculation := speculateProgram(&o, footprint, func(store kv.Store) error { return cmp.Or(withdraw(store), withdraw(store)) })
+		if test.expected == nil {
+			require.Nil(t, speculation)
+		} else {
+			require.Equal(t, []txn.AddBound{*test.expected}, speculation.ReadSet.Reads.Keys[0].Bounds, test.low)
+		}
+	}
+}
+
+func TestSpeculationUsesOnlyExactObservedRows(t *testing.T) {
+	footprint := txn.Footprint{Keys: []txn.KeyAccess{{Key: accountKey}, {Key: otherKey, Mode: txn.Write}}}
+	copyRow := func(store kv.Store) error {
+		value, err := store.Get(accountKey, 0)
+		return cmp.Or(err, store.Put(otherKey, value))
+	}
+	plain := buildBalance(1)
+	for name, observe := range map[string]func(*workspace.Observations){
+		"assumed absence": func(*workspace.Observations) {},
+		"pending assignment": func(o *workspace.Observations) {
+			o.AddPointRead(accountKey, plain, &workspace.Provenance{HasPendingWrite: true})
+		},
+		"pending add": func(o *workspace.Observations) {
+			o.AddPointRead(accountKey, plain, &workspace.Provenance{HasPendingWrite: true, Interval: workspace.KeyInput{Row: plain, High: buildBalance(2)}})
+		},
+		"copied reference": func(o *workspace.Observations) {
+			o.AddPointRead(accountKey, row.Row(nil).AppendReference(txn.Reference{Owner: txn.ID{Origin: 1}}), &workspace.Provenance{})
+		},
+	} {
+		var o workspace.Observations
+		observe(&o)
+		require.Nil(t, speculateProgram(&o, footprint, copyRow), name)
+	}
+
+	var o workspace.Observations
+	for _, frontier := range []txn.Time{7, 5, 9} {
+		o.AddPointRead(accountKey, plain, &workspace.Provenance{Frontier: txn.Seal{Time: frontier}})
+	}
+	speculation := speculateProgram(&o, footprint, copyRow)
+	require.Equal(t, txn.ReadSet{Frontier: txn.Seal{Time: 5}, Reads: txn.Footprint{Keys: footprint.Keys[:1]}}, speculation.ReadSet)
+	require.Equal(t, footprint.Keys[1:], speculation.Writes.Keys)
+	assignments := codec.NewReader(speculation.Writes.Assignments)
+	require.Equal(t, txn.Assignment{Row: plain}, txn.DecodeAssignment(&assignments), "a key that was not read is not known to be absent")
+}
+
+func TestSpeculationRequiresEachSpanToBeScannedCompletely(t *testing.T) {
+	span := txn.NewPrefixSpan(txn.NewKey(0, 1))
+	for _, isComplete := range []bool{false, true} {
+		var o workspace.Observations
+		rows := workspace.SortedRows{{Key: accountKey, Row: buildBalance(1)}}
+		require.NoError(t, o.ObserveScan(rows.Scan, span, 0, func(txn.Key, row.Row) (bool, error) { return isComplete, nil }))
+		speculation := speculateProgram(&o, txn.Footprint{Spans: []txn.SpanAccess{{Span: span}}}, func(kv.Store) error { return nil })
+		require.Equal(t, isComplete, speculation != nil)
+	}
+}

@@ -1,0 +1,65 @@
+package workspace
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// LoadInputs reads the exact rows of footprint from source.
+func LoadInputs(source Source, footprint *txn.Footprint) (*Inputs, error) {
+	inputs := &Inputs{Keys: make([]KeyInput, len(footprint.Keys))}
+	for _, access := range footprint.Spans {
+		err := source.Scan(access.Span, 0, func(key txn.Key, value row.Row) (bool, error) {
+			inputs.SpanRows = append(inputs.SpanRows, Write{Key: key, Row: value})
+			return true, nil
+		})
+		if err != nil {
+			return nil, err
+		}
+	}
+	for i, access := range footprint.Keys {
+		var err error
+		if _, isInSpan := footprint.FindSpan(access.Key); isInSpan {
+			inputs.Keys[i].Row = inputs.getSpanRow(access.Key)
+		} else {
+			inputs.Keys[i].Row, err = source.Get(access.Key, 0)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return inputs, nil
+}
+
+// VerifyWriteSet replays record on inputs, the exact rows at its position, and returns its results. It fails unless
+// the record commits with the effects in writes.
+func VerifyWriteSet(record *txn.Record, inputs *Inputs, global Source, evaluate Evaluator, writes *txn.WriteSet) ([]byte, error) {
+	var replay Replay
+	replay.Reset(record, inputs, global)
+	results, isCommit, err := evaluate(&replay)
+	if err != nil || !isCommit {
+		return nil, errors.Join(errors.New("the record has a write set, but its replay does not commit"), err)
+	}
+	expected := replay.BuildWriteSet(func(index int) bool { return inputs.Keys[index].Row == nil })
+	if len(expected.Keys) != len(writes.Keys) || replay.writes != nil || replay.ErasedSpans != nil {
+		return nil, fmt.Errorf("the write set has %d keys, and the replay writes %d declared keys", len(writes.Keys), len(expected.Keys))
+	}
+	actualRows, expectedRows := codec.NewReader(writes.Assignments), codec.NewReader(expected.Assignments)
+	for i, access := range writes.Keys {
+		isEqual := bytes.Equal(access.Key, expected.Keys[i].Key) && access.Mode == expected.Keys[i].Mode && slices.Equal(access.Bounds, expected.Keys[i].Bounds)
+		if isEqual && access.Mode == txn.Write {
+			actualRow, expectedRow := txn.DecodeAssignment(&actualRows), txn.DecodeAssignment(&expectedRows)
+			isEqual = bytes.Equal(actualRow.Row, expectedRow.Row) && (expectedRow.WasAbsent || !actualRow.WasAbsent)
+		}
+		if !isEqual {
+			return nil, fmt.Errorf("the write set differs from the replay at key %x", access.Key)
+		}
+	}
+	return results, nil
+}

@@ -1,0 +1,157 @@
+package sim
+
+import (
+	"encoding/json"
+	"errors"
+	"math"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/log/resolver"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
+)
+
+// The defects of resolved records.
+const (
+	// IgnoreSlack gives every bounded add unlimited slack.
+	IgnoreSlack Defect = iota + 64
+	// IgnorePendingWrites takes a guess that skipped a pending write for the exact row.
+	IgnorePendingWrites
+	// IgnoreReplayedWrites makes the resolver record only the writes of resolved records and fragments.
+	IgnoreReplayedWrites
+	// ForgetFragments hides the fragments of earlier leaders from the resolver.
+	ForgetFragments
+	// IgnoreFloor lets the resolver accept reads from before its leadership.
+	IgnoreFloor
+	// IgnoreEra lets the resolver accept a write set from an earlier era.
+	IgnoreEra
+	// IgnoreRanges leaves the scanned ranges out of each read set.
+	IgnoreRanges
+	// SkipResultCheck offers the write set of an interactive transaction whose result has changed.
+	SkipResultCheck
+	// AssumeAbsence takes the key of an insert to be absent without reading it.
+	AssumeAbsence
+	// ResolveFailedRun offers the writes that a program made before it failed.
+	ResolveFailedRun
+	// SkipStatusOwner sends a resolved record only to the owners of its writes.
+	SkipStatusOwner
+	// DropOverwrittenVersions makes owners install every row without loading the one that it supersedes.
+	DropOverwrittenVersions
+	// ResolveCopiedReference offers a write set that copies a reference from another key.
+	ResolveCopiedReference
+)
+
+// getProvenance plants IgnorePendingWrites.
+func (s *simulation) getProvenance(page *shard.ReadResult) *workspace.Provenance {
+	if s.options.Defect == IgnorePendingWrites {
+		return &workspace.Provenance{Frontier: page.Provenance.Frontier}
+	}
+	return &page.Provenance
+}
+
+// plantRecordDefect plants ResolveCopiedReference: the first reference that record reads counts as its own.
+func plantRecordDefect(defect Defect, record *txn.Record, source workspace.Source) *txn.Record {
+	if defect != ResolveCopiedReference || len(record.Footprint.Keys) == 0 {
+		return record
+	}
+	first, _ := source.Get(record.Footprint.Keys[0].Key, 0)
+	altered := *record
+	if _, reference := parseRow(first); reference != nil {
+		altered.ReferenceOwner, altered.PersonalSlots = reference.Owner, []uint32{reference.Slot}
+	}
+	return &altered
+}
+
+// plantEvaluatorDefect is bindProgram with SkipResultCheck or ResolveFailedRun.
+func plantEvaluatorDefect(defect Defect, encoded []byte) workspace.Evaluator {
+	ignored := map[Defect]error{SkipResultCheck: errResultChanged, ResolveFailedRun: errGuardFailed}[defect]
+	if ignored == nil {
+		return bindProgram(encoded)
+	}
+	return func(store kv.Store) ([]byte, bool, error) {
+		var p program
+		if err := json.Unmarshal(encoded, &p); err != nil {
+			return nil, false, err
+		}
+		accumulator, err := p.run(store)
+		return buildRow(accumulator, nil), err == nil || errors.Is(err, ignored), nil
+	}
+}
+
+func plantSpeculationDefect(defect Defect, speculation *workspace.Speculation) {
+	switch reads := &speculation.ReadSet.Reads; defect {
+	case IgnoreRanges:
+		reads.Spans = nil
+	case IgnoreSlack:
+		for _, access := range reads.Keys {
+			for i := range access.Bounds {
+				access.Bounds[i].Min, access.Bounds[i].Max = math.MinInt64, math.MaxInt64
+			}
+		}
+	case DropOverwrittenVersions:
+		r := codec.NewReader(speculation.Writes.Assignments)
+		speculation.Writes.Assignments = nil
+		for len(r.GetRemaining()) > 0 {
+			txn.Assignment{Row: txn.DecodeAssignment(&r).Row, WasAbsent: true}.Encode(&speculation.Writes.Assignments)
+		}
+	}
+}
+
+// removeStatusBucket plants SkipStatusOwner in a message of kind Submit.
+func (n *node) removeStatusBucket(m message.Message) message.Message {
+	stream, record, resolution, err := logserver.DecodeSubmit(m)
+	n.check(err)
+	if resolution.Record != nil {
+		resolved, err := txn.DecodeRecord(resolution.Record)
+		n.check(err)
+		resolved.Buckets = resolved.Footprint.CollectBuckets()
+		resolution.Record = resolved.Encode()
+	}
+	m.Public = logserver.NewResolvableSubmit(m.To, stream, record, m.Personal, resolution).Public
+	return m
+}
+
+// newResolver implements sequencer.ResolverFactory. Most nodes get a history so small that it evicts marks all the time.
+func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
+	defect := n.simulation.options.Defect
+	if defect == ForgetFragments {
+		highestFragment = txn.Seal{}
+	}
+	historyBytes := [...]int{128, 512, 64 << 10}[n.id%3]
+	return &defectiveResolver{Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, floor: txn.MaxSeal(tail, highestFragment)}
+}
+
+// defectiveResolver differs from its Resolver only under a defect.
+type defectiveResolver struct {
+	*resolver.Resolver
+	defect Defect
+	floor  txn.Seal
+	era    txn.Era
+}
+
+func (r *defectiveResolver) StartBatch(seal txn.Seal) {
+	r.era = seal.Era
+	r.Resolver.StartBatch(seal)
+}
+
+func (r *defectiveResolver) RecordWrites(record []byte) {
+	if r.defect != IgnoreReplayedWrites || txn.IsResolvedRecord(record) {
+		r.Resolver.RecordWrites(record)
+	}
+}
+
+func (r *defectiveResolver) ValidateReads(encoded []byte) bool {
+	readSet, err := new(txn.RecordDecoder).DecodeReadSet(encoded)
+	switch r.defect {
+	case IgnoreFloor:
+		readSet.Frontier = txn.MaxSeal(readSet.Frontier, r.floor)
+	case IgnoreEra:
+		readSet.Era = r.era
+	}
+	return err == nil && r.Resolver.ValidateReads(readSet.Encode())
+}

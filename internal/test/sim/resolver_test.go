@@ -1,0 +1,63 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/test/sim"
+)
+
+func deriveResolverOptions(seed uint64) sim.Options {
+	return sim.Options{
+		Seed: seed, RegionCount: 2, NodesPerZone: 1 + int(seed%2), PartitionCount: 1, LoadDuration: 8 * time.Second,
+		HasResolverLoad: true, HasClientTimeouts: true,
+	}
+}
+
+func TestResolvedRecordsMatchSerialExecution(t *testing.T) {
+	t.Parallel()
+	runSeeds(t, max(*seedCount/3, 1), deriveResolverOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.ResolvedCount)
+		require.Greater(t, summary.OutcomeCounts[shard.StatusCommitted], summary.CrossBorderCount)
+	})
+}
+
+func TestPlantedResolverDefectsAreCaught(t *testing.T) {
+	t.Parallel()
+	const wrongWriteSet = "write set"
+	for name, test := range map[string]struct {
+		defect   sim.Defect
+		expected string
+	}{
+		"IgnoreSlack":             {sim.IgnoreSlack, wrongWriteSet},
+		"IgnorePendingWrites":     {sim.IgnorePendingWrites, wrongWriteSet},
+		"IgnoreReplayedWrites":    {sim.IgnoreReplayedWrites, wrongWriteSet},
+		"ForgetFragments":         {sim.ForgetFragments, wrongWriteSet},
+		"IgnoreFloor":             {sim.IgnoreFloor, wrongWriteSet},
+		"IgnoreEra":               {sim.IgnoreEra, "write set|serial execution gives"},
+		"IgnoreRanges":            {sim.IgnoreRanges, "write set|serial execution gives"},
+		"SkipResultCheck":         {sim.SkipResultCheck, "does not commit"},
+		"AssumeAbsence":           {sim.AssumeAbsence, "does not commit"},
+		"ResolveFailedRun":        {sim.ResolveFailedRun, "does not commit"},
+		"SkipStatusOwner":         {sim.SkipStatusOwner, "status of record"},
+		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, wrongWriteSet},
+		"ResolveCopiedReference":  {sim.ResolveCopiedReference, "has the values"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// In some schedules a defect does no harm, and any change to the system changes the schedules.
+			var err error
+			for seed := uint64(0); seed < 24 && err == nil; seed++ {
+				options := deriveResolverOptions(seed)
+				options.Defect = test.defect
+				_, err = sim.Run(options)
+			}
+			require.Error(t, err)
+			t.Log(err)
+			require.Regexp(t, test.expected, err.Error())
+		})
+	}
+}
