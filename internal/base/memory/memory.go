@@ -13,7 +13,7 @@ const (
 	unitBytes = 64 << 10
 	// 1/reservedFraction of a Pool is only for the accounts below 1/smallAccountFraction of it, so that a few large
 	// statements or idle cursors cannot starve all others.
-	reservedFraction, smallAccountFraction = 8, 64
+	reservedFraction, smallAccountFraction = 16, 64
 )
 
 // Pool is a budget. It is safe for concurrent use.

@@ -20,7 +20,7 @@ type Limits struct {
 	CacheBytes int
 	// UnsavedBytes is the growth of the row cache since the last checkpoint at which execution waits for the next.
 	UnsavedBytes int
-	// HistoryBytes bounds the superseded versions that are kept for snapshots.
+	// HistoryBytes bounds the versions that are kept for snapshots.
 	HistoryBytes int
 	// OutboxBytes is the size above which inputs are no longer retained for a node that is down, which
 	// then needs a snapshot. Large inputs also wait while those of earlier transactions exceed it.
@@ -32,7 +32,7 @@ type Limits struct {
 func (l Limits) applyDefaults() Limits {
 	return Limits{
 		CacheBytes: cmp.Or(l.CacheBytes, DefaultCacheBytes), OutboxBytes: cmp.Or(l.OutboxBytes, 64<<20), LargeInputBytes: cmp.Or(l.LargeInputBytes, 1<<20),
-		UnsavedBytes: cmp.Or(l.UnsavedBytes, max(l.CacheBytes/3, 32<<20)), HistoryBytes: cmp.Or(l.HistoryBytes, max(l.CacheBytes/2, 64<<20)),
+		UnsavedBytes: cmp.Or(l.UnsavedBytes, max(l.CacheBytes/3, 32<<20)), HistoryBytes: cmp.Or(l.HistoryBytes, max(l.CacheBytes/2, 128<<20)),
 	}
 }
 
@@ -56,10 +56,10 @@ type memoryState struct {
 	minHorizons []txn.Time
 }
 
-// historyMark is the frontier of each home at a value of versionlog.Log.GetSupersededBytes.
+// historyMark is the frontier of each home at a value of versionlog.Log.GetHistoryBytes.
 type historyMark struct {
-	supersededBytes int
-	frontiers       []txn.Time
+	historyBytes int
+	frontiers    []txn.Time
 }
 
 // IsCheckpointUrgent reports whether a checkpoint should start now, to free memory here or on other nodes.
@@ -134,17 +134,17 @@ func (e *Engine) releaseLargeInputs(t *transaction) {
 	}
 }
 
-// limitHistory raises minHorizons so that the versions superseded above them fit in HistoryBytes.
+// limitHistory raises minHorizons so that the versions that the snapshots above them need fit in HistoryBytes.
 func (e *Engine) limitHistory() {
-	supersededBytes := e.rows.log.GetSupersededBytes()
-	if count := len(e.historyMarks); count == 0 || supersededBytes-e.historyMarks[count-1].supersededBytes > e.HistoryBytes/historyMarkCount {
-		mark := historyMark{supersededBytes: supersededBytes}
+	historyBytes := e.rows.log.GetHistoryBytes()
+	if count := len(e.historyMarks); count == 0 || historyBytes-e.historyMarks[count-1].historyBytes > e.HistoryBytes/historyMarkCount {
+		mark := historyMark{historyBytes: historyBytes}
 		for home := range e.homes {
 			mark.frontiers = append(mark.frontiers, e.homes[home].frontier.Time)
 		}
 		e.historyMarks = append(e.historyMarks, mark)
 	}
-	for supersededBytes-e.historyMarks[0].supersededBytes > e.HistoryBytes {
+	for historyBytes-e.historyMarks[0].historyBytes > e.HistoryBytes {
 		e.historyMarks = e.historyMarks[1:]
 		e.minHorizons = e.historyMarks[0].frontiers
 	}

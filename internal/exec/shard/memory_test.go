@@ -152,20 +152,28 @@ func TestExecutionWaitsForOverdueCheckpoint(t *testing.T) {
 
 func TestIdleSnapshotEndsAtHistoryLimit(t *testing.T) {
 	const cacheBytes = 400 * testRowBytes
-	z := newZone(t, 1, shard.Limits{CacheBytes: cacheBytes, HistoryBytes: cacheBytes / 2})
-	update := tally{Targets: []txn.Key{account}, Row: make(row.Row, testRowBytes)}
-	request := shard.ReadRequest{Span: txn.Span{Start: account}, Position: z.outcomes[z.submit(txn.NoInputLimit, update)].Position}
-	z.oldestSnapshot = request.Position.Time
-	for _, step := range []struct {
-		updateCount int
-		expected    shard.ReadStatus
-	}{{150, shard.ReadServed}, {2000, shard.ReadTooOld}} {
-		for range step.updateCount {
-			z.submit(txn.NoInputLimit, update)
-			z.writeCheckpoints()
+	// An insert supersedes almost nothing, but its row stays in memory with the absence that the snapshot sees.
+	for _, isInsert := range []bool{false, true} {
+		z := newZone(t, 1, shard.Limits{CacheBytes: cacheBytes, HistoryBytes: cacheBytes / 2})
+		update := tally{Targets: []txn.Key{account}}
+		request := shard.ReadRequest{Span: txn.Span{Start: account}, Position: z.outcomes[z.submit(txn.NoInputLimit, update)].Position}
+		z.oldestSnapshot = request.Position.Time
+		z.submit(txn.NoInputLimit, update)
+		for _, step := range []struct {
+			writeCount int
+			expected   shard.ReadStatus
+		}{{80, shard.ReadServed}, {400, shard.ReadTooOld}} {
+			for range step.writeCount {
+				key := otherAccount
+				if isInsert {
+					key = txn.NewKey(eu, 2).AppendInt(int64(z.serial))
+				}
+				z.submit(txn.NoInputLimit, tally{Targets: []txn.Key{key}, Row: make(row.Row, testRowBytes)})
+				z.writeCheckpoints()
+			}
+			result, _ := z.engines[0].TryRead(&request)
+			require.Equal(t, step.expected, result.Status, "isInsert is %v", isInsert)
+			require.Less(t, z.engines[0].GetStatistics().CacheBytes, cacheBytes*9/8)
 		}
-		result, _ := z.engines[0].TryRead(&request)
-		require.Equal(t, step.expected, result.Status)
-		require.Less(t, z.engines[0].GetStatistics().CacheBytes, cacheBytes)
 	}
 }

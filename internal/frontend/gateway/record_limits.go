@@ -33,7 +33,8 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess)
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the statements, arguments and keys of a transaction that writes exceed %d MiB", executor.MaxRecordBytes>>20).
 			WithHint("Divide the rows among several transactions.")
 	}
-	if err := s.callMemory.Grow(recordBytes); err != nil || latest.erases {
+	// The program and the encoded record each stay in memory.
+	if err := s.callMemory.Grow(2 * recordBytes); err != nil || latest.erases {
 		return err // an erasure must succeed however large its subject is
 	}
 	record.InputLimit = s.gateway.selectInputLimit(&record.Footprint)

@@ -71,14 +71,14 @@ func TestMemoryPressureEndsTheOffender(t *testing.T) {
 	cluster, c := startMemoryCluster(t, 1)
 	c.insertMegabytes(1, 50)
 
-	// The sessions of the node have 384 MiB, of which the last eighth is for small ones.
+	// The sessions of the node have 512 MiB, of which the last sixteenth is for small ones.
 	const openCursor = "BEGIN; DECLARE sorted CURSOR FOR SELECT payload FROM documents ORDER BY id % 7"
 	var holders []client
 	for err := error(nil); err == nil; {
-		require.Less(t, len(holders), 8)
+		require.Less(t, len(holders), 11)
 		holders = append(holders, connect(t, cluster, "eu"))
 		_, err = holders[len(holders)-1].tryQuery(openCursor)
-		require.True(t, err == nil || getCode(err) == "53200" && len(holders) > 4, "cursor %d: %v", len(holders), err)
+		require.True(t, err == nil || getCode(err) == "53200" && len(holders) > 7, "cursor %d: %v", len(holders), err)
 	}
 	c.requireRows("1000000", "SELECT length(payload) FROM documents WHERE id = 1 ORDER BY payload")
 	for _, holder := range holders {

@@ -69,8 +69,8 @@ type Log struct {
 
 	capacityBytes, indexBytes int
 	// newestBytes is the size of the entries that are not superseded.
-	newestBytes     int
-	supersededBytes int
+	newestBytes  int
+	historyBytes int
 	cleaner
 
 	// prefetchSum keeps the compiler from removing the loads of a prefetch.
@@ -110,8 +110,9 @@ func (l *Log) GetUnsavedBytes() int {
 	return int(l.next-l.epochStart-l.movedUnits) * unitSize
 }
 
-// GetSupersededBytes returns the size of all versions that have been superseded so far, dropped ones included.
-func (l *Log) GetSupersededBytes() int { return l.supersededBytes }
+// GetHistoryBytes returns an upper bound on the memory that a snapshot from the creation of l would need: every
+// superseded version, and the newest version of each written key, which cannot be evicted before them.
+func (l *Log) GetHistoryBytes() int { return l.historyBytes }
 
 // closeSegment makes the next entry start a new segment.
 func (l *Log) closeSegment() { l.free, l.next = nil, l.first+address(len(l.segments))<<l.shift }
@@ -178,7 +179,6 @@ func (l *Log) appendNewest(slot *uint64, previous *Entry, key txn.Key, hash Hash
 		l.countInsertion(hash)
 	} else {
 		entry.flags, l.newestBytes = previous.flags&flagPending, l.newestBytes-previous.getSize()
-		l.supersededBytes += previous.getSize()
 	}
 	return entry, a
 }
@@ -201,6 +201,12 @@ func (l *Log) Write(key txn.Key, hash Hash, version *storage.Version) (isFirst b
 	}
 	entry, a := l.appendNewest(slot, previous, key, hash, version)
 	entry.link, l.dirty[index], l.epochs[(a-l.first)>>l.shift] = index, a, l.epoch
+	if previous != nil {
+		l.historyBytes += previous.getSize()
+	}
+	if isFirst {
+		l.historyBytes += entry.getSize()
+	}
 	return isFirst
 }
 
