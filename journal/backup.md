@@ -54,3 +54,17 @@ One run each on a shared 32-core VM, with two regions and 100,000 riders: 1.22 m
   transaction would delay every erasure by up to 60 s, so `COMMIT` checks for erasures instead.
 - **Dropped columns.** An erasure already clears the dropped fields of its subject, so the gap opens only once the foreign key is dropped too.
   The first test of it passed without the fix: 200 steps of the rewrite were faster than one purge. It now delays the zones.
+
+## Second design: a ledger of erasures
+
+The first purge removed whatever the live row no longer had. It needed no state, and was wrong: a full-row save, or a drill that deleted rows, destroyed
+backed-up values. It also ran after the acknowledgement, so killing the region brought erased values back.
+
+| Question | Rejected, by reasoning | Chosen |
+|---|---|---|
+| What precedes the acknowledgement | Zeroing the values: it needs every node's index, and two syncs for each segment | One synced append for each backup. The restore filters by it |
+| Where the erasures are kept | In the database: it is lost with the region | In the backup's directory, one file for each writer |
+| Values overwritten during the export | Keeping them in memory until the scan arrives: erased ones would outlive the deadline | Checkpoints hand them to the export, which writes those rows out of order |
+| Drill or successor | Taking over once the old cluster is silent: a drill during an outage would destroy values | The operator says so. A sign of life of the old cluster proves a drill, and otherwise `purged_at` waits |
+
+A table is identified by its first ID, which survives renames and `TRUNCATE`, and by its name only if the backup lacks that ID.

@@ -101,7 +101,15 @@ func newBackupCommand() *cobra.Command {
 			return err
 		})
 	deletion.Flags().BoolVar(&isForced, "force", false, "stop purging the backup even if its files cannot be reached")
-	command.AddCommand(deletion, flags.newSubcommand("list", "List the backups, oldest first", 0, 0,
+	takeOver := flags.newSubcommand("take-over", "Make a restored cluster purge the backups of the cluster that it replaces", 0, 0,
+		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
+			err := cluster.TakeOver(command.Context())
+			if err == nil {
+				fmt.Fprintln(command.OutOrStdout(), "erasures in this cluster now reach the backups of the earlier one")
+			}
+			return err
+		})
+	command.AddCommand(deletion, takeOver, flags.newSubcommand("list", "List the backups, oldest first", 0, 0,
 		func(command *cobra.Command, cluster *coordinator.Cluster, _ string) error {
 			backups, err := cluster.ListBackups(command.Context())
 			if err != nil {
@@ -130,16 +138,40 @@ func printBackups(output io.Writer, backups []coordinator.Backup) error {
 
 func newRestoreCommand() *cobra.Command {
 	var flags clusterFlags
-	var purgesNewer bool
+	var takesOver bool
 	command := flags.newSubcommand("restore NAME", "Load a backup into a new, running cluster with the same regions", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
-			restored, err := cluster.Restore(command.Context(), name, purgesNewer)
-			if err == nil {
-				fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
+			restored, err := cluster.Restore(command.Context(), name, takesOver)
+			if err != nil {
+				return err
 			}
-			return err
+			fmt.Fprintf(command.OutOrStdout(), "restored backup %s: %d rows\n", restored.Name, restored.RowCount)
+			if !takesOver {
+				fmt.Fprintln(command.ErrOrStderr(), "Erasures in this cluster do not reach the existing backups. If it replaces their cluster, run 'domicile backup take-over'.")
+			}
+			return reportMissingValues(command.ErrOrStderr(), restored)
 		})
 	flags.register(command)
-	command.Flags().BoolVar(&purgesNewer, "purge-newer", false, "restore although newer backups then lose the personal values that this one lacks")
+	command.Flags().BoolVar(&takesOver, "take-over", false, "this cluster replaces the backup's, so its erasures reach all backups of that one")
+	command.Flags().BoolVar(&takesOver, "purge-newer", false, "")
+	_ = command.Flags().MarkDeprecated("purge-newer", "use --take-over") // the flag exists
 	return command
+}
+
+// reportMissingValues fails if a NOT NULL column lacks a value that was certainly not erased.
+func reportMissingValues(output io.Writer, restored coordinator.Backup) (err error) {
+	for _, region := range restored.Regions {
+		for _, missing := range restored.MissingValues[region] {
+			column := missing.Column
+			if missing.IsNotNull {
+				column += " (NOT NULL)"
+			}
+			fmt.Fprintf(output, "warning: %d values of %s in %s are restored as NULL: an earlier release removed them from the backup when they were erased, overwritten or deleted\n",
+				missing.Count, column, region)
+			if missing.IsNotNull && missing.UnerasedCount > 0 {
+				err = errors.Join(err, fmt.Errorf("all rows are restored, but %s lacks %d values in %s whose subject was not erased", column, missing.UnerasedCount, region))
+			}
+		}
+	}
+	return err
 }

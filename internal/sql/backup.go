@@ -22,6 +22,9 @@ const (
 	LineageRelation txn.RelationID = 35
 )
 
+// FirstBackupTableField is the field of a row of BackupRelation from which it lists the names of the backup's tables.
+const FirstBackupTableField = 5
+
 // BackupFunction is the eval.GatewayCall.Function of domicile.backup_command.
 const BackupFunction = "backup_command"
 
@@ -43,6 +46,7 @@ var (
 var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine(BackupFunction, value.Text, defineInput("request", value.Text)), Run: runBackupCommand},
 	{Definition: defineSystemRoutine("insert_global_row", value.Bytea, keyParameters...), Effects: globalWrite, Run: insertGlobalRow, IsInternal: true},
+	{Definition: defineSystemRoutine("put_global_row", value.Void, keyParameters...), Effects: globalWrite, Run: putGlobalRow, IsInternal: true},
 	{Definition: defineSystemRoutine("delete_global_row", value.Void, keyParameters[0]), Effects: globalWrite, Run: deleteGlobalRow, IsInternal: true},
 	{Definition: defineSystemRoutine("begin_restore", value.Void, restoreParameters[0]), Effects: globalWrite, Run: beginRestore, IsInternal: true},
 	{Definition: defineSystemRoutine("restore_rows", value.Void, restoreParameters...), Effects: plan.Effects{WritesHomed: true}, Run: restoreRows, IsInternal: true},
@@ -73,6 +77,15 @@ func insertGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, err
 		return value.NewBytea(stored), err
 	}
 	return arguments[1], putSystemRow(c, key, row.Row(arguments[1].GetText()))
+}
+
+// NewGlobalPut returns the call that writes stored at key.
+func NewGlobalPut(key txn.Key, stored row.Row) InternalCall {
+	return InternalCall{"CALL domicile.put_global_row($1, $2)", []value.Value{value.NewBytea(key), value.NewBytea(stored)}}
+}
+
+func putGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return value.Null, putSystemRow(c, txn.Key(arguments[0].GetText()), row.Row(arguments[1].GetText()))
 }
 
 // NewGlobalDeletion returns the call that deletes the row at key.

@@ -32,6 +32,10 @@ type Erasure struct {
 	// PurgedAt is 0 in the pending relation.
 	PurgedAt                txn.Time
 	SubjectTable, SubjectID string
+	// The remaining fields identify the subject in backups. Only the pending rows of version 2 programs have them.
+	originalTableID txn.RelationID
+	// reachedKeys is the encoded list of the partition prefixes that the erasure has cleared.
+	reachedKeys string
 }
 
 // NewPendingErasureSpan returns the erasures of home that are not purged yet, oldest first.
@@ -41,31 +45,26 @@ func NewPendingErasureSpan(home txn.Home) txn.Span {
 
 // DecodeErasure decodes a row of either relation.
 func DecodeErasure(stored row.Row) Erasure {
-	var fields [5]row.Field
-	for i := range fields {
+	var fields [7]row.Field
+	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
 	return Erasure{
 		AcknowledgedAt: txn.Time(fields[1].Int), PurgedAt: txn.Time(fields[2].Int),
 		SubjectTable: string(fields[3].Bytes), SubjectID: string(fields[4].Bytes),
+		originalTableID: txn.RelationID(fields[5].Int), reachedKeys: string(fields[6].Bytes),
 	}
 }
 
 // putRow writes e. The row starts with the expiry, which matters only in the purged relation.
 func (e Erasure) putRow(c *eval.Context, home txn.Home, relation txn.RelationID) error {
 	key := txn.NewKey(home, relation).AppendInt(int64(e.AcknowledgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
-	return putSystemRow(c, key, row.Row{}.AppendInt(int64(e.PurgedAt.Add(PurgedErasureRetention))).
-		AppendInt(int64(e.AcknowledgedAt)).AppendInt(int64(e.PurgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID))
-}
-
-// recordErasure lists an erasure that has succeeded. Home world holds no personal value and has no gateway.
-func recordErasure(c *eval.Context, subject *catalog.Table, homeName, id value.Value) error {
-	home, _ := c.LookupHome(homeName.GetText())
-	if home == c.GetWorld() {
-		return nil
+	stored := row.Row{}.AppendInt(int64(e.PurgedAt.Add(PurgedErasureRetention))).
+		AppendInt(int64(e.AcknowledgedAt)).AppendInt(int64(e.PurgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
+	if relation == pendingErasureRelation && !c.IsVersion1 {
+		stored = stored.AppendInt(int64(e.originalTableID)).AppendString(e.reachedKeys)
 	}
-	erasure := Erasure{AcknowledgedAt: c.Now, SubjectTable: formatRoutineName(subject.Schema, subject.Name), SubjectID: id.FormatText(time.UTC)}
-	return erasure.putRow(c, home, pendingErasureRelation)
+	return putSystemRow(c, key, stored)
 }
 
 // NewPurgeReport returns the call that marks the pending erasures at keys as purged.

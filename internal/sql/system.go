@@ -3,13 +3,9 @@ package sql
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
-	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -41,18 +37,4 @@ func defineSystemRoutine(name string, result value.Kind, parameters ...catalog.P
 
 func defineInput(name string, kind value.Kind) catalog.Parameter {
 	return catalog.Parameter{Name: name, Mode: catalog.In, Type: value.NewType(kind)}
-}
-
-func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if arguments[0].IsNull() {
-		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
-	}
-	subject, err := c.Catalog.ResolveTable(parser.SplitQualifiedName(arguments[0].GetText()))
-	if err != nil {
-		return value.Null, err
-	}
-	if err := table.Erase(c, c.Catalog, subject, arguments[1], arguments[2]); err != nil {
-		return value.Null, err
-	}
-	return value.Null, recordErasure(c, subject, arguments[1], arguments[2])
 }

@@ -211,17 +211,16 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 
 	update := s.personal.NewUpdate(number)
 	var value codec.Writer
-	var deadKeys []txn.Key
 	// In key order the reads of the previous rows share blocks, and a subject's values get adjacent slots.
 	for _, index := range lsm.SortKeys(len(checkpoint.Rows), func(index int) []byte { return checkpoint.Rows[index].Key }) {
 		changed := &checkpoint.Rows[index]
 		var locator personal.Locator
 		var err error
 		if update.MayHaveEntry(changed.Key) {
-			var previous Version
-			if previous, locator, err = s.readRow(changed.Key); len(s.watchers) > 0 && losesValue(previous.Row, changed.Row) {
-				deadKeys = append(deadKeys, changed.Key)
-			}
+			_, locator, err = s.readRow(changed.Key)
+		}
+		if err == nil && locator != (personal.Locator{}) {
+			err = s.keepReplacedValues(changed)
 		}
 		if err == nil {
 			_, locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, locator)
@@ -245,7 +244,7 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	}
 	s.checkpointNumber = number
 	for _, watcher := range s.watchers {
-		watcher.recordCheckpoint(checkpoint.Rows, deadKeys)
+		watcher.recordCheckpoint(checkpoint.Rows)
 	}
 	return update.Finish()
 }

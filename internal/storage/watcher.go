@@ -6,12 +6,15 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // maxWatchedKeyCount bounds the keys that a Watcher holds.
 const maxWatchedKeyCount = 1 << 21
+
+// maxReplacedBytes bounds the personal values that a Watcher holds.
+const maxReplacedBytes = 256 << 20
 
 // ErrTooManyChanges is returned by Watcher.TakeKeys if keys were lost.
 var ErrTooManyChanges = errors.New("too many rows have changed")
@@ -19,8 +22,8 @@ var ErrTooManyChanges = errors.New("too many rows have changed")
 // WatchOptions selects the changes that a Watcher collects.
 type WatchOptions struct {
 	Homes txn.HomeSet
-	// IsDeadValuesOnly selects only the rows that lose a personal value.
-	IsDeadValuesOnly bool
+	// KeepsReplacedValues collects the personal values that checkpoints remove, instead of keys.
+	KeepsReplacedValues bool
 	// KeepsSnapshot enables Watcher.ScanSnapshot.
 	KeepsSnapshot bool
 }
@@ -37,6 +40,9 @@ type Watcher struct {
 	// keys is nil after an overflow.
 	keys            map[string]struct{}
 	checkpointCount int
+	// replacedValues is by key, and is nil after an overflow.
+	replacedValues map[string]personal.Values
+	replacedBytes  int
 }
 
 // Watch returns a Watcher of the checkpoints after the current one. The caller must close it.
@@ -47,7 +53,7 @@ func (s *ReplaceableStore) Watch(options WatchOptions) (*Watcher, error) {
 	}
 	store.checkpointMutex.Lock()
 	defer store.checkpointMutex.Unlock()
-	w := &Watcher{owner: s, store: store, options: options, keys: map[string]struct{}{}}
+	w := &Watcher{owner: s, store: store, options: options, keys: map[string]struct{}{}, replacedValues: map[string]personal.Values{}}
 	if options.KeepsSnapshot {
 		var err error
 		if w.snapshot, err = store.OpenSnapshot(); err != nil {
@@ -58,36 +64,60 @@ func (s *ReplaceableStore) Watch(options WatchOptions) (*Watcher, error) {
 	return w, nil
 }
 
-// losesValue reports whether next lacks a reference of previous.
-func losesValue(previous, next row.Row) bool {
-	for reference := range previous.IterateReferences() {
-		if !next.RefersTo(reference) {
-			return true
+// keepReplacedValues gives the watchers that want them the stored values of changed.Key that changed lacks.
+func (s *Store) keepReplacedValues(changed *KeyVersion) error {
+	for _, w := range s.watchers {
+		if !w.options.KeepsReplacedValues {
+			continue
 		}
+		previous, err := s.readVersion(changed.Key)
+		if err != nil {
+			return err
+		}
+		w.mutex.Lock()
+		for reference, value := range previous.Personal.All() {
+			if _, isKept := changed.Personal.Find(reference); w.replacedValues != nil && (!isKept || !changed.Row.RefersTo(reference)) {
+				added := personal.Values{}.Append(reference, value)
+				w.replacedValues[string(changed.Key)] = append(w.replacedValues[string(changed.Key)], added...)
+				w.replacedBytes += len(added)
+			}
+		}
+		if w.replacedBytes > maxReplacedBytes {
+			w.replacedValues = nil
+		}
+		w.mutex.Unlock()
 	}
-	return false
+	return nil
 }
 
-// recordCheckpoint is called once the rows are readable. deadKeys is those that have lost a personal value.
-func (w *Watcher) recordCheckpoint(rows []KeyVersion, deadKeys []txn.Key) {
+// ListReplacedKeys returns the keys for which TakeReplacedValues has a result, in order.
+func (w *Watcher) ListReplacedKeys() ([]txn.Key, error) {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	return sortWatchedKeys(w.replacedValues)
+}
+
+// TakeReplacedValues returns the values that checkpoints have removed from the row at key, or are about to, and forgets them.
+func (w *Watcher) TakeReplacedValues(key txn.Key) personal.Values {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	values := w.replacedValues[string(key)]
+	delete(w.replacedValues, string(key))
+	w.replacedBytes -= len(values)
+	return values
+}
+
+// recordCheckpoint is called once the rows are readable.
+func (w *Watcher) recordCheckpoint(rows []KeyVersion) {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	w.checkpointCount++
-	addKey := func(key txn.Key) {
+	for i := 0; i < len(rows) && w.keys != nil && !w.options.KeepsReplacedValues; i++ {
 		if len(w.keys) == maxWatchedKeyCount {
 			w.keys = nil
-		} else if w.keys != nil && w.options.Homes.Contains(key.GetHome()) {
-			w.keys[string(key)] = struct{}{}
+		} else if w.options.Homes.Contains(rows[i].Key.GetHome()) {
+			w.keys[string(rows[i].Key)] = struct{}{}
 		}
-	}
-	if w.options.IsDeadValuesOnly {
-		for _, key := range deadKeys {
-			addKey(key)
-		}
-		return
-	}
-	for i := range rows {
-		addKey(rows[i].Key)
 	}
 }
 
@@ -104,6 +134,10 @@ func (w *Watcher) TakeKeys() ([]txn.Key, error) {
 	collected := w.keys
 	w.keys = map[string]struct{}{}
 	w.mutex.Unlock()
+	return sortWatchedKeys(collected)
+}
+
+func sortWatchedKeys[T any](collected map[string]T) ([]txn.Key, error) {
 	if collected == nil {
 		return nil, ErrTooManyChanges
 	}
@@ -124,12 +158,6 @@ func (w *Watcher) Get(key txn.Key) (Version, error) {
 		err = w.owner.classifyError(err)
 	}
 	return version, err
-}
-
-// GetRow returns the row at key in the newest checkpoint, or nil.
-func (w *Watcher) GetRow(key txn.Key) (row.Row, error) {
-	version, _, err := w.store.readRow(key)
-	return version.Row, err
 }
 
 // ScanSnapshot returns the first rows of span as they were when w was created, without personal values.

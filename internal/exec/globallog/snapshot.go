@@ -19,6 +19,9 @@ type Snapshot struct {
 	modifiedAt map[txn.RelationID]txn.Position
 }
 
+// NewEmptySnapshot returns a Snapshot without rows.
+func NewEmptySnapshot() *Snapshot { return &Snapshot{rows: new(btree.Map[string, row.Row])} }
+
 // NewHomedAccessError returns the error of a global transaction that touches a homed table.
 func NewHomedAccessError() error {
 	return sqlerr.New(sqlerr.FeatureNotSupported, "a transaction that runs DDL or writes a global table cannot touch a homed table").

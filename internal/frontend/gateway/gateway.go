@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"context"
 	"log/slog"
 	"math/rand/v2"
 	"sync"
@@ -33,6 +34,9 @@ type Config struct {
 	Purge *purge.Tracker
 	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
 	RunBackupCommand func(request string) (string, error)
+	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must
+	// be set before the Gateway is used.
+	RecordErasures func(ctx context.Context, span txn.Span, position txn.Position) error
 	// Stopped is closed when Runner stops.
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".

@@ -84,6 +84,11 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			footprint, leaveGate = footprintState{}, func() {}
 		default:
 			s.observe(outcome.Position)
+			if guess.erases && outcome.Status == shard.StatusCommitted {
+				if err := s.recordErasures(&request.Record.Footprint, outcome); err != nil {
+					return nil, err
+				}
+			}
 			return s.finishWrite(t, outcome, guess.recorder)
 		}
 	}

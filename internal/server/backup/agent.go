@@ -3,7 +3,8 @@
 //
 // The nodes of one zone of each region write that region's rows at one position (export.go). A restore writes
 // them to a new cluster as transactions (import.go), so it does not depend on the number of nodes. The cluster
-// lists its backups in home Global (registry.go), and every node removes dead values from them (purger.go).
+// lists its backups in home Global (registry.go). An erasure enters the ledger of each before it is acknowledged
+// (ledger.go), and every node then removes the erased values from them (purger.go).
 package backup
 
 import (
@@ -15,6 +16,9 @@ import (
 	"sync"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -43,6 +47,7 @@ type Config struct {
 	Store    *storage.ReplaceableStore
 	Runner   *executor.Runner
 	Gateway  *gateway.Gateway
+	Send     message.Sender
 	Logger   *slog.Logger
 }
 
@@ -56,12 +61,20 @@ type Agent struct {
 	// segmentMutex is held from reading personal values until the segment with them has its name. So the
 	// listing that a purge takes under it has every value that this node has read before.
 	segmentMutex sync.Mutex
+	// runningExport is guarded by segmentMutex, and may be nil.
+	runningExport  *export
+	ledgers        ledgerWriters
+	recordRequests errgroup.Group
+	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel that the reply closes.
+	awaitedReplies sync.Map
 }
 
 // NewAgent returns an Agent. The caller must call Run.
 func NewAgent(config Config) *Agent {
 	a := &Agent{Config: config, region: config.Topology.GetLocation(config.Self).Region}
 	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
+	a.ledgers.writers = map[registration]*archive.LedgerWriter{}
+	a.recordRequests.SetLimit(maxRecordRequestCount)
 	return a
 }
 
@@ -96,6 +109,8 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = a.createBackup(request)
 	case Register:
 		response.Token, err = a.registerBackup(request.Name, request.ID)
+	case TakeOver:
+		response.Token, err = a.takeOverBackups()
 	case Unregister:
 		err = a.unregisterBackup(request.Name, request.ID)
 	case Complete:
@@ -169,6 +184,9 @@ func (a *Agent) listBackups() (Response, error) {
 	}
 	for name, entry := range listRegistrations(global) {
 		response.Registered[name] = entry.id
+		if entry.isReadOnly {
+			response.ReadOnly = append(response.ReadOnly, name)
+		}
 	}
 	names, err := a.directory.ListNames()
 	if err != nil {

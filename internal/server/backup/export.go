@@ -2,9 +2,11 @@ package backup
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -33,28 +35,32 @@ var errSealNotReached = fmt.Errorf("this node has not executed and checkpointed 
 // export writes this node's rows as of one seal, however long that takes. It opens a snapshot of the
 // checkpoint before the seal is chosen. Once the seal is checkpointed too, it reads the rows that have changed
 // since, at the seal, and from then on needs no old version in memory. The backup is the snapshot with those rows.
-//
-// Personal values come from the newest checkpoint. One that has left it would have to be purged from the backup anyway.
 type export struct {
 	*Agent
 	job   *job
 	homes txn.HomeSet
 	// part numbers the nodes of the zone. The first also writes the home Global.
-	part            int
-	watcher         *storage.Watcher
+	part    int
+	watcher *storage.Watcher
+	// replaced keeps the personal values that checkpoints remove after the snapshot.
+	replaced        *storage.Watcher
 	releaseSnapshot func()
 	minSeal, seal   txn.Seal
 
 	backup  *archive.Backup
 	global  *globallog.Snapshot
 	catalog *catalog.Catalog
-	// changed is the rows at seal of the keys that may differ in the snapshot, in order. An absent one has a nil Row.
-	changed []archive.Row
 	// queued is the rows of the next segments, without their values.
 	queued      []archive.Row
 	queuedBytes int
 	startedAt   time.Time
-	segments    []archive.Segment
+
+	// The remaining fields are guarded by segmentMutex.
+	segments           []archive.Segment
+	hasCapturedChanges bool
+	// The snapshot's rows through writtenThrough, and those at writtenKeys, need not be written any more.
+	writtenThrough txn.Key
+	writtenKeys    map[string]bool
 }
 
 func listParts(agents []*Agent) (parts []Part) {
@@ -101,7 +107,12 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 	group, ctx := errgroup.WithContext(ctx)
 	for _, e := range exports {
 		e.job, e.backup, e.seal = j, b, seal
-		group.Go(func() error { return e.run(ctx) })
+		group.Go(func() error {
+			err := e.run(ctx)
+			e.stopFlushes()
+			// A flush that fails cancels the job.
+			return cmp.Or(err, context.Cause(ctx))
+		})
 	}
 	err := group.Wait()
 	for _, e := range exports {
@@ -111,7 +122,7 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 }
 
 func (a *Agent) newExport() *export {
-	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index}
+	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index, writtenKeys: map[string]bool{}}
 	if a.region == 0 {
 		e.homes = e.homes.With(a.Topology.GetWorld())
 	}
@@ -121,12 +132,36 @@ func (a *Agent) newExport() *export {
 }
 
 func (e *export) release() {
-	if e.releaseSnapshot(); e.watcher != nil {
-		e.watcher.Close()
+	e.releaseSnapshot()
+	e.stopFlushes()
+	for _, watcher := range []*storage.Watcher{e.watcher, e.replaced} {
+		if watcher != nil {
+			watcher.Close()
+		}
+	}
+}
+
+// stopFlushes keeps the purge from writing further segments for e.
+func (e *export) stopFlushes() {
+	e.segmentMutex.Lock()
+	defer e.segmentMutex.Unlock()
+	if e.runningExport == e {
+		e.runningExport = nil
 	}
 }
 
 func (e *export) openSnapshot(token txn.Position) (err error) {
+	e.segmentMutex.Lock()
+	e.runningExport = cmp.Or(e.runningExport, e)
+	isRunning := e.runningExport == e
+	e.segmentMutex.Unlock()
+	if !isRunning {
+		return errors.New("this node is writing another backup")
+	}
+	e.replaced, err = e.Store.Watch(storage.WatchOptions{KeepsReplacedValues: true})
+	if err != nil {
+		return err
+	}
 	if e.watcher, err = e.Store.Watch(storage.WatchOptions{Homes: e.homes, KeepsSnapshot: true}); err != nil {
 		return err
 	}
@@ -195,55 +230,72 @@ func (e *export) captureChanges(ctx context.Context) (err error) {
 	}
 	e.watcher.StopCollecting()
 	keys, err := e.watcher.TakeKeys()
-	for len(keys) > 0 && err == nil {
-		count := min(len(keys), readsPerLock)
-		e.Runner.View(func(x *executor.Executor) { err = e.readChangedRows(x, keys[:count]) })
-		keys = keys[count:]
+	if err != nil {
+		return err
+	}
+	keys = slices.DeleteFunc(keys, func(key txn.Key) bool { return !sql.IsBackedUp(e.catalog, key.GetRelation()) })
+	var changed []archive.Row
+	for chunk := range slices.Chunk(keys, readsPerLock) {
+		e.Runner.View(func(x *executor.Executor) { changed, err = e.appendRowsAtSeal(changed, x, chunk) })
+		if err != nil {
+			return err
+		}
+	}
+	e.segmentMutex.Lock()
+	defer e.segmentMutex.Unlock()
+	for _, key := range keys {
+		e.writtenKeys[string(key)] = true
+	}
+	if err := e.writeCatalogLocked(); err != nil {
+		return err
+	}
+	e.hasCapturedChanges = true
+	e.job.rowCount.Add(int64(len(changed)))
+	return e.writeRowsLocked(changed)
+}
+
+func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys []txn.Key) ([]archive.Row, error) {
+	for _, key := range keys {
+		result, _ := x.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: e.seal.GetLastPosition(), WithPersonal: key.GetHome() == e.region, Limit: 1})
+		if result.Status != shard.ReadServed {
+			return nil, errors.New("this node can no longer read at the backup's position")
+		}
+		if len(result.Rows) > 0 && len(result.Rows[0].Row) > 0 {
+			rows = append(rows, archive.Row{Key: key, Row: bytes.Clone(result.Rows[0].Row), Values: bytes.Clone(result.Rows[0].Personal)})
+		}
+	}
+	return rows, nil
+}
+
+// writeCatalogLocked writes the same bytes on every node.
+func (e *export) writeCatalogLocked() error {
+	builder := e.backup.NewCatalog(e.seal)
+	err := e.global.Scan(txn.NewPrefixSpan(txn.NewKey(txn.Global, catalog.RelationID)), 0, func(key txn.Key, stored row.Row) (bool, error) {
+		builder.Add(archive.Row{Key: key, Row: stored})
+		return true, nil
+	})
+	if err == nil {
+		_, err = builder.Write(e.Self)
 	}
 	return err
 }
 
-func (e *export) readChangedRows(x *executor.Executor, keys []txn.Key) error {
-	for _, key := range keys {
-		if !sql.IsBackedUp(e.catalog, key.GetRelation()) {
-			continue
-		}
-		result, _ := x.TryRead(&shard.ReadRequest{Span: txn.Span{Start: key}, Position: e.seal.GetLastPosition(), Limit: 1})
-		if result.Status != shard.ReadServed {
-			return errors.New("this node can no longer read at the backup's position")
-		}
-		found := archive.Row{Key: key}
-		if len(result.Rows) > 0 {
-			found.Row = bytes.Clone(result.Rows[0].Row)
-		}
-		e.changed = append(e.changed, found)
-	}
-	return nil
-}
-
-// exportHome merges the snapshot with the changed rows.
+// exportHome writes the rows of the snapshot.
 func (e *export) exportHome(ctx context.Context, home txn.Home) error {
-	for span := getHomeSpan(home); !span.IsEmpty(); {
+	for span := getHomeSpan(home); ; {
 		page, err := e.watcher.ScanSnapshot(span, scanPageBytes)
 		if err != nil {
 			return err
+		} else if len(page) == 0 {
+			return e.writeQueuedRows()
 		}
-		if span.Start = span.End; len(page) > 0 {
-			span.Start = page[len(page)-1].Key.GetSuccessor()
-		}
-		for len(page) > 0 || len(e.changed) > 0 && bytes.Compare(e.changed[0].Key, span.Start) < 0 {
-			var next archive.Row
-			if len(e.changed) == 0 || len(page) > 0 && bytes.Compare(page[0].Key, e.changed[0].Key) < 0 {
-				next, page = archive.Row{Key: page[0].Key, Row: page[0].Row}, page[1:]
-			} else if next, e.changed = e.changed[0], e.changed[1:]; len(page) > 0 && bytes.Equal(page[0].Key, next.Key) {
-				page = page[1:]
-			}
-			if err := e.addRow(ctx, next); err != nil {
+		for _, stored := range page {
+			if err := e.addRow(ctx, archive.Row{Key: stored.Key, Row: stored.Row}); err != nil {
 				return err
 			}
 		}
+		span.Start = page[len(page)-1].Key.GetSuccessor()
 	}
-	return e.writeQueuedRows()
 }
 
 func (e *export) addRow(ctx context.Context, added archive.Row) error {
@@ -266,35 +318,34 @@ func (e *export) addRow(ctx context.Context, added archive.Row) error {
 	return context.Cause(ctx)
 }
 
-func (e *export) writeQueuedRows() (err error) {
-	for rows := e.queued; len(rows) > 0 && err == nil; {
-		rows, err = e.writeSegment(rows)
+func (e *export) writeQueuedRows() error {
+	if len(e.queued) == 0 {
+		return nil
 	}
+	e.segmentMutex.Lock()
+	defer e.segmentMutex.Unlock()
+	e.writtenThrough = e.queued[len(e.queued)-1].Key
+	err := e.writeRowsLocked(slices.DeleteFunc(e.queued, func(queued archive.Row) bool { return e.writtenKeys[string(queued.Key)] }))
 	e.queued, e.queuedBytes = e.queued[:0], 0
 	return err
 }
 
-// writeSegment returns the rows that did not fit.
-func (e *export) writeSegment(rows []archive.Row) ([]archive.Row, error) {
-	e.segmentMutex.Lock()
-	defer e.segmentMutex.Unlock()
-	builder := e.backup.NewSegment(e.part, len(e.segments), e.seal)
-	for ; len(rows) > 0 && builder.CountBytes() < targetSegmentBytes; rows = rows[1:] {
-		next := rows[0]
-		if next.Key.GetHome() == e.region && next.Row.HasReference() {
-			current, err := e.watcher.Get(next.Key)
-			if err != nil {
-				return nil, err
+// writeRowsLocked writes rows, which are in key order, with their personal values.
+func (e *export) writeRowsLocked(rows []archive.Row) error {
+	for len(rows) > 0 {
+		builder, home := e.backup.NewSegment(e.part, len(e.segments), e.seal), rows[0].Key.GetHome()
+		for ; len(rows) > 0 && rows[0].Key.GetHome() == home && builder.CountBytes() < targetSegmentBytes; rows = rows[1:] {
+			next := rows[0]
+			if err := e.addValuesLocked(&next); err != nil {
+				return err
 			}
-			for reference, value := range current.Personal.All() {
-				if next.Row.RefersTo(reference) {
-					next.Values = next.Values.Append(reference, value)
-				}
-			}
+			builder.Add(next)
 		}
-		builder.Add(next)
+		segment, err := builder.Write(e.Self)
+		if err != nil {
+			return err
+		}
+		e.segments = append(e.segments, segment)
 	}
-	segment, err := builder.Write(e.Self)
-	e.segments = append(e.segments, segment)
-	return rows, err
+	return nil
 }

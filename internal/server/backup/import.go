@@ -58,13 +58,6 @@ func visitRows(ctx context.Context, b *archive.Backup, isSelected func(txn.Home)
 
 func isGlobal(home txn.Home) bool { return home == txn.Global }
 
-func verifyBackup(ctx context.Context, j *job, b *archive.Backup) error {
-	return visitRows(ctx, b, func(txn.Home) bool { return true }, func(*archive.Row) error {
-		j.rowCount.Add(1)
-		return nil
-	})
-}
-
 // importer writes rows in batches. It implements table.RestoreTarget.
 type importer struct {
 	*Agent
@@ -151,17 +144,21 @@ func (m *importer) write(ctx context.Context, call sql.InternalCall, values pers
 	}
 }
 
-// loadCatalog returns the catalog of b.
-func (a *Agent) loadCatalog(ctx context.Context, b *archive.Backup) (*catalog.Catalog, error) {
-	empty, _, err := a.loadFreshEra()
+// loadRestoreFilter returns the catalog of b, which must be complete, and the filter of its whole ledger.
+func loadRestoreFilter(b *archive.Backup) (*catalog.Catalog, archive.Filter, error) {
+	manifest, err := b.ReadManifest()
 	if err != nil {
-		return nil, err
+		return nil, archive.Filter{}, err
 	}
-	store := workspace.NewBuffer(empty)
-	if err := visitRows(ctx, b, isGlobal, func(found *archive.Row) error { return store.Put(found.Key, found.Row) }); err != nil {
-		return nil, err
+	subjects, err := newErasedSubjects(b)
+	if err != nil {
+		return nil, archive.Filter{}, err
 	}
-	return catalog.Load(store)
+	for _, segment := range manifest.Segments {
+		subjects.segmentNames = append(subjects.segmentNames, segment.Name)
+	}
+	_, err = subjects.readLedger(b)
+	return subjects.catalog, subjects.newFilter(b), err
 }
 
 // importRows writes the rows of the region's home, and those of home world if b has them. Only this region
@@ -170,7 +167,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	if regions := a.Topology.GetRegionNames(); !slices.Equal(b.Regions, regions) {
 		return fmt.Errorf("the backup has the regions %v, and the cluster %v", b.Regions, regions)
 	}
-	c, err := a.loadCatalog(ctx, b)
+	c, filter, err := loadRestoreFilter(b)
 	if err != nil {
 		return err
 	}
@@ -180,6 +177,11 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		if err := m.prepareBatch(ctx, found.Key.GetHome()); err != nil {
 			return err
 		}
+		if isErased, err := filter.IsRowErased(found); err != nil {
+			return err
+		} else if isErased {
+			found.Values = nil
+		}
 		m.values = append(m.values, found.Values...)
 		return restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m)
 	}))
@@ -188,9 +190,9 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.
 func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup) error {
 	var finalWrites []workspace.Write
-	for _, name := range slices.Sorted(maps.Keys(j.request.Adopted)) {
-		adopted := registration{name: name, id: j.request.Adopted[name], restoredAt: j.request.Token.GetSeal()}
-		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: adopted.encode()})
+	for _, name := range slices.Sorted(maps.Keys(j.request.Inherited)) {
+		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: j.request.Token.GetSeal(), isReadOnly: !j.request.TakesOver}
+		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})
 	}
 	m, batchCtx := a.newImporter(ctx, j)
 	err := m.finishBatches(batchCtx, visitRows(batchCtx, b, isGlobal, func(found *archive.Row) error {

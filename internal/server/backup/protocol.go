@@ -8,7 +8,7 @@ import (
 )
 
 // ProtocolVersion is the version of Request and Response.
-const ProtocolVersion = 1
+const ProtocolVersion = 2
 
 // Command names one step of a backup or a restore.
 type Command string
@@ -29,6 +29,8 @@ const (
 	Delete Command = "delete"
 	// Unregister undoes Register.
 	Unregister Command = "unregister"
+	// TakeOver puts the inherited backups under the cluster's purge, and returns Response.Token.
+	TakeOver Command = "take_over"
 	// BeginRestore reserves the empty cluster for the restore JobID, and returns Response.Token.
 	BeginRestore Command = "begin_restore"
 	// AwaitToken waits until the region serves the catalog at Token.
@@ -49,7 +51,7 @@ const (
 	Verify Command = "verify"
 	// Import writes the region's rows to the cluster.
 	Import Command = "import"
-	// EndRestore writes the global rows, installs the catalog and registers Adopted.
+	// EndRestore writes the global rows, installs the catalog and registers Inherited.
 	EndRestore Command = "end_restore"
 )
 
@@ -67,8 +69,9 @@ type Request struct {
 	Segments []archive.Segment
 	// MaxRowsPerSecond limits Export, unless it is 0.
 	MaxRowsPerSecond int
-	// Adopted maps names to IDs.
-	Adopted map[string]string
+	// Inherited maps the names of the earlier cluster's backups to their IDs. They are read-only unless TakesOver is set.
+	Inherited map[string]string
+	TakesOver bool
 }
 
 // Response is the result of domicile.backup_command, as JSON. It holds no personal value.
@@ -81,12 +84,15 @@ type Response struct {
 	RowCount int64
 	// Segments is set once an Export is done.
 	Segments []archive.Segment
+	// MissingValues is set once a Verify is done.
+	MissingValues []MissingValues
 
 	Backups []Summary
 	// DirectoryError says why the region's backup directory cannot be listed, or is "".
 	DirectoryError string
-	// Registered maps the names of the backups that the cluster purges to their IDs.
+	// Registered maps the names of the backups that the cluster knows to their IDs. It purges all but those in ReadOnly.
 	Registered map[string]string
+	ReadOnly   []string
 	// CatalogError says why the cluster cannot take a restore, or is "".
 	CatalogError string
 	// Region and Regions are the node's and the cluster's.
@@ -104,4 +110,13 @@ type Summary struct {
 	RowCount, ByteCount int64
 	// Error says why it cannot be restored, as far as its header and manifest show, or is "".
 	Error string
+}
+
+// MissingValues counts the values of one column that a backup lacks, although its ledger has no erasure of them.
+// A cluster that wrote format version 1 kept no ledger, and removed overwritten and deleted values too.
+type MissingValues struct {
+	Column    string
+	IsNotNull bool
+	// UnerasedCount is the part of Count that no erasure can explain.
+	Count, UnerasedCount int64
 }

@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -21,16 +22,15 @@ const (
 	passesPerDeadline = 50
 	// abandonedSegmentAge is when the unfinished segment of a node that is down is deleted by another.
 	abandonedSegmentAge = time.Minute
-	checkpointTimeout   = time.Minute
 )
 
-// purger removes from the registered backups the values of this node's buckets that its checkpoint no longer
-// has. It tests every value of a segment when it first sees it, and later only the rows that checkpoints
-// report. It stores nothing, and the replicas of a bucket do the same work, so none is essential.
+var errBackupRunning = errors.New("the backup has yet to write rows that the purge needs")
+
+// purger removes from the registered backups the values of this node's buckets whose subject a ledger lists. It
+// tests every row of a segment when it first sees it, and later only those of newly erased subjects. It stores
+// nothing on the node, and the replicas of a bucket do the same work, so none is essential.
 type purger struct {
-	agent *Agent
-	// watcher is nil while no backup is registered.
-	watcher *storage.Watcher
+	agent   *Agent
 	backups map[registration]*backupState
 
 	mutex sync.Mutex
@@ -41,11 +41,14 @@ type purger struct {
 
 // backupState is what a purger knows of one backup. Discarding it only causes a full test.
 type backupState struct {
-	// isStored is set once the checkpoint is at least as new as the backup, so that what it lacks is dead.
-	isStored bool
+	// subjects is nil until the backup has its catalog.
+	subjects *erasedSubjects
 	indexes  map[string]archive.SegmentIndex
 	// segments is nil until the backup is complete.
 	segments []archive.Segment
+	// ownerMark is the last mark of a read-only backup, and ownerSeenAt when this node saw it change.
+	ownerMark   time.Time
+	ownerSeenAt txn.Time
 	// loggedError is the last that was logged.
 	loggedError string
 }
@@ -76,53 +79,50 @@ func (a *Agent) ListPendingBackups(startedAt txn.Time) (names []string) {
 }
 
 func (p *purger) run(ctx context.Context) {
-	defer p.closeWatcher()
+	p.backups = map[registration]*backupState{}
 	for pause := time.Duration(0); sleep(ctx, pause) == nil; {
-		if err := p.runPass(ctx); err != nil && ctx.Err() == nil {
-			p.agent.Logger.Warn("failed to purge the backups", "error", err)
-		}
+		p.runPass(ctx)
 		if pause = time.Duration(p.agent.Deadline) / passesPerDeadline; len(p.backups) == 0 {
 			pause = min(pause, purge.TickInterval)
 		}
 	}
 }
 
-func (p *purger) closeWatcher() {
-	if p.watcher != nil {
-		p.watcher.Close()
-	}
-	p.watcher, p.backups = nil, nil
-}
-
-func (p *purger) runPass(ctx context.Context) error {
+func (p *purger) runPass(ctx context.Context) {
 	a := p.agent
 	// A backup that is registered in a later era than this has a position above every erasure that point covers.
 	var point purge.Point
+	var frontier txn.Seal
 	var registrations map[string]registration
 	a.Runner.View(func(x *executor.Executor) {
-		if global := x.GetGlobalSnapshot(x.GetFrontier(a.region).Era); global != nil && x.IsCaughtUp() {
+		frontier = x.GetFrontier(a.region)
+		if global := x.GetGlobalSnapshot(frontier.Era); global != nil && x.IsCaughtUp() {
 			point, registrations = x.GetPurgePoint().Intersect(x.GetDroppedPurgePoint()), listRegistrations(global)
 		}
 	})
 	if registrations == nil {
-		return nil
+		return
 	}
 	p.publishRegistrations(registrations, point)
-	if len(registrations) == 0 {
-		p.closeWatcher()
-		return nil
-	}
-	keys, err := p.takeDeadKeys()
-	if err != nil {
-		return err
-	}
+	a.ledgers.dropUnregistered(registrations)
 	maps.DeleteFunc(p.backups, func(entry registration, _ *backupState) bool { return registrations[entry.name] != entry })
+	if len(registrations) == 0 {
+		return
+	}
+	// Without these rows, the erasures that the ledgers have already are purged all the same.
+	pending, readErr := a.Gateway.ReadPendingErasures(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
 	for name, entry := range registrations {
 		if p.backups[entry] == nil {
 			p.backups[entry] = &backupState{}
 		}
 		state := p.backups[entry]
-		if err := p.purgeBackup(ctx, entry, state, keys); err == nil {
+		err := errors.Join(readErr, a.useBackup(&Request{Name: name, ID: entry.id}, func(b *archive.Backup) error {
+			if entry.isReadOnly {
+				return p.checkOwnerRuns(b, state, pending)
+			}
+			return p.purgeBackup(ctx, b, entry, state, pending)
+		}))
+		if err == nil {
 			p.mutex.Lock()
 			p.points[name], state.loggedError = point, ""
 			p.mutex.Unlock()
@@ -131,7 +131,6 @@ func (p *purger) runPass(ctx context.Context) error {
 			a.Logger.Warn("cannot purge a backup, so no later erasure is reported as purged", "backup", name, "error", err)
 		}
 	}
-	return nil
 }
 
 // publishRegistrations starts each new backup at the previous listedPoint.
@@ -148,53 +147,74 @@ func (p *purger) publishRegistrations(registrations map[string]registration, poi
 	p.listedPoint, p.points = point, points
 }
 
-// takeDeadKeys returns the rows that have lost a value since the previous call. If those are unknown, it
-// forgets all backups instead.
-func (p *purger) takeDeadKeys() (keys []txn.Key, err error) {
-	a := p.agent
-	if p.watcher != nil && p.watcher.IsCurrent(a.Store) {
-		if keys, err = p.watcher.TakeKeys(); err == nil {
-			return keys, nil
-		}
-	}
-	p.closeWatcher()
-	p.watcher, err = a.Store.Watch(storage.WatchOptions{Homes: txn.NewHomeSet(a.region), IsDeadValuesOnly: true})
-	p.backups = map[registration]*backupState{}
-	return nil, err
-}
-
-func (p *purger) purgeBackup(ctx context.Context, entry registration, state *backupState, keys []txn.Key) error {
-	// A segment keeps its index only if keys are applied to it.
-	indexes := state.indexes
-	state.indexes = map[string]archive.SegmentIndex{}
-	b, err := p.agent.directory.Open(entry.name, entry.id)
+// checkOwnerRuns fails if one of pending may have to leave b, which is read-only. It need not if the cluster that
+// owns b has run since, because this cluster is then a drill and not its successor.
+func (p *purger) checkOwnerRuns(b *archive.Backup, state *backupState, pending []storage.KeyVersion) error {
+	mark, err := b.ReadOwnerMark()
 	if err != nil {
 		return err
 	}
-	defer b.Close()
+	if !state.ownerMark.IsZero() && !mark.Equal(state.ownerMark) {
+		state.ownerSeenAt = executor.ReadClock()
+	}
+	state.ownerMark = mark
+	if slices.ContainsFunc(pending, func(erasure storage.KeyVersion) bool { return erasure.Position.Time >= state.ownerSeenAt }) {
+		return errors.New("its cluster does not run; if this cluster replaces that one, run 'domicile backup take-over'")
+	}
+	return nil
+}
+
+func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry registration, state *backupState, pending []storage.KeyVersion) error {
+	_ = b.MarkOwned() // without it, only a drill's purged_at waits
 	var failure error
 	if state.segments == nil {
 		manifest, err := b.ReadManifest()
-		if state.segments = manifest.Segments; !errors.Is(err, archive.ErrIncomplete) {
+		state.segments = manifest.Segments
+		if !errors.Is(err, archive.ErrIncomplete) {
 			failure = err
 		}
 	}
-	names, err := p.listSegmentNames(b)
+	names, isFlushed, err := p.listSegmentNames(b)
 	if err != nil {
 		return err
+	} else if !isFlushed {
+		failure = errBackupRunning
+	}
+	if len(names) == 0 && state.segments == nil {
+		// The catalog file may be missing until the first segment exists.
+		return failure
+	}
+	// A segment keeps its index only if the added subjects are applied to it.
+	indexes := state.indexes
+	state.indexes = map[string]archive.SegmentIndex{}
+	filter, added, err := p.updateFilter(b, entry, state, pending)
+	if err != nil {
+		state.subjects = nil
+		return err
+	}
+	if s := state.subjects; s != nil {
+		if s.lacksOwnerRow && len(names) > len(s.segmentNames) {
+			s.lacksOwnerRow, indexes = false, nil
+		}
+		s.segmentNames = names
 	}
 	for _, name := range names {
 		index, isKnown := indexes[name]
-		if isKnown {
-			err = b.PurgeKeys(name, index, keys, p.isDead)
-		} else if err = p.awaitStored(ctx, b, name, entry, state); err == nil {
-			index, err = b.PurgeSegment(name, p.isDead)
+		if ctx.Err() != nil {
+			return ctx.Err()
+		} else if isKnown {
+			err = b.PurgeSubjects(name, index, added, filter)
+		} else {
+			index, err = b.PurgeSegment(name, filter)
 		}
 		if err == nil {
 			state.indexes[name] = index
-		} else if failure = err; ctx.Err() != nil || errors.Is(err, context.DeadlineExceeded) {
-			return err
+		} else {
+			failure = err
 		}
+	}
+	if state.segments == nil && state.subjects != nil && state.subjects.lacksOwnerRow {
+		failure = errBackupRunning
 	}
 	for _, segment := range state.segments {
 		if _, isPurged := state.indexes[segment.Name]; !isPurged && failure == nil {
@@ -204,39 +224,58 @@ func (p *purger) purgeBackup(ctx context.Context, entry registration, state *bac
 	return failure
 }
 
-func (p *purger) listSegmentNames(b *archive.Backup) ([]string, error) {
+// updateFilter brings the ledger of b up to date with pending. It returns the filter of this node's buckets, and the
+// subjects that were erased since the previous call.
+func (p *purger) updateFilter(b *archive.Backup, entry registration, state *backupState, pending []storage.KeyVersion) (filter archive.Filter, added []txn.Key, err error) {
+	a := p.agent
+	if state.subjects == nil {
+		state.subjects, err = newErasedSubjects(b)
+	}
+	if errors.Is(err, archive.ErrIncomplete) && !b.HasCatalogFile {
+		// The subjects of its rows are unknown, and it can never be completed or restored.
+		return archive.Filter{
+			ListSubjects: func(found *archive.Row) ([]txn.Key, error) { return []txn.Key{found.Key}, nil },
+			IsErased:     func(txn.Key) bool { return true },
+		}, nil, nil
+	} else if err != nil {
+		return filter, nil, err
+	}
+	s := state.subjects
+	added, err = s.readLedger(b)
+	if err != nil {
+		return filter, nil, err
+	}
+	// A gateway records an erasure before it acknowledges it. These are the ones whose gateway has failed to.
+	unrecorded := slices.DeleteFunc(slices.Clone(pending), func(erasure storage.KeyVersion) bool {
+		decoded := sql.DecodeErasure(erasure.Row)
+		precedesBackup := s.seal.Covers(erasure.Position)
+		if entry.restoredAt != (txn.Seal{}) {
+			// A restored row has lost its position.
+			precedesBackup = entry.restoredAt.Covers(erasure.Position) && decoded.AcknowledgedAt <= s.seal.Time
+		}
+		return precedesBackup || !slices.ContainsFunc(decoded.ListSubjectKeys(s.catalog, a.region), func(key txn.Key) bool { return !s.keys[string(key)] })
+	})
+	if err := a.ledgers.appendErasures(b, entry, unrecorded); err != nil {
+		return filter, nil, err
+	}
+	appended, err := s.readLedger(b)
+	all := s.newFilter(b)
+	return archive.Filter{IsErased: all.IsErased, ListSubjects: func(found *archive.Row) ([]txn.Key, error) {
+		if a.Topology.GetBucketOwner(a.Self, found.Key.GetBucket()) != a.Self {
+			return nil, nil
+		}
+		return all.ListSubjects(found)
+	}}, append(added, appended...), err
+}
+
+// listSegmentNames also reports whether those segments have every value that this node's checkpoint has lost.
+func (p *purger) listSegmentNames(b *archive.Backup) (names []string, isFlushed bool, err error) {
 	a := p.agent
 	a.segmentMutex.Lock()
 	defer a.segmentMutex.Unlock()
-	return b.ListSegmentNames(func(writer txn.NodeID, modifiedAt time.Time) bool {
+	isFlushed = a.flushExportLocked()
+	names, err = b.ListSegmentNames(func(writer txn.NodeID, modifiedAt time.Time) bool {
 		return writer == a.Self || !slices.Contains(a.Topology.ListRegionNodes(a.region), writer) || time.Since(modifiedAt) > abandonedSegmentAge
 	})
-}
-
-// awaitStored sets state.isStored.
-func (p *purger) awaitStored(ctx context.Context, b *archive.Backup, name string, entry registration, state *backupState) (err error) {
-	if state.isStored {
-		return ctx.Err()
-	}
-	seal := entry.restoredAt
-	if seal == (txn.Seal{}) {
-		if seal, err = b.ReadSeal(name); err != nil {
-			return err
-		}
-	}
-	ctx, cancel := context.WithTimeout(ctx, checkpointTimeout)
-	defer cancel()
-	err = p.agent.awaitCheckpoint(ctx, p.watcher, txn.NewHomeSet(p.agent.region), seal)
-	state.isStored = err == nil
-	return err
-}
-
-// isDead is an archive.DeathTest. It leaves the buckets of other nodes to those.
-func (p *purger) isDead(key txn.Key, reference txn.Reference) (bool, error) {
-	a := p.agent
-	if a.Topology.GetBucketOwner(a.Self, key.GetBucket()) != a.Self {
-		return false, nil
-	}
-	stored, err := p.watcher.GetRow(key)
-	return err == nil && !stored.RefersTo(reference), err
+	return names, isFlushed, err
 }

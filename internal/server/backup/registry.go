@@ -13,26 +13,51 @@ import (
 )
 
 // registration is a row of sql.BackupRelation. It exists before any personal value is written to the backup,
-// so the cluster knows of a backup that it cannot reach. A cluster purges no other backup: to a new cluster,
-// every value in the backup that it is about to restore would look deleted.
+// so the cluster knows of a backup that it cannot reach. A cluster changes no other backup.
 type registration struct {
 	name, id string
 	// restoredAt is zero unless the backup is of an earlier cluster, and then covers the restore of this one.
 	restoredAt txn.Seal
+	// isReadOnly marks such a backup until this cluster takes it over. A restore drill never does.
+	isReadOnly bool
 }
 
 func buildRegistrationKey(name string) txn.Key {
 	return txn.NewKey(txn.Global, sql.BackupRelation).AppendString(name)
 }
 
-func (r registration) encode() row.Row {
-	return row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time))
+// encode lists the tables of c, which may be nil, from sql.FirstBackupTableField on.
+func (r registration) encode(c *catalog.Catalog) row.Row {
+	var readOnlyFlag int64
+	if r.isReadOnly {
+		readOnlyFlag = 1
+	}
+	stored := row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time)).AppendInt(readOnlyFlag)
+	if c != nil {
+		for _, t := range c.ListTables() {
+			stored = stored.AppendString(sql.FormatTableName(t))
+		}
+	}
+	return stored
 }
 
+// encodeInherited lists no table if the backup is incomplete or damaged.
+func (a *Agent) encodeInherited(entry registration) row.Row {
+	var c *catalog.Catalog
+	_ = a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) (err error) {
+		c, _, err = loadCatalog(b)
+		return err
+	})
+	return entry.encode(c)
+}
+
+// decodeRegistration also accepts a row that ends after restoredAt.
 func decodeRegistration(stored row.Row) registration {
-	var name, id, era, time row.Field
-	stored.DecodeNext(&name).DecodeNext(&id).DecodeNext(&era).DecodeNext(&time)
-	return registration{string(name.Bytes), string(id.Bytes), txn.Seal{Era: txn.Era(era.Int), Time: txn.Time(time.Int)}}
+	var fields [sql.FirstBackupTableField]row.Field
+	for i := 0; i < len(fields) && len(stored) > 0; i++ {
+		stored = stored.DecodeNext(&fields[i])
+	}
+	return registration{string(fields[0].Bytes), string(fields[1].Bytes), txn.Seal{Era: txn.Era(fields[2].Int), Time: txn.Time(fields[3].Int)}, fields[4].Int != 0}
 }
 
 func listRegistrations(global *globallog.Snapshot) map[string]registration {
@@ -84,7 +109,11 @@ func (a *Agent) registerBackup(name, id string) (txn.Position, error) {
 	if err := archive.ValidateName(name); err != nil {
 		return txn.Position{}, err
 	}
-	stored, position, err := a.insertGlobalRow(buildRegistrationKey(name), registration{name: name, id: id}.encode())
+	_, c, err := a.loadFreshEra()
+	if err != nil {
+		return txn.Position{}, err
+	}
+	stored, position, err := a.insertGlobalRow(buildRegistrationKey(name), registration{name: name, id: id}.encode(c))
 	if err == nil && decodeRegistration(stored).id != id {
 		err = fmt.Errorf("the cluster already has a backup %q", name)
 	}
@@ -101,4 +130,18 @@ func (a *Agent) unregisterBackup(name, id string) error {
 		_, _, err = a.Gateway.WriteWithValues(txn.Position{}, sql.NewGlobalDeletion(buildRegistrationKey(name)), nil)
 	}
 	return err
+}
+
+func (a *Agent) takeOverBackups() (position txn.Position, err error) {
+	global, _, err := a.loadFreshEra()
+	if err != nil {
+		return position, err
+	}
+	for name, entry := range listRegistrations(global) {
+		if entry.isReadOnly && err == nil {
+			entry.isReadOnly = false
+			_, position, err = a.Gateway.WriteWithValues(position, sql.NewGlobalPut(buildRegistrationKey(name), a.encodeInherited(entry)), nil)
+		}
+	}
+	return position, err
 }

@@ -10,9 +10,9 @@ import (
 func (n *node) newBackupAgent() *backup.Agent {
 	agent := backup.NewAgent(backup.Config{
 		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
-		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Logger: n.logger,
+		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.transport.Send, Logger: n.logger,
 	})
-	n.gateway.RunBackupCommand = agent.RunCommand
+	n.gateway.RunBackupCommand, n.gateway.RecordErasures = agent.RunCommand, agent.RecordErasures
 	n.purge.AddHolder(agent.GetPurgePoint)
 	return agent
 }

@@ -49,6 +49,8 @@ type Table struct {
 	Grants  Grants `json:",omitempty"`
 	// DroppedPersonalCount counts the personal columns that have been dropped. Each home deletes their values.
 	DroppedPersonalCount int `json:",omitempty"`
+	// OriginalID is the ID that the table had before TRUNCATE or a rewrite first replaced it, or 0.
+	OriginalID txn.RelationID `json:",omitempty"`
 	// CopiedFrom is the relation, in Home, whose rows are yet to be inserted under a new primary key, or 0.
 	CopiedFrom txn.RelationID `json:",omitempty"`
 	// IsLocked means that a staged change excludes all other use of the table.

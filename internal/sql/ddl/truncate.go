@@ -91,6 +91,9 @@ func (e *execution) replaceStorage(t *catalog.Table) error {
 	if t.Subject == t.ID {
 		t.Subject = newID
 	}
+	if t.OriginalID == 0 && !e.ctx.IsVersion1 {
+		t.OriginalID = t.ID
+	}
 	t.ID = newID
 	e.change.PutTable(t.Clone())
 	return e.saveChange()

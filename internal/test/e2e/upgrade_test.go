@@ -198,8 +198,12 @@ func checkReleasedBackup(t *testing.T) {
 	directory := t.TempDir()
 	runTar(t, "-xJf", releasedArchive, "-C", directory, "backups")
 	c := startBackupCluster(t, devcluster.Settings{Regions: upgradeSettings.Regions, BackupDirectory: filepath.Join(directory, "backups")})
-	c.runCommand("restore", "released")
+	require.Contains(t, c.runCommand("restore", "released", "--take-over"), "1 values of people.name in eu are restored as NULL")
 	c.writer.requireRows("canary-1|canary-phone-1|5;canary-2|NULL|0;NULL|NULL|0;tax|NULL|0;NULL|NULL|7", `SELECT name, phone, score FROM people ORDER BY home, id`)
 	c.writer.requireRows("canary-note|19|202", `SELECT body, (SELECT percent FROM global.rates), (SELECT count(*) FROM accounts) FROM notes`)
 	c.writer.requireRows("3;4", `UPDATE ranks SET v = next_v() RETURNING v`)
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	require.Empty(t, scanForCanaries(t, directory, "canary-1", "canary-note"))
+	require.NotEmpty(t, scanForCanaries(t, directory, "canary-2"))
 }

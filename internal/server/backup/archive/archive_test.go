@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"testing"
 	"time"
 
@@ -64,7 +65,7 @@ func TestEveryChangedByteAndTruncationIsDetected(t *testing.T) {
 	original[len(fileMagic)+3]++
 	require.NoError(t, os.WriteFile(s.path, original, 0o600))
 	_, err := s.ReadSegment(s.segment)
-	require.ErrorContains(t, err, "format version 2")
+	require.ErrorContains(t, err, "format version 3")
 }
 
 func TestPurgeRemovesOnlyDeadValuesAndFinishesAnInterruptedOne(t *testing.T) {
@@ -72,16 +73,17 @@ func TestPurgeRemovesOnlyDeadValuesAndFinishesAnInterruptedOne(t *testing.T) {
 	data := s.readFile(t)
 	data[bytes.Index(data, formatValue(7))-slotHeaderLength] = slotPurged
 	require.NoError(t, os.WriteFile(s.path, data, 0o600))
-	index, err := s.PurgeSegment(s.segment.Name, func(_ txn.Key, reference txn.Reference) (bool, error) { return reference.Slot == 2500, nil })
+	index, err := s.PurgeSegment(s.segment.Name, newKeyFilter(s.rows[2500].Key))
 	require.NoError(t, err)
-	require.Greater(t, len(index), 3)
-	keys := []txn.Key{s.rows[0].Key, index[1].firstKey, index[1].lastKey, s.rows[4999].Key}
-	require.NoError(t, s.PurgeKeys(s.segment.Name, index, keys, func(txn.Key, txn.Reference) (bool, error) { return true, nil }))
+	blocks, err := new(RowFinder).loadSegment(s.Backup, s.segment.Name)
+	require.NoError(t, err)
+	require.Greater(t, len(blocks.ranges), 3)
+	keys := []txn.Key{s.rows[0].Key, blocks.ranges[1].firstKey, blocks.ranges[1].lastKey, s.rows[4999].Key}
+	require.NoError(t, s.PurgeSubjects(s.segment.Name, index, keys, newKeyFilter(keys...)))
 
 	data = s.readFile(t)
 	for i := range s.rows {
-		_, isListed := findKey(keys, s.rows[i].Key)
-		if isListed || i == 7 || i == 2500 {
+		if newKeyFilter(keys...).IsErased(s.rows[i].Key) || i == 7 || i == 2500 {
 			s.rows[i].Values = nil
 		}
 		require.Equal(t, s.rows[i].Values != nil, bytes.Contains(data, formatValue(i)), "row %d", i)
@@ -118,4 +120,39 @@ func TestDirectoryTouchesNothingElse(t *testing.T) {
 	require.ErrorContains(t, Directory{Path: directory.Path, Region: "us"}.Create(Header{Name: "other"}), `region "eu"`)
 	require.NoError(t, os.WriteFile(filepath.Join(directory.Path, "test", "notes.txt"), nil, 0o600))
 	require.ErrorContains(t, directory.Delete("test"), "not part of a backup")
+}
+
+// newKeyFilter makes each row its own subject.
+func newKeyFilter(erased ...txn.Key) Filter {
+	return Filter{
+		ListSubjects: func(found *Row) ([]txn.Key, error) { return []txn.Key{found.Key}, nil },
+		IsErased: func(subject txn.Key) bool {
+			return slices.ContainsFunc(erased, func(key txn.Key) bool { return bytes.Equal(key, subject) })
+		},
+	}
+}
+
+func TestLedgerIgnoresATornAppendAndDetectsEveryChangedByte(t *testing.T) {
+	s, writer := writeTestSegment(t, 1), LedgerWriter{}
+	expected := []Erasure{{Row: []byte("first")}, {Row: []byte("second")}}
+	require.NoError(t, writer.Append(s.Backup, expected[:1]))
+	s.path = filepath.Join(filepath.Dir(s.path), writer.fileName)
+	firstLength := len(s.readFile(t))
+	require.NoError(t, writer.Append(s.Backup, expected[1:]))
+	original, offsets := s.readFile(t), LedgerOffsets{}
+	var entries []Erasure
+	for length := firstLength; length <= len(original); length++ {
+		require.NoError(t, os.WriteFile(s.path, original[:length], 0o600))
+		added, err := s.ReadLedger(offsets)
+		require.NoError(t, err)
+		entries = append(entries, added...)
+	}
+	require.Equal(t, expected, entries)
+	for offset := range original {
+		flipped := bytes.Clone(original)
+		flipped[offset] ^= 1 << (offset % 8)
+		require.NoError(t, os.WriteFile(s.path, flipped, 0o600))
+		_, err := s.ReadLedger(LedgerOffsets{})
+		require.ErrorIs(t, err, ErrCorrupt, "offset %d", offset)
+	}
 }

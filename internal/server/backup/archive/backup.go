@@ -18,13 +18,14 @@ import (
 const (
 	headerFileName   = "header"
 	manifestFileName = "manifest"
+	catalogFileName  = "catalog"
 	segmentPrefix    = "rows-"
 	// temporaryPrefix and the ID of a node is the segment that it is writing.
 	temporaryPrefix = ".writing-"
 )
 
 // filePattern matches the files that a backup's directory can have. NFS renames a deleted file that is open to .nfs*.
-var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
+var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|erasures-\w+|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
 
 // ErrIncomplete marks a backup without a manifest.
 var ErrIncomplete = errors.New("the backup is incomplete: it is still running, or was interrupted")
@@ -39,6 +40,8 @@ type Header struct {
 	Regions []string
 	// Region is the one whose part this is.
 	Region string
+	// HasCatalogFile is unset in format version 1.
+	HasCatalogFile bool
 }
 
 // Manifest lists a region's segments. It has no node names: a restore does not depend on who wrote them.
@@ -68,7 +71,7 @@ func (b *Backup) Close() { _ = b.root.Close() } // it has no buffered writes
 
 // useFile calls use with the named file, and adds its path to an error.
 func (b *Backup) useFile(name string, flag int, use func(*os.File, *fileReader) error) error {
-	file, err := b.root.OpenFile(name, flag, 0)
+	file, err := b.root.OpenFile(name, flag, 0o600)
 	if err == nil {
 		var info fs.FileInfo
 		if info, err = file.Stat(); err == nil {
@@ -126,4 +129,16 @@ func (b *Backup) ListSegmentNames(isAbandoned func(writer txn.NodeID, modifiedAt
 		}
 	}
 	return names, err
+}
+
+// MarkOwned shows other clusters that a running one purges b. It changes only the time of b's directory.
+func (b *Backup) MarkOwned() error { return b.root.Chtimes(".", time.Time{}, time.Now()) }
+
+// ReadOwnerMark returns a time that changes with each MarkOwned.
+func (b *Backup) ReadOwnerMark() (time.Time, error) {
+	info, err := b.root.Stat(".")
+	if err != nil {
+		return time.Time{}, err
+	}
+	return info.ModTime(), nil
 }

@@ -84,7 +84,7 @@ func (d Directory) Create(header Header) error {
 	if err != nil {
 		return err
 	}
-	header.Region = d.Region
+	header.Region, header.HasCatalogFile = d.Region, true
 	return errors.Join(filesync.ReplaceFileInRoot(created, headerFileName+".new", headerFileName, newFileBuilder(header).data, 0o600), created.Close(), filesync.SyncRoot(root))
 }
 

@@ -6,8 +6,6 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
-
-	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // After a failed sync a slot reads as purged while the disk still holds its value. Only a write makes its page dirty again.
@@ -17,7 +15,7 @@ func TestRepeatedPurgeWritesThePurgedSlotsAgain(t *testing.T) {
 	for i := range contents {
 		earlier := time.Unix(1, 0)
 		require.NoError(t, os.Chtimes(s.path, earlier, earlier))
-		_, err := s.PurgeSegment(s.segment.Name, func(_ txn.Key, reference txn.Reference) (bool, error) { return reference.Slot == 1, nil })
+		_, err := s.PurgeSegment(s.segment.Name, newKeyFilter(s.rows[1].Key))
 		require.NoError(t, err)
 		info, err := os.Stat(s.path)
 		require.NoError(t, err)

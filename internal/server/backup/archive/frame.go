@@ -2,12 +2,14 @@
 //
 //	.region              the region's name, so that no other region uses the directory
 //	NAME/header          a Header, written first
+//	NAME/catalog         a segment with the rows of the catalog
 //	NAME/rows-PART-NUMBER  segments: rows in key order, with their personal values
 //	NAME/manifest        a Manifest, written last
+//	NAME/erasures-RANDOM the ledger of later erasures
 //
 // A header, segment or manifest starts with fileMagic and formatVersion, followed by frames: a length, a
 // CRC-32C of the length and the payload, and the payload. Nothing is compressed or encrypted, so a search of
-// the bytes finds every value. Files never change, except that a purge overwrites values in place.
+// the bytes finds every value. Other files than the ledger's never change, except that a purge overwrites values in place.
 package archive
 
 import (
@@ -21,8 +23,9 @@ import (
 
 const (
 	fileMagic = "domicile backup\n"
-	// formatVersion also covers the encodings of keys, rows and personal values.
-	formatVersion     = 1
+	// formatVersion also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
+	// and its release ignores the ledger.
+	formatVersion     = 2
 	frameHeaderLength = 8
 )
 
@@ -100,8 +103,8 @@ func (r *fileReader) readDescription(description any) error {
 	if string(start[:len(fileMagic)]) != fileMagic {
 		return errors.New("the file is not part of a Domicile backup")
 	}
-	if version := binary.BigEndian.Uint32(start[len(fileMagic):]); version != formatVersion {
-		return fmt.Errorf("the file has format version %d, and this release reads version %d", version, formatVersion)
+	if version := binary.BigEndian.Uint32(start[len(fileMagic):]); version < 1 || version > formatVersion {
+		return fmt.Errorf("the file has format version %d, and this release reads versions 1 to %d", version, formatVersion)
 	}
 	payload, err := r.readFrame()
 	if err == nil && json.Unmarshal(payload, description) != nil {

@@ -1,79 +1,76 @@
 package archive
 
 import (
-	"bytes"
+	"errors"
+	"hash/crc32"
 	"os"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// DeathTest reports whether the value of reference in the row at key must be purged.
-type DeathTest func(key txn.Key, reference txn.Reference) (bool, error)
-
-// SegmentIndex locates the blocks of a segment that have personal values, in key order.
-type SegmentIndex []blockLocation
-
-type blockLocation struct {
-	firstKey, lastKey txn.Key
-	offset            int64
+// Filter selects the rows whose values are erased.
+type Filter struct {
+	// ListSubjects returns the keys whose erasure reaches a row.
+	ListSubjects func(*Row) ([]txn.Key, error)
+	IsErased     func(subject txn.Key) bool
 }
 
-// PurgeSegment tests every value of the segment name, and durably removes the dead ones.
-func (b *Backup) PurgeSegment(name string, isDead DeathTest) (index SegmentIndex, err error) {
+// IsRowErased reports whether found has personal values of an erased subject.
+func (f Filter) IsRowErased(found *Row) (bool, error) {
+	if !found.Row.HasReference() {
+		return false, nil
+	}
+	subjects, err := f.ListSubjects(found)
+	return slices.ContainsFunc(subjects, f.IsErased), err
+}
+
+// SegmentIndex locates the blocks of a segment that have values of a subject. Each element is a hash of the
+// subject's key, followed by 32 bits of offset. It is in ascending order.
+type SegmentIndex []uint64
+
+func hashSubject(subject txn.Key) uint64 { return uint64(crc32.Checksum(subject, crcTable)) }
+
+// PurgeSegment tests every row of the segment name, and durably removes the erased values.
+func (b *Backup) PurgeSegment(name string, filter Filter) (index SegmentIndex, err error) {
 	err = b.useFile(name, os.O_RDWR, func(file *os.File, r *fileReader) error {
-		if _, err := b.readSegmentStart(r, name); err != nil {
-			return err
-		}
 		var dead []slot
-		for {
-			offset := r.offset
-			next, err := r.readBlock()
-			if err == nil {
-				dead, err = next.appendDeadSlots(dead, isDead)
-			}
-			if err != nil || len(next.rows) == 0 {
-				// The values before a corrupt block are purged all the same.
-				if purgeErr := purgeSlots(file, dead); err == nil {
-					err = purgeErr
+		err := b.visitBlocks(r, name, func(offset int64, next *block) (err error) {
+			dead, err = next.appendDeadSlots(dead, Filter{IsErased: filter.IsErased, ListSubjects: func(found *Row) ([]txn.Key, error) {
+				subjects, err := filter.ListSubjects(found)
+				for _, subject := range subjects {
+					index = append(index, hashSubject(subject)<<32|uint64(offset))
 				}
-				return err
-			}
-			if len(next.slots) > 0 {
-				index = append(index, blockLocation{bytes.Clone(next.rows[0].Key), bytes.Clone(next.rows[len(next.rows)-1].Key), offset})
-			}
-		}
+				return subjects, err
+			}})
+			return err
+		})
+		// The values before a corrupt block are purged all the same.
+		return errors.Join(err, purgeSlots(file, dead))
 	})
-	return index, err
+	slices.Sort(index)
+	return slices.Clone(slices.Compact(index)), err
 }
 
-func findKey(keys []txn.Key, key txn.Key) (int, bool) {
-	return slices.BinarySearchFunc(keys, key, func(a, b txn.Key) int { return bytes.Compare(a, b) })
-}
-
-// PurgeKeys is PurgeSegment for the rows at keys, which are in order. It reads only their blocks.
-func (b *Backup) PurgeKeys(name string, index SegmentIndex, keys []txn.Key, isDead DeathTest) error {
+// PurgeSubjects is PurgeSegment for the blocks that have values of subjects.
+func (b *Backup) PurgeSubjects(name string, index SegmentIndex, subjects []txn.Key, filter Filter) error {
 	var offsets []int64
-	for i := 0; i < len(index) && len(keys) > 0; i++ {
-		if first, _ := findKey(keys, index[i].firstKey); first < len(keys) && bytes.Compare(keys[first], index[i].lastKey) <= 0 {
-			offsets = append(offsets, index[i].offset)
+	for _, subject := range subjects {
+		hash := hashSubject(subject)
+		for i, _ := slices.BinarySearch(index, hash<<32); i < len(index) && index[i]>>32 == hash; i++ {
+			offsets = append(offsets, int64(uint32(index[i])))
 		}
 	}
 	if offsets == nil {
 		return nil
 	}
-	isListedAndDead := func(key txn.Key, reference txn.Reference) (bool, error) {
-		if _, isListed := findKey(keys, key); !isListed {
-			return false, nil
-		}
-		return isDead(key, reference)
-	}
+	slices.Sort(offsets)
 	return b.useFile(name, os.O_RDWR, func(file *os.File, r *fileReader) error {
 		var dead []slot
-		for _, r.offset = range offsets {
+		for _, r.offset = range slices.Compact(offsets) {
 			next, err := r.readBlock()
 			if err == nil {
-				dead, err = next.appendDeadSlots(dead, isListedAndDead)
+				dead, err = next.appendDeadSlots(dead, filter)
 			}
 			if err != nil {
 				return err
@@ -85,16 +82,16 @@ func (b *Backup) PurgeKeys(name string, index SegmentIndex, keys []txn.Key, isDe
 
 // appendDeadSlots includes the slots that are marked as purged. Their purge may have been interrupted, or its
 // sync may have failed, which leaves the zeros only in the page cache.
-func (b *block) appendDeadSlots(dead []slot, isDead DeathTest) ([]slot, error) {
-	for _, s := range b.slots {
-		needsPurge := s.data[0] == slotPurged
-		if !needsPurge {
-			var err error
-			if needsPurge, err = isDead(b.rows[s.rowIndex].Key, s.reference); err != nil {
-				return dead, err
-			}
+func (b *block) appendDeadSlots(dead []slot, filter Filter) (_ []slot, err error) {
+	isErased := false
+	for i, s := range b.slots {
+		if i == 0 || s.rowIndex != b.slots[i-1].rowIndex {
+			isErased, err = filter.IsRowErased(&b.rows[s.rowIndex])
 		}
-		if needsPurge {
+		if err != nil {
+			return dead, err
+		}
+		if isErased || s.data[0] == slotPurged {
 			dead = append(dead, s)
 		}
 	}

@@ -49,7 +49,10 @@ type SegmentBuilder struct {
 
 // NewSegment starts segment number of a part, which is what one node writes.
 func (b *Backup) NewSegment(part, number int, seal txn.Seal) *SegmentBuilder {
-	name := fmt.Sprintf("%s%04d-%06d", segmentPrefix, part, number)
+	return b.newSegmentBuilder(fmt.Sprintf("%s%04d-%06d", segmentPrefix, part, number), seal)
+}
+
+func (b *Backup) newSegmentBuilder(name string, seal txn.Seal) *SegmentBuilder {
 	return &SegmentBuilder{backup: b, segment: Segment{Name: name}, file: newFileBuilder(segmentDescription{b.ID, b.Region, name, seal})}
 }
 
@@ -139,8 +142,8 @@ func (b *Backup) readSegmentStart(r *fileReader, name string) (txn.Seal, error) 
 	return description.Seal, nil
 }
 
-// ReadSeal returns the position of the rows in the segment name.
-func (b *Backup) ReadSeal(name string) (seal txn.Seal, err error) {
+// readSeal returns the position of the rows in the segment name.
+func (b *Backup) readSeal(name string) (seal txn.Seal, err error) {
 	err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) (err error) {
 		seal, err = b.readSegmentStart(r, name)
 		return err
@@ -148,17 +151,28 @@ func (b *Backup) ReadSeal(name string) (seal txn.Seal, err error) {
 	return seal, err
 }
 
+// visitBlocks calls visit with each block of the segment name, at whose start r is.
+func (b *Backup) visitBlocks(r *fileReader, name string, visit func(offset int64, next *block) error) error {
+	_, err := b.readSegmentStart(r, name)
+	for err == nil {
+		offset := r.offset
+		next, readErr := r.readBlock()
+		if readErr != nil || len(next.rows) == 0 {
+			return readErr
+		}
+		err = visit(offset, &next)
+	}
+	return err
+}
+
 // ReadSegment returns the rows of segment, after checking every byte that is not purged.
 func (b *Backup) ReadSegment(segment Segment) (rows []Row, err error) {
 	err = b.useFile(segment.Name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
-		_, err := b.readSegmentStart(r, segment.Name)
-		for isEnd := false; err == nil && !isEnd; {
-			var next block
-			if next, err = r.readBlock(); err == nil {
-				err = next.loadValues()
-			}
-			rows, isEnd = append(rows, next.rows...), len(next.rows) == 0
-		}
+		err := b.visitBlocks(r, segment.Name, func(_ int64, next *block) error {
+			err := next.loadValues()
+			rows = append(rows, next.rows...)
+			return err
+		})
 		if err == nil && (r.offset != r.size || r.size != segment.ByteCount || r.checksum != segment.Checksum) {
 			return ErrCorrupt
 		}

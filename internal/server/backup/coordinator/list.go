@@ -16,6 +16,8 @@ type Backup struct {
 	backup.Summary
 	// IsRegistered means that the cluster purges it.
 	IsRegistered bool
+	// MissingValues is set by Restore, and is by region.
+	MissingValues map[string][]backup.MissingValues
 }
 
 // listing is the response of each region to backup.List.
@@ -77,7 +79,7 @@ func (l listing) findBackup(name string) (Backup, error) {
 		return Backup{}, fmt.Errorf("no region has a backup %q (%s)", name, firstError)
 	}
 	found.Name, found.RowCount, found.ByteCount, found.Error = name, rowCount, byteCount, firstError
-	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID)
+	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID) && !slices.Contains(l[0].ReadOnly, name)
 	return found, nil
 }
 
@@ -117,12 +119,19 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 		if _, err := existing.findBackup(name); err != nil {
 			return err
 		}
+		request := backup.Request{Name: name}
+		if slices.Contains(existing[0].ReadOnly, name) {
+			if !isForced {
+				return fmt.Errorf("backup %q belongs to the cluster from which this one was restored; --force only makes this cluster forget it", name)
+			}
+			_, err := regions[0].runCommand(ctx, backup.Unregister, request)
+			return err
+		}
 		for _, region := range existing {
 			if region.DirectoryError != "" && !isForced {
 				return fmt.Errorf("region %s: %s\nif you have destroyed these files yourself, repeat with --force", region.Region, region.DirectoryError)
 			}
 		}
-		request := backup.Request{Name: name}
 		if _, err := regions.runCommand(ctx, backup.Delete, request); err != nil && !isForced {
 			return err
 		}

@@ -13,9 +13,9 @@ import (
 )
 
 // Restore loads the backup name into the cluster, which must be new. It changes nothing until every file has
-// passed its checksums. From then on the cluster purges every backup of the same lineage, which takes from a
-// newer one the personal values that name lacks. So it refuses if there is one, unless purgesNewer is set.
-func (c *Cluster) Restore(ctx context.Context, name string, purgesNewer bool) (restored Backup, err error) {
+// passed its checksums. If takesOver is set, the cluster then purges every backup of the same lineage. Otherwise
+// it never changes them.
+func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (restored Backup, err error) {
 	if err := archive.ValidateName(name); err != nil {
 		return Backup{}, err
 	}
@@ -23,20 +23,26 @@ func (c *Cluster) Restore(ctx context.Context, name string, purgesNewer bool) (r
 		if restored, err = existing.findBackup(name); err != nil {
 			return err
 		}
-		request := backup.Request{Name: name, ID: restored.ID, JobID: rand.Text()}
-		if request.Adopted, err = existing.planRestore(restored, purgesNewer); err != nil {
+		request := backup.Request{Name: name, ID: restored.ID, JobID: rand.Text(), TakesOver: takesOver}
+		if request.Inherited, err = existing.planRestore(restored); err != nil {
 			return err
 		}
-		if err := c.runJobs(ctx, regions, backup.Verify, &request, "verifying"); err != nil {
+		verified, err := c.runJobs(ctx, regions, backup.Verify, &request, "verifying")
+		if err != nil {
 			return fmt.Errorf("backup %q cannot be restored: %w", name, err)
+		}
+		restored.MissingValues = map[string][]backup.MissingValues{}
+		for i, response := range verified {
+			restored.MissingValues[regions[i].Region] = response.MissingValues
 		}
 		begun, err := regions[0].runCommand(ctx, backup.BeginRestore, request)
 		if err != nil {
 			return err
 		}
 		request.Token = begun.Token
-		if err = c.runJobs(ctx, regions, backup.Import, &request, "restoring"); err == nil {
-			err = c.runJobs(ctx, regions[:1], backup.EndRestore, &request, "restoring global tables")
+		_, err = c.runJobs(ctx, regions, backup.Import, &request, "restoring")
+		if err == nil {
+			_, err = c.runJobs(ctx, regions[:1], backup.EndRestore, &request, "restoring global tables")
 		}
 		if err != nil {
 			return fmt.Errorf("%w\nthe backup is unchanged; delete the data directories of all nodes, and restore again", err)
@@ -46,8 +52,20 @@ func (c *Cluster) Restore(ctx context.Context, name string, purgesNewer bool) (r
 	return restored, err
 }
 
-// planRestore returns backup.Request.Adopted, or the reason why restored cannot be restored.
-func (l listing) planRestore(restored Backup, purgesNewer bool) (map[string]string, error) {
+// TakeOver makes a restored cluster purge the backups of the cluster that it replaces.
+func (c *Cluster) TakeOver(ctx context.Context) error {
+	return c.useRegions(ctx, func(regions clientSet, _ listing) error {
+		response, err := regions[0].runCommand(ctx, backup.TakeOver, backup.Request{})
+		if err != nil {
+			return err
+		}
+		_, err = regions.runCommand(ctx, backup.AwaitToken, backup.Request{Token: response.Token})
+		return err
+	})
+}
+
+// planRestore returns backup.Request.Inherited, or the reason why restored cannot be restored.
+func (l listing) planRestore(restored Backup) (map[string]string, error) {
 	switch {
 	case restored.ID != "" && !slices.Equal(restored.Regions, l[0].Regions):
 		return nil, fmt.Errorf("backup %q has the regions %v, and the cluster has %v: they must be the same, in the same order",
@@ -57,30 +75,26 @@ func (l listing) planRestore(restored Backup, purgesNewer bool) (map[string]stri
 	case l[0].CatalogError != "":
 		return nil, errors.New(l[0].CatalogError)
 	}
-	adopted := map[string]string{}
+	inherited := map[string]string{}
 	for _, other := range l.listAll() {
-		if other.Lineage != restored.Lineage {
-			continue
-		}
-		if adopted[other.Name] = other.ID; other.Error == "" && other.CreatedAt.After(restored.CreatedAt) && !purgesNewer {
-			return nil, fmt.Errorf("backup %q is newer, and would lose the personal values that %q lacks; restore it instead, or pass --purge-newer",
-				other.Name, restored.Name)
+		if other.Lineage == restored.Lineage {
+			inherited[other.Name] = other.ID
 		}
 	}
-	return adopted, nil
+	return inherited, nil
 }
 
 // runJobs runs command to its end on all of s, and advances request.Token past their writes.
-func (c *Cluster) runJobs(ctx context.Context, s clientSet, command backup.Command, request *backup.Request, activity string) error {
+func (c *Cluster) runJobs(ctx context.Context, s clientSet, command backup.Command, request *backup.Request, activity string) ([]backup.Response, error) {
 	if _, err := s.runCommand(ctx, command, *request); err != nil {
 		s.cancelJobs(ctx, *request)
-		return err
+		return nil, err
 	}
 	responses, err := c.awaitJobs(ctx, s, *request, activity)
 	for _, response := range responses {
 		request.Token = txn.MaxPosition(request.Token, response.Token)
 	}
-	return err
+	return responses, err
 }
 
 // awaitPosition returns once every region serves the catalog at position, to new sessions too.

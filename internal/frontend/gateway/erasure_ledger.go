@@ -1,0 +1,66 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+// ReadPendingErasures returns the rows of span, which is part of sql.NewPendingErasureSpan, at position or later.
+func (g *Gateway) ReadPendingErasures(span txn.Span, position txn.Position) (rows []storage.KeyVersion, err error) {
+	src := &source{session: g.startInternalSession(), snapshot: &snapshot{floor: position}}
+	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
+		request := shard.ReadRequest{Span: span, Limit: localPageRowCount}
+		for request.Span.Start != nil {
+			// A read of versions that are gone raises the floor.
+			request.Position = src.snapshot.floor
+			page, err := src.readPage(owner, &request)
+			if errors.Is(err, errRestart) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			rows, request.Span.Start = append(rows, page.Rows...), page.Resume
+		}
+	}
+	return rows, nil
+}
+
+// recordErasures precedes the acknowledgement of a committed transaction that may have erased. The logs can be lost
+// with their region, so only an entry in each backup keeps a restore from returning the values.
+func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome) error {
+	for _, access := range footprint.Keys {
+		if key := access.Key; sql.NewPendingErasureSpan(key.GetHome()).Contains(key) {
+			// The rows of one transaction share their partition value.
+			return s.awaitErasureRecord(txn.NewPrefixSpan(key.PartitionPrefix()), outcome)
+		}
+	}
+	for _, access := range footprint.Spans {
+		if pending := sql.NewPendingErasureSpan(access.Start.GetHome()); pending.Overlaps(access.Span) {
+			return s.awaitErasureRecord(pending, outcome)
+		}
+	}
+	return nil
+}
+
+func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error {
+	deadline := s.deadline
+	if deadline.IsZero() {
+		deadline = time.Now().Add(internalTimeout)
+	}
+	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	defer cancel()
+	err := s.gateway.RecordErasures(ctx, span, outcome.Position)
+	if err == nil {
+		return nil
+	}
+	s.gateway.Logger.Warn("cannot record an erasure in the backups, so it is not acknowledged", "error", err)
+	return sqlerr.Convert(newLostResultsError(outcome, "the transaction committed, but its erasure is not recorded in every backup yet")).
+		WithHint("The nodes keep trying. Until domicile.erasures has its purged_at, a restore may return the values.")
+}

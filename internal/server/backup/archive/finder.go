@@ -1,0 +1,79 @@
+package archive
+
+import (
+	"bytes"
+	"os"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// RowFinder reads single rows of a backup. The zero value is ready.
+type RowFinder struct{ segments map[string]*segmentBlocks }
+
+// segmentBlocks locates the blocks of one segment, in key order, and caches the last that was read.
+type segmentBlocks struct {
+	ranges       []blockRange
+	cachedOffset int64
+	cachedRows   []Row
+}
+
+type blockRange struct {
+	firstKey, lastKey txn.Key
+	offset            int64
+}
+
+// FindRow returns the row at key in the segments names of b, or nil. It reads a whole segment when it first sees it.
+func (f *RowFinder) FindRow(b *Backup, names []string, key txn.Key) (row.Row, error) {
+	for _, name := range names {
+		s, err := f.loadSegment(b, name)
+		if err != nil {
+			return nil, err
+		}
+		index, _ := slices.BinarySearchFunc(s.ranges, key, func(r blockRange, key txn.Key) int { return bytes.Compare(r.lastKey, key) })
+		if index == len(s.ranges) || bytes.Compare(key, s.ranges[index].firstKey) < 0 {
+			continue
+		}
+		if err := s.loadBlock(b, name, s.ranges[index].offset); err != nil {
+			return nil, err
+		}
+		if index, isFound := slices.BinarySearchFunc(s.cachedRows, key, func(r Row, key txn.Key) int { return bytes.Compare(r.Key, key) }); isFound {
+			return s.cachedRows[index].Row, nil
+		}
+	}
+	return nil, nil
+}
+
+func (f *RowFinder) loadSegment(b *Backup, name string) (*segmentBlocks, error) {
+	if f.segments == nil {
+		f.segments = map[string]*segmentBlocks{}
+	} else if s := f.segments[name]; s != nil {
+		return s, nil
+	}
+	s := &segmentBlocks{}
+	err := b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+		return b.visitBlocks(r, name, func(offset int64, next *block) error {
+			s.ranges = append(s.ranges, blockRange{bytes.Clone(next.rows[0].Key), bytes.Clone(next.rows[len(next.rows)-1].Key), offset})
+			return nil
+		})
+	})
+	if err == nil {
+		f.segments[name] = s
+	}
+	return s, err
+}
+
+func (s *segmentBlocks) loadBlock(b *Backup, name string, offset int64) error {
+	if s.cachedOffset == offset {
+		return nil
+	}
+	return b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+		r.offset = offset
+		next, err := r.readBlock()
+		if err == nil {
+			s.cachedOffset, s.cachedRows = offset, next.rows
+		}
+		return err
+	})
+}

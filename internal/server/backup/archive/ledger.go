@@ -1,0 +1,107 @@
+package archive
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"encoding/json"
+	"errors"
+	"io"
+	"io/fs"
+	"os"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// The ledger of a backup lists the erasures that a restore must apply. Each writer appends frames to a file
+// of its own, since appends from several machines are not atomic on a shared file system.
+const ledgerPrefix = "erasures-"
+
+// Erasure is an entry of the ledger. It holds only shared data.
+type Erasure struct {
+	Position txn.Position
+	// IsFromSuccessor means that a restored cluster made it, so that it follows the backup whatever Position is.
+	IsFromSuccessor bool `json:",omitempty"`
+	// Row is the erasure's row in the database.
+	Row []byte
+}
+
+// LedgerWriter appends to the ledger of one backup. The zero value is ready, and is not safe for concurrent use.
+type LedgerWriter struct{ fileName string }
+
+// Append stores erasures durably. After an error it starts a new file, so only a file's last frame can be torn.
+func (w *LedgerWriter) Append(b *Backup, erasures []Erasure) error {
+	payload, err := json.Marshal(erasures)
+	if err != nil {
+		return err
+	}
+	var frame fileBuilder
+	frame.appendFrame(payload)
+	name, flag := w.fileName, os.O_WRONLY|os.O_APPEND
+	isNew := name == ""
+	if isNew {
+		name, flag = ledgerPrefix+rand.Text(), flag|os.O_CREATE|os.O_EXCL
+	}
+	w.fileName = ""
+	err = b.useFile(name, flag, func(file *os.File, _ *fileReader) error {
+		_, err := file.Write(frame.data)
+		return errors.Join(err, file.Sync())
+	})
+	if err == nil && isNew {
+		err = filesync.SyncRoot(b.root)
+	}
+	if err == nil {
+		w.fileName = name
+	}
+	return err
+}
+
+// LedgerOffsets holds how far each file of a ledger has been read.
+type LedgerOffsets map[string]int64
+
+// ReadLedger returns the entries after offsets, and advances those. After an error the caller must discard offsets.
+func (b *Backup) ReadLedger(offsets LedgerOffsets) (erasures []Erasure, err error) {
+	entries, err := fs.ReadDir(b.root.FS(), ".")
+	for i := 0; i < len(entries) && err == nil; i++ {
+		name := entries[i].Name()
+		if !strings.HasPrefix(name, ledgerPrefix) {
+			continue
+		}
+		err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+			for r.offset = offsets[name]; r.offset < r.size; offsets[name] = r.offset {
+				payload, err := r.readFrame()
+				if errors.Is(err, ErrCorrupt) {
+					r.offset = offsets[name]
+					return r.checkTornTail()
+				} else if err != nil {
+					return err
+				}
+				var appended []Erasure
+				if json.Unmarshal(payload, &appended) != nil {
+					return ErrCorrupt
+				}
+				erasures = append(erasures, appended...)
+			}
+			return nil
+		})
+	}
+	return erasures, err
+}
+
+// checkTornTail returns ErrCorrupt unless the rest of the file can be an unfinished append: a prefix of one
+// frame, followed by zeros. A damaged frame, in contrast, has its full length or starts with a whole JSON value.
+func (r *fileReader) checkTornTail() error {
+	tail, err := r.readBytes(r.size - r.offset)
+	tail = bytes.TrimRight(tail, "\x00")
+	if err != nil || len(tail) <= frameHeaderLength {
+		return err
+	}
+	payload := tail[frameHeaderLength:]
+	decodeErr := json.NewDecoder(bytes.NewReader(payload)).Decode(new(json.RawMessage))
+	if len(payload) >= int(binary.BigEndian.Uint32(tail)) || !errors.Is(decodeErr, io.ErrUnexpectedEOF) {
+		return ErrCorrupt
+	}
+	return nil
+}

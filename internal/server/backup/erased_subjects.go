@@ -1,0 +1,85 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// erasedSubjects decides which rows of one backup its ledger has erased. The purge and the restore share it.
+type erasedSubjects struct {
+	catalog *catalog.Catalog
+	seal    txn.Seal
+	offsets archive.LedgerOffsets
+	// keys holds subject keys, as catalog.ListSubjectKeys returns them.
+	keys   map[string]bool
+	finder archive.RowFinder
+	// segmentNames is where finder looks.
+	segmentNames []string
+	// lacksOwnerRow is set once the subject of a row has depended on a row that those segments lack.
+	lacksOwnerRow bool
+}
+
+// loadCatalog returns the catalog and the position of b.
+func loadCatalog(b *archive.Backup) (*catalog.Catalog, txn.Seal, error) {
+	rows, seal, err := b.ReadCatalog(catalog.RelationID)
+	store := workspace.NewBuffer(globallog.NewEmptySnapshot())
+	for _, found := range rows {
+		err = errors.Join(err, store.Put(found.Key, found.Row))
+	}
+	if err != nil {
+		return nil, seal, err
+	}
+	c, err := catalog.Load(store)
+	return c, seal, err
+}
+
+// newErasedSubjects has not read the ledger yet.
+func newErasedSubjects(b *archive.Backup) (*erasedSubjects, error) {
+	c, seal, err := loadCatalog(b)
+	if err != nil {
+		return nil, err
+	}
+	return &erasedSubjects{catalog: c, seal: seal, offsets: archive.LedgerOffsets{}, keys: map[string]bool{}}, nil
+}
+
+// readLedger returns the subject keys that the ledger has gained since the previous call.
+func (s *erasedSubjects) readLedger(b *archive.Backup) (added []txn.Key, err error) {
+	entries, err := b.ReadLedger(s.offsets)
+	for _, entry := range entries {
+		// Values that were written after an erasure are new data.
+		if !entry.IsFromSuccessor && s.seal.Covers(entry.Position) {
+			continue
+		}
+		for _, key := range sql.DecodeErasure(entry.Row).ListSubjectKeys(s.catalog, txn.Home(slices.Index(b.Regions, b.Region))) {
+			if !s.keys[string(key)] {
+				s.keys[string(key)], added = true, append(added, key)
+			}
+		}
+	}
+	return added, err
+}
+
+func (s *erasedSubjects) newFilter(b *archive.Backup) archive.Filter {
+	return archive.Filter{
+		IsErased: func(subject txn.Key) bool { return s.keys[string(subject)] },
+		ListSubjects: func(found *archive.Row) ([]txn.Key, error) {
+			return s.catalog.ListSubjectKeys(found.Key, func(key txn.Key) (row.Row, error) {
+				if bytes.Equal(key, found.Key) {
+					return found.Row, nil
+				}
+				stored, err := s.finder.FindRow(b, s.segmentNames, key)
+				s.lacksOwnerRow = s.lacksOwnerRow || stored == nil
+				return stored, err
+			})
+		},
+	}
+}

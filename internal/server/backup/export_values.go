@@ -1,0 +1,79 @@
+package backup
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+// The personal store has no snapshots. So an export takes values from the newest checkpoint, or from its
+// watcher if a checkpoint has replaced them. It writes the rows of the latter out of key order, with each pass of
+// the purge, so that no erased value stays in memory or enters the backup after that pass.
+
+var errValueLost = errors.New("a personal value has left this node before it was written: a table may have been dropped or truncated during the backup")
+
+// addValuesLocked completes the Values of added.
+func (e *export) addValuesLocked(added *archive.Row) error {
+	if added.Key.GetHome() != e.region || !added.Row.HasReference() {
+		return nil
+	}
+	// A checkpoint gives the watcher a value before it replaces it, so this order misses none.
+	current, err := e.watcher.Get(added.Key)
+	if err != nil {
+		return err
+	}
+	available := slices.Concat(current.Personal, e.replaced.TakeReplacedValues(added.Key))
+	for reference := range added.Row.IterateReferences() {
+		if _, isAdded := added.Values.Find(reference); isAdded {
+			continue
+		}
+		if value, isFound := available.Find(reference); isFound {
+			added.Values = added.Values.Append(reference, value)
+		} else if !e.writtenKeys[string(added.Key)] {
+			// A changed row lacks only the values that an erasure has removed from its version.
+			return errValueLost
+		}
+	}
+	return nil
+}
+
+// writeReplacedRowsLocked writes the rows of the snapshot that are not written yet and have lost a value.
+func (e *export) writeReplacedRowsLocked() error {
+	keys, err := e.replaced.ListReplacedKeys()
+	if err != nil {
+		return err
+	}
+	var rows []archive.Row
+	for _, key := range keys {
+		page, err := e.watcher.ScanSnapshot(txn.Span{Start: key, End: key.GetSuccessor()}, 1)
+		if err != nil {
+			return err
+		}
+		if len(page) == 0 || bytes.Compare(key, e.writtenThrough) <= 0 || e.writtenKeys[string(key)] || e.catalog.GetTable(key.GetRelation()) == nil {
+			e.replaced.TakeReplacedValues(key)
+		} else {
+			rows = append(rows, archive.Row{Key: key, Row: page[0].Row})
+		}
+	}
+	err = e.writeRowsLocked(rows)
+	for _, written := range rows {
+		e.writtenKeys[string(written.Key)] = true
+	}
+	return err
+}
+
+// flushExportLocked reports whether the running export, if any, has written all values that checkpoints have replaced.
+func (a *Agent) flushExportLocked() bool {
+	e := a.runningExport
+	if e == nil || !e.hasCapturedChanges {
+		return e == nil
+	}
+	err := e.writeReplacedRowsLocked()
+	if err != nil {
+		e.job.cancel(err)
+	}
+	return err == nil
+}

@@ -1,0 +1,51 @@
+package backup
+
+import (
+	"context"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// verifyBackup reads every file of b, and counts the values that it lacks although its ledger has no erasure of them.
+func verifyBackup(ctx context.Context, j *job, b *archive.Backup) error {
+	c, filter, err := loadRestoreFilter(b)
+	if err != nil {
+		return err
+	}
+	return visitRows(ctx, b, func(txn.Home) bool { return true }, func(found *archive.Row) error {
+		j.rowCount.Add(1)
+		isErased, err := filter.IsRowErased(found)
+		if t := c.GetTable(found.Key.GetRelation()); t != nil && !isErased && found.Row.HasReference() {
+			j.countMissingValues(t, found)
+		}
+		return err
+	})
+}
+
+func (j *job) countMissingValues(t *catalog.Table, found *archive.Row) {
+	var field row.Field
+	for number, rest := 0, found.Row; len(rest) > 0; number++ {
+		rest = rest.DecodeNext(&field)
+		if field.Tag != row.TagReference {
+			continue
+		}
+		ordinal := slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Field == number })
+		if _, isFound := found.Values.Find(field.Reference); isFound || ordinal < 0 {
+			continue
+		}
+		name := t.Name + "." + t.Columns[ordinal].Name
+		index := slices.IndexFunc(j.missingValues, func(missing MissingValues) bool { return missing.Column == name })
+		if index < 0 {
+			index, j.missingValues = len(j.missingValues), append(j.missingValues, MissingValues{Column: name, IsNotNull: t.Columns[ordinal].IsNotNull})
+		}
+		j.missingValues[index].Count++
+		// An erasure removes all values of a row.
+		if len(found.Values) > 0 {
+			j.missingValues[index].UnerasedCount++
+		}
+	}
+}
