@@ -36,9 +36,7 @@ func (f *clusterFlags) loadCluster(command *cobra.Command) (*coordinator.Cluster
 		if err != nil {
 			return nil, err
 		}
-		for _, node := range manifest.Nodes {
-			cluster.Nodes = append(cluster.Nodes, coordinator.Node{Name: node.Name, Region: node.Region, Zone: node.Zone, ConnectionString: node.SQLURL})
-		}
+		cluster.Nodes = manifest.ListBackupNodes()
 		return cluster, nil
 	}
 	loaded, err := config.Load(f.configPath)

@@ -76,6 +76,10 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	if err == nil && h.Final != nil {
 		err = r.restartCrashedNodes(ctx, nil)
 	}
+	var expectedSecrets map[string]string
+	if err == nil && h.Final != nil {
+		expectedSecrets, err = r.backUpEraseAndKill(ctx)
+	}
 	if err := errors.Join(err, cluster.Down(), r.checkHistory(h, cluster.GetDirectory())); err != nil {
 		return nil, err
 	}
@@ -86,6 +90,9 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 	}
 	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
 	checkPurge(r.report, manifest, evidence)
+	if expectedSecrets != nil {
+		return r.report, r.checkRestore(ctx, expectedSecrets)
+	}
 	return r.report, nil
 }
 

@@ -113,6 +113,9 @@ func (c *Cluster) WithEnvironment(entries ...string) *Cluster {
 // GetDirectory returns the absolute path of the cluster's directory.
 func (c *Cluster) GetDirectory() string { return c.directory }
 
+// GetOptions returns the options with which c was created or opened.
+func (c *Cluster) GetOptions() Options { return c.options }
+
 // GetSettings returns the cluster's settings.
 func (c *Cluster) GetSettings() Settings { return c.settings }
 

@@ -26,14 +26,10 @@ func (w *Workload) WaitForPurge(ctx context.Context) (evidence PurgeEvidence, er
 			}
 			return nil
 		}
-		for _, s := range []*statement{
-			newStatement(updateSecret, home, 0, erased), newStatement(updateSecret, home, 1, control),
-			newStatement(fmt.Sprintf("CALL domicile.erase('subjects', '%s', 0)", home)),
-			newStatement(selectSubjects, home).withConsumer(collectValues), newStatement(selectCopies, home).withConsumer(collectValues),
-		} {
-			if err := w.retryAfterAnyError(ctx, w.gateways[home][0], func(c *connection) error { return c.runStatements(ctx, s) }); err != nil {
-				return PurgeEvidence{}, err
-			}
+		err := w.runInHome(ctx, home, newStatement(updateSecret, home, 0, erased), newStatement(updateSecret, home, 1, control), newErasure(home, 0),
+			newStatement(selectSubjects, home).withConsumer(collectValues), newStatement(selectCopies, home).withConsumer(collectValues))
+		if err != nil {
+			return PurgeEvidence{}, err
 		}
 		evidence.Live = append(evidence.Live, control)
 	}
@@ -45,7 +41,7 @@ func (w *Workload) WaitForPurge(ctx context.Context) (evidence PurgeEvidence, er
 			}
 			return nil
 		})
-		if err := w.retryAfterAnyError(ctx, w.gateways[home][0], func(c *connection) error { return c.runStatements(ctx, s) }); err != nil {
+		if err := w.runInHome(ctx, home, s); err != nil {
 			return PurgeEvidence{}, err
 		}
 	}

@@ -27,6 +27,7 @@ const (
 	Residency    Promise = "residency"
 	Erasure      Promise = "erasure"
 	Purge        Promise = "purge"
+	Restore      Promise = "restore"
 	Availability Promise = "availability"
 	Recovery     Promise = "recovery"
 	Replicas     Promise = "replicas"
@@ -34,7 +35,7 @@ const (
 
 // Promises lists the promises in the order of a Report.
 var Promises = []Promise{
-	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Residency, Erasure, Purge, Availability, Recovery, Replicas,
+	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Residency, Erasure, Purge, Restore, Availability, Recovery, Replicas,
 }
 
 // maxExampleCount bounds the violations of one promise that a Report describes.

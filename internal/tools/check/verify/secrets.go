@@ -84,3 +84,12 @@ func (r Report) checkFinalSecrets(h *history.History) {
 		r.Check(Saved, isExplained, "%s ended with the personal value %q, although %v was acknowledged", subject, final, last)
 	}
 }
+
+// CheckRestoredSecrets compares the personal values of a restored cluster with those of its backup, in which
+// the later erasures are NULL.
+func (r Report) CheckRestoredSecrets(expected, actual map[string]string) {
+	r.Check(Restore, len(expected) > 0 && len(actual) == len(expected), "the restore has %d rows, expected %d", len(actual), len(expected))
+	for _, key := range slices.Sorted(maps.Keys(expected)) {
+		r.Check(Restore, actual[key] == expected[key], "%s was restored as %q, expected %q", key, actual[key], expected[key])
+	}
+}

@@ -191,3 +191,14 @@ func TestEachCheckFailsOnAFalsifiedHistory(t *testing.T) {
 		})
 	}
 }
+
+func TestRestoreCheckFindsLostAndReturnedValues(t *testing.T) {
+	expected := map[string]string{"live": "value", "erased": ""}
+	for name, actual := range map[string]map[string]string{
+		"correct": expected, "lost value": {"live": "", "erased": ""}, "returned value": {"live": "value", "erased": "old"}, "lost row": {"live": "value"},
+	} {
+		report := Report{}
+		report.CheckRestoredSecrets(expected, actual)
+		require.Equal(t, name == "correct", len(report.ListViolated()) == 0, name)
+	}
+}
