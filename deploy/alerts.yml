@@ -12,6 +12,10 @@ groups:
         expr: max(domicile_oldest_in_doubt_seconds) > 60
       - alert: DomicileErasureNearsDeadline
         expr: domicile_oldest_unpurged_erasure_seconds > 0.8 * domicile_purge_deadline_seconds
+      - alert: DomicileErasuresUnknown
+        # Only NaN differs from itself.
+        expr: domicile_unpurged_erasures != domicile_unpurged_erasures
+        for: 2m
       - alert: DomicileRefusesStatements
         expr: sum by (sqlstate) (rate(domicile_errors_total{sqlstate=~"53000|55R01|55P03|40003|XX000"}[5m])) > 0.1
         for: 5m

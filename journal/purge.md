@@ -71,3 +71,17 @@ reports one seal. Four refinements came from looking for counterexamples.
 - Progress of the logs is by file, not by index: an entry that a new leader replaced has a higher index than the committed copy of its value.
 - A node can report, lose its disk, and copy the value back from a slower peer. So an erasure needs two rounds of reports.
 - A table that was just dropped may hold values of the subject that no erasure can reach, so the report waits until its rows are deleted.
+
+## Two replicas down
+
+A log drops personal sections only when two zones have checkpointed them, so with two replicas down erased values were still there after 630 s.
+
+| Option | Verdict |
+|---|---|
+| Drop them once one replica has checkpointed | Acknowledged live values would be in one zone only |
+| Drop them in the zones that have checkpointed | Safe, but leaves the log nodes of the other zones |
+| Follow each erasure to its records | Misses values that were overwritten earlier, and references that moved to other rows |
+| **Mark and sweep** | Chosen. One scan of the references at the frontier, only while a file is overdue. Its cost was not measured |
+
+A shorter frame at the same offset is valid, so the file is replaced by a rename and no public file changes. A dead value becomes an empty one
+instead of leaving its section, because replay counts a reference without a value as damage.

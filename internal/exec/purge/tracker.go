@@ -198,6 +198,8 @@ type Backlog struct {
 	Count int
 	// OldestAt is when the oldest one was acknowledged, or 0 if there is none.
 	OldestAt txn.Time
+	// IsComplete is unset if the node may have lacked erasures when it counted, or has never counted.
+	IsComplete bool
 }
 
 // GetAge returns the age of the oldest erasure of b, or 0.
@@ -222,6 +224,13 @@ func (t *Tracker) RecordBacklog(now txn.Time, backlog Backlog) {
 		t.config.Logger.Warn("an erasure is not purged yet; see domicile.erasures", "age", backlog.GetAge(now).Round(time.Second),
 			"deadline", time.Duration(deadline), "backlog", backlog.Count, "pending_nodes", t.ListPendingNodes(now, backlog.OldestAt))
 	}
+}
+
+// MarkBacklogIncomplete records that the node has failed to count its backlog again.
+func (t *Tracker) MarkBacklogIncomplete() {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	t.backlog.IsComplete = false
 }
 
 // GetBacklog returns the last argument of RecordBacklog.

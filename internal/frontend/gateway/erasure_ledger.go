@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -14,22 +13,8 @@ import (
 
 // ReadPendingErasures returns the rows of span, which is part of sql.NewPendingErasureSpan, at position or later.
 func (g *Gateway) ReadPendingErasures(span txn.Span, position txn.Position) (rows []storage.KeyVersion, err error) {
-	src := &source{session: g.startInternalSession(), snapshot: &snapshot{floor: position}}
-	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
-		request := shard.ReadRequest{Span: span, Limit: localPageRowCount}
-		for request.Span.Start != nil {
-			// A read of versions that are gone raises the floor.
-			request.Position = src.snapshot.floor
-			page, err := src.readPage(owner, &request)
-			if errors.Is(err, errRestart) {
-				continue
-			} else if err != nil {
-				return nil, err
-			}
-			rows, request.Span.Start = append(rows, page.Rows...), page.Resume
-		}
-	}
-	return rows, nil
+	err = g.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []storage.KeyVersion) { rows = append(rows, page...) })
+	return rows, err
 }
 
 // recordErasures precedes the acknowledgement of a committed transaction that may have erased. The logs can be lost

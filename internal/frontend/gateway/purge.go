@@ -34,20 +34,27 @@ func (g *Gateway) checkPurged() error {
 // of a bucket do so at independent random times, so none is essential and they rarely overlap.
 func (g *Gateway) reportPurges(ctx context.Context) {
 	maxPause := time.Duration(g.Purge.GetDeadline()) / passesPerDeadline
-	for scanDuration := time.Duration(0); sleep(ctx, rand.N(maxPause)+passPauseFactor*scanDuration); {
-		if scanDuration = 0; g.Runner.IsCaughtUp() {
-			scanDuration = g.passOverErasures(ctx)
+	for pause := time.Duration(0); sleep(ctx, pause); {
+		pause = min(maxPause, purge.TickInterval)
+		if !g.Runner.IsCaughtUp() {
+			g.Purge.MarkBacklogIncomplete()
+			continue
 		}
+		scanDuration := g.passOverErasures(ctx)
+		if g.Purge.GetBacklog().IsComplete {
+			pause = rand.N(maxPause)
+		}
+		pause += passPauseFactor * scanDuration
 	}
 }
 
 // passOverErasures returns the time that it spent other than waiting for its transactions.
 func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
-	var backlog purge.Backlog
 	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), time.Now(), g.IsHomeCurrent(g.region)
 	if !g.areDroppedColumnsPurged(confirmed) {
 		confirmed = purge.Point{}
 	}
+	backlog := purge.Backlog{IsComplete: canWrite}
 	var writeDuration time.Duration
 	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []storage.KeyVersion) error {
 		var keys []txn.Key
@@ -55,7 +62,7 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 			if confirmed.Covers(found.Position) {
 				keys = append(keys, found.Key)
 			} else {
-				backlog = purge.Backlog{Count: backlog.Count + 1, OldestAt: cmp.Or(backlog.OldestAt, found.Position.Time)}
+				backlog.Count, backlog.OldestAt = backlog.Count+1, cmp.Or(backlog.OldestAt, found.Position.Time)
 			}
 		}
 		if keys != nil && canWrite {
@@ -68,6 +75,8 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	})
 	if err == nil {
 		g.Purge.RecordBacklog(executor.ReadClock(), backlog)
+	} else {
+		g.Purge.MarkBacklogIncomplete()
 	}
 	return time.Since(startedAt) - writeDuration
 }

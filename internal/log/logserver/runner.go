@@ -44,6 +44,7 @@ type Runner struct {
 	serverMutex     sync.Mutex
 	server          *Server
 	refusalLoggedAt txn.Time
+	isClosed        bool
 }
 
 // NewRunner recovers the node's logs. The caller must then call Run, which closes them at its end.
@@ -136,6 +137,9 @@ func (r *Runner) Run(ctx context.Context) error {
 		return nil
 	})
 	err := group.Wait()
+	r.serverMutex.Lock()
+	defer r.serverMutex.Unlock()
+	r.isClosed = true
 	return errors.Join(err, r.server.Close())
 }
 

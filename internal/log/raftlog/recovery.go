@@ -21,6 +21,7 @@ func (s *Store) recoverSegments() error {
 		return err
 	}
 	return errors.Join(
+		s.personal.removeScrubbedFile(),
 		s.removeUnusedFiles(&s.personal, func(g *segment) int { return g.personal.length }),
 		s.removeUnusedFiles(&s.public, func(g *segment) int { return g.public.length }))
 }

@@ -157,6 +157,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return n.backups.Run(ctx) })
+	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
 	group.Go(func() error { return n.logRejoinWaits(ctx) })
 	if n.isPrimary {
 		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)

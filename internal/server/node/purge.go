@@ -2,6 +2,7 @@ package node
 
 import (
 	"cmp"
+	"context"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -38,9 +39,9 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
 	addGauge("domicile_unpurged_erasures", "Erasures in this node's buckets that some node of the region has not purged.",
-		func() float64 { return float64(tracker.GetBacklog().Count) })
+		func() float64 { return getCountGauge(n.measureErasures()) })
 	addGauge("domicile_oldest_unpurged_erasure_seconds", "Age of the oldest of domicile_unpurged_erasures, or 0.",
-		func() float64 { return tracker.GetBacklog().GetAge(executor.ReadClock()).Seconds() })
+		func() float64 { return getAgeGauge(n.measureErasures()) })
 	addGauge("domicile_purge_deadline_seconds", "The configured purge deadline.", time.Duration(config.Deadline).Seconds)
 	addGauge("domicile_purged_through_timestamp_seconds", "Time through which this node's files hold no erased, deleted or overwritten value.",
 		func() float64 { return tracker.ReadOwnPoint().Through.Time.Sub(0).Seconds() })
@@ -54,4 +55,32 @@ func (n *node) readPurgeState() purge.LocalState {
 	}
 	n.executor.View(func(x *executor.Executor) { state.Checkpoint, state.IsCaughtUp = x.GetPurgePoint(), x.IsCaughtUp() })
 	return state
+}
+
+// scrubOverdueLogs runs until ctx ends. It scrubs the personal log files while the oldest has outlived the
+// retention for a node that is down.
+func (n *node) scrubOverdueLogs(ctx context.Context) error {
+	deadline, region := n.getPurgeDeadline(), n.topology.GetLocation(n.self).Region
+	scrubber := purge.LogScrubber{ScrubSections: n.logs.ScrubSections, VisitReferences: func(seal txn.Seal, visit func(txn.Reference)) error {
+		return n.gateway.VisitReferences(ctx, seal, visit)
+	}}
+	var oldestSegment uint32
+	for oldestSince := time.Now(); ; {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(deadline.GetMaxCheckpointInterval()):
+		}
+		if files := n.logs.GetPurgeStatus(); files.Oldest != oldestSegment || files.Newest == 0 {
+			oldestSegment, oldestSince = files.Oldest, time.Now()
+		}
+		if time.Since(oldestSince) < deadline.GetMaxAbsence()+deadline.GetSegmentAge() || !n.executor.IsCaughtUp() {
+			continue
+		}
+		var frontier txn.Seal
+		n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(region) })
+		if err := scrubber.RemoveDeadValues(frontier); err != nil && ctx.Err() == nil {
+			n.logger.Warn("failed to remove dead values from the personal log", "error", err)
+		}
+	}
 }

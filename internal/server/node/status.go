@@ -4,6 +4,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"math"
 	"net/http"
 	"time"
 
@@ -63,18 +64,40 @@ func (n *node) measureLink(home txn.Home) status.Link {
 	link := status.Link{Home: n.topology.GetHomeName(home), IsCurrent: n.gateway.IsHomeCurrent(home)}
 	n.executor.View(func(x *executor.Executor) {
 		health := x.GetHomeHealth(executor.ReadClock(), home)
+		link.IsLagUnknown = !health.IsKnown
 		link.LagSeconds, link.RoundTripSeconds = max(health.Lag, health.Silence).Seconds(), x.GetRoundTrip(home).Seconds()
 	})
 	return link
 }
 
 func (n *node) measureInDoubt() status.Backlog {
-	quarantine := n.executor.GetQuarantine()
-	if quarantine == nil {
-		return status.Backlog{}
+	backlog := status.Backlog{IsIncomplete: !n.isOwnHomeCurrent()}
+	if quarantine := n.executor.GetQuarantine(); quarantine != nil {
+		backlog.Count, backlog.OldestSeconds = quarantine.CountTransactions(), executor.ReadClock().Sub(quarantine.Since).Seconds()
 	}
-	return status.Backlog{Count: quarantine.CountTransactions(), OldestSeconds: executor.ReadClock().Sub(quarantine.Since).Seconds()}
+	return backlog
 }
+
+func (n *node) isOwnHomeCurrent() bool {
+	return n.gateway.IsHomeCurrent(n.topology.GetLocation(n.self).Region)
+}
+
+func (n *node) measureErasures() status.Backlog {
+	backlog := n.purge.GetBacklog()
+	return status.Backlog{Count: backlog.Count, OldestSeconds: backlog.GetAge(executor.ReadClock()).Seconds(), IsIncomplete: !backlog.IsComplete || !n.isOwnHomeCurrent()}
+}
+
+// maskUnknown returns the value of a gauge, which is NaN if the node cannot measure it.
+func maskUnknown[T int | uint64 | float64](value T, isUnknown bool) float64 {
+	if isUnknown {
+		return math.NaN()
+	}
+	return float64(value)
+}
+
+func getCountGauge(b status.Backlog) float64 { return maskUnknown(b.Count, b.IsUnknown()) }
+
+func getAgeGauge(b status.Backlog) float64 { return maskUnknown(b.OldestSeconds, b.IsUnknown()) }
 
 // measureDisk returns zeros if the file system of the data directory does not answer.
 func (n *node) measureDisk() (availableBytes, capacityBytes uint64) {
@@ -84,11 +107,10 @@ func (n *node) measureDisk() (availableBytes, capacityBytes uint64) {
 }
 
 func (n *node) buildReport() status.Report {
-	erasures := n.purge.GetBacklog()
 	report := status.Report{
 		Release: release.GetVersion(), UptimeSeconds: time.Since(processStart).Seconds(),
 		ConnectionCount: n.sqlServer.GetSessionCount(), LeaderCount: n.logs.GetStatus().CountLeaders(), InDoubt: n.measureInDoubt(),
-		Erasures: status.Backlog{Count: erasures.Count, OldestSeconds: erasures.GetAge(executor.ReadClock()).Seconds()},
+		Erasures: n.measureErasures(),
 		Requests: map[string][]uint64{}, ErrorCount: n.sqlServer.Statistics.CountErrors(),
 	}
 	report.State, report.Problem = n.measureState()
@@ -141,9 +163,15 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 	}
 	for home := range n.topology.GetHomes().All() {
 		labels := prometheus.Labels{"home": n.topology.GetHomeName(home)}
-		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", labels, func() float64 { return n.measureLink(home).LagSeconds })
+		addGauge("domicile_home_lag_seconds", "Age of this node's frontier of a home.", labels, func() float64 {
+			link := n.measureLink(home)
+			return maskUnknown(link.LagSeconds, link.IsLagUnknown)
+		})
 		addGauge("domicile_home_round_trip_seconds", "Round trip to the leader of a home's log.", labels,
-			func() float64 { return n.measureLink(home).RoundTripSeconds })
+			func() float64 {
+				seconds := n.measureLink(home).RoundTripSeconds
+				return maskUnknown(seconds, seconds == 0)
+			})
 	}
 	addGauge("domicile_connections", "Open client sessions.", nil, func() float64 { return float64(n.sqlServer.GetSessionCount()) })
 	addGauge("domicile_led_logs", "Logs and mirrors that this node leads.", nil, func() float64 { return float64(n.logs.GetStatus().CountLeaders()) })
@@ -156,11 +184,11 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 		return count
 	})
 	addGauge("domicile_in_doubt_transactions", "Overdue cross-border transactions in this zone, with those that wait for them.", nil,
-		func() float64 { return float64(n.measureInDoubt().Count) })
+		func() float64 { return getCountGauge(n.measureInDoubt()) })
 	addGauge("domicile_oldest_in_doubt_seconds", "Age of the oldest of domicile_in_doubt_transactions, or 0.", nil,
-		func() float64 { return n.measureInDoubt().OldestSeconds })
+		func() float64 { return getAgeGauge(n.measureInDoubt()) })
 	addGauge("domicile_disk_available_bytes", "Free space in the file system of the data directory.", nil, func() float64 {
-		availableBytes, _ := n.measureDisk()
-		return float64(availableBytes)
+		availableBytes, capacityBytes := n.measureDisk()
+		return maskUnknown(availableBytes, capacityBytes == 0)
 	})
 }

@@ -36,6 +36,11 @@ type Region struct {
 // Summarize returns the status of a cluster of nodes.
 func Summarize(collectedBy string, nodes []Node, purgeDeadline time.Duration) *Cluster {
 	cluster := &Cluster{Version: FormatVersion, CollectedBy: collectedBy, Nodes: nodes, Problems: []string{}, PurgeDeadlineSeconds: purgeDeadline.Seconds()}
+	for i := range nodes {
+		if nodes[i].State == Unreachable {
+			nodes[i].InDoubt.IsIncomplete, nodes[i].Erasures.IsIncomplete = true, true
+		}
+	}
 	for bucket := range requeststats.BucketCount - 1 {
 		cluster.LatencyLimitsSeconds = append(cluster.LatencyLimitsSeconds, requeststats.GetBucketLimit(bucket).Seconds())
 	}
@@ -62,6 +67,9 @@ func Summarize(collectedBy string, nodes []Node, purgeDeadline time.Duration) *C
 	for _, region := range cluster.Regions {
 		if region.InDoubt.Count > 0 {
 			addProblem("%s: %d transactions in doubt, for up to %.0f s", region.Name, region.InDoubt.Count, region.InDoubt.OldestSeconds)
+		}
+		if region.Erasures.IsIncomplete && len(region.Links) > 0 {
+			addProblem("%s: the number of unpurged erasures is %v", region.Name, region.Erasures)
 		}
 		if region.Erasures.OldestSeconds > purgeDeadline.Seconds() {
 			addProblem("%s: an erasure is unpurged after %.0f s, past the deadline of %.0f s", region.Name, region.Erasures.OldestSeconds, purgeDeadline.Seconds())
@@ -96,16 +104,13 @@ func abbreviateNames(names []string) string {
 }
 
 func summarizeRegion(name string, nodes []Node) Region {
-	region := Region{Name: name, Links: []Link{}}
-	// Each zone holds all of the region's erasures, spread over its nodes.
-	erasureCounts := map[string]int{}
+	region, erasures := Region{Name: name, Links: []Link{}, InDoubt: Backlog{IsIncomplete: true}}, map[string][]Backlog{}
 	for _, node := range nodes {
 		if node.Region != name {
 			continue
 		}
-		erasureCounts[node.Zone] += node.Erasures.Count
-		region.Erasures.merge(Backlog{erasureCounts[node.Zone], node.Erasures.OldestSeconds})
-		region.InDoubt.merge(node.InDoubt)
+		erasures[node.Zone] = append(erasures[node.Zone], node.Erasures)
+		region.InDoubt = mergeReplicas(region.InDoubt, node.InDoubt)
 		for _, link := range node.Links {
 			index := slices.IndexFunc(region.Links, func(known Link) bool { return known.Home == link.Home })
 			if index < 0 {
@@ -113,13 +118,10 @@ func summarizeRegion(name string, nodes []Node) Region {
 				continue
 			}
 			worst := &region.Links[index]
-			worst.IsCurrent = worst.IsCurrent && link.IsCurrent
+			worst.IsCurrent, worst.IsLagUnknown = worst.IsCurrent && link.IsCurrent, worst.IsLagUnknown || link.IsLagUnknown
 			worst.LagSeconds, worst.RoundTripSeconds = max(worst.LagSeconds, link.LagSeconds), max(worst.RoundTripSeconds, link.RoundTripSeconds)
 		}
 	}
+	region.Erasures = sumErasures(erasures)
 	return region
-}
-
-func (b *Backlog) merge(other Backlog) {
-	b.Count, b.OldestSeconds = max(b.Count, other.Count), max(b.OldestSeconds, other.OldestSeconds)
 }

@@ -45,16 +45,12 @@ type Report struct {
 
 // Link is how a node, or the worst node of a region, hears the log of a home.
 type Link struct {
-	Home             string  `json:"home"`
-	IsCurrent        bool    `json:"is_current"`
-	LagSeconds       float64 `json:"lag_seconds"`
+	Home       string  `json:"home"`
+	IsCurrent  bool    `json:"is_current"`
+	LagSeconds float64 `json:"lag_seconds"`
+	// IsLagUnknown means that the lag may be any amount above LagSeconds.
+	IsLagUnknown     bool    `json:"is_lag_unknown,omitempty"`
 	RoundTripSeconds float64 `json:"round_trip_seconds"`
-}
-
-// Backlog is the size and the age of a set of unfinished tasks.
-type Backlog struct {
-	Count         int     `json:"count"`
-	OldestSeconds float64 `json:"oldest_seconds"`
 }
 
 // Node is a member of the cluster. Its Report has only a State if it is Unreachable.

@@ -1,6 +1,7 @@
 package status
 
 import (
+	"bytes"
 	"encoding/json"
 	"net/http"
 	"net/http/httptest"
@@ -18,10 +19,10 @@ func TestSummarizeListsEachKindOfProblem(t *testing.T) {
 		"a, b, c and 1 more: no answer to e":                               {State: Unreachable},
 		"a, b, c and 1 more: stopping":                                     {State: Draining, Problem: "stopping"},
 		"a, b, c and 1 more: less than 5% of the disk is free":             {State: Ready, DiskAvailableBytes: 4, DiskCapacityBytes: 100},
-		"eu: 2 transactions in doubt, for up to 9 s":                       {State: Ready, InDoubt: Backlog{2, 9}},
-		"eu: an erasure is unpurged after 61 s, past the deadline of 60 s": {State: Ready, Erasures: Backlog{1, 61}},
+		"eu: 2 transactions in doubt, for up to 9 s":                       {State: Ready, InDoubt: Backlog{2, 9, false}},
+		"eu: an erasure is unpurged after 61 s, past the deadline of 60 s": {State: Ready, Erasures: Backlog{1, 61, false}},
 	} {
-		nodes := []Node{{"e", "eu", "y", Report{State: Ready, Erasures: Backlog{1, 59}}}}
+		nodes := []Node{{"e", "eu", "y", Report{State: Ready, Erasures: Backlog{1, 59, false}}}}
 		require.True(t, Summarize("e", nodes, time.Minute).IsHealthy)
 		for _, name := range []string{"a", "b", "c", "d"} {
 			nodes = append(nodes, Node{name, "eu", "x", report})
@@ -73,4 +74,25 @@ func TestFetchPassesOverNodesThatHangOrFail(t *testing.T) {
 	require.Equal(t, "live", cluster.CollectedBy)
 	_, err = Fetch(t.Context(), server.Client(), []string{server.URL + "/other"})
 	require.ErrorContains(t, err, "not the status of a Domicile cluster")
+}
+
+func TestErasuresAreCountedOncePerShareOrAreUnknown(t *testing.T) {
+	down, restarted := Report{State: Unreachable}, Report{State: Unavailable, Erasures: Backlog{IsIncomplete: true}}
+	first, second := Report{Erasures: Backlog{Count: 3, OldestSeconds: 1}}, Report{Erasures: Backlog{Count: 4, OldestSeconds: 2}}
+	for expected, reports := range map[string][6]Report{
+		"7 (oldest 2s)":          {first, down, down, second, first, down},
+		"at least 3 (oldest 1s)": {first, down, first, restarted, first, down},
+		"unknown":                {restarted, down, down, down, down, down},
+		"0":                      {restarted, {}, {}, down, down, down},
+	} {
+		var nodes []Node
+		for i, report := range reports {
+			nodes = append(nodes, Node{Region: "eu", Zone: string(rune('a' + i/2)), Report: report})
+		}
+		erasures := Summarize("", nodes, time.Minute).Regions[0].Erasures
+		require.Equal(t, expected, erasures.String())
+		encoded, err := json.Marshal(erasures)
+		require.NoError(t, err)
+		require.Equal(t, expected == "0", bytes.Contains(encoded, []byte(`"count":0`)), expected)
+	}
 }

@@ -28,7 +28,11 @@ func (c *Cluster) WriteText(output io.Writer) error {
 		}
 		fmt.Fprintf(table, "%s\t%v\t%v", region.Name, region.InDoubt, region.Erasures)
 		for _, link := range region.Links {
-			fmt.Fprintf(table, "\t%s %v", link.Home, roundSeconds(link.LagSeconds, time.Millisecond))
+			lag := roundSeconds(link.LagSeconds, time.Millisecond).String()
+			if link.IsLagUnknown {
+				lag = "unknown"
+			}
+			fmt.Fprintf(table, "\t%s %s", link.Home, lag)
 		}
 		fmt.Fprintln(table)
 	}
@@ -40,13 +44,6 @@ func (c *Cluster) WriteText(output io.Writer) error {
 		fmt.Fprintf(table, "The cluster is healthy, as seen from %s.\n", c.CollectedBy)
 	}
 	return table.Flush()
-}
-
-func (b Backlog) String() string {
-	if b.Count == 0 {
-		return "0"
-	}
-	return fmt.Sprintf("%d (oldest %v)", b.Count, roundSeconds(b.OldestSeconds, time.Second))
 }
 
 func roundSeconds(seconds float64, unit time.Duration) time.Duration {

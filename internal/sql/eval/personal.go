@@ -22,8 +22,11 @@ func EncodePersonal(plain value.Value) []byte {
 	return w
 }
 
-// DecodePersonal is the inverse of EncodePersonal.
+// DecodePersonal is the inverse of EncodePersonal. Empty data is a value that was purged from the log before its replay.
 func DecodePersonal(data []byte) (value.Value, error) {
+	if len(data) == 0 {
+		return value.Null, NewErasedError()
+	}
 	r := codec.NewReader(data)
 	plain := value.Decode(&r)
 	if r.Finish() != nil {

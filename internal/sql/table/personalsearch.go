@@ -130,7 +130,7 @@ func computeKeyedHash(secret []byte, plain []value.Value) []byte {
 // resolveRow returns the value that a secret row or an entry refers to.
 func (s *personalSearch) resolveRow(stored row.Row) ([]byte, error) {
 	data, isFound := s.ctx.Store.Resolve(getField(stored, 0).Reference)
-	if !isFound {
+	if !isFound || len(data) == 0 {
 		return nil, eval.NewErasedError()
 	}
 	return data, nil

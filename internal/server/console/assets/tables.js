@@ -78,7 +78,7 @@ export function renderRegions(cluster, selectedName) {
 function createLinkCell(link) {
   if (!link) return createCell(createElement("div", "link", "–", createElement("small", "", "no report")));
   const note = createElement("small", "", link.is_current ? `⇄ ${formatDuration(link.round_trip_seconds)}` : "not current");
-  return createCell(createElement("div", `link ${link.is_current ? "good" : "bad"}`, formatDuration(link.lag_seconds), note));
+  return createCell(createElement("div", `link ${link.is_current ? "good" : "bad"}`, link.is_lag_unknown ? "unknown" : formatDuration(link.lag_seconds), note));
 }
 
 /**
@@ -98,13 +98,16 @@ export function renderLinks(cluster) {
 export function renderBacklogs(cluster) {
   /** @type {(region: Region, kind: "in_doubt" | "erasures", tone: string) => HTMLElement[]} */
   const createBacklogCells = (region, kind, tone) => {
-    const { count, oldest_seconds } = region[kind];
+    const { count, oldest_seconds, is_incomplete } = region[kind];
     if (region.links.length === 0) return [createElement("td", "note", "no report"), createCell("–")];
-    return count > 0 ? [formatCount(count), formatDuration(oldest_seconds)].map((text) => createElement("td", tone, text)) : [createCell("0"), createCell("–")];
+    if (count === null) return [createElement("td", "warning", "unknown"), createCell("–")];
+    if (count === 0) return [createCell("0"), createCell("–")];
+    return [formatCount(count), formatDuration(oldest_seconds ?? 0)].map((text) => createElement("td", tone, is_incomplete ? `≥ ${text}` : text));
   };
   renderTable("in-doubt", ["Region", "Transactions", "Oldest"], cluster.regions, (region) => createBacklogCells(region, "in_doubt", "bad"));
   getElement("deadline").textContent = `the purge deadline is ${formatDuration(cluster.purge_deadline_seconds)}`;
   renderTable("erasures", ["Region", "Unpurged", "Oldest", "Share of the deadline"], cluster.regions, (region) => {
+    if (region.erasures.oldest_seconds === null) return [...createBacklogCells(region, "erasures", ""), createCell("–")];
     const share = region.erasures.oldest_seconds / cluster.purge_deadline_seconds;
     const tone = share > 1 ? "bad" : share >= purgeWarningShare ? "warning" : "good";
     const bar = createElement("div", tone);

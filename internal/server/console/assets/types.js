@@ -1,8 +1,8 @@
 // The answer of GET /status. Package status documents the fields.
 
 /**
- * @typedef {{home: string, is_current: boolean, lag_seconds: number, round_trip_seconds: number}} Link
- * @typedef {{count: number, oldest_seconds: number}} Backlog
+ * @typedef {{home: string, is_current: boolean, lag_seconds: number, is_lag_unknown?: boolean, round_trip_seconds: number}} Link
+ * @typedef {{count: number | null, oldest_seconds: number | null, is_incomplete?: boolean}} Backlog
  * @typedef {{name: string, links: Link[], in_doubt: Backlog, erasures: Backlog}} Region
  */
 

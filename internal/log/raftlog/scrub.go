@@ -1,0 +1,117 @@
+package raftlog
+
+import (
+	"bytes"
+	"errors"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/filesync"
+)
+
+// scrubbedFileName is the next version of a personal file, until it is durable. Open deletes it.
+const scrubbedFileName = "scrubbed.tmp"
+
+// Scrubber returns the personal section that an entry should have. It must not be empty, or longer than the entry's.
+type Scrubber func(Entry) ([]byte, error)
+
+// ListPersonalFiles returns the numbers of the segments that have a personal file.
+func (s *Store) ListPersonalFiles() (numbers []uint32) {
+	for _, retained := range s.segments {
+		if retained.personal.length > 0 {
+			numbers = append(numbers, retained.number)
+		}
+	}
+	return numbers
+}
+
+// ScrubPersonalFile atomically replaces the sections in the file of segment number with the results of scrub. Each
+// frame keeps its offset, so no public file changes. If Jobs still write to the file, it only ends that segment,
+// and the caller must repeat the call later.
+func (s *Store) ScrubPersonalFile(number uint32, scrub Scrubber) error {
+	index := slices.IndexFunc(s.segments, func(g *segment) bool { return g.number == number && g.personal.length > 0 })
+	if index < 0 {
+		return nil
+	}
+	sections, isChanged, err := s.scrubSections(s.segments[index], scrub)
+	if err != nil || !isChanged {
+		return err
+	}
+	if index == len(s.segments)-1 {
+		s.needsJob, s.needsCheckpoint = true, true
+		return nil
+	}
+	data, err := s.personal.readSegment(number)
+	if err != nil {
+		return err
+	}
+	scrubbed := make([]byte, len(data))
+	copy(scrubbed, data[:fileHeaderBytes])
+	for offset, section := range sections {
+		frame := scrubbed[offset:][:frameHeaderBytes+len(section)]
+		copy(frame[frameHeaderBytes:], section)
+		finishFrame(frame, number, offset)
+	}
+	return s.personal.replaceSegment(number, scrubbed)
+}
+
+// scrubSections returns the new section of each frame of the personal file of g, by offset.
+func (s *Store) scrubSections(g *segment, scrub Scrubber) (sections map[int][]byte, isChanged bool, err error) {
+	sections = map[int][]byte{}
+	for logIndex, log := range s.logs {
+		for index := min(g.personal.highestIndexes[logIndex], log.getLastIndex()); log.needsPersonal(index); index-- {
+			record := log.getRecord(index)
+			if index >= log.unwrittenIndex || record.segment > g.number || record.segment == g.number && record.personalOffset == 0 {
+				continue
+			} else if record.segment < g.number {
+				break
+			}
+			stored, err := log.readEntry(index)
+			if err != nil {
+				return nil, false, err
+			}
+			entry := splitEntry(stored)
+			section, err := scrub(entry)
+			if err != nil {
+				return nil, false, err
+			}
+			if len(section) == 0 || len(section) > len(entry.Personal) {
+				return nil, false, errors.New("a scrubbed personal section is empty or has grown")
+			}
+			sections[int(record.personalOffset)], isChanged = section, isChanged || !bytes.Equal(section, entry.Personal)
+		}
+	}
+	if g == s.segments[len(s.segments)-1] {
+		return sections, isChanged, nil
+	}
+	// The other frames are of purged or replaced entries. A crash can bring those back, so they become markers.
+	data, err := s.personal.readSegment(g.number)
+	for offset := fileHeaderBytes; offset < len(data); offset++ {
+		if payload, isValid := parseFrame(data[offset:], g.number, offset); isValid {
+			if sections[offset] == nil {
+				sections[offset], isChanged = []byte(purgedSection), isChanged || !IsPurged(payload)
+			}
+			offset += frameHeaderBytes + len(payload) - 1
+		}
+	}
+	return sections, isChanged, err
+}
+
+func (d *directory) replaceSegment(number uint32, data []byte) error {
+	path := d.fs.PathJoin(d.path, scrubbedFileName)
+	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	_, err = file.Write(data)
+	err = errors.Join(err, file.Sync(), file.Close(), closeFile(&d.reader))
+	if err == nil {
+		err = d.fs.Rename(path, d.getSegmentPath(number))
+	}
+	return errors.Join(err, d.removeScrubbedFile())
+}
+
+func (d *directory) removeScrubbedFile() error {
+	return errors.Join(d.fs.RemoveAll(d.fs.PathJoin(d.path, scrubbedFileName)), filesync.SyncDirectory(d.fs, d.path))
+}
