@@ -21,7 +21,8 @@ type ledgerWriters struct {
 // listOwnBackups returns the backups that may hold values which an erasure in era removes, and that this cluster
 // may change. A backup that is registered in a later era has a position above the erasure.
 func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
-	global, _, err := a.Gateway.LoadEra(era)
+	// The newest era omits the backups that have been deleted since.
+	global, _, err := a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
 	if err != nil {
 		return nil, err
 	}

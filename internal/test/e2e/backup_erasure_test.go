@@ -29,6 +29,7 @@ func TestAcknowledgedErasureSurvivesTheLossOfItsRegion(t *testing.T) {
 	c := startBackupCluster(t, settings)
 	c.purgeCluster = createPurgeSchema(t, c.Cluster)
 	c.erase(3)
+	c.waitForErasure(3, "t|")
 	for id := 1; id <= 3; id++ {
 		c.insertPerson(id)
 	}
