@@ -1,6 +1,7 @@
 package raftlog
 
 import (
+	"bytes"
 	"math"
 	"testing"
 	"time"
@@ -53,5 +54,31 @@ func TestPurgeDeletesPersonalFilesAndKeepsPublicSections(t *testing.T) {
 		runJob(t, recovered, startTime)
 		require.Equal(t, PersonalSegments{Oldest: math.MaxUint32}, recovered.GetPersonalSegments())
 		require.Empty(t, findFiles(t, &recovered.personal, "retained-value"))
+	}
+}
+
+// The purge of entry 1 is not durable at the crash, so recovery reads its frame again.
+func TestScrubKeepsLiveSectionsAndSurvivesACrash(t *testing.T) {
+	fs := vfs.NewCrashableMem()
+	store := openStore(t, fs)
+	log := store.logs[0]
+	for _, section := range []string{"dead-1", "dead-live-2", "live-3"} {
+		appendEntry(log, "public", section)
+	}
+	runJob(t, store, startTime)
+	scrub := func(entry Entry) ([]byte, error) { return bytes.TrimPrefix(entry.Personal, []byte("dead-")), nil }
+	require.NoError(t, store.ScrubPersonalFile(1, scrub))
+	require.Len(t, findFiles(t, &store.personal, "dead-"), 1, "the active file must not be replaced")
+	runJob(t, store, startTime)
+	require.NoError(t, store.ScrubPersonalFile(1, scrub))
+	(&Group{store: store, log: log, appliedIndex: 3}).PurgePersonal(1)
+	require.NoError(t, store.ScrubPersonalFile(1, func(entry Entry) ([]byte, error) { return entry.Personal, nil }))
+
+	recovered := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
+	require.Empty(t, findFiles(t, &recovered.personal, "dead-"))
+	for index, expected := range []string{purgedSection, "live-2", "live-3"} {
+		section, err := recovered.logs[0].readSection(uint64(index + 1))
+		require.NoError(t, err)
+		require.Equal(t, expected, string(section))
 	}
 }

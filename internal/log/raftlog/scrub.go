@@ -58,7 +58,7 @@ func (s *Store) ScrubPersonalFile(number uint32, scrub Scrubber) error {
 
 // scrubSections returns the new section of each frame of the personal file of g, by offset.
 func (s *Store) scrubSections(g *segment, scrub Scrubber) (sections map[int][]byte, isChanged bool, err error) {
-	sections = map[int][]byte{}
+	sections, isActive := map[int][]byte{}, g == s.segments[len(s.segments)-1]
 	for logIndex, log := range s.logs {
 		for index := min(g.personal.highestIndexes[logIndex], log.getLastIndex()); log.needsPersonal(index); index-- {
 			record := log.getRecord(index)
@@ -72,6 +72,13 @@ func (s *Store) scrubSections(g *segment, scrub Scrubber) (sections map[int][]by
 				return nil, false, err
 			}
 			entry := splitEntry(stored)
+			if !isActive {
+				// A cached entry still has the values that an earlier call removed from the file.
+				entry.Personal, err = s.readPersonal(record)
+			}
+			if err != nil {
+				return nil, false, err
+			}
 			section, err := scrub(entry)
 			if err != nil {
 				return nil, false, err
@@ -82,7 +89,7 @@ func (s *Store) scrubSections(g *segment, scrub Scrubber) (sections map[int][]by
 			sections[int(record.personalOffset)], isChanged = section, isChanged || !bytes.Equal(section, entry.Personal)
 		}
 	}
-	if g == s.segments[len(s.segments)-1] {
+	if isActive {
 		return sections, isChanged, nil
 	}
 	// The other frames are of purged or replaced entries. A crash can bring those back, so they become markers.
