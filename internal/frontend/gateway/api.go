@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -39,6 +40,9 @@ type Settings struct {
 	ArrivalMark uint64
 	// Access is nil in a session without a client.
 	Access SettingAccess
+	// Task, if it is set when the session is opened, is the task that makes all its calls but Cancel. Once the node
+	// has stopped, only Cancel is sure to end such a call.
+	Task *eventloop.Task
 }
 
 // Statement is a parsed statement of kind Query, DDL or Explain, for use by one session.

@@ -188,9 +188,9 @@ func (s *session) awaitEra(era txn.Era) error {
 func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
 	g := s.gateway
 	for start := time.Now(); ; {
-		g.Reads.RequestIndexSince(executor.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.onReadIndex)
+		g.Reads.RequestIndexSince(executor.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.readIndexes.put)
 		s.arrivalMark = 0
-		index, err := receive(s, s.readIndexes)
+		index, err := s.readIndexes.receive(s)
 		if index != nil || err != nil {
 			return index, err
 		}

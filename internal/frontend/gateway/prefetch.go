@@ -42,7 +42,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 			}
 		})
 	}
-	_, err := receive(s, s.readResults)
+	_, err := s.readResults.receive(s)
 	return err
 }
 

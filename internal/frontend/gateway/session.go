@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -49,11 +50,14 @@ type session struct {
 	isCanceled atomic.Bool
 	canceled   chan struct{}
 
-	// These channels and functions carry callbacks, one request at a time.
-	readIndexes    chan readclient.ReadIndex
-	onReadIndex    func(readclient.ReadIndex)
-	readResults    chan shard.ReadResult
-	onReadResult   func(shard.ReadResult)
+	// task is nil unless the session runs on an event loop. Otherwise it waits for wakeup. timer is that of parkUntil.
+	task   *eventloop.Task
+	wakeup chan struct{}
+	timer  *time.Timer
+
+	readIndexes    mailbox[readclient.ReadIndex]
+	readResults    mailbox[shard.ReadResult]
+	outcomes       mailbox[shard.Outcome]
 	onReadWakeup   func()
 	checkInterrupt func() error
 
@@ -62,13 +66,9 @@ type session struct {
 }
 
 func newSession(g *Gateway, settings *Settings) *session {
-	s := &session{
-		gateway: g, settings: settings, canceled: make(chan struct{}, 1),
-		readIndexes: make(chan readclient.ReadIndex, 1), readResults: make(chan shard.ReadResult, 1),
-	}
-	s.onReadIndex = func(index readclient.ReadIndex) { s.readIndexes <- index }
-	s.onReadResult = func(result shard.ReadResult) { s.readResults <- result }
-	s.onReadWakeup = func() { s.readResults <- shard.ReadResult{} }
+	s := &session{gateway: g, settings: settings, task: settings.Task, canceled: make(chan struct{}, 1), wakeup: make(chan struct{}, 1)}
+	s.readIndexes, s.readResults, s.outcomes = newMailbox[readclient.ReadIndex](s), newMailbox[shard.ReadResult](s), newMailbox[shard.Outcome](s)
+	s.onReadWakeup = func() { s.readResults.put(shard.ReadResult{}) }
 	s.onFunctionCall = s.runFunction
 	s.checkInterrupt, s.onTransactionStatus = s.checkDeadline, s.fetchTransactionStatus
 	return s
@@ -102,23 +102,10 @@ func (s *session) checkDeadline() error {
 	return nil
 }
 
-func newShutdownError() error {
-	return sqlerr.New(sqlerr.AdminShutdown, "terminating connection because the node is stopping")
-}
-
-// receive waits for a callback, which comes within a second unless the node stops.
-func receive[T any](s *session, results <-chan T) (result T, err error) {
-	select {
-	case result = <-results:
-		return result, nil
-	case <-s.gateway.Stopped:
-		return result, newShutdownError()
-	}
-}
-
 // Cancel implements Session.
 func (s *session) Cancel() {
 	s.isCanceled.Store(true)
+	s.wake()
 	select {
 	case s.canceled <- struct{}{}:
 	default:

@@ -266,13 +266,13 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	g := s.gateway
 	if owner != g.Self {
-		g.Reads.Read(executor.ReadClock(), owner, request, s.onReadResult)
-		return receive(s, s.readResults)
+		g.Reads.Read(executor.ReadClock(), owner, request, s.readResults.put)
+		return s.readResults.receive(s)
 	}
 	var isFinal bool
 	g.Runner.View(func(x *executor.Executor) { page, isFinal = x.TryReadOrPark(request, s.onReadWakeup) })
 	if !isFinal {
-		if _, err = receive(s, s.readResults); err == nil {
+		if _, err = s.readResults.receive(s); err == nil {
 			g.Runner.View(func(x *executor.Executor) { page, _ = x.TryRead(request) })
 		}
 	}

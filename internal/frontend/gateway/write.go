@@ -100,35 +100,13 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	if err := s.awaitHomes(homes); err != nil {
 		return shard.Outcome{}, err
 	}
-	outcomes := make(chan shard.Outcome, 1)
-	request.Done = func(outcome shard.Outcome) { outcomes <- outcome }
-	var outcome shard.Outcome
+	request.Done = s.outcomes.put
 	g.Runner.Submit(request)
-
-	var timeout <-chan time.Time
-	if !s.deadline.IsZero() {
-		timer := time.NewTimer(time.Until(s.deadline))
-		defer timer.Stop()
-		timeout = timer.C
-	}
-	isWaiting := true
-	select {
-	case outcome = <-outcomes:
-		isWaiting = false
-	case <-timeout:
-	case <-g.Stopped:
-	case <-s.canceled:
-		select {
-		case outcome = <-outcomes:
-			isWaiting = false
-		case <-time.After(cancelGrace):
-		}
-	}
-	if isWaiting {
+	if !s.awaitOutcome() {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
 		g.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.AbandonSubmission(request.Record.ID) })
-		outcome = <-outcomes
 	}
+	outcome := <-s.outcomes.results
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
 	if outcome.Status == executor.StatusUnknown {
 		return outcome, newUnknownOutcomeError(executor.NewTicket(&request.Record), "the outcome of the transaction is not known yet")

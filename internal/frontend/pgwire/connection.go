@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -46,8 +47,9 @@ type connection struct {
 	socket  net.Conn
 	backend *pgproto3.Backend // for input only
 	output  output
-	// marks is the socket below any encryption, if it marks its input.
-	marks netbatch.MarkedSocket
+	// marks is the socket below any encryption, if a poller has adopted it. task then runs the connection.
+	marks netbatch.Socket
+	task  *eventloop.Task
 
 	session   gateway.Session
 	settings  settingStore
@@ -73,7 +75,7 @@ func newConnection(server *Server, socket net.Conn) *connection {
 		server: server, socket: socket, backend: pgproto3.NewBackend(socket, nil), output: output{writer: socket},
 		statements: map[string]*statement{}, portals: map[string]*portal{}, statistics: server.Statistics.AssignStripe(),
 	}
-	c.marks, _ = socket.(netbatch.MarkedSocket)
+	c.marks, _ = socket.(netbatch.Socket)
 	return c
 }
 

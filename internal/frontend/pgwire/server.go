@@ -21,6 +21,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/net/security"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
@@ -57,6 +58,7 @@ type Server struct {
 
 	gateway  gateway.SessionOpener
 	logger   *slog.Logger
+	loop     eventloop.Loop
 	isClosed atomic.Bool
 	// Drain sets isDraining at its start, and refusesTransactions once its connectionWait has passed.
 	isDraining, refusesTransactions atomic.Bool
@@ -96,10 +98,7 @@ func (s *Server) Serve(listener net.Listener) error {
 		}
 		switch {
 		case err == nil && s.registerSocket(socket):
-			go func() {
-				defer s.closeSocket(socket)
-				newConnection(s, socket).serveClient()
-			}()
+			s.startConnection(socket)
 		case err == nil:
 			_ = socket.Close()
 		case s.isClosed.Load() || s.isDraining.Load():
@@ -111,6 +110,24 @@ func (s *Server) Serve(listener net.Listener) error {
 			time.Sleep(acceptRetryDelay)
 		}
 	}
+}
+
+// startConnection serves socket on the event loop if its waits can park a task, and otherwise on a goroutine.
+func (s *Server) startConnection(socket net.Conn) {
+	c := newConnection(s, socket)
+	serve := func() {
+		defer s.closeSocket(socket)
+		c.serveClient()
+	}
+	if c.marks == nil {
+		go serve()
+		return
+	}
+	eventloop.Start(&s.loop, func(task *eventloop.Task) {
+		c.task = task
+		c.marks.BindTask(task)
+		serve()
+	})
 }
 
 // Close closes the listeners, cancels the calls in progress, ends every connection with 57P01, and

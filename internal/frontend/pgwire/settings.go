@@ -120,6 +120,7 @@ func (s *settingStore) deriveEffectiveSettings() {
 	lockTimeout, _ := parseDuration(s.current[lockTimeoutIndex])
 	s.effective = gateway.Settings{
 		Access:           s.effective.Access,
+		Task:             s.effective.Task,
 		LockTimeout:      lockTimeout,
 		ReadMode:         readModes[s.current[readModeIndex]],
 		StatementTimeout: s.statementTimeout,

@@ -94,7 +94,7 @@ func (c *connection) openSession(startup *pgproto3.StartupMessage) error {
 	if err := c.logIn(user); err != nil {
 		return err
 	}
-	c.settings.effective.Access = c
+	c.settings.effective.Access, c.settings.effective.Task = c, c.task
 	c.session = c.server.gateway.OpenSession(&c.settings.effective)
 	for _, each := range assignments {
 		if err := c.assignSetting(each, false); err != nil {

@@ -7,7 +7,11 @@
 // such as a client inside a transaction, whose throughput the delay would limit.
 package netbatch
 
-import "time"
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/net/eventloop"
+)
 
 // Config holds the parameters of a Poller.
 type Config struct {
@@ -19,8 +23,10 @@ type Config struct {
 	TakeMark func() uint64
 }
 
-// MarkedSocket is implemented by the sockets that Poller.Adopt has taken over.
-type MarkedSocket interface {
+// Socket is implemented by the sockets that Poller.Adopt has taken over.
+type Socket interface {
+	// BindTask makes Read and Write park task instead of blocking. Only task may call them afterwards.
+	BindTask(task *eventloop.Task)
 	// ConsumeMark returns a result of Config.TakeMark from after all input so far had arrived. It returns
 	// 0 until more input arrives. Only the goroutine that calls Read may call it.
 	ConsumeMark() uint64

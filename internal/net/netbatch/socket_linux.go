@@ -8,6 +8,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/domicile-db/domicile/internal/net/eventloop"
 )
 
 // A socket's urgency rises with each short wait for input and falls with each long one. Its input is
@@ -47,6 +49,8 @@ type direction struct {
 	wakeup               sync.Cond
 	isWaiting, isExpired bool
 	deadlineTimer        *time.Timer
+	// task, if it is set, is parked instead of waiting for wakeup.
+	task *eventloop.Task
 }
 
 func newSocket(p *Poller, connection net.Conn) *socket {
@@ -63,8 +67,26 @@ func newSocket(p *Poller, connection net.Conn) *socket {
 
 func (d *direction) wait() {
 	d.isWaiting = true
-	d.wakeup.Wait()
+	if d.task == nil {
+		d.wakeup.Wait()
+	} else {
+		d.wakeup.L.Unlock()
+		d.task.Park()
+		d.wakeup.L.Lock()
+	}
 	d.isWaiting = false
+}
+
+func (d *direction) wake() {
+	d.wakeup.Broadcast()
+	d.task.Wake()
+}
+
+// BindTask implements Socket.
+func (s *socket) BindTask(task *eventloop.Task) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.reader.task, s.writer.task = task, task
 }
 
 func (s *socket) newError(operation string, cause error) error {
@@ -107,7 +129,10 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		default:
 			start := time.Since(clockOrigin)
 			s.reader.wait()
-			s.recordWaitLocked(time.Since(clockOrigin) - start)
+			// A task is also woken for reasons other than input.
+			if s.inputOffset < len(s.input) {
+				s.recordWaitLocked(time.Since(clockOrigin) - start)
+			}
 		}
 	}
 }
@@ -136,7 +161,7 @@ func (s *socket) handleEvent(events uint32, buffer []byte) bool {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if s.writer.isWaiting {
-		s.writer.wakeup.Broadcast()
+		s.writer.wake()
 	}
 	if events&(unix.EPOLLIN|hangUpEvents) == 0 || s.descriptor < 0 {
 		return false
@@ -154,10 +179,10 @@ func (s *socket) wakeReader(mark uint64) {
 	s.mutex.Lock()
 	s.mark, s.isInputHeld = mark, false
 	s.mutex.Unlock()
-	s.reader.wakeup.Broadcast()
+	s.reader.wake()
 }
 
-// ConsumeMark implements MarkedSocket.
+// ConsumeMark implements Socket.
 func (s *socket) ConsumeMark() (mark uint64) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -220,7 +245,7 @@ func (s *socket) Close() error {
 	s.descriptor = -1
 	for _, d := range [...]*direction{&s.reader, &s.writer} {
 		s.setDeadlineLocked(d, time.Time{})
-		d.wakeup.Broadcast()
+		d.wake()
 	}
 	_ = controlSet(s.set, unix.EPOLL_CTL_DEL, descriptor, 0)
 	s.poller.removeSocket(descriptor)
@@ -233,7 +258,7 @@ func (s *socket) setDeadlineLocked(d *direction, deadline time.Time) {
 		d.deadlineTimer = nil
 	}
 	if d.isExpired = !deadline.IsZero() && time.Until(deadline) <= 0; d.isExpired {
-		d.wakeup.Broadcast()
+		d.wake()
 	} else if !deadline.IsZero() {
 		var timer *time.Timer
 		timer = time.AfterFunc(time.Until(deadline), func() {
@@ -241,7 +266,7 @@ func (s *socket) setDeadlineLocked(d *direction, deadline time.Time) {
 			defer s.mutex.Unlock()
 			if d.deadlineTimer == timer {
 				d.isExpired = true
-				d.wakeup.Broadcast()
+				d.wake()
 			}
 		})
 		d.deadlineTimer = timer

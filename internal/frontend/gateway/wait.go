@@ -1,0 +1,105 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+)
+
+// A client's session runs as a task of an event loop. Its frequent waits are for a mailbox, and park the task. Any
+// other wait blocks a worker of the loop, which the loop then replaces.
+
+// mailbox carries the result of one request at a time from a callback to a session.
+type mailbox[T any] struct {
+	results chan T
+	// put is the callback. It never blocks.
+	put func(T)
+}
+
+func newMailbox[T any](s *session) mailbox[T] {
+	results := make(chan T, 1)
+	return mailbox[T]{results: results, put: func(result T) {
+		results <- result
+		s.wake()
+	}}
+}
+
+// receive waits for the callback, which comes within a second unless the node stops.
+func (m *mailbox[T]) receive(s *session) (result T, err error) {
+	for !m.isFull() {
+		if !s.park() {
+			return result, newShutdownError()
+		}
+	}
+	return <-m.results, nil
+}
+
+func (m *mailbox[T]) isFull() bool { return len(m.results) > 0 }
+
+// park waits for the next wake, or returns false if the node has stopped. The protocol layer then cancels every
+// session, which wakes a parked task.
+func (s *session) park() bool {
+	if s.task == nil {
+		select {
+		case <-s.wakeup:
+			return true
+		case <-s.gateway.Stopped:
+			return false
+		}
+	}
+	select {
+	case <-s.gateway.Stopped:
+		return false
+	default:
+		s.task.Park()
+		return true
+	}
+}
+
+// wake ends the current or the next park. Any goroutine may call it.
+func (s *session) wake() {
+	if s.task != nil {
+		s.task.Wake()
+		return
+	}
+	select {
+	case s.wakeup <- struct{}{}:
+	default:
+	}
+}
+
+// awaitOutcome reports whether s.outcomes was filled before the deadline, the end of cancelGrace or the node's stop.
+func (s *session) awaitOutcome() bool {
+	deadline, isCanceled := s.deadline, false
+	for !s.outcomes.isFull() {
+		if !isCanceled && s.isCanceled.Load() {
+			isCanceled, deadline = true, time.Now().Add(cancelGrace)
+		}
+		if !s.parkUntil(deadline) {
+			return false
+		}
+	}
+	return true
+}
+
+// parkUntil is park, but also returns false once deadline has passed, unless that is zero.
+func (s *session) parkUntil(deadline time.Time) bool {
+	if deadline.IsZero() {
+		return s.park()
+	}
+	remaining := time.Until(deadline)
+	if remaining <= 0 {
+		return false
+	}
+	if s.timer == nil {
+		s.timer = time.AfterFunc(remaining, s.wake)
+	} else {
+		s.timer.Reset(remaining)
+	}
+	defer s.timer.Stop()
+	return s.park()
+}
+
+func newShutdownError() error {
+	return sqlerr.New(sqlerr.AdminShutdown, "terminating connection because the node is stopping")
+}
