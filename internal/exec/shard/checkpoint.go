@@ -29,6 +29,7 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 	snapshot := &Snapshot{encodeOutbox: e.outbox.capture(), epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
 	e.rows.latch.beginWrite()
 	e.rows.sealGenerations()
+	e.unsavedInputBytes = 0
 	snapshot.changes = e.rows.log.TakeChanges()
 	e.rows.latch.endWrite()
 

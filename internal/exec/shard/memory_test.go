@@ -137,6 +137,7 @@ func TestLargeInputsWaitForRoomInOutbox(t *testing.T) {
 		z.runTicks(1)
 	}
 	z.requireRowCount(100, last)
+	require.False(t, z.engines[0].IsCheckpointUrgent())
 }
 
 func TestExecutionWaitsForOverdueCheckpoint(t *testing.T) {

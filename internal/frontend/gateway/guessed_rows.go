@@ -37,16 +37,17 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (storage.
 	return storage.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
 }
 
-// add takes the result of a point read, and returns the memory that keeping it takes.
+// add takes the result of a point read, and returns the change of g.byteCount.
 func (g *guessedRows) add(request *shard.ReadRequest, found storage.KeyVersion) (byteCount int) {
 	if g == nil {
 		return 0
 	}
 	g.readSize.KeyBytes += len(found.Row)
-	if g.byteCount > maxGuessedBytes {
-		return 0
-	}
 	byteCount = entryOverheadBytes + len(request.Span.Start) + len(found.Row) + len(found.Personal)
+	if g.byteCount > maxGuessedBytes {
+		// The newest rows are the likeliest to be read again.
+		g.rows, byteCount = nil, byteCount-g.byteCount
+	}
 	g.byteCount += byteCount
 	if g.rows == nil {
 		g.rows = map[string]guessedRow{}

@@ -25,7 +25,8 @@ const (
 	// The sessions of a process hold at most sessionPercent together, or minSessionBytes, which a COPY of 64 MiB needs.
 	sessionPercent, minSessionBytes = 50, 512 << 20
 	// runtimePercent is the share at which the collector runs whatever its pace, which lags behind a sudden growth.
-	runtimePercent = 90
+	// Beyond it, the heap may grow by only pressureGCPercent.
+	runtimePercent, pressureGCPercent = 90, 10
 	// runtimeOverheadBytes allows for the metadata of the runtime.
 	runtimeOverheadBytes = 32 << 20
 	// The heap may grow by minGCPercent between collections even if that exceeds its share.
@@ -80,7 +81,7 @@ func (b memoryBudget) paceCollector(ctx context.Context) error {
 		live := max(int64(samples[0].Value.Uint64()), 1)
 		if os.Getenv("GOMEMLIMIT") == "" {
 			overhead := int64(samples[1].Value.Uint64()+samples[2].Value.Uint64()) + runtimeOverheadBytes
-			debug.SetMemoryLimit(max(b.getShare(runtimePercent), live*(100+minGCPercent)/100+overhead))
+			debug.SetMemoryLimit(max(b.getShare(runtimePercent), live*(100+pressureGCPercent)/100+overhead))
 		}
 		if percent := int(min(max(100*(b.getShare(heapPercent)-live)/live, minGCPercent), maxGCPercent)); percent != current {
 			debug.SetGCPercent(percent)
