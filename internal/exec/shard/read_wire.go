@@ -83,18 +83,25 @@ func encodeReadReply(to txn.NodeID, id uint64, result ReadResult) message.Messag
 		w.PutBytes(found.Key)
 		w.PutBytes(found.Row)
 		private.PutBytes(found.Personal)
+		if found.Key.GetRelation() < txn.FirstUserRelationID {
+			found.Position.Encode(w)
+		}
 	})
 	return message.Message{To: to, Kind: message.ReadReply, Public: public, Personal: private}
 }
 
-// DecodeReadReply decodes the reply to EncodeReadRequest. Its rows have no positions.
+// DecodeReadReply decodes the reply to EncodeReadRequest. Only rows of system relations have positions, which the purge needs.
 func DecodeReadReply(m message.Message) (id uint64, result ReadResult, err error) {
 	public, private := codec.NewReader(m.Public), codec.NewReader(m.Personal)
 	id = public.GetFixed64()
 	result = ReadResult{Status: ReadStatus(public.GetByte()), Position: txn.DecodePosition(&public), Resume: public.GetBytes()}
 	result.Provenance = decodeProvenance(&public)
 	result.Rows = codec.GetList(&public, func(r *codec.Reader) storage.KeyVersion {
-		return storage.KeyVersion{Key: txn.DecodeKey(r), Version: storage.Version{Row: r.GetBytes(), Personal: private.GetBytes()}}
+		found := storage.KeyVersion{Key: txn.DecodeKey(r), Version: storage.Version{Row: r.GetBytes(), Personal: private.GetBytes()}}
+		if found.Key.GetRelation() < txn.FirstUserRelationID {
+			found.Position = txn.DecodePosition(r)
+		}
+		return found
 	})
 	return id, result, errors.Join(public.Finish(), private.Finish())
 }

@@ -21,7 +21,14 @@ type Ticket struct {
 	txn.Header
 	// IsCommitted means that the gateway saw the record commit, at Position. No Journal keeps it then.
 	IsCommitted bool
+	// MayErase means that a commit may be reported only once the backups have its erasures.
+	MayErase bool
 }
+
+const (
+	committedFlag = 1 << iota
+	mayEraseFlag
+)
 
 // Encode appends t.
 func (t *Ticket) Encode(w *codec.Writer) {
@@ -32,17 +39,27 @@ func (t *Ticket) Encode(w *codec.Writer) {
 	w.PutUint(uint64(t.View))
 	t.Position.Encode(w)
 	w.PutUint(uint64(t.GetBucket()))
-	w.PutBool(t.IsCommitted)
+	var flags byte
+	if t.IsCommitted {
+		flags |= committedFlag
+	}
+	if t.MayErase {
+		flags |= mayEraseFlag
+	}
+	w.PutByte(flags)
 }
 
 func decodeTicket(r *codec.Reader) Ticket {
 	if r.GetByte() != ticketVersion {
 		r.Fail()
 	}
-	return Ticket{Header: txn.Header{
+	ticket := Ticket{Header: txn.Header{
 		ID: txn.DecodeID(r), Expiry: txn.Time(r.GetInt()), Homes: txn.HomeSet(r.GetUint()), View: txn.ViewNumber(r.GetUint()),
 		Position: txn.DecodePosition(r), Buckets: []txn.Bucket{txn.Bucket(r.GetUint() % txn.BucketCount)},
-	}, IsCommitted: r.GetBool()}
+	}}
+	flags := r.GetByte()
+	ticket.IsCommitted, ticket.MayErase = flags&committedFlag != 0, flags&mayEraseFlag != 0
+	return ticket
 }
 
 // GetBucket returns the bucket whose owners know the outcome.

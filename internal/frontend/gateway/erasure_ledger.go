@@ -4,9 +4,9 @@ import (
 	"context"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -46,6 +46,20 @@ func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error
 		return nil
 	}
 	s.gateway.Logger.Warn("cannot record an erasure in the backups, so it is not acknowledged", "error", err)
-	return sqlerr.Convert(newLostResultsError(outcome, "the transaction committed, but its erasure is not recorded in every backup yet")).
-		WithHint("The nodes keep trying. Until domicile.erasures has its purged_at, a restore may return the values.")
+	header := txn.Header{ID: outcome.ID, Position: outcome.Position, Homes: txn.NewHomeSet(span.Start.GetHome())}
+	return newUnknownOutcomeError(txnstatus.Ticket{Header: header, IsCommitted: true, MayErase: true},
+		"the transaction committed, but its erasure is not recorded in every backup yet")
+}
+
+// confirmCommit returns the status of a transaction that has committed at position. 'committed' acknowledges its
+// erasures, so it is 'pending' until the backups have them.
+func (s *session) confirmCommit(ticket *txnstatus.Ticket, position txn.Position) string {
+	ctx, cancel := context.WithTimeout(context.Background(), statusRoundCount*statusRoundTimeout)
+	defer cancel()
+	for home := range (ticket.Homes & s.gateway.Topology.GetRegions()).All() {
+		if ticket.MayErase && s.gateway.RecordErasures(ctx, sql.NewPendingErasureSpan(home), position) != nil {
+			return "pending"
+		}
+	}
+	return "committed"
 }

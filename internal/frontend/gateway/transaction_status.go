@@ -38,7 +38,10 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 	}
 	if ticket.IsCommitted {
 		// The position comes from the client, so it is checked like a token.
-		return "committed", s.raiseToken(ticket.Position)
+		if err := s.raiseToken(ticket.Position); err != nil {
+			return "", err
+		}
+		return s.confirmCommit(&ticket, ticket.Position), nil
 	}
 	answer, err := s.fetchAnswer(&ticket)
 	if err != nil {
@@ -47,7 +50,7 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 	switch answer.State {
 	case txnstatus.Committed:
 		s.observe(answer.Position)
-		return "committed", nil
+		return s.confirmCommit(&ticket, answer.Position), nil
 	case txnstatus.Aborted:
 		return "aborted", nil
 	case txnstatus.Pending:

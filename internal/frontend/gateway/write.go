@@ -109,7 +109,9 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	outcome := <-s.outcomes.results
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
 	if outcome.Status == executor.StatusUnknown {
-		return outcome, newUnknownOutcomeError(executor.NewTicket(&request.Record), "the outcome of the transaction is not known yet")
+		ticket := executor.NewTicket(&request.Record)
+		ticket.MayErase = request.IsHomeSequenced
+		return outcome, newUnknownOutcomeError(ticket, "the outcome of the transaction is not known yet")
 	}
 	return outcome, nil
 }

@@ -126,7 +126,7 @@ func (p *purger) runPass(ctx context.Context) {
 			p.mutex.Lock()
 			p.points[name], state.loggedError = point, ""
 			p.mutex.Unlock()
-		} else if err.Error() != state.loggedError && ctx.Err() == nil {
+		} else if err.Error() != state.loggedError && ctx.Err() == nil && !errors.Is(err, errBackupRunning) {
 			state.loggedError = err.Error()
 			a.Logger.Warn("cannot purge a backup, so no later erasure is reported as purged", "backup", name, "error", err)
 		}

@@ -18,7 +18,7 @@ const (
 )
 
 // FirstRelationID is the ID of the first user relation. Lower IDs are reserved for system rows.
-const FirstRelationID txn.RelationID = 1024
+const FirstRelationID = txn.FirstUserRelationID
 
 // Version identifies a state of the catalog, or the state in which an object last changed. It is a
 // change counter in the high 24 bits and a hash of all changes in the low 40. Versions thus increase,

@@ -25,7 +25,7 @@ func (c backupCluster) readBackupFiles() map[string][]byte {
 
 func TestAcknowledgedErasureSurvivesTheLossOfItsRegion(t *testing.T) {
 	t.Parallel()
-	settings := devcluster.Settings{Regions: []string{"eu", "us"}, BackupDirectory: t.TempDir()}
+	settings := devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2, BackupDirectory: t.TempDir()}
 	c := startBackupCluster(t, settings)
 	c.purgeCluster = createPurgeSchema(t, c.Cluster)
 	c.erase(3)
@@ -38,6 +38,7 @@ func TestAcknowledgedErasureSurvivesTheLossOfItsRegion(t *testing.T) {
 	connect(t, c.Cluster, "us").query("CALL domicile.erase('people', 'eu', 2)")
 	c.destroy()
 
+	settings.NodesPerZone = 1
 	c = startBackupCluster(t, settings)
 	require.NotContains(t, c.runCommand("restore", "nightly"), "warning")
 	c.writer.requireRows(liveCanary+";NULL;NULL;canary-3-name", "SELECT name FROM people ORDER BY id")

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -10,6 +11,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -119,13 +121,18 @@ func TestBackupIsPurgedAndOutlivesItsCluster(t *testing.T) {
 	restartAllNodes(t, c.Cluster)
 	c.writer = connect(t, c.Cluster, "eu-a")
 	c.writer.query("SET statement_timeout = '3s'")
-	c.writer.requireCode("40003", "CALL domicile.erase('people', 'eu', 3)")
+	_, err := c.writer.tryQuery("CALL domicile.erase('people', 'eu', 3)")
+	require.Equal(t, "40003", getCode(err))
+	unknown, _ := errors.AsType[*pgconn.PgError](err)
+	statusQuery := "SELECT domicile.transaction_status('" + unknown.Detail + "')"
 	c.writer.query("RESET statement_timeout")
+	c.writer.requireRows("pending", statusQuery)
 	waitForCheckpoints(t, c.Cluster, 5)
 	c.waitForErasure(3, "f|eu-a-1,eu-b-1,eu-c-1,backup:newer,backup:older")
 	c.requireRefusal("cannot reach the earlier backups", "backup")
 	c.requireRefusal("--force", "backup", "delete", "older")
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	waitUntil(t, "the erasure is acknowledged", func() bool { return c.writer.query(statusQuery) == "committed" })
 	c.waitForErasure(3, "t|")
 	c.requireBackupsPurged(unreachable...)
 	c.destroy()
