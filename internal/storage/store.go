@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/storage/personal"
+	"github.com/domicile-db/domicile/internal/storage/rangecache"
 )
 
 // DefaultCacheBytes is the default of Options.CacheBytes.
@@ -39,7 +40,7 @@ type Options struct {
 	Directory string
 	// DisableCompression keeps values searchable in the files.
 	DisableCompression bool
-	// CacheBytes is the size of the block cache, which allocates it as it fills.
+	// CacheBytes is split evenly between the block cache and the range cache. Only the latter is in the Go heap.
 	CacheBytes int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
@@ -56,6 +57,8 @@ func (o *Options) validate() error {
 type Store struct {
 	rows     *lsm.Store
 	personal *personal.Store
+	// cachedRows holds no personal value, only their locations.
+	cachedRows *rangecache.Cache
 
 	checkpointMutex  sync.Mutex
 	checkpointNumber uint64
@@ -71,7 +74,8 @@ func Open(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	blockCache := pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
+	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
+	blockCache := pebble.NewCache(cacheBytes / 2)
 	defer blockCache.Unref()
 	fs := cmp.Or(options.FS, vfs.Default)
 	s := &Store{}
@@ -83,6 +87,7 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
+	s.cachedRows = rangecache.New(s.rows, int(cacheBytes/2))
 	if err = s.loadCheckpointNumber(); err == nil {
 		s.personal, err = personal.OpenStore(fs, fs.PathJoin(options.Directory, personalDirectory), s.rows, s.checkpointNumber)
 	}
@@ -117,7 +122,7 @@ func (s *Store) Get(key txn.Key) (Version, error) {
 
 // readRow returns the stored version at key without its personal values, and their location.
 func (s *Store) readRow(key txn.Key) (Version, personal.Locator, error) {
-	value, err := s.rows.Get(key)
+	value, err := s.cachedRows.Get(key)
 	if value == nil || err != nil {
 		return Version{}, personal.Locator{}, err
 	}
@@ -143,7 +148,7 @@ func (s *Store) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVe
 	if span.IsEmpty() {
 		return nil
 	}
-	err := s.rows.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
+	err := s.cachedRows.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
 		data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
 		version, locator, err := decodeStoredVersion(key, data[len(key):])
 		if withPersonal && locator != (personal.Locator{}) {
@@ -240,8 +245,10 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 		return err
 	}
 	if err := s.rows.Commit(&batch); err != nil {
+		s.cachedRows.Clear()
 		return err
 	}
+	s.cachedRows.Apply(&batch)
 	s.checkpointNumber = number
 	for _, watcher := range s.watchers {
 		watcher.recordCheckpoint(checkpoint.Rows)
@@ -273,5 +280,6 @@ func (s *Store) GetDiskUsage() uint64 { return s.rows.GetDiskUsage() + s.persona
 func (s *Store) Close() error {
 	s.checkpointMutex.Lock()
 	defer s.checkpointMutex.Unlock()
+	defer s.cachedRows.Clear()
 	return errors.Join(s.rows.Close(), s.personal.Close())
 }

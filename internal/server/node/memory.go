@@ -20,8 +20,8 @@ import (
 )
 
 const (
-	// The shares of a node's memory. The Go heap contains the row cache, but not the block cache.
-	rowCachePercent, blockCachePercent, heapPercent = 40, 20, 70
+	// The shares of a node's memory. The Go heap contains the row cache and half of the storage cache.
+	rowCachePercent, storageCachePercent, heapPercent = 40, 20, 75
 	// The sessions of a process hold at most sessionPercent together, or minSessionBytes, which a COPY of 64 MiB needs.
 	sessionPercent, minSessionBytes = 50, 512 << 20
 	// runtimePercent is the share at which the collector runs whatever its pace, which lags behind a sudden growth.

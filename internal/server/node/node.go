@@ -107,7 +107,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
 		Directory: n.directory, DisableCompression: n.cluster.DisableCompression,
-		CacheBytes: n.memory.getShare(blockCachePercent), Logger: n.logger,
+		CacheBytes: n.memory.getShare(storageCachePercent), Logger: n.logger,
 	})
 	if err != nil {
 		return err

@@ -38,6 +38,14 @@ func (b *Batch) Grow(entryCount, byteCount int) {
 // Set writes the entry at key.
 func (b *Batch) Set(key, value []byte) { b.entries = append(b.entries, b.appendData(key, value)) }
 
+// GetEntryCount returns the number of calls of Set.
+func (b *Batch) GetEntryCount() int { return len(b.entries) }
+
+// GetEntry returns the arguments of one Set. After Commit, the indexes are in key order.
+func (b *Batch) GetEntry(index int) (key, value []byte) {
+	return b.getKey(b.entries[index]), b.getValue(b.entries[index])
+}
+
 func (b *Batch) appendData(key, value []byte) write {
 	offset := len(b.data)
 	b.data = append(append(b.data, key...), value...)
