@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -135,7 +136,7 @@ func (s *Store) readVersion(key txn.Key) (Version, error) {
 		finishCount := s.personal.GetFinishCount()
 		version, locator, err := s.readRow(key)
 		if err == nil && locator != (personal.Locator{}) {
-			version.Personal, err = s.personal.Get(key, version.Row, locator)
+			version.Personal, err = s.personal.Get(key, locator)
 		}
 		if !errors.Is(err, personal.ErrInvalidSlot) || finishCount == s.personal.GetFinishCount() {
 			return version, err
@@ -148,11 +149,22 @@ func (s *Store) Scan(span txn.Span, reverse, withPersonal bool, visit func(KeyVe
 	if span.IsEmpty() {
 		return nil
 	}
+	var values *personal.Scanner
+	if withPersonal {
+		values = s.personal.OpenScanner(reverse)
+		defer values.Close()
+	}
+	// Small rows share an allocation.
+	const minAllocationBytes = 512
+	var data []byte
 	err := s.cachedRows.Scan(span.Start, span.End, reverse, func(key, value []byte) (bool, error) {
-		data := append(append(make([]byte, 0, len(key)+len(value)), key...), value...)
-		version, locator, err := decodeStoredVersion(key, data[len(key):])
+		if size := len(key) + len(value); size > cap(data)-len(data) {
+			data = make([]byte, 0, max(size, minAllocationBytes))
+		}
+		data = append(append(data[len(data):], key...), value...)
+		version, locator, err := decodeStoredVersion(key, slices.Clip(data[len(key):]))
 		if withPersonal && locator != (personal.Locator{}) {
-			if version.Personal, err = s.personal.Get(key, version.Row, locator); errors.Is(err, personal.ErrInvalidSlot) {
+			if version.Personal, err = values.Get(key, locator); errors.Is(err, personal.ErrInvalidSlot) {
 				// A checkpoint may have replaced the row since the scan began.
 				if version, err = s.readVersion(key); version.Row == nil && err == nil {
 					return true, nil

@@ -105,11 +105,22 @@ func (f *slotFile) readEntry(key []byte, slot, generation uint32) ([]byte, error
 	if _, err := f.handle.ReadAt(encoded, f.getOffset(slot)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
+	if contents := decodeSlot(encoded, key, generation); contents != nil {
+		return contents, nil
+	}
+	return nil, fmt.Errorf("slot %d of %s: %w", slot, formatFileName(f.number), ErrInvalidSlot)
+}
+
+// decodeSlot returns the contents of a slot, or nil if it does not hold the entry of key with generation.
+func decodeSlot(encoded, key []byte, generation uint32) []byte {
+	if len(encoded) < slotHeaderBytes {
+		return nil
+	}
 	end := slotHeaderBytes + int(binary.BigEndian.Uint32(encoded[4:]))
 	if end == slotHeaderBytes || end > len(encoded) || binary.BigEndian.Uint32(encoded) != computeChecksum(generation, key, encoded[4:end]) {
-		return nil, fmt.Errorf("slot %d of %s: %w", slot, formatFileName(f.number), ErrInvalidSlot)
+		return nil
 	}
-	return encoded[slotHeaderBytes:end:end], nil
+	return encoded[slotHeaderBytes:end:end]
 }
 
 // flushWrites makes the queued writes durable.

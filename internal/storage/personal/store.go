@@ -14,7 +14,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/filesync"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
@@ -218,34 +217,38 @@ func (s *Store) measureFiles() {
 	s.diskUsage.Store(uint64(size))
 }
 
-func (s *Store) readEntry(key []byte, locator Locator) ([]byte, error) {
-	if locator == (Locator{}) {
-		return nil, nil
-	}
+// useFile calls read with the file that has number, which stays open until read returns.
+func (s *Store) useFile(number uint32, read func(*slotFile) error) error {
 	s.filesMutex.RLock()
 	defer s.filesMutex.RUnlock()
 	if s.files == nil {
-		return nil, lsm.ErrClosed
+		return lsm.ErrClosed
 	}
-	f := s.files[locator.file]
+	f := s.files[number]
 	if f == nil {
-		return nil, fmt.Errorf("%s does not exist: %w", formatFileName(locator.file), ErrInvalidSlot)
+		return fmt.Errorf("%s does not exist: %w", formatFileName(number), ErrInvalidSlot)
 	}
-	return f.readEntry(key, locator.slot, locator.generation)
+	return read(f)
 }
 
-// Get returns the values of the row r at key, which was stored with locator. ErrInvalidSlot means
+// Get returns the values of the row at key, which was stored with locator. ErrInvalidSlot means
 // corruption only if GetFinishCount has not changed since before the row was read.
-func (s *Store) Get(key txn.Key, r row.Row, locator Locator) (Values, error) {
-	stored, err := s.readEntry(key, locator)
-	return selectReferenced(r, stored), err
+func (s *Store) Get(key txn.Key, locator Locator) (values Values, err error) {
+	if locator == (Locator{}) {
+		return nil, nil
+	}
+	err = s.useFile(locator.file, func(f *slotFile) (err error) {
+		values, err = f.readEntry(key, locator.slot, locator.generation)
+		return err
+	})
+	return values, err
 }
 
 // GetFinishCount returns the number of calls of Update.Finish that have started.
 func (s *Store) GetFinishCount() uint64 { return s.finishCount.Load() }
 
 // LoadState returns the state of the newest checkpoint, or nil if it was empty.
-func (s *Store) LoadState() ([]byte, error) { return s.readEntry(nil, s.stateLocator) }
+func (s *Store) LoadState() ([]byte, error) { return s.Get(nil, s.stateLocator) }
 
 // GetDiskUsage returns the size of the Store's files in bytes.
 func (s *Store) GetDiskUsage() uint64 { return s.diskUsage.Load() }

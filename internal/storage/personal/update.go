@@ -44,7 +44,7 @@ func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previous Locator)
 	var stored Values
 	if len(r) > 0 && previous != (Locator{}) {
 		var err error
-		if stored, err = u.store.readEntry(key, previous); err != nil {
+		if stored, err = u.store.Get(key, previous); err != nil {
 			return nil, Locator{}, err
 		}
 	} else if len(values) == 0 && previous == (Locator{}) {
