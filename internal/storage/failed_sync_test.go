@@ -14,8 +14,9 @@ import (
 // Each sync of a checkpoint fails in turn. The restarted node reports the checkpoint that it opens as durable
 // and purged, so a reboot must leave that checkpoint, and no other personal value.
 func TestCheckpointOpenedAfterAFailedSyncIsDurable(t *testing.T) {
-	successCount := 0
+	successCount, compactionFailureCount := 0, 0
 	for hasFailed := true; hasFailed; successCount++ {
+		require.Less(t, compactionFailureCount, 100, "the checkpoint ignores the failure of sync %d", successCount)
 		hasFailed = false
 		t.Run(fmt.Sprint(successCount), func(t *testing.T) {
 			fs, random := filesynctest.NewPageCacheFS(), rand.New(rand.NewPCG(1, 1))
@@ -25,14 +26,20 @@ func TestCheckpointOpenedAfterAFailedSyncIsDurable(t *testing.T) {
 			require.NoError(t, store.WriteCheckpoint(first))
 			fs.ScheduleFailure(successCount)
 			err := store.WriteCheckpoint(second)
-			fs.ScheduleFailure(-1)
-			if err == nil {
+			hasFailed = fs.CancelFailure()
+			if !hasFailed {
+				require.NoError(t, err)
 				return
 			}
-			require.ErrorIs(t, err, syscall.EIO)
-			hasFailed, _ = true, store.Close()
+			_ = store.Close()
 
 			restarted := openTestStore(t, fs)
+			if err == nil {
+				require.EqualValues(t, 2, restarted.checkpointNumber, "the sync that failed was a compaction's")
+				successCount, compactionFailureCount = successCount-1, compactionFailureCount+1
+			} else {
+				require.ErrorIs(t, err, syscall.EIO)
+			}
 			expected := map[uint64]model{1: previous, 2: next}[restarted.checkpointNumber]
 			require.NoError(t, restarted.Close())
 			require.NoError(t, fs.DropCache())

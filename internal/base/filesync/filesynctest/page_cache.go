@@ -45,6 +45,14 @@ func (p *PageCacheFS) ScheduleFailure(successCount int) {
 	p.syncsUntilFailure = successCount
 }
 
+// CancelFailure cancels the scheduled failure, and reports whether it has already occurred.
+func (p *PageCacheFS) CancelFailure() (hasOccurred bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	hasOccurred, p.syncsUntilFailure = p.syncsUntilFailure < 0, -1
+	return hasOccurred
+}
+
 // DropCache replaces the content of each file by its durable content, as a reboot does.
 func (p *PageCacheFS) DropCache() error {
 	p.mutex.Lock()
