@@ -23,7 +23,7 @@ func countStoredEntries(t *testing.T, node devcluster.Node, values ...string) (r
 	defer cache.Unref()
 	store, err := lsm.Open(lsm.Options{
 		FS: vfs.Default, Directory: filepath.Join(node.DataDirectory, "rows"), BlockCache: cache, Logger: slog.New(slog.DiscardHandler),
-	}, 1)
+	}, 2)
 	require.NoError(t, err)
 	require.NoError(t, store.Scan([]byte{0}, []byte{0xFF}, false, func(_, _ []byte) (bool, error) {
 		rowCount++
