@@ -1,0 +1,54 @@
+# Large inputs and memory bounds
+
+## Problem
+
+On `e670546`:
+
+- 150 MB of inputs made one message, which the transport dropped and the reader rebuilt at every request. The transaction never
+  finished in any region, and each reader reached 3.1 to 3.5 GiB within a minute.
+- A range in a footprint was held whole, so one UPDATE over 2.4 GB killed every node, and again at each restart.
+- An idle snapshot kept 60 s of versions, and each statement could hold 512 MiB, whatever `memory_mib` said.
+
+## Inputs
+
+| Option | Result |
+|---|---|
+| One byte limit for all records | It would abort version 1 records that have committed, and refuse scans that work on one node a zone |
+| Stream remote ranges too, with the evaluator as a coroutine | Not built. A reader would have to pin the versions of the range until every writer of every zone has checkpointed, and a join would pay a round trip for each lookup |
+| Larger messages only | Three replicas would each repeat the whole payload every 100 ms |
+| Stream local ranges, pull remote inputs in chunks, and put a limit in the record | Chosen |
+
+The gateway chooses the limit from the topology, but the record carries it, so the outcome is a function of the log. Each
+reader stops one row past the limit and sends an empty payload, and the writers add up the rest. Rows of bounded adds are not counted,
+because replicas hold different intervals for them. A version 1 record has no limit.
+
+A limit for each transaction is not enough, since a batch may hold fifty of them. So large inputs wait while those of *lower*
+positions exceed the outbox. Counting all positions could deadlock two nodes that each hold the memory for the other's transaction.
+
+A cluster that `e670546` had wedged with 150 MB committed the record after the upgrade. One that was killed while it
+gathered 2.4 GB replayed it in 360 to 419 MiB a node. A version 1 record with gigabytes on *other* nodes of the zone still needs that memory once.
+
+Other messages that grow with data are a read reply or a snapshot chunk with one huge row, an outcome and a quarantine. The transport now
+splits any message into frames, so none is dropped for its size. A record above the logs' 72 MiB was dropped and resubmitted too; it now gets 54000.
+
+## Memory
+
+The highest resident size under the generator of heavy statements, with `memory_mib` 1,024 and a table of 1 GiB. Each figure is one run on a loaded machine.
+
+| State | Nodes in a zone | MiB |
+|---|---|---|
+| Limits on history, unsaved writes, inputs and sessions | 1 | 1,714; 1,829 |
+| The row cache yields to sessions; a checkpoint pins only its own segments; `malloc_trim` | 3 | 1,706 |
+| The checkpoint's state is stored in parts; Go's limit at 90% | 3 | 1,406 |
+| The same | 1 | 1,347 |
+| Sessions get 50%; seeds 1 and 2 | 1 | 1,390; 1,563 |
+| Above its limit the heap grows by 10%, not 25%; seeds 1 and 2 | 1 | 1,337; 1,324 |
+| The same, seed 1 | 3 | 1,277 |
+
+Wrong guesses:
+
+- That the Go heap was the problem. Up to 800 MiB were outside it, with a block cache of 205 MiB. The worst nodes were those with large
+  outboxes: the state was one Pebble value, and a compaction holds one block of every input table.
+- That a snapshot costs the versions that it keeps from being dropped. An inserted row supersedes only an absence, but cannot be evicted
+  before it. A load of inserts kept 770 MiB in a cache of 410 MiB, so the bound now counts the newest version too.
+- That 40% is enough for sessions. A COPY of 500,000 rows of 100 bytes, within the 64 MiB that a transaction may write, got 53200.
