@@ -12,6 +12,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/tools/check"
 	"github.com/domicile-db/domicile/internal/tools/check/fault"
 	"github.com/domicile-db/domicile/internal/tools/check/verify"
@@ -111,7 +112,9 @@ func (f *checkFlags) runOnNewCluster(ctx context.Context, output io.Writer) (err
 	}
 	defer releasePorts()
 	f.settings.BasePort, f.options.Log = basePort, output
-	cluster, err := devcluster.Create(f.directory, f.settings, devcluster.Options{Executable: executable, KillOnParentExit: true})
+	cluster, err := devcluster.Create(f.directory, f.settings, devcluster.Options{
+		Executable: executable, Environment: []string{workspace.VerifyWriteSetsVariable + "=1"}, KillOnParentExit: true,
+	})
 	if err != nil {
 		return err
 	}

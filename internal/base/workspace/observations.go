@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -14,6 +15,8 @@ const (
 	maxObservedBytes = 16 << 20
 	// observationOverheadBytes approximates the memory of one observed row beyond its key and fields.
 	observationOverheadBytes = 96
+	// memoryFactor allows for the inputs, effects and encodings that a Speculation derives from each observed row.
+	memoryFactor = 3
 )
 
 // Provenance says how the rows of one read of a reconnaissance relate to the log of their home.
@@ -28,6 +31,8 @@ type Provenance struct {
 
 // Observations is the rows that a reconnaissance has read from the owners of one home. The zero value is empty.
 type Observations struct {
+	// Memory, if set, is charged as long as it has memory to spare. It must not shrink during the reads.
+	Memory *memory.Account
 	// frontier is the lowest of all reads, if hasFrontier is set. Two reads of one row can differ only by a write
 	// above it, so it does not matter which of them is used.
 	frontier    txn.Seal
@@ -47,13 +52,10 @@ type observedKey struct {
 }
 
 // Discard drops all observations, and ignores later ones.
-func (o *Observations) Discard() { *o = Observations{isDiscarded: true} }
-
-// IsDiscarded reports whether Speculate would return nil for any record.
-func (o *Observations) IsDiscarded() bool { return o.isDiscarded }
-
-// GetByteCount returns the memory that o retains.
-func (o *Observations) GetByteCount() int { return o.byteCount }
+func (o *Observations) Discard() {
+	_ = o.Memory.Grow(-memoryFactor * o.byteCount)
+	*o = Observations{isDiscarded: true}
+}
 
 func (o *Observations) lowerFrontier(frontier txn.Seal) {
 	if !o.hasFrontier || frontier.Less(o.frontier) {
@@ -63,11 +65,13 @@ func (o *Observations) lowerFrontier(frontier txn.Seal) {
 
 // reserveRow reports whether o can retain one more row of byteCount bytes.
 func (o *Observations) reserveRow(byteCount int) bool {
-	o.byteCount += observationOverheadBytes + byteCount
-	if o.isDiscarded || o.byteCount > maxObservedBytes {
+	byteCount += observationOverheadBytes
+	if o.isDiscarded || o.byteCount+byteCount > maxObservedBytes || !o.Memory.TryGrowOptional(memoryFactor*byteCount) {
 		o.Discard()
+		return false
 	}
-	return !o.isDiscarded
+	o.byteCount += byteCount
+	return true
 }
 
 // AddPointRead takes an owner's answer for key. value is nil for an absent row.

@@ -41,12 +41,18 @@ type speculativeStore struct {
 	shifts          []row.Delta
 }
 
+// MaySpeculate is false if Speculate returns nil whatever else is observed. Only a shard can write a span, as an erasure
+// does, or return the personal values at a record's position.
+func (o *Observations) MaySpeculate(record *txn.Record) bool {
+	return !o.isDiscarded && !record.ReturnsPersonal &&
+		!slices.ContainsFunc(record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode != txn.Read })
+}
+
 // Speculate replays a single-home record on the observed rows, and on global, the Global home in era. The dry run
 // cannot stand in for that: only a replay applies the record's footprint, memo and result digests. Speculate returns
 // nil unless the record commits and its owners could install its writes.
 func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source, evaluate Evaluator) *Speculation {
-	// Only a shard can erase, or return the personal values at the record's position.
-	if o.isDiscarded || record.ReturnsPersonal || slices.ContainsFunc(record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode != txn.Read }) {
+	if !o.MaySpeculate(record) {
 		return nil
 	}
 	inputs, uses, isComplete := o.buildInputs(&record.Footprint)

@@ -11,6 +11,11 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
+// VerifyWriteSetsVariable names the environment variable that, if it is 1, makes a gateway replay each of its resolved
+// records, and stop the node if the write set differs. It is off by default because it doubles the reads of a write.
+// Turn it on in fault tests. See journal/resolver.md.
+const VerifyWriteSetsVariable = "DOMICILE_VERIFY_WRITE_SETS"
+
 // LoadInputs reads the exact rows of footprint from source.
 func LoadInputs(source Source, footprint *txn.Footprint) (*Inputs, error) {
 	inputs := &Inputs{Keys: make([]KeyInput, len(footprint.Keys))}

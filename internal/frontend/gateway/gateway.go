@@ -4,6 +4,7 @@ import (
 	"context"
 	"log/slog"
 	"math/rand/v2"
+	"os"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -13,6 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -63,9 +65,11 @@ type Gateway struct {
 	// sequences is keyed by the key of a counter in home Global.
 	sequences *cache.Cache[*reservedValues]
 	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
-	counterHints    *cache.Cache[*counterHint]
-	hasCounterHints atomic.Bool
-	retryGates      retryGates
+	counterHints      *cache.Cache[*counterHint]
+	hasCounterHints   atomic.Bool
+	retryGates        retryGates
+	CommitCounts      CommitCounts
+	verifiesWriteSets bool
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -77,6 +81,7 @@ func New(config Config) *Gateway {
 	g.sequences = cache.New[*reservedValues](sequenceCacheCapacity)
 	g.counterHints = cache.New[*counterHint](counterHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
+	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"
 	g.nextReferenceSerial.Store(rand.Uint64())
 	return g
 }

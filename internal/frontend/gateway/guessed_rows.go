@@ -2,7 +2,9 @@ package gateway
 
 import (
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 )
@@ -16,6 +18,10 @@ type guessedRows struct {
 	byteCount        int
 	// readSize counts every row that was read from a shard, as often as it was read.
 	readSize txn.InputSize
+	// observations is nil if the attempt cannot be resolved. Otherwise assumedKeys has the keys that were taken to be
+	// absent, which is no observation.
+	observations *workspace.Observations
+	assumedKeys  []txn.Key
 }
 
 // maxGuessedBytes bounds guessedRows.rows.
@@ -34,7 +40,40 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (storage.
 	if guessed, exists := g.rows[string(request.Span.Start)]; exists {
 		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
 	}
-	return storage.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+	isAssumed := g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+	if isAssumed && g.observations != nil {
+		g.assumedKeys = append(g.assumedKeys, request.Span.Start)
+	}
+	return storage.KeyVersion{}, isAssumed
+}
+
+func (g *guessedRows) isObserving() bool { return g != nil && g.observations != nil }
+
+// stopObserving is for an attempt that turns out not to be resolvable.
+func (g *guessedRows) stopObserving() {
+	if g.isObserving() {
+		g.observations.Discard()
+		g.observations, g.assumedKeys = nil, nil
+	}
+}
+
+// observePoint takes an owner's answer to a point read.
+func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
+	if !g.isObserving() || page.Status != shard.ReadServed {
+		return
+	}
+	var value row.Row
+	if len(page.Rows) > 0 {
+		value = page.Rows[0].Row
+	}
+	g.observations.AddPointRead(key, value, &page.Provenance)
+}
+
+// observeScanPage must get every page whose rows, or lack of rows, a scan uses.
+func (g *guessedRows) observeScanPage(page *shard.ReadResult) {
+	if g.isObserving() {
+		g.observations.AddScanPage(&page.Provenance)
+	}
 }
 
 // add takes the result of a point read, and returns the change of g.byteCount.

@@ -61,7 +61,7 @@ func (src *source) prefetchFirstPages(cursors []scanCursor) error {
 	for i := range reads {
 		if page := &reads[i].page; page.Status == shard.ReadServed {
 			src.newest = txn.MaxPosition(src.newest, page.Position)
-			targets[i].acceptPage(page)
+			targets[i].acceptPage(page, src.guesses)
 		}
 	}
 	return nil

@@ -13,6 +13,7 @@ import (
 
 // guess is the result of a dry run.
 type guess struct {
+	era                     *eraState
 	recorder                *workspace.Recorder
 	rows                    *guessedRows
 	erases, returnsPersonal bool
@@ -25,11 +26,15 @@ type guess struct {
 // of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
 func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 	rows := &guessedRows{mayAssumeAbsence: !isRetry}
+	if s.gateway.mayResolve(t) {
+		rows.observations = &workspace.Observations{Memory: &s.callMemory}
+	}
 	if !isRetry {
 		first, err := s.dryRun(t, sql.Reconnaissance, rows)
 		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
 			return first, err
 		}
+		rows.stopObserving()
 	}
 	return s.dryRun(t, sql.ReconnaissanceAllBranches, rows)
 }
@@ -55,7 +60,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		return guess{}, err
 	}
 	src := &source{session: s, era: era, guesses: rows}
-	result := guess{recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
+	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
 	s.restartExecution(&result.recorder.Resolver)
 	var store kv.Store = result.recorder
 	var detector *ambiguityDetector

@@ -51,6 +51,12 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 	isOwnHome := span.Start.GetHome() == src.session.gateway.region
 	request.WithPersonal = isOwnHome && (flags&kv.WithPersonal != 0 || src.recordOrigins)
 	if src.snapshot == nil {
+		if isOwnHome {
+			// The session's last write may have been acknowledged before its owners installed it.
+			request.Position = src.session.token
+		} else {
+			src.guesses.stopObserving()
+		}
 		return request, nil
 	}
 	if err := src.coverHome(span.Start.GetHome()); err != nil {
@@ -95,6 +101,7 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 		if err != nil {
 			return nil, err
 		}
+		src.guesses.observePoint(key, &page)
 		if len(page.Rows) > 0 {
 			found = page.Rows[0]
 		}
@@ -118,7 +125,8 @@ type scanCursor struct {
 	prefetchedCount int
 }
 
-func (cursor *scanCursor) acceptPage(page *shard.ReadResult) {
+func (cursor *scanCursor) acceptPage(page *shard.ReadResult, guesses *guessedRows) {
+	guesses.observeScanPage(page)
 	cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
 	switch {
 	case page.Resume == nil:
@@ -130,8 +138,16 @@ func (cursor *scanCursor) acceptPage(page *shard.ReadResult) {
 	}
 }
 
-// Scan implements workspace.Source by merging the rows of the nodes that own part of span.
+// Scan implements workspace.Source.
 func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	if src.guesses.isObserving() && flags&kv.Untracked == 0 && span.Start.GetHome() == src.session.gateway.region {
+		return src.guesses.observations.ObserveScan(src.scanOwners, span, flags, visit)
+	}
+	return src.scanOwners(span, flags, visit)
+}
+
+// scanOwners merges the rows of the nodes that own part of span.
+func (src *source) scanOwners(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
 	lookups := src.nextLookups
 	if lookups.BuildKey != nil {
 		src.nextLookups = kv.Lookups{}
@@ -204,7 +220,7 @@ func (src *source) fillCursor(cursor *scanCursor) error {
 		if err != nil {
 			return err
 		}
-		if cursor.acceptPage(&page); !cursor.isExhausted {
+		if cursor.acceptPage(&page, src.guesses); !cursor.isExhausted {
 			if err := src.session.checkDeadline(); err != nil {
 				return err
 			}

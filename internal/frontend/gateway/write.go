@@ -60,9 +60,15 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if err := s.attachSpeculation(request, &guess, homes); err != nil {
+			return nil, err
+		}
 		outcome, err := s.submit(request, homes)
 		if err != nil {
 			return nil, err
+		}
+		if outcome.Status == shard.StatusCommitted {
+			s.gateway.noteCommit(request, guess.era, &outcome)
 		}
 		switch outcome.Status {
 		case shard.StatusNotSequenced:

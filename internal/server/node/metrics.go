@@ -52,6 +52,11 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return getStatistics().MissingValueCount })
 	addGauge("domicile_pending_transactions", "Sequenced transactions that have not finished on this node.", nil,
 		func() float64 { return float64(getStatistics().PendingCount) })
+	addCounter("domicile_commits_total", "Transactions that this gateway committed.", func() uint64 { return n.gateway.CommitCounts.Total.Load() })
+	addCounter("domicile_resolved_commits_total", "Transactions of this gateway that were logged as write sets.",
+		func() uint64 { return n.gateway.CommitCounts.Resolved.Load() })
+	addCounter("domicile_verified_write_sets_total", "Write sets that this gateway replayed and found correct.",
+		func() uint64 { return n.gateway.CommitCounts.Verified.Load() })
 	addCounter("domicile_overload_refusals_total", "Calls that this gateway refused with 53000.",
 		func() uint64 { return n.gateway.GetLimiter().GetRefusedCount() })
 	addGauge("domicile_admission_limit", "Calls that this gateway runs at once. It is 2147483647 unless the node is overloaded.", nil,

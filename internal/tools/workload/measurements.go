@@ -56,6 +56,8 @@ type Measurements struct {
 	WideAreaBytesPerTransaction *float64    `json:"wide_area_bytes_per_transaction"`
 	ForeignLag                  *Lag        `json:"foreign_lag"`
 	Nodes                       []NodeUsage `json:"nodes"`
+	// ResolvedShare is the fraction of the commits that were logged as write sets.
+	ResolvedShare *float64 `json:"resolved_share"`
 	// FailedResourceSamples is above 0 if the resource figures are incomplete.
 	FailedResourceSamples int `json:"failed_resource_samples"`
 }

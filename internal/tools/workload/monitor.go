@@ -35,6 +35,7 @@ type Server struct {
 // serverSample is one reading of a server. A counter is negative if it could not be read.
 type serverSample struct {
 	cpuSeconds, wideAreaBytes, checkpointCount float64
+	commitCount, resolvedCount                 float64
 	memoryBytes, diskBytes, lagSeconds         float64
 }
 
@@ -59,6 +60,7 @@ func (c *counter) observe(value float64) {
 
 type serverUsage struct {
 	cpuSeconds, wideAreaBytes, checkpointCount counter
+	commitCount, resolvedCount                 counter
 	peakMemoryBytes, diskBytes                 float64
 }
 
@@ -129,6 +131,8 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 		usage.cpuSeconds.observe(sample.cpuSeconds)
 		usage.wideAreaBytes.observe(sample.wideAreaBytes)
 		usage.checkpointCount.observe(sample.checkpointCount)
+		usage.commitCount.observe(sample.commitCount)
+		usage.resolvedCount.observe(sample.resolvedCount)
 		usage.peakMemoryBytes = max(usage.peakMemoryBytes, sample.memoryBytes)
 		if sample.diskBytes > 0 {
 			usage.diskBytes = sample.diskBytes
@@ -142,7 +146,7 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 
 // sampleServer returns what it could read, also together with an error.
 func sampleServer(ctx context.Context, client *http.Client, server Server, includesDescendants bool) (serverSample, error) {
-	sample := serverSample{-1, -1, -1, -1, -1, -1}
+	sample := serverSample{-1, -1, -1, -1, -1, -1, -1, -1}
 	if server.PID != 0 {
 		read := readProcessStatus
 		if includesDescendants {
@@ -176,6 +180,7 @@ func sampleServer(ctx context.Context, client *http.Client, server Server, inclu
 	}
 	sample.wideAreaBytes = sumValues("domicile_wan_sent_bytes_total")
 	sample.checkpointCount = sumValues("domicile_checkpoints_total")
+	sample.commitCount, sample.resolvedCount = sumValues("domicile_commits_total"), sumValues("domicile_resolved_commits_total")
 	sample.diskBytes = sumValues("domicile_disk_bytes")
 	sample.lagSeconds = slices.Max(append(metrics["domicile_home_lag_seconds"], -1))
 	return sample, nil
@@ -227,12 +232,14 @@ func (u *resourceUsage) summarizeLag() *Lag {
 // fillMeasurements sets the resource figures of m. transactionCount covers all drivers.
 func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float64) {
 	var cpuSeconds, wideAreaBytes counter
+	var commitCount, resolvedCount float64
 	for _, name := range slices.Sorted(maps.Keys(u.servers)) {
 		usage := u.servers[name]
 		cpuSeconds.increase += usage.cpuSeconds.increase
 		cpuSeconds.isRead = cpuSeconds.isRead || usage.cpuSeconds.isRead
 		wideAreaBytes.increase += usage.wideAreaBytes.increase
 		wideAreaBytes.isRead = wideAreaBytes.isRead || usage.wideAreaBytes.isRead
+		commitCount, resolvedCount = commitCount+usage.commitCount.increase, resolvedCount+usage.resolvedCount.increase
 		m.Nodes = append(m.Nodes, NodeUsage{Name: name, Cores: usage.cpuSeconds.increase / m.DurationSeconds,
 			PeakMemoryBytes: int64(usage.peakMemoryBytes), DiskBytes: int64(usage.diskBytes),
 			CheckpointCount: int64(usage.checkpointCount.increase)})
@@ -242,6 +249,9 @@ func (u *resourceUsage) fillMeasurements(m *Measurements, transactionCount float
 	}
 	if wideAreaBytes.isRead && transactionCount > 0 {
 		m.WideAreaBytesPerTransaction = new(wideAreaBytes.increase / transactionCount)
+	}
+	if commitCount > 0 {
+		m.ResolvedShare = new(resolvedCount / commitCount)
 	}
 	m.ServerCores = cpuSeconds.increase / m.DurationSeconds
 	m.GeneratorCores = u.generatorCPUSeconds.increase / m.DurationSeconds

@@ -110,6 +110,9 @@ func (m *Measurements) writeResources(w io.Writer) {
 	if m.WideAreaBytesPerTransaction != nil {
 		fmt.Fprintf(w, "Wide-area traffic: %.0f bytes per transaction\n", *m.WideAreaBytesPerTransaction)
 	}
+	if m.ResolvedShare != nil {
+		fmt.Fprintf(w, "Resolved: %.1f%% of the commits were logged as write sets\n", 100**m.ResolvedShare)
+	}
 	if lag := m.ForeignLag; lag != nil {
 		trend := "not growing"
 		if lag.IsGrowing {

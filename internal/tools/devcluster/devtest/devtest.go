@@ -8,15 +8,19 @@ import (
 	"cmp"
 	"context"
 	"os"
+	"regexp"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 const readyTimeout = 2 * time.Minute
+
+var wrongWriteSetPattern = regexp.MustCompile(`panic: gateway: resolved record .*`)
 
 // Options configure a test's cluster.
 type Options struct {
@@ -66,6 +70,11 @@ func Create(t testing.TB, options Options) *Cluster {
 		settings.BasePort = ReservePorts(t, settings.CountPortsWithAddedNodes(options.AddedNodeCount))
 	}
 
+	_, isBenchmark := t.(*testing.B)
+	if !isBenchmark {
+		options.Environment = append([]string{workspace.VerifyWriteSetsVariable + "=1"}, options.Environment...)
+	}
+
 	parent, err := createProcessDirectoryOnce()
 	require.NoError(t, err)
 	directory, err := os.MkdirTemp(parent, "cluster-")
@@ -105,6 +114,20 @@ func (c *Cluster) GetNode(selector string) devcluster.Node {
 	return nodes[0]
 }
 
+// checkWriteSets fails the test if a node has ever stopped because a write set differed from its replay.
+func (c *Cluster) checkWriteSets() {
+	manifest, err := devcluster.ReadManifest(c.GetDirectory())
+	if err != nil {
+		return // the cluster never started
+	}
+	for _, node := range manifest.Nodes {
+		log, _ := os.ReadFile(node.LogFile)
+		if report := wrongWriteSetPattern.Find(log); report != nil {
+			c.t.Errorf("%s: %s", node.Name, report)
+		}
+	}
+}
+
 func (c *Cluster) stop() {
 	// The data is about to be deleted, so a graceful shutdown would only cost time.
 	for _, region := range c.GetSettings().Regions {
@@ -115,6 +138,7 @@ func (c *Cluster) stop() {
 	if err := c.Down(); err != nil {
 		c.t.Errorf("stop the cluster: %v", err)
 	}
+	c.checkWriteSets()
 	if c.t.Failed() {
 		c.t.Logf("log of the link proxy:\n%s", devcluster.ReadLogTail(c.GetProxyLogFile()))
 		for _, node := range c.ReadManifest().Nodes {

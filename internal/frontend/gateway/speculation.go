@@ -1,0 +1,75 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+const (
+	// A write set is offered if its rows take at most smallWriteSetBytes plus maxWriteSetFactor times its record.
+	smallWriteSetBytes, maxWriteSetFactor = 1 << 10, 8
+	// maxResolvableBytes bounds a record and the rows of its write set together, since a large log entry delays all others.
+	maxResolvableBytes = 16 << 20
+	// maxAssumedKeyBatch bounds the assumed keys that one round trip reads.
+	maxAssumedKeyBatch = 256
+)
+
+// mayResolve reports whether the leader of this region's log could log t as a write set.
+func (g *Gateway) mayResolve(t *transaction) bool {
+	return !t.isGlobal && !t.isStaged && t.restoredValues == nil && g.Topology.GetPartitionCount(g.region) == 1
+}
+
+// bindProgram returns the evaluator that a shard uses for program in era.
+func (g *Gateway) bindProgram(era *eraState, program []byte) workspace.Evaluator {
+	return func(store kv.Store) ([]byte, bool, error) { return g.Engine.Replay(era.catalog, store, program, true) }
+}
+
+// attachSpeculation gives request the write set that follows from the rows of its guess, if there is one.
+func (s *session) attachSpeculation(request *executor.Submission, latest *guess, homes txn.HomeSet) error {
+	g, record, observations := s.gateway, &request.Record, latest.rows.observations
+	recordBytes := record.MeasureMaxLength()
+	if observations == nil || homes != txn.NewHomeSet(g.region) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
+		return nil
+	}
+	for keys := range slices.Chunk(latest.rows.assumedKeys, maxAssumedKeyBatch) {
+		if err := s.readAssumedKeys(keys, latest.rows); err != nil {
+			return err
+		}
+	}
+	record.PersonalHome = g.region
+	speculation := observations.Speculate(record, latest.era.number, latest.era.global, g.bindProgram(latest.era, record.Program))
+	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxResolvableBytes-recordBytes) {
+		request.Speculation = speculation
+	}
+	return s.checkDeadline()
+}
+
+// readAssumedKeys observes keys that the dry run took to be absent, in one round trip.
+func (s *session) readAssumedKeys(keys []txn.Key, rows *guessedRows) error {
+	g := s.gateway
+	var remoteReads []speculativeRead
+	for _, key := range keys {
+		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing}}
+		if read.owner != g.Self {
+			remoteReads = append(remoteReads, read)
+			continue
+		}
+		page, err := s.sendRead(g.Self, &read.request)
+		if err != nil {
+			return err
+		}
+		rows.observePoint(key, &page)
+	}
+	if err := s.sendSpeculativeReads(remoteReads); err != nil {
+		return err
+	}
+	for i := range remoteReads {
+		rows.observePoint(remoteReads[i].request.Span.Start, &remoteReads[i].page)
+	}
+	return s.checkDeadline()
+}

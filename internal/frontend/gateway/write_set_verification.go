@@ -1,0 +1,59 @@
+package gateway
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// maxVerificationCount bounds the verifications that wait for their rows. Further ones are skipped.
+const maxVerificationCount = 1024
+
+// CommitCounts counts the transactions that a gateway has committed.
+type CommitCounts struct {
+	// Resolved is those of Total that were logged as write sets, and Verified those of them that equal their replay.
+	Total, Resolved, Verified atomic.Uint64
+	runningVerifications      atomic.Int64
+}
+
+// noteCommit takes the outcome of request, which has committed. era is that of its dry run.
+func (g *Gateway) noteCommit(request *executor.Submission, era *eraState, outcome *shard.Outcome) {
+	counts := &g.CommitCounts
+	counts.Total.Add(1)
+	if !outcome.IsResolved {
+		return
+	}
+	counts.Resolved.Add(1)
+	if g.verifiesWriteSets {
+		go g.verifyWriteSet(request, era, outcome.Position)
+	}
+}
+
+// verifyWriteSet replays a resolved record on the snapshot just below its position, and panics if the writes or
+// the results differ. It gives up if it cannot read that snapshot.
+func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, position txn.Position) {
+	defer g.CommitCounts.runningVerifications.Add(-1)
+	if g.CommitCounts.runningVerifications.Add(1) > maxVerificationCount {
+		return
+	}
+	record, speculation := &request.Record, request.Speculation
+	below := &snapshot{position: position.GetPredecessor(), covered: record.Homes, isFixed: true}
+	inputs, err := workspace.LoadInputs(&source{session: g.startInternalSession(), era: era, snapshot: below}, &record.Footprint)
+	if err != nil {
+		return
+	}
+	results, err := workspace.VerifyWriteSet(record, inputs, era.global, g.bindProgram(era, record.Program), &speculation.Writes)
+	if err == nil && (position.Era != era.number || !bytes.Equal(results, speculation.Results)) {
+		err = errors.New("the era or the results differ from those of the replay")
+	}
+	if err != nil {
+		panic(fmt.Sprintf("gateway: resolved record %v at %v: %v", record.ID, position, err))
+	}
+	g.CommitCounts.Verified.Add(1)
+}

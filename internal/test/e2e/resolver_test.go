@@ -1,0 +1,83 @@
+package e2e
+
+import (
+	"fmt"
+	"strconv"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestResolvedRecords(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2}})
+	gateway, c, other := cluster.GetNode("eu-a-1"), connect(t, cluster, "eu-a-1"), connect(t, cluster, "eu-b-2")
+	countResolved := func() float64 { return readMetric(t, gateway, "domicile_resolved_commits_total") }
+	c.query(`CREATE TABLE owners (home region, id bigint, code bigint, balance bigint CHECK (balance >= 0), name personal.text, PRIMARY KEY (home, id), UNIQUE (home, code));
+		CREATE TABLE cards (home region, owner_id bigint, id bigint, name personal.text, PRIMARY KEY (home, owner_id, id), FOREIGN KEY (home, owner_id) REFERENCES owners)`)
+	c.query("INSERT INTO owners VALUES ('eu', 1, 1, 100, 'Ann'), ('eu', 2, 2, 100, 'Bob')")
+
+	// A new leader or era replays any one attempt, so each statement runs until one is resolved.
+	id := 100
+	for _, format := range []string{
+		"INSERT INTO owners VALUES ('eu', %[1]d, %[1]d, 0, 'Eve')",
+		"INSERT INTO cards SELECT 'eu', 2, 1000 * %d + n, NULL FROM generate_series(1, 600) n",
+		"UPDATE owners SET code = -%d WHERE home = 'eu' AND id = 1",
+		"UPDATE owners SET balance = balance + %d WHERE home = 'eu' AND id = 2",
+		"UPDATE owners SET balance = %d WHERE home = 'eu' AND id > 1",
+		"DELETE FROM cards WHERE home = 'eu' AND owner_id = 2 AND id > %d",
+	} {
+		before := countResolved()
+		waitUntil(t, "the log has the write set of "+format, func() bool {
+			id++
+			c.query(fmt.Sprintf(format, id))
+			return countResolved() > before
+		})
+	}
+	other.requireRows("Ann", "SELECT name FROM owners WHERE home = 'eu' AND id = 1")
+
+	resolvedCount := countResolved()
+	c.requireCode("23505", "INSERT INTO owners VALUES ('eu', 1, 7, 0, NULL)")
+	c.requireCode("23505", "INSERT INTO owners VALUES ('eu', 7, 2, 0, NULL)")
+	c.requireCode("23514", "INSERT INTO owners VALUES ('eu', 7, 7, 0, NULL); UPDATE owners SET balance = balance - 101 WHERE home = 'eu' AND id = 1")
+	c.query("BEGIN")
+	c.requireRows("100", "SELECT balance FROM owners WHERE home = 'eu' AND id = 1")
+	c.query("INSERT INTO owners VALUES ('eu', 7, 7, 100, NULL)")
+	other.query("UPDATE owners SET balance = 50 WHERE home = 'eu' AND id = 1")
+	// The last dry run reads the new balance, so only the digest of the SELECT shows the conflict.
+	connect(t, cluster, "eu-a-1").requireRows("50", "SELECT balance FROM owners WHERE home = 'eu' AND id = 1")
+	c.requireCode("40001", "COMMIT")
+	c.requireRows("", "SELECT id FROM owners WHERE home = 'eu' AND id = 7")
+	c.query("INSERT INTO cards SELECT home, id, 1, name FROM owners WHERE home = 'eu' AND id = 1")
+	c.requireRows("Ann", "SELECT name FROM cards WHERE home = 'eu' AND owner_id = 1")
+	c.requireRows("Bob", "UPDATE owners SET code = 0 WHERE home = 'eu' AND id = 2 RETURNING name")
+	require.Equal(t, resolvedCount, countResolved(), "these transactions need a replay")
+
+	const sessionCount, statementCount = 6, 20
+	var withdrawalCount atomic.Int64
+	var group sync.WaitGroup
+	for i := range sessionCount {
+		session := connect(t, cluster, fmt.Sprintf("eu-%c-%d", 'a'+i%3, 1+i%2))
+		group.Go(func() {
+			for range statementCount {
+				tag, err := session.Exec(t.Context(), "UPDATE owners SET balance = balance - 1 WHERE home = 'eu' AND id = 1 AND balance >= 1")
+				assert.Contains(t, []string{"<nil>", "55R01"}, getCode(err))
+				withdrawalCount.Add(tag.RowsAffected())
+				_, err = session.queryAvailable("UPDATE owners SET code = code + 1000000 WHERE home = 'eu' AND id = 2")
+				assert.NoError(t, err)
+			}
+		})
+	}
+	group.Wait()
+	require.EqualValues(t, 50, withdrawalCount.Load())
+	c.requireRows("0", "SELECT balance FROM owners WHERE home = 'eu' AND id = 1")
+	c.requireRows(strconv.Itoa(sessionCount*statementCount*1_000_000), "SELECT code FROM owners WHERE home = 'eu' AND id = 2")
+	waitUntil(t, "the gateway has verified a write set", func() bool { return readMetric(t, gateway, "domicile_verified_write_sets_total") > 0 })
+	requireEqualDigests(t, cluster)
+}
