@@ -17,7 +17,7 @@ import (
 
 // programVersion starts a program. The rest is:
 //
-//	the exponent of the replay's step limit (not in version 1)
+//	the reconnaissance's eval.Budget.GetStepExponent (not in version 1)
 //	now, seed, home, time zone ("" for UTC), the encoded principal.Principal
 //	the memo of personal computations
 //	the number of calls, and for each:
@@ -44,7 +44,7 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 	environment := &t.environment
 	w := make(codec.Writer, 0, 256)
 	w.PutByte(programVersion)
-	w.PutByte(t.attempt.budget.GetReplayLimitExponent())
+	w.PutByte(t.attempt.budget.GetStepExponent())
 	w.PutInt(int64(environment.Now))
 	w.PutFixed64(environment.Seed)
 	w.PutByte(byte(environment.Home))
@@ -94,6 +94,15 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 		encodeRow(&w, call.arguments)
 	}
 	return w
+}
+
+// EstimateStepCount returns the steps of the reconnaissance of program, rounded up to a power of two, or 0 if unknown.
+func EstimateStepCount(program []byte) int {
+	const maxExponent = 30
+	if len(program) < 2 || program[0] != programVersion {
+		return 0
+	}
+	return 1 << min(program[1], maxExponent) / 2
 }
 
 func encodeTimeZone(w *codec.Writer, zone *time.Location) {
@@ -197,7 +206,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 	switch r.GetByte() {
 	case programVersion:
-		x.ReplayLimitExponent = r.GetByte()
+		x.LimitReplay(r.GetByte())
 	case 1:
 		x.IsVersion1 = true
 	default:

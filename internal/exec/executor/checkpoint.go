@@ -53,7 +53,7 @@ func (x *Executor) IsCheckpointUrgent() bool {
 }
 
 func (x *Executor) isCheckpointOverdue() bool {
-	return x.shards.GetStatistics().DirtyCount >= maxDirtyRowCount || x.shards.IsCheckpointOverdue()
+	return x.shards.CountUnslicedChanges() >= maxDirtyRowCount || x.shards.IsCheckpointOverdue()
 }
 
 // describeLayout returns the facts of the topology that this node's stored data depends on. They are
@@ -64,6 +64,9 @@ func (x *Executor) describeLayout() string {
 		strings.Join(topology.GetRegionNames(), ","), topology.GetPartitionCount(0), x.location.Index+1,
 		len(topology.ListZoneNodes(x.location.Region, x.location.Zone)), x.location.Region)
 }
+
+// PrepareCheckpoint is shard.Engine.PrepareSnapshot. It must succeed just before TakeCheckpoint.
+func (x *Executor) PrepareCheckpoint() bool { return x.shards.PrepareSnapshot() }
 
 // TakeCheckpoint captures the state. The caller stores the result of
 // Build and then calls FinishCheckpoint, before it takes another.

@@ -21,6 +21,8 @@ type checkpointer struct {
 	endpoint *snapshot.Endpoint
 	interval time.Duration
 	dueAt    time.Time
+	// retry fires soon after a checkpoint that could not start, because large write sets wait for it.
+	retry <-chan time.Time
 }
 
 func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *checkpointer {
@@ -46,6 +48,8 @@ func (c *checkpointer) run(ctx context.Context) (err error) {
 		case <-ticker.C:
 			c.endpoint.Tick(ReadClock(), c.getRole())
 			err = c.writeCheckpointIfDue()
+		case <-c.retry:
+			err = c.writeCheckpointIfDue()
 		case m := <-c.runner.snapshotInbox:
 			err = c.stepTransfer(m)
 		}
@@ -67,8 +71,13 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	r.Update(func(x *Executor, _ txn.Time) {
 		// A failed Executor may have stopped in the middle of a transaction.
 		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.recovery.isCheckpointRequested) {
-			x.recovery.isCheckpointRequested = false
-			checkpoint = x.TakeCheckpoint()
+			isPrepared := x.PrepareCheckpoint()
+			x.recovery.isCheckpointRequested = !isPrepared
+			if isPrepared {
+				checkpoint = x.TakeCheckpoint()
+			} else {
+				c.retry = time.After(TickInterval)
+			}
 		}
 	})
 	if checkpoint == nil {

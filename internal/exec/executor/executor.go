@@ -51,6 +51,9 @@ type Config struct {
 	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
 	// These are the fields of shard.Limits.
 	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes int
+	// These are the fields of shard.Config.
+	WorkLimits        shard.WorkLimits
+	EstimateStepCount func(program []byte) int
 	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
 	TransferPageKeyCount int
 }
@@ -99,9 +102,10 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
 		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome,
-		Limits: shard.Limits{CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes},
-		Evaluate: func(era txn.Era, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
-			return config.Evaluate(x.history.GetSnapshot(era), store, program, encodeResults)
+		Limits:     shard.Limits{CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes},
+		WorkLimits: config.WorkLimits, EstimateStepCount: config.EstimateStepCount,
+		Evaluate: func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
+			return config.Evaluate(global.(*globallog.Snapshot), store, program, encodeResults)
 		},
 	})
 	x.followers = newFollowerSet(now, config.Topology)
@@ -185,6 +189,17 @@ func (x *Executor) StartFetch() *shard.Fetch { return x.shards.StartFetch() }
 
 // FinishFetch is shard.Engine.FinishFetch. The caller then calls Run.
 func (x *Executor) FinishFetch(fetch *shard.Fetch) { x.shards.FinishFetch(fetch) }
+
+// TakeWork is shard.Engine.TakeWork. The caller calls it after each Run and Tick.
+func (x *Executor) TakeWork() shard.Work {
+	if x.isAwaitingSnapshot() {
+		return shard.Work{}
+	}
+	return x.shards.TakeWork()
+}
+
+// FinishJob is shard.Engine.FinishJob. The caller then calls Run.
+func (x *Executor) FinishJob(job *shard.Job) { x.shards.FinishJob(job) }
 
 // Run executes what the messages so far have made possible.
 func (x *Executor) Run(now txn.Time) error {

@@ -59,10 +59,13 @@ func (p *fetchPool) loadRows(job *fetchJob) (isComplete bool) {
 	return job.loadedCount.Add(count) == total
 }
 
+// isFast reports whether recent rows came from memory.
+func (p *fetchPool) isFast() bool { return p.rowTime.Load() < int64(maxInlineRowTime) }
+
 // load reports whether it has loaded fetch. Otherwise fetch appears in p.finished later.
 func (p *fetchPool) load(fetch *shard.Fetch) bool {
 	job, rowCount := &fetchJob{fetch: fetch}, fetch.GetRowCount()
-	isFast := p.rowTime.Load() < int64(maxInlineRowTime)
+	isFast := p.isFast()
 	if isFast && rowCount <= maxInlineRowCount || p.runningCount == maxFetchCount {
 		return p.loadRows(job)
 	}

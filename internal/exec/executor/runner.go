@@ -33,11 +33,14 @@ type Runner struct {
 	mutex    sync.RWMutex
 	executor *Executor
 	// These are the parts of executor that are used without mutex.
-	published *atomic.Pointer[logStatus]
-	submitter *submitter
-	send      message.Sender
-	logger    *slog.Logger
-	fetches   *fetchPool
+	published    *atomic.Pointer[logStatus]
+	submitter    *submitter
+	send         message.Sender
+	logger       *slog.Logger
+	fetches      *fetchPool
+	finishedJobs chan *shard.Job
+	// runWakeup has capacity 1, and signals shard.Work.NeedsRun.
+	runWakeup chan struct{}
 	// failure is the Executor's error, guarded by mutex.
 	failure       error
 	inbox         chan message.Message
@@ -53,7 +56,7 @@ type Runner struct {
 func NewRunner(executor *Executor) *Runner {
 	return &Runner{
 		executor: executor, published: executor.published, submitter: executor.submitter, send: executor.config.Send, logger: executor.config.Logger,
-		fetches: newFetchPool(), gatewayQueues: newGatewayQueues(),
+		fetches: newFetchPool(), gatewayQueues: newGatewayQueues(), finishedJobs: make(chan *shard.Job), runWakeup: make(chan struct{}, 1),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
 }
@@ -122,25 +125,30 @@ func (r *Runner) processMessages(ctx context.Context) error {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			r.Update(func(x *Executor, now txn.Time) {
+			r.runTurn(ctx, func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
 				r.quarantine.Store(x.GetQuarantine())
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
+				x.shards.SetStorageSlow(!r.fetches.isFast())
 			})
+		case <-r.runWakeup:
+			r.runTurn(ctx, func(*Executor, txn.Time) {})
+		case job := <-r.finishedJobs:
+			r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishJob(job) })
 		case fetch := <-r.fetches.finished:
 			r.fetches.runningCount--
-			r.finishFetch(fetch)
+			r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishFetch(fetch) })
 		case m := <-r.inbox:
-			r.processInbox(m)
+			r.runTurn(ctx, func(x *Executor, now txn.Time) { r.failure = x.Step(now, m) })
 		}
 	}
 	return r.failure
 }
 
-// processInbox handles first and the messages behind it, and executes what they make possible.
-func (r *Runner) processInbox(first message.Message) {
+// runTurn handles one event and the waiting messages, executes what they make possible, and starts the resulting work.
+func (r *Runner) runTurn(ctx context.Context, handleEvent func(x *Executor, now txn.Time)) {
 	r.Update(func(x *Executor, now txn.Time) {
-		r.failure = x.Step(now, first)
+		handleEvent(x, now)
 		for count := min(len(r.inbox), maxStepCount); count > 0 && r.failure == nil; count-- {
 			r.failure = x.Step(now, <-r.inbox)
 		}
@@ -151,12 +159,30 @@ func (r *Runner) processInbox(first message.Message) {
 			x.FinishFetch(fetch)
 		}
 		r.failure = x.Run(now)
+		if r.failure == nil {
+			r.startWork(ctx, x.TakeWork())
+		}
 	})
 }
 
-func (r *Runner) finishFetch(fetch *shard.Fetch) {
-	r.Update(func(x *Executor, now txn.Time) {
-		x.FinishFetch(fetch)
-		r.failure = x.Run(now)
-	})
+func (r *Runner) startWork(ctx context.Context, work shard.Work) {
+	for _, job := range work.Jobs {
+		// Run does not wait for this goroutine, because a program cannot be interrupted.
+		go func() {
+			job.Run()
+			select {
+			case r.finishedJobs <- job:
+			case <-ctx.Done():
+			}
+		}()
+	}
+	for _, fetch := range work.Fetches {
+		if r.fetches.load(fetch) {
+			r.executor.FinishFetch(fetch)
+			work.NeedsRun = true
+		}
+	}
+	if work.NeedsRun {
+		signalWakeup(r.runWakeup)
+	}
 }

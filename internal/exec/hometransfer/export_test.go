@@ -44,7 +44,7 @@ type testSource struct {
 }
 
 // evaluateWrite runs a program that consists of a key and its new row.
-func evaluateWrite(_ txn.Era, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
+func evaluateWrite(_ workspace.Source, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
 	r := codec.NewReader(program)
 	return nil, true, store.Put(txn.DecodeKey(&r), r.GetBytes())
 }

@@ -23,9 +23,20 @@ type Snapshot struct {
 	notice          checkpointNotice
 }
 
+// PrepareSnapshot reports whether TakeSnapshot may be called now. If not, a transaction has installed part of its
+// writes. No other then starts to, and the caller must repeat the call until it succeeds.
+func (e *Engine) PrepareSnapshot() bool {
+	e.isSnapshotAwaited = e.installingCount > 0
+	return !e.isSnapshotAwaited
+}
+
 // TakeSnapshot starts a checkpoint, in time proportional to the pending transactions. The caller
 // stores it and calls FinishCheckpoint before it takes another.
 func (e *Engine) TakeSnapshot() *Snapshot {
+	if !e.PrepareSnapshot() {
+		panic("shard: TakeSnapshot while a write set is partly installed")
+	}
+	e.sliced, e.unsavedInputBytes = unsavedSize{}, 0
 	snapshot := &Snapshot{encodeOutbox: e.outbox.capture(), epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
 	e.rows.latch.beginWrite()
 	e.rows.sealGenerations()
@@ -43,8 +54,8 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 		codec.PutList(w, state.digest.Windows, DigestWindow.Encode)
 	}
 	e.encodeTombstones(snapshot)
-	pins := e.findPins(func(*transaction) bool { return true })
-	copiers := e.findValueCopiers()
+	pins := e.findPins(func(*transaction) bool { return true }, nil)
+	copiers := e.findValueCopiers(pins)
 	codec.PutList(w, slices.Sorted(maps.Keys(pins)), func(key string, w *codec.Writer) {
 		e.encodeVersions(txn.Key(key), pins[key], copiers, w, &snapshot.private)
 	})

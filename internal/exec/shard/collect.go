@@ -26,49 +26,6 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	e.advanceEraHorizons(oldestSnapshot)
 }
 
-// findPins returns the lowest position at which a selected, installed transaction reads each key that has
-// a later version, or an executed add that is unresolved.
-func (e *Engine) findPins(isSelected func(*transaction) bool) map[string]txn.Position {
-	var pins map[string]txn.Position
-	pinKey := func(newest *versionlog.Entry, position txn.Position) {
-		if newest == nil {
-			return
-		}
-		if c := e.rows.findChain(newest); !position.Less(newest.GetPosition()) && (c == nil || len(c.versions) == 1) {
-			return
-		}
-		if pins == nil {
-			pins = map[string]txn.Position{}
-		}
-		if pin, isPinned := pins[viewString(newest.GetKey())]; !isPinned || position.Less(pin) {
-			pins[viewString(newest.GetKey())] = position
-		}
-	}
-	for t := range e.iteratePending {
-		if t.installed == 0 || !isSelected(t) {
-			continue
-		}
-		for i, access := range t.record.Footprint.Keys {
-			if t.keys[i].owner == e.Self {
-				pinKey(e.rows.log.Find(access.Key, t.keys[i].hash), t.position.GetPredecessor())
-			}
-		}
-		for _, access := range t.record.Footprint.Spans {
-			for cursor := e.rows.openCursor(access.Span, false); cursor.current != nil; cursor.advance() {
-				pinKey(cursor.current, t.position.GetPredecessor())
-			}
-		}
-	}
-	return pins
-}
-
-// findPinsUnlatched is findPins for a caller that holds the latch and has left the rows consistent.
-func (e *Engine) findPinsUnlatched(isSelected func(*transaction) bool) map[string]txn.Position {
-	e.rows.latch.endWrite()
-	defer e.rows.latch.beginWrite()
-	return e.findPins(isSelected)
-}
-
 // mayReadCollected reports whether t may need a version that is superseded at or below a collectedTime.
 func (e *Engine) mayReadCollected(t *transaction) bool {
 	for home := range t.installed.All() {
@@ -113,14 +70,18 @@ func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 	}
 	rows.applyFills()
 	rows.log.Clean(now, rows.durableEpoch, func() *versionlog.Retention {
+		var large []*transaction
 		retention := &versionlog.Retention{
-			Pins:             e.findPinsUnlatched(e.mayReadCollected),
+			Pins:             e.findPinsUnlatched(e.mayReadCollected, &large),
 			OnSegmentCleaned: rows.latch.admitReaders,
 			IsDiscarded:      func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
 			OnEvictDeletion: func(key txn.Key, position txn.Position) {
 				relation := rows.openRelation(key)
 				relation.tombstone = txn.MaxPosition(relation.tombstone, position)
 			},
+		}
+		if large != nil {
+			retention.FindOtherPin = func(key txn.Key) (txn.Position, bool) { return e.findPin(large, key) }
 		}
 		for home := range rows.homes {
 			retention.Horizons = append(retention.Horizons, rows.homes[home].collectedTime)
@@ -148,7 +109,7 @@ func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
 		return
 	}
 	state.collectedTime = max(state.collectedTime, oldest.newestTime)
-	pins := e.findPinsUnlatched(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) })
+	pins := e.findPinsUnlatched(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) }, nil)
 	state.dropOldestGeneration()
 	e.foldAdds(home)
 	for key := range pins {

@@ -40,8 +40,9 @@ type Eras interface {
 }
 
 // Evaluator runs a record's program. It must be a pure function of program and of what it reads
-// from store. It returns an error only if store did, or kv.ErrStaleGuess.
-type Evaluator func(era txn.Era, store kv.Store, program []byte, encodeResults bool) (results []byte, commit bool, err error)
+// from store. It returns an error only if store did, or kv.ErrStaleGuess. global is the result of Eras.GetSource
+// for the record's era. Jobs call it concurrently.
+type Evaluator func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) (results []byte, commit bool, err error)
 
 // Config is what an Engine needs from its node.
 type Config struct {
@@ -54,6 +55,9 @@ type Config struct {
 	// OnOutcome receives the outcomes of records that Self submitted.
 	OnOutcome func(Outcome)
 	Limits
+	WorkLimits
+	// EstimateStepCount returns the expected cost of a program, in the steps of package eval. If nil, every program is short.
+	EstimateStepCount func(program []byte) int
 	// OnExecuted, if set, learns of every record that this node executes. It must not retain record.
 	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)
 }
@@ -76,6 +80,7 @@ type homeState struct {
 	digest      digestHistory
 	eraHorizon  eraHorizon
 	transfer    transferState
+	slots       homeSlots
 }
 
 // Engine is the shards of one node. Any goroutine may call the Try methods and GetFrontier at any time. The other
@@ -93,6 +98,13 @@ type Engine struct {
 	replay      workspace.Replay
 	valueBuffer personal.Values
 
+	work Work
+	// yielded is the suspended transactions that the next Run resumes.
+	yielded []*transaction
+	// installingCount is the number of transactions that have isInstalling set.
+	installingCount                  int
+	isSnapshotAwaited, isStorageSlow bool
+
 	fetcher
 	exchanger
 	memoryState
@@ -109,6 +121,8 @@ type Statistics struct {
 	CommittedCount, FailedCount, StaleGuessCount, AbortedCount uint64
 	// AmbiguousAddCount counts executions repeated because a bounded add needed the exact row.
 	AmbiguousAddCount uint64
+	// JobCount and SliceCount count the long steps that ran on other goroutines, and the slices of others.
+	JobCount, SliceCount uint64
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
 	MissingValueCount                                 uint64
 	PendingCount, ChainCount, DirtyCount, OutboxCount int
@@ -118,7 +132,7 @@ type Statistics struct {
 
 // NewEngine returns an Engine with no history. Restore loads a checkpoint into it.
 func NewEngine(config Config) *Engine {
-	config.Limits = config.applyDefaults()
+	config.Limits, config.WorkLimits = config.Limits.applyDefaults(), config.WorkLimits.applyDefaults()
 	location := config.Topology.GetLocation(config.Self)
 	e := &Engine{
 		Config: config, region: location.Region,
@@ -232,10 +246,11 @@ func (e *Engine) admit(t *transaction) bool {
 }
 
 // Run installs the records that the frontiers have passed, executes every transaction that can
-// execute, answers the reads that were waiting, and sends the resulting messages.
+// execute, answers the reads that were waiting, and sends the resulting messages. The caller then calls TakeWork.
 func (e *Engine) Run(now txn.Time) error {
 	e.forgetUncheckedKeys()
 	e.rows.applyFills()
+	e.resumeYielded()
 	for offset := range e.homes {
 		// The region's own home goes first.
 		if err := e.advanceHome(txn.Home((int(e.region) + offset) % len(e.homes))); err != nil {
@@ -257,8 +272,13 @@ func (e *Engine) Run(now txn.Time) error {
 func (e *Engine) advanceHome(home txn.Home) error {
 	state := &e.homes[home]
 	if frontier := e.limitFrontier(home, e.evidence.GetFrontier(home)); frontier.Era <= e.Eras.GetNewestEra() {
-		for len(state.held) > 0 && frontier.Covers(state.held[0].position) {
+		for keyCount := 0; len(state.held) > 0 && frontier.Covers(state.held[0].position); {
+			if seal := state.held[0].position.GetSeal(); keyCount >= e.InlineKeyCount && seal.Less(frontier) {
+				// A home with a backlog takes turns with the others.
+				frontier, e.work.NeedsRun = seal, true
+			}
 			for _, t := range e.takeCovered(&state.held, frontier) {
+				keyCount += len(t.keys) + seekKeyCount*len(t.record.Footprint.Spans)
 				if err := e.release(t, home); err != nil {
 					return err
 				}

@@ -39,7 +39,7 @@ func getBalance(encoded row.Row) int64 {
 	return field.Int
 }
 
-func evaluateStep(_ txn.Era, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
+func evaluateStep(_ workspace.Source, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
 	var s step
 	if err := json.Unmarshal(program, &s); err != nil {
 		return nil, false, err

@@ -175,20 +175,47 @@ func (e *Engine) planExchange(t *transaction) *exchange {
 }
 
 // shareInputs sends t's local inputs, which are complete, to the other writers, unless it has already.
-// It may postpone t instead.
+// It may postpone or suspend t instead.
 func (e *Engine) shareInputs(t *transaction) error {
 	if t.exchange.sent != nil {
 		return nil
 	}
 	t.exchange.own = sharedInputs{from: e.Self, position: t.position, homes: t.record.Homes, payload: t.exchange.own.payload[:0]}
 	if hasRecipient := len(t.exchange.writers) > 1 || t.exchange.writers[0] != e.Self; hasRecipient && !t.isTooLarge() {
-		if t.localSize.KeyBytes+t.localSize.SpanBytes > e.LargeInputBytes && !e.admitLargeInputs(t) {
+		if t.localSize.KeyBytes+t.localSize.SpanBytes > e.LargeInputBytes {
+			e.shareLargeInputs(t)
 			return nil
 		}
 		if err := e.encodeLocalInputs(t); err != nil {
 			return err
 		}
 	}
+	e.sendOwnInputs(t)
+	return nil
+}
+
+// shareLargeInputs postpones t, or suspends it while a Job encodes its inputs.
+func (e *Engine) shareLargeInputs(t *transaction) {
+	if !e.admitLargeInputs(t) || !e.acquireSlot(t, max(e.classifyCost(t), mediumSlot)) {
+		return
+	}
+	e.startJob(t, e.encodeLocalInputs, func(copied *transaction) error {
+		t.exchange.own = copied.exchange.own
+		e.sendOwnInputs(t)
+		return e.gatherAndExecute(t)
+	})
+}
+
+// copyInputs returns an exchange with only the inputs of x, which later messages do not change.
+func (x *exchange) copyInputs() *exchange {
+	return &exchange{own: x.own, received: slices.Clone(x.received)}
+}
+
+func (x *exchange) hasSameInputs(other *exchange) bool {
+	return slices.EqualFunc(x.received, other.received, func(a, b sharedInputs) bool { return bytes.Equal(a.payload, b.payload) })
+}
+
+func (e *Engine) sendOwnInputs(t *transaction) {
 	t.exchange.sent = &t.exchange.own
 	if t.record.ReturnsPersonal {
 		t.exchange.sent.values = slices.Concat(t.values...)
@@ -204,10 +231,9 @@ func (e *Engine) shareInputs(t *transaction) error {
 			}
 		}
 	}
-	return nil
 }
 
-// encodeLocalInputs sets the payload of t.exchange.own.
+// encodeLocalInputs sets the payload of t.exchange.own. A Job may call it.
 func (e *Engine) encodeLocalInputs(t *transaction) (err error) {
 	// A key and a row below 2 MiB need at most this much for their lengths.
 	const lengthBytes = 5

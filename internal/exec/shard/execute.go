@@ -6,57 +6,116 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
-	"github.com/domicile-db/domicile/internal/base/row"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
-	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// execute runs t, whose inputs are complete, and keeps the writes to this node's buckets. If isTooLarge is set,
-// it only reports that.
-func (e *Engine) execute(t *transaction, isTooLarge bool) error {
-	isResponder := e.isResponder(t)
-	outcome := Outcome{ID: t.record.ID, Position: t.position, Status: StatusTooLarge}
-	if !isTooLarge {
-		if e.isStreamed(t) {
-			t.inputs.Streamed = e.openStream(t)
+// evaluation is the result of a program.
+type evaluation struct {
+	// status is 0 if the bounded add to the key at ambiguousIndex needs the exact row.
+	status         Status
+	ambiguousIndex int
+	results        []byte
+	writes         writeSet
+}
+
+// execute runs t, whose inputs are complete, and keeps the writes to this node's buckets.
+func (e *Engine) execute(t *transaction) error {
+	if t.isTooLarge() {
+		e.complete(t, StatusTooLarge, nil)
+		return nil
+	}
+	global, isResponder := e.Eras.GetSource(t.position.Era), e.isResponder(t)
+	class := e.classifyCost(t)
+	if class == noSlot {
+		result, err := e.evaluate(t, &e.replay, global, isResponder)
+		if err != nil {
+			return err
 		}
-		e.replay.Reset(&t.record, &t.inputs, e.Eras.GetSource(t.position.Era))
-		results, isCommit, err := e.evaluateRecord(t, &e.replay, isResponder)
-		outcome.Results = results
-		switch {
-		case errors.Is(err, workspace.ErrAmbiguousAdd):
-			e.demandExactRow(t, e.replay.AmbiguousIndex)
-			return nil
-		case errors.Is(err, kv.ErrStaleGuess):
-			outcome.Status = StatusStaleGuess
-			e.statistics.StaleGuessCount++
-		case err != nil:
-			return fmt.Errorf("execute transaction at %v: %w", t.position, err)
-		case isCommit:
-			outcome.Status = StatusCommitted
-			e.statistics.CommittedCount++
-			if err := e.applyWrites(t); err != nil {
-				return err
+		return e.applyEvaluation(t, &result)
+	}
+	if e.acquireSlot(t, class) {
+		var result evaluation
+		e.startJob(t, func(copied *transaction) (err error) {
+			result, err = e.evaluate(copied, &workspace.Replay{}, global, isResponder)
+			result.writes.values.BuildTable()
+			return err
+		}, func(copied *transaction) error {
+			if result.status == 0 && t.exchange != nil && !t.exchange.hasSameInputs(copied.exchange) {
+				// The exact row may have arrived during the job.
+				return e.gatherAndExecute(t)
 			}
-		default:
-			outcome.Status = StatusFailed
-			e.statistics.FailedCount++
+			return e.applyEvaluation(t, &result)
+		})
+	}
+	return nil
+}
+
+// evaluate runs the program of t on replay. A Job may call it.
+func (e *Engine) evaluate(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (evaluation, error) {
+	t.inputs.SpanRows = t.spanRows
+	if t.exchange != nil && !t.assembleInputs() {
+		return evaluation{status: StatusTooLarge}, nil
+	}
+	if e.isStreamed(t) {
+		t.inputs.Streamed = e.openStream(t)
+	}
+	replay.Reset(&t.record, &t.inputs, global)
+	results, isCommit, err := e.evaluateRecord(t, replay, global, encodeResults)
+	switch {
+	case errors.Is(err, workspace.ErrAmbiguousAdd):
+		return evaluation{ambiguousIndex: replay.AmbiguousIndex}, nil
+	case errors.Is(err, kv.ErrStaleGuess):
+		return evaluation{status: StatusStaleGuess, results: results}, nil
+	case err != nil:
+		return evaluation{}, fmt.Errorf("execute transaction at %v: %w", t.position, err)
+	case !isCommit:
+		return evaluation{status: StatusFailed, results: results}, nil
+	}
+	writes, err := e.buildWriteSet(t, replay)
+	return evaluation{status: StatusCommitted, results: results, writes: writes}, err
+}
+
+func (e *Engine) applyEvaluation(t *transaction, result *evaluation) error {
+	writes := &result.writes
+	switch {
+	case result.status == 0:
+		e.demandExactRow(t, result.ambiguousIndex)
+	case writes.findSliceEnd(e.SliceKeyCount) < writes.getLength():
+		// The effects may be in the memory of e.replay.
+		e.replay = workspace.Replay{}
+		e.installInSlices(t, *result)
+	default:
+		if err := e.applyWrites(t, writes, writes.getLength()); err != nil {
+			return err
 		}
+		e.complete(t, result.status, result.results)
+	}
+	return nil
+}
+
+// complete reports the outcome of t, whose writes are installed, and finishes it.
+func (e *Engine) complete(t *transaction, status Status, results []byte) {
+	switch status {
+	case StatusCommitted:
+		e.statistics.CommittedCount++
+	case StatusFailed:
+		e.statistics.FailedCount++
+	case StatusStaleGuess:
+		e.statistics.StaleGuessCount++
+	default:
 	}
 	if e.OnExecuted != nil {
-		e.OnExecuted(&t.record, t.position, outcome.Status == StatusCommitted)
+		e.OnExecuted(&t.record, t.position, status == StatusCommitted)
 	}
-	if isResponder {
+	if e.isResponder(t) {
+		outcome := Outcome{ID: t.record.ID, Position: t.position, Status: status, Results: results}
 		if t.record.ReturnsPersonal {
 			outcome.Values = t.collectValues()
 		}
 		e.reportOutcome(outcome)
 	}
 	e.finish(t)
-	return nil
 }
 
 // demandExactRow makes t wait for the exact row of a key. The key's owner also executes t, on the
@@ -73,93 +132,6 @@ func (e *Engine) demandExactRow(t *transaction, index int) {
 		t.exchange.sent = nil
 	}
 	e.schedule(t)
-}
-
-// applyWrites turns the effects of the execution in e.replay into versions.
-func (e *Engine) applyWrites(t *transaction) (err error) {
-	// A transaction stores its own new values, or copies within one subject, whose rows share a bucket.
-	inputValueCount := len(t.values)
-	if len(t.section) > 0 {
-		t.values = append(t.values, t.section)
-	}
-	if t.hasOmittedValues {
-		loaded, err := e.loadWrittenValues(t)
-		if err != nil {
-			return err
-		}
-		t.values = append(t.values, loaded)
-	}
-	values := personal.NewIndex(t.values)
-	effects := e.replay.GetEffects()
-	for i := range effects {
-		effect, state, key := &effects[i], &t.keys[i], t.record.Footprint.Keys[i].Key
-		if state.owner != e.Self || (!effect.IsWritten && effect.Deltas == nil) {
-			continue
-		}
-		if err := e.applyEffect(t, key, state, effect, &values); err != nil {
-			return err
-		}
-	}
-	e.replay.VisitWrites(func(write workspace.Write) {
-		if err == nil && e.getOwner(write.Key) == e.Self {
-			err = e.writeRow(t, write.Key, e.rows.log.ComputeHash(write.Key), write.Row, &values)
-		}
-	})
-	for _, span := range e.replay.ErasedSpans {
-		if e.Topology.MayHoldPersonal(e.Self, span.Start.GetHome()) {
-			e.rows.erasePersonal(span, t.position)
-		}
-	}
-	t.values = t.values[:inputValueCount]
-	return err
-}
-
-// applyEffect replaces t's placeholder at key, if it has one, by effect.
-func (e *Engine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, values *personal.Index) (err error) {
-	e.rows.latch.beginWrite()
-	defer e.rows.latch.endWrite()
-	c := state.chain
-	if c != nil {
-		c.remove(t.position)
-		state.chain = nil
-	}
-	if effect.IsWritten {
-		err = e.writeRow(t, key, state.hash, effect.Row, values)
-	} else {
-		e.homes[key.GetHome()].digest.addWrite(t.position, key, nil, effect.Deltas)
-		err = e.rows.add(key, state.hash, t.position, effect.Deltas)
-	}
-	if err != nil {
-		return err
-	}
-	if c != nil {
-		e.rows.resolveChain(c)
-	}
-	return nil
-}
-
-// writeRow stores a row that t wrote, with the values that it refers to if this is its home.
-func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
-	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
-	if _, err := e.rows.load(key, hash); err != nil {
-		return err
-	}
-	version := storage.Version{Position: t.position, Row: value, Personal: e.valueBuffer}
-	if e.Topology.MayHoldPersonal(e.Self, key.GetHome()) {
-		for reference := range value.IterateReferences() {
-			if data, isFound := values.Find(reference); isFound {
-				version.Personal = version.Personal.Append(reference, data)
-			} else {
-				e.statistics.MissingValueCount++
-			}
-		}
-	}
-	e.homes[key.GetHome()].digest.addWrite(t.position, key, value, nil)
-	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
-		clear(version.Personal)
-		e.valueBuffer = version.Personal[:0]
-	}
-	return nil
 }
 
 // collectValues returns the personal values that t's readers have retained. The gateway takes any other from

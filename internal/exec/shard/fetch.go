@@ -76,6 +76,9 @@ type uncheckedKey struct {
 }
 
 func (e *Engine) noteUncheckedKeys(t *transaction) {
+	if e.hasManyKeys(t) {
+		return // fetchKeySlice loads them without holding back the frontier
+	}
 	for i := range t.keys {
 		if t.keys[i].owner == e.Self && !t.keys[i].wasAbsent && len(e.unchecked) < maxUncheckedKeyCount {
 			e.unchecked, e.uncheckedHashes = append(e.unchecked, uncheckedKey{t, i}), append(e.uncheckedHashes, t.keys[i].hash)
@@ -99,6 +102,8 @@ type Fetch struct {
 	// limits holds, for each of homes, the highest frontier that does not cover a record that waits.
 	homes  txn.HomeSet
 	limits []txn.Seal
+	// waiter is set, and homes is empty, if the rows are for a slice of one installed transaction.
+	waiter *transaction
 }
 
 // StartFetch returns the rows that the records appended since the last Run lack, or nil if there are none.
@@ -152,6 +157,10 @@ func (e *Engine) FinishFetch(fetch *Fetch) {
 		return
 	}
 	e.fetches = slices.DeleteFunc(e.fetches, func(other *Fetch) bool { return other == fetch })
+	if fetch.waiter != nil {
+		e.resume(fetch.waiter)
+		defer e.countSlicedGrowth(e.measureUnsaved())
+	}
 	byteCount := 0
 	for i := range fetch.rows {
 		byteCount += len(fetch.rows[i].Row) + len(fetch.rows[i].Personal)

@@ -10,6 +10,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -38,9 +39,9 @@ func TestAddsAboveAnInDoubtTransactionTakeBoundedSpace(t *testing.T) {
 	// A node of br restores the checkpoint, because one of eu would refuse every old snapshot anyway.
 	h.startAs(4)
 	var readBalance int64
-	h.engine.Evaluate = func(era txn.Era, store kv.Store, program []byte, isResponder bool) ([]byte, bool, error) {
+	h.engine.Evaluate = func(global workspace.Source, store kv.Store, program []byte, isResponder bool) ([]byte, bool, error) {
 		if string(program) != "read" {
-			return evaluateStep(era, store, program, isResponder)
+			return evaluateStep(global, store, program, isResponder)
 		}
 		value, err := store.Get(account, 0)
 		readBalance = getBalance(value)

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"iter"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
@@ -11,11 +13,17 @@ import (
 // maxRetainedValueBytes bounds transaction.values.
 const maxRetainedValueBytes = 4 << 20
 
+// seekKeyCount is the number of keys that take as long to read as the start of a scan.
+const seekKeyCount = 8
+
 // gatherKeys reads t's local keys, or returns the transaction that it must wait for. It stops early if t is
-// too large or is postponed.
+// too large, or is postponed or suspended.
 func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 	position := t.position.GetPredecessor()
 	isAdmitted := t.exchange == nil
+	if e.hasManyKeys(t) {
+		defer e.countSlicedGrowth(e.measureUnsaved())
+	}
 	for ; t.nextKey < len(t.keys); t.nextKey++ {
 		state, access := &t.keys[t.nextKey], &t.record.Footprint.Keys[t.nextKey]
 		if state.owner != e.Self {
@@ -26,6 +34,10 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 				return nil, nil
 			}
 			isAdmitted = true
+		}
+		if t.nextKey >= t.keySliceEnd && e.hasManyKeys(t) {
+			e.fetchKeySlice(t)
+			return nil, nil
 		}
 		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
 			return blocker, nil
@@ -59,39 +71,116 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 	return nil, nil
 }
 
-// gatherSpans reads the local rows of t's spans, or returns the transaction that it must wait for.
+// fetchKeySlice suspends t until it can read the next slice of its keys.
+func (e *Engine) fetchKeySlice(t *transaction) {
+	if !e.acquireSlot(t, e.classifyCost(t)) {
+		return
+	}
+	var missing []storage.KeyVersion
+	t.keySliceEnd = min(t.nextKey+e.SliceKeyCount, len(t.keys))
+	for index := t.nextKey; index < t.keySliceEnd; index++ {
+		state, key := &t.keys[index], t.record.Footprint.Keys[index].Key
+		if state.owner == e.Self && !state.wasAbsent && e.rows.log.Use(key, state.hash) == nil {
+			missing = append(missing, storage.KeyVersion{Key: key})
+		}
+	}
+	e.awaitSlice(t, missing)
+}
+
+// iterateUnreadSpans yields the unread part of each span of t in which this node owns keys. A span counts as read
+// when the loop continues.
+func (e *Engine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
+	return func(yield func(txn.Span) bool) {
+		for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
+			span := spans[t.nextSpan].Span
+			if !e.ownsPartOf(span) {
+				continue
+			}
+			if t.spanCursor != nil {
+				span.Start = t.spanCursor
+			}
+			if !yield(span) {
+				return
+			}
+		}
+	}
+}
+
+func (e *Engine) needsValues(t *transaction, span txn.Span) bool {
+	return span.Start.GetHome() == e.region && !t.hasOmittedValues
+}
+
+// gatherSpans reads the local rows of t's spans, returns the transaction that it must wait for, or suspends t.
 // It stops one row past the limits of the record, so every placement agrees on whether they are exceeded.
 func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 	position := t.position.GetPredecessor()
-	for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
-		span := spans[t.nextSpan].Span
-		if !e.ownsPartOf(span) {
-			continue
+	for spans := t.record.Footprint.Spans; t.checkedSpanCount < len(spans); t.checkedSpanCount++ {
+		if span := spans[t.checkedSpanCount].Span; e.ownsPartOf(span) {
+			if writer := e.findSpanWriter(span, position); writer != nil {
+				return writer, nil
+			}
 		}
-		if t.spanCursor != nil {
-			span.Start = t.spanCursor
+	}
+	if t.spanCursor != nil {
+		if writer := e.rows.chains[viewString(t.spanCursor)].findBlocker(position); writer != nil {
+			return writer, nil
 		}
-		if blocker = e.findSpanWriter(span, position); blocker != nil {
-			return blocker, nil
-		}
-		err = e.rows.scan(span, false, span.Start.GetHome() == e.region && !t.hasOmittedValues, func(newest *versionlog.Entry, input storage.KeyVersion) bool {
-			if newest != nil {
-				if blocker = e.rows.findChain(newest).findBlocker(position); blocker != nil {
+	}
+	keyCount := 0
+	for span := range e.iterateUnreadSpans(t) {
+		isLong := e.isStorageSlow || keyCount >= e.InlineScanKeyCount
+		if !isLong {
+			err = e.rows.scan(span, false, e.needsValues(t, span), func(newest *versionlog.Entry, input storage.KeyVersion) bool {
+				if newest != nil {
+					blocker = e.rows.findChain(newest).findBlocker(position)
+				}
+				keyCount++
+				isLong = keyCount > e.InlineScanKeyCount
+				if blocker != nil || isLong {
 					t.spanCursor = input.Key
 					return false
 				}
-				input.Version = e.rows.readResolved(newest, position)
-			}
-			if input.Row != nil {
-				e.addSpanRow(t, &input)
-			}
-			return !t.isTooLarge()
-		})
+				if newest != nil {
+					input.Version = e.rows.readResolved(newest, position)
+				}
+				if input.Row != nil {
+					e.addSpanRow(t, &input)
+				}
+				return !t.isTooLarge()
+			})
+		}
 		if blocker != nil || err != nil || t.isTooLarge() {
 			return blocker, err
 		}
+		if isLong {
+			e.startSpanJob(t)
+			break
+		}
+		keyCount += seekKeyCount
 	}
 	return nil, nil
+}
+
+// startSpanJob suspends t while a Job reads its spans, as far as the first pending key.
+func (e *Engine) startSpanJob(t *transaction) {
+	if !e.acquireSlot(t, shortSlot) {
+		return
+	}
+	e.startJob(t, func(copied *transaction) (err error) {
+		for span := range e.iterateUnreadSpans(copied) {
+			copied.spanCursor, err = e.openStream(copied).scanUntilPending(span, false, e.needsValues(copied, span), func(input storage.KeyVersion) bool {
+				e.addSpanRow(copied, &input)
+				return !copied.isTooLarge()
+			})
+			if copied.spanCursor != nil || err != nil || copied.isTooLarge() {
+				break
+			}
+		}
+		return err
+	}, func(copied *transaction) error {
+		t.localInputs = copied.localInputs
+		return e.gatherAndExecute(t)
+	})
 }
 
 func (e *Engine) addSpanRow(t *transaction, input *storage.KeyVersion) {

@@ -51,7 +51,9 @@ type memoryState struct {
 	largeInputHolders []*transaction
 	// unsavedInputBytes is what other nodes retain in their outboxes until this node's next checkpoint.
 	unsavedInputBytes int
-	historyMarks      []historyMark
+	// sliced is the part of the unsaved changes that slices made.
+	sliced       unsavedSize
+	historyMarks []historyMark
 	// minHorizons holds, by home, the time through which no snapshot is protected.
 	minHorizons []txn.Time
 }
@@ -68,7 +70,27 @@ func (e *Engine) IsCheckpointUrgent() bool {
 }
 
 // IsCheckpointOverdue reports whether nothing executes before the next TakeSnapshot. The caller should append no batches.
-func (e *Engine) IsCheckpointOverdue() bool { return e.rows.log.GetUnsavedBytes() >= e.UnsavedBytes }
+func (e *Engine) IsCheckpointOverdue() bool {
+	// One large transaction may exceed the limits alone. Only the next large one then waits, in beginInstallation.
+	unsaved := e.measureUnsaved()
+	return unsaved.byteCount >= e.UnsavedBytes && unsaved.byteCount-e.sliced.byteCount >= e.UnsavedBytes/2
+}
+
+// CountUnslicedChanges returns the number of rows that small transactions have changed since the last TakeSnapshot.
+func (e *Engine) CountUnslicedChanges() int { return e.rows.log.GetDirtyCount() - e.sliced.rowCount }
+
+// unsavedSize measures changes of the version log since the last TakeSnapshot.
+type unsavedSize struct{ byteCount, rowCount int }
+
+func (e *Engine) measureUnsaved() unsavedSize {
+	return unsavedSize{e.rows.log.GetUnsavedBytes(), e.rows.log.GetDirtyCount()}
+}
+
+func (e *Engine) countSlicedGrowth(before unsavedSize) {
+	after := e.measureUnsaved()
+	e.sliced.byteCount += after.byteCount - before.byteCount
+	e.sliced.rowCount += after.rowCount - before.rowCount
+}
 
 // YieldCache shrinks the row cache by sessionBytes, which the node's gateway holds, and by the exchanged inputs.
 func (e *Engine) YieldCache(sessionBytes int) {

@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"sort"
 	"testing"
 	"weak"
 
@@ -66,6 +67,7 @@ func TestInputLimitDoesNotDependOnPlacement(t *testing.T) {
 // generatedRows is a storage.Reader whose rows take memory only while they are referenced.
 type generatedRows struct {
 	storage.Reader
+	prefix   txn.Key
 	rowCount int
 	issued   []weak.Pointer[byte]
 	// maxLiveCount is the most rows that were reachable at the end of a scan.
@@ -75,10 +77,13 @@ type generatedRows struct {
 func (*generatedRows) Get(txn.Key) (storage.Version, error) { return storage.Version{}, nil }
 
 func (g *generatedRows) Scan(span txn.Span, _, _ bool, visit func(storage.KeyVersion) bool) error {
-	for i := range int64(g.rowCount) {
+	buildKey := func(i int) txn.Key { return g.prefix.AppendInt(int64(i)) }
+	for i := sort.Search(g.rowCount, func(i int) bool { return span.Contains(buildKey(i)) }); i < g.rowCount; i++ {
 		value := make(row.Row, testRowBytes)
 		g.issued = append(g.issued, weak.Make(&value[0]))
-		visit(storage.KeyVersion{Key: slices.Clip(span.Start).AppendInt(i), Version: storage.Version{Row: value}})
+		if !visit(storage.KeyVersion{Key: buildKey(i), Version: storage.Version{Row: value}}) {
+			return nil
+		}
 	}
 	runtime.GC()
 	g.issued = slices.DeleteFunc(g.issued, func(pointer weak.Pointer[byte]) bool { return pointer.Value() == nil })
@@ -88,7 +93,7 @@ func (g *generatedRows) Scan(span txn.Span, _, _ bool, visit func(storage.KeyVer
 
 func TestLongRangeIsNotHeldInMemory(t *testing.T) {
 	z, rows := newZone(t, 1, shard.Limits{}), &generatedRows{rowCount: 2000}
-	z.config.Storage = rows
+	rows.prefix, z.config.Storage, z.config.SliceKeyCount = z.findPartition(1, 1), rows, 4
 	z.startNode(0)
 	z.requireRowCount(2000, z.submit(txn.NoInputLimit, z.buildRemoteScan(0)))
 	require.Less(t, rows.maxLiveCount, 10)

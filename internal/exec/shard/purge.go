@@ -28,12 +28,19 @@ func (e *Engine) GetPurgePoint() purge.Point { return e.getPeer(e.Self).notice.p
 // that partition. The empty value stands for every partition.
 type valueCopiers map[string][]txn.Position
 
-func (e *Engine) findValueCopiers() valueCopiers {
-	copiers := valueCopiers{}
+// findValueCopiers covers the partitions of the keys in pins.
+func (e *Engine) findValueCopiers(pins map[string]txn.Position) valueCopiers {
+	copiers := valueCopiers{"": nil}
+	for key := range pins {
+		copiers[string(txn.Key(key).PartitionValue())] = nil
+	}
 	for t := range e.iteratePending {
 		add := func(mode txn.Mode, key txn.Key, partitionValue []byte) {
-			if mode != txn.Read && key.GetHome() == e.region {
-				copiers[string(partitionValue)] = append(copiers[string(partitionValue)], t.position)
+			if mode == txn.Read || key.GetHome() != e.region {
+				return
+			}
+			if positions, isPinned := copiers[string(partitionValue)]; isPinned {
+				copiers[string(partitionValue)] = append(positions, t.position)
 			}
 		}
 		for _, access := range t.record.Footprint.Keys {

@@ -212,6 +212,8 @@ type pageBuilder struct {
 	keyCount, byteCount int
 	// storedResume is storedPage.resume.
 	storedResume txn.Key
+	// isPinned is set if a pending transaction keeps the versions at the position from being collected.
+	isPinned bool
 }
 
 // addRows fills the page. It returns false if it needs stored, which is nil.
@@ -237,6 +239,9 @@ func (p *pageBuilder) addRows(stored *storedPage) bool {
 		return false
 	}
 	p.storedResume = stored.resume
+	if len(stored.rows) > typicalPageRowCount {
+		p.result.Rows = make([]storage.KeyVersion, 0, len(stored.rows))
+	}
 	merger := p.rows.openMerger(p.request.Span, p.request.IsReverse)
 	for i := range stored.rows {
 		if !merger.visitThrough(stored.rows[i], p.add) {
@@ -254,7 +259,7 @@ func (p *pageBuilder) markBlocked(writer *transaction) {
 // examine notes that the result depends on the version at position. It fails if that is above the
 // snapshot, which means that the version before it is gone.
 func (p *pageBuilder) examine(position txn.Position) bool {
-	if p.request.Mode != ReadGuessing && p.request.Position.Less(position) {
+	if p.request.Mode != ReadGuessing && !p.isPinned && p.request.Position.Less(position) {
 		p.result = ReadResult{Status: ReadTooOld}
 		return false
 	}
@@ -271,6 +276,12 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 	}
 	switch {
 	case newest == nil:
+	case p.isPinned:
+		if p.rows.findChain(newest).isPendingAt(p.request.Position) {
+			p.result.Status, p.result.Resume = ReadBlocked, found.Key
+			return false
+		}
+		found.Version = p.rows.readResolved(newest, p.request.Position)
 	case p.request.Mode == ReadGuessing:
 		found.Version = newest.GetVersion()
 		found.Row = p.guessRow(p.rows.findChain(newest), found.Row)

@@ -27,11 +27,11 @@ func (e *Engine) planResolved(t *transaction) bool {
 }
 
 // evaluateRecord sets the effects of replay, which has been reset for t.
-func (e *Engine) evaluateRecord(t *transaction, replay *workspace.Replay, encodeResults bool) (results []byte, isCommit bool, err error) {
+func (e *Engine) evaluateRecord(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (results []byte, isCommit bool, err error) {
 	if t.record.IsResolved {
 		return nil, true, replay.LoadWriteSet()
 	}
-	return e.Evaluate(t.position.Era, replay, t.record.Program, encodeResults)
+	return e.Evaluate(global, replay, t.record.Program, encodeResults)
 }
 
 // loadInput is load for a declared key that no lower transaction covers with a pending span.

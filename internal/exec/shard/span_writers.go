@@ -10,6 +10,24 @@ import (
 type spanWriter struct {
 	span   txn.Span
 	writer *transaction
+	// coversKeys is set if span is one of writer.coveringSpans, in which it writes only its declared keys.
+	coversKeys bool
+}
+
+// mayWrite reports whether w may write in span. If span.End is nil, span is the single key span.Start.
+func (w *spanWriter) mayWrite(span txn.Span) bool {
+	if span.End == nil && !w.span.Contains(span.Start) || span.End != nil && !w.span.Overlaps(span) {
+		return false
+	}
+	if !w.coversKeys {
+		return true
+	}
+	footprint := &w.writer.record.Footprint
+	index, isDeclared := footprint.FindKey(span.Start)
+	if span.End == nil {
+		return isDeclared && footprint.Keys[index].Mode != txn.Read
+	}
+	return index < len(footprint.Keys) && span.Contains(footprint.Keys[index].Key)
 }
 
 // spanWriters holds the span writers of one home by relation, in the order of their installation. It has no empty list.
@@ -33,7 +51,7 @@ func (t *transaction) listSpans() []txn.SpanAccess {
 
 func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 	state := &e.homes[home]
-	for _, access := range t.listSpans() {
+	for index, access := range t.listSpans() {
 		if access.Mode != txn.Write || access.Start.GetHome() != home || !e.ownsPartOf(access.Span) {
 			continue
 		}
@@ -42,7 +60,7 @@ func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
 			state.spanWriters = spanWriters{}
 		}
 		relation := getRelationKey(access.Start)
-		state.spanWriters[relation] = append(state.spanWriters[relation], spanWriter{access.Span, t})
+		state.spanWriters[relation] = append(state.spanWriters[relation], spanWriter{span: access.Span, writer: t, coversKeys: index >= len(t.record.Footprint.Spans)})
 		e.rows.latch.endWrite()
 	}
 }
@@ -74,7 +92,7 @@ func (e *Engine) findSpanWriter(span txn.Span, position txn.Position) *transacti
 		return nil
 	}
 	for _, w := range slices.Backward(writers[getRelationKey(span.Start)]) {
-		if (span.End == nil && w.span.Contains(span.Start) || span.End != nil && w.span.Overlaps(span)) && !position.Less(w.writer.position) {
+		if !position.Less(w.writer.position) && w.mayWrite(span) {
 			return w.writer
 		}
 	}

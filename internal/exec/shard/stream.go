@@ -2,12 +2,12 @@ package shard
 
 import (
 	"cmp"
+	"errors"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
@@ -17,31 +17,73 @@ import (
 // spans, so every pass sees the same rows.
 func (e *Engine) isStreamed(t *transaction) bool { return t.localSize.SpanBytes > e.LargeInputBytes }
 
-// streamedRows is a workspace.Source of this node's rows at a position below which none of them is pending.
+// minStreamedPageKeyCount is the length of the first page of a scan, which may need only one row.
+const minStreamedPageKeyCount = 16
+
+// streamedRows is a workspace.Source of this node's rows just below a pending transaction. Any goroutine may use it.
 type streamedRows struct {
-	rows     *versionStore
-	position txn.Position
+	rows            *versionStore
+	position        txn.Position
+	maxPageKeyCount int
 }
 
 func (e *Engine) openStream(t *transaction) streamedRows {
-	return streamedRows{rows: e.rows, position: t.position.GetPredecessor()}
+	return streamedRows{rows: e.rows, position: t.position.GetPredecessor(), maxPageKeyCount: e.SliceKeyCount}
 }
 
-func (s streamedRows) readVersion(key txn.Key) (storage.Version, error) {
-	if newest := s.rows.log.Find(key, s.rows.log.ComputeHash(key)); newest != nil {
-		return s.rows.readResolved(newest, s.position), nil
-	}
-	return s.rows.storage.Get(key)
-}
+// errPendingInput can only reach the Job of a transaction that has been discarded.
+var errPendingInput = errors.New("a row that was gathered has become pending")
 
-// scanVersions calls visit for each present row in span, until it returns false.
-func (s streamedRows) scanVersions(span txn.Span, isReverse, withPersonal bool, visit func(storage.KeyVersion) bool) error {
-	return s.rows.scan(span, isReverse, withPersonal, func(newest *versionlog.Entry, found storage.KeyVersion) bool {
-		if newest != nil {
-			found.Version = s.rows.readResolved(newest, s.position)
-		}
-		return found.Row == nil || visit(found)
+// readPage is Engine.TryRead for versions that are pinned. The page ends before a pending key, with ReadBlocked.
+func (s streamedRows) readPage(request ReadRequest) (result ReadResult, err error) {
+	request.Position = s.position
+	err = s.rows.readLatched(&request, func(stored *storedPage) bool {
+		page := pageBuilder{request: request, rows: s.rows, isPinned: true}
+		isDone := page.addRows(stored)
+		result = page.result
+		return isDone
 	})
+	return result, err
+}
+
+func (s streamedRows) readVersion(key txn.Key) (version storage.Version, err error) {
+	err = s.scanVersions(txn.Span{Start: key}, false, true, func(found storage.KeyVersion) bool {
+		version = found.Version
+		return false
+	})
+	return version, err
+}
+
+// scanUntilPending calls visit for each present row in span, until it returns false or a key is pending.
+func (s streamedRows) scanUntilPending(span txn.Span, isReverse, withPersonal bool, visit func(storage.KeyVersion) bool) (pendingKey txn.Key, _ error) {
+	for limit := min(minStreamedPageKeyCount, s.maxPageKeyCount); ; limit = min(4*limit, s.maxPageKeyCount) {
+		page, err := s.readPage(ReadRequest{Span: span, IsReverse: isReverse, WithPersonal: withPersonal, Limit: limit})
+		if err != nil {
+			return nil, err
+		}
+		for i := range page.Rows {
+			if !visit(page.Rows[i]) {
+				return nil, nil
+			}
+		}
+		switch {
+		case page.Resume == nil || page.Status == ReadBlocked:
+			return page.Resume, nil
+		case isReverse:
+			span.End = page.Resume.GetSuccessor()
+		default:
+			span.Start = page.Resume
+		}
+	}
+}
+
+// scanVersions is scanUntilPending for a span that has been gathered.
+func (s streamedRows) scanVersions(span txn.Span, isReverse, withPersonal bool, visit func(storage.KeyVersion) bool) error {
+	pendingKey, err := s.scanUntilPending(span, isReverse, withPersonal, visit)
+	if pendingKey != nil {
+		return errPendingInput
+	}
+	return err
 }
 
 // Get implements workspace.Source.
@@ -77,18 +119,18 @@ func (e *Engine) visitSpanRows(t *transaction, withPersonal bool, visit func(sto
 	return nil
 }
 
-// loadWrittenValues returns the personal values of t's local inputs that the writes in e.replay refer to.
-func (e *Engine) loadWrittenValues(t *transaction) (values personal.Values, err error) {
+// loadWrittenValues returns the personal values of t's local inputs that the writes in replay refer to.
+func (e *Engine) loadWrittenValues(t *transaction, replay *workspace.Replay) (values personal.Values, err error) {
 	isMissing := map[txn.Reference]bool{}
 	addReferences := func(write workspace.Write) {
 		for reference := range write.Row.IterateReferences() {
 			isMissing[reference] = true
 		}
 	}
-	for _, effect := range e.replay.GetEffects() {
+	for _, effect := range replay.GetEffects() {
 		addReferences(workspace.Write{Row: effect.Row})
 	}
-	e.replay.VisitWrites(addReferences)
+	replay.VisitWrites(addReferences)
 	if len(isMissing) == 0 {
 		return nil, nil
 	}

@@ -53,7 +53,7 @@ func (e *Engine) reuse(t *transaction) {
 	clear(t.exchangeBuffer.received)
 	t.exchangeBuffer.own.values, t.exchangeBuffer.downloads = nil, nil
 	clear(t.values[:cap(t.values)])
-	t.transactionState = transactionState{keys: t.keys[:0], inputs: workspace.Inputs{Keys: t.inputs.Keys[:0]}, values: t.values[:0]}
+	t.transactionState = transactionState{keys: t.keys[:0], inputs: workspace.Inputs{Keys: t.inputs.Keys[:0]}, localInputs: localInputs{values: t.values[:0]}}
 	t.record.Program = nil
 	t.intervalRows = t.intervalRows[:0]
 	putFree(&e.free, t)
@@ -79,6 +79,7 @@ func (e *Engine) track(t *transaction) {
 	}
 	e.pending.last = t
 	e.pending.count++
+	e.countWaiting(t, 1)
 	for home := range (t.record.Homes &^ t.installed).All() {
 		e.homes[home].held.push(t)
 	}
@@ -100,6 +101,7 @@ func (e *Engine) untrack(t *transaction) {
 		t.next.previous = t.previous
 	}
 	t.previous, t.next = nil, nil
+	e.countWaiting(t, -1)
 	// Lists of the homes and of other transactions may still hold the others.
 	if e.pending.count--; !t.record.IsCrossBorder() && !t.hasWaited && len(e.finished) < maxFreeCount {
 		e.finished = append(e.finished, t)

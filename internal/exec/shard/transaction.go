@@ -31,6 +31,13 @@ type transactionState struct {
 	hasWaited bool
 	// isPostponed is set while the transaction waits for memory.
 	isPostponed bool
+	// isSuspended is set while it waits for a slot, a Job or its next slice.
+	isSuspended bool
+	// isInstalling is set from the first slice of its writes.
+	isInstalling bool
+	slot         slotClass
+	// nextStep, if set, replaces gatherAndExecute once.
+	nextStep func() error
 	// waiters is the transactions to schedule when this one finishes.
 	waiters []*transaction
 
@@ -39,6 +46,19 @@ type transactionState struct {
 	// inputs.Keys is filled for the local keys below nextKey, and for the keys of peers that sent theirs.
 	inputs  workspace.Inputs
 	nextKey int
+	// keySliceEnd is the index after the last slice of keys that was fetched.
+	keySliceEnd int
+	// checkedSpanCount is the number of spans that are known to have no earlier span writer.
+	checkedSpanCount int
+	localInputs
+	// coveringSpans stands in for the placeholders of the written keys whose rows install has not loaded.
+	coveringSpans []txn.SpanAccess
+	// exchange is nil if this node owns the whole footprint.
+	exchange *exchange
+}
+
+// localInputs is the part of a transaction that reading its spans changes.
+type localInputs struct {
 	// spanRows holds the local rows of the spans below nextSpan, and of that span below spanCursor. It is
 	// nil if they are streamed.
 	spanRows   []workspace.Write
@@ -50,10 +70,6 @@ type transactionState struct {
 	values           []personal.Values
 	valueBytes       int
 	hasOmittedValues bool
-	// coveringSpans stands in for the placeholders of the written keys whose rows install has not loaded.
-	coveringSpans []txn.SpanAccess
-	// exchange is nil if this node owns the whole footprint.
-	exchange *exchange
 }
 
 type keyState struct {
@@ -116,6 +132,11 @@ func (e *Engine) install(t *transaction, home txn.Home) error {
 		if access.Mode == txn.Read || access.Key.GetHome() != home || t.keys[i].owner != e.Self {
 			continue
 		}
+		// A checkpoint may hold adds that have executed above a placeholder of t, which must then be restored.
+		if e.hasManyKeys(t) && (access.Mode != txn.Add || e.rows.chains[viewString(access.Key)] == nil) {
+			t.coveringSpans = coverKey(t.coveringSpans, access.Key)
+			continue
+		}
 		newest := e.rows.log.Find(access.Key, t.keys[i].hash)
 		if newest == nil {
 			// A placeholder keeps its row in memory, and nothing has bounded the size of these rows yet.
@@ -138,47 +159,64 @@ func (e *Engine) install(t *transaction, home txn.Home) error {
 
 // advanceTransaction takes a committed transaction as far as its inputs allow.
 func (e *Engine) advanceTransaction(t *transaction) error {
-	if t.isFinished {
+	if t.isFinished || t.isSuspended {
 		return nil
 	}
+	var err error
+	if step := t.nextStep; step != nil {
+		t.nextStep = nil
+		err = step()
+	} else {
+		err = e.gatherAndExecute(t)
+	}
+	if !t.isSuspended && t.nextStep == nil {
+		e.releaseSlot(t)
+	}
+	return err
+}
+
+func (t *transaction) isInterrupted() bool { return t.isPostponed || t.isSuspended }
+
+func (e *Engine) gatherAndExecute(t *transaction) error {
 	if e.IsCheckpointOverdue() {
 		e.postpone(t)
 		return nil
 	}
 	t.isPostponed = false
 	blocker, err := e.gatherKeys(t)
-	if blocker == nil && err == nil && !t.isPostponed && !t.isTooLarge() {
+	if len(t.record.Footprint.Spans) > 0 && blocker == nil && err == nil && !t.isInterrupted() && !t.isTooLarge() {
 		blocker, err = e.gatherSpans(t)
 	}
-	if err != nil || t.isPostponed {
+	if err != nil || t.isInterrupted() {
 		return err
 	}
 	if blocker != nil {
 		blocker.waiters, t.hasWaited = append(blocker.waiters, t), true
 		return nil
 	}
-	t.inputs.SpanRows = t.spanRows
-	isTooLarge := t.isTooLarge()
 	if t.exchange != nil {
-		if err := e.shareInputs(t); err != nil || t.isPostponed {
+		if err := e.shareInputs(t); err != nil || t.isInterrupted() {
 			return err
 		}
 		if !slices.Contains(t.exchange.writers, e.Self) {
 			e.finish(t)
 			return nil
 		}
-		if !isTooLarge && len(t.exchange.received) < len(t.exchange.readers)-1 {
+		if !t.isTooLarge() && len(t.exchange.received) < len(t.exchange.readers)-1 {
 			e.startDownloads(t)
 			return nil
 		}
-		isTooLarge = isTooLarge || !t.assembleInputs()
 	}
-	return e.execute(t, isTooLarge)
+	return e.execute(t)
 }
 
 // finish removes the placeholders that t has not filled, and wakes what waits for it.
 func (e *Engine) finish(t *transaction) {
-	t.isFinished = true
+	t.isFinished, t.nextStep = true, nil
+	if t.isInstalling {
+		e.installingCount--
+	}
+	e.releaseSlot(t)
 	for i := range t.keys {
 		if c := t.keys[i].chain; c != nil {
 			e.rows.removePlaceholder(c, t.position)

@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/storagetest"
@@ -36,7 +37,7 @@ type tally struct {
 	Row     row.Row
 }
 
-func evaluateTally(_ txn.Era, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
+func evaluateTally(_ workspace.Source, store kv.Store, program []byte, _ bool) ([]byte, bool, error) {
 	var p tally
 	err := json.Unmarshal(program, &p)
 	var rowCount int64
@@ -72,6 +73,8 @@ type zone struct {
 	serial   uint64
 	queue    []message.Message
 	outcomes map[uint64]shard.Outcome
+	// isWorkHeld keeps jobs and fetches from running.
+	isWorkHeld bool
 	// isLost, if set, selects messages to drop.
 	isLost          func(message.Message) bool
 	maxMessageBytes int
@@ -163,7 +166,7 @@ func (z *zone) runTicks(tickCount int) {
 		z.now = z.now.Add(100 * time.Millisecond)
 		for _, engine := range z.engines {
 			engine.Tick(z.now, z.oldestSnapshot)
-			require.NoError(z, engine.Run(z.now))
+			z.runUntilIdle(engine)
 		}
 		for ; len(z.queue) > 0; z.queue = z.queue[1:] {
 			if m := z.queue[0]; int(m.To) <= len(z.engines) && (z.isLost == nil || !z.isLost(m)) {
@@ -182,7 +185,7 @@ func (z *zone) deliverMessage(m message.Message) {
 			require.NoError(z, engine.Step(m))
 		}
 	}
-	require.NoError(z, engine.Run(z.now))
+	z.runUntilIdle(engine)
 }
 
 func (z *zone) writeCheckpoints() {
@@ -204,4 +207,27 @@ func (z *zone) buildRemoteScan(rowCount int) tally {
 	prefix := z.findPartition(1, 1)
 	z.storeRows(prefix, rowCount)
 	return tally{Spans: []txn.Span{txn.NewPrefixSpan(prefix)}, Targets: []txn.Key{z.findPartition(9, 0)}}
+}
+
+// runUntilIdle calls Run and does the resulting work, until there is none.
+func (z *zone) runUntilIdle(engine *shard.Engine) {
+	for hasWork := true; hasWork; {
+		require.NoError(z, engine.Run(z.now))
+		hasWork = !z.isWorkHeld && finishWork(engine, engine.TakeWork())
+	}
+}
+
+// finishWork does work, and reports whether there was any.
+func finishWork(engine *shard.Engine, work shard.Work) bool {
+	for _, job := range work.Jobs {
+		job.Run()
+		engine.FinishJob(job)
+	}
+	for _, fetch := range work.Fetches {
+		for index := range fetch.GetRowCount() {
+			fetch.Load(index)
+		}
+		engine.FinishFetch(fetch)
+	}
+	return work.NeedsRun || len(work.Jobs)+len(work.Fetches) > 0
 }

@@ -1,6 +1,8 @@
 package node
 
 import (
+	"sync/atomic"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -12,17 +14,22 @@ import (
 // newSQLEvaluator returns the evaluator of SQL programs for one executor.
 func newSQLEvaluator(engine *sql.Engine) globallog.Evaluator {
 	// Consecutive transactions nearly always share an era.
-	var cachedFor *globallog.Snapshot
-	var cached *catalog.Catalog
+	type eraCatalog struct {
+		global  *globallog.Snapshot
+		catalog *catalog.Catalog
+	}
+	var newest atomic.Pointer[eraCatalog]
 	return func(global *globallog.Snapshot, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
-		if global != cachedFor {
+		cached := newest.Load()
+		if cached == nil || cached.global != global {
 			loaded, err := engine.LoadCatalog(workspace.NewBuffer(global))
 			if err != nil {
 				return nil, false, err
 			}
-			cachedFor, cached = global, loaded
+			cached = &eraCatalog{global, loaded}
+			newest.Store(cached)
 		}
-		return engine.Replay(cached, store, program, encodeResults)
+		return engine.Replay(cached.catalog, store, program, encodeResults)
 	}
 }
 

@@ -242,7 +242,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		IsClockUsable: n.clock.Load().IsUsable,
 		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
-		Evaluate: newSQLEvaluator(engine), Send: n.router.Send, Random: newRandom(), Logger: n.logger,
+		Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount, Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
 		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)),
 	})

@@ -37,19 +37,22 @@ type Budget struct {
 	RowIDCount, GatewayCallCount int
 	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.
 	MayHaveHomedWrites bool
-	// ReplayLimitExponent is the result of GetReplayLimitExponent after the reconnaissance of a replayed program, or else 0.
+	// ReplayLimitExponent is log2 of the step limit that LimitReplay has set, or else 0.
 	ReplayLimitExponent uint8
 	// allocatedBytes counts large values since the last measurement of the stack.
 	allocatedBytes int
 }
 
-// A replay may take replayStepFactor times the steps of its reconnaissance, and at least minReplayStepCount.
-const replayStepFactor, minReplayStepCount = 2, 1<<16 - 1
+// minReplayLimitExponent lets every replay take 2^16 steps.
+const minReplayLimitExponent = 16
 
-// GetReplayLimitExponent returns n such that a replay that passes 2^n steps has met very different rows than the
-// reconnaissance that used b. It then aborts, so that the gateway, and not every replica, finds its real cost.
-func (b *Budget) GetReplayLimitExponent() uint8 {
-	return uint8(bits.Len(uint(max(replayStepFactor*b.StepCount, minReplayStepCount))))
+// GetStepExponent returns the lowest n such that b has used fewer than 2^(n-1) steps, or 0 if it has used none.
+func (b *Budget) GetStepExponent() uint8 { return uint8(bits.Len(uint(2 * b.StepCount))) }
+
+// LimitReplay takes the GetStepExponent of a reconnaissance. A replay that passes 2^stepExponent steps has met very
+// different rows. It then aborts, so that the gateway, and not every replica, finds its real cost.
+func (b *Budget) LimitReplay(stepExponent uint8) {
+	b.ReplayLimitExponent = max(stepExponent, minReplayLimitExponent)
 }
 
 // ChargeStep counts one statement, loop iteration or intermediate row, and polls Interrupt.

@@ -46,6 +46,13 @@ func (x *Index) Find(reference txn.Reference) ([]byte, bool) {
 		}
 		return nil, false
 	}
+	x.BuildTable()
+	value, isFound := x.table[reference]
+	return value, isFound
+}
+
+// BuildTable hashes the lists now, so that no later Find takes long.
+func (x *Index) BuildTable() {
 	if x.table == nil {
 		x.table = map[txn.Reference][]byte{}
 	}
@@ -54,7 +61,5 @@ func (x *Index) Find(reference txn.Reference) ([]byte, bool) {
 			x.table[reference] = value
 		}
 	}
-	x.lists, x.lastIndex = nil, 0
-	value, isFound := x.table[reference]
-	return value, isFound
+	x.lists, x.lastIndex, x.lookupCount = nil, 0, maxLinearLookupCount
 }

@@ -19,15 +19,13 @@ func (n *node) fetchRows() {
 	if fetch == nil {
 		return
 	}
-	for index := range fetch.GetRowCount() {
-		fetch.Load(index)
-	}
+	loadRows(fetch)
 	if n.id%4 != 0 {
 		n.executor.FinishFetch(fetch)
 		return
 	}
 	n.schedule(time.Duration(fetch.GetRowCount())*time.Millisecond, func(now txn.Time) {
 		n.executor.FinishFetch(fetch)
-		n.check(n.executor.Run(now))
+		n.runExecutor(now)
 	})
 }

@@ -110,6 +110,7 @@ func (n *node) start() {
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
+		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount,
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes,
 	})
 	n.check(err)
@@ -178,7 +179,7 @@ func (n *node) receive(m message.Message) {
 	default:
 		n.check(n.executor.Step(now, m))
 		n.fetchRows()
-		n.check(n.executor.Run(now))
+		n.runExecutor(now)
 	}
 }
 
@@ -219,6 +220,7 @@ func (n *node) driveLogs(now txn.Time) {
 
 func (n *node) tickExecutor(now txn.Time) {
 	n.check(n.executor.Tick(now))
+	n.startWork()
 	n.reads.Tick(now)
 	n.transfers.endpoint.Tick(now, n.executor.GetSnapshotRole())
 	n.schedule(executor.TickInterval, n.tickExecutor)
@@ -236,6 +238,11 @@ func (n *node) startCheckpoint(txn.Time) {
 	s := n.simulation
 	if n.executor.GetSnapshotRole() == snapshot.Receiver {
 		n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
+		return
+	}
+	if !n.executor.PrepareCheckpoint() {
+		s.summary.DelayedCheckpointCount++
+		n.schedule(executor.TickInterval, n.startCheckpoint)
 		return
 	}
 	checkpoint, isCaughtUp := n.executor.TakeCheckpoint(), n.executor.IsCaughtUp()

@@ -57,6 +57,7 @@ func TestSeedReplaysExactlyAndReachesTheRarePaths(t *testing.T) {
 		"late records": first.OutcomeCounts[shard.StatusNotSequenced], "cross-border commits": first.CrossBorderCount,
 		"records in only some logs": first.PartialCount, "snapshot reads": first.ReadCount,
 		"crashes": first.CrashCount, "ambiguous adds": first.AmbiguousAddCount,
+		"jobs": first.JobCount, "checkpoints that waited for slices": first.DelayedCheckpointCount,
 	} {
 		require.Positive(t, count, name)
 	}

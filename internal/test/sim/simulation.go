@@ -110,6 +110,8 @@ func DeriveOptions(seed uint64) Options {
 
 // Summary says what a run exercised.
 type Summary struct {
+	// JobCount counts the steps that ran as a shard.Job, and DelayedCheckpointCount the waits for a partly installed write set.
+	JobCount, DelayedCheckpointCount int
 	// Trace is a hash of every delivered message and its time.
 	Trace         uint64
 	OutcomeCounts map[shard.Status]int

@@ -25,6 +25,8 @@ type Retention struct {
 	// Pins holds, by key, the lowest position at which a pending transaction reads it. It may leave out
 	// the positions that Horizons protects.
 	Pins map[string]txn.Position
+	// FindOtherPin, if set, returns the pins that are too many to list in Pins.
+	FindOtherPin func(key txn.Key) (txn.Position, bool)
 	// IsDiscarded reports whether nothing can read key any more. It is called only during a sweep.
 	IsDiscarded func(key txn.Key) bool
 	// OnEvictDeletion learns of each absent row that is evicted.
@@ -132,9 +134,19 @@ func (r *Retention) protects(entry *Entry) bool {
 	return txn.Time(entry.link)*second > r.Horizons[entry.GetKey().GetHome()]
 }
 
+func (r *Retention) findPin(key txn.Key) (txn.Position, bool) {
+	pin, isPinned := r.Pins[string(key)]
+	if r.FindOtherPin != nil {
+		if other, hasOther := r.FindOtherPin(key); hasOther && (!isPinned || other.Less(pin)) {
+			return other, true
+		}
+	}
+	return pin, isPinned
+}
+
 // needsSuperseded reports whether a snapshot or a pending transaction may read a superseded version.
 func (r *Retention) needsSuperseded(entry *Entry) bool {
-	_, isPinned := r.Pins[string(entry.GetKey())]
+	_, isPinned := r.findPin(entry.GetKey())
 	return isPinned || r.protects(entry)
 }
 
@@ -146,7 +158,8 @@ func (l *Log) moveHistory(oldest *Entry, hash Hash, retention *Retention) {
 	if newest == nil {
 		return
 	}
-	pin, isProtected := retention.Pins[string(key)], retention.protects(oldest)
+	pin, _ := retention.findPin(key)
+	isProtected := retention.protects(oldest)
 	var history []*Entry
 	for a, entry := address(*slot), newest; entry != nil; a, entry = a-entry.previous, l.follow(a, entry.previous) {
 		history = append(history, entry)

@@ -1,0 +1,88 @@
+package shard
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+)
+
+// findPins returns the lowest position at which a selected, installed transaction reads each key that has
+// a later version, or an executed add that is unresolved. If large is set, it gets the transactions that read
+// too many keys to list, for findPin.
+func (e *Engine) findPins(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
+	var pins map[string]txn.Position
+	for t := range e.iteratePending {
+		if t.installed == 0 || !isSelected(t) {
+			continue
+		}
+		position, keyCount := t.position.GetPredecessor(), 0
+		isListed := (large == nil || !e.hasManyKeys(t)) && e.visitReadKeys(t, func(newest *versionlog.Entry) bool {
+			if e.needsPin(newest, position) {
+				if pins == nil {
+					pins = map[string]txn.Position{}
+				}
+				if pin, isPinned := pins[viewString(newest.GetKey())]; !isPinned || position.Less(pin) {
+					pins[viewString(newest.GetKey())] = position
+				}
+			}
+			keyCount++
+			return large == nil || keyCount <= e.InlineKeyCount
+		})
+		if !isListed {
+			*large = append(*large, t)
+		}
+	}
+	return pins
+}
+
+// findPinsUnlatched is findPins for a caller that holds the latch and has left the rows consistent.
+func (e *Engine) findPinsUnlatched(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
+	e.rows.latch.endWrite()
+	defer e.rows.latch.beginWrite()
+	return e.findPins(isSelected, large)
+}
+
+// findPin returns what findPins would for key and transactions.
+func (e *Engine) findPin(transactions []*transaction, key txn.Key) (pin txn.Position, isPinned bool) {
+	for _, t := range transactions {
+		_, isDeclared := t.record.Footprint.FindKey(key)
+		_, isInSpan := t.record.Footprint.FindSpan(key)
+		if position := t.position.GetPredecessor(); (isDeclared || isInSpan) && (!isPinned || position.Less(pin)) {
+			pin, isPinned = position, true
+		}
+	}
+	return pin, isPinned && e.needsPin(e.rows.log.Find(key, e.rows.log.ComputeHash(key)), pin)
+}
+
+// needsPin reports whether a read at position needs more than newest, which may be nil.
+func (e *Engine) needsPin(newest *versionlog.Entry, position txn.Position) bool {
+	if newest == nil {
+		return false
+	}
+	c := e.rows.findChain(newest)
+	return position.Less(newest.GetPosition()) || c != nil && len(c.versions) > 1
+}
+
+// visitReadKeys calls visit with the newest version, or nil, of each local key that t reads, and reports whether visit
+// always returned true. It skips the keys for which t is a span writer, since no later transaction can have written those.
+func (e *Engine) visitReadKeys(t *transaction, visit func(newest *versionlog.Entry) bool) bool {
+	isProtected := func(mode txn.Mode, key txn.Key) bool { return mode == txn.Write && t.installed.Contains(key.GetHome()) }
+	for i, access := range t.record.Footprint.Keys {
+		if t.keys[i].owner != e.Self || e.hasManyKeys(t) && isProtected(access.Mode, access.Key) {
+			continue
+		}
+		if !visit(e.rows.log.Find(access.Key, t.keys[i].hash)) {
+			return false
+		}
+	}
+	for _, access := range t.record.Footprint.Spans {
+		if isProtected(access.Mode, access.Start) {
+			continue
+		}
+		for cursor := e.rows.openCursor(access.Span, false); cursor.current != nil; cursor.advance() {
+			if !visit(cursor.current) {
+				return false
+			}
+		}
+	}
+	return true
+}

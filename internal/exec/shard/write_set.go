@@ -1,0 +1,194 @@
+package shard
+
+import (
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// maxSliceBytes ends a slice of writes early.
+const maxSliceBytes = 1 << 20
+
+// writeSet is the writes of a committed execution. Its indexes count effects first, and then spanWrites.
+type writeSet struct {
+	// effects is parallel to the footprint's keys, and spanWrites holds the other writes to this node's buckets.
+	effects     []workspace.Effect
+	spanWrites  []workspace.Write
+	erasedSpans []txn.Span
+	values      personal.Index
+	// nextIndex is the first write that is not installed.
+	nextIndex int
+}
+
+// buildWriteSet returns the writes in replay, whose effects it refers to. A Job may call it.
+func (e *Engine) buildWriteSet(t *transaction, replay *workspace.Replay) (writeSet, error) {
+	writes := writeSet{effects: replay.GetEffects(), erasedSpans: replay.ErasedSpans}
+	replay.VisitWrites(func(write workspace.Write) {
+		if e.getOwner(write.Key) == e.Self {
+			writes.spanWrites = append(writes.spanWrites, write)
+		}
+	})
+	// A transaction stores its own new values, or copies within one subject, whose rows share a bucket.
+	lists := t.values
+	if len(t.section) > 0 {
+		lists = append(lists, t.section)
+	}
+	if t.hasOmittedValues {
+		loaded, err := e.loadWrittenValues(t, replay)
+		if err != nil {
+			return writes, err
+		}
+		lists = append(lists, loaded)
+	}
+	t.values, writes.values = lists[:len(t.values)], personal.NewIndex(lists)
+	return writes, nil
+}
+
+func (w *writeSet) getLength() int { return len(w.effects) + len(w.spanWrites) }
+
+// findSliceEnd returns the index after the next slice.
+func (w *writeSet) findSliceEnd(maxCount int) int {
+	index, limit := w.nextIndex, min(w.nextIndex+maxCount, w.getLength())
+	for byteCount := 0; index < limit && byteCount < maxSliceBytes; index++ {
+		if index < len(w.effects) {
+			byteCount += len(w.effects[index].Row)
+		} else {
+			byteCount += len(w.spanWrites[index-len(w.effects)].Row)
+		}
+	}
+	return index
+}
+
+// installInSlices installs the writes of t over several calls of Run, and completes it. Its placeholders and spans hide
+// the rows that are still missing. A checkpoint cannot hold part of a transaction: see PrepareSnapshot.
+func (e *Engine) installInSlices(t *transaction, result evaluation) {
+	writes, sliceEnd := &result.writes, 0
+	var installSlice func() error
+	installSlice = func() error {
+		t.nextStep = installSlice
+		if !t.isInstalling && !e.beginInstallation(t) {
+			return nil
+		}
+		before := e.measureUnsaved()
+		if err := e.applyWrites(t, writes, sliceEnd); err != nil {
+			return err
+		}
+		e.countSlicedGrowth(before)
+		if sliceEnd == writes.getLength() {
+			e.complete(t, result.status, result.results)
+			return nil
+		}
+		sliceEnd = writes.findSliceEnd(e.SliceKeyCount)
+		e.awaitSlice(t, e.listMissingBases(t, writes, sliceEnd))
+		return nil
+	}
+	t.nextStep = installSlice
+	e.awaitSlice(t, nil)
+}
+
+// beginInstallation reports whether t may install its first slice. Otherwise it postpones t until after a checkpoint.
+func (e *Engine) beginInstallation(t *transaction) bool {
+	if e.isSnapshotAwaited || e.rows.log.GetUnsavedBytes() >= e.UnsavedBytes {
+		e.postpone(t)
+		return false
+	}
+	t.isInstalling = true
+	e.installingCount++
+	return true
+}
+
+// listMissingBases returns the written keys before the index end that the log does not have.
+func (e *Engine) listMissingBases(t *transaction, writes *writeSet, end int) (missing []storage.KeyVersion) {
+	for index := writes.nextIndex; index < end; index++ {
+		var key txn.Key
+		switch {
+		case index >= len(writes.effects):
+			key = writes.spanWrites[index-len(writes.effects)].Key
+		case e.isLocalEffect(t, writes, index):
+			key = t.record.Footprint.Keys[index].Key
+		default:
+			continue
+		}
+		if e.rows.log.Use(key, e.rows.log.ComputeHash(key)) == nil {
+			missing = append(missing, storage.KeyVersion{Key: key})
+		}
+	}
+	return missing
+}
+
+func (e *Engine) isLocalEffect(t *transaction, writes *writeSet, index int) bool {
+	return t.keys[index].owner == e.Self && (writes.effects[index].IsWritten || writes.effects[index].Deltas != nil)
+}
+
+// applyWrites turns the writes before the index end into versions.
+func (e *Engine) applyWrites(t *transaction, writes *writeSet, end int) (err error) {
+	for ; writes.nextIndex < end && err == nil; writes.nextIndex++ {
+		if index := writes.nextIndex; index >= len(writes.effects) {
+			write := &writes.spanWrites[index-len(writes.effects)]
+			err = e.writeRow(t, write.Key, e.rows.log.ComputeHash(write.Key), write.Row, &writes.values)
+			*write = workspace.Write{}
+		} else if e.isLocalEffect(t, writes, index) {
+			err = e.applyEffect(t, t.record.Footprint.Keys[index].Key, &t.keys[index], &writes.effects[index], &writes.values)
+		}
+	}
+	if err != nil || end < writes.getLength() {
+		return err
+	}
+	for _, span := range writes.erasedSpans {
+		if e.Topology.MayHoldPersonal(e.Self, span.Start.GetHome()) {
+			e.rows.erasePersonal(span, t.position)
+		}
+	}
+	return nil
+}
+
+// applyEffect replaces t's placeholder at key, if it has one, by effect.
+func (e *Engine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, values *personal.Index) (err error) {
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
+	c := state.chain
+	if c != nil {
+		c.remove(t.position)
+		state.chain = nil
+	}
+	if effect.IsWritten {
+		err = e.writeRow(t, key, state.hash, effect.Row, values)
+	} else {
+		e.homes[key.GetHome()].digest.addWrite(t.position, key, nil, effect.Deltas)
+		err = e.rows.add(key, state.hash, t.position, effect.Deltas)
+	}
+	if err != nil {
+		return err
+	}
+	if c != nil {
+		e.rows.resolveChain(c)
+	}
+	return nil
+}
+
+// writeRow stores a row that t wrote, with the values that it refers to if this is its home.
+func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
+	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
+	if _, err := e.rows.load(key, hash); err != nil {
+		return err
+	}
+	version := storage.Version{Position: t.position, Row: value, Personal: e.valueBuffer}
+	if e.Topology.MayHoldPersonal(e.Self, key.GetHome()) {
+		for reference := range value.IterateReferences() {
+			if data, isFound := values.Find(reference); isFound {
+				version.Personal = version.Personal.Append(reference, data)
+			} else {
+				e.statistics.MissingValueCount++
+			}
+		}
+	}
+	e.homes[key.GetHome()].digest.addWrite(t.position, key, value, nil)
+	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
+		clear(version.Personal)
+		e.valueBuffer = version.Personal[:0]
+	}
+	return nil
+}
