@@ -27,9 +27,8 @@ const (
 	worldUnavailableAfter = 5 * time.Second
 )
 
-func (g *Gateway) getHomeHealth(home txn.Home) (health executor.HomeHealth) {
-	g.Runner.View(func(x *executor.Executor) { health = x.GetHomeHealth(executor.ReadClock(), home) })
-	return health
+func (g *Gateway) getHomeHealth(home txn.Home) executor.HomeHealth {
+	return g.Runner.GetHomeHealth(home)
 }
 
 // CheckCaughtUp returns 57P03 while this node recovers, and so must answer no client.
@@ -54,17 +53,13 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 }
 
 // areHomesAdmitted reports whether a cross-border record may name all of homes now.
-func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) (areAdmitted bool) {
-	g.Runner.View(func(x *executor.Executor) {
-		areAdmitted = homes&g.Topology.GetRegions()&^x.GetAdmittedHomes(executor.ReadClock()) == 0
-	})
-	return areAdmitted
+func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) bool {
+	return homes&g.Topology.GetRegions()&^g.Runner.GetAdmittedHomes() == 0
 }
 
 // checkView returns 55R01 if a region in homes is outside the newest view.
 func (g *Gateway) checkView(homes txn.HomeSet) error {
-	var members txn.HomeSet
-	g.Runner.View(func(x *executor.Executor) { members = x.GetNewestView().Members })
+	members := g.Runner.GetViewMembers()
 	for home := range (homes & g.Topology.GetRegions() &^ members).All() {
 		return g.newUnavailableError(home)
 	}
@@ -84,9 +79,7 @@ func (s *session) awaitAdmission(homes txn.HomeSet) error {
 // isGlobalLogReachable reports whether the global log has had a leader, and this node hears a
 // majority of the regions.
 func (g *Gateway) isGlobalLogReachable() bool {
-	var hasLeader bool
-	g.Runner.View(func(x *executor.Executor) { hasLeader = x.HasGlobalLeader() })
-	return hasLeader && g.canReachMajority()
+	return g.Runner.HasGlobalLeader() && g.canReachMajority()
 }
 
 func (g *Gateway) canReachMajority() bool {

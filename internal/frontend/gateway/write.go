@@ -110,7 +110,7 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	g.Runner.Submit(request)
 	if !s.awaitOutcome() {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
-		g.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.AbandonSubmission(request.Record.ID) })
+		g.Runner.AbandonSubmission(request)
 	}
 	outcome := <-s.outcomes.results
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
