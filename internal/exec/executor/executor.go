@@ -150,7 +150,7 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	case message.SliceBatches:
 		return x.receiveBatches(now, m)
 	case message.ReadRequest:
-		err = x.shards.ServeRead(now, m)
+		err = x.shards.ReceiveReads(m, x.runReadJob)
 	case message.TransactionStatusRequest:
 		err = x.serveStatusRequest(m)
 	case message.FreezeReply:

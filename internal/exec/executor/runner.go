@@ -64,7 +64,7 @@ func NewRunner(executor *Executor) *Runner {
 // Deliver queues a message without waiting for the Executor.
 func (r *Runner) Deliver(m message.Message) {
 	if m.Kind == message.ReadRequest {
-		r.queueRead(queuedRead{message: m, mayPark: true})
+		r.receiveReads(m)
 		return
 	}
 	inbox := r.inbox

@@ -43,6 +43,7 @@ type Client struct {
 	reads       map[uint64]pendingRead
 	readsSentAt []txn.Time
 	lastReadID  uint64
+	batches     []readBatch
 	failures    failureDetector
 
 	// statusRequests holds the receivers of RequestStatus by request ID.
@@ -81,20 +82,6 @@ func (c *Client) unlockAndSend() {
 	}
 }
 
-// Read reads the buckets of owner, a node of this region, and calls done exactly once. It asks a replica
-// if owner is known to be down. The status is shard.ReadFailed if that node does not answer.
-func (c *Client) Read(now txn.Time, owner txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
-	c.mutex.Lock()
-	defer c.unlockAndSend()
-	c.sendReadLocked(now, c.selectReplicaLocked(owner), request, done)
-}
-
-func (c *Client) sendReadLocked(now txn.Time, node txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
-	c.lastReadID++
-	c.reads[c.lastReadID], c.readsSentAt = pendingRead{node: node, done: done}, append(c.readsSentAt, now)
-	c.outgoing = append(c.outgoing, shard.EncodeReadRequest(node, c.lastReadID, request))
-}
-
 func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
 	if read, isPending := c.reads[id]; isPending {
 		delete(c.reads, id)
@@ -117,11 +104,7 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 	case message.TransactionStatusReply:
 		return c.receiveStatusLocked(m)
 	case message.ReadReply:
-		id, result, err := shard.DecodeReadReply(m)
-		if err == nil {
-			c.completeReadLocked(id, result)
-		}
-		return err
+		return shard.DecodeReadReply(m, c.completeReadLocked)
 	default:
 		return fmt.Errorf("message of kind %d is not for the read client", m.Kind)
 	}

@@ -48,6 +48,7 @@ func (c *Client) probeFailedNodesLocked(now txn.Time) {
 	// This key belongs to no relation.
 	probe := shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(c.location.Region, 0)}, Mode: shard.ReadGuessing, Limit: 1}
 	for _, node := range c.failures.failed {
-		c.sendReadLocked(now, node, &probe, func(shard.ReadResult) {})
+		c.queueReadLocked(now, node, &probe, func(shard.ReadResult) {})
 	}
+	c.flushLocked()
 }

@@ -127,7 +127,7 @@ func (e *Engine) SetReadable(isReadable bool) {
 	}
 	e.collectParkedReads()
 	for i := range e.parkedReads {
-		e.tryFinishRead(&e.parkedReads[i], true)
+		e.parkedReads[i].wake()
 	}
 	e.parkedReads = nil
 }

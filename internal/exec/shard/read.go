@@ -82,16 +82,8 @@ type parkedRead struct {
 	deadline txn.Time
 	// blocker is the transaction that it waits for, or nil if it waits for the frontier.
 	blocker *transaction
-	// Either reply gets the answer, or wake tells the reader to ask again.
-	reply func(ReadResult)
-	wake  func()
-}
-
-// Read calls reply exactly once, now or from a later Run.
-func (e *Engine) Read(now txn.Time, request ReadRequest, reply func(ReadResult)) {
-	if read := (parkedRead{request: request, deadline: now.Add(maxParkedTime), reply: reply}); !e.tryFinishRead(&read, false) {
-		e.parkedReads = append(e.parkedReads, read)
-	}
+	// wake tells the reader to ask again.
+	wake func()
 }
 
 // TryReadOrPark is TryRead. If the answer is not final, a later Run calls wake exactly once: when TryRead
@@ -114,7 +106,7 @@ func (e *Engine) TryReadOrPark(request *ReadRequest, wake func()) (ReadResult, b
 }
 
 // TryRead answers request from the current state, and reports whether that answer is final. If it
-// is not, Read would wait. Any goroutine may call it at any time.
+// is not, TryReadOrPark would park it. Any goroutine may call it at any time.
 func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	return e.TryReadOrPark(request, nil)
 }
@@ -134,20 +126,6 @@ func (e *Engine) collectParkedReads() {
 	e.newlyParkedReads = e.newlyParkedReads[:0]
 }
 
-// tryFinishRead calls back and returns true, or notes what read waits for.
-func (e *Engine) tryFinishRead(read *parkedRead, isExpired bool) bool {
-	result, isFinal := e.TryRead(&read.request)
-	switch read.blocker = result.blocker; {
-	case !isFinal && !isExpired:
-		return false
-	case read.wake != nil:
-		read.wake()
-	default:
-		read.reply(result)
-	}
-	return true
-}
-
 func (e *Engine) retryParkedReads(now txn.Time) {
 	e.collectParkedReads()
 	remaining := e.parkedReads[:0]
@@ -155,14 +133,10 @@ func (e *Engine) retryParkedReads(now txn.Time) {
 		if read.deadline == 0 {
 			read.deadline = now.Add(maxParkedTime)
 		}
-		isExpired := now >= read.deadline
-		switch {
-		case !isExpired && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished):
+		if now < read.deadline && (e.isBehind(&read.request) || read.blocker != nil && !read.blocker.isFinished) {
 			remaining = append(remaining, read)
-		case read.wake != nil:
+		} else {
 			read.wake()
-		case !e.tryFinishRead(&read, isExpired):
-			remaining = append(remaining, read)
 		}
 	}
 	clear(e.parkedReads[len(remaining):])

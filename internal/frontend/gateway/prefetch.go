@@ -28,7 +28,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 	}
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(reads)))
-	now := executor.ReadClock()
+	now, needsFlush := executor.ReadClock(), false
 	for i := range reads {
 		read := &reads[i]
 		if read.request.Mode == shard.ReadWaiting {
@@ -36,11 +36,14 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 				s.releaseSlot()
 			}
 		}
-		s.gateway.Reads.Read(now, read.owner, &read.request, func(page shard.ReadResult) {
+		needsFlush = s.gateway.Reads.QueueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
 			if read.page = page; remainingCount.Add(-1) == 0 {
 				s.onReadWakeup()
 			}
-		})
+		}) || needsFlush
+	}
+	if needsFlush {
+		s.scheduleReadFlush()
 	}
 	_, err := s.readResults.receive(s)
 	return err

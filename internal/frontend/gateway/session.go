@@ -54,6 +54,8 @@ type session struct {
 	task   *eventloop.Task
 	wakeup chan struct{}
 	timer  *time.Timer
+	// readFlush is nil until the first scheduleReadFlush.
+	readFlush *eventloop.Task
 
 	readIndexes    mailbox[readclient.ReadIndex]
 	readResults    mailbox[shard.ReadResult]

@@ -282,7 +282,9 @@ func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard
 func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	g := s.gateway
 	if owner != g.Self {
-		g.Reads.Read(executor.ReadClock(), owner, request, s.readResults.put)
+		if g.Reads.QueueRead(executor.ReadClock(), owner, request, s.readResults.put) {
+			s.scheduleReadFlush()
+		}
 		return s.readResults.receive(s)
 	}
 	var isFinal bool
@@ -293,6 +295,18 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 		}
 	}
 	return page, err
+}
+
+// scheduleReadFlush sends the queued reads once the sessions that are ready now have queued theirs.
+func (s *session) scheduleReadFlush() {
+	if s.task == nil {
+		s.gateway.Reads.Flush()
+		return
+	}
+	if s.readFlush == nil {
+		s.readFlush = s.task.NewCallback(s.gateway.Reads.Flush)
+	}
+	s.readFlush.Wake()
 }
 
 func (src *source) chargeMemory(byteCount int) error { return src.session.callMemory.Grow(byteCount) }

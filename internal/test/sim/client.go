@@ -207,7 +207,7 @@ func (s *simulation) startRead(n *node) {
 		}
 		request := shard.ReadRequest{Span: span, Position: index[home].GetLastPosition(), WithPersonal: true, Limit: 1000}
 		n.schedule(s.drawDelay(), func(now txn.Time) {
-			n.reads.Read(now, s.topology.GetBucketOwner(n.id, account.GetBucket()), &request, func(result shard.ReadResult) {
+			n.reads.QueueRead(now, s.topology.GetBucketOwner(n.id, account.GetBucket()), &request, func(result shard.ReadResult) {
 				if result.Status != shard.ReadServed {
 					return
 				}
@@ -218,6 +218,7 @@ func (s *simulation) startRead(n *node) {
 				}
 				s.reads = append(s.reads, observedRead{span: span, position: request.Position, rows: result.Rows})
 			})
+			n.reads.Flush()
 		})
 	})
 }

@@ -1,0 +1,60 @@
+package readclient
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+const (
+	initialBatchBytes = 8 * shard.TypicalReadRequestBytes
+	// maxBatchBytes bounds the requests that their owner serves before it reads its next message.
+	maxBatchBytes = 256 * shard.TypicalReadRequestBytes
+)
+
+// readBatch is the requests for one node that wait for Flush.
+type readBatch struct {
+	node     txn.NodeID
+	requests codec.Writer
+}
+
+// QueueRead reads the buckets of owner, a node of this region, and calls done exactly once. It asks a replica
+// if owner is known to be down. The status is shard.ReadFailed if that node does not answer.
+//
+// The request waits for Flush, which the caller must arrange if needsFlush is set. Otherwise an earlier caller does.
+func (c *Client) QueueRead(now txn.Time, owner txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) (needsFlush bool) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	needsFlush = len(c.batches) == 0
+	c.queueReadLocked(now, c.selectReplicaLocked(owner), request, done)
+	return needsFlush
+}
+
+func (c *Client) queueReadLocked(now txn.Time, node txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
+	c.lastReadID++
+	c.reads[c.lastReadID], c.readsSentAt = pendingRead{node: node, done: done}, append(c.readsSentAt, now)
+	index := slices.IndexFunc(c.batches, func(batch readBatch) bool { return batch.node == node && len(batch.requests) < maxBatchBytes })
+	if index < 0 {
+		index = len(c.batches)
+		c.batches = append(c.batches, readBatch{node: node, requests: make(codec.Writer, 0, initialBatchBytes)})
+	}
+	shard.AppendReadRequest(&c.batches[index].requests, c.lastReadID, request)
+}
+
+// Flush sends the queued reads, in one message for each node unless they exceed maxBatchBytes.
+func (c *Client) Flush() {
+	c.mutex.Lock()
+	defer c.unlockAndSend()
+	c.flushLocked()
+}
+
+func (c *Client) flushLocked() {
+	for _, batch := range c.batches {
+		c.outgoing = append(c.outgoing, message.Message{To: batch.node, Kind: message.ReadRequest, Public: batch.requests})
+	}
+	clear(c.batches)
+	c.batches = c.batches[:0]
+}
