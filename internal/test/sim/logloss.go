@@ -36,7 +36,7 @@ func (s *simulation) injectLogLoss() bool {
 		s.injectOldDiskOrReboot(listZone(0), listZone(1), listZone(2))
 	case choice == 0 || isPlanted:
 		s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), true)
-	case choice == 1:
+	case choice == 1 && (!s.options.RequiresSnapshot || s.summary.SnapshotCount > 0):
 		// Another fault could destroy the remaining copy of what the old disk lacks, so none overlaps.
 		s.isRestoringLogs = true
 		s.schedule(settleDelay, func() { s.loseLogsBehindLaggingZone(listZone(0), listZone(1), listZone(2), false) })

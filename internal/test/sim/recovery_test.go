@@ -32,7 +32,7 @@ func TestOutageOfOneNodeStallsNoOtherGateway(t *testing.T) {
 }
 
 func TestLostCheckpointsAreReplacedBySnapshots(t *testing.T) {
-	options := sim.Options{Seed: 3, RegionCount: 2, NodesPerZone: 2, PartitionCount: 1, LoadDuration: 15 * time.Second}
+	options := sim.Options{Seed: 3, RegionCount: 2, NodesPerZone: 2, PartitionCount: 1, LoadDuration: 15 * time.Second, RequiresSnapshot: true}
 	t.Run("correct", func(t *testing.T) {
 		t.Parallel()
 		summary, err := sim.Run(options)

@@ -81,6 +81,9 @@ type Options struct {
 	OutageNode txn.NodeID
 	// HasOldDisks replaces the crashes and cuts of MixedFaults with old disks in cut-off regions, and reboots.
 	HasOldDisks bool
+	// RequiresSnapshot delays the old log files of MixedFaults, during which no checkpoint is lost, until a node has
+	// installed a snapshot.
+	RequiresSnapshot bool
 	// HasClientTimeouts makes clients abandon some records, and then ask for their status.
 	HasClientTimeouts bool
 	// HasResolverLoad adds inserts, locking reads, interactive transactions, slow gateways and early fragments.
