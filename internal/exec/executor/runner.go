@@ -118,13 +118,13 @@ func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, stor
 }
 
 func (r *Runner) processMessages(ctx context.Context) error {
-	ticker := time.NewTicker(TickInterval)
-	defer ticker.Stop()
+	tick, _ := clock.ScheduleTick(TickInterval)
 	for r.failure == nil {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-ticker.C:
+		case <-tick:
+			tick, _ = clock.ScheduleTick(TickInterval)
 			r.runTurn(ctx, func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
 				r.quarantine.Store(x.GetQuarantine())
