@@ -72,6 +72,7 @@ type attempt struct {
 	hasWrites                 bool
 	store                     kv.Store
 	savepoints                *eval.UndoLog
+	detachedPartitions        eval.PartitionSet
 }
 
 // Call is a statement with its arguments, in which every personal value is a reference.
@@ -157,6 +158,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
+	x.DetachedPartitions = t.attempt.detachedPartitions
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {
@@ -186,7 +188,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	t.oracle.DefineBound(store)
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
-		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store,
+		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions,
 		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	var result *Result

@@ -75,6 +75,8 @@ type Context struct {
 	RefusesWrites bool
 	// Savepoints is the Store once the transaction has set a savepoint, and else nil.
 	Savepoints *UndoLog
+	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
+	DetachedPartitions PartitionSet
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
 	// IsStaged means that the DDL of the transaction takes effect through a staged change.

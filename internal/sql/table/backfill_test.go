@@ -17,7 +17,7 @@ import (
 // the pass's work on it.
 func TestRowThatChangesItsKeyDoesNotEscapePendingWork(t *testing.T) {
 	d := newDatabase(t, `CREATE TABLE owners (id bigint PRIMARY KEY);
-		CREATE TABLE pets (home region, id bigint, owner bigint, tag personal.text, PRIMARY KEY (home, id))`)
+		CREATE TABLE pets (home region, id bigint, owner bigint, tag text, PRIMARY KEY (home, id))`)
 	require.NoError(t, d.write(eu, insertRows("pets", []any{"eu", 8, 404, nil})))
 	d.executeDDL("ALTER TABLE pets ADD FOREIGN KEY (owner) REFERENCES owners")
 	requireCode(t, sqlerr.ForeignKeyViolation, d.write(eu, changeRows("pets", []any{"eu", 8}, map[string]any{"id": 1})))

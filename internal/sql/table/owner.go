@@ -1,7 +1,11 @@
 package table
 
 import (
+	"bytes"
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -12,7 +16,7 @@ import (
 // whose partition value is id. visit may write.
 func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table, home txn.Home, id value.Value, visit func(*catalog.Table, txn.Span) error) error {
 	for _, definition := range c.ListOwnedTables(root) {
-		if definition.HasPersonalColumn() || definition.DroppedPersonalCount > 0 {
+		if mayHoldValues(definition) {
 			if err := definition.CheckUnlocked(); err != nil {
 				return err
 			}
@@ -65,6 +69,7 @@ func listOwnedRowIDs(ctx *eval.Context, child *catalog.Table, ownerColumn int, h
 func (t *Table) detachFromOwner(ctx *eval.Context, old image, isDeleted bool) error {
 	id := old.values[t.keyColumns[0]]
 	return visitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, func(definition *catalog.Table, span txn.Span) error {
+		ctx.MarkDetached(span.Start)
 		err := ctx.Store.Erase(span)
 		if err != nil || isDeleted || definition.ID == t.Definition.ID {
 			return err
@@ -76,4 +81,39 @@ func (t *Table) detachFromOwner(ctx *eval.Context, old image, isDeleted bool) er
 			return true, ctx.ChargeRow()
 		})
 	})
+}
+
+func mayHoldValues(t *catalog.Table) bool { return t.HasPersonalColumn() || t.DroppedPersonalCount > 0 }
+
+// checkNotDetached returns 42501 if the row of source may have had another data subject when source was read from it.
+// A value that the row holds now belongs to its present subject.
+func checkNotDetached(ctx *eval.Context, source value.Reference) error {
+	if !ctx.DetachedPartitions.ContainsRow(source.Key) {
+		return nil
+	}
+	stored, err := getRow(ctx, source.Key, 0)
+	if err != nil {
+		return err
+	}
+	for reference := range stored.IterateReferences() {
+		if reference == source.Reference {
+			return nil
+		}
+	}
+	return eval.NewOtherSubjectError()
+}
+
+// checkSubjectKey returns 0A000 if moving old to key would rename a data subject. Backups and older snapshots would
+// keep its values under the old key, where an erasure of the new one does not look.
+func (t *Table) checkSubjectKey(ctx *eval.Context, old Stored, key txn.Key) error {
+	definition := t.Definition
+	if ctx.IsVersion1 || definition.Subject != definition.ID || bytes.Equal(old.Key, key) ||
+		!slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), mayHoldValues) || bytes.Equal(old.Key.PartitionValue(), key.PartitionValue()) {
+		return nil
+	}
+	if owner, ownerColumn := ctx.Catalog.FindOwner(definition); owner != nil && !t.decodeAll(ctx, old)[ownerColumn].IsNull() {
+		return nil
+	}
+	return sqlerr.NewUnsupported(`changing the key of a data subject of table "%s"`, definition.Name).
+		WithHint("Insert a row with the new key, delete the old row, and call domicile.erase for the old key.")
 }

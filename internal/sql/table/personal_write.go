@@ -29,6 +29,11 @@ func (t *Table) checkSubjects(ctx *eval.Context, key txn.Key, values []value.Val
 		if !v.IsReference() {
 			return nil, sqlerr.New(sqlerr.InternalError, `personal column "%s" received a plain value`, t.Definition.Columns[ordinal].Name)
 		}
+		if ctx.DetachedPartitions != nil {
+			if err := checkNotDetached(ctx, v.GetReference()); err != nil {
+				return nil, err
+			}
+		}
 		if eval.CheckSubject(v, key, t.Definition.Subject) != nil {
 			copied = append(copied, ordinal)
 		} else if !hasNewOwner || v.GetReference().Key == nil {

@@ -96,7 +96,7 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 		err = cmp.Or(copyValues(w.ctx, values, copied), t.replaceReferenceTexts(w.ctx, Stored{}, values, assigned))
 		encoded, changed = t.encodeRow(values, old.Row, assigned)
 	}
-	if err := cmp.Or(err, t.checkRegionColumns(w.ctx, values, changed)); err != nil {
+	if err := cmp.Or(err, t.checkRegionColumns(w.ctx, values, changed), t.checkSubjectKey(w.ctx, old, key)); err != nil {
 		return Stored{}, err
 	}
 	return w.applyChange(t, image{Stored: old}, image{Stored{key, encoded}, values}, changed)
