@@ -68,3 +68,15 @@ backed-up values. It also ran after the acknowledgement, so killing the region b
 | Drill or successor | Taking over once the old cluster is silent: a drill during an outage would destroy values | The operator says so. A sign of life of the old cluster proves a drill, and otherwise `purged_at` waits |
 
 A table is identified by its first ID, which survives renames and `TRUNCATE`, and by its name only if the backup lacks that ID.
+
+## Subjects and tables that change after a backup
+
+Each case was first reproduced by a test in `backup_subject_test.go`.
+
+| Case | Options | Choice |
+|---|---|---|
+| A restore of an older backup reuses table IDs, so an erasure removed another table's values from a newer backup | Raise the next ID at the restore: wrong for two clusters restored from one backup, and for a backup that is unreadable at that time | A table has a creation time. An erasure lists its tables by original ID and that time |
+| A subject key is declared after the backup, and the row is deleted before the erasure | Search the backup for each erasure: a full read each time | An erasure lists its links. A backup adds those that it lacks, and is indexed again once |
+| A subject's key changes | A relation of former keys. Each entry applies only to backups before the change, whose position a program does not know, and it could never expire | 0A000. Keeping a value under the new key was already 42501 |
+| Deleting a row with an owner link dropped a value that no checkpoint had, and the export wrote NULL | Fail the backup: it would then fail under ordinary load | The export observes dropped values until it has read the changed rows. Any other missing value fails it |
+| 23505 for a resent erasure acknowledged it | Wait for the ledgers at every duplicate: an unreachable backup would block all resends | A claim stores its transaction's start time, which is the partition of its erasures |

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -48,7 +47,7 @@ func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error)
 		return value.Null, err
 	}
 	reached := slices.DeleteFunc(collector.keys, func(key txn.Key) bool { return c.Catalog.GetTable(key.GetRelation()) == nil })
-	erasure := Erasure{SubjectTable: FormatTableName(subject), originalTableID: cmp.Or(subject.OriginalID, subject.ID), reachedKeys: encodeKeyList(reached).GetText()}
+	erasure := Erasure{SubjectTable: FormatTableName(subject), reach: encodeReach(c.Catalog, subject, reached)}
 	return value.Null, erasure.putPendingRow(c, arguments[1], arguments[2])
 }
 
@@ -86,27 +85,3 @@ func (e Erasure) putPendingRow(c *eval.Context, homeName, id value.Value) error 
 
 // FormatTableName returns the name of t as Erasure.SubjectTable has it.
 func FormatTableName(t *catalog.Table) string { return formatRoutineName(t.Schema, t.Name) }
-
-// ListSubjectKeys returns the subject keys that e, an erasure of home, erases from a backup with the older catalog c.
-// If c lacks the erased table, the table that had its name stands for it.
-func (e Erasure) ListSubjectKeys(c *catalog.Catalog, home txn.Home) (keys []txn.Key) {
-	if e.reachedKeys != "" {
-		r := codec.NewReader([]byte(e.reachedKeys))
-		keys = codec.GetList(&r, txn.DecodeKey)
-	}
-	tables := c.ListTables()
-	index := slices.IndexFunc(tables, func(t *catalog.Table) bool { return cmp.Or(t.OriginalID, t.ID) == e.originalTableID })
-	if index < 0 {
-		index = slices.IndexFunc(tables, func(t *catalog.Table) bool { return FormatTableName(t) == e.SubjectTable })
-	}
-	if index < 0 || len(tables[index].GetKeyColumns()) == 0 {
-		return keys
-	}
-	subject := tables[index]
-	id, err := value.ParseText(value.NewType(subject.Columns[subject.GetKeyColumns()[0]].Type.Kind), e.SubjectID, time.UTC)
-	if err != nil {
-		// No row of the backup has such an ID.
-		return keys
-	}
-	return append(keys, id.AppendKey(txn.NewKey(home, subject.ID)))
-}

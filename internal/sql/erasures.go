@@ -32,10 +32,8 @@ type Erasure struct {
 	// PurgedAt is 0 in the pending relation.
 	PurgedAt                txn.Time
 	SubjectTable, SubjectID string
-	// The remaining fields identify the subject in backups. Only the pending rows of version 2 programs have them.
-	originalTableID txn.RelationID
-	// reachedKeys is the encoded list of the partition prefixes that the erasure has cleared.
-	reachedKeys string
+	// reach is the result of encodeReach. Only the pending rows of version 2 programs have it.
+	reach string
 }
 
 // NewPendingErasureSpan returns the erasures of home that are not purged yet, oldest first.
@@ -45,14 +43,13 @@ func NewPendingErasureSpan(home txn.Home) txn.Span {
 
 // DecodeErasure decodes a row of either relation.
 func DecodeErasure(stored row.Row) Erasure {
-	var fields [7]row.Field
+	var fields [6]row.Field
 	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
 	return Erasure{
 		AcknowledgedAt: txn.Time(fields[1].Int), PurgedAt: txn.Time(fields[2].Int),
-		SubjectTable: string(fields[3].Bytes), SubjectID: string(fields[4].Bytes),
-		originalTableID: txn.RelationID(fields[5].Int), reachedKeys: string(fields[6].Bytes),
+		SubjectTable: string(fields[3].Bytes), SubjectID: string(fields[4].Bytes), reach: string(fields[5].Bytes),
 	}
 }
 
@@ -62,7 +59,7 @@ func (e Erasure) putRow(c *eval.Context, home txn.Home, relation txn.RelationID)
 	stored := row.Row{}.AppendInt(int64(e.PurgedAt.Add(PurgedErasureRetention))).
 		AppendInt(int64(e.AcknowledgedAt)).AppendInt(int64(e.PurgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
 	if relation == pendingErasureRelation && !c.IsVersion1 {
-		stored = stored.AppendInt(int64(e.originalTableID)).AppendString(e.reachedKeys)
+		stored = stored.AppendString(e.reach)
 	}
 	return putSystemRow(c, key, stored)
 }

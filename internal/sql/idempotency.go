@@ -14,7 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A transaction claims its idempotency key with a row that holds only an expiry. The row is in the
+// A transaction claims its idempotency key with a row that holds an expiry and its start time. The row is in the
 // gateway's home, or in home Global for a global transaction, which can write nowhere else.
 
 const (
@@ -99,7 +99,25 @@ func checkKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 }
 
 func putClaim(c *eval.Context, arguments []value.Value, home txn.Home) error {
-	return putSystemRow(c, buildClaimKey(home, arguments[0]), row.Row{}.AppendInt(arguments[2].GetInt()))
+	stored := row.Row{}.AppendInt(arguments[2].GetInt())
+	if !c.IsVersion1 {
+		stored = stored.AppendInt(int64(c.Now))
+	}
+	return putSystemRow(c, buildClaimKey(home, arguments[0]), stored)
+}
+
+// BuildKey returns the key of the claim's row in home.
+func (claim IdempotencyClaim) BuildKey(home txn.Home) txn.Key {
+	return buildClaimKey(home, claim.listArguments()[0])
+}
+
+// NewClaimedErasureSpan returns the pending erasures of the transaction that wrote stored, a claim of home.
+func NewClaimedErasureSpan(home txn.Home, stored row.Row) txn.Span {
+	var expiry, startedAt row.Field
+	if rest := stored.DecodeNext(&expiry); len(rest) > 0 {
+		rest.DecodeNext(&startedAt)
+	}
+	return txn.NewPrefixSpan(txn.NewKey(home, pendingErasureRelation).AppendInt(startedAt.Int))
 }
 
 func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 // GetPurgePoint returns the erasures whose values the store does not hold. A store that awaits a snapshot
@@ -42,3 +43,8 @@ func (x *Executor) advanceDroppedPurgePoint() {
 
 // RequestCheckpoint makes a Runner take a checkpoint now.
 func (x *Executor) RequestCheckpoint() { x.recovery.isCheckpointRequested = true }
+
+// SetErasureObserver is shard.Engine.SetErasureObserver.
+func (x *Executor) SetErasureObserver(observe shard.ErasureObserver) {
+	x.shards.SetErasureObserver(observe)
+}

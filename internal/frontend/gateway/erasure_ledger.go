@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"time"
 
@@ -11,8 +12,8 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// ReadPendingErasures returns the rows of span, which is part of sql.NewPendingErasureSpan, at position or later.
-func (g *Gateway) ReadPendingErasures(span txn.Span, position txn.Position) (rows []storage.KeyVersion, err error) {
+// ReadSystemRows returns the rows of span, which is in the gateway's home, at position or later.
+func (g *Gateway) ReadSystemRows(span txn.Span, position txn.Position) (rows []storage.KeyVersion, err error) {
 	err = g.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []storage.KeyVersion) { rows = append(rows, page...) })
 	return rows, err
 }
@@ -62,4 +63,23 @@ func (s *session) confirmCommit(ticket *txnstatus.Ticket, position txn.Position)
 		}
 	}
 	return "committed"
+}
+
+// confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the erasures of the transaction
+// that holds the claim, so it becomes 40003 until the backups have them.
+func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) error {
+	if !sql.IsDuplicateTransaction(failure) {
+		return failure
+	}
+	g := s.gateway
+	claims, err := g.ReadSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
+	if len(claims) == 0 {
+		return cmp.Or(err, failure)
+	}
+	span := sql.NewClaimedErasureSpan(g.region, claims[0].Row)
+	erasures, err := g.ReadSystemRows(span, s.token)
+	if len(erasures) > 0 {
+		err = s.awaitErasureRecord(span, shard.Outcome{Position: erasures[0].Position})
+	}
+	return cmp.Or(err, failure)
 }

@@ -73,7 +73,7 @@ func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
 	if _, err = reader.Execute([]Call{call}); err != nil {
 		s.observe(reader.token)
 	}
-	return err
+	return s.confirmDuplicate(claim, err)
 }
 
 // writeOnce sequences a client's transaction, behind the claim of its idempotency key if it has one.
@@ -97,7 +97,7 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 	}
 	t.calls, t.bound = slices.Concat([]Call{call}, t.calls), slices.Concat([]*sql.Call{nil}, t.bound)
 	results, err := s.write(t)
-	return results[min(1, len(results)):], err
+	return results[min(1, len(results)):], s.confirmDuplicate(claim, err)
 }
 
 // newErasureScopeError refuses t, which erases and touches more than one home.

@@ -20,8 +20,11 @@ type erasedSubjects struct {
 	seal    txn.Seal
 	offsets archive.LedgerOffsets
 	// keys holds subject keys, as catalog.ListSubjectKeys returns them.
-	keys   map[string]bool
-	finder archive.RowFinder
+	keys map[string]bool
+	// addedLinks holds the links that were declared after the backup. hasNewLink is set when it grows.
+	addedLinks []catalog.Link
+	hasNewLink bool
+	finder     archive.RowFinder
 	// segmentNames is where finder looks.
 	segmentNames []string
 	// lacksOwnerRow is set once the subject of a row has depended on a row that those segments lack.
@@ -59,13 +62,20 @@ func (s *erasedSubjects) readLedger(b *archive.Backup) (added []txn.Key, err err
 		if !entry.IsFromSuccessor && s.seal.Covers(entry.Position) {
 			continue
 		}
-		for _, key := range sql.DecodeErasure(entry.Row).ListSubjectKeys(s.catalog, txn.Home(slices.Index(b.Regions, b.Region))) {
-			if !s.keys[string(key)] {
-				s.keys[string(key)], added = true, append(added, key)
-			}
+		keys, links := s.listUnrecorded(sql.DecodeErasure(entry.Row), txn.Home(slices.Index(b.Regions, b.Region)))
+		for _, key := range keys {
+			s.keys[string(key)] = true
 		}
+		added, s.addedLinks, s.hasNewLink = append(added, keys...), append(s.addedLinks, links...), s.hasNewLink || len(links) > 0
 	}
 	return added, err
+}
+
+// listUnrecorded returns what erasure, which is of home, adds to s.
+func (s *erasedSubjects) listUnrecorded(erasure sql.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
+	keys, links := erasure.TranslateReach(s.catalog, home)
+	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }),
+		slices.DeleteFunc(links, func(link catalog.Link) bool { return slices.Contains(s.addedLinks, link) })
 }
 
 func (s *erasedSubjects) newFilter(b *archive.Backup) archive.Filter {
@@ -79,7 +89,7 @@ func (s *erasedSubjects) newFilter(b *archive.Backup) archive.Filter {
 				stored, err := s.finder.FindRow(b, s.segmentNames, key)
 				s.lacksOwnerRow = s.lacksOwnerRow || stored == nil
 				return stored, err
-			})
+			}, s.addedLinks...)
 		},
 	}
 }

@@ -20,6 +20,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 const (
@@ -43,7 +44,10 @@ type export struct {
 	part    int
 	watcher *storage.Watcher
 	// replaced keeps the personal values that checkpoints remove after the snapshot.
-	replaced        *storage.Watcher
+	replaced *storage.Watcher
+	// erasedValues holds, by key, the values that have left old versions between the snapshot and captureChanges. The
+	// executor's lock guards it until then.
+	erasedValues    map[string]personal.Values
 	releaseSnapshot func()
 	minSeal, seal   txn.Seal
 
@@ -146,6 +150,7 @@ func (e *export) stopFlushes() {
 	e.segmentMutex.Lock()
 	defer e.segmentMutex.Unlock()
 	if e.runningExport == e {
+		e.setErasureObserver(nil)
 		e.runningExport = nil
 	}
 }
@@ -158,6 +163,8 @@ func (e *export) openSnapshot(token txn.Position) (err error) {
 	if !isRunning {
 		return errors.New("this node is writing another backup")
 	}
+	e.erasedValues = map[string]personal.Values{}
+	e.setErasureObserver(e.keepErasedValues)
 	e.replaced, err = e.Store.Watch(storage.WatchOptions{KeepsReplacedValues: true})
 	if err != nil {
 		return err
@@ -241,6 +248,8 @@ func (e *export) captureChanges(ctx context.Context) (err error) {
 			return err
 		}
 	}
+	e.setErasureObserver(nil)
+	e.erasedValues = nil
 	e.segmentMutex.Lock()
 	defer e.segmentMutex.Unlock()
 	for _, key := range keys {
@@ -261,7 +270,8 @@ func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys
 			return nil, errors.New("this node can no longer read at the backup's position")
 		}
 		if len(result.Rows) > 0 && len(result.Rows[0].Row) > 0 {
-			rows = append(rows, archive.Row{Key: key, Row: bytes.Clone(result.Rows[0].Row), Values: bytes.Clone(result.Rows[0].Personal)})
+			values := slices.Concat(result.Rows[0].Personal, e.erasedValues[string(key)])
+			rows = append(rows, archive.Row{Key: key, Row: bytes.Clone(result.Rows[0].Row), Values: values})
 		}
 	}
 	return rows, nil

@@ -6,7 +6,10 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // The personal store has no snapshots. So an export takes values from the newest checkpoint, or from its
@@ -15,7 +18,19 @@ import (
 
 var errValueLost = errors.New("a personal value has left this node before it was written: a table may have been dropped or truncated during the backup")
 
-// addValuesLocked completes the Values of added.
+func (e *export) setErasureObserver(observe shard.ErasureObserver) {
+	e.Runner.Update(func(x *executor.Executor, _ txn.Time) { x.SetErasureObserver(observe) })
+}
+
+// keepErasedValues is needed because deleting or reassigning a row with an owner link also drops the values of its old
+// versions, which no checkpoint may have. The ledger removes those of erased subjects from the backup.
+func (e *export) keepErasedValues(key txn.Key, version storage.Version) {
+	if len(version.Personal) > 0 {
+		e.erasedValues[string(key)] = append(e.erasedValues[string(key)], version.Personal...)
+	}
+}
+
+// addValuesLocked sets the Values of added to exactly those that its row refers to.
 func (e *export) addValuesLocked(added *archive.Row) error {
 	if added.Key.GetHome() != e.region || !added.Row.HasReference() {
 		return nil
@@ -25,17 +40,17 @@ func (e *export) addValuesLocked(added *archive.Row) error {
 	if err != nil {
 		return err
 	}
-	available := slices.Concat(current.Personal, e.replaced.TakeReplacedValues(added.Key))
+	available := slices.Concat(added.Values, current.Personal, e.replaced.TakeReplacedValues(added.Key))
+	added.Values = nil
 	for reference := range added.Row.IterateReferences() {
 		if _, isAdded := added.Values.Find(reference); isAdded {
 			continue
 		}
-		if value, isFound := available.Find(reference); isFound {
-			added.Values = added.Values.Append(reference, value)
-		} else if !e.writtenKeys[string(added.Key)] {
-			// A changed row lacks only the values that an erasure has removed from its version.
+		value, isFound := available.Find(reference)
+		if !isFound {
 			return errValueLost
 		}
+		added.Values = added.Values.Append(reference, value)
 	}
 	return nil
 }

@@ -35,7 +35,7 @@ func (a *Agent) writeLedgers(span txn.Span, position txn.Position) (failure erro
 	if err != nil {
 		return err
 	}
-	erasures, err := a.Gateway.ReadPendingErasures(span, position)
+	erasures, err := a.Gateway.ReadSystemRows(span, position)
 	if err != nil {
 		return err
 	}

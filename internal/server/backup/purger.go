@@ -110,7 +110,7 @@ func (p *purger) runPass(ctx context.Context) {
 		return
 	}
 	// Without these rows, the erasures that the ledgers have already are purged all the same.
-	pending, readErr := a.Gateway.ReadPendingErasures(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
+	pending, readErr := a.Gateway.ReadSystemRows(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
 	for name, entry := range registrations {
 		if p.backups[entry] == nil {
 			p.backups[entry] = &backupState{}
@@ -193,8 +193,8 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 		return err
 	}
 	if s := state.subjects; s != nil {
-		if s.lacksOwnerRow && len(names) > len(s.segmentNames) {
-			s.lacksOwnerRow, indexes = false, nil
+		if s.hasNewLink || s.lacksOwnerRow && len(names) > len(s.segmentNames) {
+			s.hasNewLink, s.lacksOwnerRow, indexes = false, false, nil
 		}
 		s.segmentNames = names
 	}
@@ -253,7 +253,8 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 			// A restored row has lost its position.
 			precedesBackup = entry.restoredAt.Covers(erasure.Position) && decoded.AcknowledgedAt <= s.seal.Time
 		}
-		return precedesBackup || !slices.ContainsFunc(decoded.ListSubjectKeys(s.catalog, a.region), func(key txn.Key) bool { return !s.keys[string(key)] })
+		keys, links := s.listUnrecorded(decoded, a.region)
+		return precedesBackup || len(keys)+len(links) == 0
 	})
 	if err := a.ledgers.appendErasures(b, entry, unrecorded); err != nil {
 		return filter, nil, err

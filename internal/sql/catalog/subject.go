@@ -1,6 +1,8 @@
 package catalog
 
 import (
+	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -73,37 +75,82 @@ func ContainsTable(tables []*Table, id txn.RelationID) bool {
 	return slices.ContainsFunc(tables, func(t *Table) bool { return t.ID == id })
 }
 
+// GetOriginalID returns the ID that t was created with.
+func (t *Table) GetOriginalID() txn.RelationID { return cmp.Or(t.OriginalID, t.ID) }
+
+// Link is a foreign key that an erasure follows.
+type Link struct {
+	Child, Parent txn.RelationID
+	// OwnerField is the Column.Field of Child that holds the partition value of Parent, or -1 for a subject link.
+	OwnerField int
+}
+
+// ListLinks returns the links between tables.
+func (c *Catalog) ListLinks(tables []*Table) (links []Link) {
+	for _, t := range tables {
+		links = c.appendLinks(links, t)
+	}
+	return slices.DeleteFunc(links, func(link Link) bool { return !ContainsTable(tables, link.Parent) })
+}
+
+func (c *Catalog) appendLinks(links []Link, child *Table) []Link {
+	for _, key := range child.ForeignKeys {
+		if key.IsSubjectLink {
+			links = append(links, Link{child.ID, key.Parent, -1})
+		}
+	}
+	if owner, ownerColumn := c.FindOwner(child); owner != nil {
+		links = append(links, Link{child.ID, owner.ID, child.Columns[ownerColumn].Field})
+	}
+	return links
+}
+
 // ListSubjectKeys returns the (home, table, partition value) of each erasure that reaches the row at key.
-// The first is key.PartitionPrefix(), and the last is the row's data subject. It returns nil if key is
-// not a row of a table.
+// The first is key.PartitionPrefix(). Without addedLinks, which it follows besides those of c, the last is the row's
+// data subject. It returns nil if key is not a row of a table.
 //
 // getRow returns the row at a key, or nil. It is called only for rows of tables with an owner link, which
 // may include key itself.
-func (c *Catalog) ListSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error)) ([]txn.Key, error) {
+func (c *Catalog) ListSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error), addedLinks ...Link) ([]txn.Key, error) {
 	if c.tables[key.GetRelation()] == nil {
 		return nil, nil
 	}
 	keys := []txn.Key{key.PartitionPrefix()}
 	for i := 0; i < len(keys); i++ {
 		t := c.tables[keys[i].GetRelation()]
-		for _, link := range t.ForeignKeys {
-			if link.IsSubjectLink {
-				keys = append(keys, append(txn.NewKey(key.GetHome(), link.Parent), keys[i].PartitionValue()...))
+		for _, link := range c.appendLinks(slices.Clip(addedLinks), t) {
+			parentKey, err := link.findParentKey(t, keys[i], getRow)
+			if err != nil {
+				return nil, err
 			}
-		}
-		owner, ownerColumn := c.FindOwner(t)
-		if owner == nil {
-			continue
-		}
-		stored, err := getRow(keys[i])
-		if err != nil {
-			return nil, err
-		}
-		if ownerID := t.Columns[ownerColumn].decodeValue(stored); !ownerID.IsNull() {
-			keys = append(keys, ownerID.AppendKey(txn.NewKey(key.GetHome(), owner.ID)))
+			// Only added links can close a cycle.
+			isRepeated := addedLinks != nil && slices.ContainsFunc(keys, func(listed txn.Key) bool { return bytes.Equal(listed, parentKey) })
+			if parentKey != nil && !isRepeated {
+				keys = append(keys, parentKey)
+			}
 		}
 	}
 	return keys, nil
+}
+
+// findParentKey returns the partition prefix that link leads to from prefix, which is one of t, or nil.
+func (link Link) findParentKey(t *Table, prefix txn.Key, getRow func(txn.Key) (row.Row, error)) (txn.Key, error) {
+	if link.Child != t.ID {
+		return nil, nil
+	}
+	parentKey := txn.NewKey(prefix.GetHome(), link.Parent)
+	if link.OwnerField < 0 {
+		return append(parentKey, prefix.PartitionValue()...), nil
+	}
+	ordinal := slices.IndexFunc(t.Columns, func(column Column) bool { return column.Field == link.OwnerField })
+	if ordinal < 0 {
+		return nil, nil
+	}
+	stored, err := getRow(prefix)
+	if ownerID := t.Columns[ordinal].decodeValue(stored); !ownerID.IsNull() {
+		return ownerID.AppendKey(parentKey), err
+	}
+	return nil, err
 }
 
 // decodeValue returns the value of a shared column in stored, or NULL if stored is nil.

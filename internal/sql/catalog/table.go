@@ -51,6 +51,9 @@ type Table struct {
 	DroppedPersonalCount int `json:",omitempty"`
 	// OriginalID is the ID that the table had before TRUNCATE or a rewrite first replaced it, or 0.
 	OriginalID txn.RelationID `json:",omitempty"`
+	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
+	// if program version 1 created the table.
+	CreatedAt txn.Time `json:",omitempty"`
 	// CopiedFrom is the relation, in Home, whose rows are yet to be inserted under a new primary key, or 0.
 	CopiedFrom txn.RelationID `json:",omitempty"`
 	// IsLocked means that a staged change excludes all other use of the table.

@@ -83,6 +83,9 @@ func (e *execution) createTable(statement *pg_query.CreateStmt) error {
 		return e.reportDuplicate(relation.Relname, true)
 	}
 	b.table.ID = e.change.AllocateID()
+	if !e.ctx.IsVersion1 {
+		b.table.CreatedAt = e.ctx.Now
+	}
 	for _, step := range []func() error{b.addPrimaryKey, b.addChecks, b.addSequences, b.addUniqueConstraints, b.addForeignKeys, b.checkRegionColumns, b.assignSubject} {
 		if err := step(); err != nil {
 			return err

@@ -50,6 +50,9 @@ func (s *segmentList) getEntry(a address) *Entry { return (*Entry)(unsafe.Pointe
 // Log is the versions of the cached keys. Find, Use, FindVersion, ListVersions and the Get and Compute
 // methods may run concurrently with each other and with nothing else.
 type Log struct {
+	// ObserveErasure, unless it is nil, receives each version before ErasePersonal removes its values.
+	ObserveErasure func(txn.Key, storage.Version)
+
 	segmentList
 	// epochs is parallel to segments, and holds the checkpoint that stores the segment's last write.
 	epochs []uint64
@@ -256,6 +259,9 @@ func (l *Log) ListVersions(key txn.Key, position txn.Position) (entries []*Entry
 func (l *Log) ErasePersonal(key txn.Key, position txn.Position) {
 	for _, entry := range l.ListVersions(key, txn.Position{}) {
 		if entry.flags&flagSuperseded != 0 && entry.GetPosition().Less(position) {
+			if l.ObserveErasure != nil {
+				l.ObserveErasure(key, entry.getUnerasedVersion())
+			}
 			entry.flags |= flagErased
 		}
 	}

@@ -1,0 +1,118 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+func startBackupClusterWithPeople(t *testing.T) (backupCluster, devcluster.Settings) {
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startBackupCluster(t, settings)
+	c.purgeCluster = createPurgeSchema(t, c.Cluster)
+	c.insertPerson(1)
+	c.insertPerson(2)
+	return c, settings
+}
+
+func (c backupCluster) createTokenTable(name, constraintSuffix string) {
+	c.writer.query(fmt.Sprintf(`CREATE TABLE %s (home region, id bigint, person_id bigint, token personal.text, PRIMARY KEY (home, id),
+		CONSTRAINT %[1]s_%s FOREIGN KEY (home, person_id) REFERENCES people)`, name, constraintSuffix))
+}
+
+func TestErasureDoesNotConfuseTablesThatReuseAnID(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.runCommand("backup", "--name", "older")
+	c.createTokenTable("cards", "data_subject")
+	c.writer.query("INSERT INTO cards VALUES ('eu', 7, 2, 'canary-kept-7'), ('eu', 8, 2, 'canary-kept-8'), ('eu', 9, 1, 'canary-1-token')")
+	c.runCommand("backup", "--name", "newer")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.createTokenTable("devices", "data_subject")
+	c.writer.query("INSERT INTO devices VALUES ('eu', 7, 1, 'canary-1-device')")
+	c.writer.query("CALL domicile.erase('devices', 'eu', 8)")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.requireBackupsPurged("canary-1-")
+	require.Len(t, scanForCanaries(t, c.getBackupPath(), "canary-kept-7", "canary-kept-8"), 2)
+}
+
+func TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.createTokenTable("cards", "not_data_subject")
+	c.createTokenTable("devices", "data_subject")
+	c.writer.query(`CREATE TABLE charges (home region, card_id bigint, id bigint, memo personal.text, PRIMARY KEY (home, card_id, id),
+			FOREIGN KEY (home, card_id) REFERENCES cards)`)
+	c.writer.query(`INSERT INTO cards VALUES ('eu', 7, 1, 'canary-1-token'), ('eu', 8, 2, 'canary-2-token');
+		INSERT INTO charges VALUES ('eu', 7, 1, 'canary-1-memo'), ('eu', 8, 1, 'canary-2-memo');
+		INSERT INTO devices VALUES ('eu', 1, 1, 'canary-1-former'), ('eu', 2, 2, 'canary-1-resent'), ('eu', 100, 2, 'short-lived')`)
+
+	// Most of these rows are deleted before a checkpoint has their values.
+	failures := make(chan error, 1)
+	go func() {
+		_, err := c.tryCommand("backup", "--name", "nightly")
+		failures <- err
+	}()
+	for id := 100; len(failures) == 0; id++ {
+		c.writer.query(fmt.Sprintf("DELETE FROM devices WHERE home = 'eu' AND id = %d; INSERT INTO devices VALUES ('eu', %d, 2, 'short-lived')", id, id+1))
+	}
+	require.NoError(t, <-failures)
+	// The purge has then indexed the backup without the declaration.
+	c.erase(3)
+	c.waitForErasure(3, "t|")
+
+	c.writer.query("ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject")
+	c.writer.query("DELETE FROM charges; DELETE FROM cards")
+	c.writer.query("UPDATE devices SET person_id = 2, token = NULL WHERE id = 1; UPDATE devices SET person_id = 1, token = 'canary-1-resent' WHERE id = 2")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	assert.Empty(t, scanForCanaries(t, c.getBackupPath(), "canary-1-"))
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "nightly")
+	c.writer.requireRows("NULL;NULL;short-lived", "SELECT token FROM devices ORDER BY id")
+	c.writer.requireRows("NULL|NULL;canary-2-token|canary-2-memo", "SELECT token, memo FROM cards c JOIN charges ON card_id = c.id ORDER BY c.id")
+}
+
+func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
+	t.Parallel()
+	c, _ := startBackupClusterWithPeople(t)
+	c.writer.query("CREATE PROCEDURE forget(p_home region, p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('people', p_home, p_id); END $$")
+	c.runCommand("backup", "--name", "nightly")
+	sendWithKey := func(key string, statements ...string) (code string) {
+		session := connect(t, c.Cluster, "eu-b")
+		session.query("SET statement_timeout = '3s'; SET domicile.idempotency_key = '" + key + "'")
+		for _, statement := range statements {
+			if _, err := session.tryQuery(statement); err != nil {
+				return getCode(err)
+			}
+		}
+		return ""
+	}
+	const erasure, update = "CALL domicile.erase('people', 'eu', 1)", "UPDATE people SET score = 1 WHERE home = 'eu' AND id = 1"
+
+	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
+	require.Equal(t, "40003", sendWithKey("erasure", erasure))
+	require.Equal(t, "40003", sendWithKey("erasure", erasure))
+	require.Equal(t, "40003", sendWithKey("erasure", "BEGIN", update))
+	require.Empty(t, sendWithKey("update", update))
+	require.Equal(t, "23505", sendWithKey("update", update))
+	c.writer.query("CALL domicile.defer('forget', 'eu', 2)")
+	waitUntil(t, "the deferred erasure has run", func() bool { return c.writer.query("SELECT name FROM people WHERE id = 2") == "NULL" })
+	c.writer.requireRows("2|0", "SELECT count(*), count(purged_at) FROM domicile.erasures")
+
+	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
+	waitUntil(t, "the erasure is acknowledged", func() bool { return sendWithKey("erasure", erasure) == "23505" })
+	c.waitForErasure(2, "t|")
+	c.requireBackupsPurged("canary-1-", "canary-2-")
+}
