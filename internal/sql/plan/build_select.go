@@ -18,7 +18,7 @@ const minTruncatedRowCount = 1024
 func (b *compiler) buildQuery(q *query) *operator {
 	defer func(saved bool) { b.isCorrelated = saved }(b.isCorrelated)
 	b.isCorrelated = b.isCorrelated || len(q.outer) > 0
-	input, isSorted := b.buildFrom(q.from, q.where, q.describeOrder())
+	input, isSorted := b.buildQueryInput(q)
 	if q.isGrouped {
 		input = b.buildFilter(b.buildGrouping(q, input), q.having)
 	}
