@@ -46,7 +46,7 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, latest *wo
 		f.declared.Widen(moved, level, isLocal && f.staleCount >= crossPartitionsAfter)
 	}
 	f.declared.Unite(latest)
-	g.applyCounterHint(t, &f.declared, moved)
+	g.applyCounterHint(t, &f.declared, moved, f.staleCount > 0)
 	footprint := f.declared.BuildFootprint()
 	if len(footprint.Keys)+len(footprint.Spans) == 0 {
 		// Some shard must execute the record. This key belongs to no relation.
