@@ -54,3 +54,7 @@ removes the objection in [slow-region.md](slow-region.md) that an overloaded mac
 do not depend on the round trip.
 
 The three seeds pass. `TestSlowGlobalLeaderDelaysNoReadmission` forces the same schedule, and failed in 6 of 6 seeds before the change.
+
+That was not the whole fault. In one of 16 further seeds, the *next* leader scheduled eras 5 s ahead. It measured each region by probing the leader of that region's log, and
+after 3.2 s all 16 samples were of the slow node. After a sample that shows a rise, a node now also probes another zone of that region. Positions still
+use the upper quartile, which is the leader's. A region that is slow as a whole still lengthens the lead, as it must.

@@ -17,6 +17,8 @@ const (
 	minClockStep = 2 * time.Second
 	// maxNewestRoundTrip bounds the effect of one sample, which may include a stall of this node.
 	maxNewestRoundTrip = 2 * time.Second
+	// minRoundTripRise is how far a sample must exceed twice the fastest one to count as a rise.
+	minRoundTripRise = 50 * time.Millisecond
 )
 
 // delaySample is one probe of a home's leader.
@@ -69,6 +71,15 @@ func (e *delayEstimate) addSample(sample delaySample) {
 	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
 }
 
+// getNewestRoundTrip returns 0 if there is no sample.
+func (e *delayEstimate) getNewestRoundTrip() time.Duration {
+	return e.samples[max(e.sampleCount-1, 0)%delaySampleCount].roundTrip
+}
+
+func (e *delayEstimate) isRising() bool {
+	return e.getNewestRoundTrip() > 2*e.roundTrip+minRoundTripRise
+}
+
 // isClockUsable reports whether other clocks have confirmed this node's. Before that it may be far off,
 // and so would be the expiries and positions of records.
 func (x *Executor) isClockUsable() bool {
@@ -100,8 +111,15 @@ func (x *Executor) probeClocks(now txn.Time) {
 	x.delays.probeCount++
 	for home := range x.delays.homes {
 		followers := x.followers.byHome[home]
-		if leader := followers[x.delays.probeCount%len(followers)].leader; leader != 0 {
-			x.config.Send(logserver.NewClockProbe(leader, now))
+		f := followers[x.delays.probeCount%len(followers)]
+		if f.leader == 0 {
+			continue
+		}
+		x.config.Send(logserver.NewClockProbe(f.leader, now))
+		if x.delays.homes[home].isRising() {
+			// If only the leader is slow, this sample keeps the region's round trip low, and with it the lead of eras.
+			nextZone := (x.config.Topology.GetLocation(f.leader).Zone + 1) % placement.ZonesPerRegion
+			x.config.Send(logserver.NewClockProbe(x.config.Topology.ListSequencers(f.stream)[nextZone], now))
 		}
 	}
 	// The leader of home world may be in a region whose own log has none.
@@ -131,7 +149,7 @@ func (x *Executor) GetMaxRoundTrip() time.Duration {
 	for home := range x.delays.homes {
 		e := &x.delays.homes[home]
 		if highest = max(highest, e.roundTrip); e.sampleCount > 0 && txn.Home(home) != x.location.Region {
-			newest = append(newest, e.samples[(e.sampleCount-1)%delaySampleCount].roundTrip)
+			newest = append(newest, e.getNewestRoundTrip())
 		}
 	}
 	if slices.Sort(newest); len(newest) > 0 {
