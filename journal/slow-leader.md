@@ -58,3 +58,11 @@ The three seeds pass. `TestSlowGlobalLeaderDelaysNoReadmission` forces the same 
 That was not the whole fault. In one of 16 further seeds, the *next* leader scheduled eras 5 s ahead. It measured each region by probing the leader of that region's log, and
 after 3.2 s all 16 samples were of the slow node. After a sample that shows a rise, a node now also probes another zone of that region. Positions still
 use the upper quartile, which is the leader's. A region that is slow as a whole still lengthens the lead, as it must.
+
+A delay that starts at once shows as missing responses a round trip before any probe measures it. An era opened in that time was late everywhere, and raised
+the p99 of `TestSlowRegionDelaysNoOtherWork` from 348 to 617 ms in one schedule. So the leader also waits while no quorum has answered two heartbeats.
+
+## Open
+
+In 2 of 90 seeds of `TestSlowGlobalLeaderDelaysNoReadmission` (203 and 208), a region committed nothing with `world` in time. In 208 that log had no
+leader for 3.6 s after the handover, and the named successor did not win. The successor is chosen without regard to the length of its log, which is the likely cause.

@@ -86,10 +86,11 @@ func (g *Group) tickHandover(now txn.Time) {
 	}
 }
 
-// IsHandoverPending reports whether this replica is a slow leader that will hand over within slowRoundCount
-// rounds of probes, unless its links recover. It is current as of the last Tick.
+// IsHandoverPending reports whether this leader will soon be replaced unless its links recover: it has a better
+// successor, or no quorum has answered its last two heartbeats. It is current as of the last Tick.
 func (g *Group) IsHandoverPending() bool {
-	return g.findSuccessor() != 0 && g.tickedAt.HasElapsed(g.handover.handedOverAt, handoverInterval)
+	return g.quorumTimer.silence > 2*g.config.HeartbeatInterval ||
+		g.findSuccessor() != 0 && g.tickedAt.HasElapsed(g.handover.handedOverAt, handoverInterval)
 }
 
 // findSuccessor returns the peer that is closest to a quorum, if this replica leads and takes more than
