@@ -62,6 +62,9 @@ use the upper quartile, which is the leader's. A region that is slow as a whole 
 A delay that starts at once shows as missing responses a round trip before any probe measures it. An era opened in that time was late everywhere, and raised
 the p99 of `TestSlowRegionDelaysNoOtherWork` from 348 to 617 ms in one schedule. So the leader also waits while no quorum has answered two heartbeats.
 
+That cannot stop an era that is opened as the delay starts. One such era gave a p99 of 1.3 s, with retries for over a second, which suggests that one region learned it late.
+A mirror of the global log therefore now also takes a batch from the voter on its own node. The test passes with that, but the change also shifts its schedule, so the cause is not confirmed.
+
 ## Open
 
 In 2 of 90 seeds of `TestSlowGlobalLeaderDelaysNoReadmission` (203 and 208), a region committed nothing with `world` in time. In 208 that log had no

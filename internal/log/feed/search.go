@@ -19,8 +19,8 @@ const (
 type search struct {
 	// progressAt is when a batch last arrived or, in the global log, which idles, when the source last
 	// was the leader. A follower whose own messages are lost keeps hearing its leader without advancing.
-	progressAt           txn.Time
-	probedAt, switchedAt txn.Time
+	progressAt                         txn.Time
+	probedAt, probedSelfAt, switchedAt txn.Time
 }
 
 func (s *Subscriber) isUsingRelay() bool { return slices.Contains(s.config.Relays, s.source) }
@@ -49,7 +49,17 @@ func (s *Subscriber) getSearchDeadline() txn.Time {
 	return max(s.search.progressAt.Add(searchDelay), s.search.probedAt.Add(s.getSearchInterval()))
 }
 
+// isLocalVoter reports whether node is this mirror's own voter of the global log. A region that learns an era later
+// than the others delays their transactions, so a batch that has reached that voter must not wait for a slow source.
+func (s *Subscriber) isLocalVoter(node txn.NodeID) bool {
+	return node == s.config.Self && !s.config.IsSliced && s.config.Stream == txn.GlobalStream && slices.Contains(s.config.Sources, node)
+}
+
 func (s *Subscriber) tickSearch(now txn.Time) {
+	if s.isLocalVoter(s.config.Self) && s.source != s.config.Self && now.HasElapsed(s.search.probedSelfAt, retryInterval) {
+		s.search.probedSelfAt = now
+		s.sendRequest(s.config.Self, actionProbe)
+	}
 	if !s.isStalled(now) || !now.HasElapsed(s.search.probedAt, s.getSearchInterval()) {
 		return
 	}
@@ -65,7 +75,8 @@ func (s *Subscriber) tickSearch(now txn.Time) {
 // previous choice first gets time to answer, and more after each switch, since a large batch that is still
 // in transit looks like a stall and every new source sends it again.
 func (s *Subscriber) trySwitch(now txn.Time, from txn.NodeID, state SourceState) bool {
-	if !s.isStalled(now) || state.LastSequence < s.nextSequence || !now.HasElapsed(s.search.switchedAt, s.getTimeout()) {
+	maySwitch := s.isLocalVoter(from) || s.isStalled(now) && now.HasElapsed(s.search.switchedAt, s.getTimeout())
+	if !maySwitch || state.LastSequence < s.nextSequence {
 		return false
 	}
 	s.search.switchedAt, s.backoffShift = now, min(s.backoffShift+1, maxBackoffShift)
