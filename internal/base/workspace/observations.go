@@ -113,6 +113,25 @@ func (o *Observations) ObserveScan(scan ScanFunc, span txn.Span, flags kv.Flags,
 	return err
 }
 
+// ListUnobservedKeys returns the keys that footprint may write, and that neither a point read nor its spans cover.
+func (o *Observations) ListUnobservedKeys(footprint *txn.Footprint) (keys []txn.Key) {
+	isObserved := make([]bool, len(footprint.Keys))
+	for _, observed := range o.keys {
+		if index, isDeclared := footprint.FindKey(observed.key); isDeclared {
+			isObserved[index] = true
+		}
+	}
+	for i, access := range footprint.Keys {
+		if isObserved[i] || access.Mode != txn.Write {
+			continue
+		}
+		if _, isInSpan := footprint.FindSpan(access.Key); !isInSpan {
+			keys = append(keys, access.Key)
+		}
+	}
+	return keys
+}
+
 // buildInputs returns the inputs of footprint, and which of its keys have one. It fails unless all its spans were scanned.
 func (o *Observations) buildInputs(footprint *txn.Footprint) (inputs Inputs, uses []keyUse, isComplete bool) {
 	inputs.Keys, uses = make([]KeyInput, len(footprint.Keys)), make([]keyUse, len(footprint.Keys))

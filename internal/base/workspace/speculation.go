@@ -62,18 +62,20 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	store := &speculativeStore{inputs: inputs, uses: uses}
 	store.Reset(record, &store.inputs, global)
 	results, isCommit, err := evaluate(store)
-	if err != nil || !isCommit || store.hasCopiedReference() {
+	if err != nil || !isCommit {
+		return nil
+	}
+	for i, effect := range store.GetEffects() {
+		// The write set describes the row that it supersedes, so that row must still be current.
+		uses[i].isRead = uses[i].isRead || uses[i].isObserved && effect.IsWritten
+	}
+	if store.hasCopiedReference() {
 		return nil
 	}
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontier, Reads: store.listReads()}, Results: results,
-		Writes: store.BuildWriteSet(func(index int) bool { return store.isValidated(index) && inputs.Keys[index].Row == nil }),
+		Writes: store.BuildWriteSet(func(index int) bool { return uses[index].isRead && inputs.Keys[index].Row == nil }),
 	}
-}
-
-// isValidated reports whether the ReadSet covers the declared key with index.
-func (s *speculativeStore) isValidated(index int) bool {
-	return s.uses[index].isRead || s.uses[index].isInSpan
 }
 
 // markRead fails if the declared key with index has no input.
@@ -164,7 +166,7 @@ func (s *speculativeStore) widenRow(buffer *row.Row, base row.Row, bounds []txn.
 func (s *speculativeStore) hasCopiedReference() bool {
 	for i, effect := range s.GetEffects() {
 		for reference := range effect.Row.IterateReferences() {
-			if reference.Owner != s.declared.record.ReferenceOwner && (!s.isValidated(i) || !s.inputs.Keys[i].Row.RefersTo(reference)) {
+			if reference.Owner != s.declared.record.ReferenceOwner && !s.inputs.Keys[i].Row.RefersTo(reference) {
 				return true
 			}
 		}

@@ -96,6 +96,13 @@ func TestSpeculationUsesOnlyExactObservedRows(t *testing.T) {
 	require.Equal(t, footprint.Keys[1:], speculation.Writes.Keys)
 	assignments := codec.NewReader(speculation.Writes.Assignments)
 	require.Equal(t, txn.Assignment{Row: plain}, txn.DecodeAssignment(&assignments), "a key that was not read is not known to be absent")
+
+	require.Equal(t, []txn.Key{otherKey}, o.ListUnobservedKeys(&footprint))
+	o.AddPointRead(otherKey, nil, &workspace.Provenance{})
+	speculation = speculateProgram(&o, footprint, copyRow)
+	assignments = codec.NewReader(speculation.Writes.Assignments)
+	require.True(t, txn.DecodeAssignment(&assignments).WasAbsent)
+	require.Len(t, speculation.ReadSet.Reads.Keys, 2)
 }
 
 func TestSpeculationRequiresEachSpanToBeScannedCompletely(t *testing.T) {

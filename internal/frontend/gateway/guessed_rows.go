@@ -18,10 +18,8 @@ type guessedRows struct {
 	byteCount        int
 	// readSize counts every row that was read from a shard, as often as it was read.
 	readSize txn.InputSize
-	// observations is nil if the attempt cannot be resolved. Otherwise assumedKeys has the keys that were taken to be
-	// absent, which is no observation.
+	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
-	assumedKeys  []txn.Key
 }
 
 // maxGuessedBytes bounds guessedRows.rows.
@@ -40,11 +38,7 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (storage.
 	if guessed, exists := g.rows[string(request.Span.Start)]; exists {
 		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
 	}
-	isAssumed := g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
-	if isAssumed && g.observations != nil {
-		g.assumedKeys = append(g.assumedKeys, request.Span.Start)
-	}
-	return storage.KeyVersion{}, isAssumed
+	return storage.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
 }
 
 func (g *guessedRows) isObserving() bool { return g != nil && g.observations != nil }
@@ -53,7 +47,7 @@ func (g *guessedRows) isObserving() bool { return g != nil && g.observations != 
 func (g *guessedRows) stopObserving() {
 	if g.isObserving() {
 		g.observations.Discard()
-		g.observations, g.assumedKeys = nil, nil
+		g.observations = nil
 	}
 }
 

@@ -15,8 +15,8 @@ const (
 	smallWriteSetBytes, maxWriteSetFactor = 1 << 10, 8
 	// maxResolvableBytes bounds a record and the rows of its write set together, since a large log entry delays all others.
 	maxResolvableBytes = 16 << 20
-	// maxAssumedKeyBatch bounds the assumed keys that one round trip reads.
-	maxAssumedKeyBatch = 256
+	// maxUnobservedKeyBatch bounds the unobserved keys that one round trip reads.
+	maxUnobservedKeyBatch = 256
 )
 
 // mayResolve reports whether the leader of this region's log could log t as a write set.
@@ -36,8 +36,8 @@ func (s *session) attachSpeculation(request *executor.Submission, latest *guess,
 	if observations == nil || homes != txn.NewHomeSet(g.region) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
 		return nil
 	}
-	for keys := range slices.Chunk(latest.rows.assumedKeys, maxAssumedKeyBatch) {
-		if err := s.readAssumedKeys(keys, latest.rows); err != nil {
+	for keys := range slices.Chunk(observations.ListUnobservedKeys(&record.Footprint), maxUnobservedKeyBatch) {
+		if err := s.readUnobservedKeys(keys, latest.rows); err != nil {
 			return err
 		}
 	}
@@ -49,8 +49,9 @@ func (s *session) attachSpeculation(request *executor.Submission, latest *guess,
 	return s.checkDeadline()
 }
 
-// readAssumedKeys observes keys that the dry run took to be absent, in one round trip.
-func (s *session) readAssumedKeys(keys []txn.Key, rows *guessedRows) error {
+// readUnobservedKeys reads, in one round trip, keys that the dry run took to be absent or wrote without reading. The
+// second kind is optional, but one read here spares one in every zone.
+func (s *session) readUnobservedKeys(keys []txn.Key, rows *guessedRows) error {
 	g := s.gateway
 	var remoteReads []speculativeRead
 	for _, key := range keys {
