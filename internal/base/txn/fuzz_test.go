@@ -47,6 +47,25 @@ func FuzzReadSet(f *testing.F) {
 	})
 }
 
+func FuzzUndo(f *testing.F) {
+	f.Add([]byte("aXa"), []byte("a"), uint64(1<<62|7<<32|9))
+	f.Add([]byte("aa"), []byte("aaa"), uint64(3<<48|1))
+	f.Add([]byte("deleted"), []byte(nil), uint64(1))
+	f.Fuzz(func(t *testing.T, previous, next []byte, tieBreak uint64) {
+		_, _, _ = Undo(previous).Restore(next)
+		position := Position{Era: 1, Time: 2, TieBreak: tieBreak}
+		undo := NewUndo(position, previous, next)
+		if undo == nil {
+			require.Greater(t, len(previous), maxUndoRowBytes)
+			return
+		}
+		restoredPosition, restored, err := undo.Restore(next)
+		require.NoError(t, err)
+		require.Equal(t, position, restoredPosition)
+		require.Equal(t, string(previous), string(restored))
+	})
+}
+
 func FuzzBatch(f *testing.F) {
 	encode := func(batch Batch) []byte {
 		var w codec.Writer

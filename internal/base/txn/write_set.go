@@ -27,24 +27,42 @@ type WriteSet struct {
 type Assignment struct {
 	// Row is nil for a deletion.
 	Row []byte
-	// WasAbsent is set if the key is known to have had no row, so that its owners need not read storage.
+	// WasAbsent or Undo describes the version that Row supersedes, so that its owners need not read storage to keep
+	// it for snapshots. Neither is set if the write set does not say.
 	WasAbsent bool
+	Undo      Undo
 }
+
+// The flags in the header of an Assignment.
+const (
+	assignmentWasAbsent = 1
+	assignmentHasUndo   = 2
+	assignmentFlagCount = 2
+)
 
 // Encode appends a.
 func (a Assignment) Encode(w *codec.Writer) {
-	header := uint64(len(a.Row)) << 1
-	if a.WasAbsent {
-		header |= 1
+	header := uint64(len(a.Row)) << assignmentFlagCount
+	switch {
+	case a.WasAbsent:
+		w.PutUint(header | assignmentWasAbsent)
+	case a.Undo != nil:
+		w.PutUint(header | assignmentHasUndo)
+		w.PutBytes(a.Undo)
+	default:
+		w.PutUint(header)
 	}
-	w.PutUint(header)
 	*w = append(*w, a.Row...)
 }
 
 // DecodeAssignment consumes an Assignment.
-func DecodeAssignment(r *codec.Reader) Assignment {
+func DecodeAssignment(r *codec.Reader) (a Assignment) {
 	header := r.GetUint()
-	return Assignment{Row: r.GetRaw(int(header >> 1)), WasAbsent: header&1 != 0}
+	if header&assignmentHasUndo != 0 {
+		a.Undo = r.GetBytes()
+	}
+	a.Row, a.WasAbsent = r.GetRaw(int(header>>assignmentFlagCount)), header&assignmentWasAbsent != 0
+	return a
 }
 
 // ReadSet is the condition under which a WriteSet equals the execution of its program.

@@ -23,6 +23,8 @@ const (
 type Provenance struct {
 	// Frontier is a seal such that each write at or below it is either reflected in the rows or pending.
 	Frontier txn.Seal
+	// Version is the position of the row of a point read, or the zero Position if that is unknown.
+	Version txn.Position
 	// HasPendingWrite is set if the read ignored a pending assignment, add, range write or erasure.
 	HasPendingWrite bool
 	// Interval bounds the row of a point read if only bounded adds are pending. Otherwise its High is nil.
@@ -47,8 +49,9 @@ type Observations struct {
 }
 
 type observedKey struct {
-	key   txn.Key
-	input KeyInput
+	key     txn.Key
+	input   KeyInput
+	version txn.Position
 }
 
 // Discard drops all observations, and ignores later ones.
@@ -85,7 +88,7 @@ func (o *Observations) AddPointRead(key txn.Key, value row.Row, provenance *Prov
 	}
 	if o.reserveRow(len(key) + len(input.Row) + len(input.High)) {
 		o.lowerFrontier(provenance.Frontier)
-		o.keys = append(slices.Grow(o.keys, 4), observedKey{key: key, input: input})
+		o.keys = append(slices.Grow(o.keys, 4), observedKey{key: key, input: input, version: provenance.Version})
 	}
 }
 
@@ -137,7 +140,7 @@ func (o *Observations) buildInputs(footprint *txn.Footprint) (inputs Inputs, use
 	inputs.Keys, uses = make([]KeyInput, len(footprint.Keys)), make([]keyUse, len(footprint.Keys))
 	for _, observed := range o.keys {
 		if index, isDeclared := footprint.FindKey(observed.key); isDeclared && (observed.input.High == nil || footprint.Keys[index].Mode == txn.Add) {
-			inputs.Keys[index], uses[index].isObserved = observed.input, true
+			inputs.Keys[index], uses[index] = observed.input, keyUse{isObserved: true, version: observed.version}
 		}
 	}
 	if len(footprint.Spans) == 0 {

@@ -26,6 +26,8 @@ type Evaluator func(store kv.Store) (results []byte, isCommit bool, err error)
 
 // keyUse is what a speculation knows about one declared key, and what it depends on.
 type keyUse struct {
+	// version is Provenance.Version.
+	version                      txn.Position
 	isObserved, isInSpan, isRead bool
 	// The slack of a key with mode Add is 1<<exponent - 1 in each direction.
 	lowSlackExponent, highSlackExponent uint8
@@ -74,8 +76,18 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	}
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontier, Reads: store.listReads()}, Results: results,
-		Writes: store.BuildWriteSet(func(index int) bool { return uses[index].isRead && inputs.Keys[index].Row == nil }),
+		Writes: store.buildWriteSet(store.buildAssignment),
 	}
+}
+
+// buildAssignment describes the write of value to the declared key with index.
+func (s *speculativeStore) buildAssignment(index int, value row.Row) txn.Assignment {
+	use, previous := &s.uses[index], s.inputs.Keys[index].Row
+	assignment := txn.Assignment{Row: value, WasAbsent: use.isRead && previous == nil}
+	if previous != nil && use.version != (txn.Position{}) {
+		assignment.Undo = txn.NewUndo(use.version, previous, value)
+	}
+	return assignment
 }
 
 // markRead fails if the declared key with index has no input.
@@ -194,19 +206,19 @@ func (s *speculativeStore) listReads() txn.Footprint {
 	return reads
 }
 
-// BuildWriteSet returns the effects on the declared keys. wasAbsent gives txn.Assignment.WasAbsent by index.
-func (r *Replay) BuildWriteSet(wasAbsent func(index int) bool) txn.WriteSet {
-	const maxHeaderBytes = 4
+// buildWriteSet returns the effects on the declared keys.
+func (r *Replay) buildWriteSet(buildAssignment func(index int, value row.Row) txn.Assignment) txn.WriteSet {
+	const typicalHeaderBytes = 16
 	effects, byteCount := r.GetEffects(), 0
 	for i := range effects {
-		byteCount += maxHeaderBytes + len(effects[i].Row)
+		byteCount += typicalHeaderBytes + len(effects[i].Row)
 	}
 	writes := txn.WriteSet{Keys: make([]txn.KeyAccess, 0, len(effects)), Assignments: make(codec.Writer, 0, byteCount)}
 	for i, effect := range effects {
 		access := txn.KeyAccess{Key: r.declared.record.Footprint.Keys[i].Key}
 		if effect.IsWritten {
 			access.Mode = txn.Write
-			txn.Assignment{Row: effect.Row, WasAbsent: wasAbsent(i)}.Encode(&writes.Assignments)
+			buildAssignment(i, effect.Row).Encode(&writes.Assignments)
 		}
 		for _, delta := range effect.Deltas {
 			access.Mode, access.Bounds = txn.Add, append(access.Bounds, newAddBound(delta))

@@ -51,7 +51,7 @@ func VerifyWriteSet(record *txn.Record, inputs *Inputs, global Source, evaluate 
 	if err != nil || !isCommit {
 		return nil, errors.Join(errors.New("the record has a write set, but its replay does not commit"), err)
 	}
-	expected := replay.BuildWriteSet(func(index int) bool { return inputs.Keys[index].Row == nil })
+	expected := replay.buildWriteSet(func(_ int, value row.Row) txn.Assignment { return txn.Assignment{Row: value} })
 	if len(expected.Keys) != len(writes.Keys) || replay.writes != nil || replay.ErasedSpans != nil {
 		return nil, fmt.Errorf("the write set has %d keys, and the replay writes %d declared keys", len(writes.Keys), len(expected.Keys))
 	}
@@ -59,12 +59,23 @@ func VerifyWriteSet(record *txn.Record, inputs *Inputs, global Source, evaluate 
 	for i, access := range writes.Keys {
 		isEqual := bytes.Equal(access.Key, expected.Keys[i].Key) && access.Mode == expected.Keys[i].Mode && slices.Equal(access.Bounds, expected.Keys[i].Bounds)
 		if isEqual && access.Mode == txn.Write {
-			actualRow, expectedRow := txn.DecodeAssignment(&actualRows), txn.DecodeAssignment(&expectedRows)
-			isEqual = bytes.Equal(actualRow.Row, expectedRow.Row) && (expectedRow.WasAbsent || !actualRow.WasAbsent)
+			index, _ := record.Footprint.FindKey(access.Key)
+			isEqual = isAssignmentOf(txn.DecodeAssignment(&actualRows), inputs.Keys[index].Row, txn.DecodeAssignment(&expectedRows).Row)
 		}
 		if !isEqual {
 			return nil, fmt.Errorf("the write set differs from the replay at key %x", access.Key)
 		}
 	}
 	return results, nil
+}
+
+// isAssignmentOf reports whether assignment describes the replacement of previous by next.
+func isAssignmentOf(assignment txn.Assignment, previous, next row.Row) bool {
+	if assignment.Undo != nil {
+		_, restored, err := assignment.Undo.Restore(assignment.Row)
+		if err != nil || !bytes.Equal(restored, previous) {
+			return false
+		}
+	}
+	return bytes.Equal(assignment.Row, next) && (previous == nil || !assignment.WasAbsent)
 }

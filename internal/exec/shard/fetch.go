@@ -80,7 +80,7 @@ func (e *Engine) noteUncheckedKeys(t *transaction) {
 		return // fetchKeySlice loads them without holding back the frontier
 	}
 	for i := range t.keys {
-		if t.keys[i].owner == e.Self && !t.keys[i].wasAbsent && len(e.unchecked) < maxUncheckedKeyCount {
+		if t.keys[i].owner == e.Self && !t.keys[i].hasLoggedInput && len(e.unchecked) < maxUncheckedKeyCount {
 			e.unchecked, e.uncheckedHashes = append(e.unchecked, uncheckedKey{t, i}), append(e.uncheckedHashes, t.keys[i].hash)
 		}
 	}

@@ -42,7 +42,7 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
 			return blocker, nil
 		}
-		newest, err := e.rows.loadInput(access.Key, state)
+		newest, err := e.rows.loadInput(access.Key, state, t.record.Program)
 		if err != nil {
 			return nil, err
 		}
@@ -80,7 +80,7 @@ func (e *Engine) fetchKeySlice(t *transaction) {
 	t.keySliceEnd = min(t.nextKey+e.SliceKeyCount, len(t.keys))
 	for index := t.nextKey; index < t.keySliceEnd; index++ {
 		state, key := &t.keys[index], t.record.Footprint.Keys[index].Key
-		if state.owner == e.Self && !state.wasAbsent && e.rows.log.Use(key, state.hash) == nil {
+		if state.owner == e.Self && !state.hasLoggedInput && e.rows.log.Use(key, state.hash) == nil {
 			missing = append(missing, storage.KeyVersion{Key: key})
 		}
 	}

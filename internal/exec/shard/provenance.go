@@ -49,3 +49,10 @@ func decodeProvenance(r *codec.Reader) workspace.Provenance {
 	}
 	return provenance
 }
+
+// GetPointProvenance returns the provenance of a point read, with the position of its row.
+func (r *ReadResult) GetPointProvenance() *workspace.Provenance {
+	provenance := r.Provenance
+	provenance.Version = r.Position
+	return &provenance
+}

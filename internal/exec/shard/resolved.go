@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -19,9 +20,13 @@ import (
 func (e *Engine) planResolved(t *transaction) bool {
 	assignments := codec.NewReader(t.record.Program)
 	for i := range t.keys {
-		if t.record.Footprint.Keys[i].Mode == txn.Write {
-			t.keys[i].wasAbsent = txn.DecodeAssignment(&assignments).WasAbsent
+		if t.record.Footprint.Keys[i].Mode != txn.Write {
+			continue
 		}
+		t.keys[i].assignmentOffset = uint32(len(t.record.Program) - len(assignments.GetRemaining()))
+		assignment := txn.DecodeAssignment(&assignments)
+		// At home, only storage has the personal values of the superseded row.
+		t.keys[i].hasLoggedInput = assignment.WasAbsent || assignment.Undo != nil && !t.record.Homes.Contains(e.region)
 	}
 	return slices.ContainsFunc(t.record.Buckets, func(bucket txn.Bucket) bool { return e.Topology.GetBucketOwner(e.Self, bucket) == e.Self })
 }
@@ -35,9 +40,21 @@ func (e *Engine) evaluateRecord(t *transaction, replay *workspace.Replay, global
 }
 
 // loadInput is load for a declared key that no lower transaction covers with a pending span.
-func (s *versionStore) loadInput(key txn.Key, state *keyState) (*versionlog.Entry, error) {
-	if state.wasAbsent && s.log.Find(key, state.hash) == nil {
+func (s *versionStore) loadInput(key txn.Key, state *keyState, assignments []byte) (*versionlog.Entry, error) {
+	if !state.hasLoggedInput {
+		return s.load(key, state.hash)
+	}
+	if newest := s.log.Find(key, state.hash); newest != nil {
+		return newest, nil
+	}
+	r := codec.NewReader(assignments[state.assignmentOffset:])
+	assignment := txn.DecodeAssignment(&r)
+	if assignment.WasAbsent {
 		return s.fill(key, state.hash, &storage.Version{}), nil
 	}
-	return s.load(key, state.hash)
+	position, previous, err := assignment.Undo.Restore(assignment.Row)
+	if err != nil {
+		return nil, fmt.Errorf("superseded row in a write set: %w", err)
+	}
+	return s.fill(key, state.hash, &storage.Version{Position: position, Row: previous}), nil
 }

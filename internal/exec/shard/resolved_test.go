@@ -80,3 +80,18 @@ func TestGuessReportsEachKindOfPendingWrite(t *testing.T) {
 	requirePending(txn.Span{Start: otherAccount}, workspace.KeyInput{})
 	requirePending(txn.NewPrefixSpan(otherAccount), workspace.KeyInput{})
 }
+
+func TestWriteSetSuppliesTheSupersededRowOfAnotherHome(t *testing.T) {
+	h := newHarness(t)
+	h.startAs(4)
+	snapshotTime, record := h.now, h.newRecord(step{Key: account, Row: buildBalance(5)})
+	previousPosition := txn.Position{Time: snapshotTime, TieBreak: 1}
+	writes := txn.WriteSet{Keys: record.Footprint.Keys}
+	txn.Assignment{Row: buildBalance(5), Undo: txn.NewUndo(previousPosition, buildBalance(100), buildBalance(5))}.Encode(&writes.Assignments)
+	h.seal(eu, record.BuildResolved(&writes, account.GetBucket()), nil)
+
+	h.requireBalance(5)
+	previous := h.read(account, snapshotTime)
+	require.Equal(t, buildBalance(100), previous.Rows[0].Row, "storage has no such row, so it was not read")
+	require.Equal(t, previousPosition, previous.Position)
+}

@@ -82,8 +82,9 @@ type keyState struct {
 	needsExact bool
 	// isMeasured is set once localSize counts the row.
 	isMeasured bool
-	// wasAbsent is txn.Assignment.WasAbsent.
-	wasAbsent bool
+	// hasLoggedInput is set if the txn.Assignment at assignmentOffset in the record's Program describes the key's input.
+	hasLoggedInput   bool
+	assignmentOffset uint32
 }
 
 // planTransaction prepares t, whose record is decoded, and reports whether this node owns any of its footprint.

@@ -60,7 +60,7 @@ func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
 	if len(page.Rows) > 0 {
 		value = page.Rows[0].Row
 	}
-	g.observations.AddPointRead(key, value, &page.Provenance)
+	g.observations.AddPointRead(key, value, page.GetPointProvenance())
 }
 
 // observeScanPage must get every page whose rows, or lack of rows, a scan uses.

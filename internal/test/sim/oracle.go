@@ -7,6 +7,7 @@ import (
 	"maps"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -126,6 +127,7 @@ func executeSerially(observer *logObserver) (*serialState, error) {
 			writes := txn.WriteSet{Keys: record.Footprint.Keys, Assignments: record.Program}
 			record = observer.submitted[record.ID]
 			_, err := workspace.VerifyWriteSet(record, state.loadInputs(record), state, bindProgram(record.Program), &writes)
+			err = errors.Join(err, state.checkUndoPositions(&writes))
 			if err != nil {
 				return nil, fmt.Errorf("serial execution of %s at %v: %w", record.Program, logged.position, err)
 			}
@@ -167,6 +169,22 @@ func (s *serialState) findAbortStatus(record *txn.Record) shard.Status {
 		return shard.StatusStaleGuess
 	}
 	return 0
+}
+
+// checkUndoPositions requires each Undo in writes to name the last write of its key.
+func (s *serialState) checkUndoPositions(writes *txn.WriteSet) error {
+	assignments := codec.NewReader(writes.Assignments)
+	for _, access := range writes.Keys {
+		if access.Mode != txn.Write {
+			continue
+		}
+		assignment, versions := txn.DecodeAssignment(&assignments), s.versions[string(access.Key)]
+		position, _, _ := assignment.Undo.Restore(assignment.Row)
+		if assignment.Undo != nil && (len(versions) == 0 || versions[len(versions)-1].position != position) {
+			return fmt.Errorf("the write set supersedes a version of key %x at %v, which is not its last", access.Key, position)
+		}
+	}
+	return nil
 }
 
 func (s *serialState) loadInputs(record *txn.Record) *workspace.Inputs {

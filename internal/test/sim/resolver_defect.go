@@ -10,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/resolver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
@@ -46,12 +45,12 @@ const (
 	ResolveCopiedReference
 )
 
-// getProvenance plants IgnorePendingWrites.
-func (s *simulation) getProvenance(page *shard.ReadResult) *workspace.Provenance {
+// filterProvenance plants IgnorePendingWrites.
+func (s *simulation) filterProvenance(provenance *workspace.Provenance) *workspace.Provenance {
 	if s.options.Defect == IgnorePendingWrites {
-		return &workspace.Provenance{Frontier: page.Provenance.Frontier}
+		return &workspace.Provenance{Frontier: provenance.Frontier}
 	}
-	return &page.Provenance
+	return provenance
 }
 
 // plantRecordDefect plants ResolveCopiedReference: the first reference that record reads counts as its own.

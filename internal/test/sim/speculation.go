@@ -37,7 +37,7 @@ func (g *guessSource) Get(key txn.Key, flags kv.Flags) (found row.Row, err error
 		if len(page.Rows) > 0 {
 			found = page.Rows[0].Row
 		}
-		g.observations.AddPointRead(key, found, g.simulation.getProvenance(page))
+		g.observations.AddPointRead(key, found, g.simulation.filterProvenance(page.GetPointProvenance()))
 	})
 	return found, err
 }
@@ -51,7 +51,7 @@ func (g *guessSource) Scan(span txn.Span, flags kv.Flags, visit workspace.Visito
 
 func (g *guessSource) scanZone(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
 	versions, err := g.simulation.readZone(g.node, shard.ReadRequest{Span: span, Mode: shard.ReadGuessing}, func(page *shard.ReadResult) {
-		g.observations.AddScanPage(g.simulation.getProvenance(page))
+		g.observations.AddScanPage(g.simulation.filterProvenance(&page.Provenance))
 	})
 	if err != nil {
 		return err
