@@ -65,13 +65,13 @@ func (s *Sequencer) takeRecords(now txn.Time, seal txn.Seal) []*submission {
 	var accepted []*submission
 	batchBytes, takenCount := 0, 0
 	for _, item := range leader.ready {
-		if batchBytes > 0 && batchBytes+item.computeCost() > maxBatchBytes {
+		if batchBytes > 0 && batchBytes+item.measureEntry() > maxBatchBytes {
 			break
 		}
 		takenCount++
 		switch verdict := s.classifyRecord(now, seal, &item.header); {
 		case verdict == verdictAccept:
-			accepted, batchBytes = append(accepted, item), batchBytes+item.computeCost()
+			accepted, batchBytes = append(accepted, item), batchBytes+item.measureEntry()
 			leader.queueBytes -= item.computeCost()
 		case verdict == verdictHold && len(leader.held) < maxHeldCount:
 			token := item.header.Position

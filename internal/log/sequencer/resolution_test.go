@@ -1,12 +1,17 @@
 package sequencer
 
 import (
+	"cmp"
+	"math/rand/v2"
 	"testing"
 	"time"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
+	"github.com/domicile-db/domicile/internal/log/feed"
 )
 
 var accountWrite = txn.Footprint{Keys: []txn.KeyAccess{{Key: txn.NewKey(0, 1).AppendInt(1), Mode: txn.Write}}}
@@ -64,5 +69,47 @@ func TestFragmentConflictsWithReadsBelowItsPosition(t *testing.T) {
 		require.Equal(t, []bool{false}, l.sealRecords())
 		l.submitUpdate(3, l.tail.Seal)
 		require.Equal(t, []bool{true}, l.sealRecords())
+	}
+}
+
+// discardingLog commits each batch at once.
+type discardingLog struct{ sequencer *Sequencer }
+
+func (discardingLog) CanAppend(int) bool      { return true }
+func (discardingLog) IsHandoverPending() bool { return false }
+
+func (l discardingLog) Append(batches []feed.EncodedBatch) error {
+	batch, err := txn.DecodeBatch(batches[0].Public)
+	return cmp.Or(err, l.sequencer.ObserveCommit(&batch))
+}
+
+// BenchmarkSequenceRecord measures a leader, without Raft, at 250,000 records a simulated second that update four keys each.
+func BenchmarkSequenceRecord(b *testing.B) {
+	const recordsPerBatch, batchInterval = 2500, 10 * time.Millisecond
+	s, now := New(Config{Self: 1, Topology: placement.NewUniformTopology([]string{"eu"}, 1, 1)}), startTime
+	s.StartLeading(now, discardingLog{s}, batchlog.Tail{})
+	random, records, resolutions := rand.New(rand.NewPCG(1, 0)), make([][]byte, recordsPerBatch), make([]txn.Resolution, recordsPerBatch)
+	for serial := 0; serial < b.N; serial += recordsPerBatch {
+		b.StopTimer()
+		for i := range records {
+			record := txn.Record{Program: make([]byte, 120), Header: txn.Header{
+				ID: txn.ID{Origin: localNode, Serial: uint64(serial + i)}, Expiry: now.Add(3 * time.Second), Homes: txn.NewHomeSet(0),
+			}}
+			for relation := range txn.RelationID(4) {
+				record.Footprint.Keys = append(record.Footprint.Keys, txn.KeyAccess{Key: txn.NewKey(0, relation).AppendInt(random.Int64N(10_000_000)), Mode: txn.Write})
+			}
+			record.Buckets = record.Footprint.CollectBuckets()
+			resolved := record.BuildResolved(&txn.WriteSet{Keys: record.Footprint.Keys, Assignments: record.Program}, 0)
+			records[i] = record.Encode()
+			resolutions[i] = txn.Resolution{Record: resolved.Encode(), ReadSet: (&txn.ReadSet{Frontier: s.committedSeal, Reads: record.Footprint}).Encode()}
+		}
+		b.StartTimer()
+		var err error
+		for i := range records {
+			err = cmp.Or(err, s.SubmitResolvable(localNode, records[i], nil, resolutions[i]))
+		}
+		now = now.Add(batchInterval)
+		require.NoError(b, cmp.Or(err, s.Tick(now)))
+		require.Zero(b, s.leader.queueBytes, "one batch must hold the records of its interval")
 	}
 }

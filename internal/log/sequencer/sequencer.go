@@ -51,6 +51,12 @@ func (item *submission) computeCost() int {
 	return recordOverheadBytes + len(item.record) + len(item.personal) + item.resolution.GetByteCount()
 }
 
+// measureEntry returns an upper bound on what item adds to a batch, which holds only one of its two records.
+func (item *submission) measureEntry() int {
+	const framingBytes = 16
+	return framingBytes + max(len(item.record), len(item.resolution.Record)) + len(item.personal)
+}
+
 // leaderState is what a leader knows beyond the committed log. It ends with the leadership.
 type leaderState struct {
 	log batchlog.Appender
