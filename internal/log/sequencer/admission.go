@@ -102,35 +102,3 @@ func (leader *leaderState) dropRecord(item *submission) {
 	leader.queueBytes -= item.computeCost()
 	delete(leader.uncommittedIDs, item.header.ID)
 }
-
-// idSet remembers IDs until their expiry. An ID may stay for up to txn.MaxRecordLifetime longer,
-// because they are removed in order of insertion.
-type idSet struct {
-	members map[txn.ID]struct{}
-	queue   []expiringID
-}
-
-type expiringID struct {
-	id     txn.ID
-	expiry txn.Time
-}
-
-func (set *idSet) add(id txn.ID, expiry txn.Time) {
-	if set.members == nil {
-		set.members = map[txn.ID]struct{}{}
-	}
-	set.members[id] = struct{}{}
-	set.queue = append(set.queue, expiringID{id: id, expiry: expiry})
-}
-
-func (set *idSet) contains(id txn.ID) bool {
-	_, isMember := set.members[id]
-	return isMember
-}
-
-func (set *idSet) removeExpired(horizon txn.Time) {
-	for len(set.queue) > 0 && set.queue[0].expiry < horizon {
-		delete(set.members, set.queue[0].id)
-		set.queue = set.queue[1:]
-	}
-}
