@@ -1,6 +1,12 @@
 package resolver
 
-import "unsafe"
+import (
+	"unsafe"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
 
 // markKind distinguishes the marks of one hash.
 type markKind uint32
@@ -30,6 +36,8 @@ type markTable struct {
 	// sets is nil until the first mark, so an idle home takes no memory.
 	sets     []markSet
 	setCount uint64
+	// prefetchSum keeps the compiler from removing the loads of prefetchKeys.
+	prefetchSum batchNumber
 }
 
 func newMarkTable(byteCount int) markTable {
@@ -38,6 +46,22 @@ func newMarkTable(byteCount int) markTable {
 
 func (t *markTable) locateMark(hash uint64, kind markKind) (set *markSet, tag uint32) {
 	return &t.sets[(hash>>32)*t.setCount>>32], uint32(hash)*uint32(markKindCount) + uint32(kind)
+}
+
+// prefetchKeys loads the sets of the first keys together, so that their cache misses overlap.
+func (t *markTable) prefetchKeys(keys []txn.KeyAccess) {
+	if t.sets == nil {
+		return
+	}
+	var hashes [8]uint64
+	count := min(len(keys), len(hashes))
+	for i := range count {
+		hashes[i] = xxhash.Sum64(keys[i].Key)
+	}
+	for _, hash := range hashes[:count] {
+		set, _ := t.locateMark(hash, keyAssigned)
+		t.prefetchSum += set.evicted
+	}
 }
 
 // setMark takes batches in ascending order.

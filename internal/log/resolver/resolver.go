@@ -178,6 +178,7 @@ func (r *Resolver) ValidateReads(encoded []byte) bool {
 	if !isKnown {
 		return len(reads.Keys)+len(reads.Spans) == 0
 	}
+	r.marks.prefetchKeys(reads.Keys)
 	for i := range reads.Keys {
 		if !r.isKeyCurrent(&reads.Keys[i], seen, len(reads.Keys) <= maxExactKeyCount) {
 			return false
