@@ -27,7 +27,8 @@ func TestResolvedRecordsMatchSerialExecution(t *testing.T) {
 
 func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 	t.Parallel()
-	const wrongWriteSet = "write set"
+	// A stale read may change the writes of a record, or only its results.
+	const wrongWriteSet = "write set|IsResolved:true}, and serial execution gives"
 	for name, test := range map[string]struct {
 		defect   sim.Defect
 		expected string
@@ -37,13 +38,13 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"IgnoreReplayedWrites":    {sim.IgnoreReplayedWrites, wrongWriteSet},
 		"ForgetFragments":         {sim.ForgetFragments, wrongWriteSet},
 		"IgnoreFloor":             {sim.IgnoreFloor, wrongWriteSet},
-		"IgnoreEra":               {sim.IgnoreEra, "write set|serial execution gives"},
-		"IgnoreRanges":            {sim.IgnoreRanges, "write set|serial execution gives"},
+		"IgnoreEra":               {sim.IgnoreEra, wrongWriteSet},
+		"IgnoreRanges":            {sim.IgnoreRanges, wrongWriteSet},
 		"SkipResultCheck":         {sim.SkipResultCheck, "does not commit"},
 		"AssumeAbsence":           {sim.AssumeAbsence, "does not commit"},
 		"ResolveFailedRun":        {sim.ResolveFailedRun, "does not commit"},
 		"SkipStatusOwner":         {sim.SkipStatusOwner, "status of record"},
-		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, wrongWriteSet},
+		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, "write set|diverged"},
 		"ResolveCopiedReference":  {sim.ResolveCopiedReference, "has the values"},
 	} {
 		t.Run(name, func(t *testing.T) {
