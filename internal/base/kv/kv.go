@@ -31,6 +31,9 @@ const (
 	// ExpectAbsent says that the transaction fails if the row exists. Reconnaissance may then guess that
 	// it does not, without reading it. It applies to Get only.
 	ExpectAbsent
+	// DeclareOnly says that the caller has read the row before and ignores the result, which may then be nil. It
+	// applies to Get only.
+	DeclareOnly
 )
 
 // Store is one transaction's view of the data, its own writes included. Keys and rows are immutable
@@ -82,6 +85,10 @@ type Prefetcher interface {
 	// AnnounceLookups applies to the next Scan.
 	AnnounceLookups(lookups Lookups)
 }
+
+// Preview is implemented by a Store that runs statements only to learn their keys, and lacks some rows. A missing parent
+// row is then no error, so that the other foreign keys are looked up too.
+type Preview interface{ MarkPreview() }
 
 // Lookups says that the visitor of a Scan will call Get with Flags, and with the key that BuildKey gives for
 // each row. The zero value announces nothing.

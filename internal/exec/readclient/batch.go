@@ -55,6 +55,10 @@ func (c *Client) flushLocked() {
 	for _, batch := range c.batches {
 		c.outgoing = append(c.outgoing, message.Message{To: batch.node, Kind: message.ReadRequest, Public: batch.requests})
 	}
+	c.sentBatchCount.Add(uint64(len(c.batches)))
 	clear(c.batches)
 	c.batches = c.batches[:0]
 }
+
+// GetSentBatchCount returns the number of messages that have carried reads.
+func (c *Client) GetSentBatchCount() uint64 { return c.sentBatchCount.Load() }

@@ -31,7 +31,8 @@ type Client struct {
 	send     message.Sender
 
 	// lastRound is the number of the newest read index round. It is raised under mutex.
-	lastRound atomic.Uint64
+	lastRound      atomic.Uint64
+	sentBatchCount atomic.Uint64
 
 	mutex sync.Mutex
 	// outgoing is sent once mutex is released, because a message to this node may be answered inside send.

@@ -112,9 +112,13 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	if time.Since(t.startedAt) > shard.MaxSnapshotAge {
 		return nil, newSnapshotTooOldError()
 	}
-	defer func() { s.observe(t.source.newest) }()
+	defer func() {
+		s.observe(t.source.newest)
+		t.source.finishCalls()
+	}()
 	results := make([]*sql.Result, 0, len(calls))
-	for _, call := range calls {
+	for i, call := range calls {
+		t.source.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(t.source.era), calls: calls[i:]}
 		result, err := s.runClientCall(t, call)
 		if err == nil {
 			// A value that an earlier statement computed is in no row that this one has read.

@@ -49,6 +49,16 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 	return err
 }
 
+// sendSpeculativeReads is that of the session, and counts toward the cost of a preview.
+func (src *source) sendSpeculativeReads(reads []speculativeRead) error {
+	if src.preview != nil && len(reads) > 0 {
+		if err := src.preview.addCost(roundTripCost + len(reads)); err != nil {
+			return err
+		}
+	}
+	return src.session.sendSpeculativeReads(reads)
+}
+
 // prefetchFirstPages fills the cursors of the other nodes together.
 func (src *source) prefetchFirstPages(cursors []scanCursor) error {
 	var reads []speculativeRead
@@ -58,7 +68,7 @@ func (src *source) prefetchFirstPages(cursors []scanCursor) error {
 			reads, targets = append(reads, speculativeRead{owner: cursor.owner, request: cursor.request}), append(targets, cursor)
 		}
 	}
-	if err := src.session.sendSpeculativeReads(reads); err != nil {
+	if err := src.sendSpeculativeReads(reads); err != nil {
 		return err
 	}
 	for i := range reads {
@@ -96,7 +106,7 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []storage.KeyVersion
 			reads = append(reads, speculativeRead{owner: owner, request: request})
 		}
 	}
-	if err := src.session.sendSpeculativeReads(reads); err != nil {
+	if err := src.sendSpeculativeReads(reads); err != nil {
 		return err
 	}
 	if src.prefetched == nil {

@@ -95,6 +95,7 @@ func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 		if err != nil {
 			return results, err
 		}
+		src.running = runningCalls{transaction: t.sql, catalog: src.era.catalog, calls: calls[i:]}
 		result, err := t.sql.Run(src.era.catalog, store, bound, mode)
 		if err == nil {
 			err = t.sql.Reveal(result, store.Resolve)

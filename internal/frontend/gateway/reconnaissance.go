@@ -88,6 +88,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 			continue
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
+		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(era), calls: t.calls[i:], bound: t.bound[i:]}
 		var guessedResult *sql.Result
 		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
 		if failure == nil && !t.isInteractive {

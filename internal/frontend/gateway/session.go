@@ -62,6 +62,8 @@ type session struct {
 	outcomes       mailbox[shard.Outcome]
 	onReadWakeup   func()
 	checkInterrupt func() error
+	// pollCount counts the calls of pollInterrupt during the call in progress.
+	pollCount int
 
 	// onTransactionStatus is fetchTransactionStatus, bound once.
 	onTransactionStatus func(id string) (string, error)
@@ -72,13 +74,14 @@ func newSession(g *Gateway, settings *Settings) *session {
 	s.readIndexes, s.readResults, s.outcomes = newMailbox[readclient.ReadIndex](s), newMailbox[shard.ReadResult](s), newMailbox[shard.Outcome](s)
 	s.onReadWakeup = func() { s.readResults.put(shard.ReadResult{}) }
 	s.onFunctionCall = s.runFunction
-	s.checkInterrupt, s.onTransactionStatus = s.checkDeadline, s.fetchTransactionStatus
+	s.checkInterrupt, s.onTransactionStatus = s.pollInterrupt, s.fetchTransactionStatus
 	return s
 }
 
 // startCall starts the timeout of one call from the protocol layer.
 func (s *session) startCall() {
 	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
+	s.pollCount = 0
 	if s.isCanceled.Swap(false) {
 		select {
 		case <-s.canceled:

@@ -43,6 +43,9 @@ type source struct {
 	// personal value outlasts its statement there.
 	nextLookups kv.Lookups
 	prefetched  map[string]*speculativeRead
+	readAheadState
+	// preview is nil unless the source belongs to one.
+	preview *preview
 }
 
 // newRequest returns the request for span, once the snapshot is valid for its home.
@@ -85,6 +88,9 @@ func (src *source) examineGlobal(key txn.Key) error {
 
 // Get implements workspace.Source.
 func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if flags&kv.DeclareOnly != 0 {
+		return nil, nil
+	}
 	if key.GetHome() == txn.Global {
 		if err := src.examineGlobal(key); err != nil {
 			return nil, err
@@ -94,6 +100,10 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	request, err := src.newRequest(txn.Span{Start: key}, flags)
 	if err != nil {
 		return nil, err
+	}
+	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(&request) {
+		// An observation is better than an assumption.
+		flags &^= kv.ExpectAbsent
 	}
 	found, isKnown := src.guesses.find(&request, flags)
 	if !isKnown {
@@ -229,8 +239,20 @@ func (src *source) fillCursor(cursor *scanCursor) error {
 	return nil
 }
 
-// readPage asks owner until it serves request, or until waiting longer is pointless.
+// readPage returns the page that owner serves for request.
 func (src *source) readPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
+	switch {
+	case src.preview != nil:
+		return src.preview.readPage(owner, request)
+	case owner != src.session.gateway.Self && src.running.transaction != nil && isFirstPage(request):
+		return src.readRemotePage(owner, request)
+	default:
+		return src.awaitPage(owner, request)
+	}
+}
+
+// awaitPage asks owner until it serves request, or until waiting longer is pointless.
+func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	s, g := src.session, src.session.gateway
 	home := request.Span.Start.GetHome()
 	if home != g.region && request.Mode == shard.ReadWaiting {

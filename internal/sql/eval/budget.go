@@ -23,8 +23,8 @@ const (
 // memoryReportBytes is the growth of Budget.MemoryBytes between two calls of kv.Store.ReportMemory.
 const memoryReportBytes = 64 << 10
 
-// interruptInterval is the number of steps between two polls of Context.Interrupt.
-const interruptInterval = 1024
+// InterruptInterval is the number of steps between two polls of Context.Interrupt.
+const InterruptInterval = 1024
 
 // Budget is what a transaction has used of its limits. In a sequenced transaction every count is a
 // function of public data, so all replicas fail at the same step.
@@ -57,7 +57,7 @@ func (b *Budget) LimitReplay(stepExponent uint8) {
 
 // ChargeStep counts one statement, loop iteration or intermediate row, and polls Interrupt.
 func (c *Context) ChargeStep() error {
-	if c.StepCount++; c.StepCount%interruptInterval != 0 {
+	if c.StepCount++; c.StepCount%InterruptInterval != 0 {
 		return nil
 	}
 	return c.checkSteps()
@@ -67,7 +67,7 @@ func (c *Context) ChargeStep() error {
 func (c *Context) ChargeSteps(count int) error {
 	previousCount := c.StepCount
 	c.StepCount += count
-	if c.StepCount/interruptInterval == previousCount/interruptInterval {
+	if c.StepCount/InterruptInterval == previousCount/InterruptInterval {
 		return nil
 	}
 	return c.checkSteps()
@@ -77,7 +77,7 @@ func (c *Context) checkSteps() error {
 	if c.ReplayLimitExponent != 0 && c.StepCount>>c.ReplayLimitExponent != 0 {
 		return kv.ErrStaleGuess
 	}
-	if c.StepCount-c.StepCount%interruptInterval > MaxStepCount && c.Mode != ReadOnly {
+	if c.StepCount-c.StepCount%InterruptInterval > MaxStepCount && c.Mode != ReadOnly {
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "write transaction exceeds the limit of %d steps", MaxStepCount)
 	}
 	if c.Interrupt != nil {

@@ -49,6 +49,8 @@ type Oracle struct {
 	bound    []definition
 	memo     map[string]*memoEntry
 	used     []*memoEntry // in order of first use since Restart
+	// inherited is the memo of the Oracle that this is a Fork of.
+	inherited map[string]*memoEntry
 
 	isMixed         map[txn.Reference]bool
 	comparisonError error
@@ -200,7 +202,11 @@ func (c *Context) findOutcome(site Site, inputs []value.Value, run func() (Outco
 	}
 	if entry == nil {
 		var err error
-		if entry, err = c.runComputation(run); err != nil {
+		entry = o.copyInherited(key)
+		if entry == nil {
+			entry, err = c.runComputation(run)
+		}
+		if err != nil {
 			return nil, err
 		}
 		if o.memo == nil {

@@ -164,6 +164,9 @@ func (c pendingCheck) requireParent(ctx *eval.Context) error {
 	if exists, err := f.hasParent(ctx, c.keyValues); exists || err != nil {
 		return err
 	}
+	if _, isPreview := ctx.Store.(kv.Preview); isPreview {
+		return nil
+	}
 	// A function that the statement called may have deleted the row or changed its reference since.
 	encoded, err := getRow(ctx, c.childKey, 0)
 	if encoded == nil || err != nil || !f.isReferencing(f.child.decodeAll(ctx, Stored{c.childKey, encoded}), c.keyValues) {

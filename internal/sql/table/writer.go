@@ -180,8 +180,12 @@ func (w *Writer) checkColumns(old Stored, values []value.Value, assigned columnS
 // Writing over that change would lose it, and would leave its index entries behind. Reconnaissance
 // does not read a snapshot, so it leaves this error to the replay.
 func (w *Writer) checkUnmodified(old Stored, verb string) error {
+	if w.ctx.Mode == eval.Reconnaissance {
+		_, err := w.ctx.Store.Get(old.Key, kv.ForWrite|kv.DeclareOnly)
+		return err
+	}
 	current, err := w.ctx.Store.Get(old.Key, kv.ForWrite)
-	if err != nil || bytes.Equal(current, old.Row) || w.ctx.Mode == eval.Reconnaissance {
+	if err != nil || bytes.Equal(current, old.Row) {
 		return err
 	}
 	return sqlerr.New(sqlerr.TriggeredDataChangeViolation, "tuple to be %s was already modified by an operation triggered by the current command", verb)

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"bytes"
+
+	"github.com/domicile-db/domicile/internal/base/memory"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+const (
+	maxCachedPageBytes = 32 << 20
+	// pageOverheadBytes approximates the memory of a speculativeRead and of its map entry.
+	pageOverheadBytes = 384
+)
+
+// pageCache holds the first pages that other nodes have served during one execution of a client's request. So no
+// personal value outlasts its request here. The zero value is empty.
+type pageCache struct {
+	reads     map[pageKey]*speculativeRead
+	byteCount int
+}
+
+type pageKey struct {
+	start  string
+	isScan bool
+}
+
+func getPageKey(request *shard.ReadRequest) pageKey {
+	return pageKey{start: string(request.Span.Start), isScan: request.Span.End != nil}
+}
+
+// find returns the answer to request, or nil. It may have personal values that request does not ask for.
+func (c *pageCache) find(request *shard.ReadRequest) *shard.ReadResult {
+	read := c.reads[getPageKey(request)]
+	if read == nil {
+		return nil
+	}
+	sent := &read.request
+	if !bytes.Equal(sent.Span.End, request.Span.End) || sent.IsReverse != request.IsReverse || sent.Position != request.Position ||
+		sent.Barrier.Less(request.Barrier) || request.WithPersonal && !sent.WithPersonal {
+		return nil
+	}
+	return &read.page
+}
+
+func (c *pageCache) isAbsent(request *shard.ReadRequest) bool {
+	page := c.find(request)
+	return page != nil && len(page.Rows) == 0
+}
+
+// add keeps read if it was served. It returns false if there is no memory to spare for it.
+func (c *pageCache) add(account *memory.Account, read *speculativeRead) bool {
+	if read.page.Status != shard.ReadServed {
+		return true
+	}
+	span := read.request.Span
+	byteCount := pageOverheadBytes + 2*len(span.Start) + len(span.End)
+	for i := range read.page.Rows {
+		found := &read.page.Rows[i]
+		byteCount += entryOverheadBytes + len(found.Key) + len(found.Row) + len(found.Personal)
+	}
+	if c.byteCount+byteCount > maxCachedPageBytes || !account.TryGrowOptional(byteCount) {
+		return false
+	}
+	if c.reads == nil {
+		c.reads = map[pageKey]*speculativeRead{}
+	}
+	c.reads[getPageKey(&read.request)] = read
+	c.byteCount += byteCount
+	return true
+}
+
+func (c *pageCache) release(account *memory.Account) {
+	_ = account.Grow(-c.byteCount)
+	*c = pageCache{}
+}

@@ -1,0 +1,127 @@
+package gateway
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+const (
+	// minMissCount is the round trips, one after another, from which an execution reads ahead.
+	minMissCount = 4
+	// windowFactor bounds the reads ahead as a multiple of the reads so far, and so the waste if a LIMIT ends the
+	// execution. minWindow applies at its start.
+	windowFactor, minWindow = 8, 32
+	maxWindow               = maxCachedPageBytes / 2 / pageOverheadBytes
+	// One round trip reads ahead at most maxRoundReadCount pages, and about maxRoundBytes.
+	maxRoundReadCount, maxRoundBytes = 1024, 4 << 20
+)
+
+// runningCalls is the call that a source is reading for, and those that follow it in the client's request.
+type runningCalls struct {
+	transaction *sql.Transaction
+	catalog     *catalog.Catalog
+	calls       []Call
+	// bound is nil or parallel to calls, and may have nil elements.
+	bound []*sql.Call
+}
+
+// readAheadState is what a source needs to read many rows of other nodes in few round trips.
+type readAheadState struct {
+	// running is zero if the source does not read ahead.
+	running runningCalls
+	pages   pageCache
+	// remoteReadCount counts the first pages needed from other nodes. If pages lacks one, and the count has reached
+	// nextPreviewAt, a preview runs.
+	remoteReadCount, nextPreviewAt, previewCount int
+}
+
+func isFirstPage(request *shard.ReadRequest) bool { return request.Limit == firstPageRowCount }
+
+// pollInterrupt implements sql.Environment.Interrupt.
+func (s *session) pollInterrupt() error {
+	s.pollCount++
+	return s.checkDeadline()
+}
+
+// finishCalls ends the execution of src.running.
+func (src *source) finishCalls() {
+	src.pages.release(&src.session.callMemory)
+	src.readAheadState = readAheadState{}
+}
+
+// readRemotePage is awaitPage for a first page of another node.
+func (src *source) readRemotePage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
+	src.remoteReadCount++
+	cached := src.pages.find(request)
+	if cached == nil && src.isPreviewDue() {
+		if err := src.readAhead(owner, request); err != nil {
+			return shard.ReadResult{}, err
+		}
+		cached = src.pages.find(request)
+	}
+	if cached != nil {
+		src.newest = txn.MaxPosition(src.newest, cached.Position)
+		return *cached, nil
+	}
+	page, err := src.awaitPage(owner, request)
+	if err == nil {
+		// The keys that a preview finds may depend on this page.
+		src.pages.add(&src.session.callMemory, &speculativeRead{request: *request, page: page})
+	}
+	return page, err
+}
+
+func (r *readAheadState) isPreviewDue() bool {
+	if r.previewCount > 0 {
+		return r.remoteReadCount >= r.nextPreviewAt
+	}
+	// The reconnaissance of several statements asks at once for all keys that follow from its arguments.
+	bound := r.running.bound
+	return r.remoteReadCount >= minMissCount || len(bound) > 1 || len(bound) == 1 && bound[0].Prepared.CallsRoutine()
+}
+
+// readAhead fetches request into src.pages, with the reads that a preview finds behind it, if there are any.
+func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error {
+	s := src.session
+	// The preview first repeats the steps so far, such as the insertions that precede the checks of foreign keys.
+	window, stepCount := max(minWindow, windowFactor*src.remoteReadCount), s.pollCount*eval.InterruptInterval
+	reads, cost := src.runPreview(getPageKey(request), min(window+stepCount, maxWindow), window*roundTripCost+windowFactor*stepCount)
+	// Previews take no longer than the reads between them would one by one, and their number is logarithmic.
+	src.nextPreviewAt = src.remoteReadCount + max(1<<src.previewCount, (cost+len(reads))/roundTripCost)
+	src.previewCount++
+	if len(reads) == 0 {
+		src.nextPreviewAt += minMissCount
+		return nil
+	}
+	reads = slices.Insert(reads, 0, speculativeRead{owner: owner, request: *request})
+	if src.pages.byteCount > maxCachedPageBytes/2 {
+		src.pages.release(&s.callMemory)
+	}
+	for len(reads) > 0 {
+		count := min(len(reads), maxRoundReadCount, max(minWindow, maxRoundBytes*len(src.pages.reads)/max(src.pages.byteCount, 1)))
+		if err := src.sendSpeculativeReads(reads[:count]); err != nil {
+			return err
+		}
+		for i := range reads[:count] {
+			if src.snapshot == nil && slices.ContainsFunc(reads[i].page.Rows, hasPersonalValues) {
+				s.beginCopy()
+			}
+			if !src.pages.add(&s.callMemory, &reads[i]) {
+				return nil
+			}
+		}
+		reads = reads[count:]
+		if err := s.checkDeadline(); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func hasPersonalValues(found storage.KeyVersion) bool { return len(found.Personal) > 0 }

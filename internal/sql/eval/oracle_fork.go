@@ -1,0 +1,35 @@
+package eval
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// Fork returns an Oracle that has the outcomes of o, and whose use does not change o. Its DefineBound omits the values
+// of o, which FindBound has.
+func (o *Oracle) Fork() Oracle {
+	return Oracle{owner: o.owner, nextSlot: o.nextSlot, regionNames: o.regionNames, inherited: o.memo}
+}
+
+// copyInherited returns a copy of the inherited entry with key, or nil.
+func (o *Oracle) copyInherited(key []byte) *memoEntry {
+	original := o.inherited[string(key)]
+	if original == nil {
+		return nil
+	}
+	entry := *original
+	return &entry
+}
+
+// FindBound returns the value of a reference that Bind has returned.
+func (o *Oracle) FindBound(reference txn.Reference) ([]byte, bool) {
+	index, isFound := slices.BinarySearchFunc(o.bound, reference.Slot&^referenceTextSlotBit, func(bound definition, slot uint32) int {
+		return cmp.Compare(bound.reference.Slot&^referenceTextSlotBit, slot)
+	})
+	if !isFound || o.bound[index].reference != reference {
+		return nil, false
+	}
+	return o.bound[index].personal, true
+}
