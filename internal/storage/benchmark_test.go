@@ -2,9 +2,11 @@ package storage
 
 import (
 	"math/rand/v2"
+	"runtime"
 	"testing"
 
 	"github.com/stretchr/testify/require"
+	"golang.org/x/sys/unix"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -39,9 +41,21 @@ func newBenchmarkCheckpoint(random *rand.Rand, indexes []int) Checkpoint {
 	return checkpoint
 }
 
-// BenchmarkStore runs on the real file system, with the default caches.
+// readThreadTime returns the CPU time of the calling thread, which other load on the machine disturbs less than wall time.
+func readThreadTime(b *testing.B) int64 {
+	var now unix.Timespec
+	require.NoError(b, unix.ClockGettime(unix.CLOCK_THREAD_CPUTIME_ID, &now))
+	return now.Nano()
+}
+
+// BenchmarkStore runs on the real file system, with caches that hold all rows or a tenth of them.
 func BenchmarkStore(b *testing.B) {
-	store, err := Open(Options{Directory: b.TempDir()})
+	b.Run("LargeCache", func(b *testing.B) { measureStore(b, 1<<30) })
+	b.Run("SmallCache", func(b *testing.B) { measureStore(b, 20<<20) })
+}
+
+func measureStore(b *testing.B, cacheBytes int64) {
+	store, err := Open(Options{Directory: b.TempDir(), CacheBytes: cacheBytes})
 	require.NoError(b, err)
 	defer func() { require.NoError(b, store.Close()) }()
 	random := rand.New(rand.NewPCG(1, 1))
@@ -52,17 +66,23 @@ func BenchmarkStore(b *testing.B) {
 	measureReads := func(name string, indexCount int, read func(txn.Key) error) {
 		b.Run(name, func(b *testing.B) {
 			b.ReportAllocs()
+			runtime.LockOSThread()
+			defer runtime.UnlockOSThread()
+			startTime := readThreadTime(b)
 			for b.Loop() {
 				if err := read(newBenchmarkKey(indexes[random.IntN(indexCount)])); err != nil {
 					b.Fatal(err)
 				}
 			}
+			b.ReportMetric(float64(readThreadTime(b)-startTime)/float64(b.N), "cpu-ns/op")
 		})
 	}
-	measureReads("Get", benchmarkRowCount, func(key txn.Key) error {
-		_, err := store.Get(key)
-		return err
-	})
+	for _, name := range []string{"FirstGet", "Get"} {
+		measureReads(name, benchmarkRowCount, func(key txn.Key) error {
+			_, err := store.Get(key)
+			return err
+		})
+	}
 	measureReads("GetAbsent", benchmarkRowCount, func(key txn.Key) error {
 		_, err := store.Get(key.AppendNull())
 		return err
