@@ -6,12 +6,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-const (
-	// maxGrownBytes bounds the entries that replace one page in one Apply, so that a bulk load does not evict the working set.
-	maxGrownBytes = 16 * pageBytes
-	// maxUnpublishedPageCount bounds the replaced pages that the published index keeps in memory.
-	maxUnpublishedPageCount = 64
-)
+// maxGrownBytes bounds the entries that replace one page in one Apply, so that a bulk load does not evict the working set.
+const maxGrownBytes = 16 * pageBytes
 
 // Writes is changes of distinct keys, in key order. An empty value deletes its key.
 type Writes interface {
@@ -21,16 +17,17 @@ type Writes interface {
 
 // Apply updates the pages with writes, which every new read of the source already sees.
 func (c *Cache) Apply(writes Writes) {
-	c.generation.Add(1)
 	// A page that enters the index from here on was loaded in the new generation, and so has the writes.
-	pages := c.refreshIndex()
-	defer c.refreshIndex()
+	c.mutex.Lock()
+	c.generation.Add(1)
+	c.mutex.Unlock()
+
 	var replacements []*page
-	for first, replacedCount := 0, 0; first < writes.GetEntryCount(); {
+	for first := 0; first < writes.GetEntryCount(); {
 		key, _ := writes.GetEntry(first)
-		old := pages.findPage(key, false)
+		old := c.index.findPage(key, false)
 		if old == nil {
-			next := pages.findNext(key)
+			next := c.index.findNext(key)
 			if next == nil {
 				return
 			}
@@ -40,19 +37,8 @@ func (c *Cache) Apply(writes Writes) {
 		end := skipWrites(writes, first, old.span.End)
 		replacements = mergeWrites(replacements[:0], old, writes, first, end)
 		c.replacePage(old, replacements)
-		first, replacedCount = end, replacedCount+1
-		if replacedCount%maxUnpublishedPageCount == 0 {
-			pages = c.refreshIndex()
-		}
+		first = end
 	}
-}
-
-// refreshIndex publishes the index and returns the published copy.
-func (c *Cache) refreshIndex() *pageIndex {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
-	c.publishIndex()
-	return c.published.Load()
 }
 
 // skipWrites returns the first index from index on whose key is at least limit.

@@ -32,16 +32,14 @@ type Source interface {
 type Cache struct {
 	source        Source
 	capacityBytes int
-	// published is the copy of index that readers use.
-	published atomic.Pointer[pageIndex]
+	index         pageIndex
 	// generation counts the calls of Apply and Clear. A page that was loaded across one may be outdated.
 	generation atomic.Uint64
 	byteCount  atomic.Int64
 	admission  admissionPolicy
 
-	// mutex guards index and clockHand, and the changes of published and byteCount.
+	// mutex guards clockHand, and the changes of index and byteCount.
 	mutex sync.Mutex
-	index pageIndex
 	// clockHand is the key at which the search for the next page to evict starts.
 	clockHand txn.Key
 }
@@ -59,11 +57,8 @@ func (c *Cache) Clear() {
 	defer c.mutex.Unlock()
 	c.generation.Add(1)
 	c.byteCount.Store(0)
-	c.index = newPageIndex()
-	c.publishIndex()
+	c.index.root.Store(nil)
 }
-
-func (c *Cache) publishIndex() { c.published.Store(&pageIndex{c.index.Copy()}) }
 
 // isCacheable reports whether span lies within the prefix span of one relation.
 func isCacheable(span txn.Span) bool {
@@ -73,7 +68,7 @@ func isCacheable(span txn.Span) bool {
 
 // usePage is findPage, and also protects the page from the next eviction.
 func (c *Cache) usePage(bound txn.Key, isReverse bool) *page {
-	found := c.published.Load().findPage(bound, isReverse)
+	found := c.index.findPage(bound, isReverse)
 	if found != nil {
 		c.admission.recordHit()
 		if !found.isReferenced.Load() {

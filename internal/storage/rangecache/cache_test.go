@@ -111,9 +111,9 @@ func collectScan(t *testing.T, source Source, span txn.Span, isReverse bool, lim
 func requireValidPages(t *testing.T, cache *Cache) {
 	var previousEnd txn.Key
 	byteCount := 0
-	for _, item := range cache.published.Load().Items() {
-		require.False(t, item.page.span.IsEmpty() || bytes.Compare(item.page.span.Start, previousEnd) < 0)
-		previousEnd, byteCount = item.page.span.End, byteCount+item.page.measureBytes()
+	for _, p := range listPages(&cache.index) {
+		require.False(t, p.span.IsEmpty() || bytes.Compare(p.span.Start, previousEnd) < 0)
+		previousEnd, byteCount = p.span.End, byteCount+p.measureBytes()
 	}
 	require.Equal(t, byteCount, int(cache.byteCount.Load()))
 	require.LessOrEqual(t, byteCount, cache.capacityBytes)
@@ -217,7 +217,7 @@ func TestDeletedHeadOfQueueIsOnePage(t *testing.T) {
 		require.EqualValues(t, newKey(head), collectScan(t, cache, relationSpan, false, 21)[0].key)
 		source.commitWrites(cache, buildEntries(head, head+20, nil))
 	}
-	require.Equal(t, 1, cache.index.Len())
+	require.Len(t, listPages(&cache.index), 1)
 	source.readCount.Store(0)
 	require.Empty(t, collectScan(t, cache, relationSpan, false, 1))
 	require.Zero(t, source.readCount.Load())

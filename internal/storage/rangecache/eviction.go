@@ -44,15 +44,15 @@ func (a *admissionPolicy) admitMiss(key txn.Key) bool {
 // insertPage adds p, in place of the page with the same start if there is one.
 func (c *Cache) insertPage(p *page) {
 	addedBytes := p.measureBytes()
-	replaced, isReplaced := c.index.Set(newIndexItem(p.span.Start, p))
-	if isReplaced {
-		addedBytes -= replaced.page.measureBytes()
+	replaced := c.index.setPage(p.span.Start, p)
+	if replaced != nil {
+		addedBytes -= replaced.measureBytes()
 	}
 	c.byteCount.Add(int64(addedBytes))
 }
 
 func (c *Cache) removePage(p *page) {
-	c.index.Delete(newIndexItem(p.span.Start, nil))
+	c.index.setPage(p.span.Start, nil)
 	c.byteCount.Add(-int64(p.measureBytes()))
 }
 

@@ -14,7 +14,7 @@ func (c *Cache) fillPage(key txn.Key) (*page, error) {
 		return nil, nil
 	}
 	generation := c.generation.Load()
-	gap := c.published.Load().findGap(key)
+	gap := c.index.findGap(key)
 	if bytes.Compare(key, gap.Start) < 0 {
 		return nil, nil // another reader has cached key
 	}
@@ -28,7 +28,6 @@ func (c *Cache) fillPage(key txn.Key) (*page, error) {
 	if generation == c.generation.Load() && !c.index.hasOverlap(loaded.span) {
 		c.insertPage(loaded)
 		c.evictExcess()
-		c.publishIndex()
 	}
 	return loaded, nil
 }

@@ -3,66 +3,180 @@ package rangecache
 import (
 	"bytes"
 	"encoding/binary"
-
-	"github.com/tidwall/btree"
+	"slices"
+	"sort"
+	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// indexItem is a page under the start of its span, or a search key without a page.
-type indexItem struct {
-	// high and low are the first bytes of key, zero-padded, which decide most comparisons without a cache miss.
-	high, low uint64
-	key       txn.Key
-	page      *page
-}
+const maxChunkLength = 64
 
-func newIndexItem(key txn.Key, p *page) indexItem {
+// keyPrefix is the first bytes of a key, zero-padded. It decides most comparisons without a cache miss.
+type keyPrefix struct{ high, low uint64 }
+
+func newKeyPrefix(key txn.Key) keyPrefix {
 	var start [16]byte
 	copy(start[:], key)
-	return indexItem{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), key, p}
+	return keyPrefix{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}
 }
 
-func isItemLess(x, y indexItem) bool {
-	if x.high != y.high {
-		return x.high < y.high
-	}
-	if x.low != y.low {
-		return x.low < y.low
-	}
-	return bytes.Compare(x.key, y.key) < 0
+func (p keyPrefix) isLess(other keyPrefix) bool {
+	return p.high < other.high || p.high == other.high && p.low < other.low
 }
 
-// pageIndex is an ordered set of pages with disjoint spans, none of which is empty.
-type pageIndex struct{ *btree.BTreeG[indexItem] }
+// countStarts returns the number of sorted keys below key, or at it if isInclusive. getStart returns one of those
+// keys, and the prefixes before index first are less than that of key.
+func countStarts(prefixes []keyPrefix, first int, key txn.Key, isInclusive bool, getStart func(index int) txn.Key) int {
+	prefix := newKeyPrefix(key)
+	if first == len(prefixes) || prefixes[first] != prefix {
+		return first
+	}
+	return first + sort.Search(len(prefixes)-first, func(offset int) bool {
+		if prefixes[first+offset] != prefix {
+			return true
+		}
+		order := bytes.Compare(getStart(first+offset), key)
+		return order > 0 || order == 0 && !isInclusive
+	})
+}
 
-func newPageIndex() pageIndex {
-	return pageIndex{btree.NewBTreeGOptions(isItemLess, btree.Options{Degree: 8, NoLocks: true})}
+// chunk is an immutable list of consecutive pages. It is not empty.
+type chunk struct {
+	length   int
+	prefixes [maxChunkLength]keyPrefix
+	pages    [maxChunkLength]*page
+}
+
+func (c *chunk) countPages(key txn.Key, isInclusive bool) int {
+	// The cache misses of a linear search overlap, unlike those of a binary search.
+	first, prefix := 0, newKeyPrefix(key)
+	for first < c.length && c.prefixes[first].isLess(prefix) {
+		first++
+	}
+	return countStarts(c.prefixes[:c.length], first, key, isInclusive, func(index int) txn.Key { return c.pages[index].span.Start })
+}
+
+// buildChunks returns as few chunks as hold pages, which is parallel to prefixes.
+func buildChunks(prefixes []keyPrefix, pages []*page) []*chunk {
+	if len(pages) == 0 {
+		return nil
+	}
+	if half := len(pages) / 2; len(pages) > maxChunkLength {
+		return append(buildChunks(prefixes[:half], pages[:half]), buildChunks(prefixes[half:], pages[half:])...)
+	}
+	built := &chunk{length: len(pages)}
+	copy(built.prefixes[:], prefixes)
+	copy(built.pages[:], pages)
+	return []*chunk{built}
+}
+
+// directory lists the chunks. The pages of chunks[i] start at or above bounds[i], and below bounds[i+1]. bounds[0]
+// is empty. Only the elements of chunks are mutable.
+type directory struct {
+	prefixes []keyPrefix
+	bounds   []txn.Key
+	chunks   []atomic.Pointer[chunk]
+}
+
+// findChunk returns the index of the chunk for a page that starts at key.
+func (d *directory) findChunk(key txn.Key) int {
+	prefix := newKeyPrefix(key)
+	first := sort.Search(len(d.prefixes), func(index int) bool { return !d.prefixes[index].isLess(prefix) })
+	return countStarts(d.prefixes, first, key, true, func(index int) txn.Key { return d.bounds[index] }) - 1
+}
+
+// spliceChunks returns a copy of d with no chunk or two in place of the one at index, or nil if none is left.
+func (d *directory) spliceChunks(index int, replacements []*chunk) *directory {
+	chunks := make([]*chunk, len(d.chunks))
+	for i := range chunks {
+		chunks[i] = d.chunks[i].Load()
+	}
+	bounds, prefixes := slices.Clone(d.bounds), slices.Clone(d.prefixes)
+	if len(replacements) == 0 {
+		bounds, prefixes = slices.Delete(bounds, index, index+1), slices.Delete(prefixes, index, index+1)
+	} else {
+		bound := slices.Clone(replacements[1].pages[0].span.Start)
+		bounds, prefixes = slices.Insert(bounds, index+1, bound), slices.Insert(prefixes, index+1, newKeyPrefix(bound))
+	}
+	return newDirectory(prefixes, bounds, slices.Replace(chunks, index, index+1, replacements...))
+}
+
+func newDirectory(prefixes []keyPrefix, bounds []txn.Key, chunks []*chunk) *directory {
+	if len(chunks) == 0 {
+		return nil
+	}
+	prefixes[0], bounds[0] = keyPrefix{}, nil
+	d := &directory{prefixes: prefixes, bounds: bounds, chunks: make([]atomic.Pointer[chunk], len(chunks))}
+	for index, c := range chunks {
+		d.chunks[index].Store(c)
+	}
+	return d
+}
+
+// pageIndex is an ordered set of pages with disjoint spans, none of which is empty. The zero value is empty. One change
+// may run at a time. A concurrent search sees every page that is in the set from its start to its end.
+type pageIndex struct{ root atomic.Pointer[directory] }
+
+// setPage makes added, which may be nil, the page that starts at start. It returns the previous one, or nil.
+func (x *pageIndex) setPage(start txn.Key, added *page) (replaced *page) {
+	d, index := x.root.Load(), 0
+	prefixes, pages, offset := make([]keyPrefix, 0, maxChunkLength+1), make([]*page, 0, maxChunkLength+1), 0
+	if d != nil {
+		index = d.findChunk(start)
+		c := d.chunks[index].Load()
+		prefixes, pages, offset = append(prefixes, c.prefixes[:c.length]...), append(pages, c.pages[:c.length]...), c.countPages(start, false)
+	}
+	if offset < len(pages) && bytes.Equal(pages[offset].span.Start, start) {
+		replaced = pages[offset]
+		prefixes, pages = slices.Delete(prefixes, offset, offset+1), slices.Delete(pages, offset, offset+1)
+	}
+	if added != nil {
+		prefixes, pages = slices.Insert(prefixes, offset, newKeyPrefix(start)), slices.Insert(pages, offset, added)
+	}
+	switch chunks := buildChunks(prefixes, pages); {
+	case d == nil:
+		x.root.Store(newDirectory(make([]keyPrefix, 1), make([]txn.Key, 1), chunks))
+	case len(chunks) == 1:
+		d.chunks[index].Store(chunks[0])
+	default:
+		x.root.Store(d.spliceChunks(index, chunks))
+	}
+	return replaced
 }
 
 // findPrevious returns the last page that starts below key, or at key if isInclusive. It returns nil if there is none.
-func (x pageIndex) findPrevious(key txn.Key, isInclusive bool) (found *page) {
-	pivot := newIndexItem(key, nil)
-	x.Descend(pivot, func(item indexItem) bool {
-		if isInclusive || isItemLess(item, pivot) {
-			found = item.page
+func (x *pageIndex) findPrevious(key txn.Key, isInclusive bool) *page {
+	d := x.root.Load()
+	if d == nil {
+		return nil
+	}
+	for index := d.findChunk(key); index >= 0; index-- {
+		c := d.chunks[index].Load()
+		if count := c.countPages(key, isInclusive); count > 0 {
+			return c.pages[count-1]
 		}
-		return found == nil
-	})
-	return found
+	}
+	return nil
 }
 
 // findNext returns the first page that starts at or above key, or nil.
-func (x pageIndex) findNext(key txn.Key) (found *page) {
-	x.Ascend(newIndexItem(key, nil), func(item indexItem) bool {
-		found = item.page
-		return false
-	})
-	return found
+func (x *pageIndex) findNext(key txn.Key) *page {
+	d := x.root.Load()
+	if d == nil {
+		return nil
+	}
+	for index := d.findChunk(key); index < len(d.chunks); index++ {
+		c := d.chunks[index].Load()
+		if count := c.countPages(key, false); count < c.length {
+			return c.pages[count]
+		}
+	}
+	return nil
 }
 
 // findPage returns the page in which a scan from bound begins, or nil. A reverse scan excludes its bound.
-func (x pageIndex) findPage(bound txn.Key, isReverse bool) *page {
+func (x *pageIndex) findPage(bound txn.Key, isReverse bool) *page {
 	if found := x.findPrevious(bound, !isReverse); found != nil && coversBound(found.span, bound, isReverse) {
 		return found
 	}
@@ -77,7 +191,7 @@ func coversBound(span txn.Span, bound txn.Key, isReverse bool) bool {
 }
 
 // findGap returns the part of key's relation between the pages that start below key and all others.
-func (x pageIndex) findGap(key txn.Key) txn.Span {
+func (x *pageIndex) findGap(key txn.Key) txn.Span {
 	gap := txn.NewPrefixSpan(key[:txn.KeyPrefixLength])
 	if previous := x.findPrevious(key, false); previous != nil && bytes.Compare(previous.span.End, gap.Start) > 0 {
 		gap.Start = previous.span.End
@@ -88,7 +202,7 @@ func (x pageIndex) findGap(key txn.Key) txn.Span {
 	return gap
 }
 
-func (x pageIndex) hasOverlap(span txn.Span) bool {
+func (x *pageIndex) hasOverlap(span txn.Span) bool {
 	last := x.findPrevious(span.End, false)
 	return last != nil && last.span.Overlaps(span)
 }
