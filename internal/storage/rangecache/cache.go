@@ -2,7 +2,7 @@
 // relation, so one lookup answers a point read, a read of an absent key or a short scan, whatever number of
 // levels and tombstones the store would have to merge. Writes update the pages that they fall into.
 //
-// Pages are immutable and the index is copied on write, so a hit takes no lock.
+// Pages are immutable and the chunks of the index are copied on write, so a hit takes no lock.
 package rangecache
 
 import (
@@ -13,7 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// maxScanFillCount bounds the pages that one scan adds, so that a long scan does not evict the working set.
+// maxScanFillCount bounds the fills of one scan, so that a long scan does not evict the working set.
 const maxScanFillCount = 2
 
 // Visitor receives an entry, which is valid only during the call, and reports whether the scan continues.
@@ -89,7 +89,7 @@ func (c *Cache) Get(key []byte) ([]byte, error) {
 	value, err := c.source.Get(key)
 	// The source's filters make an absent key too cheap to be worth a page.
 	if err == nil && value != nil && len(key)+len(value) <= maxEntryBytes && isCacheable(txn.Span{Start: key, End: key}) {
-		_, err = c.fillPage(key)
+		err = c.fillPages(key)
 	}
 	return value, err
 }
@@ -108,12 +108,12 @@ func (c *Cache) Scan(start, end []byte, isReverse bool, visit Visitor) (err erro
 		found := c.usePage(bound, isReverse)
 		if found == nil && fillCount < maxScanFillCount {
 			fillCount++
-			found, err = c.fillPage(bound)
-			if err != nil {
+			if err := c.fillPages(bound); err != nil {
 				return err
 			}
+			found = c.index.findPage(bound, isReverse)
 		}
-		if found == nil || !coversBound(found.span, bound, isReverse) {
+		if found == nil {
 			return c.source.Scan(rest.Start, rest.End, isReverse, visit)
 		}
 		proceed, err = found.visitEntries(rest, isReverse, visit)

@@ -7,36 +7,40 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// fillPage loads and caches the entries on both sides of key. It returns nil if the admission policy refuses, or if
-// no page fits there.
-func (c *Cache) fillPage(key txn.Key) (*page, error) {
-	if isFull := int(c.byteCount.Load())+3*pageBytes > c.capacityBytes; isFull && !c.admission.admitMiss(key) {
-		return nil, nil
+// readAheadBytes is what a miss loads while a quarter of the capacity is free. The seek costs as much as several pages.
+const readAheadBytes = 8 * pageBytes
+
+// fillPages caches the entries on both sides of key, if the admission policy allows it.
+func (c *Cache) fillPages(key txn.Key) error {
+	freeBytes, maxBytes := c.capacityBytes-int(c.byteCount.Load()), pageBytes
+	if freeBytes > max(c.capacityBytes/4, 2*readAheadBytes) {
+		maxBytes = readAheadBytes
+	} else if freeBytes < 3*pageBytes && !c.admission.admitMiss(key) {
+		return nil
 	}
 	generation := c.generation.Load()
 	gap := c.index.findGap(key)
 	if bytes.Compare(key, gap.Start) < 0 {
-		return nil, nil // another reader has cached key
+		return nil // another reader has cached key
 	}
-	loaded, err := c.loadPage(key, gap)
-	if loaded == nil {
-		return nil, err
-	}
-	loaded.isReferenced.Store(true)
+	pages, err := c.loadPages(key, gap, maxBytes)
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	if generation == c.generation.Load() && !c.index.hasOverlap(loaded.span) {
-		c.insertPage(loaded)
-		c.evictExcess()
+	for _, loaded := range pages {
+		if generation == c.generation.Load() && !c.index.hasOverlap(loaded.span) {
+			loaded.isReferenced.Store(true)
+			c.insertPage(loaded)
+		}
 	}
-	return loaded, nil
+	c.evictExcess()
+	return err
 }
 
-func (c *Cache) loadPage(key txn.Key, gap txn.Span) (*page, error) {
+func (c *Cache) loadPages(key txn.Key, gap txn.Span, maxBytes int) ([]*page, error) {
 	below, entries := acquireBuffer(), acquireBuffer()
 	defer entryBuffers.Put(below)
 	defer entryBuffers.Put(entries)
-	excluded, err := c.readEntries(below, txn.Span{Start: gap.Start, End: key}, true, pageBytes/2)
+	excluded, err := c.readEntries(below, txn.Span{Start: gap.Start, End: key}, true, maxBytes/2)
 	if err != nil {
 		return nil, err
 	}
@@ -46,14 +50,14 @@ func (c *Cache) loadPage(key txn.Key, gap txn.Span) (*page, error) {
 	for index := below.getEntryCount() - 1; index >= 0; index-- {
 		entries.appendEntry(below.getKey(index), below.getValue(index))
 	}
-	excluded, err = c.readEntries(entries, txn.Span{Start: key, End: gap.End}, false, pageBytes)
+	excluded, err = c.readEntries(entries, txn.Span{Start: key, End: gap.End}, false, maxBytes)
 	if excluded != nil {
 		gap.End = excluded
 	}
 	if err != nil || gap.IsEmpty() {
 		return nil, err
 	}
-	return entries.buildPage(gap, 0, entries.getEntryCount()), nil
+	return entries.buildPages(nil, gap), nil
 }
 
 // readEntries appends entries of span until buffer has maxBytes. It returns the first key that it left out, or nil.
