@@ -112,6 +112,13 @@ func readResidentBytes() int64 {
 // runtime never gives this advice itself, but it reuses the addresses of a freed object, and they keep
 // it. No memory is touched here, and a kernel without huge pages just refuses.
 func adviseHugePages(byteCount int64) {
-	_ = unix.Madvise(make([]byte, byteCount), unix.MADV_HUGEPAGE)
+	// The runtime zeroes all of an object that begins in pages that were used before. That is at most the first few chunks.
+	const chunkBytes = 16 << 20
+	chunks := make([][]byte, byteCount/chunkBytes)
+	for i := range chunks {
+		chunks[i] = make([]byte, chunkBytes)
+		_ = unix.Madvise(chunks[i], unix.MADV_HUGEPAGE)
+	}
+	clear(chunks)
 	runtime.GC()
 }
