@@ -126,8 +126,15 @@ func decodeTimeZone(r *codec.Reader) (*time.Location, error) {
 // A SQL error gives commit=false and is inside results. err is only a scheduling signal from store,
 // or kv.ErrStaleGuess. DDL changes the catalog for the later statements of the program.
 func (e *Engine) Replay(c *catalog.Catalog, store kv.Store, program []byte, encodeResults bool) (results []byte, commit bool, err error) {
+	return e.ReplayWithInterrupt(c, store, program, encodeResults, nil)
+}
+
+// ReplayWithInterrupt is Replay for a gateway. interrupt is like Environment.Interrupt. Once it has returned an error, the
+// outcome is not that of a replica.
+func (e *Engine) ReplayWithInterrupt(c *catalog.Catalog, store kv.Store, program []byte, encodeResults bool, interrupt func() error) (results []byte, commit bool, err error) {
 	x := e.acquireExecution(c, store, eval.Replay)
 	defer e.releaseExecution(x)
+	x.Interrupt = interrupt
 	x.encodedResults.PutByte(resultsVersion)
 	if err = e.replayCalls(x, program, encodeResults); err != nil {
 		failure, isSQL := errors.AsType[*sqlerr.Error](err)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -24,9 +25,17 @@ func (g *Gateway) mayResolve(t *transaction) bool {
 	return !t.isGlobal && !t.isStaged && t.restoredValues == nil && g.Topology.GetPartitionCount(g.region) == 1
 }
 
-// bindProgram returns the evaluator that a shard uses for program in era.
-func (g *Gateway) bindProgram(era *eraState, program []byte) workspace.Evaluator {
-	return func(store kv.Store) ([]byte, bool, error) { return g.Engine.Replay(era.catalog, store, program, true) }
+// bindProgram returns the evaluator that a shard uses for program in era. It fails if the call of s is interrupted, even if
+// the program handles that error.
+func (s *session) bindProgram(era *eraState, program []byte) workspace.Evaluator {
+	return func(store kv.Store) ([]byte, bool, error) {
+		var interruption error
+		results, isCommit, err := s.gateway.Engine.ReplayWithInterrupt(era.catalog, store, program, true, func() error {
+			interruption = cmp.Or(interruption, s.checkDeadline())
+			return interruption
+		})
+		return results, isCommit, cmp.Or(interruption, err)
+	}
 }
 
 // attachSpeculation gives request the write set that follows from the rows of its guess, if there is one.
@@ -37,12 +46,13 @@ func (s *session) attachSpeculation(request *executor.Submission, latest *guess,
 		return nil
 	}
 	for keys := range slices.Chunk(observations.ListUnobservedKeys(&record.Footprint), maxUnobservedKeyBatch) {
-		if err := s.readUnobservedKeys(keys, latest.rows); err != nil {
+		areServed, err := s.readUnobservedKeys(keys, latest.rows)
+		if err != nil || !areServed {
 			return err
 		}
 	}
 	record.PersonalHome = g.region
-	speculation := observations.Speculate(record, latest.era.number, latest.era.global, g.bindProgram(latest.era, record.Program))
+	speculation := observations.Speculate(record, latest.era.number, latest.era.global, s.bindProgram(latest.era, record.Program))
 	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxResolvableBytes-recordBytes) {
 		request.Speculation = speculation
 	}
@@ -50,27 +60,30 @@ func (s *session) attachSpeculation(request *executor.Submission, latest *guess,
 }
 
 // readUnobservedKeys reads, in one round trip, keys that the dry run took to be absent or wrote without reading. The
-// second kind is optional, but one read here spares one in every zone.
-func (s *session) readUnobservedKeys(keys []txn.Key, rows *guessedRows) error {
+// second kind is optional, but one read here spares one in every zone. It retries nothing, since a replay needs none of them.
+func (s *session) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServed bool, err error) {
 	g := s.gateway
 	var remoteReads []speculativeRead
 	for _, key := range keys {
-		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing}}
+		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: s.token, Mode: shard.ReadGuessing}
+		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: request}
 		if read.owner != g.Self {
 			remoteReads = append(remoteReads, read)
 			continue
 		}
 		page, err := s.sendRead(g.Self, &read.request)
-		if err != nil {
-			return err
+		if err != nil || page.Status != shard.ReadServed {
+			return false, err
 		}
 		rows.observePoint(key, &page)
 	}
 	if err := s.sendSpeculativeReads(remoteReads); err != nil {
-		return err
+		return false, err
 	}
+	areServed = true
 	for i := range remoteReads {
+		areServed = areServed && remoteReads[i].page.Status == shard.ReadServed
 		rows.observePoint(remoteReads[i].request.Span.Start, &remoteReads[i].page)
 	}
-	return s.checkDeadline()
+	return areServed, s.checkDeadline()
 }

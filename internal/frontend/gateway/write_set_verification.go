@@ -48,7 +48,9 @@ func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, po
 	if err != nil {
 		return
 	}
-	results, err := workspace.VerifyWriteSet(record, inputs, era.global, g.bindProgram(era, record.Program), &speculation.Writes)
+	// A session that has started no call has no deadline.
+	evaluate := newSession(g, &Settings{}).bindProgram(era, record.Program)
+	results, err := workspace.VerifyWriteSet(record, inputs, era.global, evaluate, &speculation.Writes)
 	if err == nil && (position.Era != era.number || !bytes.Equal(results, speculation.Results)) {
 		err = errors.New("the era or the results differ from those of the replay")
 	}
