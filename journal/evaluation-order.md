@@ -39,3 +39,14 @@ A test type-checks the SQL packages and lists each field of a parse tree node th
 stated reason. It cannot see a field that one statement reads and another ignores. Reading the code found those:
 schemas of operators and collations, database qualifiers, options in `ON CONFLICT`, and unlogged sequences. It also
 found that a volatile `GROUP BY` key was evaluated twice, and that two volatile aggregates shared one result.
+
+## Rows that are never fetched
+
+`unfetched_rows.sql` compares these cases with PostgreSQL.
+
+- A `FOR` loop fetches 10 rows and then 50 at a time. In a procedure or `DO` block outside a transaction block it fetches single rows.
+  Refusing an early exit was not enough, because a volatile function in the query also sees the body's writes from the second batch on.
+  So such a query reads a statement snapshot, and runs the body between its batches. A replay takes "inside a transaction block" from the memo, which costs other programs nothing.
+- A cursor or portal would have to keep a suspended execution between requests, and a replay would have to interleave it alike. Instead
+  the first write or session function past the row limit gets 0A000. A static refusal would break drivers that fetch `SELECT nextval(...)` with a limit of 1.
+- A set-returning `sql` function is lazy only in a target list, where one with side effects gets 0A000.

@@ -29,6 +29,8 @@ type compiledStatement struct {
 	isConcealmentFree sync.Map
 	// public caches the result of Engine.findPublicForm.
 	public atomic.Pointer[compiledStatement]
+	// revealsInteger caches the result of Engine.revealsInteger.
+	revealsInteger atomic.Pointer[bool]
 	// internalCallError refuses the statement to a client, or is nil. Replay ignores it.
 	internalCallError error
 	requirements      []catalog.Requirement

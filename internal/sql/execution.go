@@ -133,6 +133,9 @@ func (x *execution) receiveRow(row []value.Value) error {
 		}
 	}
 	x.rowCount++
+	if x.rowCount == int(x.Portal.RowLimit) && x.statement.command == "SELECT" {
+		x.IsPastRowLimit = true
+	}
 	switch x.sink {
 	case collectRows:
 		x.rowValues = append(x.rowValues, row...)

@@ -32,6 +32,8 @@ type Prepared struct {
 	Erases bool
 	// LocksRows means that the statement may reach a locking clause, such as FOR UPDATE.
 	LocksRows bool
+	// TakesAdvisoryLock means that the statement may call pg_advisory_lock or one of its variants.
+	TakesAdvisoryLock bool
 
 	// source has the types of the client's parameters and literals as written. Bind casts each
 	// to the type that compiled, its public form, declares.
@@ -89,7 +91,7 @@ func (e *Engine) newPrepared(c *catalog.Catalog, s *parser.Statement, declaredTy
 	return &Prepared{
 		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
 		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases, LocksRows: effects.LocksRows,
-		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal,
+		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal, TakesAdvisoryLock: effects.TakesAdvisoryLock,
 		source: compiled, compiled: e.findPublicForm(c, compiled), catalog: c,
 	}
 }

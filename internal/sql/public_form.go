@@ -37,6 +37,32 @@ func (e *Engine) findPublicForm(c *catalog.Catalog, s *compiledStatement) *compi
 	return public
 }
 
+// revealsInteger reports whether the public form of p keeps a personal number an integer although a decimal would
+// compile too, with other results, as in power(age, 2). A statement that discloses may reveal that.
+func (e *Engine) revealsInteger(p *Prepared) bool {
+	s := p.source
+	if cached := s.revealsInteger.Load(); cached != nil {
+		return *cached
+	}
+	form, isRevealed, trialBytes := e.findDecimalForm(p.catalog, s), false, 0
+	for _, index := range s.listWrittenNumbers() {
+		if isRevealed || s.effects.Discloses || trialBytes > maxTrialBytes {
+			break
+		}
+		if form.parameterTypes[index].Kind == value.Numeric {
+			continue
+		}
+		decimal, err := e.findOrCompile(p.catalog, s.descriptor.withTypes(func(types []value.Type) []value.Type {
+			types[index].Kind = value.Numeric
+			return types
+		}))
+		trialBytes += len(s.descriptor)
+		isRevealed = err == nil && !bytes.Equal(e.findPublicForm(p.catalog, decimal).descriptor, p.compiled.descriptor)
+	}
+	s.revealsInteger.Store(&isRevealed)
+	return isRevealed
+}
+
 // findDecimalForm returns s with as many personal numbers declared numeric as keep its results.
 func (e *Engine) findDecimalForm(c *catalog.Catalog, s *compiledStatement) *compiledStatement {
 	form, trialBytes := s, 0

@@ -12,6 +12,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
+const integerRefusal = "ERROR 42501: the statement would show other regions that a personal number is an integer"
+
 func newNumbersDatabase(t *testing.T) *testDatabase {
 	d := newTestDatabase(t)
 	d.mustExecute(`CREATE TABLE p (id int PRIMARY KEY, i personal.int8, f personal.float8, n personal.numeric,
@@ -27,16 +29,17 @@ func TestProgramIsIndependentOfPersonalNumber(t *testing.T) {
 	quotedNumbers := append([]string{"'5'"}, numbers...)
 	d := newNumbersDatabase(t)
 	for template, literals := range map[string][]string{
-		"INSERT INTO p (id, i, f, n, s) VALUES (2, #,#, #, #), (3, #, #, #, #)":                          quotedNumbers,
-		"UPDATE p SET i= #, f = f * #, n = n + #":                                                        quotedNumbers,
-		"UPDATE p SET f = coalesce(f, #) WHERE n IN (#, 1.25) OR f = #":                                  quotedNumbers,
-		"UPDATE p SET i = i + #":                                                                         numbers,
-		"UPDATE p SET i = # * i WHERE i <> #":                                                            numbers,
-		"UPDATE p SET s = NULL WHERE i = # OR i < # OR length(s) > # OR true":                            numbers,
-		"DELETE FROM p WHERE i IN (#, 1) OR i NOT IN (#, #) AND false":                                   numbers,
-		"UPDATE p SET f = #::float8, n = #::numeric(20, 1), i = #::bigint":                               numbers,
-		"DELETE FROM p WHERE u IN (#, 1)":                                                                numbers,
-		"CALL set_f(#)":                                                                                  quotedNumbers,
+		"INSERT INTO p (id, i, f, n, s) VALUES (2, #,#, #, #), (3, #, #, #, #)": quotedNumbers,
+		"UPDATE p SET i= #, f = f * #, n = n + #":                               quotedNumbers,
+		"UPDATE p SET f = coalesce(f, #) WHERE n IN (#, 1.25) OR f = #":         quotedNumbers,
+		"UPDATE p SET i = i + #":                                                numbers,
+		"UPDATE p SET i = # * i WHERE i <> #":                                   numbers,
+		"UPDATE p SET s = NULL WHERE i = # OR i < # OR length(s) > # OR true":   numbers,
+		"DELETE FROM p WHERE i IN (#, 1) OR i NOT IN (#, #) AND false":          numbers,
+		"UPDATE p SET f = #::float8, n = #::numeric(20, 1), i = #::bigint":      numbers,
+		"DELETE FROM p WHERE u IN (#, 1)":                                       numbers,
+		"UPDATE p SET s = ARRAY[i, #]::text WHERE i <> ALL (ARRAY[#, #])":       numbers,
+		"CALL set_f(#)": quotedNumbers,
 		"UPDATE p SET j = jsonb_build_object('k', #), s = s || #":                                        numbers,
 		"UPDATE p SET i = i / #, s = substr(s, 1, 2) WHERE i <> #":                                       quotedNumbers,
 		"DELETE FROM p WHERE length(s) = # OR i IN (#, 1)":                                               quotedNumbers,
@@ -118,6 +121,23 @@ func TestPersonalArithmeticEqualsSharedArithmetic(t *testing.T) {
 		if strings.HasPrefix(expected, "ERROR") {
 			continue // a personal integer may be widened
 		}
+		if strings.HasPrefix(actual, integerRefusal) && strings.Contains(query, "round(") {
+			// round of an integer is a float8, and that of a decimal a numeric, so the query is never logged.
+			actual = d.executeScript(strings.Replace(query, "#", "i", 1))
+		}
 		require.Equal(t, expected, actual, query)
 	}
+}
+
+func TestPersonalIntegerThatWouldChangeTheProgramIsRefused(t *testing.T) {
+	d := newNumbersDatabase(t)
+	for _, template := range []string{"UPDATE p SET f = power(i, #)", "UPDATE p SET f = sqrt(i + #)", "UPDATE p SET n = (ARRAY[i, #])[1] / i"} {
+		decimal, integer := d.startTransaction(strings.ReplaceAll(template, "#", "2.5"), Reconnaissance), d.startTransaction(strings.ReplaceAll(template, "#", "2"), Reconnaissance)
+		require.NoError(t, decimal.err, template)
+		assert.Contains(t, formatOutcome(integer, nil, integer.err), integerRefusal, template)
+		d.mustExecute(strings.ReplaceAll(template, "#", "2::bigint"))
+	}
+	require.Contains(t, d.mustExecute("UPDATE p SET s = ARRAY[i, 2]::text RETURNING s"), "> {7,2}\n")
+	require.Contains(t, d.mustExecute("SELECT power(i, 2) FROM p"), "> 49\n")
+	d.mustExecute("UPDATE p SET f = power(f, 2), n = round(power(n, 2), 1), d = d + 1")
 }

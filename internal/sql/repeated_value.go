@@ -22,9 +22,16 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 	if err = t.oracle.GetComparisonError(); err != nil || len(t.personalValues) == 0 {
 		return false, err
 	}
+	if err := t.checkIdempotencyKey(); err != nil {
+		return false, err
+	}
 	statements := make([]equality.Statement, len(calls), len(calls)+1)
 	personalCount := 0
 	for i, call := range calls {
+		if t.engine.revealsInteger(call.Prepared) {
+			return false, sqlerr.New(sqlerr.InsufficientPrivilege, "the statement would show other regions that a personal number is an integer").
+				WithHint("Give the number a type, as in 2::bigint or 2::numeric.")
+		}
 		statements[i] = equality.Statement{Personal: call.personalArguments, Shared: call.listPublicValues()}
 		personalCount += len(call.personalArguments)
 	}

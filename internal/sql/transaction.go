@@ -60,6 +60,7 @@ type Transaction struct {
 	// to the client if isInteractive is set.
 	personalValues []value.Value
 	isInteractive  bool
+	idempotencyKey string
 }
 
 // attempt is what one dry run carries from each call to the next, as a replay does.
@@ -78,6 +79,7 @@ type attempt struct {
 // Call is a statement with its arguments, in which every personal value is a reference.
 type Call struct {
 	Prepared *Prepared
+	Portal   eval.Portal
 
 	transaction *Transaction
 	arguments   []value.Value
@@ -158,7 +160,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
-	x.DetachedPartitions = t.attempt.detachedPartitions
+	x.DetachedPartitions, x.Portal = t.attempt.detachedPartitions, call.Portal
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -59,6 +60,9 @@ type Statement struct {
 type Call struct {
 	Statement *Statement
 	Arguments []value.Value
+	Portal    eval.Portal
+
+	areLockKeysChecked bool
 }
 
 // Session runs the transactions of one connection. Only Cancel may be called concurrently. Every

@@ -49,6 +49,7 @@ func (s *session) adoptIdempotencyKey(t *transaction) error {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "domicile.idempotency_key cannot change after a write of the transaction has used it")
 	}
 	t.idempotencyKey = key
+	t.sql.SetIdempotencyKey(key)
 	return nil
 }
 

@@ -28,6 +28,8 @@ type interactiveTransaction struct {
 	schema *schemaTransaction
 	// writeRefusal is why an earlier call could run only outside the log, if one could.
 	writeRefusal error
+	// pipeline holds the calls of the request in progress.
+	pipeline []Call
 }
 
 // Begin implements Session.
@@ -112,7 +114,9 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	if time.Since(t.startedAt) > shard.MaxSnapshotAge {
 		return nil, newSnapshotTooOldError()
 	}
+	t.pipeline = calls
 	defer func() {
+		t.pipeline = nil
 		s.observe(t.source.newest)
 		t.source.finishCalls()
 	}()
@@ -152,7 +156,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	}
 	writes := mayWrite(prepared)
 	if s.settings.IsReadOnly && (writes || prepared.LocksRows) {
-		return t.runWithoutWrites(c, prepared, call)
+		return s.runWithoutWrites(t, c, prepared, call)
 	}
 	if writes {
 		if err := s.checkInteractiveKey(&t.transaction); err != nil {
@@ -162,7 +166,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	if err := s.argumentMemory.Grow(measureCall(call)); err != nil {
 		return nil, err
 	}
-	bound, err := t.sql.Bind(prepared, call.Arguments)
+	bound, err := s.bindArguments(t.sql, c, prepared, call, t.pipeline)
 	if err != nil {
 		return nil, err
 	}
@@ -199,8 +203,8 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 
 // runWithoutWrites runs a call that may write or lock rows while t is READ ONLY. A replay would not refuse its
 // writes, so t cannot be sequenced afterwards.
-func (t *interactiveTransaction) runWithoutWrites(c *catalog.Catalog, prepared *sql.Prepared, call Call) (*sql.Result, error) {
-	bound, err := t.sql.Bind(prepared, call.Arguments)
+func (s *session) runWithoutWrites(t *interactiveTransaction, c *catalog.Catalog, prepared *sql.Prepared, call Call) (*sql.Result, error) {
+	bound, err := s.bindArguments(t.sql, c, prepared, call, t.pipeline)
 	if err != nil {
 		return nil, err
 	}

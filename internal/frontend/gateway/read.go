@@ -91,7 +91,7 @@ func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 		mode = sql.ReadOnlyTransaction
 	}
 	for i, call := range calls {
-		bound, err := t.sql.Bind(src.snapshot.plans[i], call.Arguments)
+		bound, err := s.bindArguments(t.sql, src.era.catalog, src.snapshot.plans[i], call, calls)
 		if err != nil {
 			return results, err
 		}

@@ -164,7 +164,7 @@ func (s *session) bindCall(t *transaction, era *eraState, index int) error {
 	}
 	prepared, err := s.prepareInTransaction(t, era, t.calls[index].Statement)
 	if err == nil {
-		t.bound[index], err = t.sql.Bind(prepared, t.calls[index].Arguments)
+		t.bound[index], err = s.bindArguments(t.sql, t.getCatalog(era), prepared, t.calls[index], t.calls)
 	}
 	return err
 }

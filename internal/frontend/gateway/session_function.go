@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -77,7 +78,7 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 		}
 		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `currval of sequence "%s" is not yet defined in this session`, call.Sequence.Name)
 	case "lastval":
-		if f.lastSequence == nil {
+		if f.lastSequence == nil || !slices.ContainsFunc(call.Catalog.ListSequences(), func(sequence *catalog.Sequence) bool { return sequence.ID == f.lastSequence.ID }) {
 			return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 		}
 		return value.NewInt(f.currentValues[f.lastSequence.CounterID]), nil

@@ -7,6 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -48,6 +49,7 @@ type statementChange struct {
 
 func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uint32) {
 	p := &c.pipeline
+	call.Portal = eval.Portal{RowLimit: rowLimit, IsCursor: target != nil && target.isCursor, IsInBlock: c.transaction.isBlock()}
 	p.calls = append(p.calls, call)
 	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
 	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL

@@ -73,6 +73,9 @@ type Context struct {
 	// RefusesWrites makes a statement that writes or locks rows fail with 25006 when it is reached. It implies
 	// mode ReadOnly.
 	RefusesWrites bool
+	Portal        Portal
+	// IsPastRowLimit is set once a SELECT has produced Portal.RowLimit rows.
+	IsPastRowLimit bool
 	// Savepoints is the Store once the transaction has set a savepoint, and else nil.
 	Savepoints *UndoLog
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
@@ -120,10 +123,13 @@ func (c *Context) PopValues(values []value.Value) {
 	c.stack = c.stack[:len(c.stack)-len(values)]
 }
 
-// CheckWritable returns 25006 if RefusesWrites is set.
+// CheckWritable returns 25006 if RefusesWrites is set, and 0A000 if IsPastRowLimit is.
 func (c *Context) CheckWritable() error {
 	if c.RefusesWrites {
 		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot write or lock rows in a read-only transaction")
+	}
+	if c.IsPastRowLimit {
+		return newUnfetchedRowError("writing or locking")
 	}
 	return nil
 }

@@ -17,6 +17,8 @@ type GatewayCall struct {
 	// Sequence is set for a function on a sequence.
 	Sequence  *catalog.Sequence
 	Arguments []value.Value
+	// Catalog is set by CallGateway.
+	Catalog *catalog.Catalog
 }
 
 // ListInputs returns the values that identify call among those of its function.
@@ -33,8 +35,11 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 	if c.probeDepth > 0 {
 		return value.Null, sqlerr.NewUnsupported("%s in a branch that is not taken", call.Function)
 	}
+	if (c.IsPastRowLimit || c.Portal.IsCursor) && call.Function != "current_setting" && call.Function != "pg_sleep" {
+		return value.Null, newUnfetchedRowError("calling " + call.Function)
+	}
 	c.GatewayCallCount++
-	call.Number = c.GatewayCallCount
+	call.Number, call.Catalog = c.GatewayCallCount, c.Catalog
 	return c.Compute(NewSite(call.Function), call.ListInputs(), func() (Outcome, error) {
 		if c.RunAtGateway == nil {
 			return Outcome{}, sqlerr.NewUnsupported("%s outside a session", call.Function)

@@ -334,11 +334,11 @@ func (t *groupTable) accumulate(c *eval.Context, a *aggregator, stateIndex int, 
 	}
 	if len(a.order) > 0 {
 		state.unsorted = append(state.unsorted, slices.Clone(inputs))
-		return t.groups.reserve(c, measureRow(inputs))
+		return t.groups.reserve(c, MeasureRow(inputs))
 	}
 	if a.function.Name == "string_agg" || a.function.Name == "array_agg" {
 		// These are the only aggregates whose state grows with their input.
-		if err := t.groups.reserve(c, measureRow(inputs)); err != nil {
+		if err := t.groups.reserve(c, MeasureRow(inputs)); err != nil {
 			return err
 		}
 	}

@@ -50,6 +50,8 @@ func (b *compiler) bindFunctionCall(node *pg_query.FuncCall) *expr {
 	switch {
 	case scalar != nil:
 		return scalar
+	case routine.HasLazyEffects:
+		abortUnsupported("calling %s, a set-returning function of LANGUAGE sql with side effects, outside FROM", call.name)
 	case routine.ReturnsSet:
 		return b.addTargetSet(b.newRoutineItem(call.name, routine, call.args, outer))
 	}

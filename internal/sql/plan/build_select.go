@@ -233,7 +233,7 @@ func (r *rowBuffer) sort(c *eval.Context, keys []sortKey, retainedCount int) err
 	sorted, byteCount := make([]value.Value, 0, len(indexes)*len(r.registers)), 0
 	for _, index := range indexes {
 		sorted = append(sorted, r.getRow(index)...)
-		byteCount += measureRow(r.getRow(index))
+		byteCount += MeasureRow(r.getRow(index))
 	}
 	r.values, r.rowCount = sorted, len(indexes)
 	r.release(c)

@@ -70,6 +70,7 @@ type compiler struct {
 	tableUses []tableUse
 	// needsSnapshot means that the statement may read a table after it has written.
 	needsSnapshot bool
+	isInterleaved bool
 	// writes starts as that of the previous pass. dependsOnWrites means that binding has used it.
 	writes          writeSet
 	dependsOnWrites bool

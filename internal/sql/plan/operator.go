@@ -157,10 +157,11 @@ func (r *rowBuffer) saveRow(c *eval.Context) error {
 		r.values = append(r.values, c.Row[register])
 	}
 	r.rowCount++
-	return r.reserve(c, measureRow(r.getRow(r.rowCount-1)))
+	return r.reserve(c, MeasureRow(r.getRow(r.rowCount-1)))
 }
 
-func measureRow(row []value.Value) int {
+// MeasureRow returns the memory that a copy of row is charged.
+func MeasureRow(row []value.Value) int {
 	byteCount := rowOverheadBytes
 	for _, v := range row {
 		byteCount += v.GetSize()

@@ -19,7 +19,7 @@ var (
 	arithmeticOperators = []string{"+", "-", "*", "/"}
 	// exactFunctions give the same number or boolean for an integer as for the equal numeric.
 	exactFunctions = []string{
-		"=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", inListName, "<> ALL", "NULLIF", "least", "greatest", "%", "mod", "abs", "+", "-",
+		"=", "<>", "<", "<=", ">", ">=", "IS DISTINCT FROM", inListName, "<> ALL", "NULLIF", "least", "greatest", "%", "mod", "abs", "+", "-", "ARRAY",
 	}
 )
 

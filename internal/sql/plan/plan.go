@@ -22,6 +22,8 @@ type Plan struct {
 	Columns     []Column
 	// ReturnsPersonal means that a column has a personal type.
 	ReturnsPersonal bool
+	// IsInterleaved marks a loop's SELECT with a volatile call. It reads a snapshot, so its Emit may write.
+	IsInterleaved bool
 
 	layout  frameLayout
 	execute func(*eval.Context, Emit) (int64, error)
@@ -31,7 +33,7 @@ type Plan struct {
 }
 
 // Emit receives one result row, which is valid only during the call. It must not write to the
-// Store: a caller that writes for each row uses Plan.Collect. It may return ErrStop.
+// Store unless the plan IsInterleaved: a caller that writes for each row uses Plan.Collect. It may return ErrStop.
 type Emit func(row []value.Value) error
 
 // ErrStop is returned by an Emit that needs no more rows. A write still completes, and Run returns no error.
@@ -55,7 +57,7 @@ func (p *Plan) Collect(c *eval.Context) ([][]value.Value, int64, error) {
 	var rows [][]value.Value
 	rowCount, err := p.Run(c, func(row []value.Value) error {
 		rows = append(rows, slices.Clone(row))
-		return c.ReserveMemory(measureRow(row))
+		return c.ReserveMemory(MeasureRow(row))
 	})
 	return rows, rowCount, err
 }
@@ -125,7 +127,7 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 		return func() *Plan {
 			p := build()
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
-			p.Summary, p.layout, p.subplans = b.summary, b.getLayout(), b.subplans
+			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved
 			return p
 		}
 	})
@@ -155,6 +157,9 @@ func (p *Plan) setResult(result *relation) {
 
 func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) func() *Plan {
 	q := b.bindQuery(statement)
+	if b.scope.IsLoopQuery && q.mustEvaluate && !b.scope.IsVersion1 {
+		b.isInterleaved, b.needsSnapshot, b.writes.hasAllTables = true, true, true
+	}
 	exprs, columns := b.convertResult(q.readOutputs(), into)
 	result := b.newRelation("", columns)
 	return func() *Plan {

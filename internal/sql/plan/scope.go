@@ -40,6 +40,8 @@ type Scope struct {
 	// IsStored marks the body of a routine that is in the catalog already. It may have the locking options
 	// that an earlier release accepted.
 	IsStored bool
+	// IsLoopQuery marks the query of a FOR loop. See Plan.IsInterleaved.
+	IsLoopQuery bool
 	// PrefersColumns resolves a name of both a column and a variable to the column, as LANGUAGE sql does.
 	PrefersColumns bool
 	// LiteralTimeZone names the time zone of the literals of a stored expression. With "" it is the session's.
@@ -100,6 +102,8 @@ type Routine struct {
 	IsStable bool
 	// IsDeclaredVolatile means that a call must be evaluated even if its result is not used.
 	IsDeclaredVolatile bool
+	// HasLazyEffects marks a set-returning routine with side effects that PostgreSQL, in a target list, causes row by row.
+	HasLazyEffects bool
 	// Call evaluates a call in an expression. If it is nil, the plan uses Rows: a row of several
 	// columns becomes a record.
 	Call func(c *eval.Context, arguments []value.Value) (value.Value, error)
@@ -124,6 +128,8 @@ type Effects struct {
 	LocksRows bool
 	// IsVolatile means that the number of evaluations is observable, as with nextval or random.
 	IsVolatile bool
+	// CallsSessionFunction means a call of nextval, set_config or the like, of which TakesAdvisoryLock is one case.
+	CallsSessionFunction, TakesAdvisoryLock bool
 	// MixesShared means a personal computation with a shared input. TestsPersonal means a public outcome,
 	// other than a branch or a disclosure, that depends on a personal value, as the nullness of NULLIF does.
 	MixesShared, TestsPersonal bool
@@ -138,6 +144,8 @@ func (e *Effects) Merge(other Effects) {
 	e.Branches = e.Branches || other.Branches
 	e.LocksRows = e.LocksRows || other.LocksRows
 	e.IsVolatile = e.IsVolatile || other.IsVolatile
+	e.CallsSessionFunction = e.CallsSessionFunction || other.CallsSessionFunction
+	e.TakesAdvisoryLock = e.TakesAdvisoryLock || other.TakesAdvisoryLock
 	e.MixesShared = e.MixesShared || other.MixesShared
 	e.TestsPersonal = e.TestsPersonal || other.TestsPersonal
 	e.Erases = e.Erases || other.Erases

@@ -2,6 +2,7 @@ package plan
 
 import (
 	"slices"
+	"strings"
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
@@ -29,7 +30,7 @@ var sessionFunctions = func() map[string][]sessionFunction {
 			{value.Int8, []value.Kind{value.Text, value.Int8, value.Bool}, callOnSequence},
 		},
 		"set_config":             {{value.Text, []value.Kind{value.Text, value.Text, value.Bool}, callGateway}},
-		"lastval":                {{value.Int8, nil, callGateway}},
+		"lastval":                {{value.Int8, nil, callOnLastSequence}},
 		"pg_get_serial_sequence": {{value.Text, []value.Kind{value.Text, value.Text}, findSerialSequence}},
 		"pg_sleep":               {{value.Void, []value.Kind{value.Float8}, callGateway}},
 		"pg_advisory_unlock_all": {{value.Void, nil, callGateway}},
@@ -61,6 +62,7 @@ func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 		if call.name == "setval" {
 			b.addRequirement(catalog.Requirement{Action: "call setval"})
 		}
+		b.summary.Merge(Effects{CallsSessionFunction: true, TakesAdvisoryLock: strings.Contains(call.name, "_lock")})
 		routine, name := &Routine{Result: value.NewType(function.result)}, call.name
 		for _, kind := range function.parameters {
 			routine.Parameters = append(routine.Parameters, Column{name, value.NewType(kind)})
@@ -97,6 +99,13 @@ func coverCatalog(c *eval.Context) (err error) {
 		_, err = catalog.ReadVersion(c.Store)
 	}
 	return err
+}
+
+func callOnLastSequence(c *eval.Context, name string, arguments []value.Value) (value.Value, error) {
+	if err := coverCatalog(c); err != nil {
+		return value.Null, err
+	}
+	return callGateway(c, name, arguments)
 }
 
 func callOnSequence(c *eval.Context, name string, arguments []value.Value) (value.Value, error) {

@@ -131,7 +131,9 @@ func (p *protectedBlock) run(c *eval.Context) (flow, error) {
 		}
 	}
 	c.Store = undo
+	GetState(c).protectedDepth++
 	next, err := p.body.run(c)
+	GetState(c).protectedDepth--
 	c.Store = undo.Store
 	failure := eval.FindRecoverableError(err)
 	if failure == nil {

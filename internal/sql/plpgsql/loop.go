@@ -107,10 +107,11 @@ func (b *bodyCompiler) compileIntegerLoop(syntax *loopSyntax) statement {
 	}
 }
 
-// compileQueryLoop reads all rows before the first iteration, so that the body may write, and the
-// query does not see those writes.
+// compileQueryLoop returns a loop whose query does not see the writes of the body, except in its volatile calls.
 func (b *bodyCompiler) compileQueryLoop(syntax *loopSyntax) statement {
+	b.scope.IsLoopQuery = true
 	source, destination, err := b.compileQueryInto(syntax.query, syntax.targets)
+	b.scope.IsLoopQuery = false
 	if err != nil {
 		failure := b.deferStatement(err)
 		b.compileLoopBody(syntax, nil) // for the errors that are not deferred
@@ -121,18 +122,25 @@ func (b *bodyCompiler) compileQueryLoop(syntax *loopSyntax) statement {
 	}
 	body, foundSlot := b.compileLoopBody(syntax, nil), b.found.Slot
 	return func(c *eval.Context) (next flow, err error) {
-		memoryBytesBefore := c.MemoryBytes
-		rows, err := source.collectRows(c)
-		defer c.ReleaseMemory(c.MemoryBytes - memoryBytesBefore)
-		if err == nil && len(rows) == 0 {
+		hasRow := false
+		visit := func(rows [][]value.Value) (isOver bool, err error) {
+			for i := 0; err == nil && !isOver && i < len(rows); i++ {
+				hasRow, err = true, destination.assignRow(c, rows[i])
+				if err == nil {
+					isOver, next, err = body.runIteration(c)
+				}
+			}
+			return isOver, err
+		}
+		if source.IsInterleaved {
+			err = source.visitBatches(c, visit)
+		} else {
+			err = source.visitAllRows(c, visit)
+		}
+		if err == nil && !hasRow {
 			err = destination.assignRow(c, nil)
 		}
-		for i, isOver := 0, false; err == nil && !isOver && i < len(rows); i++ {
-			if err = destination.assignRow(c, rows[i]); err == nil {
-				isOver, next, err = body.runIteration(c)
-			}
-		}
-		c.Slots[foundSlot] = value.NewBool(len(rows) > 0)
+		c.Slots[foundSlot] = value.NewBool(hasRow)
 		return next, err
 	}
 }

@@ -4,6 +4,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 )
@@ -79,6 +80,7 @@ func (b *bodyCompiler) compileReturnQuery(node *pg_query.Node) statement {
 	if err != nil {
 		return b.deferStatement(err)
 	}
+	b.routine.hasLazyEffects = b.routine.definition.Language == catalog.LanguageSQL && source.Command == "SELECT" && (source.HasWrites() || source.CallsSessionFunction)
 	status := b.getStatusSlots()
 	return func(c *eval.Context) (flow, error) {
 		rows, err := source.collectRows(c)

@@ -39,7 +39,8 @@ type routine struct {
 	slotCount  int
 	effects    plan.Effects
 	// isStable is set for STABLE and IMMUTABLE.
-	isStable bool
+	isStable       bool
+	hasLazyEffects bool
 	// reads has the tables of the body as Stable, and those of the routines that it calls.
 	reads plan.RoutineReads
 	// body is nil during compilation.
@@ -150,9 +151,13 @@ func (s *callSite) runBody(c *eval.Context, arguments, slots []value.Value) erro
 	if !state.isProbing {
 		state.probed = nil
 	}
+	callerAtomicDepth := state.atomicDepth
+	if !s.definition.IsProcedure || state.protectedDepth > 0 {
+		state.atomicDepth++
+	}
 	state.callDepth++
 	_, err := s.body(c)
-	state.callDepth--
+	state.callDepth, state.atomicDepth = state.callDepth-1, callerAtomicDepth
 	if c.Frame = callerFrame; !state.isProbing {
 		state.probed = callerProbed
 	}

@@ -24,6 +24,9 @@ type State struct {
 	ProbesBranches bool
 
 	callDepth int
+	// atomicDepth counts the running calls within which PostgreSQL allows no COMMIT: those of functions, and those from
+	// a block with an EXCEPTION clause, which protectedDepth counts.
+	atomicDepth, protectedDepth int
 	// returnedRows collects RETURN NEXT and RETURN QUERY for the innermost set-returning call.
 	returnedRows [][]value.Value
 

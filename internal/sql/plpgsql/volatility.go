@@ -27,7 +27,7 @@ func (l *Linker) describeVolatility(r *routine, call *plan.Routine) {
 		call.Effects.IsVolatile = false
 		return
 	}
-	call.Reads = r.reads
+	call.Reads, call.HasLazyEffects = r.reads, r.hasLazyEffects
 	if r.body == nil {
 		// The call is recursive, so the tables of r are not known yet.
 		call.Reads = plan.RoutineReads{Stable: l.catalog.ListTables(), Volatile: l.catalog.ListTables()}

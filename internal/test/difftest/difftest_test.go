@@ -24,6 +24,7 @@ var suites = map[string]func(*comparison){
 	"routines":       compareRoutines,
 	"constructs":     compareConstructs,
 	"evaluation":     compareEvaluation,
+	"unfetched rows": compareUnfetchedRows,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
 }

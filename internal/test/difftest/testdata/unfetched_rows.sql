@@ -1,0 +1,42 @@
+-- A FOR loop fetches 10 rows and then 50 at a time, or single rows in a procedure outside a transaction block.
+CREATE SEQUENCE fetch_draws
+CREATE TABLE fetched (id int PRIMARY KEY, v bigint)
+INSERT INTO fetched SELECT i, 0 FROM generate_series(1, 70) i
+CREATE FUNCTION mark_fetched(p int) RETURNS int LANGUAGE sql AS 'UPDATE fetched SET v = v + 1 WHERE id = p RETURNING id'
+CREATE FUNCTION sum_fetched() RETURNS bigint LANGUAGE plpgsql AS $$ BEGIN RETURN (SELECT sum(v) FROM fetched); END $$
+CREATE FUNCTION draw_until(p int) RETURNS bigint LANGUAGE plpgsql AS $$ DECLARE r record; BEGIN FOR r IN SELECT i, nextval('fetch_draws') FROM generate_series(1, 200) i LOOP EXIT WHEN r.i = p; END LOOP; RETURN lastval(); END $$
+SELECT draw_until(1), draw_until(10), draw_until(11), draw_until(60), draw_until(61), draw_until(199), draw_until(0)
+CREATE PROCEDURE mark_until(p int) LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN FOR n IN SELECT mark_fetched(id) FROM fetched ORDER BY id LOOP IF n = p THEN RETURN; END IF; END LOOP; END $$
+CALL mark_until(3)
+SELECT sum_fetched()
+BEGIN; CALL mark_until(3); COMMIT
+SELECT sum_fetched()
+CALL mark_until(12); SELECT sum_fetched()
+DO $$ BEGIN CALL mark_until(2); END $$
+SELECT sum_fetched()
+DO $$ BEGIN CALL mark_until(2); EXCEPTION WHEN division_by_zero THEN NULL; END $$
+SELECT sum_fetched()
+DO $$ DECLARE n int; BEGIN FOR n IN SELECT mark_fetched(id) FROM fetched ORDER BY id LOOP EXIT; END LOOP; EXCEPTION WHEN division_by_zero THEN NULL; END $$
+SELECT sum_fetched()
+-- The query's scan does not see the body's writes, and its volatile function does.
+CREATE FUNCTION list_sums() RETURNS SETOF text LANGUAGE plpgsql AS $$ DECLARE r record; n int := 0; BEGIN FOR r IN SELECT id, v, n AS first_n, sum_fetched() AS total FROM fetched ORDER BY id LOOP n := n + 1; UPDATE fetched SET v = v + 1 WHERE id = r.id + 20; INSERT INTO fetched VALUES (r.id + 100, 1); RETURN NEXT concat_ws(' ', r.id, r.v, r.first_n, r.total); END LOOP; RETURN NEXT FOUND::text; FOR n IN SELECT sum_fetched() WHERE false LOOP END LOOP; RETURN NEXT concat(FOUND, n); END $$
+SELECT * FROM list_sums()
+DO $$ DECLARE r record; BEGIN FOR r IN SELECT id, nextval('fetch_draws') AS drawn FROM fetched ORDER BY id LOOP UPDATE fetched SET v = nextval('fetch_draws') - r.drawn WHERE id = r.id; END LOOP; END $$
+SELECT sum_fetched()
+DO $$ DECLARE n int; BEGIN FOR n IN SELECT nextval('fetch_draws') FROM fetched LOOP n := n / (n - n); END LOOP; EXCEPTION WHEN division_by_zero THEN NULL; END $$
+SELECT lastval()
+
+-- A function in FROM runs whole. In a target list, one of LANGUAGE sql runs on demand.
+CREATE FUNCTION draw_many() RETURNS SETOF bigint LANGUAGE sql AS $$ SELECT nextval('fetch_draws') FROM generate_series(1, 5) $$
+SELECT * FROM draw_many() LIMIT 1
+SELECT lastval()
+? SELECT draw_many() LIMIT 1
+? DECLARE drawing CURSOR FOR SELECT nextval('fetch_draws') FROM fetched; FETCH 1 FROM drawing
+DECLARE reading CURSOR FOR SELECT id, current_setting('DateStyle') FROM fetched ORDER BY id FOR UPDATE; FETCH 1 FROM reading
+
+ALTER SEQUENCE fetch_draws RESTART
+SELECT lastval()
+DROP SEQUENCE fetch_draws
+! SELECT lastval()
+CREATE SEQUENCE fetch_draws
+! SELECT lastval()
