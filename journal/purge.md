@@ -85,3 +85,9 @@ A log drops personal sections only when two zones have checkpointed them, so wit
 
 A shorter frame at the same offset is valid, so the file is replaced by a rename and no public file changes. A dead value becomes an empty one
 instead of leaving its section, because replay counts a reference without a value as damage.
+
+## A node that restarts alone
+
+Such a node never catches up, so it answered no read, and its log kept values whose erasure it had checkpointed. Serving reads before catching up would
+weaken the rule for old disks. It now scans its own checkpoint, once execution has stopped and two more checkpoints have followed, and scrubs only the records whose
+buckets it owns. An erasure that it has not checkpointed stays, because the node cannot know that its log's tail is committed.

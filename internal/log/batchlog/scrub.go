@@ -8,7 +8,7 @@ import (
 )
 
 // ScrubEntry returns the personal section of entry, with scrub applied to the section of each record at or below through.
-func ScrubEntry(entry raftlog.Entry, through txn.Seal, scrub func(section []byte) []byte) ([]byte, error) {
+func ScrubEntry(entry raftlog.Entry, through txn.Seal, scrub func(header *txn.Header, section []byte) []byte) ([]byte, error) {
 	batches, err := decodeEntry(entry)
 	if err != nil || raftlog.IsPurged(entry.Personal) {
 		return entry.Personal, err
@@ -25,7 +25,7 @@ func ScrubEntry(entry raftlog.Entry, through txn.Seal, scrub func(section []byte
 		}
 		sections[i] = r.GetBytes()
 		if through.Covers(header.Position) {
-			sections[i] = scrub(sections[i])
+			sections[i] = scrub(&header, sections[i])
 		}
 	}
 	return feed.EncodePersonal(sections), r.Finish()

@@ -8,7 +8,7 @@ import (
 
 // ScrubSections durably replaces the personal section of each record at or below through with the result of scrub,
 // which must not be longer. The newest file needs a second call. The logs pause for one file at a time.
-func (r *Runner) ScrubSections(through txn.Seal, scrub func(section []byte) []byte) (err error) {
+func (r *Runner) ScrubSections(through txn.Seal, scrub func(header *txn.Header, section []byte) []byte) (err error) {
 	r.serverMutex.Lock()
 	numbers := r.server.store.ListPersonalFiles()
 	r.serverMutex.Unlock()

@@ -3,6 +3,7 @@ package node
 import (
 	"cmp"
 	"context"
+	"errors"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -61,9 +62,6 @@ func (n *node) readPurgeState() purge.LocalState {
 // retention for a node that is down.
 func (n *node) scrubOverdueLogs(ctx context.Context) error {
 	deadline, region := n.getPurgeDeadline(), n.topology.GetLocation(n.self).Region
-	scrubber := purge.LogScrubber{ScrubSections: n.logs.ScrubSections, VisitReferences: func(seal txn.Seal, visit func(txn.Reference)) error {
-		return n.gateway.VisitReferences(ctx, seal, visit)
-	}}
 	var oldestSegment uint32
 	for oldestSince := time.Now(); ; {
 		select {
@@ -74,13 +72,32 @@ func (n *node) scrubOverdueLogs(ctx context.Context) error {
 		if files := n.logs.GetPurgeStatus(); files.Oldest != oldestSegment || files.Newest == 0 {
 			oldestSegment, oldestSince = files.Oldest, time.Now()
 		}
-		if time.Since(oldestSince) < deadline.GetMaxAbsence()+deadline.GetSegmentAge() || !n.executor.IsCaughtUp() {
+		if time.Since(oldestSince) < deadline.GetMaxAbsence()+deadline.GetSegmentAge() {
 			continue
 		}
 		var frontier txn.Seal
 		n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(region) })
-		if err := scrubber.RemoveDeadValues(frontier); err != nil && ctx.Err() == nil {
+		err := n.scrubLogs(ctx, frontier)
+		if err != nil && ctx.Err() == nil {
 			n.logger.Warn("failed to remove dead values from the personal log", "error", err)
 		}
 	}
+}
+
+// scrubLogs takes the live values from the whole zone if it can read that, and otherwise from this node's checkpoint.
+func (n *node) scrubLogs(ctx context.Context, seal txn.Seal) (zoneErr error) {
+	scrubber := purge.LogScrubber{ScrubSections: n.logs.ScrubSections, CoversRecord: func(*txn.Header) bool { return true }}
+	if n.executor.IsCaughtUp() {
+		scrubber.VisitReferences = n.gateway.VisitReferences
+		zoneErr = scrubber.RemoveDeadValues(ctx, seal)
+		if zoneErr == nil {
+			return nil
+		}
+	}
+	scrubber.CoversRecord, scrubber.VisitReferences = n.ownsAllBuckets, n.visitCheckpointedReferences
+	err := scrubber.RemoveDeadValues(ctx, seal)
+	if errors.Is(err, errStillExecuting) {
+		return zoneErr
+	}
+	return errors.Join(zoneErr, err)
 }

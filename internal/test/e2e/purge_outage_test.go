@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"math"
 	"net/http"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +69,42 @@ func TestRunningNodesPurgeWhileTwoReplicasAreDown(t *testing.T) {
 		require.Zero(t, readMetric(t, c.GetNode(zone+"-2"), "domicile_missing_personal_values_total"))
 	}
 	c.waitForErasure(subjectCount, "t|")
+}
+
+// Node eu-a-1 cannot know which values of eu-a-2 are live, so its log must keep them all.
+func TestNodeThatRestartsAlonePurges(t *testing.T) {
+	t.Parallel()
+	const subjectCount, metric = 12, "domicile_checkpoints_total"
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2, PurgeDeadline: 2 * purgeDeadline}}))
+	applyFault(t, c.Kill, "eu-c")
+	applyFault(t, c.Kill, "eu-b-2")
+	var erased []string
+	for id := 1; id <= subjectCount; id++ {
+		c.writer.query(fmt.Sprintf("INSERT INTO people VALUES ('eu', %d, 'canary-%[1]d-name')", id))
+	}
+	waitForCheckpoint := func() {
+		target := readMetric(t, c.GetNode("eu-a-1"), metric) + 2
+		waitUntil(t, "eu-a-1 has checkpointed", func() bool { return readMetric(t, c.GetNode("eu-a-1"), metric) >= target })
+	}
+	waitForCheckpoint()
+	for id := 2; id <= subjectCount; id += 2 {
+		canary := fmt.Sprintf("canary-%d-name", id)
+		if len(scanForCanaries(t, filepath.Join(c.GetNode("eu-a-1").DataDirectory, "personal"), canary)) > 0 {
+			erased = append(erased, canary)
+			c.erase(id)
+		}
+	}
+	require.NotEmpty(t, erased)
+	waitForCheckpoint()
+	applyFault(t, c.Kill, "eu")
+	applyFault(t, c.Start, "eu-a-1")
+	waitUntil(t, "the restarted node has purged", func() bool { return len(c.findCanaries("eu-a-1", erased...)) == 0 })
+	for id := 1; id <= subjectCount; id += 2 {
+		require.NotEmpty(t, scanForCanaries(t, filepath.Join(c.GetNode("eu-a-1").DataDirectory, "personal-log"), fmt.Sprintf("canary-%d-name", id)), id)
+	}
+
+	require.NoError(t, c.Up(t.Context()))
+	for _, zone := range euZones {
+		connect(t, c.Cluster, zone).requireRows(fmt.Sprint(subjectCount-len(erased)), "SELECT count(*) FROM people WHERE home = 'eu' AND name = 'canary-' || id || '-name'")
+	}
 }
