@@ -50,3 +50,21 @@ func TestRegionColumnOfVersion1AdmitsNoValueOfAnotherHome(t *testing.T) {
 	}
 	d.mustExecute("UPDATE m SET score = 1; UPDATE m SET score = score + 1 WHERE id = 3; UPDATE m SET home = 'us', name = NULL")
 }
+
+func TestForkDetachesNoRowOfItsOriginal(t *testing.T) {
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE users (id int PRIMARY KEY);
+		CREATE TABLE phones (id int PRIMARY KEY, user_id int CONSTRAINT phones_data_subject REFERENCES users, number personal.text)`)
+	d.mustExecute("INSERT INTO users VALUES (1); INSERT INTO phones VALUES (1, 1, 'canary-1'), (2, 1, 'canary-2')")
+	run := d.startTransaction("DELETE FROM phones WHERE id = 1", Reconnaissance)
+	runText := func(transaction *Transaction, text string) {
+		prepared, err := d.prepareText(text)
+		require.NoError(t, err)
+		call, err := transaction.Bind(prepared, nil)
+		require.NoError(t, err)
+		_, err = transaction.Run(run.GetCatalog(), d.cloneStore(d.home), call, Reconnaissance)
+		require.NoError(t, err, text)
+	}
+	runText(run.Fork(nil, nil), "DELETE FROM phones WHERE id = 2")
+	runText(run.Transaction, "UPDATE phones SET number = upper(number) WHERE id = 2")
+}
