@@ -29,6 +29,8 @@ const (
 	ReadWithoutWaiting
 	// ReadGuessing ignores it: it returns the newest executed versions, once the frontier has reached Position.
 	ReadGuessing
+	// ReadAtFrontier is ReadWithoutWaiting with Position and Barrier raised to the frontier. Only other nodes may use it.
+	ReadAtFrontier
 )
 
 // ReadRequest asks for this node's rows in a span at a snapshot position.
@@ -69,7 +71,7 @@ type ReadResult struct {
 	Resume txn.Key
 	// Position is the newest version examined, absent rows included, if Status is ReadServed.
 	Position txn.Position
-	// Provenance is set in mode ReadGuessing.
+	// Provenance is set in mode ReadGuessing. In another node's answer to ReadAtFrontier, only its Frontier is.
 	Provenance workspace.Provenance
 	// blocker is the transaction at Position, if Status is ReadBlocked.
 	blocker *transaction

@@ -47,7 +47,7 @@ func (e *Engine) ReceiveReads(m message.Message, schedule func(*ReadJob)) error 
 		case !isFinal || hasSentReply:
 			deferred = append(deferred, read)
 		default:
-			reply.appendResult(read.id, &result)
+			reply.appendResult(&read, &result)
 		}
 		if reply.getByteCount() >= maxReplyBytes {
 			reply.flush(e.Send, m.From)
@@ -114,7 +114,7 @@ func (e *Engine) RunReadJob(job *ReadJob, schedule func(*ReadJob)) {
 		}
 		result, isFinal := e.TryReadOrPark(&job.reads[i].request, wake)
 		if isFinal || job.hasWaited {
-			job.reply.appendResult(job.reads[i].id, &result)
+			job.reply.appendResult(&job.reads[i], &result)
 		}
 		if job.reply.getByteCount() >= maxReplyBytes {
 			job.reply.flush(e.Send, job.from)
