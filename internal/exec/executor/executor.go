@@ -281,9 +281,9 @@ func (x *Executor) GetDifferingHomes() txn.HomeSet { return x.digests.GetDifferi
 // periodicTimer fires at most once per interval. The zero value fires at once.
 type periodicTimer struct{ firedAt txn.Time }
 
-// fire reports whether interval has passed, in either direction, since it last returned true.
+// fire reports whether the clock has reached a multiple of interval, or has stepped back, since it last returned true.
 func (t *periodicTimer) fire(now txn.Time, interval time.Duration) bool {
-	if t.firedAt != 0 && !now.HasElapsed(t.firedAt, interval) {
+	if t.firedAt != 0 && !now.HasReachedMultiple(t.firedAt, interval) {
 		return false
 	}
 	t.firedAt = now
