@@ -41,3 +41,12 @@ the debits, earnings and fees from the rows. Only transfers and top-ups need int
 Twenty riders in each of six regions at ten changes a second are 1,200 transactions a second, while the mix has 100
 profile changes a second at rate 5,000. Both cannot hold below rate 60,000. The mix takes precedence, and
 `--extra-hot-profile-rate` adds the remainder on request.
+
+## The generator as the limit
+
+One goroutine read all replies. On an overloaded VM at rate 2,000, `perf` gave it 12.5% of the generator's 69 µs for an operation. At that cost it
+reads 115,000 replies a second, or rate 13,500, which is about where one machine had saturated with idle cores. So there is now a poller
+for each 40,000 replies a second. This is an extrapolation: no run at such a rate was possible then.
+
+By the same profile, the mutex of the transaction model allows about rate 55,000, and one region's reads 200,000 a second. The pools
+already grew with the rate. The report now has the wait for a connection, and says when the generator was a limit.

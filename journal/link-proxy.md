@@ -54,3 +54,9 @@ A cut drops the queued bytes and stops polling both sockets, so that nodes see n
 stream, and senders eventually block. The heal closes those connections, since they have lost bytes.
 Holding the bytes and delivering them after the heal would also keep streams intact, but would never
 exercise message loss.
+
+## The runtime's share
+
+Under load, Go's monitor thread took 11% of the proxy's time, the collector 4% and growing the queues 3%. Timer slack, which a timerfd ignores,
+`GOGC=1000` and reusing an emptied queue were measured together, on 18 idle nodes, side by side on an overloaded VM:
+0.52, 0.57 and 0.59 cores before, and 0.42, 0.46 and 0.48 after.

@@ -38,3 +38,4 @@ machine was saturated then, and the saving went into smaller batches of reads.
 
 An idle node still writes about 500 times a second: heartbeats of the two groups that span the regions, and five kinds
 of probe that each run on their own timer. One probe for each pair of nodes could serve them all.
+[Wake-ups](log-wakeups.md) continues from here.
