@@ -23,4 +23,4 @@ personal value or takes a key from a row. It costs one more execution on top of 
 
 I expected the dry run's reads to be free because they are local. That holds only with one node a zone. With more,
 each row is a round trip inside the zone, one after another, and it doubled the latency of local transactions
-(`baseline.md`).
+(`baseline.md`). Previews now fetch those rows together (`remote-reads.md`).
