@@ -82,6 +82,10 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 	switch {
 	case timer.silence >= timer.timeout:
 		g.resetElectionTimer()
+		if timer.isEager && g.tryPassSuccession(now) {
+			timer.isEager = false
+			return nil
+		}
 		if timer.isEager {
 			// A pre-vote disturbs nobody. A real vote changes the role, which resets the timeout.
 			timer.timeout = interval

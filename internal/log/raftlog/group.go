@@ -83,6 +83,7 @@ type Group struct {
 	timer        electionTimer
 	quorumTimer  quorumTimer
 	handover     handoverState
+	succession   successionState
 	traffic      []followerTraffic // parallel to config.Voters
 	logger       *slog.Logger
 
@@ -165,7 +166,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 	case m.Kind == message.DistanceReply:
 		return g.receiveDistanceReply(now, m)
 	case m.Kind == message.HandoverNotice:
-		return g.receiveHandoverNotice(m)
+		return g.receiveHandoverNotice(now, m)
 	}
 	decoded, promise, err := g.log.decodeMessage(m)
 	if err != nil {
@@ -182,6 +183,13 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 	g.observeResponse(m.From, kind)
 	g.getTraffic(decoded.GetFrom()).observeReceived(decoded)
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
+	if isFromLeader && decoded.GetTerm() == g.succession.endedTerm {
+		// The notice has overtaken this message, which would restore the leader's lease.
+		return nil
+	}
+	if kind == raftpb.MsgPreVoteResp {
+		g.observePreVoteResponse(decoded)
+	}
 	if isFromLeader && decoded.GetTerm() >= g.log.state.term {
 		g.measureSilence(now)
 		g.resetElectionTimer()
@@ -373,6 +381,10 @@ func (g *Group) deliverMessage(m *raftpb.Message) error {
 			return nil
 		}
 		g.lastAcknowledgement = current
+	}
+	if m.GetType() == raftpb.MsgPreVoteResp && m.GetReject() && g.mayLead() {
+		end := g.log.getLastEntryID()
+		m.LogTerm, m.Index = &end.term, &end.index
 	}
 	if !g.isSendingSuspended() && g.getTraffic(m.GetTo()).admitSent(m) {
 		g.config.Send(encodeMessage(g.config.ID, g.promise, m))

@@ -77,10 +77,13 @@ func (g *Group) tickHandover(now txn.Time) {
 	}
 
 	successor := g.findSuccessor()
-	if state.slowRounds++; successor == 0 {
+	// While a delay grows, the replies arrive further apart than their lifetime. That is no recovery.
+	isAwaitingReplies := state.slowRounds > 0 && g.role == raft.StateLeader && g.measureQuorumRoundTrip() == 0
+	state.slowRounds++
+	if successor == 0 && !isAwaitingReplies {
 		state.slowRounds = 0
 	}
-	if state.slowRounds >= slowRoundCount && now.HasElapsed(state.handedOverAt, handoverInterval) {
+	if successor != 0 && state.slowRounds >= slowRoundCount && now.HasElapsed(state.handedOverAt, handoverInterval) {
 		state.slowRounds, state.handedOverAt = 0, now
 		g.handOver(successor, "the leader is slow")
 	}
@@ -99,7 +102,7 @@ func (g *Group) findSuccessor() (successor txn.NodeID) {
 	if g.role != raft.StateLeader {
 		return 0
 	}
-	limit := (g.measureQuorumRoundTrip() - g.config.HeartbeatInterval/2) / 2
+	limit := g.computeSuccessorLimit(g.measureQuorumRoundTrip())
 	for _, d := range g.handover.distances {
 		if d.quorumRoundTrip > 0 && d.quorumRoundTrip < limit {
 			successor, limit = d.peer, d.quorumRoundTrip
@@ -108,33 +111,9 @@ func (g *Group) findSuccessor() (successor txn.NodeID) {
 	return successor
 }
 
-// handOver ends this replica's term, and asks successor to campaign. Raft's own transfer would refuse
-// proposals for one and a half of the slow round trips. If the notice is lost, the followers time out.
-func (g *Group) handOver(successor txn.NodeID, reason string) {
-	g.logger.Info("a leader hands over", "reason", reason, "successor", successor, "quorum_round_trip", g.measureQuorumRoundTrip())
-	var w codec.Writer
-	w.PutUint(uint64(g.config.ID))
-	w.PutUint(g.getTerm())
-	w.PutUint(uint64(successor))
-	g.sendToPeers(message.HandoverNotice, w)
-	g.timer.handoverDelay = g.measureQuorumRoundTrip() + g.config.MaxElectionTimeout
-	g.raiseTerm(g.getTerm() + 1)
-}
-
-func (g *Group) receiveHandoverNotice(m message.Message) error {
-	r := codec.NewReader(m.Public)
-	_, term, successor := r.GetUint(), r.GetUint(), r.GetUint()
-	if err := r.Finish(); err != nil {
-		return fmt.Errorf("handover notice for group %#x: %w", g.config.ID, err)
-	}
-	if m.From != g.leader || term != g.getTerm() {
-		return nil
-	}
-	if successor == uint64(g.self) {
-		g.timer.isEager, g.timer.timeout = true, 0
-	}
-	g.hasWork = true
-	return g.node.ForgetLeader()
+// computeSuccessorLimit returns the quorum round trip below which a peer replaces a leader with leaderRoundTrip.
+func (g *Group) computeSuccessorLimit(leaderRoundTrip time.Duration) time.Duration {
+	return (leaderRoundTrip - g.config.HeartbeatInterval/2) / 2
 }
 
 func (g *Group) receiveDistanceProbe(m message.Message) error {

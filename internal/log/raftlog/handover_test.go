@@ -65,3 +65,17 @@ func TestSlowLeaderOfALargeGroupIsReplacedOnce(t *testing.T) {
 	require.Greater(t, status.Leader, txn.NodeID(3))
 	require.EqualValues(t, initialTerm+2, status.Term)
 }
+
+func TestGapInTheProbeRepliesDoesNotRestartTheSlowRounds(t *testing.T) {
+	c, leader := startMeasuredCluster(t)
+	c.delayLinks(40*time.Millisecond, 1)
+	for leader.handover.slowRounds == 0 {
+		c.advance(time.Millisecond)
+	}
+	isDelayed, gapEnd := c.holdMessage, c.now.Add(900*time.Millisecond)
+	c.holdMessage = func(m message.Message) bool {
+		return isDelayed(m) || m.Kind == message.DistanceReply && m.To == 1 && c.now < gapEnd
+	}
+	c.advance(1200 * time.Millisecond)
+	require.False(t, leader.GetStatus().IsLeader)
+}
