@@ -60,12 +60,14 @@ type coordinator struct {
 	// dependentSince is the first of the consecutive times at which selectPlan has returned isDependent, or 0.
 	dependentSince txn.Time
 	isBlocked      bool
+	// contendedAt holds when a survey last showed that another region would detach a home.
+	contendedAt map[regionHome]txn.Time
 }
 
 func (e *Endpoint) tickCoordinator(now txn.Time) {
 	c := &e.coordinator
 	if c.surveys == nil {
-		*c = coordinator{surveys: map[txn.NodeID]*survey{}, startedAt: now, warnedAt: now}
+		*c = coordinator{surveys: map[txn.NodeID]*survey{}, contendedAt: map[regionHome]txn.Time{}, startedAt: now, warnedAt: now}
 	}
 	if isDue(now, &c.surveyedAt, surveyInterval) {
 		var w codec.Writer
@@ -74,6 +76,7 @@ func (e *Endpoint) tickCoordinator(now txn.Time) {
 		for node := range e.Topology.GetNodeCount() {
 			e.Send(message.Message{To: txn.NodeID(node + 1), Kind: message.HomeSurveyRequest, Public: w})
 		}
+		e.recordContention(now)
 		if c.round == nil && now.HasElapsed(c.startedAt, startDelay) {
 			e.tryStartRound(now)
 		}

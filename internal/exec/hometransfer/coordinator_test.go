@@ -14,30 +14,50 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
+const eu, us = txn.Home(0), txn.Home(1)
+
+// testCoordinator is the coordinator of one of two regions, which has stopped at a gap in the other's log.
+type testCoordinator struct {
+	*Endpoint
+	t   *testing.T
+	now txn.Time
+}
+
+func newTestCoordinator(t *testing.T, region txn.Home, handler slog.Handler) *testCoordinator {
+	topology := placement.NewUniformTopology([]string{"eu", "us"}, 1, 1)
+	c := &testCoordinator{t: t, now: 1_700_000_000_000_000, Endpoint: NewEndpoint(Config{
+		Self: topology.ListRegionNodes(region)[0], Topology: topology, Send: func(message.Message) {},
+		Random: rand.New(rand.NewPCG(1, 0)), Logger: slog.New(handler),
+	})}
+	require.False(t, c.TryCrossGap(1-region, txn.Seal{Time: c.now}))
+	return c
+}
+
+// advance answers every survey with current frontiers, and with what fillSurvey sets for the responder's region.
+func (c *testCoordinator) advance(duration time.Duration, fillSurvey func(responder txn.Home, reply *survey)) {
+	for end := c.now.Add(duration); c.now < end; c.now = c.now.Add(surveyInterval) {
+		c.Tick(c.now, true)
+		for node := range txn.NodeID(c.Topology.GetNodeCount()) {
+			reply := &survey{requestedAt: c.now}
+			for range c.homeCount {
+				reply.homes = append(reply.homes, homeSurvey{frontier: txn.Seal{Time: c.now}, links: newLinks(c.homeCount)})
+			}
+			fillSurvey(c.Topology.GetLocation(node+1).Region, reply)
+			require.NoError(c.t, c.Step(c.now, message.Message{From: node + 1, Kind: message.HomeSurveyReply, Public: reply.encode()}))
+		}
+	}
+}
+
 // Region eu has stopped at a gap in the log of us, and has a pending transaction with us.
 func TestCopyBehindAPendingTransactionIsReportedAsBlocked(t *testing.T) {
-	const eu, us = txn.Home(0), txn.Home(1)
 	var output bytes.Buffer
-	e := NewEndpoint(Config{
-		Self: 1, Topology: placement.NewUniformTopology([]string{"eu", "us"}, 1, 1), Send: func(message.Message) {},
-		Random: rand.New(rand.NewPCG(1, 0)), Logger: slog.New(slog.NewTextHandler(&output, nil)),
-	})
-	now := txn.Time(1_700_000_000_000_000)
-	require.False(t, e.TryCrossGap(us, txn.Seal{Time: now}))
+	e := newTestCoordinator(t, eu, slog.NewTextHandler(&output, nil))
 	advance := func(duration time.Duration, pendingLinks txn.HomeSet) {
-		for end := now.Add(duration); now < end; now = now.Add(surveyInterval) {
-			e.Tick(now, true)
-			for node := range txn.NodeID(e.Topology.GetNodeCount()) {
-				reply := &survey{requestedAt: now}
-				for range e.homeCount {
-					reply.homes = append(reply.homes, homeSurvey{frontier: txn.Seal{Time: now}, links: newLinks(e.homeCount)})
-				}
-				if e.Topology.GetLocation(node+1).Region == eu {
-					reply.homes[us].pendingLinks = pendingLinks
-				}
-				require.NoError(t, e.Step(now, message.Message{From: node + 1, Kind: message.HomeSurveyReply, Public: reply.encode()}))
+		e.advance(duration, func(responder txn.Home, reply *survey) {
+			if responder == eu {
+				reply.homes[us].pendingLinks = pendingLinks
 			}
-		}
+		})
 	}
 	advance(blockedTimeout/2, txn.NewHomeSet(eu, us))
 	require.False(t, e.IsBlocked())

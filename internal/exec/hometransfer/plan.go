@@ -98,7 +98,7 @@ func (e *Endpoint) selectPlan(now txn.Time) (selected *plan, isDependent bool) {
 			if source := e.mergeSurveys(now, zone); source != nil && seed != 0 {
 				if homes := findClosure(seed|own.detached, own, source); homes.Contains(e.region) {
 					isDependent = true
-				} else if canSupply(homes, own, source) {
+				} else if canSupply(homes, own, source) && !e.isContended(now, homes&^own.getAwaitedHomes(), e.Topology.GetLocation(zone[0]).Region) {
 					return &plan{homes: homes, source: zone, required: listRequiredSeals(homes, source)}, false
 				}
 			}
