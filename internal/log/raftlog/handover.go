@@ -38,6 +38,8 @@ type peerDistance struct {
 	roundTrip time.Duration
 	// quorumRoundTrip is the peer's own result of measureQuorumRoundTrip, or 0 if it cannot lead.
 	quorumRoundTrip time.Duration
+	// probedAt is the time of the first probe after this reply, or 0.
+	probedAt txn.Time
 }
 
 type handoverState struct {
@@ -45,6 +47,8 @@ type handoverState struct {
 	distances              []peerDistance
 	round, slowRounds      int
 	probedAt, handedOverAt txn.Time
+	// wereRepliesOverdue is areRepliesOverdue as of the last round.
+	wereRepliesOverdue bool
 	// isResigning is set by the first call of Resign, and hasResigned by one that hands over.
 	isResigning, hasResigned bool
 }
@@ -67,13 +71,16 @@ func (g *Group) tickHandover(now txn.Time) {
 	if state.probedAt <= now && now < g.getProbeDeadline() {
 		return
 	}
-	state.probedAt, state.round = now, state.round+1
+	state.probedAt, state.round, state.wereRepliesOverdue = now, state.round+1, g.areRepliesOverdue()
 	state.distances = slices.DeleteFunc(state.distances, func(d peerDistance) bool { return state.round-d.round > sampleLifetimeRounds })
 	if g.role == raft.StateLeader || len(g.config.Voters) <= maxFullProbeVoterCount || state.round%sampleLifetimeRounds == 1 {
 		var w codec.Writer
 		w.PutUint(uint64(g.config.ID))
 		w.PutInt(int64(now))
 		g.sendToPeers(message.DistanceProbe, w)
+		for i := range state.distances {
+			state.distances[i].probedAt = cmp.Or(state.distances[i].probedAt, now)
+		}
 	}
 
 	successor := g.findSuccessor()
@@ -90,10 +97,26 @@ func (g *Group) tickHandover(now txn.Time) {
 }
 
 // IsHandoverPending reports whether this leader will soon be replaced unless its links recover: it has a better
-// successor, or no quorum has answered its last two heartbeats. It is current as of the last Tick.
+// successor, no quorum has answered its last two heartbeats, or its probes are overdue. It is current as of the last Tick.
 func (g *Group) IsHandoverPending() bool {
-	return g.quorumTimer.silence > 2*g.config.HeartbeatInterval ||
+	return g.quorumTimer.silence > 2*g.config.HeartbeatInterval || g.areRepliesOverdue() ||
 		g.findSuccessor() != 0 && g.tickedAt.HasElapsed(g.handover.handedOverAt, handoverInterval)
+}
+
+// areRepliesOverdue reports whether this replica leads, and most peers have taken a heartbeat interval longer
+// than before to answer a probe. That shows a new delay one slow round trip before a reply measures it.
+func (g *Group) areRepliesOverdue() bool {
+	if g.role != raft.StateLeader {
+		return false
+	}
+	state, overdueCount := &g.handover, 0
+	for _, d := range state.distances {
+		if d.probedAt != 0 && g.tickedAt.Sub(d.probedAt) > d.roundTrip+g.config.HeartbeatInterval {
+			overdueCount++
+		}
+	}
+	// The samples of the overdue peers expire before a very slow reply arrives.
+	return 2*overdueCount > len(state.distances) || state.wereRepliesOverdue && g.measureQuorumRoundTrip() == 0
 }
 
 // findSuccessor returns the peer that is closest to a quorum, if this replica leads and takes more than

@@ -79,3 +79,18 @@ func TestGapInTheProbeRepliesDoesNotRestartTheSlowRounds(t *testing.T) {
 	c.advance(1200 * time.Millisecond)
 	require.False(t, leader.GetStatus().IsLeader)
 }
+
+// Responses to earlier heartbeats keep arriving for one slow round trip after a delay has started.
+func TestHandoverIsPendingWhileMostProbesAreOverdue(t *testing.T) {
+	for lastSilent, expected := range map[txn.NodeID]bool{3: false, 4: true} {
+		c, leader := startMeasuredCluster(t)
+		c.holdMessage = func(m message.Message) bool { return m.Kind == message.DistanceReply && m.From <= lastSilent }
+		for range 5 {
+			c.advance(300 * time.Millisecond)
+			require.Equal(t, expected, leader.IsHandoverPending())
+		}
+		c.holdMessage, c.inFlight = nil, nil
+		c.advance(300 * time.Millisecond)
+		require.False(t, leader.IsHandoverPending())
+	}
+}
