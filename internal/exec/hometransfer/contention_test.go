@@ -12,7 +12,6 @@ import (
 
 // Each region has stopped at a gap in the other's log, whose excerpt has a pending transaction with home world.
 func TestTwoRegionsDoNotDetachWorldToCopyItFromEachOther(t *testing.T) {
-	const world = txn.Home(2)
 	for _, region := range []txn.Home{eu, us} {
 		c, other, isPending := newTestCoordinator(t, region, slog.DiscardHandler), 1-region, true
 		gapTime := c.now.Add(-time.Minute)
@@ -35,4 +34,19 @@ func TestTwoRegionsDoNotDetachWorldToCopyItFromEachOther(t *testing.T) {
 		c.advance(time.Second, fillSurvey)
 		require.Equal(t, txn.NewHomeSet(other), c.coordinator.round.homes)
 	}
+}
+
+func TestWorldIsNotDetachedWhileATransactionOfTheOwnHomeAwaitsItsReplay(t *testing.T) {
+	c, ownLinks := newTestCoordinator(t, us, slog.DiscardHandler), txn.NewHomeSet(us, world)
+	gapTime := c.now.Add(-time.Minute)
+	fillSurvey := func(responder txn.Home, reply *survey) {
+		if responder == us {
+			reply.homes[eu].gapTime, reply.homes[eu].pendingLinks, reply.homes[us].pendingLinks = gapTime, txn.NewHomeSet(eu, world), ownLinks
+		}
+	}
+	c.advance(2*startDelay, fillSurvey)
+	require.Nil(t, c.coordinator.round)
+	ownLinks = 0
+	c.advance(time.Second, fillSurvey)
+	require.Equal(t, txn.NewHomeSet(eu, world), c.coordinator.round.homes)
 }

@@ -14,7 +14,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-const eu, us = txn.Home(0), txn.Home(1)
+const eu, us, world = txn.Home(0), txn.Home(1), txn.Home(2)
 
 // testCoordinator is the coordinator of one of two regions, which has stopped at a gap in the other's log.
 type testCoordinator struct {

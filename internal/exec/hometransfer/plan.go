@@ -96,9 +96,13 @@ func (e *Endpoint) selectPlan(now txn.Time) (selected *plan, isDependent bool) {
 	for _, seed := range seeds {
 		for _, zone := range zones {
 			if source := e.mergeSurveys(now, zone); source != nil && seed != 0 {
-				if homes := findClosure(seed|own.detached, own, source); homes.Contains(e.region) {
+				homes := findClosure(seed|own.detached, own, source)
+				// A transaction of the own home may be waiting for the replay of a home that has yet to install it.
+				// Detaching that home would hold it back, and with it every copy that the source needs from here.
+				replaying := homes &^ own.getAwaitedHomes()
+				if homes.Contains(e.region) || replaying&own.homes[e.region].pendingLinks != 0 {
 					isDependent = true
-				} else if canSupply(homes, own, source) && !e.isContended(now, homes&^own.getAwaitedHomes(), e.Topology.GetLocation(zone[0]).Region) {
+				} else if canSupply(homes, own, source) && !e.isContended(now, replaying, e.Topology.GetLocation(zone[0]).Region) {
 					return &plan{homes: homes, source: zone, required: listRequiredSeals(homes, source)}, false
 				}
 			}
