@@ -95,6 +95,19 @@ of the first six then waited forever.
 | **Close it for each region that does not confirm that it lags too** | Chosen. It sends nothing while no home lags by 4 s |
 | The same, and the confirming region promises to refuse the home for 4 s | It would close the remaining window, but one region would hold back another after every heal (I7). Not built |
 
+## Two regions that copy from each other
+
+About 1 in 200 seeds of the long cut never finished. Both known cases had two regions, and a second cut just after the heal, so that `world`
+had no quorum while both regions reached their gaps. The excerpts held records with `world` above its frontier, which put `world` in the closed set.
+
+| Seed | What happened | Fix |
+|---|---|---|
+| 20548 on `2ae6f2d` | Both regions detached `world` within 50 ms. No source was left, and a detached home stays so until a round commits | A region detaches no home without a gap while a recent survey shows that its source would detach it too. After 20 s the lower region number proceeds |
+| 30276 on `0dfe8d5` | us detached `world` while one of its own transactions waited for it. So us could not be exported, and eu needed us to finish the `world` that us asked for | The closure followed only the links of homes that had installed a record. The own home's links now also hold back a round |
+
+Reattaching `world` after a failed round was rejected: the begin command discards its pending transactions, and pages may have replaced rows. The exclusion rests on
+surveys and not on consensus. It can fail if both regions come to need a home within one survey of each other, after their start delay.
+
 ## Not done
 
 [docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. A copy does not resume after its source or its coordinator has changed.

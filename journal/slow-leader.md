@@ -65,7 +65,21 @@ the p99 of `TestSlowRegionDelaysNoOtherWork` from 348 to 617 ms in one schedule.
 That cannot stop an era that is opened as the delay starts. One such era gave a p99 of 1.3 s, with retries for over a second, which suggests that one region learned it late.
 A mirror of the global log therefore now also takes a batch from the voter on its own node. The test passes with that, but the change also shifts its schedule, so the cause is not confirmed.
 
-## Open
+## Handovers that fell back to the election timeout
 
-In 2 of 90 seeds of `TestSlowGlobalLeaderDelaysNoReadmission` (203 and 208), a region committed nothing with `world` in time. In 208 that log had no
-leader for 3.6 s after the handover, and the named successor did not win. The successor is chosen without regard to the length of its log, which is the likely cause.
+Seeds 203, 208 and 30177 of `TestSlowGlobalLeaderDelaysNoReadmission` and 20662 of `TestSlowLeaderHandsOver` committed nothing with `world` in time. In 20662 the
+handover came after 4 s, the named successor did not win, and the region that campaigns second elected a leader 1.7 s after the notice. A unit test shows each of these causes:
+
+| Cause | Fix |
+|---|---|
+| While the delay grew, the replies to probes arrived further apart than their lifetime, which restarted the five rounds | Such rounds count |
+| The successor's log was too short. Over a 2 s round trip, each lost append leaves a follower behind for that long | A rejected pre-vote carries the end of the log. After one round trip the successor names the longest |
+| The notice to the successor was lost | Every follower forwards it |
+| An append that arrived after the notice restored the leader's lease | Messages of the ended term's leader are dropped |
+
+The first idea was that the leader picks the longest log. It knows the logs only as of one slow round trip ago, so that was not built.
+
+## More than one late era
+
+`TestSlowRegionDelaysNoOtherWork` failed in 8 of 240 seeds on `0dfe8d5`, by up to 14% of its p99 limit. The wait for two heartbeats ended too early: responses to earlier heartbeats
+arrive throughout the first slow round trip, so the leader opened eras 0.6, 0.9 and 1.75 s into the fault with the old lead. It now also waits while most probes are overdue.
