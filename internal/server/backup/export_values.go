@@ -33,6 +33,7 @@ func (e *export) keepErasedValues(key txn.Key, version storage.Version) {
 // addValuesLocked sets the Values of added to exactly those that its row refers to.
 func (e *export) addValuesLocked(added *archive.Row) error {
 	if added.Key.GetHome() != e.region || !added.Row.HasReference() {
+		added.Values = nil
 		return nil
 	}
 	// A checkpoint gives the watcher a value before it replaces it, so this order misses none.
