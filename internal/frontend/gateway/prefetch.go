@@ -18,6 +18,8 @@ type speculativeRead struct {
 	owner   txn.NodeID
 	request shard.ReadRequest
 	page    shard.ReadResult
+	// maxRowBytes, unless 0, makes a point read with a longer row count as failed, so that the row is not retained.
+	maxRowBytes int
 }
 
 // sendSpeculativeReads sets the pages of reads in one round trip. It waits for no pending version, and
@@ -37,7 +39,11 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 			}
 		}
 		needsFlush = s.gateway.Reads.QueueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
-			if read.page = page; remainingCount.Add(-1) == 0 {
+			if read.maxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row) > read.maxRowBytes {
+				page = shard.ReadResult{Status: shard.ReadFailed}
+			}
+			read.page = page
+			if remainingCount.Add(-1) == 0 {
 				s.onReadWakeup()
 			}
 		}) || needsFlush

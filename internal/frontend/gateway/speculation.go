@@ -16,8 +16,9 @@ const (
 	smallWriteSetBytes, maxWriteSetFactor = 1 << 10, 8
 	// maxResolvableBytes bounds a record and the rows of its write set together, since a large log entry delays all others.
 	maxResolvableBytes = 16 << 20
-	// maxUnobservedKeyBatch bounds the unobserved keys that one round trip reads.
-	maxUnobservedKeyBatch = 256
+	// maxUnobservedKeyBatch bounds the unobserved keys that one round trip reads. They are expected to be absent or
+	// index entries, and one with a row above maxUnobservedRowBytes ends the speculation.
+	maxUnobservedKeyBatch, maxUnobservedRowBytes = 2048, 1 << 10
 )
 
 // mayResolve reports whether the leader of this region's log could log t as a write set.
@@ -66,7 +67,7 @@ func (s *session) readUnobservedKeys(keys []txn.Key, rows *guessedRows) (areServ
 	var remoteReads []speculativeRead
 	for _, key := range keys {
 		request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: s.token, Mode: shard.ReadGuessing}
-		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: request}
+		read := speculativeRead{owner: g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request: request, maxRowBytes: maxUnobservedRowBytes}
 		if read.owner != g.Self {
 			remoteReads = append(remoteReads, read)
 			continue
