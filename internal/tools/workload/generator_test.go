@@ -181,6 +181,7 @@ func TestMonitorReadsMetrics(t *testing.T) {
 			"domicile_checkpoints_total %d\ndomicile_disk_bytes 77\nprocess_resident_memory_bytes 55\n"+
 			"# TYPE domicile_home_lag_seconds gauge\ndomicile_home_lag_seconds{home=\"eu\"} 0\ndomicile_home_lag_seconds{home=\"us\"} %d\n",
 			sinceStart, 1000*sinceStart, sinceStart, scrape)
+		fmt.Fprintf(w, "domicile_commits_total %d\ndomicile_resolved_commits_total %d\n", 4*sinceStart, 3*sinceStart)
 	}))
 	defer node.Close()
 	target := newTestGenerator(t, MixFull, "eu").target
@@ -191,5 +192,6 @@ func TestMonitorReadsMetrics(t *testing.T) {
 	require.Equal(t, []NodeUsage{{Name: "eu-a-1", Cores: 2, PeakMemoryBytes: 55, DiskBytes: 77, CheckpointCount: 6}}, m.Nodes)
 	require.InDelta(t, 6000, *m.ServerCPUMicrosecondsPerTransaction, 0)
 	require.InDelta(t, 6, *m.WideAreaBytesPerTransaction, 0)
+	require.InDelta(t, 0.75, *m.ResolvedShare, 0)
 	require.True(t, m.ForeignLag.IsGrowing)
 }
