@@ -24,7 +24,9 @@ func BenchmarkHomeIsolation(b *testing.B) {
 	cluster := devtest.Start(b, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
 	nodes := cluster.ReadManifest().Nodes
 	probes, heavy := openConnections(b, cluster, len(nodes)), openConnections(b, cluster, 1)[0]
-	_, err := heavy.Exec(b.Context(), `CREATE TABLE bulk (home region, id bigint, amount bigint, rank bigint, PRIMARY KEY (home, id));
+	_, err := heavy.Exec(b.Context(), "SET statement_timeout = 0")
+	require.NoError(b, err)
+	_, err = heavy.Exec(b.Context(), `CREATE TABLE bulk (home region, id bigint, amount bigint, rank bigint, PRIMARY KEY (home, id));
 		CREATE INDEX ON bulk (home, rank);
 		CREATE TABLE probes (home region, id bigint, amount bigint, PRIMARY KEY (home, id));
 		CREATE PROCEDURE compute(call_count bigint) LANGUAGE plpgsql AS $$ DECLARE total numeric := 0; BEGIN
