@@ -198,11 +198,15 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.GetHomes() != 0 || origin < 1 || origin > e.Topology.GetNodeCount() {
 		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
 	}
-	if t.position = position; !e.planTransaction(t) {
-		return fmt.Errorf("pending record at %v in shard checkpoint belongs to other nodes: the node list changed", position)
-	}
 	t.accepted, t.section = txn.HomeSet(r.GetUint()), private.GetBytes()
 	installed := txn.HomeSet(r.GetUint())
+	t.position = position
+	if !e.planTransaction(t) {
+		if installed == 0 && !t.record.IsCrossBorder() {
+			return nil // the checkpoint was taken during its decoding
+		}
+		return fmt.Errorf("pending record at %v in shard checkpoint belongs to other nodes: the node list changed", position)
+	}
 	if installed&^t.record.Homes != 0 {
 		return fmt.Errorf("pending record at %v in shard checkpoint is installed outside its homes: %w", position, codec.ErrCorrupt)
 	}

@@ -98,7 +98,10 @@ type Engine struct {
 	replay      workspace.Replay
 	valueBuffer personal.Values
 
-	work Work
+	work      Work
+	decodings []*decoding
+	// decodingError is the failure of a decoding, which Run returns.
+	decodingError error
 	// yielded is the suspended transactions that the next Run resumes.
 	yielded []*transaction
 	// installingCount is the number of transactions that have isInstalling set.
@@ -197,20 +200,11 @@ func (e *Engine) FindOldestEra() txn.Era {
 // or parallel to batch.Entries. Run then executes what has become possible.
 func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) error {
 	for i, entry := range batch.Entries {
-		decoded, err := e.decodeTransaction(entry.Record)
+		t, err := e.findOrAdmit(entry.Record, txn.NewLocalPosition(batch.Seal, stream, entry.Index))
 		if err != nil {
 			return fmt.Errorf("record %d of batch %d in stream %v: %w", entry.Index, batch.Sequence, stream, err)
 		}
-		var t *transaction
-		if decoded.record.IsCrossBorder() {
-			decoded.position = decoded.record.Position
-			t = e.transactions[decoded.position]
-		} else {
-			decoded.position = txn.NewLocalPosition(batch.Seal, stream, entry.Index)
-		}
-		if t == nil && e.admit(decoded) {
-			t = decoded
-		} else if e.reuse(decoded); t == nil {
+		if t == nil {
 			continue
 		}
 		t.accepted = t.accepted.With(stream.Home)
@@ -221,6 +215,29 @@ func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) 
 	e.homes[stream.Home].seals[stream.Partition] = batch.Seal
 	e.evidence.Observe(stream, batch)
 	return nil
+}
+
+// findOrAdmit returns the pending transaction of a record, or nil if admit refuses it. localPosition applies if the
+// record has one home.
+func (e *Engine) findOrAdmit(encoded []byte, localPosition txn.Position) (*transaction, error) {
+	if t := e.startDecoding(encoded, localPosition); t != nil {
+		return t, nil
+	}
+	decoded, err := e.decodeTransaction(encoded)
+	if err != nil {
+		return nil, err
+	}
+	var t *transaction
+	decoded.position = localPosition
+	if decoded.record.IsCrossBorder() {
+		decoded.position = decoded.record.Position
+		t = e.transactions[decoded.position]
+	}
+	if t == nil && e.admit(decoded) {
+		return decoded, nil
+	}
+	e.reuse(decoded)
+	return t, nil
 }
 
 // AddCertificate takes a certificate of a region's stream ahead of the batch that will carry it.
@@ -248,6 +265,9 @@ func (e *Engine) admit(t *transaction) bool {
 // Run installs the records that the frontiers have passed, executes every transaction that can
 // execute, answers the reads that were waiting, and sends the resulting messages. The caller then calls TakeWork.
 func (e *Engine) Run(now txn.Time) error {
+	if e.decodingError != nil {
+		return e.decodingError
+	}
 	e.forgetUncheckedKeys()
 	e.rows.applyFills()
 	e.resumeYielded()

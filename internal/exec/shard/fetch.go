@@ -123,7 +123,7 @@ func (e *Engine) StartFetch() (fetch *Fetch) {
 			fetch = &Fetch{store: e.rows, epoch: log.GetEpoch(), limits: make([]txn.Seal, len(e.homes))}
 			e.fetches = append(e.fetches, fetch)
 		}
-		home, limit := key.GetHome(), txn.Seal{Era: t.position.Era, Time: t.position.Time - 1}
+		home, limit := key.GetHome(), t.getPrecedingSeal()
 		if !fetch.homes.Contains(home) || limit.Less(fetch.limits[home]) {
 			fetch.homes, fetch.limits[home] = fetch.homes.With(home), limit
 		}
@@ -195,12 +195,12 @@ func (e *Engine) takeCovered(held *transactionHeap, frontier txn.Seal) []*transa
 	return e.covered
 }
 
-// limitFrontier returns the highest seal up to frontier that home can reach without a Fetch in progress.
+// limitFrontier returns the highest seal up to frontier that home can reach without a Fetch or a decoding in progress.
 func (e *Engine) limitFrontier(home txn.Home, frontier txn.Seal) txn.Seal {
 	for _, fetch := range e.fetches {
 		if fetch.homes.Contains(home) {
 			frontier = txn.MinSeal(frontier, txn.MaxSeal(fetch.limits[home], e.homes[home].frontier))
 		}
 	}
-	return frontier
+	return e.limitFrontierByDecodings(home, frontier)
 }

@@ -59,6 +59,7 @@ func (e *Engine) TakeWork() Work {
 func (e *Engine) FinishJob(job *Job) {
 	if job.engine == e {
 		e.resume(job.transaction)
+		e.finishDecodings()
 	}
 }
 

@@ -38,6 +38,10 @@ func TestLongTransactionDelaysOnlyThoseThatNeedItsRows(t *testing.T) {
 			keys, target := z.storeRows(prefix, longRowCount), prefix.AppendInt(2*longRowCount)
 			z.isWorkHeld = true
 			long := z.submit(txn.NoInputLimit, buildProgram(keys, prefix, target))
+			if z.engines[0].GetFrontier(eu).Time < z.lastSeal.Time {
+				// The record is large enough to be decoded by a job.
+				require.True(t, finishWork(z.engines[0], z.engines[0].TakeWork()))
+			}
 			dependent := z.submit(txn.NoInputLimit, tally{Keys: []txn.Key{target}})
 			// This key lies between those of the long transaction.
 			z.requireRowCount(0, z.submit(txn.NoInputLimit, tally{Targets: []txn.Key{prefix.AppendInt(longRowCount)}}))

@@ -70,6 +70,7 @@ type zone struct {
 	engines  []*shard.Engine
 	stores   []storagetest.Memory
 	now      txn.Time
+	lastSeal txn.Seal
 	serial   uint64
 	queue    []message.Message
 	outcomes map[uint64]shard.Outcome
@@ -136,6 +137,7 @@ func (z *zone) storeRows(prefix txn.Key, rowCount int) (keys []txn.Key) {
 func (z *zone) submit(limit txn.InputLimit, programs ...tally) uint64 {
 	z.now += 10
 	batch := txn.Batch{Seal: txn.Seal{Time: z.now}}
+	z.lastSeal = batch.Seal
 	for i, p := range programs {
 		z.serial++
 		program, err := json.Marshal(p)

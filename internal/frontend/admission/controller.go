@@ -36,7 +36,7 @@ type Sample struct {
 	Elapsed time.Duration
 	// Delay is how long work queues on the node.
 	Delay time.Duration
-	// SchedulingDelay is the wait for a processor and for the executor's lock alone.
+	// SchedulingDelay is the wait for a processor alone.
 	SchedulingDelay time.Duration
 	// IsPaused is set while the node takes no batches of its own home.
 	IsPaused bool
