@@ -253,11 +253,6 @@ func (x *Executor) TryRead(request *shard.ReadRequest) (result shard.ReadResult,
 	return x.shards.TryRead(request)
 }
 
-// TryReadOrPark is shard.Engine.TryReadOrPark.
-func (x *Executor) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
-	return x.shards.TryReadOrPark(request, wake)
-}
-
 // GetFrontier returns the seal through which this node has installed the records of home.
 func (x *Executor) GetFrontier(home txn.Home) txn.Seal { return x.shards.GetFrontier(home) }
 

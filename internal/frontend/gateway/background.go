@@ -15,7 +15,7 @@ import (
 const (
 	// internalTimeout is the statement timeout of the gateway's own transactions.
 	internalTimeout = 10 * time.Second
-	// localPageRowCount bounds the time for which a background scan holds the executor's lock.
+	// localPageRowCount bounds the time for which a background scan holds the shard's latch.
 	localPageRowCount = 256
 )
 

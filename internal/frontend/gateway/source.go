@@ -314,11 +314,10 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 		}
 		return s.readResults.receive(s)
 	}
-	var isFinal bool
-	g.Runner.View(func(x *executor.Executor) { page, isFinal = x.TryReadOrPark(request, s.onReadWakeup) })
+	page, isFinal := g.Runner.TryReadOrPark(request, s.onReadWakeup)
 	if !isFinal {
 		if _, err = s.readResults.receive(s); err == nil {
-			g.Runner.View(func(x *executor.Executor) { page, _ = x.TryRead(request) })
+			page, _ = g.Runner.TryRead(request)
 		}
 	}
 	return page, err
