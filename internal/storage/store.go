@@ -41,7 +41,7 @@ type Options struct {
 	Directory string
 	// DisableCompression keeps values searchable in the files.
 	DisableCompression bool
-	// CacheBytes is split evenly between the block cache and the range cache. Only the latter is in the Go heap.
+	// CacheBytes is shared by the block cache and the range cache. The latter gets at most half, in the Go heap.
 	CacheBytes int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
@@ -59,7 +59,8 @@ type Store struct {
 	rows     *lsm.Store
 	personal *personal.Store
 	// cachedRows holds no personal value, only their locations.
-	cachedRows *rangecache.Cache
+	cachedRows  *rangecache.Cache
+	cacheShares cacheShares
 
 	checkpointMutex  sync.Mutex
 	checkpointNumber uint64
@@ -75,11 +76,10 @@ func Open(options Options) (*Store, error) {
 	if err := options.validate(); err != nil {
 		return nil, err
 	}
-	cacheBytes := cmp.Or(options.CacheBytes, DefaultCacheBytes)
-	blockCache := pebble.NewCache(cacheBytes / 2)
+	blockCache := pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	defer blockCache.Unref()
 	fs := cmp.Or(options.FS, vfs.Default)
-	s := &Store{}
+	s := &Store{cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
 	var err error
 	s.rows, err = lsm.Open(lsm.Options{
 		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache,
@@ -88,7 +88,8 @@ func Open(options Options) (*Store, error) {
 	if err != nil {
 		return nil, fmt.Errorf("storage: %w", err)
 	}
-	s.cachedRows = rangecache.New(s.rows, int(cacheBytes/2))
+	s.cachedRows = rangecache.New(s.rows, 0)
+	s.balanceCaches()
 	if err = s.loadCheckpointNumber(); err == nil {
 		s.personal, err = personal.OpenStore(fs, fs.PathJoin(options.Directory, personalDirectory), s.rows, s.checkpointNumber)
 	}
@@ -261,6 +262,7 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 		return err
 	}
 	s.cachedRows.Apply(&batch)
+	s.balanceCaches()
 	s.checkpointNumber = number
 	for _, watcher := range s.watchers {
 		watcher.recordCheckpoint(checkpoint.Rows)

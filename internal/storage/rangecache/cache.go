@@ -31,7 +31,7 @@ type Source interface {
 // time. From a change of the source until its Apply returns, each changed key has its old or its new value.
 type Cache struct {
 	source        Source
-	capacityBytes int
+	capacityBytes atomic.Int64
 	index         pageIndex
 	// generation counts the calls of Apply and Clear. A page that was loaded across one may be outdated.
 	generation atomic.Uint64
@@ -45,10 +45,16 @@ type Cache struct {
 }
 
 // New returns an empty Cache of source that holds at most capacityBytes.
-func New(source Source, capacityBytes int) *Cache {
-	c := &Cache{source: source, capacityBytes: capacityBytes}
-	c.Clear()
+func New(source Source, capacityBytes int64) *Cache {
+	c := &Cache{source: source}
+	c.SetCapacity(capacityBytes)
 	return c
+}
+
+// SetCapacity replaces the capacityBytes of New, and drops all pages.
+func (c *Cache) SetCapacity(capacityBytes int64) {
+	c.capacityBytes.Store(capacityBytes)
+	c.Clear()
 }
 
 // Clear drops all pages. It replaces Apply after a change of the source whose outcome is unknown.

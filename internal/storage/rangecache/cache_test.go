@@ -46,7 +46,7 @@ type modelSource struct {
 	afterScan func() error
 }
 
-func newTestCache(capacityBytes int, entries sortedEntries) (*Cache, *modelSource) {
+func newTestCache(capacityBytes int64, entries sortedEntries) (*Cache, *modelSource) {
 	source := &modelSource{}
 	source.entries.Store(&entries)
 	return New(source, capacityBytes), source
@@ -116,7 +116,7 @@ func requireValidPages(t *testing.T, cache *Cache) {
 		previousEnd, byteCount = p.span.End, byteCount+p.measureBytes()
 	}
 	require.Equal(t, byteCount, int(cache.byteCount.Load()))
-	require.LessOrEqual(t, byteCount, cache.capacityBytes)
+	require.LessOrEqual(t, int64(byteCount), cache.capacityBytes.Load())
 }
 
 // generateKey returns short keys, keys that differ only after 16 bytes, and immediate successors, in three relations.
@@ -150,7 +150,7 @@ func generateWrites(random *rand.Rand) sortedEntries {
 }
 
 func TestCacheMatchesSource(t *testing.T) {
-	for _, capacityBytes := range []int{0, 40 << 10, 4 << 20} {
+	for _, capacityBytes := range []int64{0, 40 << 10, 4 << 20} {
 		cache, source := newTestCache(capacityBytes, nil)
 		random := rand.New(rand.NewPCG(1, uint64(capacityBytes)))
 		for range 120 {

@@ -58,7 +58,7 @@ func (c *Cache) removePage(p *page) {
 
 // evictExcess is the CLOCK algorithm, with the pages in key order.
 func (c *Cache) evictExcess() {
-	for sparedCount := 0; int(c.byteCount.Load()) > c.capacityBytes; {
+	for sparedCount := 0; c.byteCount.Load() > c.capacityBytes.Load(); {
 		candidate := c.index.findNext(c.clockHand)
 		if candidate == nil {
 			candidate = c.index.findNext(nil)

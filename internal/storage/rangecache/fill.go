@@ -12,8 +12,8 @@ const readAheadBytes = 8 * pageBytes
 
 // fillPages caches the entries on both sides of key, if the admission policy allows it.
 func (c *Cache) fillPages(key txn.Key) error {
-	freeBytes, maxBytes := c.capacityBytes-int(c.byteCount.Load()), pageBytes
-	if freeBytes > max(c.capacityBytes/4, 2*readAheadBytes) {
+	freeBytes, maxBytes := c.capacityBytes.Load()-c.byteCount.Load(), pageBytes
+	if freeBytes > max(c.capacityBytes.Load()/4, 2*readAheadBytes) {
 		maxBytes = readAheadBytes
 	} else if freeBytes < 3*pageBytes && !c.admission.admitMiss(key) {
 		return nil
