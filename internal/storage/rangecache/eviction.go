@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// A fill costs about as much as four misses. These rates limit the fills of a full Cache to a quarter of what its
-	// hits save, plus 2% of what its misses cost.
-	fillCredit, hitCredit, missCredit = 256, 16, 1
+	// A fill costs about as much as eight misses. These rates limit the fills of a full Cache to a quarter of what its
+	// hits save, plus 1% of what its misses cost.
+	fillCredit, hitCredit, missCredit = 1024, 32, 1
 	maxCredit                         = 64 * fillCredit
 	recentMissCount                   = 256
 	// maxSparedPageCount bounds the referenced pages that one eviction passes.
