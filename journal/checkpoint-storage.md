@@ -45,3 +45,12 @@ was reading blocks, so the size of the block cache is the next thing to try.
   failed to open. `lsm/marker_fs.go` adds the two directory syncs that order them.
 - `MemFS.Link` takes its clone lock twice, so a concurrent `CrashClone` deadlocked the crash test. The
   test now excludes one while the other runs.
+
+## Latency spikes
+
+Checkpoints had random phases, so some nodes of a machine or of a quorum always coincided. All nodes also reached the compaction threshold in
+the same interval. The phase now follows from the node ID, and each store draws its threshold from 6 to 10 batches. The effect on latency was not
+measured: the machine was shared, and its noise exceeded the limits.
+
+Commit `ca03b2b` starts the writeback of tables and slot files every 512 KiB, so that a log's sync queues behind less. It was dropped. In
+`BenchmarkSyncDuringCheckpoint`, on the same busy machine, the p99 of a sync was 16, 16, 28, 11 and 12 ms without it, and 11, 20, 32, 13 and 9 with it.
