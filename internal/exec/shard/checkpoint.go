@@ -18,9 +18,24 @@ import (
 type Snapshot struct {
 	changes         versionlog.Changes
 	public, private codec.Writer
+	pending         []pendingRecord
 	encodeOutbox    func(*codec.Writer)
 	epoch           uint64
 	notice          checkpointNotice
+}
+
+// pendingRecord is a pending transaction in a Snapshot. encoded may be large, so only Snapshot.Encode copies it.
+type pendingRecord struct {
+	position            txn.Position
+	encoded             []byte
+	accepted, installed txn.HomeSet
+}
+
+func (r pendingRecord) encode(w *codec.Writer) {
+	r.position.Encode(w)
+	w.PutBytes(r.encoded)
+	w.PutUint(uint64(r.accepted))
+	w.PutUint(uint64(r.installed))
 }
 
 // PrepareSnapshot reports whether TakeSnapshot may be called now. If not, a transaction has installed part of its
@@ -59,12 +74,9 @@ func (e *Engine) TakeSnapshot() *Snapshot {
 	codec.PutList(w, slices.Sorted(maps.Keys(pins)), func(key string, w *codec.Writer) {
 		e.encodeVersions(txn.Key(key), pins[key], copiers, w, &snapshot.private)
 	})
-	w.PutCount(e.pending.count)
+	snapshot.pending = make([]pendingRecord, 0, e.pending.count)
 	for t := range e.iteratePending {
-		t.position.Encode(w)
-		w.PutBytes(t.encoded)
-		w.PutUint(uint64(t.accepted))
-		w.PutUint(uint64(t.installed))
+		snapshot.pending = append(snapshot.pending, pendingRecord{t.position, t.encoded, t.accepted, t.installed})
 		snapshot.private.PutBytes(t.section)
 	}
 	return snapshot
@@ -118,6 +130,7 @@ func (s *Snapshot) ListRows() []storage.KeyVersion { return s.changes.ListRows()
 // goroutine. It returns the part of the state that holds personal values.
 func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 	*w = append(*w, s.public...)
+	codec.PutList(w, s.pending, pendingRecord.encode)
 	s.encodeOutbox(w)
 	return s.private
 }

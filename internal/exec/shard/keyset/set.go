@@ -18,6 +18,8 @@ const (
 	inlineLength = 15
 	// maxUnsortedCount is the number of keys that a reader filters instead of sorting them.
 	maxUnsortedCount = 32
+	// chunkItemCount bounds the items that one Add copies when a list grows.
+	chunkItemCount = 4096
 	// Each run is at least runSizeRatio times as long as the next.
 	runSizeRatio = 4
 )
@@ -43,6 +45,8 @@ type Set struct {
 	// mutex serializes the readers that sort.
 	mutex    sync.Mutex
 	unsorted []item
+	// fullChunks holds earlier values of unsorted, of chunkItemCount items each.
+	fullChunks [][]item
 	// runs is sorted lists without duplicates. Neither it nor they are modified in place.
 	runs [][]item
 }
@@ -53,6 +57,9 @@ func (s *Set) Add(key txn.Key) {
 	if len(suffix) > 0 {
 		added.offset, added.length = uint32(len(s.suffixes)), uint32(len(suffix))
 		s.suffixes = append(s.suffixes, suffix...)
+	}
+	if len(s.unsorted) == chunkItemCount {
+		s.fullChunks, s.unsorted = append(s.fullChunks, s.unsorted), make([]item, 0, chunkItemCount)
 	}
 	s.unsorted = append(s.unsorted, added)
 }
@@ -104,13 +111,13 @@ func (s *Set) mergeRuns(a, b []item) []item {
 func (s *Set) getRuns(isFinal bool) (runs [][]item, unsorted []item) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if len(s.unsorted) > maxUnsortedCount || isFinal && len(s.runs) > 1 {
+	if s.fullChunks != nil || len(s.unsorted) > maxUnsortedCount || isFinal && len(s.runs) > 1 {
 		// The copy leaves the unsorted keys intact for a reader that is still filtering them.
-		run, count := s.sortItems(slices.Clone(s.unsorted)), len(s.runs)
+		run, count := s.sortItems(slices.Concat(append(s.fullChunks, s.unsorted)...)), len(s.runs)
 		for ; count > 0 && (isFinal || len(s.runs[count-1]) < runSizeRatio*len(run)); count-- {
 			run = s.mergeRuns(s.runs[count-1], run)
 		}
-		s.runs, s.unsorted = append(s.runs[:count:count], run), nil
+		s.runs, s.unsorted, s.fullChunks = append(s.runs[:count:count], run), nil, nil
 	}
 	return s.runs, s.unsorted
 }

@@ -45,3 +45,18 @@ func TestCursorMatchesASortedList(t *testing.T) {
 		}
 	})
 }
+
+func TestCursorReturnsEveryKeyOfALongUnsortedList(t *testing.T) {
+	const keyCount = 10_000
+	var set keyset.Set
+	prefix := slices.Clip(txn.NewKey(0, 1))
+	for i := range int64(keyCount) {
+		set.Add(prefix.AppendInt(keyCount - 1 - i))
+	}
+	cursor := keyset.NewCursor(txn.NewPrefixSpan(prefix), false)
+	cursor.AddSet(&set, false)
+	for i := range int64(keyCount) {
+		require.Equal(t, prefix.AppendInt(i), cursor.Next())
+	}
+	require.Nil(t, cursor.Next())
+}
