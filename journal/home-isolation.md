@@ -1,0 +1,67 @@
+# Keeping one home's heavy transaction from stalling the others
+
+**Problem.** One goroutine and one lock served all homes, reads, submissions and health checks of a node. While eu updated 500,000 rows,
+an unrelated commit in us took 4.5 to 6 s.
+
+## Options
+
+| Option | Result |
+|---|---|
+| An engine and a goroutine for each home | Not built. It leaves eu's own commits behind the heavy transaction, so jobs and slices are needed anyway, and with them it adds no isolation. It wakes up to seven goroutines where one runs now, divides the row cache, and changes the outbox and checkpoint formats. It is the only option that lets small transactions use several cores |
+| Evaluating small transactions on workers | Not built. With write sets in the log, evaluation is 9% of the engine's goroutine |
+| Checkpoints that hold slice progress | Not built. A checkpoint that waits for the installations in progress, and holds back new ones, keeps the format |
+| **One scheduler without long steps** | Below |
+
+## Design
+
+- **Reads** take a latch that execution holds for one write. They load their stored rows first, without it, and start again if a checkpoint has
+  become durable meanwhile. The latch is one for the node, because the version log is.
+- **The gateway** reads an immutable copy of the logs' state. The submitter has its own mutex and runs on the session's goroutine.
+- **Jobs** take range reads past 512 keys (all of them while storage is slow), programs whose reconnaissance took 2,048 steps, the encoding of large
+  inputs, and the decoding of single-home records above 256 KiB. Slots of three classes bound them.
+- **Slices** of 1,024 take long key lists and write sets, each after a parallel fetch of its rows. Above 4,096 keys, one span writer for each relation
+  searches the footprint, in place of a placeholder for each key.
+- Slices do not count toward the unsaved bytes at which small transactions wait for a checkpoint. Otherwise the stall would only have moved there.
+
+Three in five nodes of the simulation have limits of 1 to 4 keys, and must agree with the others.
+
+## Measurements
+
+`go test ./internal/test/e2e -run '^$' -bench HomeIsolation -benchtime 1x` gives the longest unrelated commit on any node, in ms, as eu / us. The
+32-core machine was shared. The first two rows ran alternately, and the others later.
+
+| Build | Load average | Idle | Update of 500,000 rows | The same, of an indexed column | Compute for 3 to 10 s |
+|---|---|---|---|---|---|
+| Before `7b38fb0` | 137 to 152 | 44/101, 52/135, 166/258 | 7995/5912, 5799/5511, 4971/4515 | 15252/13927, 11493/7601, 9719/7252 | 9840/9738, 4834/4997, 3318/4700 |
+| Latch, submitter, jobs and slices | 103 to 208 | 52/138, 108/97, 201/178 | 165/222, 520/354, 2109/377 | 1436/1546, 1241/970, 1367/2010 | 66/85, 47/50, 59/56 |
+| Decoding in a job (`c05bd09`) | 24 to 45 | 39/42, 23/22, 54/42 | 420/267, 371/216, 382/92 | 480/455, 453/502, 1765/1805 | 27/23, 29/29, 22/21 |
+| No long copies | 35 | | 202/236, 352/95, 77/77 | | |
+
+The target is 250/100. Computing meets it, and the update met it in one of the last three runs. The parts of the second row were not timed alone.
+
+Timers around the engine's steps showed what remains. Most of it is fresh memory, at about 5 ms a MiB on this machine.
+
+| Step | Thread CPU, ms | State |
+|---|---|---|
+| Decoding and planning the indexed update's record | 100 to 430 | In a job. Its own home's frontier still waits. Cross-border records are still decoded inline |
+| Growing the list of written keys | 60 to 130 | In chunks |
+| Taking a checkpoint with that record pending | 55 to 80 | Its bytes are copied later. Its keys are still visited |
+| Finding its covering spans | 37 to 90 | Remains |
+
+The 1.8 and 2.1 s outliers were not traced. The cause behind three of the rows is a record that lists every key. A footprint of ranges would remove them, and
+the record's passage through the logs too. Global transactions, version 1 programs on few rows, and the first sort of a relation's written keys
+(under the latch) can also still hold up a node.
+
+## Throughput
+
+The engine goroutine's CPU for each transaction of the reference mix, on a node that was paused for 15 s at 1,500 a second and then caught up:
+34, 21 and 20 µs at `e670546`, and 16, 25 and 28 µs at `c05bd09`. So no gain in replay is shown, and a node is still bounded by one core, at a
+computed 36,000 to 60,000 a second. What changed is that reads no longer take a third of that time. At 700 a second, half of the goroutine is releasing and
+installing records, and a third is receiving batches. Homes in parallel need a version log for each, and the largest home's 30% bounds the gain at 3.3 times.
+
+## Wrong guesses
+
+- Replacing every placeholder of a long key list by a span writer broke restores. A checkpoint of `e670546`, or of a node with other limits, may hold adds
+  that executed above such a placeholder. The simulation found it.
+- A program's step limit looked like a cost hint, but its floor of 2^16 steps hid programs of 15 ms. The program now carries the reconnaissance's own
+  exponent, and replay applies the floor.
