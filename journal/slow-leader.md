@@ -83,3 +83,10 @@ The first idea was that the leader picks the longest log. It knows the logs only
 
 `TestSlowRegionDelaysNoOtherWork` failed in 8 of 240 seeds on `0dfe8d5`, by up to 14% of its p99 limit. The wait for two heartbeats ended too early: responses to earlier heartbeats
 arrive throughout the first slow round trip, so the leader opened eras 0.6, 0.9 and 1.75 s into the fault with the old lead. It now also waits while most probes are overdue.
+
+## A split vote within one region
+
+In seed 33272 of `TestMajoritySettlesWhileARegionIsCutOff`, 1 of 450, a transaction was in doubt for over 5 s. Two voters of the region that campaigns first drew timeouts within 1 ms,
+and each got three of the six reachable votes. The next election started 1.1 s later. The zones now campaign 65 ms apart, and only a repeated campaign has jitter.
+
+Such an election needs five of six votes, so two lost messages would cost the same. A candidate now repeats its requests every heartbeat interval. Only a unit test shows that case.

@@ -109,7 +109,7 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		Rand: config.Rand, Send: config.Send,
 	}
 	if r.isCrossRegion {
-		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self).Region)
+		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self))
 	}
 	if !r.isCrossRegion {
 		group.Witnesses = listWitnesses(config.Topology, config.Self)

@@ -19,13 +19,16 @@ var fencingTiming = raftlog.Timing{
 
 const (
 	fencingQuorumTimeout = 600 * time.Millisecond
-	// regionCampaignStagger separates the regions' campaigns by more than the jitter plus a one-way delay.
+	// regionCampaignStagger separates the regions' campaigns by more than those of all zones plus a one-way delay.
 	// A split vote would double the wait.
 	regionCampaignStagger = 400 * time.Millisecond
+	// zoneCampaignStagger separates the campaigns within a region by more than a sync, and the first one from the
+	// end of the other voters' leases. No multiple is near the heartbeat interval, by which a lost heartbeat shifts a timer.
+	zoneCampaignStagger = 65 * time.Millisecond
 )
 
-// setCrossRegionTiming configures the timers of the cross-region group of stream on a node in region.
-func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topology, stream txn.Stream, region txn.Home) {
+// setCrossRegionTiming configures the timers of the cross-region group of stream on the node at location.
+func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topology, stream txn.Stream, location placement.Location) {
 	regionCount := topology.GetRegions().Count()
 	switch {
 	case stream == txn.GlobalStream && regionCount <= commit.MinMemberCount:
@@ -38,7 +41,7 @@ func setCrossRegionTiming(group *raftlog.GroupConfig, topology *placement.Topolo
 	group.Timing, group.QuorumTimeout = fencingTiming, fencingQuorumTimeout
 	// The region after the last leader's campaigns first, and the leader's own campaigns last.
 	group.GetCampaignDelay = func(lastLeader txn.NodeID) time.Duration {
-		rank := (int(region) + regionCount - 1 - int(topology.GetLocation(lastLeader).Region)) % regionCount
-		return regionCampaignStagger * time.Duration(rank)
+		rank := (int(location.Region) + regionCount - 1 - int(topology.GetLocation(lastLeader).Region)) % regionCount
+		return regionCampaignStagger*time.Duration(rank) + zoneCampaignStagger*time.Duration(location.Zone+1)
 	}
 }

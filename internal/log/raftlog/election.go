@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -34,6 +35,9 @@ type electionTimer struct {
 	lastLeader txn.NodeID
 	// handoverDelay is set from a handover until the end of the leadership, and postpones the next campaign.
 	handoverDelay time.Duration
+	// voteRequests is what this replica has sent as a candidate, most recently at requestedAt.
+	voteRequests []*raftpb.Message
+	requestedAt  txn.Time
 }
 
 func (g *Group) startElectionTimer(now txn.Time) {
@@ -47,10 +51,13 @@ func (g *Group) startElectionTimer(now txn.Time) {
 }
 
 func (g *Group) resetElectionTimer() {
-	jitter := g.config.Rand.Int64N(int64(g.config.MaxElectionTimeout-g.config.MinElectionTimeout) + 1)
-	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+time.Duration(jitter)
+	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout
 	if g.config.GetCampaignDelay != nil {
 		g.timer.timeout += g.config.GetCampaignDelay(cmp.Or(g.timer.lastLeader, g.config.PreferredLeader))
+	}
+	// Two candidates that disagree on the last leader may have equal delays, and must not split every vote.
+	if g.config.GetCampaignDelay == nil || g.role != raft.StateFollower {
+		g.timer.timeout += time.Duration(g.config.Rand.Int64N(int64(g.config.MaxElectionTimeout-g.config.MinElectionTimeout) + 1))
 	}
 }
 
@@ -79,6 +86,7 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 		}
 		return nil
 	}
+	g.repeatVoteRequests(now)
 	switch {
 	case timer.silence >= timer.timeout:
 		g.resetElectionTimer()
@@ -100,6 +108,19 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 		return g.node.ForgetLeader()
 	}
 	return nil
+}
+
+// repeatVoteRequests keeps a lost request or vote from costing another election timeout. Raft sends each only once.
+func (g *Group) repeatVoteRequests(now txn.Time) {
+	timer := &g.timer
+	if g.role != raft.StateCandidate || !g.mayLead() {
+		timer.voteRequests = nil
+	} else if now.HasElapsed(timer.requestedAt, g.config.HeartbeatInterval) {
+		timer.requestedAt = now
+		for _, request := range timer.voteRequests {
+			g.config.Send(encodeMessage(g.config.ID, g.promise, request))
+		}
+	}
 }
 
 func (g *Group) getElectionDeadline() txn.Time {

@@ -47,7 +47,7 @@ type GroupConfig struct {
 	FormerVoters []txn.NodeID
 	// PreferredLeader campaigns as soon as it starts. The others wait longer than usual at their start.
 	PreferredLeader txn.NodeID
-	// GetCampaignDelay, unless nil, postpones this replica's campaigns, but not its votes for others.
+	// GetCampaignDelay, unless nil, replaces a follower's jitter. It postpones this replica's campaigns, but not its votes for others.
 	// lastLeader is the preferred leader until the replica has known another.
 	GetCampaignDelay func(lastLeader txn.NodeID) time.Duration
 	// QuorumTimeout, unless 0, is how long a leader keeps sending without hearing a quorum.
@@ -381,6 +381,9 @@ func (g *Group) deliverMessage(m *raftpb.Message) error {
 			return nil
 		}
 		g.lastAcknowledgement = current
+	}
+	if m.GetType() == raftpb.MsgVote {
+		g.timer.voteRequests, g.timer.requestedAt = append(g.timer.voteRequests, m), g.tickedAt
 	}
 	if m.GetType() == raftpb.MsgPreVoteResp && m.GetReject() && g.mayLead() {
 		end := g.log.getLastEntryID()
