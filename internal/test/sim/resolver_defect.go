@@ -122,19 +122,34 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 		highestFragment = txn.Seal{}
 	}
 	historyBytes := [...]int{128, 512, 64 << 10}[n.id%3]
-	return &defectiveResolver{Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, floor: txn.MaxSeal(tail, highestFragment)}
+	return &defectiveResolver{
+		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes,
+		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment,
+	}
 }
 
 // defectiveResolver differs from its Resolver only under a defect.
 type defectiveResolver struct {
 	*resolver.Resolver
-	defect Defect
-	floor  txn.Seal
-	era    txn.Era
+	defect                       Defect
+	floor, seal, highestFragment txn.Seal
+	historyBytes, batchCount     int
+}
+
+// restartBatchCount is how often IgnoreFloor starts a new history. Real changes of leader are too rare to expose it.
+const restartBatchCount = 16
+
+func (r *defectiveResolver) AddFragment(position txn.Seal, record []byte) {
+	r.highestFragment = txn.MaxSeal(r.highestFragment, position)
+	r.Resolver.AddFragment(position, record)
 }
 
 func (r *defectiveResolver) StartBatch(seal txn.Seal) {
-	r.era = seal.Era
+	r.batchCount++
+	if r.defect == IgnoreFloor && r.batchCount%restartBatchCount == 0 {
+		r.Resolver, r.floor = resolver.New(r.seal, r.highestFragment, r.historyBytes), txn.MaxSeal(r.seal, r.highestFragment)
+	}
+	r.seal = seal
 	r.Resolver.StartBatch(seal)
 }
 
@@ -150,7 +165,7 @@ func (r *defectiveResolver) ValidateReads(encoded []byte) bool {
 	case IgnoreFloor:
 		readSet.Frontier = txn.MaxSeal(readSet.Frontier, r.floor)
 	case IgnoreEra:
-		readSet.Era = r.era
+		readSet.Era = r.seal.Era
 	}
 	return err == nil && r.Resolver.ValidateReads(readSet.Encode())
 }
