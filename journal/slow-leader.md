@@ -84,6 +84,10 @@ The first idea was that the leader picks the longest log. It knows the logs only
 `TestSlowRegionDelaysNoOtherWork` failed in 8 of 240 seeds on `0dfe8d5`, by up to 14% of its p99 limit. The wait for two heartbeats ended too early: responses to earlier heartbeats
 arrive throughout the first slow round trip, so the leader opened eras 0.6, 0.9 and 1.75 s into the fault with the old lead. It now also waits while most probes are overdue.
 
+Then 2 of about 570 seeds failed. In seed 45676 one era was opened 109 ms into the fault, before anything could show it, and cost seven retries. Each node now postpones an era that
+arrives after its start: its gateway by 200 ms, and its home by 270 ms. That seed then had no retry, and its maximum fell from 665 to 360 ms. The postponement ends when any home has
+entered the era. It skips view changes, which a fence waits for, and a series of late eras, where it would only add lag. The two delays are reasoned from the round trips, not tuned.
+
 ## A split vote within one region
 
 In seed 33272 of `TestMajoritySettlesWhileARegionIsCutOff`, 1 of 450, a transaction was in doubt for over 5 s. Two voters of the region that campaigns first drew timeouts within 1 ms,

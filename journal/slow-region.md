@@ -35,6 +35,7 @@ Cross-border p99 in ms over 12 s of the fault and 3 s after it, with the number 
 | **The median of the regions' newest probes counts at once, up to 2 s** | Chosen. A false alarm delays only global writes |
 
 An era that is opened in the first round trip of the fault is still late, and costs the transactions of about 0.2 s a retry.
+Nodes now [postpone such an era](slow-leader.md#more-than-one-late-era).
 
 ## Wrong guesses
 

@@ -49,6 +49,7 @@ type followerSet struct {
 	byHome        [txn.Global + 1][]*follower
 	scheduleTimer periodicTimer
 	tickedAt      txn.Time
+	lateEra       lateEraState
 }
 
 // measureStall returns how long this process has been stalled since the last tick.
@@ -152,7 +153,10 @@ func (x *Executor) receiveCertificate(m message.Message) error {
 }
 
 func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
+	views := x.history.GetViews()
 	results, err := x.history.Append(batch, x.config.Evaluate, x.config.Self)
+	x.followers.lateEra.observeEra(now, batch.Seal, x.IsCaughtUp() && views == x.history.GetViews())
+	x.tryEndPostponement(now)
 	x.publishHistory()
 	for _, result := range results {
 		if x.recordOutcome(result.Record, result.Position, result.IsCommitted); result.Record.ID.Origin != x.config.Self {
@@ -174,7 +178,7 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 // sendEraSchedule tells the home logs on this node when to enter the eras that the region has mirrored. One
 // node of each zone also tells the leader of home world, whose own region may have lost its quorum.
 func (x *Executor) sendEraSchedule(now txn.Time) {
-	topology, schedule := x.config.Topology, logserver.NewEraSchedule(x.config.Self, x.history.ListStarts(now))
+	topology, schedule := x.config.Topology, logserver.NewEraSchedule(x.config.Self, x.followers.lateEra.postponeStarts(x.history.ListStarts(now)))
 	x.config.Send(schedule)
 	if leader := x.followers.byHome[topology.GetWorld()][0].leader; leader != 0 && leader != x.config.Self &&
 		slices.Contains(topology.ListReplicas(x.location.Region, txn.GlobalStream), x.config.Self) {
@@ -191,7 +195,7 @@ func (x *Executor) tickFollowers(now txn.Time) {
 		f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
 		f.subscriber.Tick(now)
 	}
-	if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
+	if x.tryEndPostponement(now) || x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
 		x.sendEraSchedule(now)
 		x.history.DropEras(x.shards.FindOldestEra(), now.Add(-shard.MaxSnapshotAge))
 		x.publishHistory()

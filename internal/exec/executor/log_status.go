@@ -19,6 +19,8 @@ type logStatus struct {
 	shards     *shard.Engine
 	tickedAt   txn.Time
 	isCaughtUp bool
+	// postponed is lateEraState.postponed.
+	postponed txn.Seal
 }
 
 type homeStatus struct {
@@ -29,7 +31,7 @@ type homeStatus struct {
 // publishStatus must follow a new era or view before the shards or the submitter act on it.
 func (x *Executor) publishStatus() {
 	status := &logStatus{
-		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()),
+		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()), postponed: x.followers.lateEra.postponed,
 		global: x.followers.find(txn.GlobalStream).streamStatus, shards: x.shards, tickedAt: x.followers.tickedAt, isCaughtUp: x.IsCaughtUp(),
 	}
 	streams := make([]streamStatus, 0, len(x.followers.all))
@@ -112,5 +114,9 @@ func (s *logStatus) estimateArrival(now txn.Time, homes txn.HomeSet) txn.Time {
 // above token.
 func (s *logStatus) reserveSeal(time txn.Time, token txn.Position) txn.Seal {
 	time = max(time, token.Time+1)
-	return txn.Seal{Era: max(s.history.ListStarts(time)[0].Era, token.Era), Time: time}
+	era := s.history.ListStarts(time)[0].Era
+	if time < s.postponed.Time {
+		era = min(era, s.postponed.Era-1)
+	}
+	return txn.Seal{Era: max(era, token.Era), Time: time}
 }

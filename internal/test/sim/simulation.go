@@ -92,6 +92,8 @@ type Options struct {
 	// global log's leader.
 	AddedRoundTrip   time.Duration
 	SlowRegionOffset txn.Home
+	// HasLateEra adds a global write at the start of that fault.
+	HasLateEra bool
 	// UnsavedBytes and LargeInputBytes are those of shard.Limits.
 	UnsavedBytes, LargeInputBytes int
 	// InputLimit is that of every record.

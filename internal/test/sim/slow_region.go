@@ -53,6 +53,9 @@ func (s *simulation) injectSlowRegion() {
 	faultAt := s.now.Add(delay)
 	s.scheduleUnlessDraining(delay, func() { s.network.slowRegions = txn.NewHomeSet(slow) })
 	s.scheduleUnlessDraining(delay+slowDuration, func() { s.network.slowRegions = 0 })
+	if s.options.HasLateEra {
+		s.scheduleUnlessDraining(delay, func() { s.startGlobalWrite(s.findLeader(txn.GlobalStream), nil) })
+	}
 	for offset := time.Duration(0); offset < delay+slowDuration+healedDuration; offset += latencyProbeInterval {
 		s.scheduleUnlessDraining(offset, func() { s.startLatencyProbe(faultAt, s.pickRegion(others), s.pickRegion(others)) })
 		if offset%globalWriteInterval == 0 {

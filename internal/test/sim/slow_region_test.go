@@ -59,3 +59,16 @@ func TestSlowRegionDelaysNoOtherWork(t *testing.T) {
 		})
 	}
 }
+
+func TestEraThatCommitsAfterItsStartCostsNoRetry(t *testing.T) {
+	t.Parallel()
+	summary, err := sim.Run(sim.Options{
+		Seed: *firstSeed, RegionCount: 3, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 13 * time.Second, Scenario: sim.SlowRegion,
+		AddedRoundTrip: 800 * time.Millisecond, HasLateEra: true,
+	})
+	require.NoError(t, err)
+	require.Greater(t, summary.Latencies[len(summary.Latencies)-1].StartedAt, 2*time.Second)
+	for _, sample := range summary.Latencies {
+		require.Zero(t, sample.LateCount, "%+v", sample)
+	}
+}
