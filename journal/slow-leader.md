@@ -86,7 +86,10 @@ arrive throughout the first slow round trip, so the leader opened eras 0.6, 0.9 
 
 Then 2 of about 570 seeds failed. In seed 45676 one era was opened 109 ms into the fault, before anything could show it, and cost seven retries. Each node now postpones an era that
 arrives after its start: its gateway by 200 ms, and its home by 270 ms. That seed then had no retry, and its maximum fell from 665 to 360 ms. The postponement ends when any home has
-entered the era. It skips view changes, which a fence waits for, and a series of late eras, where it would only add lag. The two delays are reasoned from the round trips, not tuned.
+entered the era. It skips view changes, which a fence waits for, and a series of late eras after its first 2 s. The delays are reasoned from the round trips, not tuned.
+
+With an era forced at the start of the fault, 11 of 12 seeds had retries before, and 4 with a first version that postponed only one era. In three of those the leader had opened
+another era between the first slow reply and the last, when neither most probes were overdue nor most samples slow. An overdue reply now counts until the next one.
 
 ## A split vote within one region
 

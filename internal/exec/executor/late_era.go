@@ -16,6 +16,9 @@ const (
 	lateEraDelay = 200 * time.Millisecond
 	// lateEraSkew is how much longer the homes wait, for the gateways of regions that learn of the era later.
 	lateEraSkew = 70 * time.Millisecond
+	// lateEraWindow is how long after the first of a series of late eras another is postponed. In a lasting
+	// series that would only add to the lag.
+	lateEraWindow = 2 * time.Second
 )
 
 type lateEraState struct {
@@ -23,14 +26,20 @@ type lateEraState struct {
 	postponed txn.Seal
 	// wasOnTime is set if the newest era arrived before its start.
 	wasOnTime bool
+	// lateSince is when the newest series of late eras began.
+	lateSince txn.Time
 }
 
-// observeEra postpones the era with start if it alone is late. Postponing each of a series would only add to the lag.
+// observeEra postpones the era with start if it is late, unless an earlier era is still postponed.
 func (s *lateEraState) observeEra(now txn.Time, start txn.Seal, mayPostpone bool) {
-	if start.Time < now && s.wasOnTime && mayPostpone {
+	isLate := start.Time < now
+	if isLate && s.wasOnTime {
+		s.lateSince = now
+	}
+	if isLate && mayPostpone && s.postponed.Era == 0 && !now.HasElapsed(s.lateSince, lateEraWindow) {
 		s.postponed = txn.Seal{Era: start.Era, Time: now.Add(lateEraDelay)}
 	}
-	s.wasOnTime = start.Time >= now
+	s.wasOnTime = !isLate
 }
 
 // postponeStarts applies the postponement to the schedule of the home logs.

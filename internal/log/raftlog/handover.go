@@ -40,6 +40,8 @@ type peerDistance struct {
 	quorumRoundTrip time.Duration
 	// probedAt is the time of the first probe after this reply, or 0.
 	probedAt txn.Time
+	// wasOverdue is set if this reply was overdue. Until the others arrive, their old samples hide a new delay.
+	wasOverdue bool
 }
 
 type handoverState struct {
@@ -103,6 +105,10 @@ func (g *Group) IsHandoverPending() bool {
 		g.findSuccessor() != 0 && g.tickedAt.HasElapsed(g.handover.handedOverAt, handoverInterval)
 }
 
+func (g *Group) isReplyOverdue(now txn.Time, d peerDistance) bool {
+	return d.probedAt != 0 && now.Sub(d.probedAt) > d.roundTrip+g.config.HeartbeatInterval
+}
+
 // areRepliesOverdue reports whether this replica leads, and most peers have taken a heartbeat interval longer
 // than before to answer a probe. That shows a new delay one slow round trip before a reply measures it.
 func (g *Group) areRepliesOverdue() bool {
@@ -111,7 +117,7 @@ func (g *Group) areRepliesOverdue() bool {
 	}
 	state, overdueCount := &g.handover, 0
 	for _, d := range state.distances {
-		if d.probedAt != 0 && g.tickedAt.Sub(d.probedAt) > d.roundTrip+g.config.HeartbeatInterval {
+		if d.wasOverdue || g.isReplyOverdue(g.tickedAt, d) {
 			overdueCount++
 		}
 	}
@@ -165,6 +171,7 @@ func (g *Group) receiveDistanceReply(now txn.Time, m message.Message) error {
 	}
 	state := &g.handover
 	added := peerDistance{peer: m.From, round: state.round, roundTrip: max(now.Sub(sentAt), time.Microsecond), quorumRoundTrip: quorumRoundTrip}
+	added.wasOverdue = slices.ContainsFunc(state.distances, func(d peerDistance) bool { return d.peer == m.From && g.isReplyOverdue(now, d) })
 	state.distances = append(slices.DeleteFunc(state.distances, func(d peerDistance) bool { return d.peer == m.From }), added)
 	slices.SortStableFunc(state.distances, func(a, b peerDistance) int { return cmp.Compare(a.roundTrip, b.roundTrip) })
 	return nil
