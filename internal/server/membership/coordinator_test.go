@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"encoding/json"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -144,6 +145,56 @@ func TestSimultaneousVoterMovesLeaveAQuorum(t *testing.T) {
 	close(mayCommit)
 	changes.Wait()
 	require.EqualValues(t, len(regions), movedCount.Load(), "each region must move exactly one of its three voters")
+	requireIntactQuorums(t, processes)
+
+	// No moved voter catches up, so every retry must be refused, also by a coordinator that has not heard of the move.
+	for _, region := range regions {
+		first := processes[region+"-a-1"]
+		first.row.beforeSwap = nil
+		for zone, coordinatorZone := range coordinatorZones {
+			if first.GetPlacement().FindMemberByName(region + "-" + zone + "-1").IsRemoved {
+				continue
+			}
+			for _, suffix := range []string{"-2", "-1"} {
+				err := replaceHost(t, processes, region+"-"+coordinatorZone+suffix, region+"-"+zone)
+				requireIntactQuorums(t, processes)
+				require.ErrorIs(t, err, ErrRetryable)
+			}
+		}
+	}
+}
+
+// requireIntactQuorums requires that, by the committed placement rows, most voters of every log have never moved.
+func requireIntactQuorums(t *testing.T, processes map[string]*testProcess) {
+	t.Helper()
+	hasMoved := map[txn.NodeID]bool{}
+	for _, p := range processes {
+		var committed Placement
+		if p.row.data != nil {
+			require.NoError(t, json.Unmarshal(p.row.data, &committed))
+		}
+		for _, a := range committed.Assignments {
+			hasMoved[a.VirtualNode] = a.Incarnation != 0
+		}
+	}
+	topology := processes["eu-a-1"].Topology
+	for home := range topology.GetHomes().With(txn.Global).All() {
+		voters := topology.ListSequencers(txn.Stream{Home: home})
+		intactVoters := slices.DeleteFunc(slices.Clone(voters), func(id txn.NodeID) bool { return hasMoved[id] })
+		require.Greater(t, len(intactVoters), len(voters)/2, "home %d has the voters %v, of which %v are intact", home, voters, intactVoters)
+	}
+}
+
+func TestPartitionedRegionMovesItsReplicas(t *testing.T) {
+	processes := startProcesses(t, "eu", "us", "br", "in", "jp")
+	// This move never finishes.
+	require.NoError(t, replaceHost(t, processes, "us-c-1", "us-b"))
+	for _, p := range processes {
+		p.isUnreachable.Store(p.Self.Region != "br")
+	}
+	require.NoError(t, replaceHost(t, processes, "br-b-1", "br-a"))
+	require.NotEmpty(t, processes["br-b-1"].GetPlacement().ListAssignments(processes["br-a-2"].Self.ID))
+	requireIntactQuorums(t, processes)
 }
 
 // eu-a-1 has forgotten that eu-c-1 was replaced, and eu-c-1 has never heard of it. They would be a quorum.
