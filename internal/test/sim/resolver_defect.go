@@ -124,19 +124,20 @@ func (n *node) newResolver(tail, highestFragment txn.Seal) sequencer.Resolver {
 	historyBytes := [...]int{128, 512, 64 << 10}[n.id%3]
 	return &defectiveResolver{
 		Resolver: resolver.New(tail, highestFragment, historyBytes), defect: defect, historyBytes: historyBytes,
-		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment,
+		floor: txn.MaxSeal(tail, highestFragment), seal: tail, highestFragment: highestFragment, restarts: n.simulation.options.RestartsResolvers,
 	}
 }
 
-// defectiveResolver differs from its Resolver only under a defect.
+// defectiveResolver differs from its Resolver only under a defect or Options.RestartsResolvers.
 type defectiveResolver struct {
 	*resolver.Resolver
 	defect                       Defect
 	floor, seal, highestFragment txn.Seal
 	historyBytes, batchCount     int
+	restarts                     bool
 }
 
-// restartBatchCount is how often IgnoreFloor starts a new history. Real changes of leader are too rare to expose it.
+// restartBatchCount is the interval of Options.RestartsResolvers. Real changes of leader are too rare to expose IgnoreFloor.
 const restartBatchCount = 16
 
 func (r *defectiveResolver) AddFragment(position txn.Seal, record []byte) {
@@ -146,7 +147,7 @@ func (r *defectiveResolver) AddFragment(position txn.Seal, record []byte) {
 
 func (r *defectiveResolver) StartBatch(seal txn.Seal) {
 	r.batchCount++
-	if r.defect == IgnoreFloor && r.batchCount%restartBatchCount == 0 {
+	if r.restarts && r.batchCount%restartBatchCount == 0 {
 		r.Resolver, r.floor = resolver.New(r.seal, r.highestFragment, r.historyBytes), txn.MaxSeal(r.seal, r.highestFragment)
 	}
 	r.seal = seal

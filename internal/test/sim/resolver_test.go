@@ -25,6 +25,17 @@ func TestResolvedRecordsMatchSerialExecution(t *testing.T) {
 	})
 }
 
+// This is the control of the planted defect IgnoreFloor: its restarts alone must violate nothing.
+func TestRestartedResolversMatchSerialExecution(t *testing.T) {
+	t.Parallel()
+	deriveOptions := func(seed uint64) sim.Options {
+		options := deriveResolverOptions(seed)
+		options.RestartsResolvers = true
+		return options
+	}
+	runSeeds(t, max(*seedCount/3, 1), deriveOptions, func(t *testing.T, summary sim.Summary) { require.Positive(t, summary.ResolvedCount) })
+}
+
 func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 	t.Parallel()
 	// A stale read may change the writes of a record, or only its results.
@@ -53,7 +64,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 			var err error
 			for seed := uint64(0); seed < 24 && err == nil; seed++ {
 				options := deriveResolverOptions(seed)
-				options.Defect = test.defect
+				options.Defect, options.RestartsResolvers = test.defect, test.defect == sim.IgnoreFloor
 				_, err = sim.Run(options)
 			}
 			require.Error(t, err)

@@ -75,6 +75,8 @@ type Options struct {
 	RegionRetentionBytes uint64
 	// HasUnequalRegions gives each zone of the first region one more node.
 	HasUnequalRegions bool
+	// RestartsResolvers makes each resolver discard its history regularly, as at a change of leader.
+	RestartsResolvers bool
 	Defect            Defect
 	// OutageNode, if it is not 0, is down from the start of the faults until the end of the load. No other
 	// node fails.
