@@ -77,6 +77,8 @@ Each case was first reproduced by a test in `backup_subject_test.go`.
 |---|---|---|
 | A restore of an older backup reuses table IDs, so an erasure removed another table's values from a newer backup | Raise the next ID at the restore: wrong for two clusters restored from one backup, and for a backup that is unreadable at that time | A table has a creation time. An erasure lists its tables by original ID and that time |
 | A subject key is declared after the backup, and the row is deleted before the erasure | Search the backup for each erasure: a full read each time | An erasure lists its links. A backup adds those that it lacks, and is indexed again once |
+| That table is then dropped, so no erasure lists its link | Keep the link in each backup's registration: it would expire with the backup, but a restore builds the registrations anew | `DROP TABLE` moves the links to the remaining parent's definition. They never expire, and are lost if the subject table is dropped too |
+| A deferred erasure leaves `domicile.deferred_calls` before the ledgers have it | Hold the call back: an unreachable backup would keep the live values. List it from its pending erasure: the view would then fail while a cut leaves any erasure in doubt | Not fixed. Only `purged_at` confirms it |
 | A subject's key changes | A relation of former keys. Each entry applies only to backups before the change, whose position a program does not know, and it could never expire | 0A000. Keeping a value under the new key was already 42501 |
 | Deleting a row with an owner link dropped a value that no checkpoint had, and the export wrote NULL | Fail the backup: it would then fail under ordinary load | The export observes dropped values until it has read the changed rows. Any other missing value fails it |
 | 23505 for a resent erasure acknowledged it | Wait for the ledgers at every duplicate: an unreachable backup would block all resends | A claim stores its transaction's start time, which is the partition of its erasures |

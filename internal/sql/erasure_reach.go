@@ -13,15 +13,39 @@ import (
 // An erasure applies to backups, whose catalogs differ from its own. So its row has three lists: the tables that it
 // reached, starting with the subject's, the links between those, and the partition prefixes that it cleared.
 
+// reachedTable is an element of the first list. The other two refer to its id.
+type reachedTable struct {
+	id txn.RelationID
+	catalog.TableIdentity
+}
+
 func encodeReach(c *catalog.Catalog, subject *catalog.Table, clearedKeys []txn.Key) string {
 	var w codec.Writer
 	tables := c.ListErasedTables(subject)
-	codec.PutList(&w, tables, func(t *catalog.Table, w *codec.Writer) {
-		w.PutUint(uint64(t.ID))
-		w.PutUint(uint64(t.GetOriginalID()))
+	var reached []reachedTable
+	for _, t := range tables {
+		reached = append(reached, reachedTable{t.ID, t.GetIdentity()})
+	}
+	// No other table has the original ID of a table, so it is unique in the list.
+	addTable := func(identity catalog.TableIdentity) txn.RelationID {
+		index := slices.IndexFunc(reached, func(t reachedTable) bool { return t.TableIdentity == identity })
+		if index < 0 {
+			index, reached = len(reached), append(reached, reachedTable{identity.OriginalID, identity})
+		}
+		return reached[index].id
+	}
+	links := c.ListLinks(tables)
+	for _, t := range tables {
+		for _, link := range t.DroppedLinks {
+			links = append(links, catalog.Link{Child: addTable(link.Child), Parent: addTable(link.Parent), OwnerField: link.OwnerField})
+		}
+	}
+	codec.PutList(&w, reached, func(t reachedTable, w *codec.Writer) {
+		w.PutUint(uint64(t.id))
+		w.PutUint(uint64(t.OriginalID))
 		w.PutInt(int64(t.CreatedAt))
 	})
-	codec.PutList(&w, c.ListLinks(tables), func(link catalog.Link, w *codec.Writer) {
+	codec.PutList(&w, links, func(link catalog.Link, w *codec.Writer) {
 		w.PutUint(uint64(link.Child))
 		w.PutUint(uint64(link.Parent))
 		w.PutInt(int64(link.OwnerField))
@@ -36,8 +60,8 @@ func (e Erasure) TranslateReach(c *catalog.Catalog, home txn.Home) (keys []txn.K
 	subjectIndex := slices.IndexFunc(tables, func(t *catalog.Table) bool { return FormatTableName(t) == e.SubjectTable })
 	backupIDs := map[uint64]txn.RelationID{}
 	for number := range r.GetCount() {
-		id, originalID, createdAt := r.GetUint(), txn.RelationID(r.GetUint()), txn.Time(r.GetInt())
-		index := slices.IndexFunc(tables, func(t *catalog.Table) bool { return t.GetOriginalID() == originalID && t.CreatedAt == createdAt })
+		id, identity := r.GetUint(), catalog.TableIdentity{OriginalID: txn.RelationID(r.GetUint()), CreatedAt: txn.Time(r.GetInt())}
+		index := slices.IndexFunc(tables, func(t *catalog.Table) bool { return t.GetIdentity() == identity })
 		if number == 0 && index < 0 {
 			index = subjectIndex
 		} else if number == 0 {

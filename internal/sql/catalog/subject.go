@@ -2,7 +2,6 @@ package catalog
 
 import (
 	"bytes"
-	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -74,9 +73,6 @@ func (c *Catalog) listDescendants(root *Table, isFollowed func(child *Table, key
 func ContainsTable(tables []*Table, id txn.RelationID) bool {
 	return slices.ContainsFunc(tables, func(t *Table) bool { return t.ID == id })
 }
-
-// GetOriginalID returns the ID that t was created with.
-func (t *Table) GetOriginalID() txn.RelationID { return cmp.Or(t.OriginalID, t.ID) }
 
 // Link is a foreign key that an erasure follows.
 type Link struct {

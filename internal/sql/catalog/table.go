@@ -54,6 +54,8 @@ type Table struct {
 	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
 	// if program version 1 created the table.
 	CreatedAt txn.Time `json:",omitempty"`
+	// DroppedLinks lists the links that an erasure of a row of this table follows only in backups.
+	DroppedLinks []DroppedLink `json:",omitempty"`
 	// CopiedFrom is the relation, in Home, whose rows are yet to be inserted under a new primary key, or 0.
 	CopiedFrom txn.RelationID `json:",omitempty"`
 	// IsLocked means that a staged change excludes all other use of the table.
@@ -234,5 +236,6 @@ func (t *Table) Clone() *Table {
 	clone := *t
 	clone.Columns, clone.Indexes = slices.Clone(t.Columns), slices.Clone(t.Indexes)
 	clone.Checks, clone.ForeignKeys = slices.Clone(t.Checks), slices.Clone(t.ForeignKeys)
+	clone.DroppedLinks = slices.Clone(t.DroppedLinks)
 	return &clone
 }

@@ -65,6 +65,12 @@ func (e *execution) dropTables(statement *pg_query.DropStmt) error {
 	if err != nil {
 		return err
 	}
+	if !e.ctx.IsVersion1 {
+		e.change.RecordDroppedLinks(dropped)
+		if err := e.saveChange(); err != nil {
+			return err
+		}
+	}
 	for _, t := range dropped {
 		err := e.dropForeignKeys(isCascading(statement), "table "+t.Name, t.ID, func(child *catalog.Table, _ catalog.ForeignKey) bool {
 			return !slices.ContainsFunc(dropped, func(other *catalog.Table) bool { return other.ID == child.ID })

@@ -84,6 +84,30 @@ func TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues(t *testing.T) {
 	c.writer.requireRows("NULL|NULL;canary-2-token|canary-2-memo", "SELECT token, memo FROM cards c JOIN charges ON card_id = c.id ORDER BY c.id")
 }
 
+func TestErasureFollowsLaterDeclarationsOfDroppedTables(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.createTokenTable("cards", "not_data_subject")
+	c.writer.query(`CREATE TABLE charges (home region, card_id bigint, id bigint, memo personal.text, PRIMARY KEY (home, id),
+			CONSTRAINT charges_not_data_subject FOREIGN KEY (home, card_id) REFERENCES cards)`)
+	c.writer.query(`INSERT INTO cards VALUES ('eu', 7, 1, 'canary-1-token'), ('eu', 8, 2, 'canary-2-token');
+		INSERT INTO charges VALUES ('eu', 7, 1, 'canary-1-memo'), ('eu', 8, 2, 'canary-2-memo')`)
+	c.runCommand("backup", "--name", "nightly")
+	c.writer.query("ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject")
+	c.writer.query("ALTER TABLE charges RENAME CONSTRAINT charges_not_data_subject TO charges_data_subject")
+	// Each TRUNCATE replaces the IDs of the tables.
+	c.writer.query("TRUNCATE cards CASCADE")
+	c.writer.query("DROP TABLE charges")
+	c.writer.query("DROP TABLE cards")
+	c.writer.query("TRUNCATE people CASCADE")
+	c.erase(1)
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "nightly")
+	c.writer.requireRows("NULL|NULL;canary-2-token|canary-2-memo", "SELECT token, memo FROM cards c JOIN charges ON card_id = c.id ORDER BY c.id")
+}
+
 func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
 	t.Parallel()
 	c, _ := startBackupClusterWithPeople(t)
