@@ -72,6 +72,13 @@ func (c clientSession) Discard() {
 	}
 }
 
+// DiscardSequences implements Session.
+func (c clientSession) DiscardSequences() {
+	if c.functions != nil {
+		c.functions.sequences.DiscardValues()
+	}
+}
+
 // Close implements Session.
 func (c clientSession) Close() {
 	c.Discard()

@@ -19,6 +19,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
+	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/cache"
 )
@@ -62,8 +63,7 @@ type Gateway struct {
 	limiter         *admission.Limiter
 	isBusy          atomic.Bool
 	attemptCounters attemptCounters
-	// sequences is keyed by the key of a counter in home Global.
-	sequences *cache.Cache[*reservedValues]
+	sequences       *sequence.Allocator
 	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
 	counterHints      *cache.Cache[*counterHint]
 	hasCounterHints   atomic.Bool
@@ -78,7 +78,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
-	g.sequences = cache.New[*reservedValues](sequenceCacheCapacity)
+	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.counterHints = cache.New[*counterHint](counterHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"

@@ -113,7 +113,7 @@ func (p *preview) predictFunction(call *eval.GatewayCall) (value.Value, error) {
 	}
 	id := call.Sequence.CounterID
 	p.drawCounts[id]++
-	return value.NewInt(functions.currentValues[id] + p.drawCounts[id]*call.Sequence.Increment), nil
+	return functions.sequences.PredictValue(call.Sequence, p.drawCounts[id]), nil
 }
 
 // mayRead is false for a home that the snapshot does not cover yet, since covering it may move the snapshot.

@@ -2,15 +2,14 @@ package gateway
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -22,10 +21,8 @@ type functionState struct {
 	results map[string]value.Value
 	// hasFailed means that a function has failed during the client's current call.
 	hasFailed bool
-	// currentValues holds currval by CounterID. lastSequence is that of the last nextval, or nil.
-	currentValues map[int64]int64
-	lastSequence  *catalog.Sequence
-	locks         sessionLocks
+	sequences *sequence.State
+	locks     sessionLocks
 }
 
 func (f *functionState) startCall() error {
@@ -36,7 +33,7 @@ func (f *functionState) startCall() error {
 // runFunction implements sql.Environment.RunAtGateway.
 func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	if s.functions == nil {
-		s.functions = &functionState{currentValues: map[int64]int64{}}
+		s.functions = &functionState{sequences: sequence.NewState(s.gateway.sequences, functionSession{s})}
 	}
 	f, key := s.functions, codec.Writer(call.Function)
 	for _, input := range call.ListInputs() {
@@ -69,19 +66,13 @@ const maxRememberedDrawCount = 1 << 16
 func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) {
 	switch f := s.functions; call.Function {
 	case "nextval":
-		return s.drawValue(call.Sequence)
+		return f.sequences.DrawValue(call.Sequence)
 	case "setval":
-		return s.setSequenceValue(call.Sequence, call.Arguments[0].GetInt(), len(call.Arguments) == 1 || call.Arguments[1].GetBool())
+		return f.sequences.SetValue(call.Sequence, call.Arguments[0].GetInt(), len(call.Arguments) == 1 || call.Arguments[1].GetBool())
 	case "currval":
-		if current, isDefined := f.currentValues[call.Sequence.CounterID]; isDefined {
-			return value.NewInt(current), nil
-		}
-		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `currval of sequence "%s" is not yet defined in this session`, call.Sequence.Name)
+		return f.sequences.GetCurrentValue(call.Sequence)
 	case "lastval":
-		if f.lastSequence == nil || !slices.ContainsFunc(call.Catalog.ListSequences(), func(sequence *catalog.Sequence) bool { return sequence.ID == f.lastSequence.ID }) {
-			return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
-		}
-		return value.NewInt(f.currentValues[f.lastSequence.CounterID]), nil
+		return f.sequences.GetLastValue(call.Catalog)
 	case "current_setting", "set_config":
 		return s.runSettingFunction(call)
 	case sql.BackupFunction:

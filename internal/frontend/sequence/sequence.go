@@ -1,0 +1,187 @@
+// Package sequence implements nextval, setval, currval and lastval at a gateway.
+package sequence
+
+import (
+	"math/bits"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/cache"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+const (
+	// A gateway reserves one value at a time, so that values are dense across the gateways of a region.
+	// After rapidDrawCount reservations that were each used up within rapidDrawInterval it doubles their
+	// size, up to maxReservedCount.
+	rapidDrawCount    = 8
+	rapidDrawInterval = 100 * time.Millisecond
+	maxReservedCount  = 4096
+	// sequenceCacheCapacity bounds the sequences with reserved values. Eviction skips those values.
+	sequenceCacheCapacity = 4096
+
+	sequenceLimitExceeded sqlerr.Code = "2200H"
+)
+
+// reservedValues is what one gateway has reserved of one sequence and not yet drawn.
+type reservedValues struct {
+	// semaphore has an element while a session uses the other fields.
+	semaphore chan struct{}
+	sql.Reservation
+	remainingCount int64
+	reservedAt     time.Time
+	rapidCount     int
+}
+
+// Allocator holds the values that one gateway has reserved. All its sessions share it.
+type Allocator struct {
+	topology *placement.Topology
+	region   txn.Home
+	// reservations is keyed by the key of a counter in home Global.
+	reservations *cache.Cache[*reservedValues]
+}
+
+// NewAllocator returns the Allocator of a gateway in region.
+func NewAllocator(topology *placement.Topology, region txn.Home) *Allocator {
+	return &Allocator{topology: topology, region: region, reservations: cache.New[*reservedValues](sequenceCacheCapacity)}
+}
+
+// Session is the gateway session that calls the functions.
+type Session interface {
+	// CheckWritable fails in a read-only transaction.
+	CheckWritable() error
+	// CheckDeadline fails if the call in progress was canceled or has timed out.
+	CheckDeadline() error
+	// ReadGlobalRow reads a row of home Global in the current era.
+	ReadGlobalRow(key txn.Key) (row.Row, error)
+	// RunSideEffect sequences call outside the session's transaction, and returns its values.
+	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
+}
+
+// State is what one session has drawn. Only that session uses it.
+type State struct {
+	allocator *Allocator
+	session   Session
+	// currentValues holds currval by CounterID. lastSequence is that of the last nextval, or nil.
+	currentValues map[int64]int64
+	lastSequence  *catalog.Sequence
+}
+
+// NewState returns the State of a session that has drawn no value.
+func NewState(allocator *Allocator, session Session) *State {
+	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}}
+}
+
+// DrawValue implements nextval.
+func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
+	a := s.allocator
+	if err := s.session.CheckWritable(); err != nil {
+		return value.Null, err
+	}
+	key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
+	reset, err := s.session.ReadGlobalRow(key)
+	if err != nil {
+		return value.Null, err
+	}
+	r, isCached := a.reservations.GetBytes(key)
+	if !isCached {
+		r = &reservedValues{semaphore: make(chan struct{}, 1)}
+		a.reservations.Put(string(key), r, 1)
+	}
+	if err := s.lockReservedValues(r); err != nil {
+		return value.Null, err
+	}
+	defer func() { <-r.semaphore }()
+	if r.remainingCount == 0 || r.Generation < sql.DecodeReservation(reset).Generation {
+		if err := s.reserveValues(r, sequence); err != nil {
+			return value.Null, err
+		}
+	}
+	drawn, exists := sequence.FindValue(a.region, a.topology.GetRegions().Count(), r.Base, r.SkippedCount, r.Index)
+	if !exists {
+		return value.Null, sqlerr.New(sequenceLimitExceeded, `nextval: region %q has drawn all its values of sequence "%s"`, a.topology.GetHomeName(a.region), sequence.Name)
+	}
+	r.Index, r.remainingCount = r.Index+1, r.remainingCount-1
+	s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence
+	return value.NewInt(drawn), nil
+}
+
+func (s *State) lockReservedValues(r *reservedValues) error {
+	for {
+		select {
+		case r.semaphore <- struct{}{}:
+			return nil
+		case <-time.After(rapidDrawInterval):
+			if err := s.session.CheckDeadline(); err != nil {
+				return err
+			}
+		}
+	}
+}
+
+func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) error {
+	if time.Since(r.reservedAt) < rapidDrawInterval {
+		r.rapidCount = min(r.rapidCount+1, rapidDrawCount+bits.Len(maxReservedCount))
+	} else {
+		r.rapidCount = max(r.rapidCount-2, 0)
+	}
+	const reservationsPerRange = 16
+	count := max(min(int64(1)<<max(r.rapidCount-rapidDrawCount, 0), maxReservedCount, sequence.RangeLength/reservationsPerRange), 1)
+	values, err := s.session.RunSideEffect(s.allocator.region, sql.NewReservation(sequence.CounterID, count))
+	if err != nil {
+		return err
+	}
+	if r.Reservation = sql.DecodeReservation(values[0].GetBytes()); r.Generation == 0 {
+		r.Base = sequence.First
+	}
+	r.remainingCount, r.reservedAt = count, time.Now()
+	return nil
+}
+
+// SetValue implements setval.
+func (s *State) SetValue(sequence *catalog.Sequence, base int64, isDrawn bool) (value.Value, error) {
+	if err := s.session.CheckWritable(); err != nil {
+		return value.Null, err
+	}
+	if base < sequence.Min || base > sequence.Max {
+		return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, base, sequence.Name, sequence.Min, sequence.Max)
+	}
+	_, err := s.session.RunSideEffect(txn.Global, sql.NewCounterReset(sequence.CounterID, base, isDrawn))
+	if err == nil && isDrawn {
+		s.currentValues[sequence.CounterID] = base
+	}
+	return value.NewInt(base), err
+}
+
+// GetCurrentValue implements currval.
+func (s *State) GetCurrentValue(sequence *catalog.Sequence) (value.Value, error) {
+	if current, isDefined := s.currentValues[sequence.CounterID]; isDefined {
+		return value.NewInt(current), nil
+	}
+	return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `currval of sequence "%s" is not yet defined in this session`, sequence.Name)
+}
+
+// GetLastValue implements lastval.
+func (s *State) GetLastValue(definitions *catalog.Catalog) (value.Value, error) {
+	if s.lastSequence == nil || !slices.ContainsFunc(definitions.ListSequences(), func(sequence *catalog.Sequence) bool { return sequence.ID == s.lastSequence.ID }) {
+		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
+	}
+	return value.NewInt(s.currentValues[s.lastSequence.CounterID]), nil
+}
+
+// PredictValue returns the result of the drawCount-th next DrawValue, assuming that no other session draws.
+func (s *State) PredictValue(sequence *catalog.Sequence, drawCount int64) value.Value {
+	return value.NewInt(s.currentValues[sequence.CounterID] + drawCount*sequence.Increment)
+}
+
+// DiscardValues makes currval and lastval undefined.
+func (s *State) DiscardValues() {
+	clear(s.currentValues)
+	s.lastSequence = nil
+}
