@@ -36,3 +36,13 @@ func (t runtimeTimer) Wait() bool {
 		return false
 	}
 }
+
+// SleepUnlessDone returns true after duration, or false once ctx has ended.
+func SleepUnlessDone(ctx context.Context, duration time.Duration) bool {
+	select {
+	case <-time.After(duration):
+		return true
+	case <-ctx.Done():
+		return false
+	}
+}

@@ -38,16 +38,6 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	workers.Wait()
 }
 
-// sleep returns true after duration, or false once ctx has ended.
-func sleep(ctx context.Context, duration time.Duration) bool {
-	select {
-	case <-time.After(duration):
-		return true
-	case <-ctx.Done():
-		return false
-	}
-}
-
 // scanOwnBuckets calls visit with each page of the newest executed rows of span that this node stores.
 // It sends no message and waits for no transaction.
 func (g *Gateway) scanOwnBuckets(ctx context.Context, span txn.Span, visit func([]storage.KeyVersion) error) error {

@@ -67,7 +67,7 @@ func (c clientSession) Rollback() {
 // Discard implements Session.
 func (c clientSession) Discard() {
 	if c.functions != nil {
-		c.releaseLocks(func(held *heldLock) { held.sessionCount, held.transactionCount = 0, 0 })
+		c.functions.locks.ReleaseAllLocks()
 		c.functions = nil
 	}
 }
@@ -83,4 +83,10 @@ func (c clientSession) DiscardSequences() {
 func (c clientSession) Close() {
 	c.Discard()
 	c.session.Close()
+}
+
+func (c clientSession) releaseTransactionLocks() {
+	if c.functions != nil {
+		c.functions.locks.ReleaseTransactionLocks()
+	}
 }

@@ -118,7 +118,7 @@ func (q *callQueue) startCall(ctx context.Context, entry storage.KeyVersion) err
 	q.workers.Go(func() {
 		step := q.advanceCall(ctx, entry)
 		if q.gateway.DeferredSteps.WithLabelValues(string(step)).Inc(); step == stepRetried {
-			sleep(ctx, retryDelay)
+			clock.SleepUnlessDone(ctx, retryDelay)
 		}
 		q.running.Delete(string(entry.Key))
 		<-q.slots

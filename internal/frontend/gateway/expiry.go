@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -21,10 +22,10 @@ const sweepPagePause = 5 * time.Millisecond
 // overlap. The first sweep comes early, or a node that restarts often would never sweep.
 func (g *Gateway) collectExpiredRows(ctx context.Context) {
 	maxInterval := 2 * g.IdempotencyKeyLifetime / sweepsPerLifetime
-	for delay := rand.N(min(maxInterval, 10*time.Minute)); sleep(ctx, delay); delay = rand.N(maxInterval) {
+	for delay := rand.N(min(maxInterval, 10*time.Minute)); clock.SleepUnlessDone(ctx, delay); delay = rand.N(maxInterval) {
 		for _, span := range sql.ListExpiringSpans(g.region) {
 			err := g.scanOwnBuckets(ctx, span, func(rows []storage.KeyVersion) error {
-				sleep(ctx, sweepPagePause)
+				clock.SleepUnlessDone(ctx, sweepPagePause)
 				return g.deleteExpiredRows(rows)
 			})
 			if err != nil && ctx.Err() == nil {

@@ -1,13 +1,16 @@
 package gateway
 
 import (
+	"cmp"
+	"time"
+
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// functionSession implements sequence.Session.
+// functionSession implements sequence.Session and advisorylock.Session.
 type functionSession struct{ *session }
 
 func (s functionSession) CheckWritable() error {
@@ -30,3 +33,16 @@ func (s functionSession) ReadGlobalRow(key txn.Key) (row.Row, error) {
 func (s functionSession) RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error) {
 	return s.runSideEffect(home, call)
 }
+
+func (s functionSession) QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, error) {
+	values, _, err := s.gateway.queryInternal(token, timeout, calls...)
+	return values, err
+}
+
+func (s functionSession) GuessRow(key txn.Key) (row.Row, error) { return s.gateway.guessRow(key) }
+
+func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) error {
+	return cmp.Or(s.pause(duration), s.checkLockTimeout(start))
+}
+
+func (s functionSession) ReleaseSlot() { s.releaseSlot() }

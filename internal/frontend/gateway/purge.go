@@ -6,6 +6,7 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -34,7 +35,7 @@ func (g *Gateway) checkPurged() error {
 // of a bucket do so at independent random times, so none is essential and they rarely overlap.
 func (g *Gateway) reportPurges(ctx context.Context) {
 	maxPause := time.Duration(g.Purge.GetDeadline()) / passesPerDeadline
-	for pause := time.Duration(0); sleep(ctx, pause); {
+	for pause := time.Duration(0); clock.SleepUnlessDone(ctx, pause); {
 		pause = min(maxPause, purge.TickInterval)
 		if !g.Runner.IsCaughtUp() {
 			g.Purge.MarkBacklogIncomplete()

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -117,7 +118,7 @@ func (s *session) stageChange(stage *catalog.Stage, usedHomes txn.HomeSet) error
 }
 
 func (g *Gateway) renewStage(ctx context.Context, id int64, token txn.Position) {
-	for sleep(ctx, stageRenewalInterval) {
+	for clock.SleepUnlessDone(ctx, stageRenewalInterval) {
 		now := executor.ReadClock()
 		_, _, _ = g.queryInternal(token, stageLifetime/2, sql.NewStageRenewal(id, now, now.Add(stageLifetime))) // the next one tries again
 	}

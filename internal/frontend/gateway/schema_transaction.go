@@ -132,9 +132,9 @@ func (s *session) reopenAfterStage(t *interactiveTransaction) error {
 
 // runClientCall is runInteractiveCall with what a schema change, a lock or a savepoint adds to it.
 func (s *session) runClientCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
-	if f := s.functions; f != nil && f.locks.hasAcquired {
+	if f := s.functions; f != nil && f.locks.TakeAcquiredFlag() {
 		// The transaction reads what the previous holder of its lock wrote.
-		if f.locks.hasAcquired = false; len(t.calls) > 0 && t.canReopen() {
+		if len(t.calls) > 0 && t.canReopen() {
 			if err := s.openSnapshot(t, nil); err != nil {
 				return nil, err
 			}

@@ -102,7 +102,7 @@ func (s *session) checkDeadline() error {
 		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
 	}
 	if s.functions != nil {
-		return s.functions.locks.checkLease()
+		return s.functions.locks.CheckLease()
 	}
 	return nil
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -22,18 +23,21 @@ type functionState struct {
 	// hasFailed means that a function has failed during the client's current call.
 	hasFailed bool
 	sequences *sequence.State
-	locks     sessionLocks
+	locks     *advisorylock.Locks
 }
 
 func (f *functionState) startCall() error {
 	f.results, f.hasFailed = nil, false
-	return f.locks.checkLease()
+	return f.locks.CheckLease()
 }
 
 // runFunction implements sql.Environment.RunAtGateway.
 func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	if s.functions == nil {
-		s.functions = &functionState{sequences: sequence.NewState(s.gateway.sequences, functionSession{s})}
+		s.functions = &functionState{
+			sequences: sequence.NewState(s.gateway.sequences, functionSession{s}),
+			locks:     advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
+		}
 	}
 	f, key := s.functions, codec.Writer(call.Function)
 	for _, input := range call.ListInputs() {
@@ -84,7 +88,10 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 		}
 		return value.NewVoid(), nil
 	default:
-		return s.runLockFunction(call.Function, call.Arguments)
+		if !s.isClient {
+			return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
+		}
+		return f.locks.RunFunction(call.Function, call.Arguments)
 	}
 }
 

@@ -1,7 +1,7 @@
-package gateway
+// Package advisorylock implements a session's advisory locks, as leases in home world.
+package advisorylock
 
 import (
-	"cmp"
 	"context"
 	"math/rand/v2"
 	"slices"
@@ -10,6 +10,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -25,6 +27,7 @@ const (
 	lockValidity        = 9 * time.Second
 	lockRenewalInterval = 2 * time.Second
 	lockPollInterval    = 20 * time.Millisecond
+	releaseTimeout      = 10 * time.Second
 	maxLockCount        = 1024
 )
 
@@ -39,9 +42,28 @@ type heldLock struct {
 	sessionCount, transactionCount int
 }
 
-// sessionLocks is the advisory locks of one session.
-type sessionLocks struct {
-	id int64
+// Session is the gateway session that holds the locks.
+type Session interface {
+	// RunSideEffect sequences call outside the session's transaction, raises its token, and returns the values.
+	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
+	// QueryInternal sequences calls after token, and returns their values. It is the only method that other
+	// goroutines call, also after the session has closed.
+	QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, error)
+	// GuessRow returns the newest version of a row that this zone has executed.
+	GuessRow(key txn.Key) (row.Row, error)
+	// PauseLockWait waits for duration. It fails if the call in progress ends, or once lock_timeout has passed since start.
+	PauseLockWait(duration time.Duration, start time.Time) error
+	// ReleaseSlot frees the admission slot of the call in progress.
+	ReleaseSlot()
+	// GetToken returns the session token.
+	GetToken() txn.Position
+}
+
+// Locks is the advisory locks of one session.
+type Locks struct {
+	session Session
+	world   txn.Home
+	id      int64
 	// mutex guards held, which only the session changes, and which a goroutine renews until stopRenewal.
 	mutex       sync.Mutex
 	held        map[lockID]*heldLock
@@ -52,8 +74,18 @@ type sessionLocks struct {
 	hasAcquired bool
 }
 
-// checkLease fails once another session could take one of the locks before this one's work commits.
-func (l *sessionLocks) checkLease() error {
+// New returns the Locks of a session that holds none.
+func New(session Session, world txn.Home) *Locks { return &Locks{session: session, world: world} }
+
+// TakeAcquiredFlag reports whether the session has gained a hold since the previous call.
+func (l *Locks) TakeAcquiredFlag() bool {
+	hasAcquired := l.hasAcquired
+	l.hasAcquired = false
+	return hasAcquired
+}
+
+// CheckLease fails once another session could take one of the locks before this one's work commits.
+func (l *Locks) CheckLease() error {
 	if until := l.validUntil.Load(); until != nil && time.Until(*until) < 0 {
 		return sqlerr.New(sqlerr.HomeUnavailable, "the advisory locks of this session could not be renewed in home %q, and may be lost", txn.WorldName).
 			WithHint("Close the connection.")
@@ -61,36 +93,33 @@ func (l *sessionLocks) checkLease() error {
 	return nil
 }
 
-func (l *sessionLocks) newUpdate(id lockID, ticket int64, action sql.LockAction) sql.InternalCall {
+func (l *Locks) newUpdate(id lockID, ticket int64, action sql.LockAction) sql.InternalCall {
 	now := executor.ReadClock()
 	return sql.NewLockUpdate(id.LockName, action, sql.LockHolder{Session: l.id, Ticket: ticket, IsExclusive: id.isExclusive, Expiry: now.Add(lockLifetime)}, now)
 }
 
-// runLockFunction runs one of the functions whose names contain "advisory".
-func (s *session) runLockFunction(name string, arguments []value.Value) (value.Value, error) {
-	if !s.isClient {
-		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", name)
-	}
+// RunFunction runs one of the functions whose names contain "advisory".
+func (l *Locks) RunFunction(name string, arguments []value.Value) (value.Value, error) {
 	if name == "pg_advisory_unlock_all" {
-		s.releaseLocks(func(held *heldLock) { held.sessionCount = 0 })
+		l.releaseLocks(func(held *heldLock) { held.sessionCount = 0 })
 		return value.NewVoid(), nil
 	}
 	id := lockID{sql.LockName{ArgumentCount: int64(len(arguments)), Key: arguments[0].GetInt()}, !strings.HasSuffix(name, "_shared")}
 	if len(arguments) == 2 {
 		id.Key = id.Key<<32 | int64(uint32(arguments[1].GetInt()))
 	}
-	held, waits := s.functions.locks.held[id], !strings.Contains(name, "_try_")
+	held, waits := l.held[id], !strings.Contains(name, "_try_")
 	if strings.Contains(name, "_unlock") {
 		if held == nil || held.sessionCount == 0 {
 			return value.NewBool(false), nil
 		}
 		held.sessionCount--
-		s.releaseLocks(func(*heldLock) {})
+		l.releaseLocks(func(*heldLock) {})
 		return value.NewBool(true), nil
 	}
 	if held == nil {
 		var err error
-		if held, err = s.acquireLock(id, waits); held == nil {
+		if held, err = l.acquireLock(id, waits); held == nil {
 			return value.NewBool(false), err
 		}
 	}
@@ -107,8 +136,7 @@ func (s *session) runLockFunction(name string, arguments []value.Value) (value.V
 
 // acquireLock returns a new hold, or nil. It raises the session's token above the last release, so the
 // session reads what the previous holder wrote.
-func (s *session) acquireLock(id lockID, waits bool) (*heldLock, error) {
-	g, l := s.gateway, &s.functions.locks
+func (l *Locks) acquireLock(id lockID, waits bool) (*heldLock, error) {
 	if len(l.held) >= maxLockCount {
 		return nil, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount)
 	}
@@ -117,41 +145,41 @@ func (s *session) acquireLock(id lockID, waits bool) (*heldLock, error) {
 	}
 	for start := time.Now(); ; {
 		held, validUntil := &heldLock{ticket: rand.Int64()}, time.Now().Add(lockValidity)
-		values, err := s.runSideEffect(g.Topology.GetWorld(), l.newUpdate(id, held.ticket, sql.AcquireLock))
+		values, err := l.session.RunSideEffect(l.world, l.newUpdate(id, held.ticket, sql.AcquireLock))
 		if err != nil {
 			// The hold may exist. If this release fails too, it expires.
 			go func() {
-				_, _, _ = g.queryInternal(txn.Position{}, internalTimeout, l.newUpdate(id, held.ticket, sql.ReleaseLock))
+				_, _ = l.session.QueryInternal(txn.Position{}, releaseTimeout, l.newUpdate(id, held.ticket, sql.ReleaseLock))
 			}()
 			return nil, err
 		}
 		if values[0].GetBool() {
-			l.addHold(g, id, held, validUntil)
+			l.addHold(id, held, validUntil)
 			return held, nil
 		}
 		if !waits {
 			return nil, nil
 		}
-		if err := s.awaitLockRelease(id, start); err != nil {
+		if err := l.awaitLockRelease(id, start); err != nil {
 			return nil, err
 		}
 	}
 }
 
 // awaitLockRelease watches this zone's copy of the lock, so that waiting writes nothing.
-func (s *session) awaitLockRelease(id lockID, start time.Time) error {
-	g, holder := s.gateway, sql.LockHolder{Session: s.functions.locks.id, IsExclusive: id.isExclusive}
+func (l *Locks) awaitLockRelease(id lockID, start time.Time) error {
+	holder := sql.LockHolder{Session: l.id, IsExclusive: id.isExclusive}
 	for {
-		if err := cmp.Or(s.pause(lockPollInterval), s.checkLockTimeout(start)); err != nil {
+		if err := l.session.PauseLockWait(lockPollInterval, start); err != nil {
 			return err
 		}
-		if stored, err := g.guessRow(id.BuildKey(g.Topology.GetWorld())); err != nil || !holder.HasConflict(stored, executor.ReadClock()) {
+		if stored, err := l.session.GuessRow(id.BuildKey(l.world)); err != nil || !holder.HasConflict(stored, executor.ReadClock()) {
 			return err
 		}
 	}
 }
 
-func (l *sessionLocks) addHold(g *Gateway, id lockID, held *heldLock, validUntil time.Time) {
+func (l *Locks) addHold(id lockID, held *heldLock, validUntil time.Time) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if current := l.validUntil.Load(); current == nil || validUntil.Before(*current) {
@@ -161,8 +189,8 @@ func (l *sessionLocks) addHold(g *Gateway, id lockID, held *heldLock, validUntil
 		var ctx context.Context
 		ctx, l.stopRenewal = context.WithCancel(context.Background())
 		go func() {
-			for interval := lockRenewalInterval; sleep(ctx, interval); {
-				if interval = lockRenewalInterval; !l.renewHolds(ctx, g) {
+			for interval := lockRenewalInterval; clock.SleepUnlessDone(ctx, interval); {
+				if interval = lockRenewalInterval; !l.renewHolds(ctx) {
 					interval /= 8
 				}
 			}
@@ -171,7 +199,7 @@ func (l *sessionLocks) addHold(g *Gateway, id lockID, held *heldLock, validUntil
 }
 
 // renewHolds reports whether it has extended every hold.
-func (l *sessionLocks) renewHolds(ctx context.Context, g *Gateway) bool {
+func (l *Locks) renewHolds(ctx context.Context) bool {
 	validUntil := time.Now().Add(lockValidity)
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
@@ -182,7 +210,7 @@ func (l *sessionLocks) renewHolds(ctx context.Context, g *Gateway) bool {
 	for id, held := range l.held {
 		calls = append(calls, l.newUpdate(id, held.ticket, sql.RenewLock))
 	}
-	values, _, err := g.queryInternal(txn.Position{}, lockValidity/2, calls...)
+	values, err := l.session.QueryInternal(txn.Position{}, lockValidity/2, calls...)
 	if err != nil || slices.ContainsFunc(values, func(isRenewed value.Value) bool { return !isRenewed.GetBool() }) {
 		return false
 	}
@@ -190,17 +218,19 @@ func (l *sessionLocks) renewHolds(ctx context.Context, g *Gateway) bool {
 	return true
 }
 
-// releaseTransactionLocks runs at the end of each transaction of a client.
-func (s *session) releaseTransactionLocks() {
-	if s.functions != nil {
-		s.releaseLocks(func(held *heldLock) { held.transactionCount = 0 })
-	}
+// ReleaseTransactionLocks runs at the end of each transaction of a client.
+func (l *Locks) ReleaseTransactionLocks() {
+	l.releaseLocks(func(held *heldLock) { held.transactionCount = 0 })
+}
+
+// ReleaseAllLocks releases the locks of both the session and its transaction.
+func (l *Locks) ReleaseAllLocks() {
+	l.releaseLocks(func(held *heldLock) { held.sessionCount, held.transactionCount = 0, 0 })
 }
 
 // releaseLocks applies update to each hold, and releases those that then have no acquisition left. A
 // release that fails is not an error, since the hold expires.
-func (s *session) releaseLocks(update func(*heldLock)) {
-	l := &s.functions.locks
+func (l *Locks) releaseLocks(update func(*heldLock)) {
 	var released []lockID
 	for id, held := range l.held {
 		if update(held); held.sessionCount+held.transactionCount == 0 {
@@ -210,7 +240,7 @@ func (s *session) releaseLocks(update func(*heldLock)) {
 	if released == nil {
 		return
 	}
-	s.releaseSlot()
+	l.session.ReleaseSlot()
 	var calls []sql.InternalCall
 	l.mutex.Lock()
 	for _, id := range released {
@@ -222,5 +252,5 @@ func (s *session) releaseLocks(update func(*heldLock)) {
 		l.validUntil.Store(nil)
 	}
 	l.mutex.Unlock()
-	_, _, _ = s.gateway.queryInternal(s.token, internalTimeout, calls...)
+	_, _ = l.session.QueryInternal(l.session.GetToken(), releaseTimeout, calls...)
 }
