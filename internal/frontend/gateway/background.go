@@ -21,20 +21,13 @@ const (
 
 // RunBackgroundWork runs the transactions that no client waits for, until ctx ends.
 func (g *Gateway) RunBackgroundWork(ctx context.Context) {
-	for _, step := range deferredSteps {
-		// This makes the counter appear with the value 0.
-		g.DeferredSteps.WithLabelValues(string(step))
-	}
 	var workers sync.WaitGroup
 	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.collectExpiredRows(ctx) })
 	workers.Go(func() { g.reportPurges(ctx) })
 	workers.Go(func() { g.runSchemaWork(ctx) })
 	workers.Go(func() { g.settleAbandonedStages(ctx) })
-	pacer := newCallPacer()
-	for home := range g.Topology.GetHomes().All() {
-		workers.Go(func() { g.runCallQueue(ctx, pacer, home) })
-	}
+	workers.Go(func() { g.runDeferredCalls(ctx) })
 	workers.Wait()
 }
 

@@ -1,4 +1,4 @@
-package gateway
+package deferred
 
 import (
 	"bytes"
@@ -13,7 +13,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 const (
@@ -35,7 +34,7 @@ var errHomeNotCurrent = errors.New("a home of the queue is not current")
 // the entries in its own buckets, and the three zones divide those by a hash of the key. Correctness
 // does not depend on that division.
 type callQueue struct {
-	gateway *Gateway
+	config  *Config
 	pacer   *callPacer
 	awaited txn.Home
 	// heads is indexed by the zone whose share it describes.
@@ -54,8 +53,8 @@ type shareHead struct {
 }
 
 // runCallQueue runs the calls that await a home, whenever that home is reachable, until ctx ends.
-func (g *Gateway) runCallQueue(ctx context.Context, pacer *callPacer, awaited txn.Home) {
-	q := &callQueue{gateway: g, pacer: pacer, awaited: awaited, slots: make(chan struct{}, maxRunningCallCount)}
+func runCallQueue(ctx context.Context, config *Config, pacer *callPacer, awaited txn.Home) {
+	q := &callQueue{config: config, pacer: pacer, awaited: awaited, slots: make(chan struct{}, maxRunningCallCount)}
 	defer q.workers.Wait()
 	for clock.WaitForTick(ctx, queuePollInterval) {
 		if !q.isRunnable() || q.runPass(ctx) != nil {
@@ -66,15 +65,14 @@ func (g *Gateway) runCallQueue(ctx context.Context, pacer *callPacer, awaited tx
 }
 
 func (q *callQueue) isRunnable() bool {
-	g := q.gateway
-	return g.Runner.IsCaughtUp() && g.IsHomeCurrent(g.region) && g.IsHomeCurrent(q.awaited)
+	g := q.config.Gateway
+	return g.IsCaughtUp() && g.IsHomeCurrent(q.config.Region) && g.IsHomeCurrent(q.awaited)
 }
 
 // runPass starts every call of this zone's share, and of the shares that have stalled.
 func (q *callQueue) runPass(ctx context.Context) error {
-	g := q.gateway
 	var isSeen, isTaken [placement.ZonesPerRegion]bool
-	return g.scanOwnBuckets(ctx, sql.NewCallQueueSpan(g.region, q.awaited), func(entries []storage.KeyVersion) error {
+	return q.config.Gateway.ScanOwnBuckets(ctx, sql.NewCallQueueSpan(q.config.Region, q.awaited), func(entries []Entry) error {
 		for _, entry := range entries {
 			share := int(xxhash.Sum64(entry.Key) % placement.ZonesPerRegion)
 			if !isSeen[share] {
@@ -96,12 +94,12 @@ func (q *callQueue) observeHead(share int, key txn.Key) bool {
 	if !bytes.Equal(head.key, key) {
 		*head = shareHead{key: bytes.Clone(key), since: time.Now()}
 	}
-	rank := (q.gateway.Topology.GetLocation(q.gateway.Self).Zone - share + placement.ZonesPerRegion) % placement.ZonesPerRegion
+	rank := (q.config.Zone - share + placement.ZonesPerRegion) % placement.ZonesPerRegion
 	return time.Since(head.since) >= time.Duration(rank)*takeoverDelay
 }
 
 // startCall waits for a free slot, and runs the call of entry in it unless it is running or postponed.
-func (q *callQueue) startCall(ctx context.Context, entry storage.KeyVersion) error {
+func (q *callQueue) startCall(ctx context.Context, entry Entry) error {
 	if _, isRunning := q.running.Load(string(entry.Key)); isRunning || q.pacer.isPostponed(entry.Key) {
 		return nil
 	}
@@ -110,14 +108,15 @@ func (q *callQueue) startCall(ctx context.Context, entry storage.KeyVersion) err
 	case <-ctx.Done():
 		return ctx.Err()
 	}
-	if !q.isRunnable() || q.gateway.isRestoring() {
+	if !q.isRunnable() || q.config.Gateway.IsRestoring() {
 		<-q.slots
 		return errHomeNotCurrent
 	}
 	q.running.Store(string(entry.Key), struct{}{})
 	q.workers.Go(func() {
 		step := q.advanceCall(ctx, entry)
-		if q.gateway.DeferredSteps.WithLabelValues(string(step)).Inc(); step == stepRetried {
+		q.config.Steps.WithLabelValues(string(step)).Inc()
+		if step == stepRetried {
 			clock.SleepUnlessDone(ctx, retryDelay)
 		}
 		q.running.Delete(string(entry.Key))

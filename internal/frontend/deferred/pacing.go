@@ -1,4 +1,4 @@
-package gateway
+package deferred
 
 import (
 	"context"
@@ -91,9 +91,9 @@ func (p *callPacer) isPostponed(key txn.Key) bool {
 	return isFound && (time.Now().Before(record.retryAt) || record.isExpensive && len(p.waiters) > maxWaiterCount/2)
 }
 
-// deferredAttempt is the session of one attempt on a queue entry.
-type deferredAttempt struct {
-	*session
+// callAttempt is the state of one attempt on a queue entry.
+type callAttempt struct {
+	session Session
 	// mayCompute lifts maxCheapRunTime, which counts from firstPollAt.
 	mayCompute  bool
 	firstPollAt time.Time
@@ -102,12 +102,12 @@ type deferredAttempt struct {
 }
 
 // checkRunTime is the attempt's sql.Environment.Interrupt. Only a run that computes polls it.
-func (a *deferredAttempt) checkRunTime() error {
+func (a *callAttempt) checkRunTime() error {
 	if a.firstPollAt.IsZero() {
 		a.firstPollAt = time.Now()
 	}
 	if !a.mayCompute && time.Since(a.firstPollAt) > maxCheapRunTime {
 		return errNeedsTurn
 	}
-	return a.checkDeadline()
+	return a.session.CheckDeadline()
 }

@@ -1,0 +1,111 @@
+package gateway
+
+import (
+	"context"
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/deferred"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/value"
+	"github.com/domicile-db/domicile/internal/storage"
+)
+
+func (g *Gateway) runDeferredCalls(ctx context.Context) {
+	deferred.RunQueues(ctx, deferred.Config{
+		Gateway: deferredGateway{g}, Region: g.region, Zone: g.Topology.GetLocation(g.Self).Zone,
+		Homes: g.Topology.GetHomes(), Steps: g.DeferredSteps,
+	})
+}
+
+// deferredGateway implements deferred.Gateway.
+type deferredGateway struct{ *Gateway }
+
+func (g deferredGateway) IsCaughtUp() bool { return g.Runner.IsCaughtUp() }
+
+func (g deferredGateway) IsRestoring() bool { return g.isRestoring() }
+
+func (g deferredGateway) ScanOwnBuckets(ctx context.Context, span txn.Span, visit func([]deferred.Entry) error) error {
+	return g.scanOwnBuckets(ctx, span, func(rows []storage.KeyVersion) error {
+		entries := make([]deferred.Entry, len(rows))
+		for i, stored := range rows {
+			entries[i] = deferred.Entry{Key: stored.Key, Row: stored.Row, Position: stored.Position}
+		}
+		return visit(entries)
+	})
+}
+
+func (g deferredGateway) WriteInternal(call sql.InternalCall) error { return g.writeInternal(call) }
+
+func (g deferredGateway) OpenSession(role string, token txn.Position, checkInterrupt func() error) deferred.Session {
+	s := newSession(g.Gateway, &Settings{StatementTimeout: internalTimeout, Role: role})
+	s.checkInterrupt = checkInterrupt
+	s.startCall()
+	s.observe(token)
+	return &deferredSession{session: s}
+}
+
+// deferredSession implements deferred.Session.
+type deferredSession struct {
+	*session
+	// prepared is nil until PrepareTransaction has succeeded.
+	prepared *transaction
+}
+
+// IsEntryAvailable reports whether the entry exists with no transaction pending on it. An attempt that
+// a cut has left in doubt stays pending until the heal, and every further one would queue behind it.
+func (s *deferredSession) IsEntryAvailable(key txn.Key) bool {
+	g := s.gateway
+	request := shard.ReadRequest{Span: txn.Span{Start: key}, Position: g.getFrontier(g.region).GetLastPosition(), Mode: shard.ReadWithoutWaiting}
+	page, err := s.sendRead(g.Self, &request)
+	return err == nil && page.Status == shard.ReadServed && len(page.Rows) > 0
+}
+
+func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key) error {
+	era, err := s.loadCurrentEra()
+	if err != nil {
+		return err
+	}
+	if call.TimeZone != "" {
+		if s.settings.TimeZone, err = value.LoadTimeZone(call.TimeZone); err != nil {
+			return err
+		}
+	}
+	invocation, parameterOIDs, err := call.NewInvocation(era.catalog)
+	if err != nil {
+		return err
+	}
+	t, err := s.newInternalTransaction(sql.NewDequeue(key), invocation)
+	if err != nil {
+		return err
+	}
+	// The routine is a client's code, and gets no privilege from running in the background.
+	statement := t.calls[1].Statement
+	statement.Parsed.IsInternal, statement.ParameterOIDs = false, parameterOIDs
+	s.prepared = t
+	return nil
+}
+
+func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
+	guess, err := s.reconnoiter(s.prepared, false)
+	if errors.Is(err, errRestart) {
+		// The second run of a routine that writes global rows gives the error that refuses it.
+		guess, err = s.reconnoiter(s.prepared, false)
+	}
+	if err != nil {
+		return 0, err
+	}
+	return guess.recorder.GetAccesses().CollectHomes(), nil
+}
+
+func (s *deferredSession) CommitTransaction() error {
+	_, err := s.write(s.prepared)
+	return err
+}
+
+func (s *deferredSession) AwaitHomes(homes txn.HomeSet) error { return s.awaitHomes(homes) }
+
+func (s *deferredSession) RestartTimeout() { s.startCall() }
+
+func (s *deferredSession) CheckDeadline() error { return s.checkDeadline() }
