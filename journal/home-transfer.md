@@ -108,6 +108,21 @@ had no quorum while both regions reached their gaps. The excerpts held records w
 Reattaching `world` after a failed round was rejected: the begin command discards its pending transactions, and pages may have replaced rows. The exclusion rests on
 surveys and not on consensus. It can fail if both regions come to need a home within one survey of each other, after their start delay.
 
+## An excerpt of one batch
+
+Seed 101224 on `a6e1a35` also never finished. The first guess was the race above, but no region had detached `world`. The cut came 2.35 s after the start, and the leader
+of one of eu's partitions had missed both reports of its mirror in us. Its mirrored time was still 0, so the excerpt ended 10 s after the Unix epoch and held
+only batch 1. The mirror needed batch 469, skipped at once, and a transaction of us with eu stayed pending forever. Any pause of a log had the same effect without
+a lost message: a cut between a restart and the next report left an excerpt that covered only the downtime.
+
+| Option | Why not |
+|---|---|
+| Start the excerpt at the first batch while the mirrored time is 0 | It misses the restart. Not built |
+| Report more often | It only narrows the window. Not built |
+| **Count at most 1 s for each batch toward the 10 s** | Chosen. The excerpt still holds 10 s of writes, and no format changes |
+
+The excerpt still starts at the last report that the leader received. It can be too short if about 5 consecutive reports are lost while batches keep arriving.
+
 ## Not done
 
 [docs/recovery.md](../docs/recovery.md#limits-of-the-copy) has the limits. A copy does not resume after its source or its coordinator has changed.

@@ -15,8 +15,10 @@ import (
 // was cut off. Its mirror then skips to a recent batch, and package hometransfer supplies the rows.
 
 const (
-	// ExcerptDuration is the span of seal times that an excerpt covers.
+	// ExcerptDuration is the span of seal times that an excerpt covers, not counting pauses of the log.
 	ExcerptDuration = 10 * time.Second
+	// maxSealInterval is the time between consecutive seals beyond which the log counts as paused.
+	maxSealInterval = time.Second
 	// GapMargin is how far a copy of a home's rows must lie above the batch that ends a gap. A record is
 	// logged up to txn.MaxRecordLifetime before its position, and none above the copy may be in the gap.
 	GapMargin = txn.MaxRecordLifetime + 5*time.Second
@@ -56,11 +58,32 @@ func (l *Log) FindExcessSequence(maxBytes uint64) uint64 {
 	return l.positions[count-1].lastSequence
 }
 
-// isInExcerpt reports whether some region needs a batch with a seal time in (previousTime, sealTime].
-func (l *Log) isInExcerpt(previousTime, sealTime txn.Time) bool {
-	return slices.ContainsFunc(l.tail.MirroredTimes, func(mirrored txn.Time) bool {
-		return mirrored < sealTime && previousTime <= mirrored.Add(ExcerptDuration)
-	})
+// excerptRange is the seal times (start, end] that one region's excerpt covers.
+type excerptRange struct{ start, end txn.Time }
+
+// excerptSelector selects the batches of all regions' excerpts.
+type excerptSelector []excerptRange
+
+func newExcerptSelector(mirroredTimes ...txn.Time) excerptSelector {
+	selector := make(excerptSelector, len(mirroredTimes))
+	for region, mirrored := range mirroredTimes {
+		selector[region] = excerptRange{start: mirrored, end: mirrored.Add(ExcerptDuration)}
+	}
+	return selector
+}
+
+// selectBatch reports whether some region needs the batch that covers (previousTime, sealTime]. The caller
+// must pass batches in log order.
+//
+// A pause of the log, such as the time before its first batch, extends each range that contains it. A range
+// starts at the region's last report, and the region may have mirrored beyond the pause since then.
+func (s excerptSelector) selectBatch(previousTime, sealTime txn.Time) (isNeeded bool) {
+	for region, r := range s {
+		if r.start < sealTime && previousTime <= r.end {
+			s[region].end, isNeeded = r.end.Add(max(sealTime.Sub(previousTime)-maxSealInterval, 0)), true
+		}
+	}
+	return isNeeded
 }
 
 // collectExcerpts returns the excerpts that the log needs once it has dropped the first count entries.
@@ -68,10 +91,15 @@ func (l *Log) collectExcerpts(count int) ([]excerptBatch, error) {
 	if !l.keepsExcerpts {
 		return nil, nil
 	}
-	excerpts := slices.DeleteFunc(slices.Clone(l.excerpts), func(b excerptBatch) bool { return !l.isInExcerpt(b.previousTime, b.sealTime) })
+	selector, excerpts := newExcerptSelector(l.tail.MirroredTimes...), make([]excerptBatch, 0, len(l.excerpts))
+	for _, b := range l.excerpts {
+		if selector.selectBatch(b.previousTime, b.sealTime) {
+			excerpts = append(excerpts, b)
+		}
+	}
 	previousTime := l.truncatedTime
 	for _, position := range l.positions[:count] {
-		if l.isInExcerpt(previousTime, position.sealTime) {
+		if selector.selectBatch(previousTime, position.sealTime) {
 			// A sequencer's entry has one batch.
 			batches, err := l.readEntry(position.index)
 			if err != nil {
@@ -205,5 +233,9 @@ func (l *Log) MeasureGap() time.Duration {
 	if !l.keepsExcerpts || len(l.excerpts) == 0 {
 		return 0
 	}
-	return max(l.truncatedTime.Sub(l.excerpts[0].previousTime)-ExcerptDuration, 0)
+	selector := newExcerptSelector(l.excerpts[0].previousTime)
+	for _, b := range l.excerpts {
+		selector.selectBatch(b.previousTime, b.sealTime)
+	}
+	return max(l.truncatedTime.Sub(selector[0].end), 0)
 }
