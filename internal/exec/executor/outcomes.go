@@ -14,15 +14,16 @@ import (
 
 // outcomeState is the evidence for domicile.transaction_status.
 type outcomeState struct {
-	// journal covers the records that this region's gateways submitted and this node executed.
+	// journal covers the records that this region's gateways submitted and this node executed, and those of
+	// txnstatus.Ticket.IsKeptAtHomes.
 	journal *txnstatus.Journal
 	// global holds the outcomes of global transactions until this node's home has entered their eras.
 	global []shard.Outcome
 }
 
-// NewTicket returns the ticket of a record that was passed to Submit.
-func NewTicket(record *txn.Record) txnstatus.Ticket {
-	ticket := txnstatus.Ticket{Header: record.Header}
+// NewTicket returns the ticket of a record that was passed to Submit in region.
+func NewTicket(record *txn.Record, region txn.Home) txnstatus.Ticket {
+	ticket := txnstatus.Ticket{Header: record.Header, IsKeptAtHomes: !record.Homes.Contains(region)}
 	if ticket.Buckets = []txn.Bucket{shard.SelectExecutingBucket(&record.Footprint)}; !record.IsCrossBorder() {
 		ticket.Position = txn.Position{}
 	}
@@ -46,9 +47,18 @@ func (x *Executor) isOwnRegion(origin txn.NodeID) bool {
 	return origin != 0 && int(origin) <= topology.GetNodeCount() && topology.GetLocation(origin).Region == x.location.Region
 }
 
+func (x *Executor) keepsOutcome(header *txn.Header) bool {
+	topology, origin := x.config.Topology, header.ID.Origin
+	if x.isOwnRegion(origin) {
+		return true
+	}
+	return header.Homes.Contains(x.location.Region) && origin != 0 && int(origin) <= topology.GetNodeCount() &&
+		!header.Homes.Contains(topology.GetLocation(origin).Region)
+}
+
 func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {
 	x.backlog.transfers.ObserveExecution(&record.Header)
-	if x.isOwnRegion(record.ID.Origin) {
+	if x.keepsOutcome(&record.Header) {
 		x.outcomes.journal.Record(record, position, isCommitted)
 	}
 }
@@ -60,7 +70,7 @@ func (x *Executor) GetOutcomeCount() int { return x.outcomes.journal.GetEntryCou
 func (x *Executor) GetTransactionStatus(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
 	topology := x.config.Topology
 	hasValidHomes := ticket.Homes == txn.NewHomeSet(txn.Global) || ticket.Homes != 0 && ticket.Homes&^topology.GetHomes() == 0
-	if !hasValidHomes || !x.isOwnRegion(ticket.ID.Origin) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
+	if !hasValidHomes || !x.keepsOutcome(&ticket.Header) || topology.GetBucketOwner(x.config.Self, ticket.GetBucket()) != x.config.Self {
 		return txnstatus.Answer{}, fmt.Errorf("node %d does not keep the outcome of record %v", x.config.Self, ticket.ID)
 	}
 	answer := x.outcomes.journal.Find(ticket, func() bool { return x.isAwaitingSnapshot() || x.mayExecute(&ticket.Header) })

@@ -3,16 +3,17 @@ package readclient
 import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 )
 
-// RequestStatus asks the node that keeps the outcome of ticket in each zone of its origin's region, which
+// RequestStatus asks the node that keeps the outcome of ticket in each zone of region, which
 // may be another than this node's. It passes each answer to receive, until the caller calls stop.
-func (c *Client) RequestStatus(ticket *txnstatus.Ticket, receive func(txnstatus.Answer)) (stop func()) {
+func (c *Client) RequestStatus(ticket *txnstatus.Ticket, region txn.Home, receive func(txnstatus.Answer)) (stop func()) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.lastStatusID++
-	id, region := c.lastStatusID, c.topology.GetLocation(ticket.ID.Origin).Region
+	id := c.lastStatusID
 	c.statusRequests[id] = receive
 	for zone := range placement.ZonesPerRegion {
 		owner := c.topology.GetBucketOwner(c.topology.ListZoneNodes(region, zone)[0], ticket.GetBucket())

@@ -23,11 +23,15 @@ type Ticket struct {
 	IsCommitted bool
 	// MayErase means that a commit may be reported only once the backups have its erasures.
 	MayErase bool
+	// IsKeptAtHomes means that the regions among Homes keep the outcome too. That holds for a record that does not name
+	// its origin's region, since a copy of rows may replace its replay there. Tickets of earlier releases lack it.
+	IsKeptAtHomes bool
 }
 
 const (
 	committedFlag = 1 << iota
 	mayEraseFlag
+	keptAtHomesFlag
 )
 
 // Encode appends t.
@@ -46,6 +50,9 @@ func (t *Ticket) Encode(w *codec.Writer) {
 	if t.MayErase {
 		flags |= mayEraseFlag
 	}
+	if t.IsKeptAtHomes {
+		flags |= keptAtHomesFlag
+	}
 	w.PutByte(flags)
 }
 
@@ -59,7 +66,16 @@ func decodeTicket(r *codec.Reader) Ticket {
 	}}
 	flags := r.GetByte()
 	ticket.IsCommitted, ticket.MayErase = flags&committedFlag != 0, flags&mayEraseFlag != 0
+	ticket.IsKeptAtHomes = flags&keptAtHomesFlag != 0
 	return ticket
+}
+
+// ListOtherKeepers returns those of regions, apart from its origin's, that keep the outcome.
+func (t *Ticket) ListOtherKeepers(regions txn.HomeSet) txn.HomeSet {
+	if !t.IsKeptAtHomes {
+		return 0
+	}
+	return t.Homes & regions
 }
 
 // GetBucket returns the bucket whose owners know the outcome.

@@ -61,23 +61,39 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 		WithHint("Outcomes are kept for %v, or less if a node holds more than %d.", txnstatus.Retention, txnstatus.MaxEntryCount)
 }
 
-// fetchAnswer returns the most useful answer of the zones. Any one zone's final answer is right.
+// fetchAnswer asks the region of ticket's origin, and the other regions that keep its outcome if that one has none.
 func (s *session) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error) {
+	topology := s.gateway.Topology
+	answer, err := s.fetchRegionAnswer(ticket, topology.GetLocation(ticket.ID.Origin).Region)
+	if answer.State != txnstatus.Forgotten {
+		return answer, err
+	}
+	for region := range ticket.ListOtherKeepers(topology.GetRegions()).All() {
+		answer, err = s.fetchRegionAnswer(ticket, region)
+		if answer.State > txnstatus.Forgotten {
+			break
+		}
+	}
+	return answer, err
+}
+
+// fetchRegionAnswer returns the most useful answer of region's zones. Any one zone's final answer is right.
+func (s *session) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.Home) (txnstatus.Answer, error) {
 	for range statusRoundCount {
-		if answer := s.gateway.runStatusRound(ticket); answer.State != 0 {
+		if answer := s.gateway.runStatusRound(ticket, region); answer.State != 0 {
 			return answer, nil
 		}
 		if err := s.checkDeadline(); err != nil {
 			return txnstatus.Answer{}, err
 		}
 	}
-	return txnstatus.Answer{}, s.gateway.newUnavailableError(s.gateway.Topology.GetLocation(ticket.ID.Origin).Region)
+	return txnstatus.Answer{}, s.gateway.newUnavailableError(region)
 }
 
 // runStatusRound returns the zero Answer if no zone replies.
-func (g *Gateway) runStatusRound(ticket *txnstatus.Ticket) (best txnstatus.Answer) {
+func (g *Gateway) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
 	answers := make(chan txnstatus.Answer, placement.ZonesPerRegion)
-	defer g.Reads.RequestStatus(ticket, func(answer txnstatus.Answer) {
+	defer g.Reads.RequestStatus(ticket, region, func(answer txnstatus.Answer) {
 		select {
 		case answers <- answer:
 		default:

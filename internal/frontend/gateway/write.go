@@ -115,7 +115,7 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	outcome := <-s.outcomes.results
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
 	if outcome.Status == executor.StatusUnknown {
-		ticket := executor.NewTicket(&request.Record)
+		ticket := executor.NewTicket(&request.Record, g.region)
 		ticket.MayErase = request.IsHomeSequenced
 		return outcome, newUnknownOutcomeError(ticket, "the outcome of the transaction is not known yet")
 	}

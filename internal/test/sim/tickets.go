@@ -28,7 +28,7 @@ func (s *simulation) scheduleTimeout(n *node, id txn.ID) {
 
 // followTicket asks every node that keeps the outcome of record, repeatedly until the load ends.
 func (s *simulation) followTicket(record *txn.Record) {
-	history := &ticketHistory{ticket: executor.NewTicket(record), answers: map[txnstatus.Answer]bool{}}
+	history := &ticketHistory{ticket: executor.NewTicket(record, s.topology.GetLocation(record.ID.Origin).Region), answers: map[txnstatus.Answer]bool{}}
 	s.tickets = append(s.tickets, history)
 	var poll func()
 	poll = func() {
@@ -41,7 +41,15 @@ func (s *simulation) followTicket(record *txn.Record) {
 
 // collectAnswers adds the running nodes' answers to history, and returns the highest state.
 func (s *simulation) collectAnswers(history *ticketHistory) (best txnstatus.State) {
-	for _, id := range s.topology.ListRegionNodes(s.topology.GetLocation(history.ticket.ID.Origin).Region) {
+	origin := s.topology.GetLocation(history.ticket.ID.Origin).Region
+	for region := range history.ticket.ListOtherKeepers(s.topology.GetRegions()).With(origin).All() {
+		best = max(best, s.collectRegionAnswers(history, region))
+	}
+	return best
+}
+
+func (s *simulation) collectRegionAnswers(history *ticketHistory, region txn.Home) (best txnstatus.State) {
+	for _, id := range s.topology.ListRegionNodes(region) {
 		if x := s.nodes[id-1].executor; x != nil && s.topology.GetBucketOwner(id, history.ticket.GetBucket()) == id {
 			answer, err := x.GetTransactionStatus(&history.ticket)
 			s.check(err)
@@ -63,6 +71,9 @@ func (s *simulation) checkTickets(serial *serialState) error {
 		state := s.collectAnswers(history)
 		if state == txnstatus.Pending && (wasExecuted || !history.ticket.Homes.Contains(txn.Global)) {
 			return fmt.Errorf("the status of record %v is still pending", id)
+		}
+		if state == txnstatus.Forgotten && history.ticket.Homes&s.topology.GetRegions() != 0 {
+			return fmt.Errorf("no region keeps the outcome of record %v", id)
 		}
 		for answer := range history.answers {
 			if answer.IsFinal() && answer != expected {
