@@ -50,3 +50,10 @@ All together, on six regions with one warehouse each and an idle 32-core machine
 - A scan for the head of a queue passes the keys deleted in the last 20 s, and each run of a lookahead repeats it (11% of a node's
   CPU in the last profile). Caching the pages of a lookahead would remove the repetition.
 - A counter that is itself the partition column gets no window, since that range would involve every node of the zone.
+
+## Hints only under contention
+
+A driver that moves to the next cell moves one integer of an index key, which looks exactly like a counter. One such stale guess widened the next 512
+local runs of the statement, and every cross-border run after them. Excluding index keys would have lost the counters that only a unique index holds.
+A hint now applies to other transactions only if the statement was stale twice within 32 unhinted attempts, and lapses for cross-border ones after 4,096.
+This was not timed alone. With all other changes, local p99 at 5,000 a second is 18 to 22 ms, and order entry is unchanged (p99 12 to 14 ms against 13 to 14).

@@ -49,3 +49,12 @@ expire with the rest.
 
 The simulation compares every answer with serial execution. It caught each of three planted bugs: a run
 that includes unknown serials, ignoring pending records, and a restore that drops the entries.
+
+## Records that do not name their origin's region
+
+`domicile check --seed 202 --partitions 2` got 55000 in 5 of 13 runs. us returned from a cut past retention and sent a record to br, whose log
+it still followed. A copy then replaced br's rows in us, so no node of us executed the record. The manual listed this as a limit.
+
+Refusing such records while a copy is due would only narrow the window. A region never copies its own home, so the regions that the record names now keep its
+outcome too, and the gateway asks them when the origin's region has none. A flag in the ID says so: for an ID of an earlier release, a missing entry there would read as `aborted`.
+A record that names only `world` has no such region, and can still get 55000.

@@ -1,0 +1,56 @@
+# Sessions on an event loop
+
+## Problem
+
+Reads cost half of the CPU. Each one woke a goroutine twice, for its input and for its read index, and a batch of a dozen ran on up to four threads.
+A server without SQL needs 11 to 16 µs for a request with event loops, and 31 to 36 with a goroutine for each connection.
+
+## Design
+
+A hand-written state machine would have needed a second copy of the protocol's control flow, and another path for TLS. Instead a session stays blocking
+code and runs as a coroutine (`iter.Pull`). Its frequent waits park it, and one worker resumes the ready sessions in turn.
+
+I first planned to mark every call that may block. Any missed one, such as a disk read inside Pebble, would have stalled all clients. So the loop relies only
+on its newest worker, and starts another when a task has waited or run for 1 ms. The same rule adds workers under load.
+
+## Measurements
+
+An idle 32-core VM, three runs in turn. Figures are server µs for a transaction with its reads.
+
+| Change | Conditions | Before | After | Kept |
+|---|---|---|---|---|
+| The event loop (`17ea99b`) | 18 nodes, 10,000 a second, 10 s | 1,579, 1,567, 1,575 | 1,511, 1,538, 1,517 | Yes |
+| A remote read overlaps its read index (`c079977`) | One region of 9 nodes, 10,000 a second | 1,201, 1,160, 1,145 | 1,192, 1,068, 1,116 | Yes |
+| Profile-guided optimization of `0ef55d6`, with a profile of three regions | 18 nodes, 15,000 a second, 16 s | 1,201, 1,115, 1,117 | 1,191, 1,146, 1,190 | No |
+| Wait for the index before allocating, and pool a read's state (`a978103`) | One region on shared 8-core VMs, 3,000 a second, six runs | 982 to 1,286 | 1,028 to 1,201 | No |
+
+The loop has a cost: the median read went from 5.5 to 7.6 ms to 7.0 to 7.7, because a batch runs in turn. With all changes through `b4468d2`, 64 closed-loop clients
+get a fifth fewer index scans a second from one node a zone than on `e670546` (35 to 38 µs apart, against 28 to 29), for a sixth less CPU each. A prepared point read
+went from 71 to 78 µs to 63 to 67, and with three nodes a zone from 207 to 253 to 196 to 204. The targets are 25 and 40. One client's `COPY` became 10 to 25% slower.
+
+## Wrong guesses
+
+- **Hand-offs are most of a read.** On 8-core VMs the loop gained 8 to 26%, and I expected that on the full cluster. It gained 4%. The scheduler had been only 5% of that profile.
+- **The compiler could recover the rest.** The profile is flat. I infer cache misses from where its samples lie: on the first touch of a connection's buffers, of a new object and of a row.
+
+## What remains
+
+At 15,000 a second, six of the 18 nodes of `0ef55d6` had this profile, scaled to 1,115 µs:
+
+| Part | µs | Budget |
+|---|---|---|
+| Executing 7.5 reads | 228 | 300 for these three rows |
+| `sendto` of 8.5 replies | 127 | |
+| Protocol and polling | 135 | |
+| The write at its gateway | 93 | 80 |
+| Installing, replaying and checkpointing, 18 times | 288 | 365 |
+| Logs, links and fsyncs | 137 | 30 |
+| Go's scheduler, and the rest | 107 | |
+
+The reply's system call alone takes 15 µs, so a read cannot cost 25 unless everything else takes 10. In the closed-loop benchmark a batch has about ten
+reads, and the read index rounds and the scheduler take about two fifths of the CPU. What might close the gap, none of it tried:
+
+- One block of memory for a connection's hot state instead of about ten objects and a stack, and results encoded straight from the row.
+- Replies submitted together through `io_uring`.
+- Read index requests that travel with the logs' own messages.
+- Fewer, busier processes. At 6,000 reads a second each, no node's code or data stays in a core's cache.
