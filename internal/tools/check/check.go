@@ -54,6 +54,7 @@ type run struct {
 	cluster        *devcluster.Cluster
 	waitUntilReady func(context.Context) error
 	permits        []history.ErrorPermit
+	corruptions    []corruption
 	manifest       *devcluster.Manifest
 	workload       *client.Workload
 	report         verify.Report
@@ -122,6 +123,7 @@ func (r *run) runClients(ctx context.Context, injectFaults func(context.Context)
 		cancelClients()
 	}
 	h = r.workload.Stop()
+	r.report.CheckNoError(verify.Recovery, "read the logs of nodes with a corrupted file", r.permitRepairs())
 	h.LongestFault, h.ErrorPermits = r.longestFault, r.permits
 	if isRecovered {
 		r.report.CheckNoError(verify.Recovery, "resolve unknown outcomes", callWithTimeout(ctx, r.workload.ResolveUnknownOutcomes))
@@ -181,6 +183,7 @@ func (r *run) runSchedule(ctx context.Context) error {
 		r.logEvent(f.Description)
 		if f.RestoreFiles != nil {
 			r.fileRestorers = append(r.fileRestorers, f.RestoreFiles)
+			r.corruptions = append(r.corruptions, corruption{selectors: f.Impaired, injectedAt: time.Now()})
 		}
 		startedAt := time.Now()
 		r.permitErrors(codeCatchingUp, slices.Concat(f.Impaired, f.Isolated))
