@@ -43,3 +43,19 @@ has to use only that.
 
 One build that ignored `SET domicile.session_token`, skipped the read index and skipped the erasure barrier
 gave 158 `sessions`, 26 `fresh-reads` and 7 `erasure` violations in a 25 s schedule.
+
+## Corruption that is found late
+
+In seed 227 a node read a corrupted block 19 s after the fault, took a snapshot, and answered 57P03 for one second. That is the specified repair, but the
+checker allowed 57P03 only until all nodes had committed again, so it reported 41 violations. Allowing it for the rest of the run would hide other causes.
+Each corruption now permits it for one repair, between the two lines of the node's log that report it.
+
+## The sweep of `14912d2`
+
+| Check | Result |
+|---|---|
+| Simulation, seeds 200000 to 210019 | 3 fail, none by a wrong answer. Their causes are not known |
+| `domicile check`, seeds 201 to 230 | 29 pass, and 227 fails as above. Seed 202 passes 13 of 13 |
+| A separately written history checker, 12 runs | All pass |
+
+In simulation seeds 200857 and 202132 a region commits nothing with `world` in the last 2 s of a slow leader's fault. In 207425 a transaction is still unsettled 5.09 s into a cut.
