@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -49,8 +50,15 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, errMayWrite
 		}
 		src := &source{session: s, era: era, snapshot: p}
+		hasDependencies := slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies)
+		if hasDependencies {
+			// After this wait, each read of a batch usually runs to completion, in the memory that the previous one used.
+			if err := src.loadSeals(txn.NewHomeSet(s.gateway.region)); err != nil {
+				return nil, err
+			}
+		}
 		results, err := s.runReads(src, calls)
-		if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
+		if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && hasDependencies {
 			// No row was read, but the definitions that were used must be current too.
 			err = cmp.Or(src.coverHome(txn.Global), err)
 		}
@@ -82,8 +90,24 @@ func (s *session) loadSnapshotEra(p *snapshot) (*eraState, error) {
 	return era, err
 }
 
+// readState is the memory of one execution of read-only calls. No result refers to it.
+type readState struct {
+	transaction sql.Transaction
+	store       workspace.Resolver
+}
+
+var readStates = sync.Pool{New: func() any { return &readState{} }}
+
+func (r *readState) release() {
+	*r = readState{}
+	readStates.Put(r)
+}
+
 func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
-	t, store := s.newTransaction(), workspace.NewResolver(src)
+	state := readStates.Get().(*readState)
+	defer state.release()
+	state.transaction, state.store = *s.gateway.Engine.NewTransaction(s.newEnvironment()), *workspace.NewResolver(src)
+	t, store := &state.transaction, &state.store
 	s.restartExecution(store)
 	results := make([]*sql.Result, 0, len(calls))
 	mode := sql.ReadOnly
@@ -91,13 +115,13 @@ func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 		mode = sql.ReadOnlyTransaction
 	}
 	for i, call := range calls {
-		bound, err := t.sql.Bind(src.snapshot.plans[i], call.Arguments)
+		bound, err := t.Bind(src.snapshot.plans[i], call.Arguments)
 		if err != nil {
 			return results, err
 		}
-		result, err := t.sql.Run(src.era.catalog, store, bound, mode)
+		result, err := t.Run(src.era.catalog, store, bound, mode)
 		if err == nil {
-			err = t.sql.Reveal(result, store.Resolve)
+			err = t.Reveal(result, store.Resolve)
 		}
 		if err == nil {
 			err = s.chargeResult(store, result)

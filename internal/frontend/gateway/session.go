@@ -230,11 +230,16 @@ type transaction struct {
 }
 
 func (s *session) newTransaction() transaction {
+	environment := s.newEnvironment()
+	return transaction{referenceOwner: environment.ReferenceOwner, sql: s.gateway.Engine.NewTransaction(environment)}
+}
+
+func (s *session) newEnvironment() sql.Environment {
 	g := s.gateway
 	owner := txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
-	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
+	return sql.Environment{
 		Now: executor.ReadClock(), Seed: rand.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
 		RunAtGateway: s.onFunctionCall,
-	})}
+	}
 }
