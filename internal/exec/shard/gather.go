@@ -130,6 +130,7 @@ func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 	for span := range e.iterateUnreadSpans(t) {
 		isLong := e.isStorageSlow || keyCount >= e.InlineScanKeyCount
 		if !isLong {
+			span, _ = e.rows.deleted.trimSpan(span, false, position)
 			err = e.rows.scan(span, false, e.needsValues(t, span), func(newest *versionlog.Entry, input storage.KeyVersion) bool {
 				if newest != nil {
 					blocker = e.rows.findChain(newest).findBlocker(position)

@@ -78,7 +78,8 @@ func (e *Engine) visitReadKeys(t *transaction, visit func(newest *versionlog.Ent
 		if isProtected(access.Mode, access.Start) {
 			continue
 		}
-		for cursor := e.rows.openCursor(access.Span, false); cursor.current != nil; cursor.advance() {
+		span, _ := e.rows.deleted.trimSpan(access.Span, false, t.position.GetPredecessor())
+		for cursor := e.rows.openCursor(span, false); cursor.current != nil; cursor.advance() {
 			if !visit(cursor.current) {
 				return false
 			}

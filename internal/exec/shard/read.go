@@ -242,7 +242,9 @@ func (p *pageBuilder) addRows(stored *storedPage) bool {
 	if len(stored.rows) > typicalPageRowCount {
 		p.result.Rows = make([]storage.KeyVersion, 0, len(stored.rows))
 	}
-	merger := p.rows.openMerger(p.request.Span, p.request.IsReverse)
+	p.examine(stored.deletion)
+	merger := p.rows.openMerger(stored.span, p.request.IsReverse)
+	defer p.rows.deleted.recordDeletions(stored.span, p.request.IsReverse, &merger.leading)
 	for i := range stored.rows {
 		if !merger.visitThrough(stored.rows[i], p.add) {
 			return true

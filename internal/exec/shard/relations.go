@@ -90,6 +90,7 @@ func (s *versionStore) noteWriteTime(key txn.Key, time txn.Time) {
 
 // sealGenerations ends the current generations, just before a checkpoint takes their rows.
 func (s *versionStore) sealGenerations() {
+	s.dropCollectedSpans()
 	for home := range s.homes {
 		state := &s.homes[home]
 		if state.current.relations == nil {
@@ -164,13 +165,15 @@ type mergeVisitor = func(*versionlog.Entry, storage.KeyVersion) bool
 type scanMerger struct {
 	listedCursor
 	isReverse bool
+	leading   leadingDeletions
 }
 
 func (s *versionStore) openMerger(span txn.Span, isReverse bool) scanMerger {
-	return scanMerger{s.openCursor(span, isReverse), isReverse}
+	return scanMerger{listedCursor: s.openCursor(span, isReverse), isReverse: isReverse}
 }
 
 func (m *scanMerger) visitListed(visit mergeVisitor) (proceed bool) {
+	m.leading.addKey(m.current.GetKey(), m.current)
 	proceed = visit(m.current, storage.KeyVersion{Key: m.current.GetKey()})
 	m.advance()
 	return proceed
@@ -188,6 +191,7 @@ func (m *scanMerger) visitThrough(stored storage.KeyVersion, visit mergeVisitor)
 			return proceed
 		}
 	}
+	m.leading.addKey(stored.Key, nil)
 	return visit(nil, stored)
 }
 

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"bytes"
+	"math"
 	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -11,7 +13,10 @@ import (
 // written meanwhile stays listed and in the log until a later checkpoint is durable, so the log overrides every
 // outdated row of the page for as long as versionStore.durableEpoch is unchanged.
 type storedPage struct {
-	rows []storage.KeyVersion
+	// span is the requested span without the deleted keys at its start, of which the newest is at deletion.
+	span     txn.Span
+	deletion txn.Position
+	rows     []storage.KeyVersion
 	// resume is nil if rows exhausts the span. Otherwise it is the key of the last row, at which the page must end.
 	resume       txn.Key
 	durableEpoch uint64
@@ -26,7 +31,7 @@ func (p *storedPage) load(reader storage.Reader, request *ReadRequest) error {
 		return err
 	}
 	byteCount, limit := 0, max(request.Limit, 1)
-	return reader.Scan(request.Span, request.IsReverse, request.WithPersonal, func(stored storage.KeyVersion) bool {
+	return reader.Scan(p.span, request.IsReverse, request.WithPersonal, func(stored storage.KeyVersion) bool {
 		if len(p.rows) >= limit || byteCount >= maxPageBytes {
 			p.resume = stored.Key
 		}
@@ -43,14 +48,29 @@ func (p *storedPage) release() {
 	}
 }
 
+// trimRequest is deletedSpans.trimSpan for request.
+func (s *versionStore) trimRequest(request *ReadRequest) (_ txn.Span, deletion txn.Position) {
+	switch {
+	case request.Span.End == nil:
+		return request.Span, txn.Position{}
+	case request.Mode == ReadGuessing:
+		return s.deleted.trimSpan(request.Span, request.IsReverse, txn.Position{Era: math.MaxUint32})
+	}
+	return s.deleted.trimSpan(request.Span, request.IsReverse, request.Position)
+}
+
 // readLatched calls read under the latch until it is done. stored is nil at first, and read returns false if it needs it.
 func (s *versionStore) readLatched(request *ReadRequest, read func(stored *storedPage) (isDone bool)) error {
 	var stored *storedPage
 	for {
 		s.latch.beginRead()
 		durableEpoch := s.durableEpoch
-		if stored != nil && stored.durableEpoch != durableEpoch {
-			stored = nil
+		span, deletion := s.trimRequest(request)
+		if stored != nil {
+			stored.deletion = deletion
+			if stored.durableEpoch != durableEpoch || bytes.Compare(span.Start, stored.span.Start) < 0 || bytes.Compare(span.End, stored.span.End) > 0 {
+				stored = nil
+			}
 		}
 		isDone := read(stored)
 		s.latch.endRead()
@@ -59,7 +79,7 @@ func (s *versionStore) readLatched(request *ReadRequest, read func(stored *store
 			return nil
 		}
 		stored = storedPages.Get().(*storedPage)
-		stored.durableEpoch = durableEpoch
+		stored.span, stored.durableEpoch = span, durableEpoch
 		if err := stored.load(s.storage, request); err != nil {
 			return err
 		}

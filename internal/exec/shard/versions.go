@@ -31,6 +31,7 @@ type versionStore struct {
 	homes        []homeVersions
 	durableEpoch uint64
 	fills        fillQueue
+	deleted      deletedSpans
 	// fetchedBytes is the size of the rows in the unfinished fetches.
 	fetchedBytes atomic.Int64
 	rowBuffer    row.Row
@@ -87,6 +88,7 @@ func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Posit
 func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage.Version) {
 	s.latch.beginWrite()
 	defer s.latch.endWrite()
+	s.deleted.removeKey(key)
 	if s.log.Write(key, hash, version) {
 		s.listKey(key)
 	}
@@ -140,6 +142,7 @@ func (s *versionStore) openChain(key txn.Key, hash versionlog.Hash, newest *vers
 	if c := s.findChain(newest); c != nil {
 		return c
 	}
+	s.deleted.removeKey(key)
 	c := takeFree(&s.freeChains)
 	c.key, c.hash, c.versions = key, hash, c.inline[:0]
 	s.chains[viewString(key)] = c
