@@ -106,7 +106,7 @@ func (n *node) start() {
 	n.startTransfers(newRandom())
 	x, err := executor.New(now, executor.Config{
 		IsClockUsable: n.clock.IsUsable,
-		Self:          n.id, Topology: s.topology, Storage: &n.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
+		Self:          n.id, Topology: s.topology, Storage: n.transfers.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
 		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),

@@ -22,6 +22,7 @@ const (
 
 // transferState is one boot's side of snapshot transfers.
 type transferState struct {
+	storage  cachedStorage
 	endpoint *snapshot.Endpoint
 	// isCheckpointing holds back the endpoint's messages, because one goroutine does both in a real node.
 	isCheckpointing bool
@@ -29,7 +30,7 @@ type transferState struct {
 
 // checkpointStore is a node's storage as a snapshot.Store.
 type checkpointStore struct {
-	*storagetest.Memory
+	cachedStorage
 	node *node
 }
 
@@ -43,17 +44,20 @@ func (c checkpointStore) WriteCheckpoint(checkpoint storage.Checkpoint) error {
 		checkpoint.Rows = nil
 	}
 	c.Memory.WriteCheckpoint(checkpoint)
+	c.updateCache(checkpoint.Rows)
 	return nil
 }
 
 func (c checkpointStore) Reset() error {
 	*c.Memory = storagetest.Memory{}
+	c.cache.Clear()
 	return nil
 }
 
 func (n *node) startTransfers(random *rand.Rand) {
-	n.transfers = transferState{endpoint: snapshot.NewEndpoint(snapshot.Config{
-		Self: n.id, Topology: n.simulation.topology, Store: checkpointStore{&n.storage, n}, Send: n.send,
+	cached := newCachedStorage(&n.storage)
+	n.transfers = transferState{storage: cached, endpoint: snapshot.NewEndpoint(snapshot.Config{
+		Self: n.id, Topology: n.simulation.topology, Store: checkpointStore{cached, n}, Send: n.send,
 		Random: random, Logger: slog.New(slog.DiscardHandler), ChunkBytes: chunkBytes,
 	})}
 }
