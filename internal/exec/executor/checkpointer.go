@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"time"
 
@@ -29,13 +30,19 @@ func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *
 	config := &r.executor.config
 	return &checkpointer{
 		runner: r, store: store, interval: interval,
-		// Nodes that start together take their checkpoints at different times.
-		dueAt: time.Now().Add(interval/2 + rand.N(interval)),
+		dueAt: computeDueTime(config.Self, time.Now().Add(interval/2), interval),
 		endpoint: snapshot.NewEndpoint(snapshot.Config{
 			Self: config.Self, Topology: config.Topology, Store: store, Send: config.Send, Logger: config.Logger,
 			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
 		}),
 	}
+}
+
+// computeDueTime returns the time of node's first periodic checkpoint after start. Multiples of the golden ratio spread
+// any run of node IDs evenly over interval, so neither the replicas of a log nor the nodes of a machine checkpoint together.
+func computeDueTime(node txn.NodeID, start time.Time, interval time.Duration) time.Time {
+	phase := time.Duration(math.Mod(float64(node)*math.Phi, 1) * float64(interval))
+	return start.Add(interval - (time.Duration(start.UnixNano())+phase)%interval)
 }
 
 func (c *checkpointer) run(ctx context.Context) (err error) {
@@ -83,7 +90,7 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	if checkpoint == nil {
 		return nil
 	}
-	c.dueAt = time.Now().Add(c.interval)
+	c.dueAt = computeDueTime(r.executor.config.Self, time.Now(), c.interval)
 	built, err := checkpoint.Build()
 	if err == nil {
 		err = c.endpoint.WriteCheckpoint(built)

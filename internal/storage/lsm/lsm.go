@@ -10,6 +10,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/rand/v2"
 	"strconv"
 	"sync"
 	"sync/atomic"
@@ -85,8 +86,9 @@ func newPebbleOptions(options Options, logger *pebbleLogger) *pebble.Options {
 		FormatMajorVersion: pebble.FormatTableFormatV6,
 		MemTableSize:       256 << 10,
 		// Each batch spans the key space, so an L0 compaction rewrites all of the base level. This
-		// threshold starts one after about eight batches.
-		L0CompactionThreshold: 16,
+		// threshold starts one after 6 to 10 batches. All nodes get their batches at the same rate, so with
+		// one threshold they would compact together.
+		L0CompactionThreshold: 2 * (6 + rand.IntN(5)),
 		L0StopWritesThreshold: 1000,
 		// Pebble's default handler of DataCorruption ends the process.
 		EventListener: &pebble.EventListener{DataCorruption: logger.recordCorruption, BackgroundError: logger.recordError},
