@@ -129,6 +129,8 @@ func (s *Store) writeTable(path string, batch *Batch, writes []write) error {
 	if err != nil {
 		return err
 	}
+	// One sync of a whole table would queue ahead of the syncs of the logs on the same disk.
+	file = vfs.NewSyncingFile(file, vfs.SyncingFileOptions{BytesPerSync: s.options.BytesPerSync})
 	writer := sstable.NewWriter(objstorageprovider.NewFileWritable(file), s.options.MakeWriterOptions(0, s.database.TableFormat()))
 	for index, w := range writes {
 		switch {

@@ -67,7 +67,6 @@ func (s *Scanner) findSlot(locator Locator) []byte {
 // readWindow reads slot and those that follow it in the direction of the scan. It stays within the file system
 // blocks of slot, so it causes no further disk read.
 func (s *Scanner) readWindow(f *slotFile, slot uint32) error {
-	const blockBytes = 4 << 10
 	s.window, s.file, s.firstSlot, s.slotBytes = nil, f.number, slot, f.slotBytes
 	if f.slotBytes > windowBytes {
 		return nil

@@ -22,6 +22,10 @@ const (
 	slotHeaderBytes = 8
 	// clearChunkBytes is the unit in which ranges are zeroed.
 	clearChunkBytes = 256 << 10
+	// blockBytes is the unit in which the kernel reads and writes a file.
+	blockBytes = 4 << 10
+	// maxDirtyBlockCount bounds the blocks whose writeback starts at once. The syncs of the logs on the same disk queue behind them.
+	maxDirtyBlockCount = 128
 )
 
 var (
@@ -62,6 +66,8 @@ type slotFile struct {
 	// writes and releasedSlots are the changes of the checkpoint in progress.
 	writes        []slotWrite
 	releasedSlots []uint32
+	// dirtyBlockCount counts the blocks written since the last start of a writeback, and lastBlock is the newest.
+	dirtyBlockCount, lastBlock int64
 }
 
 // slotWrite is the new contents of adjacent slots.
@@ -123,13 +129,35 @@ func decodeSlot(encoded, key []byte, generation uint32) []byte {
 	return encoded[slotHeaderBytes:end:end]
 }
 
+// writeBytes writes data at offset, without making it durable.
+func (f *slotFile) writeBytes(data []byte, offset int64) error {
+	for chunk := range slices.Chunk(data, maxDirtyBlockCount*blockBytes) {
+		_, err := f.handle.WriteAt(chunk, offset)
+		firstBlock := offset / blockBytes
+		if firstBlock == f.lastBlock {
+			firstBlock++
+		}
+		offset += int64(len(chunk))
+		f.lastBlock = (offset - 1) / blockBytes
+		f.dirtyBlockCount += f.lastBlock + 1 - firstBlock
+		if err == nil && f.dirtyBlockCount >= maxDirtyBlockCount {
+			f.dirtyBlockCount = 0
+			_, err = f.handle.SyncTo(offset)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // flushWrites makes the queued writes durable.
 func (f *slotFile) flushWrites() error {
 	if len(f.writes) == 0 {
 		return nil
 	}
 	for _, write := range f.writes {
-		if _, err := f.handle.WriteAt(write.data, write.offset); err != nil {
+		if err := f.writeBytes(write.data, write.offset); err != nil {
 			return err
 		}
 	}
@@ -155,7 +183,7 @@ func visitRuns(slots []uint32, visit func(first, count uint32) error) error {
 // writeZeros overwrites the bytes from offset up to end.
 func (f *slotFile) writeZeros(offset, end int64) error {
 	for ; offset < end; offset += clearChunkBytes {
-		if _, err := f.handle.WriteAt(zeroChunk[:min(end-offset, clearChunkBytes)], offset); err != nil {
+		if err := f.writeBytes(zeroChunk[:min(end-offset, clearChunkBytes)], offset); err != nil {
 			return err
 		}
 	}
