@@ -33,6 +33,7 @@ const (
 // Runner runs a Server with the real clock and disk. Its methods are safe for concurrent use.
 type Runner struct {
 	logger *slog.Logger
+	flush  func()
 	// wakeup has capacity 1 and signals that the inbox is not empty.
 	wakeup chan struct{}
 
@@ -51,11 +52,22 @@ type Runner struct {
 // logger replaces config.Logger, and also receives a sample of the refused messages.
 func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 	config.Logger = logger
+	send, flush := config.Send, config.Flush
+	if flush == nil {
+		flush = func() {}
+	}
+	config.Send = func(m message.Message) {
+		send(m)
+		// The notice must precede the rest of the pass.
+		if m.Kind == message.StallNotice {
+			flush()
+		}
+	}
 	server, err := New(readClock(), config)
 	if err != nil {
 		return nil, err
 	}
-	return &Runner{logger: logger, wakeup: make(chan struct{}, 1), server: server}, nil
+	return &Runner{logger: logger, flush: flush, wakeup: make(chan struct{}, 1), server: server}, nil
 }
 
 func readClock() txn.Time { return clock.ReadProcessClock() }
@@ -173,6 +185,7 @@ func (r *Runner) runEventLoop(ctx context.Context, jobs chan<- *raftlog.Job, fin
 		if err != nil {
 			return err
 		}
+		r.flush()
 		clear(messages)
 		now := readClock()
 		timer.Reset(min(max(deadline, now), now.Add(MaxSleep)).Sub(now))

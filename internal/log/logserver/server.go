@@ -40,6 +40,8 @@ type Config struct {
 	// Rand belongs to the server from New on.
 	Rand *rand.Rand
 	Send message.Sender
+	// Flush, unless nil, sends what Send has only queued. A Runner calls it after each pass.
+	Flush func()
 	// GetEraLead returns sequencer.ComputeEraLead of the highest measured round trip to any region. A
 	// Runner calls it, like Send, on its own goroutine.
 	GetEraLead func() time.Duration

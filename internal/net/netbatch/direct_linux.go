@@ -14,6 +14,7 @@ type directConnection struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer directTransfer
+	sendOnce       func(descriptor uintptr)
 }
 
 // directTransfer is the Read or the Write in progress. attempt is a field so that a call allocates nothing.
@@ -37,6 +38,7 @@ func BypassScheduler(connection net.Conn) net.Conn {
 	}
 	c := &directConnection{Conn: connection, raw: raw}
 	c.reader.attempt, c.writer.attempt = c.reader.tryReceive, c.writer.trySend
+	c.sendOnce = func(descriptor uintptr) { c.writer.trySend(descriptor) }
 	return c
 }
 
@@ -75,4 +77,13 @@ func (c *directConnection) Read(buffer []byte) (int, error) {
 // Write implements net.Conn.
 func (c *directConnection) Write(buffer []byte) (int, error) {
 	return c.runTransfer(&c.writer, "write", buffer, c.raw.Write)
+}
+
+// TryWrite is Write without waiting, and ignores the deadline. After a failure it writes less than buffer, and the
+// next Write fails.
+func (c *directConnection) TryWrite(buffer []byte) (writtenBytes int) {
+	c.writer.buffer, c.writer.length = buffer, 0
+	_ = c.raw.Control(c.sendOnce)
+	c.writer.buffer = nil
+	return c.writer.length
 }

@@ -70,7 +70,10 @@ func canDetour(kind message.Kind) bool {
 }
 
 // Send is a message.Sender that takes a detour while the direct link is cut and another path is up.
-func (r *Router) Send(m message.Message) {
+func (r *Router) Send(m message.Message) { r.send(r.RouteMessage(m)) }
+
+// RouteMessage returns the message that Send passes to the transport for m.
+func (r *Router) RouteMessage(m message.Message) message.Message {
 	if destination := r.topology.GetLocation(m.To); canDetour(m.Kind) && r.mayCarry(m, destination) {
 		if via := r.selectVia(destination); via != 0 {
 			w := make(codec.Writer, 0, 8+len(m.Public))
@@ -80,7 +83,7 @@ func (r *Router) Send(m message.Message) {
 			m = message.Message{To: via, Kind: message.Detour, Public: append(w, m.Public...), Personal: m.Personal}
 		}
 	}
-	r.send(m)
+	return m
 }
 
 func (r *Router) mayCarry(m message.Message, destination placement.Location) bool {
@@ -131,24 +134,32 @@ func (r *Router) selectViaRegionLocked(destination txn.Home) (via txn.NodeID) {
 func (r *Router) Tick(now txn.Time) {
 	var w codec.Writer
 	w.PutInt(int64(now))
+	for _, target := range r.selectPingTargets() {
+		r.send(message.Message{To: target, Kind: message.LinkPing, Public: w})
+	}
+}
+
+// selectPingTargets counts a ping to each of its results as unanswered.
+func (r *Router) selectPingTargets() (targets []txn.NodeID) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.tickCount++
 	for zone := range r.zoneLinks {
 		if nodes := r.topology.ListZoneNodes(r.location.Region, zone); zone != r.location.Zone {
 			r.zoneLinks[zone].unansweredCount++
-			r.send(message.Message{To: nodes[(r.location.Index+r.tickCount)%len(nodes)], Kind: message.LinkPing, Public: w})
+			targets = append(targets, nodes[(r.location.Index+r.tickCount)%len(nodes)])
 		}
 	}
 	// Two regions have no detour.
 	if len(r.links) < 3 {
-		return
+		return targets
 	}
 	for region := range r.topology.GetRegions().Without(r.location.Region).All() {
 		r.links[region].unansweredCount++
 		nodes := r.topology.ListZoneNodes(region, (r.location.Zone+r.tickCount)%placement.ZonesPerRegion)
-		r.send(message.Message{To: nodes[(r.location.Index+r.tickCount/placement.ZonesPerRegion)%len(nodes)], Kind: message.LinkPing, Public: w})
+		targets = append(targets, nodes[(r.location.Index+r.tickCount/placement.ZonesPerRegion)%len(nodes)])
 	}
+	return targets
 }
 
 // IsRouterKind reports whether Receive handles kind.

@@ -39,7 +39,9 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 		}
 	}
 	source.replaceInbound(connection)
-	reader := bufio.NewReaderSize(input, readBufferSize)
+	deliveries := &deliveryReader{input: input, transport: t}
+	defer deliveries.finishDeliveries()
+	reader := bufio.NewReaderSize(deliveries, readBufferSize)
 	for {
 		m, err := readMessage(reader, !source.isWideArea)
 		switch {
@@ -50,6 +52,7 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 		case m.Kind != message.Placements:
 			m.From, m.To = source.node, t.config.Self
 			t.config.Deliver(m)
+			deliveries.hasDelivered = true
 		default:
 			if err := t.config.Directory.Merge(m.Public, source.isWideArea); errors.Is(err, ErrSuperseded) {
 				return err
@@ -58,6 +61,29 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 			}
 		}
 	}
+}
+
+// deliveryReader finishes the work of the delivered messages before each read, which may block.
+type deliveryReader struct {
+	input        io.Reader
+	transport    *Transport
+	hasDelivered bool
+}
+
+func (r *deliveryReader) Read(buffer []byte) (int, error) {
+	r.finishDeliveries()
+	return r.input.Read(buffer)
+}
+
+func (r *deliveryReader) finishDeliveries() {
+	if !r.hasDelivered {
+		return
+	}
+	r.hasDelivered = false
+	if r.transport.config.AfterDelivery != nil {
+		r.transport.config.AfterDelivery()
+	}
+	r.transport.Flush()
 }
 
 func (t *Transport) identifyPeer(preamble Preamble) (*peer, error) {

@@ -3,10 +3,12 @@ package transport
 import (
 	"context"
 	"errors"
+	"math"
 	"net"
 	"os"
 	"runtime"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
@@ -34,7 +36,9 @@ type peer struct {
 	transport  *Transport
 	node       txn.NodeID
 	isWideArea bool
-	wakeup     chan struct{} // signalled when queue becomes non-empty
+	wakeup     chan struct{} // signalled when the writer goroutine has work
+	// outbound is nil while the writer goroutine has no connection.
+	outbound atomic.Pointer[outboundConnection]
 
 	mutex       sync.Mutex
 	queue       []message.Message
@@ -44,20 +48,20 @@ type peer struct {
 
 func (p *peer) enqueueMessage(m message.Message) bool {
 	p.mutex.Lock()
-	count := len(p.queue)
-	hasCapacity := p.queuedBytes < maxQueuedBytes && count < maxQueuedMessages
+	defer p.mutex.Unlock()
+	hasCapacity := p.queuedBytes < maxQueuedBytes && len(p.queue) < maxQueuedMessages
 	if hasCapacity {
 		p.queue = append(p.queue, m)
 		p.queuedBytes += measureFrame(m)
 	}
-	p.mutex.Unlock()
-	if count == 0 {
-		select {
-		case p.wakeup <- struct{}{}:
-		default:
-		}
-	}
 	return hasCapacity
+}
+
+func (p *peer) wakeWriter() {
+	select {
+	case p.wakeup <- struct{}{}:
+	default:
+	}
 }
 
 func (p *peer) isNextMessage(kind message.Kind) bool {
@@ -66,13 +70,16 @@ func (p *peer) isNextMessage(kind message.Kind) bool {
 	return len(p.queue) > 0 && p.queue[0].Kind == kind
 }
 
-// swapQueue returns the queued messages, and reuses the array of previous for the next ones.
-func (p *peer) swapQueue(previous []message.Message) []message.Message {
+// swapQueue returns the queued messages, and reuses the array of previous for the next ones. It does nothing if
+// they exceed maxBytes.
+func (p *peer) swapQueue(previous []message.Message, maxBytes int) (batch []message.Message, isTaken bool) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	batch := p.queue
-	p.queue, p.queuedBytes = previous[:0], 0
-	return batch
+	if p.queuedBytes > maxBytes {
+		return nil, false
+	}
+	batch, p.queue, p.queuedBytes = p.queue, previous[:0], 0
+	return batch, true
 }
 
 // runWriter writes the queued messages until the Transport is closed.
@@ -83,7 +90,8 @@ func (p *peer) runWriter() {
 		connection, err := p.dialConnection()
 		if err != nil {
 			// A peer that returns after an outage has no use for a backlog of obsolete messages.
-			t.droppedMessages.Add(uint64(len(p.swapQueue(nil))))
+			dropped, _ := p.swapQueue(nil, math.MaxInt)
+			t.droppedMessages.Add(uint64(len(dropped)))
 		} else {
 			start := time.Now()
 			err = connection.writeQueuedMessages()
@@ -118,11 +126,16 @@ func (p *peer) waitForMessages() bool {
 	}
 }
 
-// outboundConnection is used by its peer's writer goroutine only, except for closeSocket.
+// outboundConnection is a connection that this node has dialed.
 type outboundConnection struct {
-	peer     *peer
-	socket   net.Conn
-	ended    chan struct{} // closed once the socket is
+	peer   *peer
+	socket net.Conn
+	ended  chan struct{} // closed once the socket is
+
+	// mutex guards the remaining fields, and is held from taking a batch until it is written.
+	mutex    sync.Mutex
+	direct   *directSocket
+	batch    []message.Message
 	deadline time.Time
 	buffer   []byte
 	endpoint Endpoint
@@ -146,11 +159,11 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 	if err != nil {
 		return nil, err
 	}
-	socket = netbatch.BypassScheduler(socket)
-	c := &outboundConnection{peer: p, socket: socket, ended: make(chan struct{}), endpoint: route.Endpoint}
+	direct := &directSocket{Conn: netbatch.BypassScheduler(socket)}
+	c := &outboundConnection{peer: p, socket: direct, direct: direct, ended: make(chan struct{}), endpoint: route.Endpoint}
 	if t.config.NewTLSConfig == nil {
 		c.buffer = preamble.Append(nil)
-	} else if c.socket, err = p.dialTLS(socket, preamble); err != nil {
+	} else if c.socket, err = p.dialTLS(direct, preamble); err != nil {
 		return nil, err
 	}
 	// The peer never writes, so Read returns when the connection ends. Without it, the first batch
@@ -158,26 +171,27 @@ func (p *peer) dialConnection() (*outboundConnection, error) {
 	t.goroutines.Go(func() {
 		deregister := context.AfterFunc(t.lifetime, c.closeSocket)
 		defer deregister()
-		_, _ = socket.Read(make([]byte, 1))
+		_, _ = direct.Read(make([]byte, 1))
 		c.closeSocket()
 		close(c.ended)
 	})
 	return c, nil
 }
 
-func (c *outboundConnection) closeSocket() { _ = c.socket.Close() }
+// closeSocket leaves later messages in the queue for the next connection.
+func (c *outboundConnection) closeSocket() {
+	c.peer.outbound.CompareAndSwap(c, nil)
+	_ = c.socket.Close()
+}
 
 // writeQueuedMessages writes each batch that accumulates during the previous write, until the
 // connection ends.
 func (c *outboundConnection) writeQueuedMessages() error {
-	var batch []message.Message
+	c.peer.outbound.Store(c)
 	for {
-		batch = c.peer.swapQueue(batch)
-		if err := c.writeBatch(batch); err != nil {
-			c.peer.transport.droppedMessages.Add(uint64(len(batch)))
+		if err := c.writeQueue(); err != nil {
 			return err
 		}
-		clear(batch)
 		select {
 		case <-c.peer.wakeup:
 			// This goroutine would run before the other sessions that one read index has woken.
@@ -188,6 +202,31 @@ func (c *outboundConnection) writeQueuedMessages() error {
 			return net.ErrClosed
 		}
 	}
+}
+
+// writeQueue completes the last direct write, and then writes the queued messages.
+func (c *outboundConnection) writeQueue() error {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	_, err := c.writeWithDeadline(c.direct, c.direct.unwritten)
+	if err != nil {
+		return err
+	}
+	c.direct.unwritten = nil
+	batch, _ := c.peer.swapQueue(c.batch, math.MaxInt)
+	return c.writeAndRecycle(batch)
+}
+
+// writeAndRecycle closes the socket after a failure, so that nothing follows an incomplete frame.
+func (c *outboundConnection) writeAndRecycle(batch []message.Message) error {
+	err := c.writeBatch(batch)
+	if err != nil {
+		c.peer.transport.droppedMessages.Add(uint64(len(batch)))
+		c.closeSocket()
+	}
+	clear(batch)
+	c.batch = batch
+	return err
 }
 
 // writeBatch reads the routes after batch was taken, so they are as new as those that its senders knew.
@@ -241,25 +280,30 @@ func (c *outboundConnection) flushBuffer() error {
 	return err
 }
 
-// writeBytes fails only if no byte is accepted until a deadline, so a slow link can carry a large
-// message. It moves the deadline rarely, because that updates a runtime timer.
 func (c *outboundConnection) writeBytes(data []byte) error {
-	for len(data) > 0 {
-		if time.Until(c.deadline) < writeTimeout/2 {
+	length, err := c.writeWithDeadline(c.socket, data)
+	c.peer.transport.sentBytes.Add(uint64(length))
+	if c.peer.isWideArea {
+		c.peer.transport.wideAreaSentBytes.Add(uint64(length))
+	}
+	return err
+}
+
+// writeWithDeadline fails only if no byte is accepted until a deadline, so a slow link can carry a large
+// message. It moves the deadline rarely, because that updates a runtime timer.
+func (c *outboundConnection) writeWithDeadline(socket net.Conn, data []byte) (writtenBytes int, err error) {
+	for writtenBytes < len(data) {
+		if !c.direct.isNonBlocking && time.Until(c.deadline) < writeTimeout/2 {
 			c.deadline = time.Now().Add(writeTimeout)
-			if err := c.socket.SetWriteDeadline(c.deadline); err != nil {
-				return err
+			if err := socket.SetWriteDeadline(c.deadline); err != nil {
+				return writtenBytes, err
 			}
 		}
-		length, err := c.socket.Write(data)
-		c.peer.transport.sentBytes.Add(uint64(length))
-		if c.peer.isWideArea {
-			c.peer.transport.wideAreaSentBytes.Add(uint64(length))
-		}
+		length, err := socket.Write(data[writtenBytes:])
+		writtenBytes += length
 		if err != nil && (length == 0 || !errors.Is(err, os.ErrDeadlineExceeded)) {
-			return err
+			return writtenBytes, err
 		}
-		data = data[length:]
 	}
-	return nil
+	return writtenBytes, nil
 }

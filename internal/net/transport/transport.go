@@ -29,6 +29,9 @@ type Config struct {
 	// connection, which reads nothing more while Deliver blocks, and inside Send for a message to
 	// Self, where it must not block.
 	Deliver func(message.Message)
+	// AfterDelivery, unless nil, is called on the goroutine of an inbound connection that has delivered all
+	// the messages of one read.
+	AfterDelivery func()
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
 	// of the process host, as a client and as a server.
 	NewTLSConfig func(host txn.NodeID) *tls.Config
@@ -56,6 +59,7 @@ type Transport struct {
 	lifetime   context.Context
 	cancel     context.CancelFunc
 	goroutines sync.WaitGroup
+	unflushed  unflushedPeers
 
 	// serving is held for reading by each call of Serve.
 	serving sync.RWMutex
@@ -98,10 +102,22 @@ func New(config Config) (*Transport, error) {
 // Send is a message.Sender. It never blocks, and drops m if the queue of m.To is full. It panics if
 // m.To is not a node, or if m has a Personal part and m.To is in another region.
 func (t *Transport) Send(m message.Message) {
+	p := t.routeMessage(m)
+	switch {
+	case p == nil:
+	case isSentAlone(m.Kind):
+		p.flushQueue()
+	default:
+		p.wakeWriter()
+	}
+}
+
+// routeMessage returns the peer in whose queue it has put m, or nil if it has delivered or dropped m.
+func (t *Transport) routeMessage(m message.Message) *peer {
 	m.From = t.config.Self
 	if m.To == m.From {
 		t.config.Deliver(m)
-		return
+		return nil
 	}
 	if m.To == 0 || int(m.To) >= len(t.peers) {
 		panic(fmt.Sprintf("transport: message of kind %d is addressed to unknown node %d", m.Kind, m.To))
@@ -112,7 +128,9 @@ func (t *Transport) Send(m message.Message) {
 	}
 	if !p.enqueueMessage(m) {
 		t.droppedMessages.Add(1)
+		return nil
 	}
+	return p
 }
 
 // GetCounters returns the current totals.

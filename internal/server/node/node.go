@@ -256,7 +256,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{
-		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), Send: n.router.Send, IsRemote: n.router.IsRemote,
+		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
+		Send: func(m message.Message) { n.transport.Queue(n.router.RouteMessage(m)) }, Flush: n.transport.Flush,
 		IsBusy:     n.gateway.IsBusy,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{
