@@ -8,10 +8,7 @@ func (r *Runner) Resign() bool {
 	for _, replica := range r.server.replicas {
 		hasFinished = replica.log.Resign() && hasFinished
 	}
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
-	}
+	r.requestPass()
 	return hasFinished
 }
 

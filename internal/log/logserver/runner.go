@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -34,8 +35,16 @@ const (
 type Runner struct {
 	logger *slog.Logger
 	flush  func()
-	// wakeup has capacity 1 and signals that the inbox is not empty.
-	wakeup chan struct{}
+	// These channels have capacity 1. One job runs at a time and one pass fails, so sends never block.
+	wakeup             chan struct{}
+	jobs, finishedJobs chan *raftlog.Job
+	failure            chan error
+
+	// hasEvents is set when a pass is needed. mayStartPass is false before Run and during a pass.
+	hasEvents, mayStartPass atomic.Bool
+	// timerDeadline is the txn.Time for which timer is set, or 0. slowAt is that of the last sign of slow passes.
+	timerDeadline, slowAt atomic.Int64
+	timer                 clock.Timer
 
 	inboxMutex   sync.Mutex
 	inbox        []message.Message
@@ -46,6 +55,9 @@ type Runner struct {
 	server          *Server
 	refusalLoggedAt txn.Time
 	isClosed        bool
+	messages        []message.Message
+	// isStopped is set once no pass may run, which is before the last job has ended.
+	isStopped bool
 }
 
 // NewRunner recovers the node's logs. The caller must then call Run, which closes them at its end.
@@ -67,19 +79,33 @@ func NewRunner(config Config, logger *slog.Logger) (*Runner, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &Runner{logger: logger, flush: flush, wakeup: make(chan struct{}, 1), server: server}, nil
+	return &Runner{
+		logger: logger, flush: flush, server: server, wakeup: make(chan struct{}, 1), failure: make(chan error, 1),
+		jobs: make(chan *raftlog.Job, 1), finishedJobs: make(chan *raftlog.Job, 1),
+	}, nil
 }
 
 func readClock() txn.Time { return clock.ReadProcessClock() }
 
-// Deliver queues a message without blocking, or drops it if the inbox is full. Config.Send may call it.
+// Deliver is Queue, and causes a pass on another goroutine. Config.Send may call it.
 func (r *Runner) Deliver(m message.Message) {
-	// Answering on the caller's goroutine spares the event loop a wake-up and a Tick.
+	if r.Queue(m) {
+		r.requestPass()
+	}
+}
+
+// Queue queues a message without blocking, or drops it if the inbox is full. It reports whether the message needs
+// a call of ProcessQueued. Otherwise its reply has been passed to Config.Send, without Config.Flush.
+func (r *Runner) Queue(m message.Message) (needsPass bool) {
 	if m.Kind == message.ReadIndexRequest && r.serverMutex.TryLock() {
 		err := r.server.handleReadIndexRequest(m)
-		if r.serverMutex.Unlock(); err == nil {
-			return
+		r.serverMutex.Unlock()
+		if err == nil {
+			return false
 		}
+	}
+	if len(m.Public)+len(m.Personal) >= minSlowBytes {
+		r.noteSlowWork()
 	}
 	limit := maxInboxBytes
 	if m.Kind == message.Submit {
@@ -93,10 +119,8 @@ func (r *Runner) Deliver(m message.Message) {
 		r.droppedCount++
 	}
 	r.inboxMutex.Unlock()
-	select {
-	case r.wakeup <- struct{}{}:
-	default:
-	}
+	r.hasEvents.Store(true)
+	return true
 }
 
 // GetDroppedCount returns the number of messages that found the inbox full.
@@ -116,20 +140,22 @@ func (r *Runner) GetStatus() Status {
 // Run serves until ctx ends, and then returns nil. It returns an error if the node must stop.
 func (r *Runner) Run(ctx context.Context) error {
 	group, ctx := errgroup.WithContext(ctx)
-	// One job runs at a time, so sends on these two channels never block.
-	jobs, finishedJobs := make(chan *raftlog.Job, 1), make(chan *raftlog.Job, 1)
+	r.timer = clock.NewTimer(ctx)
+	group.Go(r.serveTimer)
 	removals := make(chan *raftlog.Job, maxWaitingRemovals)
 	group.Go(func() error {
-		defer close(jobs)
-		return r.runEventLoop(ctx, jobs, finishedJobs)
+		defer close(r.jobs)
+		return r.serveWakeups(ctx)
 	})
 	group.Go(func() error {
 		defer close(removals)
-		for job := range jobs {
+		for job := range r.jobs {
 			if err := writeJob(job); err != nil {
 				return fmt.Errorf("write the log: %w", err)
 			}
-			finishedJobs <- job
+			r.finishedJobs <- job
+			r.hasEvents.Store(true)
+			r.ProcessQueued()
 			if job.HasObsoleteFiles() {
 				select {
 				case removals <- job:
@@ -164,32 +190,36 @@ func writeJob(job *raftlog.Job) error {
 	return errors.Join(job.WritePublic(), <-personalResult)
 }
 
-func (r *Runner) runEventLoop(ctx context.Context, jobs chan<- *raftlog.Job, finishedJobs <-chan *raftlog.Job) error {
-	timer := time.NewTimer(0)
-	defer timer.Stop()
-	var messages []message.Message
+// serveWakeups runs the passes that no other goroutine does. No pass uses the server once it has returned.
+func (r *Runner) serveWakeups(ctx context.Context) error {
+	defer func() {
+		r.serverMutex.Lock()
+		defer r.serverMutex.Unlock()
+		r.isStopped = true
+	}()
+	r.mayStartPass.Store(true)
+	r.requestPass()
 	for {
-		var finishedJob *raftlog.Job
 		select {
 		case <-ctx.Done():
 			return nil
-		case finishedJob = <-finishedJobs:
-		case <-r.wakeup:
-		case <-timer.C:
-		}
-		if len(finishedJobs) > 0 {
-			finishedJob = <-finishedJobs
-		}
-		messages = r.swapInbox(messages)
-		deadline, err := r.processEvents(messages, finishedJob, jobs)
-		if err != nil {
+		case err := <-r.failure:
 			return err
+		case <-r.wakeup:
+			if r.hasEvents.Load() && r.tryRunPass() && r.hasEvents.Load() {
+				r.requestPass()
+			}
 		}
-		r.flush()
-		clear(messages)
-		now := readClock()
-		timer.Reset(min(max(deadline, now), now.Add(MaxSleep)).Sub(now))
 	}
+}
+
+func (r *Runner) serveTimer() error {
+	for r.timer.Wait() {
+		r.timerDeadline.Store(0)
+		r.hasEvents.Store(true)
+		r.runPasses()
+	}
+	return nil
 }
 
 // swapInbox returns the waiting messages, and reuses buffer for later ones.
@@ -199,27 +229,4 @@ func (r *Runner) swapInbox(buffer []message.Message) []message.Message {
 	messages := r.inbox
 	r.inbox, r.inboxBytes = buffer[:0], 0
 	return messages
-}
-
-// processEvents handles all waiting events before one Tick, so that they share messages and a sync.
-func (r *Runner) processEvents(messages []message.Message, finishedJob *raftlog.Job, jobs chan<- *raftlog.Job) (txn.Time, error) {
-	r.serverMutex.Lock()
-	defer r.serverMutex.Unlock()
-	now := readClock()
-	if finishedJob != nil {
-		r.server.FinishJob(finishedJob)
-	}
-	for _, m := range messages {
-		if err := r.server.Step(now, m); err != nil && now.HasElapsed(r.refusalLoggedAt, refusalLogInterval) {
-			r.refusalLoggedAt = now
-			r.logger.Warn("the log server refused a message", "error", err)
-		}
-	}
-	if err := r.server.Tick(now); err != nil {
-		return 0, err
-	}
-	if job := r.server.TakeJob(now); job != nil {
-		jobs <- job
-	}
-	return r.server.GetNextDeadline(), nil
 }

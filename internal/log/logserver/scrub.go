@@ -13,6 +13,7 @@ func (r *Runner) ScrubSections(through txn.Seal, scrub func(section []byte) []by
 	numbers := r.server.store.ListPersonalFiles()
 	r.serverMutex.Unlock()
 	for i := 0; i < len(numbers) && err == nil; i++ {
+		r.noteSlowWork()
 		r.serverMutex.Lock()
 		if !r.isClosed {
 			err = r.server.store.ScrubPersonalFile(numbers[i], func(entry raftlog.Entry) ([]byte, error) { return batchlog.ScrubEntry(entry, through, scrub) })

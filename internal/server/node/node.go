@@ -187,7 +187,7 @@ func (n *node) run(ctx context.Context) (err error) {
 
 func (n *node) startTransport() (*transport.Transport, error) {
 	return transport.New(transport.Config{
-		Self: n.self, Topology: n.topology, Directory: n.host.directory, Deliver: n.deliver, Logger: n.logger,
+		Self: n.self, Topology: n.topology, Directory: n.host.directory, Deliver: n.deliver, AfterDelivery: n.processDeliveries, Logger: n.logger,
 		Endpoint: transport.Endpoint{Host: n.assignment.Host, Incarnation: n.assignment.Incarnation}, NewTLSConfig: n.host.getPeerTLS(),
 	})
 }
@@ -205,12 +205,21 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.backups.Receive(m))
 	case m.Kind == message.StatusRequest || m.Kind == message.StatusReply:
 		n.logMalformedMessage(m, n.statuses.Receive(m))
-	case m.Kind.IsForLogServer():
+	case m.Kind.IsForLogServer() && m.From == n.self:
 		n.logs.Deliver(m)
+	case m.Kind.IsForLogServer():
+		n.logs.Queue(m)
 	case m.Kind.IsForReadClient():
 		n.logMalformedMessage(m, n.reads.Step(executor.ReadClock(), m))
 	default:
 		n.executor.Deliver(m)
+	}
+}
+
+// processDeliveries follows the calls of deliver for the messages of another node.
+func (n *node) processDeliveries() {
+	if n.isAssembled.Load() {
+		n.logs.ProcessQueued()
 	}
 }
 
