@@ -7,6 +7,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
 )
@@ -27,7 +28,8 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 	var controller admission.Controller
 	var previousCPUTime time.Duration
 	for sampledAt := time.Now(); ctx.Err() == nil; {
-		time.Sleep(admission.SampleInterval)
+		tick, delay := clock.ScheduleTick(admission.SampleInterval)
+		<-tick
 		// A goroutine that a timer wakes runs next, so it must yield to wait as long as a session does.
 		runtime.Gosched()
 		if !g.Runner.IsCaughtUp() {
@@ -37,7 +39,7 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 		health := g.getHomeHealth(g.region)
 		sample := g.limiter.TakeSample()
 		sample.Elapsed, sampledAt = time.Since(sampledAt), time.Now()
-		sample.SchedulingDelay = sample.Elapsed - admission.SampleInterval
+		sample.SchedulingDelay = sample.Elapsed - delay
 		sample.Delay, sample.IsPaused = sample.SchedulingDelay, health.IsPaused
 		// The lag of a silent home is that of an election or a lost quorum, and no sign of load.
 		if health.Silence < maxSilence {

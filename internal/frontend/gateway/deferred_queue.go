@@ -9,6 +9,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -16,7 +17,7 @@ import (
 )
 
 const (
-	// queuePollInterval is the pause between two passes over a queue. A pass reads only this node's
+	// queuePollInterval is the interval of the passes over a queue. A pass reads only this node's
 	// memory and disk, so an idle cluster sends and logs nothing for it.
 	queuePollInterval = 200 * time.Millisecond
 	// maxRunningCallCount bounds the calls that one node runs from one queue.
@@ -56,7 +57,7 @@ type shareHead struct {
 func (g *Gateway) runCallQueue(ctx context.Context, pacer *callPacer, awaited txn.Home) {
 	q := &callQueue{gateway: g, pacer: pacer, awaited: awaited, slots: make(chan struct{}, maxRunningCallCount)}
 	defer q.workers.Wait()
-	for sleep(ctx, queuePollInterval) {
+	for clock.WaitForTick(ctx, queuePollInterval) {
 		if !q.isRunnable() || q.runPass(ctx) != nil {
 			// The other zones could probably not work either, so their time starts again.
 			clear(q.heads[:])

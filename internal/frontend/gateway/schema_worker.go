@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -40,7 +41,7 @@ type observation struct {
 // forEachEra calls visit with the catalog of the region's era, periodically until ctx ends.
 func (g *Gateway) forEachEra(ctx context.Context, interval time.Duration, visit func(*eraState)) {
 	s := newSession(g, &Settings{})
-	for sleep(ctx, interval) {
+	for clock.WaitForTick(ctx, interval) {
 		if !g.Runner.IsCaughtUp() {
 			continue
 		}
