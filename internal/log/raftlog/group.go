@@ -83,6 +83,7 @@ type Group struct {
 	timer        electionTimer
 	quorumTimer  quorumTimer
 	handover     handoverState
+	traffic      []followerTraffic // parallel to config.Voters
 	logger       *slog.Logger
 
 	rejoin          rejoinState
@@ -113,7 +114,7 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 	}
 	g := &Group{config: config, self: s.config.Self, store: s, log: s.logs[logIndex], stateMachine: stateMachine, hasWork: true}
 	g.logger, g.tickedAt = s.config.getLogger().With("group", fmt.Sprintf("%#x", config.ID)), now
-	g.mark = &s.mark.groups[logIndex]
+	g.mark, g.traffic = &s.mark.groups[logIndex], make([]followerTraffic, len(config.Voters))
 	for _, voter := range config.Voters {
 		g.log.voters = append(g.log.voters, uint64(voter))
 	}
@@ -179,6 +180,7 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 	}
 	kind := decoded.GetType()
 	g.observeResponse(m.From, kind)
+	g.getTraffic(decoded.GetFrom()).observeReceived(decoded)
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if isFromLeader && decoded.GetTerm() >= g.log.state.term {
 		g.measureSilence(now)
@@ -372,7 +374,7 @@ func (g *Group) deliverMessage(m *raftpb.Message) error {
 		}
 		g.lastAcknowledgement = current
 	}
-	if !g.isSendingSuspended() {
+	if !g.isSendingSuspended() && g.getTraffic(m.GetTo()).admitSent(m) {
 		g.config.Send(encodeMessage(g.config.ID, g.promise, m))
 	}
 	if m.GetType() == raftpb.MsgSnap {
