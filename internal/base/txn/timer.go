@@ -30,6 +30,12 @@ func (t Time) NextShiftedMultiple(interval, phase time.Duration) Time {
 	return t.Add(-phase).GetNextMultiple(interval).Add(phase)
 }
 
+// HasReachedMultiple reports whether t is at or above start.GetNextMultiple(interval). Like HasElapsed, it is also
+// true after a step back to before start.
+func (t Time) HasReachedMultiple(start Time, interval time.Duration) bool {
+	return t < start || t >= start.GetNextMultiple(interval)
+}
+
 // HasElapsed reports whether duration has passed between start and t. It is also true if the clock
 // has stepped back to before start, so that a clock step cannot suspend a timer.
 func (t Time) HasElapsed(start Time, duration time.Duration) bool {

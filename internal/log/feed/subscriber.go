@@ -230,7 +230,7 @@ func (s *Subscriber) Tick(now txn.Time) {
 		sources := s.config.Sources
 		s.backoffShift = min(s.backoffShift+1, maxBackoffShift)
 		s.selectSource(now, sources[(slices.Index(sources, s.source)+1)%len(sources)])
-	case now.HasElapsed(s.requestedAt, s.getRequestInterval()):
+	case now < s.requestedAt || now >= s.getRequestTime():
 		s.sendSubscribe(now)
 	}
 	if s.source != s.preferred && now.HasElapsed(s.probedAt, probeInterval) {
@@ -247,7 +247,7 @@ func (s *Subscriber) GetNextDeadline() txn.Time {
 	if s.isPaused {
 		return txn.NoDeadline
 	}
-	deadline := min(s.healthyAt.Add(s.getTimeout()), s.requestedAt.Add(s.getRequestInterval()), s.getSearchDeadline())
+	deadline := min(s.healthyAt.Add(s.getTimeout()), s.getRequestTime(), s.getSearchDeadline())
 	if s.source != s.preferred {
 		deadline = min(deadline, s.probedAt.Add(probeInterval))
 	}
@@ -264,11 +264,11 @@ func (s *Subscriber) getTimeout() time.Duration {
 	return wholeTimeout << s.backoffShift
 }
 
-func (s *Subscriber) getRequestInterval() time.Duration {
+func (s *Subscriber) getRequestTime() txn.Time {
 	if s.isAnswered {
-		return acknowledgeInterval
+		return s.requestedAt.GetNextMultiple(acknowledgeInterval)
 	}
-	return retryInterval
+	return s.requestedAt.Add(retryInterval)
 }
 
 func (s *Subscriber) selectSource(now txn.Time, source txn.NodeID) {

@@ -111,7 +111,7 @@ func (s *Server) Step(now txn.Time, m message.Message) error {
 // Tick runs timers, seals and sends batches, and truncates. After an error the node must stop.
 func (s *Server) Tick(now txn.Time) error {
 	s.reportPromises(now)
-	shouldTruncate := now.HasElapsed(s.truncatedAt, truncationInterval)
+	shouldTruncate := now.HasReachedMultiple(s.truncatedAt, truncationInterval)
 	if shouldTruncate {
 		s.truncatedAt = now
 	}
@@ -128,7 +128,7 @@ func (s *Server) Tick(now txn.Time) error {
 
 // GetNextDeadline returns the time at which Tick next has work. It may be in the past.
 func (s *Server) GetNextDeadline() txn.Time {
-	deadline := min(s.truncatedAt.Add(truncationInterval), s.promisesReportedAt.Add(promiseReportInterval))
+	deadline := min(s.truncatedAt.GetNextMultiple(truncationInterval), s.promisesReportedAt.GetNextMultiple(promiseReportInterval))
 	for _, r := range s.replicas {
 		deadline = min(deadline, r.log.GetNextDeadline(), r.publisher.GetNextDeadline())
 	}

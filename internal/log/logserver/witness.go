@@ -56,7 +56,7 @@ func decodePromises(m message.Message) ([]groupPromise, error) {
 func (s *Server) reportPromises(now txn.Time) {
 	isIdle := !slices.ContainsFunc(s.replicas, func(r *replica) bool { return !r.isPromiseIdle })
 	isUrgent := isIdle && slices.ContainsFunc(s.replicas, func(r *replica) bool { return r.log.GetPromise() != r.reportedPromise })
-	if !isUrgent && !now.HasElapsed(s.promisesReportedAt, promiseReportInterval) {
+	if !isUrgent && !now.HasReachedMultiple(s.promisesReportedAt, promiseReportInterval) {
 		return
 	}
 	s.promisesReportedAt = now

@@ -198,7 +198,7 @@ func (m *Mirror) Tick(now txn.Time) error {
 		leader.subscriber.Tick(now)
 	}
 	leader.certifier.tick(now)
-	if now.HasElapsed(leader.reportedAt, progressInterval) {
+	if now.HasReachedMultiple(leader.reportedAt, progressInterval) {
 		leader.reportedAt = now
 		for _, sequencer := range m.sequencers {
 			m.config.SendProgress(sequencer, leader.committedSequence)
@@ -210,7 +210,7 @@ func (m *Mirror) Tick(now txn.Time) error {
 // GetNextDeadline implements batchlog.Writer.
 func (m *Mirror) GetNextDeadline() txn.Time {
 	leader := m.leader
-	deadline := min(leader.reportedAt.Add(progressInterval), leader.certifier.getDeadline())
+	deadline := min(leader.reportedAt.GetNextMultiple(progressInterval), leader.certifier.getDeadline())
 	if leader.canAppend() {
 		deadline = min(deadline, leader.getAppendTime())
 	}

@@ -73,7 +73,7 @@ func (g *Group) tickElectionTimer(now txn.Time) error {
 	timer, interval := &g.timer, g.config.HeartbeatInterval
 	g.tickQuorumTimer(g.measureSilence(now))
 	if g.role == raft.StateLeader {
-		if now < timer.heartbeatAt || now >= timer.heartbeatAt.GetNextMultiple(interval) {
+		if now.HasReachedMultiple(timer.heartbeatAt, interval) {
 			timer.heartbeatAt, g.hasWork = now, true
 			g.node.Tick()
 		}
