@@ -35,6 +35,10 @@ type Measurements struct {
 	CrossBorderExcessP50MS float64 `json:"cross_border_excess_p50_ms"`
 	// SchedulingDelay is how late the generator queued the operations. Every latency includes it.
 	SchedulingDelay Latency `json:"scheduling_delay"`
+	// SendDelay is SchedulingDelay plus the wait for a free connection.
+	SendDelay Latency `json:"send_delay"`
+	// GeneratorLimit is empty unless the generator caused a large part of the latencies.
+	GeneratorLimit GeneratorLimit `json:"generator_limit,omitempty"`
 
 	Transactions    Counts           `json:"transactions"`
 	Reads           Counts           `json:"reads"`
@@ -118,14 +122,18 @@ func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySer
 		LatencyLimitsMet: true, Latencies: map[string]Latency{}, SchedulingDelay: schedulingDelays.summarize(false),
 		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{},
 	}
+	sendDelays := newLatencySeries()
 	for c := range classCount {
 		merged := newStatistics()
 		for _, pools := range r.pools {
 			merged.merge(pools[c].statistics)
+			sendDelays.merge(pools[c].statistics.sendDelays)
 			m.ConnectionCount += len(pools[c].connections)
 		}
 		m.addClass(c, merged)
 	}
+	m.SendDelay = sendDelays.summarize(false)
+	m.GeneratorLimit = findGeneratorLimit(m.SchedulingDelay, m.SendDelay)
 	resources.fillMeasurements(m, m.TransactionsPerSecond*seconds*float64(r.target.DriverCount))
 	return m
 }

@@ -41,6 +41,8 @@ type operation struct {
 	roundTrip   time.Duration
 	isCorporate bool
 	due         time.Time
+	// sendDelay is the time from due until a worker took the operation.
+	sendDelay time.Duration
 	// finish is called exactly once, and reports whether the operation did work. reply is set if it committed.
 	finish func(outcome status, reply result) bool
 }
@@ -175,7 +177,8 @@ func (p *pool) runWorker(ctx context.Context, worker int, isDraining <-chan stru
 		if !isOpen {
 			return
 		}
-		if time.Since(op.due) > queueTimeout {
+		op.sendDelay = time.Since(op.due)
+		if op.sendDelay > queueTimeout {
 			p.finish(op, statusDropped, result{}, 0)
 			continue
 		}

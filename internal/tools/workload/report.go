@@ -92,6 +92,10 @@ func (m *Measurements) writeLatencies(w io.Writer) {
 		}
 	}
 	writeLatency("scheduling delay", m.SchedulingDelay, "  included above")
+	writeLatency("send delay", m.SendDelay, "  the same, plus the wait for a connection")
+	if m.GeneratorLimit != "" {
+		fmt.Fprintf(w, "The generator was a limit: %s\n", generatorLimitAdvice[m.GeneratorLimit])
+	}
 	fmt.Fprintf(w, "Latency limits: %s\n\n", formatVerdict(m.LatencyLimitsMet))
 }
 

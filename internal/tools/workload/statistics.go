@@ -143,9 +143,10 @@ type statistics struct {
 	mutex sync.Mutex
 	// total covers the whole run, for the progress line.
 	total Counts
-	// due, series and completedByName cover the operations that were due in the window, whenever they ended.
+	// due, series, sendDelays and completedByName cover the operations that were due in the window, whenever they ended.
 	due             Counts
 	series          map[seriesKey]*latencySeries
+	sendDelays      *latencySeries
 	completedByName map[string]int64
 	// throughputCount counts the operations that completed in the window, so a backlog that drains later adds nothing.
 	throughputCount int64
@@ -154,7 +155,9 @@ type statistics struct {
 }
 
 func newStatistics() *statistics {
-	return &statistics{series: map[seriesKey]*latencySeries{}, completedByName: map[string]int64{}, errorCounts: map[string]int64{}}
+	return &statistics{
+		series: map[seriesKey]*latencySeries{}, sendDelays: newLatencySeries(), completedByName: map[string]int64{}, errorCounts: map[string]int64{},
+	}
 }
 
 func (s *statistics) getSeries(key seriesKey) *latencySeries {
@@ -173,6 +176,7 @@ func (s *statistics) recordOperation(op *operation, counts Counts, endedAt time.
 	}
 	if measured.contains(op.due) {
 		s.due.add(counts)
+		s.sendDelays.record(op.sendDelay, 0, counts)
 		s.completedByName[op.statement.name] += counts.Completed
 		series := s.getSeries(seriesKey{op.roundTrip, op.isCorporate})
 		series.record(endedAt.Sub(op.due), op.class.getLatencyLimit(op.roundTrip), counts)
