@@ -51,7 +51,7 @@ type operation struct {
 // delay a fast one, and a session token that covers foreign rows cannot make a local read wait.
 type pool struct {
 	target     *Target
-	poller     *netbatch.Poller
+	pollers    []*netbatch.Poller
 	region     Region
 	token      string
 	statements []*statement
@@ -68,7 +68,7 @@ type pool struct {
 
 // openConnection connects worker to its gateway, and prepares every statement of the class.
 func (p *pool) openConnection(ctx context.Context, worker int) error {
-	c, err := openConnection(ctx, p.region.GatewayURLs[worker%len(p.region.GatewayURLs)], p.poller)
+	c, err := openConnection(ctx, p.region.GatewayURLs[worker%len(p.region.GatewayURLs)], p.pollers[rand.IntN(len(p.pollers))])
 	if err != nil {
 		return err
 	}

@@ -21,8 +21,6 @@ const (
 	progressInterval = 2 * time.Second
 	maxErasureRate   = 10_000
 	maxRate          = 1_000_000
-	// replyBatchInterval is how long a reply may wait to be read. The wait is part of the measured latency.
-	replyBatchInterval = 400 * time.Microsecond
 )
 
 // RunOptions configures Run.
@@ -106,7 +104,7 @@ type runner struct {
 	target  *Target
 	options RunOptions
 	traffic *traffic
-	poller  *netbatch.Poller
+	pollers []*netbatch.Poller
 	// pools is indexed by region and class.
 	pools    [][classCount]*pool
 	start    time.Time
@@ -119,10 +117,7 @@ func driveTraffic(ctx context.Context, target *Target, options RunOptions, prepa
 	connectionContext, closeConnections := context.WithCancel(ctx)
 	defer closeConnections()
 	r := &runner{target: target, options: options}
-	if r.poller, err = netbatch.NewPoller(netbatch.Config{Interval: replyBatchInterval, DelaysAllSockets: true}); err != nil {
-		return nil, err
-	}
-	defer r.poller.Close() //nolint:errcheck // every reply has been read
+	defer r.closePollers()
 	defer r.forEachPool((*pool).closeConnections)
 	if r.traffic, err = prepare(connectionContext); err != nil {
 		return nil, err
@@ -175,6 +170,10 @@ func (r *runner) openPools(ctx context.Context) (err error) {
 		if r.options.MaxConnections, err = readPostgresConnectionLimit(ctx, r.target); err != nil {
 			return err
 		}
+	}
+	err = r.startPollers()
+	if err != nil {
+		return err
 	}
 	r.createPools()
 	var group errgroup.Group
@@ -235,7 +234,7 @@ func (r *runner) createPools() {
 			if limit := r.options.MaxConnections; limit > 0 && size > 0 && totalSize > limit {
 				size = 1 + size*max(0, limit-poolCount)/totalSize
 			}
-			r.pools[i][c] = &pool{target: r.target, poller: r.poller, region: region, token: r.traffic.token, statements: r.traffic.statements[c],
+			r.pools[i][c] = &pool{target: r.target, pollers: r.pollers, region: region, token: r.traffic.token, statements: r.traffic.statements[c],
 				queue:       make(chan *operation, 64+int(rates[i][c]*queueTimeout.Seconds())),
 				connections: make([]*connection, size), statistics: newStatistics(), reportError: r.traffic.reportError}
 		}
