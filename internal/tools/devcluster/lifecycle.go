@@ -203,6 +203,8 @@ func (c *Cluster) buildLaunchSpecs(nodes []config.Node) []launchSpec {
 	proxy := launchSpec{
 		name: proxyName, arguments: []string{"dev", "proxy", "--dir", c.directory},
 		addresses: []string{c.settings.getControlAddress()},
+		// Its live heap is usually a few MiB, which it would collect many times a second.
+		environment: []string{"GOGC=1000", "GOMEMLIMIT=2GiB"},
 	}
 	for _, node := range c.loadConfig().Nodes {
 		proxy.addresses = append(proxy.addresses, node.PeerAddress)

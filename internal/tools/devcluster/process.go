@@ -134,9 +134,7 @@ func launchProcess(command *exec.Cmd, logPath string, killOnParentExit, isNode b
 		// Pdeathsig fires when the parent thread exits, so that thread must outlive the child.
 		runtime.LockOSThread()
 		// The thread keeps the settings that the child inherits, so it ends with this goroutine.
-		if isNode {
-			reduceWakeups()
-		}
+		reduceWakeups(isNode)
 		if err := command.Start(); err != nil {
 			result <- err
 			return
@@ -154,15 +152,18 @@ func launchProcess(command *exec.Cmd, logPath string, killOnParentExit, isNode b
 	return launched, err
 }
 
-// nodeTimerSlack is how late the kernel may fire a node's timers.
-const nodeTimerSlack = time.Millisecond
+// timerSlack is how late the kernel may fire a timer. It does not apply to a timerfd, which times the proxy's delays.
+const timerSlack = time.Millisecond
 
 // reduceWakeups sets up the calling thread, and the processes that it starts, to share cores with
-// dozens of other nodes. The slack stops Go's monitor thread from waking every 20 us, and the batch
+// dozens of other nodes. The slack stops Go's monitor thread from waking every 20 us, and a node's batch
 // policy stops each wakeup from preempting another node: journal/one-machine-cpu.md. Both only tune,
 // so a kernel that refuses them is no error.
-func reduceWakeups() {
-	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(nodeTimerSlack), 0, 0, 0)
+func reduceWakeups(isNode bool) {
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
+	if !isNode {
+		return
+	}
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
 		attributes.Policy = unix.SCHED_BATCH
 		_ = unix.SchedSetAttr(0, attributes, 0)

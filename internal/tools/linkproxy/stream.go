@@ -143,7 +143,12 @@ func (s *stream) writeDueChunks(deadline time.Duration, vectors [][]byte) error 
 		s.queuedBytes -= int64(count)
 		if oldest.data = oldest.data[count:]; len(oldest.data) == 0 {
 			*oldest = chunk{}
-			s.queue = s.queue[1:]
+			// An emptied queue keeps its array.
+			if len(s.queue) == 1 {
+				s.queue = s.queue[:0]
+			} else {
+				s.queue = s.queue[1:]
+			}
 			s.queuedBytes -= chunkOverheadBytes
 		}
 	}
