@@ -1,8 +1,11 @@
 package logserver
 
 import (
+	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
@@ -94,11 +97,29 @@ func (r *Runner) processEvents() {
 	if job != nil {
 		r.jobs <- job
 	}
+	r.publishSealingStreamsLocked()
 	finishedAt := readClock()
 	if finishedAt.Sub(now) >= minSlowDuration {
 		r.noteSlowWork()
 	}
 	r.scheduleTickLocked(finishedAt, r.server.GetNextDeadline())
+}
+
+// publishSealingStreamsLocked needs serverMutex.
+func (r *Runner) publishSealingStreamsLocked() {
+	r.inboxMutex.Lock()
+	defer r.inboxMutex.Unlock()
+	for _, replica := range r.server.replicas {
+		if replica.sequencer != nil && replica.sequencer.HasReadyRecord() {
+			r.sealingStreams = append(r.sealingStreams, replica.stream)
+		}
+	}
+}
+
+// canAwaitSealLocked needs inboxMutex.
+func (r *Runner) canAwaitSealLocked(m message.Message) bool {
+	reader := codec.NewReader(m.Public)
+	return m.Kind == message.Submit && slices.Contains(r.sealingStreams, txn.DecodeStream(&reader))
 }
 
 func (r *Runner) scheduleTickLocked(now, deadline txn.Time) {

@@ -50,6 +50,8 @@ type Runner struct {
 	inbox        []message.Message
 	inboxBytes   int
 	droppedCount uint64
+	// sealingStreams lists the streams for which a seal is due, whose pass also takes later submissions.
+	sealingStreams []txn.Stream
 
 	serverMutex     sync.Mutex
 	server          *Server
@@ -95,7 +97,7 @@ func (r *Runner) Deliver(m message.Message) {
 }
 
 // Queue queues a message without blocking, or drops it if the inbox is full. It reports whether the message needs
-// a call of ProcessQueued. Otherwise its reply has been passed to Config.Send, without Config.Flush.
+// a call of ProcessQueued. It may pass a reply to Config.Send, without Config.Flush.
 func (r *Runner) Queue(m message.Message) (needsPass bool) {
 	if m.Kind == message.ReadIndexRequest && r.serverMutex.TryLock() {
 		err := r.server.handleReadIndexRequest(m)
@@ -118,9 +120,12 @@ func (r *Runner) Queue(m message.Message) (needsPass bool) {
 	} else {
 		r.droppedCount++
 	}
+	needsPass = !r.canAwaitSealLocked(m)
 	r.inboxMutex.Unlock()
-	r.hasEvents.Store(true)
-	return true
+	if needsPass {
+		r.hasEvents.Store(true)
+	}
+	return needsPass
 }
 
 // GetDroppedCount returns the number of messages that found the inbox full.
@@ -227,6 +232,6 @@ func (r *Runner) swapInbox(buffer []message.Message) []message.Message {
 	r.inboxMutex.Lock()
 	defer r.inboxMutex.Unlock()
 	messages := r.inbox
-	r.inbox, r.inboxBytes = buffer[:0], 0
+	r.inbox, r.inboxBytes, r.sealingStreams = buffer[:0], 0, r.sealingStreams[:0]
 	return messages
 }
