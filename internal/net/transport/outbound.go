@@ -6,7 +6,6 @@ import (
 	"math"
 	"net"
 	"os"
-	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -62,12 +61,6 @@ func (p *peer) wakeWriter() {
 	case p.wakeup <- struct{}{}:
 	default:
 	}
-}
-
-func (p *peer) isNextMessage(kind message.Kind) bool {
-	p.mutex.Lock()
-	defer p.mutex.Unlock()
-	return len(p.queue) > 0 && p.queue[0].Kind == kind
 }
 
 // swapQueue returns the queued messages, and reuses the array of previous for the next ones. It does nothing if
@@ -194,10 +187,6 @@ func (c *outboundConnection) writeQueuedMessages() error {
 		}
 		select {
 		case <-c.peer.wakeup:
-			// This goroutine would run before the other sessions that one read index has woken.
-			if c.peer.isNextMessage(message.ReadRequest) {
-				runtime.Gosched()
-			}
 		case <-c.ended:
 			return net.ErrClosed
 		}
