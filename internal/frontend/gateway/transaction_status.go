@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -69,10 +70,12 @@ func (s *session) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error
 		return answer, err
 	}
 	for region := range ticket.ListOtherKeepers(topology.GetRegions()).All() {
-		answer, err = s.fetchRegionAnswer(ticket, region)
-		if answer.State > txnstatus.Forgotten {
-			break
+		kept, regionError := s.fetchRegionAnswer(ticket, region)
+		if kept.State > txnstatus.Forgotten {
+			return kept, nil
 		}
+		// A region that cannot be reached may still keep the outcome.
+		err = cmp.Or(err, regionError)
 	}
 	return answer, err
 }
