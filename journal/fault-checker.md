@@ -48,7 +48,7 @@ gave 158 `sessions`, 26 `fresh-reads` and 7 `erasure` violations in a 25 s sched
 
 In seed 227 a node read a corrupted block 19 s after the fault, took a snapshot, and answered 57P03 for one second. That is the specified repair, but the
 checker allowed 57P03 only until all nodes had committed again, so it reported 41 violations. Allowing it for the rest of the run would hide other causes.
-Each corruption now permits it for one repair, between the two lines of the node's log that report it.
+Each corruption now permits it for one repair of at most 15 s, between the two lines of the node's log that report it.
 
 ## The sweep of `14912d2`
 

@@ -11,6 +11,9 @@ import (
 // publicationDelay allows for the time between a node's log line and its gateway's learning of the change.
 const publicationDelay = 100 * time.Millisecond
 
+// maxRepairDuration bounds a permit, so that a slow repair is still a violation.
+const maxRepairDuration = 15 * time.Second
+
 // repairPattern matches a node's log from its discovery of a corrupt file to the end of the repair.
 var repairPattern = regexp.MustCompile(`(?m)^time=(\S+) level=WARN msg="this node needs a snapshot.* cause=.*corrupt.*\n(?:.*\n)*?time=(\S+) level=INFO msg="this node has caught up"`)
 
@@ -35,7 +38,7 @@ func (r *run) permitRepairs() error {
 			start, end, isFound := findRepair(string(log), c.injectedAt)
 			if isFound {
 				r.permits = append(r.permits, history.ErrorPermit{
-					Code: codeCatchingUp, Node: node.Name, Start: start.Sub(origin), End: end.Sub(origin) + publicationDelay,
+					Code: codeCatchingUp, Node: node.Name, Start: start.Sub(origin), End: start.Sub(origin) + min(end.Sub(start)+publicationDelay, maxRepairDuration),
 				})
 			}
 		}
