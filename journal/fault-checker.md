@@ -54,8 +54,14 @@ Each corruption now permits it for one repair of at most 15 s, between the two l
 
 | Check | Result |
 |---|---|
-| Simulation, seeds 200000 to 210019 | 3 fail, none by a wrong answer. Their causes are not known |
+| Simulation, seeds 200000 to 210019 | 3 fail, none by a wrong answer |
 | `domicile check`, seeds 201 to 230 | 29 pass, and 227 fails as above. Seed 202 passes 13 of 13 |
 | A separately written history checker, 12 runs | All pass |
 
-In simulation seeds 200857 and 202132 a region commits nothing with `world` in the last 2 s of a slow leader's fault. In 207425 a transaction is still unsettled 5.09 s into a cut.
+These three are not fixed, and the proposals are untested:
+
+| Seed | Failure | Cause | Proposal |
+|---|---|---|---|
+| 200857 | No commit with `world` in the last 2 s of a slow leader's fault | The successor's log was too short, and the next one was elected 2.1 s after the handover | Scale `handoverTimeout` with the round trip |
+| 202132 | The same | `receiveHandoverNotice` forwards only a term's first notice, so the second successor waited for an election timeout | Forward once for each term and successor |
+| 207425 | A transaction is unsettled 5 s into a cut, and stays so until the heal | The cut began while the view had two regions. Probably the third one's removal was still in flight when the scenario judged the cluster recovered | Confirm that, and then require recovery for a proposal's whole lifetime |
