@@ -7,8 +7,12 @@ package devtest
 import (
 	"cmp"
 	"context"
+	"maps"
 	"os"
+	"path/filepath"
 	"regexp"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -18,7 +22,12 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
-const readyTimeout = 2 * time.Minute
+const (
+	readyTimeout  = 2 * time.Minute
+	statusTimeout = 10 * time.Second
+	// failedClustersVariable names an existing directory to which the cluster of each failed test is moved.
+	failedClustersVariable = "DOMICILE_FAILED_CLUSTERS"
+)
 
 var wrongWriteSetPattern = regexp.MustCompile(`panic: gateway: resolved record .*`)
 
@@ -52,7 +61,7 @@ func Start(t testing.TB, options Options) *Cluster {
 }
 
 // Create returns a cluster in a temporary directory, without starting it. When the test ends, the
-// cluster is killed and deleted, and the ends of its logs are printed if the test failed. It is also
+// cluster is killed and deleted, and its status and the ends of its logs are printed if the test failed. It is also
 // killed and deleted if the test process dies.
 func Create(t testing.TB, options Options) *Cluster {
 	t.Helper()
@@ -128,7 +137,33 @@ func (c *Cluster) checkWriteSets() {
 	}
 }
 
+// logReadiness logs the active faults, and why each node is not ready. .ci/test repeats these lines in its summary.
+func (c *Cluster) logReadiness() {
+	// The context of the test is canceled before its cleanup functions run.
+	ctx, cancel := context.WithTimeout(context.Background(), statusTimeout)
+	defer cancel()
+	status, err := c.GetStatus(ctx)
+	if err != nil {
+		c.t.Logf("cluster status: unavailable: %v", err)
+		return
+	}
+	namesByReason := map[string][]string{}
+	for _, node := range status.Nodes {
+		reason := cmp.Or(node.Reason, "ready")
+		namesByReason[reason] = append(namesByReason[reason], node.Name)
+	}
+	for _, reason := range slices.Sorted(maps.Keys(namesByReason)) {
+		c.t.Logf("cluster status: %s: %s", strings.Join(namesByReason[reason], ", "), reason)
+	}
+	for _, fault := range status.Faults {
+		c.t.Logf("cluster status: active fault: %s", fault)
+	}
+}
+
 func (c *Cluster) stop() {
+	if c.t.Failed() {
+		c.logReadiness()
+	}
 	// The data is about to be deleted, so a graceful shutdown would only cost time.
 	for _, region := range c.GetSettings().Regions {
 		if _, err := c.Kill(region); err != nil {
@@ -144,5 +179,15 @@ func (c *Cluster) stop() {
 		for _, node := range c.ReadManifest().Nodes {
 			c.t.Logf("log of %s:\n%s", node.Name, devcluster.ReadLogTail(node.LogFile))
 		}
+		c.preserveDirectory()
+	}
+}
+
+// preserveDirectory moves the cluster's directory into that of failedClustersVariable, if the variable is set.
+func (c *Cluster) preserveDirectory() {
+	if parent := os.Getenv(failedClustersVariable); parent != "" {
+		destination := filepath.Join(parent, filepath.Base(c.GetDirectory()))
+		require.NoError(c.t, os.Rename(c.GetDirectory(), destination))
+		c.t.Logf("the cluster's directory was moved to %s", destination)
 	}
 }
