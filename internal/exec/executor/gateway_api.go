@@ -1,63 +1,78 @@
 package executor
 
 import (
+	"sync/atomic"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// These methods of a Runner are for the gateway. Any goroutine may call them, and none waits for execution.
+// Handle is the gateway's access to an Executor. Any goroutine may call its methods, and none waits for execution.
+type Handle struct {
+	published *atomic.Pointer[logStatus]
+	submitter *submitter
+	readClock func() txn.Time
+}
+
+// NewHandle returns a Handle of x that takes the current time from readClock.
+func (x *Executor) NewHandle(readClock func() txn.Time) *Handle {
+	return &Handle{published: x.published, submitter: x.submitter, readClock: readClock}
+}
+
+// GetQuarantine is Executor.GetQuarantine as of the last tick.
+func (h *Handle) GetQuarantine() *ZoneQuarantine { return h.published.Load().quarantine }
 
 // GetFrontier is Executor.GetFrontier.
-func (r *Runner) GetFrontier(home txn.Home) txn.Seal {
-	return r.published.Load().shards.GetFrontier(home)
+func (h *Handle) GetFrontier(home txn.Home) txn.Seal {
+	return h.published.Load().shards.GetFrontier(home)
 }
 
 // GetHomeEra returns the era of the frontier of this region's home.
-func (r *Runner) GetHomeEra() txn.Era { return r.GetFrontier(r.submitter.region).Era }
+func (h *Handle) GetHomeEra() txn.Era { return h.GetFrontier(h.submitter.region).Era }
 
 // IsCaughtUp is Executor.IsCaughtUp.
-func (r *Runner) IsCaughtUp() bool { return r.published.Load().isCaughtUp }
+func (h *Handle) IsCaughtUp() bool { return h.published.Load().isCaughtUp }
 
 // GetNewestEra is Executor.GetNewestEra.
-func (r *Runner) GetNewestEra() txn.Era { return r.published.Load().history.GetNewestEra() }
+func (h *Handle) GetNewestEra() txn.Era { return h.published.Load().history.GetNewestEra() }
 
 // GetGlobalSnapshot is Executor.GetGlobalSnapshot.
-func (r *Runner) GetGlobalSnapshot(era txn.Era) *globallog.Snapshot {
-	return r.published.Load().history.GetSnapshot(era)
+func (h *Handle) GetGlobalSnapshot(era txn.Era) *globallog.Snapshot {
+	return h.published.Load().history.GetSnapshot(era)
 }
 
 // GetHomeHealth is Executor.GetHomeHealth at the current time.
-func (r *Runner) GetHomeHealth(home txn.Home) HomeHealth {
-	return r.published.Load().getHomeHealth(ReadClock(), home)
+func (h *Handle) GetHomeHealth(home txn.Home) HomeHealth {
+	return h.published.Load().getHomeHealth(h.readClock(), home)
 }
 
 // GetAdmittedHomes is Executor.GetAdmittedHomes at the current time.
-func (r *Runner) GetAdmittedHomes() txn.HomeSet {
-	return r.published.Load().getAdmittedHomes(ReadClock())
+func (h *Handle) GetAdmittedHomes() txn.HomeSet {
+	return h.published.Load().getAdmittedHomes(h.readClock())
 }
 
 // GetViewMembers returns the regions in the newest view.
-func (r *Runner) GetViewMembers() txn.HomeSet {
-	return r.published.Load().history.GetViews().GetNewest().Members
+func (h *Handle) GetViewMembers() txn.HomeSet {
+	return h.published.Load().history.GetViews().GetNewest().Members
 }
 
 // HasGlobalLeader is Executor.HasGlobalLeader.
-func (r *Runner) HasGlobalLeader() bool { return r.published.Load().global.leader != 0 }
+func (h *Handle) HasGlobalLeader() bool { return h.published.Load().global.leader != 0 }
 
 // TryRead is shard.Engine.TryRead. It may read from storage.
-func (r *Runner) TryRead(request *shard.ReadRequest) (result shard.ReadResult, isFinal bool) {
-	return r.published.Load().shards.TryRead(request)
+func (h *Handle) TryRead(request *shard.ReadRequest) (result shard.ReadResult, isFinal bool) {
+	return h.published.Load().shards.TryRead(request)
 }
 
 // TryReadOrPark is shard.Engine.TryReadOrPark. It may read from storage. wake must not block.
-func (r *Runner) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
-	return r.published.Load().shards.TryReadOrPark(request, wake)
+func (h *Handle) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
+	return h.published.Load().shards.TryReadOrPark(request, wake)
 }
 
 // Submit is Executor.Submit. It may call request.Done before it returns.
-func (r *Runner) Submit(request *Submission) { r.submitter.submit(ReadClock(), request) }
+func (h *Handle) Submit(request *Submission) { h.submitter.submit(h.readClock(), request) }
 
 // AbandonSubmission is Executor.AbandonSubmission for a request that was passed to Submit. When it returns,
 // request.Done has been called.
-func (r *Runner) AbandonSubmission(request *Submission) { r.submitter.abandon(request.Record.ID) }
+func (h *Handle) AbandonSubmission(request *Submission) { h.submitter.abandon(request.Record.ID) }

@@ -75,11 +75,15 @@ func (x *Executor) exchangeQuarantines(now txn.Time) {
 	if state.isPublished = own != nil; own != nil {
 		parts = append(parts, own)
 	}
+	previous := state.zone
 	if state.zone = nil; parts != nil {
 		state.zone = &ZoneQuarantine{Parts: parts, Since: txn.NoDeadline}
 		for _, part := range parts {
 			state.zone.Since = min(state.zone.Since, part.Since)
 		}
+	}
+	if state.zone != previous {
+		x.publishStatus()
 	}
 }
 

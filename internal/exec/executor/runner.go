@@ -33,8 +33,7 @@ type Runner struct {
 	mutex    sync.RWMutex
 	executor *Executor
 	// These are the parts of executor that are used without mutex.
-	published    *atomic.Pointer[logStatus]
-	submitter    *submitter
+	*Handle
 	send         message.Sender
 	logger       *slog.Logger
 	fetches      *fetchPool
@@ -49,13 +48,12 @@ type Runner struct {
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
 	maxRoundTrip    atomic.Int64
-	quarantine      atomic.Pointer[ZoneQuarantine]
 }
 
 // NewRunner returns a Runner of executor.
 func NewRunner(executor *Executor) *Runner {
 	return &Runner{
-		executor: executor, published: executor.published, submitter: executor.submitter, send: executor.config.Send, logger: executor.config.Logger,
+		executor: executor, Handle: executor.NewHandle(ReadClock), send: executor.config.Send, logger: executor.config.Logger,
 		fetches: newFetchPool(), gatewayQueues: newGatewayQueues(), finishedJobs: make(chan *shard.Job), runWakeup: make(chan struct{}, 1),
 		inbox: make(chan message.Message, inboxCapacity), snapshotInbox: make(chan message.Message, snapshotInboxCapacity),
 	}
@@ -100,9 +98,6 @@ func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
 // GetMaxRoundTrip is Executor.GetMaxRoundTrip as of the last tick. It never waits for the Executor.
 func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRoundTrip.Load()) }
 
-// GetQuarantine is Executor.GetQuarantine as of the last tick. It never waits for the Executor.
-func (r *Runner) GetQuarantine() *ZoneQuarantine { return r.quarantine.Load() }
-
 // Run processes messages, writes a checkpoint to store every checkpointInterval, and transfers snapshots,
 // until ctx ends or the Executor fails. store is the Executor's storage.
 func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, store snapshot.Store) error {
@@ -127,7 +122,6 @@ func (r *Runner) processMessages(ctx context.Context) error {
 			tick, _ = clock.ScheduleTick(TickInterval)
 			r.runTurn(ctx, func(x *Executor, now txn.Time) {
 				r.failure = x.Tick(now)
-				r.quarantine.Store(x.GetQuarantine())
 				r.maxRoundTrip.Store(int64(x.GetMaxRoundTrip()))
 				x.shards.SetStorageSlow(!r.fetches.isFast())
 			})

@@ -1,6 +1,7 @@
 package executor
 
 import (
+	"iter"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -55,6 +56,11 @@ type Submission struct {
 	LateCount int
 	// Done is called exactly once, on any goroutine. It must not block or call back.
 	Done func(shard.Outcome)
+}
+
+// SetPersonalValues sets Section and Record.PersonalSlots from the values that the record stores.
+func (s *Submission) SetPersonalValues(values iter.Seq2[txn.Reference, []byte]) {
+	s.Section, s.Record.PersonalSlots = personal.BuildSection(values)
 }
 
 type submission struct {

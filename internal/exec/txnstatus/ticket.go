@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
 const ticketVersion = 1
@@ -156,4 +157,9 @@ func DecodeReply(m message.Message) (requestID uint64, answer Answer, err error)
 		r.Fail()
 	}
 	return requestID, answer, r.Finish()
+}
+
+// IsExpiredGlobalRecord reports whether t is of a global record that no batch sealed at now or later can hold.
+func (t *Ticket) IsExpiredGlobalRecord(now txn.Time) bool {
+	return t.Homes.Contains(txn.Global) && now > t.Expiry.Add(sequencer.GlobalExpirySlack)
 }

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"runtime"
@@ -32,7 +33,7 @@ func (g *Gateway) controlAdmission(ctx context.Context) {
 		<-tick
 		// A goroutine that a timer wakes runs next, so it must yield to wait as long as a session does.
 		runtime.Gosched()
-		if !g.Runner.IsCaughtUp() {
+		if !g.Executor.IsCaughtUp() {
 			// The delay of a replay without clients must leave no limit for the first of them.
 			controller = admission.Controller{}
 		}
@@ -74,7 +75,7 @@ func (s *session) acquireSlot() error {
 	}
 	if s.hasSlot = s.gateway.limiter.AcquireSlot(); !s.hasSlot {
 		if !s.gateway.limiter.TakeRefusalBudget() {
-			s.backoffEnd = time.Now().Add(minBackoff + rand.N(2*minBackoff))
+			s.backoffEnd = s.gateway.Now().Add(minBackoff + rand.N(2*minBackoff))
 		}
 		return sqlerr.New(sqlerr.InsufficientResources, "this node is overloaded").WithHint("Retry with backoff.")
 	}
@@ -87,16 +88,7 @@ func (s *session) awaitBackoff() error {
 	if s.backoffEnd = (time.Time{}); s.gateway.limiter.GetLimit() == admission.NoLimit {
 		return nil
 	}
-	if !s.deadline.IsZero() && s.deadline.Before(end) {
-		end = s.deadline
-	}
-	select {
-	case <-time.After(time.Until(end)):
-	case <-s.canceled:
-	case <-s.gateway.Stopped:
-		return newShutdownError()
-	}
-	return s.checkDeadline()
+	return cmp.Or(s.sleep(end.Sub(s.gateway.Now())), s.checkDeadline())
 }
 
 // releaseSlot frees the slot of the call in progress, if it has one. A call does so before it waits for

@@ -9,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 const (
@@ -33,7 +32,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 
 // scanOwnBuckets calls visit with each page of the newest executed rows of span that this node stores.
 // It sends no message and waits for no transaction.
-func (g *Gateway) scanOwnBuckets(ctx context.Context, span txn.Span, visit func([]storage.KeyVersion) error) error {
+func (g *Gateway) scanOwnBuckets(ctx context.Context, span txn.Span, visit func([]shard.KeyVersion) error) error {
 	s := newSession(g, &Settings{})
 	request := shard.ReadRequest{Span: span, Mode: shard.ReadGuessing, Limit: localPageRowCount}
 	for request.Span.Start != nil && ctx.Err() == nil {

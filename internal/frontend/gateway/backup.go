@@ -4,10 +4,10 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // This file is what package backup needs from a Gateway.
@@ -48,7 +48,7 @@ func (g *Gateway) LoadEra(number txn.Era) (*globallog.Snapshot, *catalog.Catalog
 
 // WriteWithValues sequences call above token, and returns its result, if it has one, and its position. values
 // holds the personal values of the rows that it writes, which must all be in the gateway's home.
-func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, values personal.Values) (value.Value, txn.Position, error) {
+func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, values shard.PersonalValues) (value.Value, txn.Position, error) {
 	s := g.startInternalSession()
 	s.token = token
 	t, err := s.newInternalTransaction(call)
@@ -65,6 +65,6 @@ func (g *Gateway) WriteWithValues(token txn.Position, call sql.InternalCall, val
 
 // isRestoring reports whether the region's rows may be part of a restore whose catalog is not installed yet.
 func (g *Gateway) isRestoring() bool {
-	_, c, err := g.LoadEra(g.Runner.GetHomeEra())
+	_, c, err := g.LoadEra(g.Executor.GetHomeEra())
 	return err != nil || c.RestoreID != ""
 }

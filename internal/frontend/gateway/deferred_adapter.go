@@ -9,7 +9,6 @@ import (
 	"github.com/domicile-db/domicile/internal/frontend/deferred"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 func (g *Gateway) runDeferredCalls(ctx context.Context) {
@@ -22,12 +21,12 @@ func (g *Gateway) runDeferredCalls(ctx context.Context) {
 // deferredGateway implements deferred.Gateway.
 type deferredGateway struct{ *Gateway }
 
-func (g deferredGateway) IsCaughtUp() bool { return g.Runner.IsCaughtUp() }
+func (g deferredGateway) IsCaughtUp() bool { return g.Executor.IsCaughtUp() }
 
 func (g deferredGateway) IsRestoring() bool { return g.isRestoring() }
 
 func (g deferredGateway) ScanOwnBuckets(ctx context.Context, span txn.Span, visit func([]deferred.Entry) error) error {
-	return g.scanOwnBuckets(ctx, span, func(rows []storage.KeyVersion) error {
+	return g.scanOwnBuckets(ctx, span, func(rows []shard.KeyVersion) error {
 		entries := make([]deferred.Entry, len(rows))
 		for i, stored := range rows {
 			entries[i] = deferred.Entry{Key: stored.Key, Row: stored.Row, Position: stored.Position}

@@ -13,7 +13,7 @@ import (
 // and confirmed covers that. An erasure cannot reach such a table once its foreign key is dropped too.
 func (g *Gateway) areDroppedColumnsPurged(confirmed purge.Point) bool {
 	s := g.startInternalSession()
-	era, err := s.loadEra(max(g.Runner.GetHomeEra(), confirmed.Through.Era))
+	era, err := s.loadEra(max(g.Executor.GetHomeEra(), confirmed.Through.Era))
 	if err != nil {
 		return false
 	}

@@ -5,7 +5,6 @@ import (
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -34,7 +33,7 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	}
 	read := &earlyRead{speculativeRead: speculativeRead{request: *request}}
 	read.request.Mode, read.request.Position = shard.ReadAtFrontier, g.getFrontier(g.region).GetLastPosition()
-	needsFlush := g.Reads.QueueRead(executor.ReadClock(), owner, &read.request, func(page shard.ReadResult) {
+	needsFlush := g.Reads.QueueRead(g.ReadClock(), owner, &read.request, func(page shard.ReadResult) {
 		read.page = page
 		if read.finishedCount.Add(1) == 2 {
 			s.onReadWakeup()

@@ -6,10 +6,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/storage"
-	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // valueSamples lets an interactive transaction notice that a subject was erased after its values were
@@ -28,7 +27,7 @@ type valueSample struct {
 	requestNumber int
 }
 
-func (v *valueSamples) addRow(found *storage.KeyVersion) {
+func (v *valueSamples) addRow(found *shard.KeyVersion) {
 	samples := v.byPartitionValue[string(found.Key.PartitionValue())]
 	if index := slices.IndexFunc(samples, func(s valueSample) bool { return s.key.GetRelation() == found.Key.GetRelation() }); index >= 0 {
 		if _, isFound := found.Personal.Find(samples[index].reference); isFound {
@@ -47,7 +46,7 @@ func (v *valueSamples) addRow(found *storage.KeyVersion) {
 
 // expireValues starts a new request, before which any value read so far may have been erased.
 func (src *source) expireValues() {
-	src.values, src.snapshot.hasBarrier = personal.Index{}, false
+	src.values, src.snapshot.hasBarrier = shard.PersonalIndex{}, false
 	src.samples.requestNumber++
 }
 

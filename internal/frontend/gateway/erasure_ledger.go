@@ -3,18 +3,20 @@ package gateway
 import (
 	"cmp"
 	"context"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // ReadSystemRows returns the rows of span, which is in the gateway's home, at position or later.
-func (g *Gateway) ReadSystemRows(span txn.Span, position txn.Position) (rows []storage.KeyVersion, err error) {
-	err = g.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []storage.KeyVersion) { rows = append(rows, page...) })
+func (g *Gateway) ReadSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
+	return g.startInternalSession().readSystemRows(span, position)
+}
+
+func (s *session) readSystemRows(span txn.Span, position txn.Position) (rows []shard.KeyVersion, err error) {
+	err = s.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []shard.KeyVersion) { rows = append(rows, page...) })
 	return rows, err
 }
 
@@ -36,11 +38,11 @@ func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome
 }
 
 func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error {
-	deadline := s.deadline
-	if deadline.IsZero() {
-		deadline = time.Now().Add(internalTimeout)
+	timeout := internalTimeout
+	if !s.deadline.IsZero() {
+		timeout = s.getRemainingTime()
 	}
-	ctx, cancel := context.WithDeadline(context.Background(), deadline)
+	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	err := s.gateway.RecordErasures(ctx, span, outcome.Position)
 	if err == nil {
@@ -71,13 +73,13 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 	if !sql.IsDuplicateTransaction(failure) {
 		return failure
 	}
-	g := s.gateway
-	claims, err := g.ReadSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
+	g, reader := s.gateway, s.newNestedSession(internalTimeout)
+	claims, err := reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
 	if len(claims) == 0 {
 		return cmp.Or(err, failure)
 	}
 	span := sql.NewClaimedErasureSpan(g.region, claims[0].Row)
-	erasures, err := g.ReadSystemRows(span, s.token)
+	erasures, err := reader.readSystemRows(span, s.token)
 	if len(erasures) > 0 {
 		err = s.awaitErasureRecord(span, shard.Outcome{Position: erasures[0].Position})
 	}

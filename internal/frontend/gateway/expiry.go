@@ -7,8 +7,8 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // sweepsPerLifetime is the mean number of times that a node examines a key before it expires.
@@ -24,7 +24,7 @@ func (g *Gateway) collectExpiredRows(ctx context.Context) {
 	maxInterval := 2 * g.IdempotencyKeyLifetime / sweepsPerLifetime
 	for delay := rand.N(min(maxInterval, 10*time.Minute)); clock.SleepUnlessDone(ctx, delay); delay = rand.N(maxInterval) {
 		for _, span := range sql.ListExpiringSpans(g.region) {
-			err := g.scanOwnBuckets(ctx, span, func(rows []storage.KeyVersion) error {
+			err := g.scanOwnBuckets(ctx, span, func(rows []shard.KeyVersion) error {
 				clock.SleepUnlessDone(ctx, sweepPagePause)
 				return g.deleteExpiredRows(rows)
 			})
@@ -35,7 +35,7 @@ func (g *Gateway) collectExpiredRows(ctx context.Context) {
 	}
 }
 
-func (g *Gateway) deleteExpiredRows(rows []storage.KeyVersion) error {
+func (g *Gateway) deleteExpiredRows(rows []shard.KeyVersion) error {
 	now, _ := g.readTimeBounds()
 	var keys []txn.Key
 	for _, found := range rows {

@@ -3,7 +3,6 @@ package gateway
 import (
 	"context"
 	"log/slog"
-	"math/rand/v2"
 	"os"
 	"sync"
 	"sync/atomic"
@@ -26,10 +25,11 @@ import (
 
 // Config is what a Gateway needs from its node.
 type Config struct {
+	Runtime
 	Self     txn.NodeID
 	Topology *placement.Topology
 	Engine   *sql.Engine
-	Runner   *executor.Runner
+	Executor *executor.Handle
 	Reads    *readclient.Client
 	// Memory is the budget of the sessions of clients. If it is nil, they have no limit.
 	Memory *memory.Pool
@@ -40,7 +40,7 @@ type Config struct {
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must
 	// be set before the Gateway is used.
 	RecordErasures func(ctx context.Context, span txn.Span, position txn.Position) error
-	// Stopped is closed when Runner stops.
+	// Stopped is closed when the executor stops.
 	Stopped <-chan struct{}
 	// Attempts counts submitted records. Its labels are "path" and "outcome".
 	Attempts *prometheus.CounterVec
@@ -82,7 +82,7 @@ func New(config Config) *Gateway {
 	g.counterHints = cache.New[*counterHint](counterHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"
-	g.nextReferenceSerial.Store(rand.Uint64())
+	g.nextReferenceSerial.Store(g.Uint64())
 	return g
 }
 
@@ -115,6 +115,6 @@ func (g *Gateway) FindOldestSnapshot() txn.Time {
 	return oldest
 }
 
-func (g *Gateway) getFrontier(home txn.Home) txn.Seal { return g.Runner.GetFrontier(home) }
+func (g *Gateway) getFrontier(home txn.Home) txn.Seal { return g.Executor.GetFrontier(home) }
 
-func (g *Gateway) getNewestEra() txn.Era { return g.Runner.GetNewestEra() }
+func (g *Gateway) getNewestEra() txn.Era { return g.Executor.GetNewestEra() }

@@ -6,7 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // guessedRows spares the reconnaissance of one attempt the point reads that it can do without. Each
@@ -26,19 +25,19 @@ type guessedRows struct {
 const maxGuessedBytes = 16 << 20
 
 type guessedRow struct {
-	storage.KeyVersion
+	shard.KeyVersion
 	withPersonal bool
 }
 
 // find returns the guess for a point read, if there is one.
-func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (storage.KeyVersion, bool) {
+func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (shard.KeyVersion, bool) {
 	if g == nil {
-		return storage.KeyVersion{}, false
+		return shard.KeyVersion{}, false
 	}
 	if guessed, exists := g.rows[string(request.Span.Start)]; exists {
 		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
 	}
-	return storage.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+	return shard.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
 }
 
 func (g *guessedRows) isObserving() bool { return g != nil && g.observations != nil }
@@ -71,7 +70,7 @@ func (g *guessedRows) observeScanPage(page *shard.ReadResult) {
 }
 
 // add takes the result of a point read, and returns the change of g.byteCount.
-func (g *guessedRows) add(request *shard.ReadRequest, found storage.KeyVersion) (byteCount int) {
+func (g *guessedRows) add(request *shard.ReadRequest, found shard.KeyVersion) (byteCount int) {
 	if g == nil {
 		return 0
 	}

@@ -28,12 +28,12 @@ const (
 )
 
 func (g *Gateway) getHomeHealth(home txn.Home) executor.HomeHealth {
-	return g.Runner.GetHomeHealth(home)
+	return g.Executor.GetHomeHealth(home)
 }
 
 // CheckCaughtUp returns 57P03 while this node recovers, and so must answer no client.
 func (g *Gateway) CheckCaughtUp() error {
-	if g.Runner.IsCaughtUp() {
+	if g.Executor.IsCaughtUp() {
 		return g.checkPurged()
 	}
 	return sqlerr.New(sqlerr.CannotConnectNow, "this node is catching up with its region").WithHint("Connect to another node, or retry later.")
@@ -54,12 +54,12 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 
 // areHomesAdmitted reports whether a cross-border record may name all of homes now.
 func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) bool {
-	return homes&g.Topology.GetRegions()&^g.Runner.GetAdmittedHomes() == 0
+	return homes&g.Topology.GetRegions()&^g.Executor.GetAdmittedHomes() == 0
 }
 
 // checkView returns 55R01 if a region in homes is outside the newest view.
 func (g *Gateway) checkView(homes txn.HomeSet) error {
-	members := g.Runner.GetViewMembers()
+	members := g.Executor.GetViewMembers()
 	for home := range (homes & g.Topology.GetRegions() &^ members).All() {
 		return g.newUnavailableError(home)
 	}
@@ -79,7 +79,7 @@ func (s *session) awaitAdmission(homes txn.HomeSet) error {
 // isGlobalLogReachable reports whether the global log has had a leader, and this node hears a
 // majority of the regions.
 func (g *Gateway) isGlobalLogReachable() bool {
-	return g.Runner.HasGlobalLeader() && g.canReachMajority()
+	return g.Executor.HasGlobalLeader() && g.canReachMajority()
 }
 
 func (g *Gateway) canReachMajority() bool {
@@ -99,23 +99,18 @@ func (g *Gateway) newUnavailableError(home txn.Home) error {
 // poll waits until isDone returns true. Between calls it asks shouldFail for an error, given the
 // time that it has waited.
 func (s *session) poll(isDone func() bool, shouldFail func(waited time.Duration) error) error {
-	for start := time.Now(); !isDone(); {
-		select {
-		case <-time.After(pollInterval):
-		case <-s.gateway.Stopped:
-			return newShutdownError()
-		}
-		if isDone() {
-			break
-		}
-		if err := shouldFail(time.Since(start)); err != nil {
+	if isDone() {
+		return nil
+	}
+	for start := s.gateway.Now(); ; {
+		err := s.sleep(pollInterval)
+		if err != nil || isDone() {
 			return err
 		}
-		if err := s.checkDeadline(); err != nil {
+		if err := cmp.Or(shouldFail(s.gateway.measureSince(start)), s.checkDeadline()); err != nil {
 			return err
 		}
 	}
-	return nil
 }
 
 // hasWaitedTooLong reports whether waited exceeds any election in the log of home. Home world can elect a
@@ -180,8 +175,8 @@ func (s *session) awaitEra(era txn.Era) error {
 // fetchReadIndex returns the read index of homes.
 func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
 	g := s.gateway
-	for start := time.Now(); ; {
-		g.Reads.RequestIndexSince(executor.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.readIndexes.put)
+	for start := g.Now(); ; {
+		g.Reads.RequestIndexSince(g.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.readIndexes.put)
 		s.arrivalMark = 0
 		index, err := s.readIndexes.receive(s)
 		if index != nil || err != nil {
@@ -191,7 +186,7 @@ func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error
 			return nil, err
 		}
 		// An overloaded node that still gets its home's batches only takes longer.
-		if time.Since(start) >= unavailableAfter && !g.IsHomeCurrent(g.region) {
+		if g.measureSince(start) >= unavailableAfter && !g.IsHomeCurrent(g.region) {
 			return nil, g.newUnavailableError(g.region)
 		}
 		if err := s.checkDeadline(); err != nil {

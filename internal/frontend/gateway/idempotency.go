@@ -6,7 +6,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -27,7 +26,7 @@ func (s *session) TakeIdempotencyKeyUse() bool {
 // readTimeBounds returns this node's clock and its home's frontier, the earlier one first. Expiries are
 // set from the later and tested against the earlier, so one wrong clock shortens no lifetime.
 func (g *Gateway) readTimeBounds() (earlier, later txn.Time) {
-	clock, frontier := executor.ReadClock(), g.getFrontier(g.region).Time
+	clock, frontier := g.ReadClock(), g.getFrontier(g.region).Time
 	return min(clock, frontier), max(clock, frontier)
 }
 
@@ -70,7 +69,7 @@ func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
 	if err != nil {
 		return err
 	}
-	reader := newSession(s.gateway, &Settings{StatementTimeout: s.settings.StatementTimeout})
+	reader := s.newNestedSession(s.settings.StatementTimeout)
 	if _, err = reader.Execute([]Call{call}); err != nil {
 		s.observe(reader.token)
 	}

@@ -94,7 +94,7 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		return err
 	}
 	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
-	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), time.Now()
+	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), g.Now()
 	s.storeMemory.ShrinkTo(0)
 	t.recorder.Memory = &s.storeMemory
 	return nil
@@ -111,7 +111,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	} else {
 		t.source.expireValues()
 	}
-	if time.Since(t.startedAt) > shard.MaxSnapshotAge {
+	if s.gateway.measureSince(t.startedAt) > shard.MaxSnapshotAge {
 		return nil, newSnapshotTooOldError()
 	}
 	t.pipeline = calls

@@ -6,15 +6,16 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // scanAtFloor calls visit with each page of span at p.floor, which rises if its versions are gone, unless p is fixed.
-func (g *Gateway) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, visit func([]storage.KeyVersion)) error {
-	src := &source{session: g.startInternalSession(), snapshot: p}
+// Each page is a call of s, with its own timeout.
+func (s *session) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
+	g, src := s.gateway, &source{session: s, snapshot: p}
 	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
 		request := shard.ReadRequest{Span: span, Limit: localPageRowCount}
 		for request.Span.Start != nil && ctx.Err() == nil {
+			s.startCall()
 			request.Position = p.floor
 			page, err := src.readPage(owner, &request)
 			if errors.Is(err, errRestart) && request.Position.Less(p.floor) {
@@ -24,7 +25,6 @@ func (g *Gateway) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, v
 			}
 			visit(page.Rows)
 			request.Span.Start = page.Resume
-			src.session.startCall()
 		}
 	}
 	return ctx.Err()
@@ -41,7 +41,7 @@ func (g *Gateway) VisitReferences(ctx context.Context, seal txn.Seal, visit func
 	}
 	for _, relation := range c.ListRelationsWithReferences() {
 		span := txn.NewPrefixSpan(txn.NewKey(g.region, relation))
-		err := g.scanAtFloor(ctx, span, &snapshot{floor: seal.GetLastPosition(), isFixed: true}, func(rows []storage.KeyVersion) {
+		err := g.startInternalSession().scanAtFloor(ctx, span, &snapshot{floor: seal.GetLastPosition(), isFixed: true}, func(rows []shard.KeyVersion) {
 			for _, found := range rows {
 				for reference := range found.Row.IterateReferences() {
 					visit(reference)

@@ -22,7 +22,7 @@ func (s *session) lookAhead(t *transaction, latest *workspace.Accesses, runCount
 		return nil
 	}
 	g := s.gateway
-	era, err := s.loadEra(max(g.Runner.GetHomeEra(), s.token.Era))
+	era, err := s.loadEra(max(g.Executor.GetHomeEra(), s.token.Era))
 	if err != nil {
 		return nil
 	}

@@ -5,9 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // maxPrefetchCount bounds the rows that one round trip fetches ahead of an index scan.
@@ -30,7 +28,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 	}
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(reads)))
-	now, needsFlush := executor.ReadClock(), false
+	now, needsFlush := s.gateway.ReadClock(), false
 	for i := range reads {
 		read := &reads[i]
 		if read.request.Mode == shard.ReadWaiting {
@@ -96,7 +94,7 @@ func (src *source) IsPrefetching() bool {
 func (src *source) AnnounceLookups(lookups kv.Lookups) { src.nextLookups = lookups }
 
 // prefetchRows fetches those rows of entries that other nodes own, for Get to find.
-func (src *source) prefetchRows(lookups kv.Lookups, entries []storage.KeyVersion) error {
+func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) error {
 	g := src.session.gateway
 	reads := make([]speculativeRead, 0, len(entries))
 	for i := range entries {

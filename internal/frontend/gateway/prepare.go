@@ -32,7 +32,7 @@ func (s *session) loadEra(number txn.Era) (*eraState, error) {
 	if err := s.awaitEra(number); err != nil {
 		return nil, err
 	}
-	era := &eraState{number: number, global: g.Runner.GetGlobalSnapshot(number)}
+	era := &eraState{number: number, global: g.Executor.GetGlobalSnapshot(number)}
 	if era.global == nil {
 		return nil, newSnapshotTooOldError()
 	}
@@ -40,7 +40,7 @@ func (s *session) loadEra(number txn.Era) (*eraState, error) {
 	if era.catalog, err = g.Engine.LoadCatalog(workspace.NewBuffer(era.global)); err != nil {
 		return nil, err
 	}
-	if number == g.Runner.GetHomeEra() {
+	if number == g.Executor.GetHomeEra() {
 		g.newestEra.Store(era)
 	}
 	return era, nil
@@ -48,7 +48,7 @@ func (s *session) loadEra(number txn.Era) (*eraState, error) {
 
 // loadCurrentEra returns the era in which this session's next transaction is expected to run.
 func (s *session) loadCurrentEra() (*eraState, error) {
-	number := s.gateway.Runner.GetHomeEra()
+	number := s.gateway.Executor.GetHomeEra()
 	if s.settings.ReadMode != ReadStale {
 		number = max(number, s.token.Era)
 	}

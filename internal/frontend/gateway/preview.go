@@ -163,7 +163,7 @@ func (p *preview) readPage(owner txn.NodeID, request *shard.ReadRequest) (page s
 	s := p.source.session
 	switch {
 	case owner == s.gateway.Self:
-		page, _ = s.gateway.Runner.TryRead(request)
+		page, _ = s.gateway.Executor.TryRead(request)
 	case isFirstPage(request):
 		return p.findRemotePage(owner, request), nil
 	default:

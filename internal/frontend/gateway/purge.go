@@ -9,10 +9,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 const (
@@ -24,7 +23,7 @@ const (
 
 // checkPurged refuses clients while this node may store values that were erased during its absence.
 func (g *Gateway) checkPurged() error {
-	if g.Purge.MustPurgeFirst(executor.ReadClock) {
+	if g.Purge.MustPurgeFirst(g.ReadClock) {
 		return sqlerr.New(sqlerr.CannotConnectNow, "this node is purging the values that were erased while it was away").
 			WithHint("Connect to another node, or retry later.")
 	}
@@ -37,7 +36,7 @@ func (g *Gateway) reportPurges(ctx context.Context) {
 	maxPause := time.Duration(g.Purge.GetDeadline()) / passesPerDeadline
 	for pause := time.Duration(0); clock.SleepUnlessDone(ctx, pause); {
 		pause = min(maxPause, purge.TickInterval)
-		if !g.Runner.IsCaughtUp() {
+		if !g.Executor.IsCaughtUp() {
 			g.Purge.MarkBacklogIncomplete()
 			continue
 		}
@@ -51,13 +50,13 @@ func (g *Gateway) reportPurges(ctx context.Context) {
 
 // passOverErasures returns the time that it spent other than waiting for its transactions.
 func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
-	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), time.Now(), g.IsHomeCurrent(g.region)
+	confirmed, startedAt, canWrite := g.Purge.GetConfirmedPoint(), g.Now(), g.IsHomeCurrent(g.region)
 	if !g.areDroppedColumnsPurged(confirmed) {
 		confirmed = purge.Point{}
 	}
 	backlog := purge.Backlog{IsComplete: canWrite}
 	var writeDuration time.Duration
-	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []storage.KeyVersion) error {
+	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []shard.KeyVersion) error {
 		var keys []txn.Key
 		for _, found := range rows {
 			if confirmed.Covers(found.Position) {
@@ -68,16 +67,16 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 		}
 		if keys != nil && canWrite {
 			// After an error the rows stay pending, and the next pass repeats the report.
-			writeStartedAt := time.Now()
+			writeStartedAt := g.Now()
 			canWrite = g.writeInternal(sql.NewPurgeReport(keys)) == nil
-			writeDuration += time.Since(writeStartedAt)
+			writeDuration += g.measureSince(writeStartedAt)
 		}
 		return nil
 	})
 	if err == nil {
-		g.Purge.RecordBacklog(executor.ReadClock(), backlog)
+		g.Purge.RecordBacklog(g.ReadClock(), backlog)
 	} else {
 		g.Purge.MarkBacklogIncomplete()
 	}
-	return time.Since(startedAt) - writeDuration
+	return g.measureSince(startedAt) - writeDuration
 }

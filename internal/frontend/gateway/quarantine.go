@@ -51,7 +51,7 @@ func (d *ambiguityDetector) Add(key txn.Key, deltas []row.Delta, decide func(low
 // 55P03, or errRestart after a delay if the outcome may yet arrive. ambiguousKey is from its dry run.
 func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key) error {
 	g := s.gateway
-	quarantine := g.Runner.GetQuarantine()
+	quarantine := g.Executor.GetQuarantine()
 	if quarantine == nil {
 		return nil
 	}
@@ -71,7 +71,7 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 		g.Attempts.WithLabelValues(pathNames[g.getPath(footprint.CollectHomes())], "quarantined").Inc()
 		return g.newQuarantineError(conflict.GetHome())
 	}
-	if err := s.poll(func() bool { return g.Runner.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
+	if err := s.poll(func() bool { return g.Executor.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
 		return err
 	}
 	return errRestart
@@ -80,7 +80,7 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 // isHiddenByCut reports whether waiting for quarantine to end is pointless. A leader election in
 // another home is over sooner, so clients see it only as latency.
 func (g *Gateway) isHiddenByCut(quarantine *executor.ZoneQuarantine) bool {
-	return executor.ReadClock().Sub(quarantine.Since) >= unavailableAfter && g.isAnyHomeUnreachable()
+	return g.ReadClock().Sub(quarantine.Since) >= unavailableAfter && g.isAnyHomeUnreachable()
 }
 
 func (g *Gateway) isAnyHomeUnreachable() bool {
@@ -100,7 +100,7 @@ func (g *Gateway) newQuarantineError(home txn.Home) error {
 // transaction whose outcome a cut has hidden.
 func (s *session) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	g := s.gateway
-	quarantine := g.Runner.GetQuarantine()
+	quarantine := g.Executor.GetQuarantine()
 	if quarantine == nil || request.Mode != shard.ReadWaiting {
 		return s.sendRead(owner, request)
 	}

@@ -8,7 +8,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/storage"
 )
 
 const (
@@ -124,4 +123,4 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 	return nil
 }
 
-func hasPersonalValues(found storage.KeyVersion) bool { return len(found.Personal) > 0 }
+func hasPersonalValues(found shard.KeyVersion) bool { return len(found.Personal) > 0 }

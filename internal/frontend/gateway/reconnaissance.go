@@ -42,7 +42,7 @@ func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 // dryRun returns errRestart if it should be repeated.
 func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
 	g := s.gateway
-	number := max(g.Runner.GetHomeEra(), s.token.Era)
+	number := max(g.Executor.GetHomeEra(), s.token.Era)
 	if t.isGlobal {
 		// A global record follows every era that has been opened, started or not.
 		number = max(number, g.getNewestEra())
@@ -64,7 +64,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	s.restartExecution(&result.recorder.Resolver)
 	var store kv.Store = result.recorder
 	var detector *ambiguityDetector
-	if quarantine := g.Runner.GetQuarantine(); quarantine != nil {
+	if quarantine := g.Executor.GetQuarantine(); quarantine != nil {
 		detector = &ambiguityDetector{Recorder: result.recorder, quarantine: quarantine}
 		store = detector
 	}

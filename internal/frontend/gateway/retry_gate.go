@@ -1,8 +1,8 @@
 package gateway
 
 import (
+	"slices"
 	"sync"
-	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -21,33 +21,41 @@ type retryGateKey struct {
 	bucket    txn.Bucket
 }
 
-type retryGate struct {
-	slots     chan struct{}
-	userCount int
-}
-
 // retryGates limits the concurrent retries of one statement on one partition. Each of n such retries must cover the keys
 // of all n, so without a limit their cost is quadratic, and the delay that it causes raises n further.
 type retryGates struct {
 	mutex sync.Mutex
-	gates map[retryGateKey]*retryGate
+	// queues holds the sessions at each gate in order of arrival. The first maxConcurrentRetries have passed it.
+	queues map[retryGateKey][]*session
 }
 
-func (r *retryGates) addUser(key retryGateKey, change int) *retryGate {
+func (r *retryGates) addSession(key retryGateKey, s *session) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	gate := r.gates[key]
-	if gate == nil {
-		if r.gates == nil {
-			r.gates = map[retryGateKey]*retryGate{}
-		}
-		gate = &retryGate{slots: make(chan struct{}, maxConcurrentRetries)}
-		r.gates[key] = gate
+	if r.queues == nil {
+		r.queues = map[retryGateKey][]*session{}
 	}
-	if gate.userCount += change; gate.userCount == 0 {
-		delete(r.gates, key)
+	r.queues[key] = append(r.queues[key], s)
+}
+
+func (r *retryGates) hasPassed(key retryGateKey, s *session) bool {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	queue := r.queues[key]
+	return slices.Contains(queue[:min(len(queue), maxConcurrentRetries)], s)
+}
+
+func (r *retryGates) removeSession(key retryGateKey, s *session) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	index := slices.Index(r.queues[key], s)
+	queue := slices.Delete(r.queues[key], index, index+1)
+	r.queues[key] = queue
+	if len(queue) == 0 {
+		delete(r.queues, key)
+	} else if index < maxConcurrentRetries && len(queue) >= maxConcurrentRetries {
+		queue[maxConcurrentRetries-1].wake()
 	}
-	return gate
 }
 
 // enterRetryGate waits until t, whose last attempt left footprint, may retry, or until the call has timed out or is canceled.
@@ -58,20 +66,9 @@ func (s *session) enterRetryGate(t *transaction, footprint *txn.Footprint) (leav
 		key.bucket = footprint.Keys[0].Key.GetBucket()
 	}
 	gates := &s.gateway.retryGates
-	gate := gates.addUser(key, 1)
-	var timeout <-chan time.Time
-	if !s.deadline.IsZero() {
-		timeout = time.After(time.Until(s.deadline))
+	gates.addSession(key, s)
+	for isWaiting := true; isWaiting && !gates.hasPassed(key, s) && !s.isCanceled.Load(); {
+		isWaiting = s.parkUntil(s.deadline)
 	}
-	select {
-	case gate.slots <- struct{}{}:
-		return func() {
-			<-gate.slots
-			gates.addUser(key, -1)
-		}
-	case <-timeout:
-	case <-s.canceled:
-	case <-s.gateway.Stopped:
-	}
-	return func() { gates.addUser(key, -1) }
+	return func() { gates.removeSession(key, s) }
 }

@@ -42,7 +42,7 @@ type observation struct {
 func (g *Gateway) forEachEra(ctx context.Context, interval time.Duration, visit func(*eraState)) {
 	s := newSession(g, &Settings{})
 	for clock.WaitForTick(ctx, interval) {
-		if !g.Runner.IsCaughtUp() {
+		if !g.Executor.IsCaughtUp() {
 			continue
 		}
 		if era, err := s.loadCurrentEra(); err == nil {

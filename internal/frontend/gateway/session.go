@@ -1,13 +1,11 @@
 package gateway
 
 import (
-	"math/rand/v2"
 	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
@@ -15,7 +13,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
-	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // maxTokenLead is how far a session token may lie ahead of this node's clock.
@@ -48,12 +45,11 @@ type session struct {
 	// deadline bounds the call in progress. It is zero if the call has no timeout.
 	deadline   time.Time
 	isCanceled atomic.Bool
-	canceled   chan struct{}
 
 	// task is nil unless the session runs on an event loop. Otherwise it waits for wakeup. timer is that of parkUntil.
 	task   *eventloop.Task
 	wakeup chan struct{}
-	timer  *time.Timer
+	timer  Timer
 	// readFlush is nil until the first scheduleReadFlush.
 	readFlush *eventloop.Task
 
@@ -70,7 +66,7 @@ type session struct {
 }
 
 func newSession(g *Gateway, settings *Settings) *session {
-	s := &session{gateway: g, settings: settings, task: settings.Task, canceled: make(chan struct{}, 1), wakeup: make(chan struct{}, 1)}
+	s := &session{gateway: g, settings: settings, task: settings.Task, wakeup: make(chan struct{}, 1)}
 	s.readIndexes, s.readResults, s.outcomes = newMailbox[readclient.ReadIndex](s), newMailbox[shard.ReadResult](s), newMailbox[shard.Outcome](s)
 	s.onReadWakeup = func() { s.readResults.put(shard.ReadResult{}) }
 	s.onFunctionCall = s.runFunction
@@ -78,27 +74,30 @@ func newSession(g *Gateway, settings *Settings) *session {
 	return s
 }
 
+// newNestedSession returns a session of the gateway's own, which s drives on its task during the call in progress.
+func (s *session) newNestedSession(timeout time.Duration) *session {
+	return newSession(s.gateway, &Settings{StatementTimeout: timeout, Task: s.task})
+}
+
 // startCall starts the timeout of one call from the protocol layer.
 func (s *session) startCall() {
 	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
 	s.pollCount = 0
-	if s.isCanceled.Swap(false) {
-		select {
-		case <-s.canceled:
-		default:
-		}
-	}
+	s.isCanceled.Store(false)
 	if s.deadline = (time.Time{}); s.settings.StatementTimeout > 0 {
-		s.deadline = time.Now().Add(s.settings.StatementTimeout)
+		s.deadline = s.gateway.Now().Add(s.settings.StatementTimeout)
 	}
 }
+
+// getRemainingTime returns the time until s.deadline, which must be set.
+func (s *session) getRemainingTime() time.Duration { return s.deadline.Sub(s.gateway.Now()) }
 
 // checkDeadline returns 57014 if the call in progress was canceled or has timed out.
 func (s *session) checkDeadline() error {
 	if s.isCanceled.Load() {
 		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
 	}
-	if !s.deadline.IsZero() && time.Until(s.deadline) <= 0 {
+	if !s.deadline.IsZero() && s.getRemainingTime() <= 0 {
 		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to statement timeout")
 	}
 	if s.functions != nil {
@@ -111,10 +110,6 @@ func (s *session) checkDeadline() error {
 func (s *session) Cancel() {
 	s.isCanceled.Store(true)
 	s.wake()
-	select {
-	case s.canceled <- struct{}{}:
-	default:
-	}
 }
 
 // Close implements Session.
@@ -136,7 +131,7 @@ func (s *session) AdvanceToken(token txn.Position) error {
 }
 
 func (s *session) raiseToken(token txn.Position) error {
-	if lead := token.Time.Sub(executor.ReadClock()); token.Time > executor.ReadClock().Add(maxTokenLead) {
+	if lead := token.Time.Sub(s.gateway.ReadClock()); token.Time > s.gateway.ReadClock().Add(maxTokenLead) {
 		return sqlerr.New(sqlerr.InvalidParameterValue, "session token is %v ahead of this node's clock; the limit is %v",
 			lead.Round(time.Millisecond), maxTokenLead)
 	}
@@ -231,14 +226,14 @@ type transaction struct {
 	// isStaged marks a homed record that repeats the DDL of a staged change.
 	isStaged bool
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.
-	restoredValues personal.Values
+	restoredValues shard.PersonalValues
 }
 
 func (s *session) newTransaction() transaction {
 	g := s.gateway
 	owner := txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
 	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
-		Now: executor.ReadClock(), Seed: rand.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
+		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
 		RunAtGateway: s.onFunctionCall,
 	})}

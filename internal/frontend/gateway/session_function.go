@@ -98,21 +98,12 @@ func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) 
 // pause waits for duration without a slot, unless the call in progress is canceled or times out.
 func (s *session) pause(duration time.Duration) error {
 	s.releaseSlot()
-	if !s.deadline.IsZero() {
-		duration = min(duration, time.Until(s.deadline))
-	}
-	select {
-	case <-time.After(duration):
-	case <-s.canceled:
-	case <-s.gateway.Stopped:
-		return newShutdownError()
-	}
-	return s.checkDeadline()
+	return cmp.Or(s.sleep(duration), s.checkDeadline())
 }
 
 // checkLockTimeout returns 55P03 if a wait for a lock that began at start has exceeded lock_timeout.
 func (s *session) checkLockTimeout(start time.Time) error {
-	if timeout := s.settings.LockTimeout; timeout > 0 && time.Since(start) >= timeout {
+	if timeout := s.settings.LockTimeout; timeout > 0 && s.gateway.measureSince(start) >= timeout {
 		return sqlerr.New(sqlerr.LockNotAvailable, "canceling statement due to lock timeout")
 	}
 	return nil
@@ -142,7 +133,7 @@ func (g *Gateway) queryInternal(token txn.Position, timeout time.Duration, calls
 func (s *session) runSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error) {
 	timeout := internalTimeout
 	if !s.deadline.IsZero() {
-		timeout = max(min(timeout, time.Until(s.deadline)), time.Millisecond)
+		timeout = max(min(timeout, s.getRemainingTime()), time.Millisecond)
 	}
 	if home != s.gateway.region {
 		s.releaseSlot()

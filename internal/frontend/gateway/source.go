@@ -9,10 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
-	"github.com/domicile-db/domicile/internal/storage"
-	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // A scan's pages grow, so that a small LIMIT reads little and a long scan sends few messages.
@@ -32,7 +29,7 @@ type source struct {
 	// newest is the newest version examined.
 	newest txn.Position
 	// values holds the personal values of the rows read by the current statement.
-	values personal.Index
+	values shard.PersonalIndex
 	// origins maps references to the keys that they were read from while recordOrigins was set. It is
 	// set while a statement writes, because a later read may get such a reference from the write buffer.
 	origins       map[txn.Reference]txn.Key
@@ -134,7 +131,7 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 type scanCursor struct {
 	owner       txn.NodeID
 	request     shard.ReadRequest
-	rows        []storage.KeyVersion
+	rows        []shard.KeyVersion
 	isExhausted bool
 	// prefetchedCount is the leading rows whose lookups have been prefetched.
 	prefetchedCount int
@@ -283,8 +280,8 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 			}
 			s.releaseSlot()
 			if blockedSince.IsZero() {
-				blockedSince = time.Now()
-			} else if time.Since(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {
+				blockedSince = g.Now()
+			} else if g.measureSince(blockedSince) >= unavailableAfter && g.isAnyHomeUnreachable() {
 				// The node that would publish the row's quarantine may be down.
 				err = g.newQuarantineError(home)
 			}
@@ -309,15 +306,15 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	g := s.gateway
 	if owner != g.Self {
-		if g.Reads.QueueRead(executor.ReadClock(), owner, request, s.readResults.put) {
+		if g.Reads.QueueRead(g.ReadClock(), owner, request, s.readResults.put) {
 			s.scheduleReadFlush()
 		}
 		return s.readResults.receive(s)
 	}
-	page, isFinal := g.Runner.TryReadOrPark(request, s.onReadWakeup)
+	page, isFinal := g.Executor.TryReadOrPark(request, s.onReadWakeup)
 	if !isFinal {
 		if _, err = s.readResults.receive(s); err == nil {
-			page, _ = g.Runner.TryRead(request)
+			page, _ = g.Executor.TryRead(request)
 		}
 	}
 	return page, err
@@ -337,7 +334,7 @@ func (s *session) scheduleReadFlush() {
 
 func (src *source) chargeMemory(byteCount int) error { return src.session.callMemory.Grow(byteCount) }
 
-func (src *source) retainValues(found *storage.KeyVersion, flags kv.Flags) error {
+func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
 	byteCount := 0
 	if flags&kv.WithPersonal != 0 {
 		byteCount += len(found.Personal)

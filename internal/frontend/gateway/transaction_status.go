@@ -7,10 +7,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
-	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -83,7 +81,7 @@ func (s *session) fetchAnswer(ticket *txnstatus.Ticket) (txnstatus.Answer, error
 // fetchRegionAnswer returns the most useful answer of region's zones. Any one zone's final answer is right.
 func (s *session) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.Home) (txnstatus.Answer, error) {
 	for range statusRoundCount {
-		if answer := s.gateway.runStatusRound(ticket, region); answer.State != 0 {
+		if answer := s.runStatusRound(ticket, region); answer.State != 0 {
 			return answer, nil
 		}
 		if err := s.checkDeadline(); err != nil {
@@ -94,23 +92,27 @@ func (s *session) fetchRegionAnswer(ticket *txnstatus.Ticket, region txn.Home) (
 }
 
 // runStatusRound returns the zero Answer if no zone replies.
-func (g *Gateway) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
+func (s *session) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (best txnstatus.Answer) {
 	answers := make(chan txnstatus.Answer, placement.ZonesPerRegion)
-	defer g.Reads.RequestStatus(ticket, region, func(answer txnstatus.Answer) {
+	defer s.gateway.Reads.RequestStatus(ticket, region, func(answer txnstatus.Answer) {
 		select {
 		case answers <- answer:
+			s.wake()
 		default:
 		}
 	})()
-	timeout := time.After(statusRoundTimeout)
-	for count := 0; count < placement.ZonesPerRegion && !best.IsFinal(); count++ {
+	deadline := s.gateway.Now().Add(statusRoundTimeout)
+	for count := 0; count < placement.ZonesPerRegion && !best.IsFinal(); {
 		select {
 		case answer := <-answers:
+			count++
 			if answer.State > best.State {
 				best = answer
 			}
-		case <-timeout:
-			return best
+		default:
+			if !s.parkUntil(deadline) {
+				return best
+			}
 		}
 	}
 	return best
@@ -119,10 +121,10 @@ func (g *Gateway) runStatusRound(ticket *txnstatus.Ticket, region txn.Home) (bes
 // advanceGlobalLog lets a later call find that a global record was lost. Only a later batch proves
 // that, and an idle global log has none, so it sequences an empty global transaction.
 func (s *session) advanceGlobalLog(ticket *txnstatus.Ticket) {
-	if !ticket.Homes.Contains(txn.Global) || executor.ReadClock() <= ticket.Expiry.Add(sequencer.GlobalExpirySlack) || !s.gateway.isGlobalLogReachable() {
+	if !ticket.IsExpiredGlobalRecord(s.gateway.ReadClock()) || !s.gateway.isGlobalLogReachable() {
 		return
 	}
-	writer := newSession(s.gateway, &Settings{})
+	writer := s.newNestedSession(0)
 	writer.deadline = s.deadline
 	if t, err := writer.newInternalTransaction(sql.InternalCall{Text: "SELECT"}); err == nil {
 		t.isGlobal = true

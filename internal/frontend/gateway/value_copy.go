@@ -6,7 +6,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -20,7 +19,7 @@ const maxGuessLag = 500 * time.Millisecond
 // beginCopy notes that the client's current call, which writes, has a stored personal value.
 func (s *session) beginCopy() {
 	if s.isClient && s.copyFloor.Load() == nil {
-		s.copyFloor.Store(&txn.Seal{Era: s.gateway.Runner.GetHomeEra(), Time: executor.ReadClock().Add(-maxGuessLag)})
+		s.copyFloor.Store(&txn.Seal{Era: s.gateway.Executor.GetHomeEra(), Time: s.gateway.ReadClock().Add(-maxGuessLag)})
 	}
 }
 
@@ -30,7 +29,7 @@ func (s *session) finishCopy(err error) {
 	if floor == nil {
 		return
 	}
-	end := txn.Seal{Era: max(s.token.Era, s.gateway.Runner.GetHomeEra()), Time: max(s.token.Time, executor.ReadClock())}
+	end := txn.Seal{Era: max(s.token.Era, s.gateway.Executor.GetHomeEra()), Time: max(s.token.Time, s.gateway.ReadClock())}
 	if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
 		end.Time = end.Time.Add(txn.MaxRecordLifetime)
 	}

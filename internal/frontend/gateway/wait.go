@@ -6,8 +6,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
-// A client's session runs as a task of an event loop. Its frequent waits are for a mailbox, and park the task. Any
-// other wait blocks a worker of the loop, which the loop then replaces.
+// A client's session runs as a task of an event loop. Its reads and writes wait only through this file, which parks
+// the task. Any other wait blocks a worker of the loop, which the loop then replaces, and would deadlock the simulation.
 
 // mailbox carries the result of one request at a time from a callback to a session.
 type mailbox[T any] struct {
@@ -47,12 +47,19 @@ func (s *session) park() bool {
 			return false
 		}
 	}
-	select {
-	case <-s.gateway.Stopped:
+	if s.gateway.hasStopped() {
 		return false
-	default:
-		s.task.Park()
+	}
+	s.task.Park()
+	return true
+}
+
+func (g *Gateway) hasStopped() bool {
+	select {
+	case <-g.Stopped:
 		return true
+	default:
+		return false
 	}
 }
 
@@ -73,7 +80,7 @@ func (s *session) awaitOutcome() bool {
 	deadline, isCanceled := s.deadline, false
 	for !s.outcomes.isFull() {
 		if !isCanceled && s.isCanceled.Load() {
-			isCanceled, deadline = true, time.Now().Add(cancelGrace)
+			isCanceled, deadline = true, s.gateway.Now().Add(cancelGrace)
 		}
 		if !s.parkUntil(deadline) {
 			return false
@@ -87,17 +94,32 @@ func (s *session) parkUntil(deadline time.Time) bool {
 	if deadline.IsZero() {
 		return s.park()
 	}
-	remaining := time.Until(deadline)
+	remaining := deadline.Sub(s.gateway.Now())
 	if remaining <= 0 {
 		return false
 	}
 	if s.timer == nil {
-		s.timer = time.AfterFunc(remaining, s.wake)
+		s.timer = s.gateway.AfterFunc(remaining, s.wake)
 	} else {
 		s.timer.Reset(remaining)
 	}
 	defer s.timer.Stop()
 	return s.park()
+}
+
+// sleep waits for duration, or until the call in progress is canceled or times out. It fails only if the node has stopped.
+func (s *session) sleep(duration time.Duration) error {
+	end := s.gateway.Now().Add(duration)
+	if !s.deadline.IsZero() && s.deadline.Before(end) {
+		end = s.deadline
+	}
+	for isWaiting := true; isWaiting && !s.isCanceled.Load(); {
+		isWaiting = s.parkUntil(end)
+	}
+	if s.gateway.hasStopped() {
+		return newShutdownError()
+	}
+	return nil
 }
 
 func newShutdownError() error {

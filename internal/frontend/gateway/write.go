@@ -10,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
-	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // cancelGrace is how long a canceled statement still waits for the outcome of a submitted record.
@@ -40,7 +39,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
-		request.Section, request.Record.PersonalSlots = personal.BuildSection(guess.recorder.IterateStoredValues)
+		request.SetPersonalValues(guess.recorder.IterateStoredValues)
 		request.Section = append(request.Section, t.restoredValues...)
 		homes := txn.NewHomeSet(txn.Global)
 		if t.isGlobal {
@@ -107,10 +106,10 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 		return shard.Outcome{}, err
 	}
 	request.Done = s.outcomes.put
-	g.Runner.Submit(request)
+	g.Executor.Submit(request)
 	if !s.awaitOutcome() {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
-		g.Runner.AbandonSubmission(request)
+		g.Executor.AbandonSubmission(request)
 	}
 	outcome := <-s.outcomes.results
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
@@ -132,7 +131,8 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 		// The client saw the statement succeed.
 		return nil, newConflictError()
 	}
-	values := personal.NewIndex([]personal.Values{outcome.Values})
+	var values shard.PersonalIndex
+	values.Add(outcome.Values)
 	resolve := func(reference txn.Reference) ([]byte, bool) {
 		if value, isFound := values.Find(reference); isFound {
 			return value, true

@@ -8,7 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
-	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/server/status"
 )
 
 // publishDigests exposes the digests, and the result of comparing them between regions.
@@ -31,7 +31,7 @@ func (h *host) countDifferingHomes() float64 {
 
 // serveDigests answers with the digest of each home, by name, over all virtual nodes of the process.
 func (n *node) serveDigests(w http.ResponseWriter, _ *http.Request) {
-	digests := map[string]shard.Digest{}
+	digests := map[string]status.Digest{}
 	for i, hosted := range n.host.listNodes() {
 		if !hosted.isAssembled.Load() {
 			http.Error(w, "a virtual node is starting", http.StatusServiceUnavailable)

@@ -26,12 +26,6 @@ var importableGroups = map[string][]string{
 	"test":     {"tools", "server", "frontend", "exec", "sql", "log", "storage", "net"},
 }
 
-// exemptImports lists packages that are imported only to name a type or constant in the API of an importable group.
-var exemptImports = map[string][]string{
-	"frontend/gateway": {"storage", "storage/personal", "log/sequencer"},
-	"tools/check":      {"exec/shard"},
-}
-
 func runGoList(t *testing.T, arguments ...string) string {
 	output, err := exec.CommandContext(t.Context(), "go", append([]string{"list"}, arguments...)...).Output()
 	require.NoError(t, err)
@@ -45,8 +39,7 @@ func listDependencies(t *testing.T, name string) []string {
 func isImportAllowed(importer, imported string) bool {
 	importerGroup, _, _ := strings.Cut(importer, "/")
 	importedGroup, _, _ := strings.Cut(imported, "/")
-	return importedGroup == importerGroup || importedGroup == "base" ||
-		slices.Contains(importableGroups[importerGroup], importedGroup) || slices.Contains(exemptImports[importer], imported)
+	return importedGroup == importerGroup || importedGroup == "base" || slices.Contains(importableGroups[importerGroup], importedGroup)
 }
 
 func TestGroupsImportOnlyLowerGroups(t *testing.T) {

@@ -13,7 +13,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/server/status"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
@@ -51,9 +51,9 @@ func ReadMetric(ctx context.Context, node devcluster.Node, name string) (float64
 }
 
 // waitForDigest returns node's digest of home once isSufficient accepts it.
-func waitForDigest(ctx context.Context, node devcluster.Node, home string, isSufficient func(*shard.Digest) bool) (*shard.Digest, error) {
+func waitForDigest(ctx context.Context, node devcluster.Node, home string, isSufficient func(*status.Digest) bool) (*status.Digest, error) {
 	for ; ; time.Sleep(pollInterval) {
-		var digests map[string]*shard.Digest
+		var digests map[string]*status.Digest
 		page, err := fetchPage(ctx, node, "/digests")
 		if err == nil {
 			err = json.Unmarshal(page, &digests)
@@ -71,7 +71,7 @@ func waitForDigest(ctx context.Context, node devcluster.Node, home string, isSuf
 // unless all zones have then made the same writes, and no node has missed a personal value.
 func CompareDigests(ctx context.Context, manifest *devcluster.Manifest) error {
 	first, now := manifest.Nodes[0], txn.Time(time.Now().UnixMicro())
-	reference, err := waitForDigest(ctx, first, first.Region, func(digest *shard.Digest) bool { return digest.FinalBelow.Time > now })
+	reference, err := waitForDigest(ctx, first, first.Region, func(digest *status.Digest) bool { return digest.FinalBelow.Time > now })
 	if err != nil {
 		return err
 	}
@@ -87,7 +87,7 @@ func CompareDigests(ctx context.Context, manifest *devcluster.Manifest) error {
 		}
 		for _, home := range append(manifest.ListRegions(), txn.WorldName) {
 			var sum uint64
-			if _, err := waitForDigest(ctx, node, home, func(digest *shard.Digest) (isFinal bool) {
+			if _, err := waitForDigest(ctx, node, home, func(digest *status.Digest) (isFinal bool) {
 				sum, isFinal = digest.SumBelow(reference.FinalBelow)
 				return isFinal
 			}); err != nil {
