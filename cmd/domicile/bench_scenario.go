@@ -16,7 +16,7 @@ const referenceWorkload = "rides"
 
 func (b *benchFlags) bindScenarioFlags(flags *pflag.FlagSet) {
 	flags.StringVar(&b.scenario.Name, "workload", referenceWorkload, referenceWorkload+", "+strings.Join(workload.ListScenarios(), ", "))
-	flags.Int64Var(&b.scenario.Size, "size", 0, "wallets or warehouses in each region (default 50000 or 4)")
+	flags.Int64Var(&b.scenario.Size, "size", 0, "wallets, warehouses, lots or depots in each region (default 50000, 4, 5000 or 20)")
 	flags.Float64Var(&b.scenario.ZipfExponent, "zipf", 0, "with --workload transfers: the exponent of the wallets' skew; 0 is uniform")
 }
 

@@ -31,19 +31,14 @@ func newOrderEntryScenario(isInteractive bool) *scenario {
 		loadGlobalRows: loadItems, loadUnit: loadWarehouse,
 		counters: []*trackedCounter{enteredOrders, warehousePaid, customerPaid, stockSold}, equalities: orderEntryEqualities,
 		fillTraffic: func(r *scenarioRun) {
-			for home, share := range r.target.computeShares() {
-				r.addWriteRate(home, r.options.Rate*share, orderStatement, paymentStatement, deliveryStatement)
-				r.traffic.rates[home][classLocalRead] = r.options.Rate * share * readsPerOrderEntryWrite
-			}
-			r.traffic.statements[classLocalRead] = []*statement{orderStatusStatement, stockLevelStatement}
-			r.traffic.isLocalBehindCrossBorder = isInteractive || r.getCrossBorderFraction() > 0
-			r.traffic.sources = []operationSource{{r.options.Rate * (1 + readsPerOrderEntryWrite), func() *operation {
+			r.fillMixedTraffic(readsPerOrderEntryWrite, func() *operation {
 				op, runLogic := r.generateOrderEntryOperation()
 				if isInteractive {
 					op.runBlock = runLogic
 				}
 				return op
-			}}}
+			}, []*statement{orderStatement, paymentStatement, deliveryStatement}, orderStatusStatement, stockLevelStatement)
+			r.traffic.isLocalBehindCrossBorder = r.traffic.isLocalBehindCrossBorder || isInteractive
 		}}
 }
 

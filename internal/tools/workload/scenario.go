@@ -36,6 +36,8 @@ type scenario struct {
 }
 
 var scenarios = map[string]*scenario{
+	"auction":          newAuctionScenario(),
+	"fulfillment":      newFulfillmentScenario(),
 	"hot-account":      newWalletScenario(fillHotAccountTraffic),
 	"transfers":        newWalletScenario(fillTransferTraffic),
 	"tpcc":             newOrderEntryScenario(false),
@@ -48,7 +50,7 @@ func ListScenarios() []string { return slices.Sorted(maps.Keys(scenarios)) }
 // ScenarioOptions selects a workload other than the reference one.
 type ScenarioOptions struct {
 	Name string
-	// Size is the number of wallets or warehouses in each region. 0 selects the scenario's default.
+	// Size is the number of wallets, warehouses, lots or depots in each region. 0 selects the scenario's default.
 	Size int64
 	// ZipfExponent is the skew of the wallets in the scenario transfers. 0 is uniform.
 	ZipfExponent float64
@@ -197,6 +199,17 @@ func (r *scenarioRun) getCrossBorderFraction() float64 {
 func (r *scenarioRun) addWriteRate(home int, rate float64, statements ...*statement) {
 	r.traffic.rates[home][classLocal], r.traffic.rates[home][classCrossBorder] = rate, rate*r.getCrossBorderFraction()
 	r.traffic.statements[classLocal], r.traffic.statements[classCrossBorder] = statements, statements
+}
+
+// fillMixedTraffic makes generate the source of all operations, with readsPerWrite local reads for each write.
+func (r *scenarioRun) fillMixedTraffic(readsPerWrite float64, generate func() *operation, writes []*statement, reads ...*statement) {
+	for home, share := range r.target.computeShares() {
+		r.addWriteRate(home, r.options.Rate*share, writes...)
+		r.traffic.rates[home][classLocalRead] = r.options.Rate * share * readsPerWrite
+	}
+	r.traffic.statements[classLocalRead] = reads
+	r.traffic.isLocalBehindCrossBorder = r.getCrossBorderFraction() > 0
+	r.traffic.sources = []operationSource{{r.options.Rate * (1 + readsPerWrite), generate}}
 }
 
 // counterChange is the effect of an operation on one counter.

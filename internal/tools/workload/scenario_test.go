@@ -16,6 +16,7 @@ func TestScenarioInvariants(t *testing.T) {
 	server := pgtest.Start(t)
 	wallets := workload.ScenarioOptions{Name: "transfers", Size: 1000, ZipfExponent: 1.1}
 	orders := workload.ScenarioOptions{Name: "tpcc", Size: 1}
+	auction, fulfillment := workload.ScenarioOptions{Name: "auction", Size: 100}, workload.ScenarioOptions{Name: "fulfillment", Size: 1}
 	runScenario := func(t *testing.T, target workload.Target, scenario workload.ScenarioOptions, onStart func()) workload.Report {
 		options := newRunOptions()
 		options.Rate, options.Duration, options.OnStart = 100, 500*time.Millisecond, onStart
@@ -25,7 +26,7 @@ func TestScenarioInvariants(t *testing.T) {
 		return report
 	}
 	loadedURL := server.CreateEmptyDatabase()
-	for _, scenario := range []workload.ScenarioOptions{wallets, {Name: "hot-account", Size: 1000}, orders, {Name: "tpcc-interactive", Size: 1}} {
+	for _, scenario := range []workload.ScenarioOptions{wallets, {Name: "hot-account", Size: 1000}, orders, {Name: "tpcc-interactive", Size: 1}, auction, fulfillment} {
 		require.Empty(t, runScenario(t, newTarget(loadedURL, "eu", "jp"), scenario, nil).ListViolated(), scenario.Name)
 	}
 
@@ -41,6 +42,14 @@ func TestScenarioInvariants(t *testing.T) {
 		"lost_order":    {orders, "DELETE FROM new_orders WHERE order_id = 99", "undelivered_orders"},
 		"balance":       {orders, "UPDATE customers SET balance = balance + 1 WHERE id = 1", "customer_balances"},
 		"line_count":    {orders, "UPDATE orders SET line_count = line_count + 1, customer_id = 0 WHERE id = 1", "order_line_count"},
+		"lost_bid":      {auction, "UPDATE lots SET bid_count = bid_count + 1 WHERE bid_count = 0", "bid_numbers acknowledged_writes"},
+		"lost_refund":   {auction, "UPDATE bidders SET balance = balance - 1, held = held + 1 WHERE id = 1", "held_funds"},
+		"extra_charge":  {auction, "UPDATE bidders SET balance = balance - 1, spent = spent + 1 WHERE id = 1", "spent_funds"},
+		"number_gap": {fulfillment, "UPDATE depot_orders SET number = number + 1000; UPDATE depots SET order_count = order_count + 1000; " +
+			"UPDATE units SET order_number = order_number + 1000 WHERE order_number > 0", "order_numbers acknowledged_writes"},
+		"orphan_unit": {fulfillment, "UPDATE units SET order_number = 999999 WHERE product_id = 50 AND serial_number = 50", "allocated_units"},
+		"lost_unit":   {fulfillment, "DELETE FROM units WHERE product_id = 50 AND serial_number = 50", "shipped_units"},
+		"buyer_total": {fulfillment, "UPDATE buyers SET unit_count = unit_count + 1 WHERE id = 1", "buyer_totals acknowledged_writes"},
 		"wrong_answer": {workload.ScenarioOptions{Name: "hot-account", Size: 1000},
 			"DO $d$ BEGIN EXECUTE replace(pg_get_functiondef('debit_wallet'::regproc), 'RETURN p_cents', 'RETURN -1'); END $d$", "plausible_answers"},
 	} {
