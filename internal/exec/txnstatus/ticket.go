@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
@@ -162,4 +163,9 @@ func DecodeReply(m message.Message) (requestID uint64, answer Answer, err error)
 // IsExpiredGlobalRecord reports whether t is of a global record that no batch sealed at now or later can hold.
 func (t *Ticket) IsExpiredGlobalRecord(now txn.Time) bool {
 	return t.Homes.Contains(txn.Global) && now > t.Expiry.Add(sequencer.GlobalExpirySlack)
+}
+
+// NewError returns the error 40003 that hands t to a client.
+func (t *Ticket) NewError(text string) error {
+	return sqlerr.New(sqlerr.StatementCompletionUnknown, "%s", text).WithDetail("%s", t)
 }

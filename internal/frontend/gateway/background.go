@@ -24,8 +24,8 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.collectExpiredRows(ctx) })
 	workers.Go(func() { g.reportPurges(ctx) })
-	workers.Go(func() { g.runSchemaWork(ctx) })
-	workers.Go(func() { g.settleAbandonedStages(ctx) })
+	workers.Go(func() { g.schemaChanges.RunPendingWork(ctx) })
+	workers.Go(func() { g.schemaChanges.SettleAbandonedStages(ctx) })
 	workers.Go(func() { g.runDeferredCalls(ctx) })
 	workers.Wait()
 }

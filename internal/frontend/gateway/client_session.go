@@ -16,7 +16,7 @@ func (c clientSession) Describe(statement *Statement) error {
 		if c.deadline = deadline; c.interactive != nil && c.interactive.source != nil {
 			err = c.reopenAfterStage(c.interactive)
 		} else {
-			err = c.awaitStageEnd()
+			err = c.gateway.schemaChanges.AwaitStageEnd(schemaSession(c))
 		}
 		if err != nil {
 			break

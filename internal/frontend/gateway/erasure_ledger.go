@@ -50,8 +50,8 @@ func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error
 	}
 	s.gateway.Logger.Warn("cannot record an erasure in the backups, so it is not acknowledged", "error", err)
 	header := txn.Header{ID: outcome.ID, Position: outcome.Position, Homes: txn.NewHomeSet(span.Start.GetHome())}
-	return newUnknownOutcomeError(txnstatus.Ticket{Header: header, IsCommitted: true, MayErase: true},
-		"the transaction committed, but its erasure is not recorded in every backup yet")
+	ticket := txnstatus.Ticket{Header: header, IsCommitted: true, MayErase: true}
+	return ticket.NewError("the transaction committed, but its erasure is not recorded in every backup yet")
 }
 
 // confirmCommit returns the status of a transaction that has committed at position. 'committed' acknowledges its

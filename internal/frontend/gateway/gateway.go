@@ -18,6 +18,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
+	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/cache"
@@ -64,6 +65,7 @@ type Gateway struct {
 	isBusy          atomic.Bool
 	attemptCounters attemptCounters
 	sequences       *sequence.Allocator
+	schemaChanges   *schemachange.Coordinator
 	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
 	counterHints      *cache.Cache[*counterHint]
 	hasCounterHints   atomic.Bool
@@ -78,6 +80,7 @@ type Gateway struct {
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
+	g.schemaChanges = g.newSchemaCoordinator()
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.counterHints = cache.New[*counterHint](counterHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)

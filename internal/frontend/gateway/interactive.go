@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -25,7 +26,7 @@ type interactiveTransaction struct {
 	// writesGlobalRows excludes DDL.
 	writesGlobalRows bool
 	// schema is nil until the first DDL.
-	schema *schemaTransaction
+	schema *schemachange.Change
 	// writeRefusal is why an earlier call could run only outside the log, if one could.
 	writeRefusal error
 	// pipeline holds the calls of the request in progress.
@@ -54,7 +55,8 @@ func (s *session) Commit() error {
 		return nil
 	}
 	if t.schema != nil && t.isGlobal {
-		_, err := s.commitDefinitions(t)
+		s.deadline = time.Time{}
+		_, err := t.schema.Commit()
 		return err
 	}
 	// The dry run builds its own store.

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -16,15 +15,6 @@ import (
 
 // errNeedsStaging ends the dry run of a global transaction that touches homed rows or leaves work on them.
 var errNeedsStaging = errors.New("the transaction needs a staged schema change")
-
-// schemaTransaction is what an interactive transaction knows once it has run DDL.
-type schemaTransaction struct {
-	// usedTables holds the tables whose rows its statements may have read or written.
-	usedTables map[txn.RelationID]bool
-	// examined is the last statement that was added to usedTables. COPY repeats one for each row.
-	examined            *sql.Prepared
-	hasNotedHomedWrites bool
-}
 
 // leavesPendingWork reports whether the call at index, which has just run, is the last and leaves pending work.
 func (t *transaction) leavesPendingWork(index int) bool {
@@ -50,7 +40,7 @@ func (s *session) retryForSchemaChange(calls []Call, results []*sql.Result, err 
 		case errors.Is(err, errNeedsStaging):
 			results, err = s.executeStaged(calls)
 		case catalog.IsLockedError(err) || sql.IsCatalogConflict(err):
-			if err = s.awaitStageEnd(); err != nil {
+			if err = s.gateway.schemaChanges.AwaitStageEnd(schemaSession{s}); err != nil {
 				return nil, err
 			}
 			results, err = s.Execute(calls)
@@ -73,7 +63,8 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 		return results, err
 	}
 	bound := slices.Clone(t.bound)
-	sequenced, err := s.commitDefinitions(t)
+	s.deadline = time.Time{}
+	sequenced, err := t.schema.Commit()
 	if sequenced == nil {
 		if err != nil {
 			results = nil
@@ -89,31 +80,6 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	return results, err
 }
 
-// awaitStageEnd waits until the schema change that blocked a statement has ended.
-func (s *session) awaitStageEnd() error {
-	g := s.gateway
-	for start := time.Now(); ; {
-		if err := s.pause(pollInterval); err != nil {
-			return err
-		}
-		era, err := s.loadEra(max(g.getNewestEra(), s.token.Era))
-		if err != nil {
-			return err
-		}
-		stage := era.catalog.Stage
-		if stage == nil {
-			s.observe(txn.Position{Era: era.number})
-			return nil
-		}
-		if time.Since(start) >= unavailableAfter && (!g.isGlobalLogReachable() || stage.HasHomedRecord && g.checkReachable(stage.Home) != nil) {
-			return sqlerr.New(sqlerr.LockNotAvailable, "the statement awaits a schema change of region %q whose outcome a cut has hidden", g.Topology.GetHomeName(stage.Home))
-		}
-		if err := s.checkLockTimeout(start); err != nil {
-			return err
-		}
-	}
-}
-
 // canReopen reports whether t could move to a later snapshot unnoticed, because it has read nothing.
 func (t *interactiveTransaction) canReopen() bool {
 	return !t.writes && !t.sql.HasSavepoint() && t.recorder.GetAccesses().CollectHomes() == 0 && t.source.newest == txn.Position{}
@@ -121,7 +87,7 @@ func (t *interactiveTransaction) canReopen() bool {
 
 // reopenAfterStage gives t a snapshot after the schema change that blocks it, or returns 40001.
 func (s *session) reopenAfterStage(t *interactiveTransaction) error {
-	if err := s.awaitStageEnd(); err != nil {
+	if err := s.gateway.schemaChanges.AwaitStageEnd(schemaSession{s}); err != nil {
 		return err
 	}
 	if !t.canReopen() {
@@ -144,7 +110,7 @@ func (s *session) runClientCall(t *interactiveTransaction, call Call) (*sql.Resu
 		var result *sql.Result
 		var err error
 		if t.schema != nil || call.Statement.Parsed.Kind == parser.DDL {
-			result, err = s.runSchemaCall(t, call)
+			result, err = schemaTransaction{schemaSession{s}, t}.runCall(call)
 		} else {
 			result, err = s.runRecoverableCall(t, call)
 		}
@@ -169,95 +135,4 @@ func (s *session) runRecoverableCall(t *interactiveTransaction, call Call) (*sql
 		t.writeRefusal = writeRefusal
 	}
 	return result, err
-}
-
-// runSchemaCall runs a call of a transaction with DDL. The pending work of a table that its other
-// statements use cannot wait for the commit, so it is done in the transaction.
-func (s *session) runSchemaCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
-	c, isDefinition := t.getCatalog(t.source.era), call.Statement.Parsed.Kind == parser.DDL
-	if err := c.CheckUnstaged(); err != nil {
-		return nil, err
-	}
-	if t.schema == nil {
-		t.schema = &schemaTransaction{usedTables: map[txn.RelationID]bool{}}
-		for _, earlier := range t.bound {
-			t.schema.addUsedTables(c, earlier.Prepared.ListTables()...)
-		}
-	}
-	if isDefinition {
-		return s.runDefinition(t, call)
-	}
-	if t.schema.examined != call.Statement.Prepared || t.schema.examined == nil {
-		prepared, err := s.prepare(c, call.Statement)
-		if err != nil {
-			return nil, err
-		}
-		t.schema.examined = prepared
-		t.schema.addUsedTables(c, prepared.ListTables()...)
-		if len(prepared.ListTables()) == 0 {
-			t.schema.examined = nil // ROLLBACK TO may restore pending work
-		} else if err := s.completeUsedTables(t); err != nil {
-			return nil, err
-		}
-	}
-	return s.runRecoverableCall(t, call)
-}
-
-func (s *session) runDefinition(t *interactiveTransaction, call Call) (*sql.Result, error) {
-	s.deadline, t.schema.examined = time.Time{}, nil
-	if !t.schema.hasNotedHomedWrites && t.recorder.GetAccesses().CollectHomes() != 0 {
-		if err := s.runInternalCall(t, sql.NewHomedWriteNote()); err != nil {
-			return nil, err
-		}
-		t.schema.hasNotedHomedWrites = true
-	}
-	result, err := s.runRecoverableCall(t, call)
-	if err != nil {
-		return nil, err
-	}
-	return result, s.completeUsedTables(t)
-}
-
-// addUsedTables adds tables, and those that a delete from them may reach.
-func (st *schemaTransaction) addUsedTables(c *catalog.Catalog, tables ...*catalog.Table) {
-	reached := slices.Clone(tables)
-	for i := 0; i < len(reached); i++ {
-		st.usedTables[reached[i].ID] = true
-		for _, child := range c.ListChildren(reached[i].ID) {
-			if !slices.Contains(reached, child) {
-				reached = append(reached, child)
-			}
-		}
-	}
-}
-
-// completeUsedTables does the pending work that involves a used table.
-func (s *session) completeUsedTables(t *interactiveTransaction) error {
-	used := t.schema.usedTables
-	listInvolved := func(table *catalog.Table) []txn.RelationID {
-		return append(table.ListValidatingParents(), table.ID, cmp.Or(table.CopiedFrom, table.ID))
-	}
-	for {
-		pending := t.getCatalog(t.source.era).ListPendingTables()
-		index := slices.IndexFunc(pending, func(table *catalog.Table) bool {
-			return slices.ContainsFunc(listInvolved(table), func(id txn.RelationID) bool { return used[id] })
-		})
-		if index < 0 {
-			return nil
-		}
-		for _, id := range listInvolved(pending[index]) {
-			used[id] = true
-		}
-		if err := s.runInternalCall(t, sql.NewTableCompletion(pending[index].ID)); err != nil {
-			return err
-		}
-	}
-}
-
-func (s *session) runInternalCall(t *interactiveTransaction, internal sql.InternalCall) error {
-	call, err := parseInternalCall(internal)
-	if err == nil {
-		_, err = s.runRecoverableCall(t, call)
-	}
-	return err
 }

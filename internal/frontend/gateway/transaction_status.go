@@ -18,13 +18,10 @@ const (
 	statusRoundCount   = 2
 )
 
-func newUnknownOutcomeError(ticket txnstatus.Ticket, message string) error {
-	return sqlerr.New(sqlerr.StatementCompletionUnknown, "%s", message).WithDetail("%s", &ticket)
-}
-
 // newLostResultsError is the 40003 of a transaction that has committed.
 func newLostResultsError(outcome shard.Outcome, message string) error {
-	return newUnknownOutcomeError(txnstatus.Ticket{Header: txn.Header{ID: outcome.ID, Position: outcome.Position}, IsCommitted: true}, message)
+	ticket := txnstatus.Ticket{Header: txn.Header{ID: outcome.ID, Position: outcome.Position}, IsCommitted: true}
+	return ticket.NewError(message)
 }
 
 // fetchTransactionStatus implements domicile.transaction_status. After 'committed', the session's

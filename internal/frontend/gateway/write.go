@@ -116,7 +116,7 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 	if outcome.Status == executor.StatusUnknown {
 		ticket := executor.NewTicket(&request.Record, g.region)
 		ticket.MayErase = request.IsHomeSequenced
-		return outcome, newUnknownOutcomeError(ticket, "the outcome of the transaction is not known yet")
+		return outcome, ticket.NewError("the outcome of the transaction is not known yet")
 	}
 	return outcome, nil
 }

@@ -1,0 +1,148 @@
+package gateway
+
+import (
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/frontend/schemachange"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+func (g *Gateway) newSchemaCoordinator() *schemachange.Coordinator {
+	return &schemachange.Coordinator{
+		Gateway: schemaGateway{g}, Topology: g.Topology, Self: g.Self, Region: g.region,
+		StepTimeout: internalTimeout, UnavailableAfter: unavailableAfter,
+	}
+}
+
+// schemaGateway implements schemachange.Gateway.
+type schemaGateway struct{ *Gateway }
+
+func (g schemaGateway) IsCaughtUp() bool { return g.Executor.IsCaughtUp() }
+
+func (g schemaGateway) CheckReachable(home txn.Home) error { return g.checkReachable(home) }
+
+func (g schemaGateway) NewUnavailableError(home txn.Home) error { return g.newUnavailableError(home) }
+
+func (g schemaGateway) GetNewestEra() txn.Era { return g.getNewestEra() }
+
+func (g schemaGateway) LoadHomeCatalog() (txn.Era, *catalog.Catalog, error) {
+	number := g.Executor.GetHomeEra()
+	if cached := g.newestEra.Load(); cached != nil && cached.number == number {
+		return number, cached.catalog, nil
+	}
+	_, c, err := g.LoadEra(number)
+	return number, c, err
+}
+
+func (g schemaGateway) ReadExpiryClock() txn.Time {
+	earlier, _ := g.readTimeBounds()
+	return earlier
+}
+
+func (g schemaGateway) GuessRow(key txn.Key) (row.Row, error) { return g.guessRow(key) }
+
+func (g schemaGateway) QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
+	return g.queryInternal(token, timeout, calls...)
+}
+
+// schemaSession implements schemachange.Session.
+type schemaSession struct{ *session }
+
+func (s schemaSession) ObservePosition(position txn.Position) { s.observe(position) }
+
+func (s schemaSession) CheckDeadline() error { return s.checkDeadline() }
+
+func (s schemaSession) CheckLockTimeout(start time.Time) error { return s.checkLockTimeout(start) }
+
+func (s schemaSession) PausePolling() error { return s.pause(pollInterval) }
+
+func (s schemaSession) AwaitHomes(homes txn.HomeSet) error { return s.awaitHomes(homes) }
+
+func (s schemaSession) LoadNewestCatalog() (txn.Era, *catalog.Catalog, error) {
+	era, err := s.loadEra(max(s.gateway.getNewestEra(), s.token.Era))
+	if err != nil {
+		return 0, nil, err
+	}
+	return era.number, era.catalog, nil
+}
+
+func (s schemaSession) WriteInternal(call sql.InternalCall) error {
+	t, err := s.newInternalTransaction(call)
+	if err == nil {
+		_, err = s.write(t)
+	}
+	return err
+}
+
+// schemaTransaction implements schemachange.Transaction.
+type schemaTransaction struct {
+	schemaSession
+	open *interactiveTransaction
+}
+
+func (t schemaTransaction) GetBaseCatalog() *catalog.Catalog { return t.open.source.era.catalog }
+
+func (t schemaTransaction) GetCatalog() *catalog.Catalog { return t.open.getCatalog(t.open.source.era) }
+
+func (t schemaTransaction) GetRecorder() *workspace.Recorder { return t.open.recorder }
+
+func (t schemaTransaction) ListCalls() []*sql.Call { return t.open.bound }
+
+func (t schemaTransaction) HasIdempotencyKey() bool { return t.open.idempotencyKey != "" }
+
+func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
+	call, err := parseInternalCall(internal)
+	if err == nil {
+		_, err = t.runRecoverableCall(t.open, call)
+	}
+	return err
+}
+
+func (t schemaTransaction) WriteGlobalRecord() ([]*sql.Result, error) {
+	return t.writeOnce(&t.open.transaction)
+}
+
+func (t schemaTransaction) WriteHomedRecord(leading []sql.InternalCall, trailing sql.InternalCall) ([]*sql.Result, error) {
+	added, err := t.newInternalTransaction(append(slices.Clip(leading), trailing)...)
+	if err != nil {
+		return nil, err
+	}
+	record, leadingCount := &t.open.transaction, len(leading)
+	record.calls = slices.Concat(added.calls[:leadingCount], record.calls, added.calls[leadingCount:])
+	record.bound = slices.Concat(added.bound[:leadingCount], record.bound, added.bound[leadingCount:])
+	record.isGlobal, record.isStaged = false, true
+	results, err := t.writeOnce(record)
+	return append([]*sql.Result{}, results[min(leadingCount, len(results)):]...), err
+}
+
+// runCall runs a client's call that is DDL or follows it.
+func (t schemaTransaction) runCall(call Call) (*sql.Result, error) {
+	if err := t.GetCatalog().CheckUnstaged(); err != nil {
+		return nil, err
+	}
+	if t.open.schema == nil {
+		t.open.schema = t.gateway.schemaChanges.BeginChange(t)
+	}
+	run := func() (*sql.Result, error) { return t.runRecoverableCall(t.open, call) }
+	if call.Statement.Parsed.Kind == parser.DDL {
+		t.deadline = time.Time{}
+		return t.open.schema.RunDefinition(run)
+	}
+	if !t.open.schema.HasExamined(call.Statement.Prepared) {
+		prepared, err := t.prepare(t.GetCatalog(), call.Statement)
+		if err == nil {
+			err = t.open.schema.ExamineStatement(prepared)
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return run()
+}

@@ -1,0 +1,123 @@
+package schemachange
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// Transaction is a Session with a transaction that runs on a snapshot.
+type Transaction interface {
+	Session
+	// GetBaseCatalog returns the catalog of the snapshot. GetCatalog adds the transaction's DDL to it.
+	GetBaseCatalog() *catalog.Catalog
+	GetCatalog() *catalog.Catalog
+	GetRecorder() *workspace.Recorder
+	// ListCalls returns the calls that have run.
+	ListCalls() []*sql.Call
+	HasIdempotencyKey() bool
+	// RunInternalCall runs call as the next of the transaction.
+	RunInternalCall(call sql.InternalCall) error
+	// WriteGlobalRecord sequences the calls in the global log.
+	WriteGlobalRecord() ([]*sql.Result, error)
+	// WriteHomedRecord sequences the calls in their homes, between leading and trailing. Its results are never
+	// nil, and omit those of leading.
+	WriteHomedRecord(leading []sql.InternalCall, trailing sql.InternalCall) ([]*sql.Result, error)
+}
+
+// Change is the schema change of one Transaction, from its first DDL to its commit.
+type Change struct {
+	coordinator *Coordinator
+	transaction Transaction
+	// usedTables holds the tables whose rows its statements may have read or written.
+	usedTables map[txn.RelationID]bool
+	// examined is the last statement that was added to usedTables. COPY repeats one for each row.
+	examined            *sql.Prepared
+	hasNotedHomedWrites bool
+}
+
+// BeginChange precedes the first DDL of t.
+func (c *Coordinator) BeginChange(t Transaction) *Change {
+	change := &Change{coordinator: c, transaction: t, usedTables: map[txn.RelationID]bool{}}
+	for _, earlier := range t.ListCalls() {
+		change.addUsedTables(earlier.Prepared.ListTables())
+	}
+	return change
+}
+
+// RunDefinition returns the result of run, which runs a DDL statement in the transaction.
+func (c *Change) RunDefinition(run func() (*sql.Result, error)) (*sql.Result, error) {
+	c.examined = nil
+	if !c.hasNotedHomedWrites && c.collectHomes() != 0 {
+		if err := c.transaction.RunInternalCall(sql.NewHomedWriteNote()); err != nil {
+			return nil, err
+		}
+		c.hasNotedHomedWrites = true
+	}
+	result, err := run()
+	if err != nil {
+		return nil, err
+	}
+	return result, c.completeUsedTables()
+}
+
+// HasExamined reports whether prepared, which may be nil, can run without ExamineStatement.
+func (c *Change) HasExamined(prepared *sql.Prepared) bool {
+	return prepared != nil && prepared == c.examined
+}
+
+// ExamineStatement precedes a statement other than DDL. The pending work of a table that it uses cannot wait
+// for the commit, so it is done in the transaction.
+func (c *Change) ExamineStatement(prepared *sql.Prepared) error {
+	if len(prepared.ListTables()) == 0 {
+		c.examined = nil // ROLLBACK TO may restore pending work
+		return nil
+	}
+	c.examined = prepared
+	c.addUsedTables(prepared.ListTables())
+	return c.completeUsedTables()
+}
+
+func (c *Change) collectHomes() txn.HomeSet {
+	return c.transaction.GetRecorder().GetAccesses().CollectHomes()
+}
+
+// addUsedTables adds tables, and those that a delete from them may reach.
+func (c *Change) addUsedTables(tables []*catalog.Table) {
+	reached := slices.Clone(tables)
+	for i := 0; i < len(reached); i++ {
+		c.usedTables[reached[i].ID] = true
+		for _, child := range c.transaction.GetCatalog().ListChildren(reached[i].ID) {
+			if !slices.Contains(reached, child) {
+				reached = append(reached, child)
+			}
+		}
+	}
+}
+
+// completeUsedTables does the pending work that involves a used table.
+func (c *Change) completeUsedTables() error {
+	used := c.usedTables
+	listInvolved := func(table *catalog.Table) []txn.RelationID {
+		return append(table.ListValidatingParents(), table.ID, cmp.Or(table.CopiedFrom, table.ID))
+	}
+	for {
+		pending := c.transaction.GetCatalog().ListPendingTables()
+		index := slices.IndexFunc(pending, func(table *catalog.Table) bool {
+			return slices.ContainsFunc(listInvolved(table), func(id txn.RelationID) bool { return used[id] })
+		})
+		if index < 0 {
+			return nil
+		}
+		for _, id := range listInvolved(pending[index]) {
+			used[id] = true
+		}
+		if err := c.transaction.RunInternalCall(sql.NewTableCompletion(pending[index].ID)); err != nil {
+			return err
+		}
+	}
+}

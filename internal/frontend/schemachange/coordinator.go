@@ -1,0 +1,64 @@
+// Package schemachange runs the DDL that needs homed rows. The gateway of such a change stages it in the global log, has each
+// home do its pending work, and publishes it. Every node helps with that work, and settles the changes of lost gateways.
+package schemachange
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// Gateway is what a Coordinator needs from its node. Its methods are goroutine-safe.
+type Gateway interface {
+	IsCaughtUp() bool
+	// IsHomeCurrent reports whether records can be sent to home, which may be txn.Global.
+	IsHomeCurrent(home txn.Home) bool
+	// CheckReachable returns NewUnavailableError if waiting for home is pointless.
+	CheckReachable(home txn.Home) error
+	NewUnavailableError(home txn.Home) error
+	GetNewestEra() txn.Era
+	// LoadHomeCatalog returns the era of the region's home and its catalog.
+	LoadHomeCatalog() (txn.Era, *catalog.Catalog, error)
+	ReadClock() txn.Time
+	// ReadExpiryClock returns a time that one wrong clock cannot move ahead.
+	ReadExpiryClock() txn.Time
+	// GuessRow returns the newest version of a row that the zone has executed.
+	GuessRow(key txn.Key) (row.Row, error)
+	// QueryInternal sequences calls after token. It returns the one value of each query among them, and the new token.
+	QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error)
+}
+
+// Session is the client's session whose call commits or awaits a change.
+type Session interface {
+	GetToken() txn.Position
+	// ObservePosition raises the token to position.
+	ObservePosition(position txn.Position)
+	CheckDeadline() error
+	// CheckLockTimeout fails if a wait that began at start has exceeded lock_timeout.
+	CheckLockTimeout(start time.Time) error
+	// PausePolling waits for one poll interval, and fails if the call is canceled or times out.
+	PausePolling() error
+	// AwaitHomes returns once a record can be sent to all of homes.
+	AwaitHomes(homes txn.HomeSet) error
+	// LoadNewestCatalog returns the newest era that the node or the session knows, and its catalog.
+	LoadNewestCatalog() (txn.Era, *catalog.Catalog, error)
+	// WriteInternal sequences call in the session.
+	WriteInternal(call sql.InternalCall) error
+}
+
+// Coordinator is one node's part in schema changes. It has no mutable state.
+type Coordinator struct {
+	Gateway  Gateway
+	Topology *placement.Topology
+	Self     txn.NodeID
+	Region   txn.Home
+	// StepTimeout bounds each transaction of the Coordinator's own.
+	StepTimeout time.Duration
+	// UnavailableAfter is how long a statement waits for a change whose outcome a cut has hidden.
+	UnavailableAfter time.Duration
+}

@@ -1,0 +1,132 @@
+package schemachange
+
+import (
+	"bytes"
+	"context"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+const (
+	workPollInterval = 50 * time.Millisecond
+	// takeoverDelay is how long a node waits, for each node before it in its region, for a pass
+	// over rows to advance before it runs the steps itself.
+	takeoverDelay = 2 * time.Second
+	// maxTakeoverRank bounds that wait in a large region.
+	maxTakeoverRank = 8
+)
+
+// worker does the region's passes over rows for the schema changes of all gateways.
+type worker struct {
+	*Coordinator
+	delay time.Duration
+	// observed holds the last Progress of each pass that this node is watching, by its key.
+	observed map[string]observation
+}
+
+type observation struct {
+	stored row.Row
+	since  time.Time
+	isDone bool
+}
+
+// forEachEra calls visit with the start and the catalog of the region's era, periodically until ctx ends.
+func (c *Coordinator) forEachEra(ctx context.Context, interval time.Duration, visit func(token txn.Position, current *catalog.Catalog)) {
+	for clock.WaitForTick(ctx, interval) {
+		if !c.Gateway.IsCaughtUp() {
+			continue
+		}
+		if era, current, err := c.Gateway.LoadHomeCatalog(); err == nil {
+			visit(txn.Position{Era: era}, current)
+		}
+	}
+}
+
+// RunPendingWork does the region's pending work on staged changes, and deletes the values of dropped
+// personal columns.
+func (c *Coordinator) RunPendingWork(ctx context.Context) {
+	rank := min(slices.Index(c.Topology.ListRegionNodes(c.Region), c.Self), maxTakeoverRank)
+	w := &worker{Coordinator: c, delay: time.Duration(rank) * takeoverDelay}
+	var version catalog.Version
+	var tables []*catalog.Table
+	c.forEachEra(ctx, workPollInterval, func(token txn.Position, current *catalog.Catalog) {
+		if w.observed == nil || current.Version != version {
+			version, w.observed = current.Version, map[string]observation{}
+			tables = slices.DeleteFunc(slices.Clone(current.ListTables()), func(t *catalog.Table) bool { return t.DroppedPersonalCount == 0 || !t.MayHaveRowsIn(c.Region) })
+		}
+		if stage := current.Stage; stage != nil && stage.Home != c.Region && c.listWorkingHomes(stage).Contains(c.Region) {
+			err := w.advancePass(ctx, token, sql.BuildStageProgressKey(c.Region), stage.ID, sql.NewStageStep(stage.ID, c.Region))
+			if err != nil && !isStepRepeatable(err) && !sqlerr.HasCode(err, sqlerr.AdminShutdown) && c.Gateway.IsHomeCurrent(c.Region) {
+				_, _, _ = c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewStageFailure(stage.ID, c.Region, sqlerr.Convert(err))) // or the step fails again
+			}
+		}
+		for _, t := range tables {
+			// The next poll continues after an error.
+			_ = w.advancePass(ctx, token, sql.BuildClearingProgressKey(c.Region, t.ID), int64(t.DroppedPersonalCount), sql.NewClearingStep(t.ID))
+		}
+	})
+}
+
+// advancePass repeats step until the pass id, whose progress is at key, has ended, unless it is the turn
+// of another node.
+func (w *worker) advancePass(ctx context.Context, token txn.Position, key txn.Key, id int64, step sql.InternalCall) error {
+	last := w.observed[string(key)]
+	if last.isDone {
+		return nil
+	}
+	stored, err := w.Gateway.GuessRow(key)
+	if err != nil {
+		return nil
+	}
+	if last.since.IsZero() || !bytes.Equal(stored, last.stored) {
+		last = observation{stored: stored, since: time.Now(), isDone: sql.DecodeProgress(stored, id).State != sql.StageRunning}
+		w.observed[string(key)] = last
+	}
+	// The loop returns now and then, so that a long pass does not hold up another.
+	for start := time.Now(); !last.isDone && time.Since(last.since) >= w.delay && time.Since(start) < takeoverDelay/2 && ctx.Err() == nil; {
+		values, _, err := w.Gateway.QueryInternal(token, w.StepTimeout, step)
+		if err != nil {
+			return err
+		}
+		last.stored = values[0].GetBytes()
+		last.isDone = sql.DecodeProgress(last.stored, id).State != sql.StageRunning
+		w.observed[string(key)] = last
+	}
+	return nil
+}
+
+// SettleAbandonedStages publishes or discards a staged change whose gateway does not.
+func (c *Coordinator) SettleAbandonedStages(ctx context.Context) {
+	var seenID int64
+	c.forEachEra(ctx, stageRenewalInterval+rand.N(stageRenewalInterval), func(token txn.Position, current *catalog.Catalog) {
+		stage := current.Stage
+		if stage == nil {
+			return
+		}
+		if stage.ID != seenID {
+			seenID = stage.ID
+			return
+		}
+		state := sql.StageRunning
+		if stage.Home == c.Region {
+			now := c.Gateway.ReadExpiryClock()
+			if values, _, err := c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewStageRenewal(stage.ID, now, 0)); err == nil {
+				state = sql.StageState(values[0].GetInt())
+			}
+		} else if !stage.HasHomedRecord && c.Gateway.CheckReachable(stage.Home) != nil {
+			// Only the global log decides such a change, so a cut-off gateway need not block other DDL.
+			state = sql.StageFailed
+		}
+		if state != sql.StageRunning {
+			_, _, _ = c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewStageFinish(stage.ID, state)) // the next poll tries again
+		}
+	})
+}
