@@ -229,13 +229,23 @@ func (l *Log) FindSealTime(sequence uint64) txn.Time {
 
 // MeasureGap returns the span of the batches that a sequencer's log has dropped, outside its excerpts,
 // although some region lacks them.
-func (l *Log) MeasureGap() time.Duration {
-	if !l.keepsExcerpts || len(l.excerpts) == 0 {
-		return 0
+func (l *Log) MeasureGap() (total time.Duration) {
+	for _, duration := range l.listGapDurations() {
+		total += duration
 	}
-	selector := newExcerptSelector(l.excerpts[0].previousTime)
-	for _, b := range l.excerpts {
-		selector.selectBatch(b.previousTime, b.sealTime)
+	return total
+}
+
+// listGapDurations returns the span of each run of dropped batches that follows an excerpt.
+func (l *Log) listGapDurations() (durations []time.Duration) {
+	for i, b := range l.excerpts {
+		endTime := l.truncatedTime
+		if i+1 < len(l.excerpts) {
+			endTime = l.excerpts[i+1].previousTime
+		}
+		if endTime > b.sealTime {
+			durations = append(durations, endTime.Sub(b.sealTime))
+		}
 	}
-	return max(l.truncatedTime.Sub(selector[0].end), 0)
+	return durations
 }

@@ -37,7 +37,17 @@ func TestExcerptExcludesPausesFromItsDuration(t *testing.T) {
 			}
 			require.Equal(t, test.expectedDuration, l.excerpts[len(l.excerpts)-1].sealTime.Sub(startTime))
 			require.Len(t, l.excerpts, expectedCount)
-			require.Equal(t, time.Minute-test.expectedDuration+sealInterval, l.MeasureGap())
+			require.Equal(t, time.Minute-test.expectedDuration, l.MeasureGap())
 		})
 	}
+}
+
+// The region that is further behind can replay the other region's excerpt too.
+func TestOverlappingExcerptsAreNotAGap(t *testing.T) {
+	l := &Log{keepsExcerpts: true}
+	for range 2 * ExcerptDuration / time.Second {
+		l.excerpts = append(l.excerpts, excerptBatch{previousTime: l.truncatedTime, sealTime: l.truncatedTime.Add(time.Second)})
+		l.truncatedTime = l.truncatedTime.Add(time.Second)
+	}
+	require.Zero(t, l.MeasureGap())
 }

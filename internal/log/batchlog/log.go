@@ -266,7 +266,12 @@ func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
 		return err
 	}
 	if l.group.Truncate(last.index, encodeSnapshot(NewTail(&batch, encoded), excerpts)) {
+		gapCount := len(l.listGapDurations())
 		l.positions, l.truncatedSequence, l.truncatedTime, l.excerpts = l.positions[count:], last.lastSequence, last.sealTime, excerpts
+		if len(l.listGapDurations()) > gapCount {
+			// MeasureGap now reports that a region will copy rows, which must remain true after a restart.
+			l.group.PersistTruncation()
+		}
 		l.gaps = slices.DeleteFunc(l.gaps, func(g gap) bool { return g.resumeSequence <= last.lastSequence })
 	}
 	return nil

@@ -65,6 +65,9 @@ type testCluster struct {
 	// faultPercent is the probability of loss, of duplication and of extra delay for each message.
 	faultPercent int
 	trace        *xxhash.Digest
+	// storage and retention apply from a node's next start.
+	storage   raftlog.Options
+	retention Retention
 }
 
 func newTestCluster(t *testing.T, seed uint64, partitionCount int) *testCluster {
@@ -72,6 +75,7 @@ func newTestCluster(t *testing.T, seed uint64, partitionCount int) *testCluster 
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), topology: topology, streams: topology.ListStreams(),
 		history: newHistory(), now: startTime, trace: xxhash.New(),
+		storage: raftlog.Options{SegmentBytes: 16 << 10, SegmentAge: time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10, MarkPath: "mark"},
 	}
 	for i := range topology.GetNodeCount() {
 		node := &testNode{id: txn.NodeID(i + 1), fs: vfs.NewCrashableMem(), memory: vfs.NewMem()}
@@ -124,11 +128,10 @@ func (c *testCluster) getRegion(node txn.NodeID) txn.Home { return c.topology.Ge
 
 func (c *testCluster) startNode(node *testNode) {
 	send := func(m message.Message) { c.send(node, m) }
+	storage := c.storage
+	storage.MarkFS = node.memory
 	server, err := New(c.getClock(node), Config{
-		Self: node.id, Topology: c.topology, FS: node.fs, Directory: "data", Send: send,
-		Storage: raftlog.Options{
-			SegmentBytes: 16 << 10, SegmentAge: time.Second, PreallocationBytes: 1 << 10, CacheBytes: 8 << 10, MarkFS: node.memory, MarkPath: "mark",
-		},
+		Self: node.id, Topology: c.topology, FS: node.fs, Directory: "data", Send: send, Storage: storage, Retention: c.retention,
 		Rand:       rand.New(rand.NewPCG(c.random.Uint64(), 0)),
 		GetEraLead: func() time.Duration { return 260 * time.Millisecond },
 	})

@@ -445,6 +445,9 @@ func (g *Group) Truncate(index uint64, data []byte) bool {
 	return true
 }
 
+// PersistTruncation makes the next Job start a segment, after which no restart reverts a call of Truncate.
+func (g *Group) PersistTruncation() { g.store.needsJob, g.store.needsCheckpoint = true, true }
+
 // GroupStatus describes a replica as of its last Tick.
 type GroupStatus struct {
 	// Leader is 0 if the replica has not heard from a leader recently.
