@@ -17,7 +17,7 @@ const logWarningInterval = time.Minute
 type gate struct {
 	config   *Config
 	isClosed atomic.Bool
-	// lastActiveAt is the txn.Time of the newest checkpoint that the node has had.
+	// lastActiveAt is the txn.Time of the node's newest checkpoint, or of its frontier when it last served. It is 0 for a new node.
 	lastActiveAt atomic.Int64
 	// staleSegment is the newest personal log file from before the absence.
 	staleSegment uint32
@@ -31,8 +31,18 @@ func (g *gate) isLongAgo(now, then txn.Time) bool {
 
 // start uses the logs to date the files of a node whose checkpoint is missing or corrupt.
 func (g *gate) start(now txn.Time, state LocalState) {
-	g.lastActiveAt.Store(int64(cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time)))
+	g.recordActivity(cmp.Or(state.Checkpoint.Through.Time, state.LogsStartSeal.Time))
+	if state.HasCorruptLogs {
+		// Unless a checkpoint dates them, they may be of any age.
+		g.recordActivity(1)
+	}
 	g.closeIfAbsent(now, state)
+}
+
+func (g *gate) recordActivity(activeAt txn.Time) {
+	for previous := g.lastActiveAt.Load(); previous < int64(activeAt); previous = g.lastActiveAt.Load() {
+		g.lastActiveAt.CompareAndSwap(previous, int64(activeAt))
+	}
 }
 
 func (g *gate) wasAbsent(now txn.Time) bool {
@@ -51,7 +61,8 @@ func (g *gate) update(now txn.Time, state LocalState) {
 	checkpointTime := state.Checkpoint.Through.Time
 	// A process that was paused may have a new checkpoint already, so the previous one decides.
 	g.closeIfAbsent(now, state)
-	if g.lastActiveAt.Store(max(g.lastActiveAt.Load(), int64(checkpointTime))); !g.isClosed.Load() {
+	g.recordActivity(min(now, checkpointTime))
+	if !g.isClosed.Load() {
 		return
 	}
 	frontier := g.config.ReadFrontier()
@@ -79,6 +90,13 @@ func (g *gate) update(now txn.Time, state LocalState) {
 // know of any, and may serve what needs no other node.
 func (t *Tracker) MustPurgeFirst(readClock func() txn.Time) bool {
 	// A process that was paused can catch up before its next Tick closes the gate.
-	now := readClock()
-	return (t.gate.wasAbsent(now) || t.gate.isClosed.Load()) && !t.gate.isLongAgo(now, t.config.ReadFrontier().Time)
+	now, g := readClock(), &t.gate
+	if g.wasAbsent(now) || g.isClosed.Load() {
+		return !g.isLongAgo(now, t.config.ReadFrontier().Time)
+	}
+	// Otherwise a node that returns just in time would become ready, and then refuse clients before its first checkpoint.
+	if now.HasElapsed(txn.Time(g.lastActiveAt.Load()), t.config.Deadline.GetMaxCheckpointInterval()) {
+		g.recordActivity(min(now, t.config.ReadFrontier().Time))
+	}
+	return false
 }

@@ -23,6 +23,8 @@ const (
 
 // LocalState describes the files of one node.
 type LocalState struct {
+	// HasCorruptLogs is set while the personal files of a corrupt log have not been deleted.
+	HasCorruptLogs bool
 	// Checkpoint is the Point of the durable checkpoint. It is zero if there is none.
 	Checkpoint Point
 	// LogsPurgedThrough is the seal through which no log file holds a personal section.

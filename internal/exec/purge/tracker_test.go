@@ -157,6 +157,28 @@ func TestNodeThatWasAwayPurgesBeforeItServes(t *testing.T) {
 	}
 }
 
+func TestCorruptLogsOfUnknownAgeArePurgedBeforeServing(t *testing.T) {
+	n := newTestNode(t, LocalState{HasCorruptLogs: true, IsCaughtUp: true})
+	for range 5 {
+		n.frontier.Time, n.state.Checkpoint.Through.Time = n.now, n.now
+		n.runRound()
+		require.True(t, n.mustPurgeFirst())
+	}
+	n.state.HasCorruptLogs, n.state.OldestSegment = false, 1
+	n.runRound()
+	require.False(t, n.mustPurgeFirst())
+}
+
+func TestNodeThatReturnsInTimeKeepsServingUntilItsFirstCheckpoint(t *testing.T) {
+	stoppedAt := startTime.Add(time.Second - DefaultDeadline.GetMaxAbsence())
+	n := newTestNode(t, LocalState{Checkpoint: Point{Through: txn.Seal{Time: stoppedAt}}, IsCaughtUp: true})
+	for n.now.Sub(startTime) < time.Minute {
+		n.frontier.Time = n.now
+		require.False(t, n.mustPurgeFirst())
+		n.runRound()
+	}
+}
+
 func TestPausedNodeRefusesClientsBeforeItsNextTick(t *testing.T) {
 	n := newTestNode(t, LocalState{Checkpoint: Point{Through: txn.Seal{Time: startTime}}, IsCaughtUp: true})
 	n.runRound()

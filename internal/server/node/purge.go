@@ -53,6 +53,7 @@ func (n *node) readPurgeState() purge.LocalState {
 	logs := n.logs.GetPurgeStatus()
 	state := purge.LocalState{
 		LogsPurgedThrough: logs.PurgedThrough, LogsStartSeal: logs.StartSeal, OldestSegment: logs.Oldest, NewestSegment: logs.Newest,
+		HasCorruptLogs: logs.Oldest == 0,
 	}
 	n.executor.View(func(x *executor.Executor) { state.Checkpoint, state.IsCaughtUp = x.GetPurgePoint(), x.IsCaughtUp() })
 	return state
