@@ -11,6 +11,9 @@ const (
 	widenTailAfter       = 2
 	crossPartitionsAfter = 4
 	widenPrefixAfter     = 6
+	// reservedRetryCount delays the last two for a transaction that can reserve its rows instead. A span over many
+	// partitions makes every zone read all its rows.
+	reservedRetryCount = 8
 )
 
 // footprintState is what the attempts of one transaction have declared.
@@ -25,10 +28,10 @@ type footprintState struct {
 // more: the next values of a counter, or else the keys of further runs, and in the end whole ranges.
 func (s *session) declareFootprint(t *transaction, f *footprintState, latest *workspace.Accesses) txn.Footprint {
 	g := s.gateway
-	moved := latest
+	moved, wideningCount := latest, f.staleCount-reservedRetryCount
 	if sql.IsPassStep(t.getHintKey()) {
 		// A step may wait behind any row of its table, and a written span would pass that wait on to new rows.
-		moved = latest.CopyAsReads()
+		moved, wideningCount = latest.CopyAsReads(), f.staleCount
 	}
 	var upcoming *workspace.Accesses
 	if f.stale != nil && !g.learnCounter(t, f.stale, latest) && f.staleCount <= len(lookaheadRunCounts) {
@@ -39,11 +42,11 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, latest *wo
 		f.declared.Unite(upcoming)
 	} else if f.staleCount >= widenTailAfter {
 		level := workspace.WidenTail
-		if f.staleCount >= widenPrefixAfter {
+		if wideningCount >= widenPrefixAfter {
 			level = workspace.WidenPrefix
 		}
 		isLocal := f.declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(g.region)
-		f.declared.Widen(moved, level, isLocal && f.staleCount >= crossPartitionsAfter)
+		f.declared.Widen(moved, level, isLocal && wideningCount >= crossPartitionsAfter)
 	}
 	f.declared.Unite(latest)
 	g.applyCounterHint(t, &f.declared, moved, f.staleCount > 0)

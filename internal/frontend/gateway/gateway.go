@@ -11,6 +11,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/domicile-db/domicile/internal/base/memory"
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -18,6 +19,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/admission"
+	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -32,6 +34,7 @@ type Config struct {
 	Engine   *sql.Engine
 	Executor *executor.Handle
 	Reads    *readclient.Client
+	Send     message.Sender
 	// Memory is the budget of the sessions of clients. If it is nil, they have no limit.
 	Memory *memory.Pool
 	// Purge must be set before the Gateway is used.
@@ -70,6 +73,7 @@ type Gateway struct {
 	counterHints      *cache.Cache[*counterHint]
 	hasCounterHints   atomic.Bool
 	retryGates        retryGates
+	Reservations      reservation.Table
 	CommitCounts      CommitCounts
 	verifiesWriteSets bool
 
@@ -82,6 +86,8 @@ func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
 	g.schemaChanges = g.newSchemaCoordinator()
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
+	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,
+		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
 	g.counterHints = cache.New[*counterHint](counterHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"errors"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -19,6 +20,7 @@ type guess struct {
 	erases, returnsPersonal bool
 	// ambiguousKey is the key of a bounded add that would wait for a quarantined one, or nil.
 	ambiguousKey txn.Key
+	duration     time.Duration
 }
 
 // reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal
@@ -59,7 +61,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	if err != nil {
 		return guess{}, err
 	}
-	src := &source{session: s, era: era, guesses: rows}
+	src, startedAt := &source{session: s, era: era, guesses: rows}, g.Now()
 	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
 	s.restartExecution(&result.recorder.Resolver)
 	var store kv.Store = result.recorder
@@ -114,6 +116,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	if detector != nil {
 		result.ambiguousKey = detector.ambiguousKey
 	}
+	result.duration = g.measureSince(startedAt)
 	return result, nil
 }
 

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -19,8 +20,8 @@ const cancelGrace = time.Second
 // because the next starts only once the previous is known to have changed nothing.
 func (s *session) write(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
-	lateCount, leaveGate := 0, func() {}
-	defer func() { leaveGate() }()
+	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
+	defer s.finishRetries(&retries)
 	for {
 		if err := s.checkDeadline(); err != nil {
 			return nil, err
@@ -59,6 +60,11 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else if err != nil {
 			return nil, err
 		}
+		if err := s.awaitReservations(retries.priority, &request.Record.Footprint); errors.Is(err, errRestart) {
+			continue
+		} else if err != nil {
+			return nil, err
+		}
 		if err := s.attachSpeculation(request, &guess, homes); err != nil {
 			return nil, err
 		}
@@ -74,9 +80,8 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			lateCount++
 		case shard.StatusStaleGuess:
 			footprint.stale = guess.recorder.GetAccesses()
-			if footprint.staleCount++; footprint.staleCount == gateRetriesAfter && !t.isGlobal {
-				leaveGate = s.enterRetryGate(t, &request.Record.Footprint)
-			}
+			footprint.staleCount++
+			s.prepareRetry(t, &retries, &guess, &request.Record.Footprint)
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})
 		case shard.StatusTooLarge:
@@ -85,8 +90,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 				return nil, newInputLimitError(request.Record.InputLimit)
 			}
 			// The rows that the retries have added may be the cause, so the next attempt starts without them.
-			leaveGate()
-			footprint, leaveGate = footprintState{}, func() {}
+			footprint = footprintState{}
 		default:
 			s.observe(outcome.Position)
 			if guess.erases && outcome.Status == shard.StatusCommitted {

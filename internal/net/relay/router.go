@@ -62,7 +62,7 @@ func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sende
 func canDetour(kind message.Kind) bool {
 	switch kind {
 	case message.Submit, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
-		message.FrontiersRequest, message.FrontiersReply:
+		message.FrontiersRequest, message.FrontiersReply, message.Reservation:
 		return true
 	default:
 		return false

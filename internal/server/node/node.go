@@ -199,6 +199,8 @@ func (n *node) deliver(m message.Message) {
 	case !n.isAssembled.Load():
 	case relay.IsRouterKind(m.Kind):
 		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
+	case m.Kind == message.Reservation:
+		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))
 	case m.Kind == message.PurgeReport:
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
@@ -261,7 +263,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.executor = executor.NewRunner(x)
 	n.gateway = gateway.New(gateway.Config{
 		Self: n.self, Topology: n.topology, Engine: engine, Executor: n.executor.Handle, Runtime: gateway.SystemRuntime{}, Reads: n.reads, Memory: n.host.memory.newSessionPool(),
-		Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
+		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
 	n.logs, err = logserver.NewRunner(logserver.Config{

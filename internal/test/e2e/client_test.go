@@ -20,11 +20,11 @@ const progressTimeout = 2 * time.Minute
 
 // client is one connection, whose methods fail the test on an unexpected result.
 type client struct {
-	t *testing.T
+	t testing.TB
 	*pgx.Conn
 }
 
-func connect(t *testing.T, cluster *devtest.Cluster, selector string) client {
+func connect(t testing.TB, cluster *devtest.Cluster, selector string) client {
 	t.Helper()
 	connection, err := pgx.Connect(t.Context(), cluster.GetNode(selector).SQLURL+"&statement_timeout=120000")
 	require.NoError(t, err)
@@ -94,7 +94,7 @@ func (c client) continueSession(other client) {
 	c.query("SET domicile.session_token = '" + other.query("SHOW domicile.session_token") + "'")
 }
 
-func waitUntil(t *testing.T, description string, isDone func() bool) {
+func waitUntil(t testing.TB, description string, isDone func() bool) {
 	t.Helper()
 	for deadline := time.Now().Add(progressTimeout); !isDone(); time.Sleep(50 * time.Millisecond) {
 		require.True(t, time.Now().Before(deadline), "timeout waiting until %s", description)

@@ -1,0 +1,83 @@
+package gateway
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/reservation"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+const (
+	// A transaction reserves its rows once reserveAfter of its guesses were stale, or they had reserveAfterRowCount rows in all.
+	reserveAfter, reserveAfterRowCount = 5, 4096
+	// attemptsPerScope is 2 because the writes that were submitted before a reservation can still make one guess stale.
+	attemptsPerScope = 2
+	// A reservation must last until the outcome of the next attempt: minReservationDuration, plus reservationDurationFactor
+	// times the duration of a reconnaissance.
+	minReservationDuration, reservationDurationFactor = time.Second, 4
+)
+
+// retryState is what the stale guesses of one transaction have cost, and what it holds to avoid more.
+type retryState struct {
+	priority                  reservation.Priority
+	staleCount, staleRowCount int
+	// holder is nil while reservationCount is 0.
+	holder           *reservation.Holder
+	reservationCount int
+	// leaveGate is nil unless the transaction has entered a retry gate.
+	leaveGate func()
+}
+
+// prepareRetry follows an attempt that left footprint, and whose reconnaissance gave stale.
+func (s *session) prepareRetry(t *transaction, r *retryState, stale *guess, footprint *txn.Footprint) {
+	r.staleCount++
+	r.staleRowCount += stale.recorder.GetAccesses().CountKeys() + stale.rows.readSize.SpanRowCount
+	switch {
+	case t.isGlobal:
+	case (r.staleCount >= reserveAfter || r.staleRowCount >= reserveAfterRowCount) && !sql.IsPassStep(t.getHintKey()):
+		scope := reservation.Scope(min(r.reservationCount/attemptsPerScope, int(reservation.ScopeRelations)))
+		r.reservationCount++
+		if r.holder == nil {
+			r.holder = &reservation.Holder{Table: &s.gateway.Reservations, Priority: r.priority}
+		}
+		duration := time.Duration(scope+1) * (minReservationDuration + reservationDurationFactor*stale.duration)
+		r.holder.Reserve(reservation.BuildSpans(footprint, scope), duration)
+	case r.staleCount == gateRetriesAfter:
+		r.leaveGate = s.enterRetryGate(t, footprint)
+	}
+}
+
+func (s *session) finishRetries(r *retryState) {
+	if r.leaveGate != nil {
+		r.leaveGate()
+	}
+	if r.holder != nil {
+		r.holder.Release()
+	}
+}
+
+// awaitReservations waits while an older transaction has reserved a row that footprint may write. It then returns
+// errRestart, since the guess is outdated.
+func (s *session) awaitReservations(priority reservation.Priority, footprint *txn.Footprint) (err error) {
+	table := &s.gateway.Reservations
+	for !table.IsEmpty() {
+		expiresAt, isFound := table.FindConflict(priority, footprint, s.wake)
+		if !isFound {
+			break
+		}
+		s.releaseSlot()
+		if !s.deadline.IsZero() && s.deadline.Before(expiresAt) {
+			expiresAt = s.deadline
+		}
+		if err := s.checkDeadline(); err != nil {
+			return err
+		}
+		s.parkUntil(expiresAt)
+		if s.gateway.hasStopped() {
+			return newShutdownError()
+		}
+		err = errRestart
+	}
+	return err
+}
