@@ -212,6 +212,7 @@ func (r *runner) createPools() {
 	}
 	if r.traffic.isLocalBehindCrossBorder {
 		latencies[classLocal] = max(latencies[classLocal], classCrossBorder.getLatencyLimit(longestRoundTrip))
+		latencies[classLocalRead] = max(latencies[classLocalRead], longestRoundTrip)
 	}
 	rates := r.traffic.rates
 	sizes := make([][classCount]int, len(rates))
