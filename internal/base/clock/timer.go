@@ -41,8 +41,7 @@ func (t runtimeTimer) Wait() bool {
 func SleepUnlessDone(ctx context.Context, duration time.Duration) bool {
 	select {
 	case <-time.After(duration):
-		return true
 	case <-ctx.Done():
-		return false
 	}
+	return ctx.Err() == nil
 }

@@ -9,6 +9,8 @@ import (
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
 )
 
 const (
@@ -37,7 +39,7 @@ func (a *Acceptor) Run(ctx context.Context) {
 	for {
 		connection, err := a.Listener.Accept()
 		if err != nil {
-			if errors.Is(err, net.ErrClosed) || !waitForDelay(ctx, acceptRetryDelay) {
+			if errors.Is(err, net.ErrClosed) || !clock.SleepUnlessDone(ctx, acceptRetryDelay) {
 				return
 			}
 			a.Logger.Warn("failed to accept a peer connection", "error", err)
@@ -72,16 +74,6 @@ func (a *Acceptor) serveConnection(connection net.Conn) {
 		a.refusals.report(a.Logger, connection, err)
 	case connection.SetReadDeadline(time.Time{}) == nil:
 		a.Serve(connection, preamble)
-	}
-}
-
-// waitForDelay returns false if ctx ends before delay has passed.
-func waitForDelay(ctx context.Context, delay time.Duration) bool {
-	select {
-	case <-time.After(delay):
-		return true
-	case <-ctx.Done():
-		return false
 	}
 }
 

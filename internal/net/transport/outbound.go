@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
@@ -95,7 +96,7 @@ func (p *peer) runWriter() {
 				backoff = minBackoff
 			}
 		}
-		if !waitForDelay(t.lifetime, backoff) {
+		if !clock.SleepUnlessDone(t.lifetime, backoff) {
 			return
 		}
 		backoff = min(2*backoff, maxBackoff)

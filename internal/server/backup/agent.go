@@ -18,6 +18,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -221,20 +222,11 @@ func (a *Agent) awaitEra(era txn.Era) error {
 	return nil
 }
 
-// sleep returns after duration, or with the cause of the end of ctx.
-func sleep(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-	return context.Cause(ctx)
-}
-
 // awaitCheckpoint returns once the store of watcher has every write to homes at or below seal.
 func (a *Agent) awaitCheckpoint(ctx context.Context, watcher *storage.Watcher, homes txn.HomeSet, seal txn.Seal) error {
 	for isFinished := false; !isFinished; {
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
+		if !clock.SleepUnlessDone(ctx, pollInterval) {
+			return context.Cause(ctx)
 		}
 		a.Runner.View(func(x *executor.Executor) { isFinished = x.CheckFinishedThrough(homes, seal) })
 	}
@@ -247,8 +239,8 @@ func (a *Agent) awaitCheckpoint(ctx context.Context, watcher *storage.Watcher, h
 		if !watcher.IsCurrent(a.Store) {
 			return errors.New("this node has replaced its checkpoint with a snapshot")
 		}
-		if err := sleep(ctx, pollInterval); err != nil {
-			return err
+		if !clock.SleepUnlessDone(ctx, pollInterval) {
+			return context.Cause(ctx)
 		}
 	}
 	return nil

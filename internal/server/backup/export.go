@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -316,8 +317,8 @@ func (e *export) addRow(ctx context.Context, added archive.Row) error {
 	rowCount, maxRate := e.job.rowCount.Add(1), e.job.request.MaxRowsPerSecond
 	if maxRate > 0 {
 		if lead := time.Duration(float64(rowCount)/float64(maxRate)*float64(time.Second)) - time.Since(e.startedAt); lead > pollInterval {
-			if err := sleep(ctx, lead); err != nil {
-				return err
+			if !clock.SleepUnlessDone(ctx, lead) {
+				return context.Cause(ctx)
 			}
 		}
 	}

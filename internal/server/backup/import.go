@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -138,8 +139,8 @@ func (m *importer) write(ctx context.Context, call sql.InternalCall, values pers
 		if !slices.Contains(transientCodes, sqlerr.Convert(err).Code) || time.Since(startedAt) > retryTimeout {
 			return err
 		}
-		if err := sleep(ctx, retryDelay); err != nil {
-			return err
+		if !clock.SleepUnlessDone(ctx, retryDelay) {
+			return context.Cause(ctx)
 		}
 	}
 }

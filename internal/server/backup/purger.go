@@ -9,6 +9,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
@@ -80,7 +81,7 @@ func (a *Agent) ListPendingBackups(startedAt txn.Time) (names []string) {
 
 func (p *purger) run(ctx context.Context) {
 	p.backups = map[registration]*backupState{}
-	for pause := time.Duration(0); sleep(ctx, pause) == nil; {
+	for pause := time.Duration(0); clock.SleepUnlessDone(ctx, pause); {
 		p.runPass(ctx)
 		if pause = time.Duration(p.agent.Deadline) / passesPerDeadline; len(p.backups) == 0 {
 			pause = min(pause, purge.TickInterval)

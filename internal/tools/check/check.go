@@ -13,6 +13,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/tools/check/client"
 	"github.com/domicile-db/domicile/internal/tools/check/fault"
 	"github.com/domicile-db/domicile/internal/tools/check/history"
@@ -118,7 +119,7 @@ func (r *run) runClients(ctx context.Context, injectFaults func(context.Context)
 	err = injectFaults(ctx)
 	isRecovered := err == nil && r.checkRecovery(ctx)
 	if isRecovered {
-		sleepUnlessDone(ctx, healedLoadDuration)
+		clock.SleepUnlessDone(ctx, healedLoadDuration)
 	} else {
 		cancelClients()
 	}
@@ -156,13 +157,6 @@ func callWithTimeout(ctx context.Context, call func(context.Context) error) erro
 	return call(ctx)
 }
 
-func sleepUnlessDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-time.After(duration):
-	case <-ctx.Done():
-	}
-}
-
 func (r *run) logEvent(text string) {
 	fmt.Fprintf(r.Log, "%7.3fs  %s\n", r.workload.ReadClock().Seconds(), text)
 }
@@ -170,13 +164,13 @@ func (r *run) logEvent(text string) {
 // runSchedule applies each fault in turn. It ends early once the cluster has failed to make progress.
 func (r *run) runSchedule(ctx context.Context) error {
 	if len(r.Faults) == 0 {
-		sleepUnlessDone(ctx, r.Duration)
+		clock.SleepUnlessDone(ctx, r.Duration)
 	}
 	for _, f := range fault.BuildSchedule(r.Seed, r.Faults, r.manifest.Nodes, r.Duration, r.MaxFaultDuration) {
 		if f.MustSettle && !r.checkRecovery(ctx) {
 			break
 		}
-		sleepUnlessDone(ctx, f.Gap)
+		clock.SleepUnlessDone(ctx, f.Gap)
 		if err := errors.Join(ctx.Err(), r.restartCrashedNodes(ctx, nil)); err != nil {
 			return err
 		}
@@ -193,7 +187,7 @@ func (r *run) runSchedule(ctx context.Context) error {
 		if err := f.Inject(ctx, r.cluster); err != nil {
 			return fmt.Errorf("%s: %w", f.Description, err)
 		}
-		sleepUnlessDone(ctx, f.Duration)
+		clock.SleepUnlessDone(ctx, f.Duration)
 		isAvailable := r.checkAvailability(ctx, f)
 		if err := errors.Join(r.restartCrashedNodes(ctx, f.Impaired), f.Repair(ctx, r.cluster)); err != nil {
 			return fmt.Errorf("repair after %s: %w", f.Description, err)

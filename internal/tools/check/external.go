@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/tools/check/fault"
 	"github.com/domicile-db/domicile/internal/tools/check/verify"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -29,7 +30,7 @@ func RunExternal(ctx context.Context, directory string, options Options) (verify
 		r.logEvent("the clients are running")
 		r.permitErrors(codeStopping, manifest.ListRegions())
 		r.permitErrors(codeCatchingUp, manifest.ListRegions())
-		sleepUnlessDone(ctx, r.Duration)
+		clock.SleepUnlessDone(ctx, r.Duration)
 		return nil
 	})
 	if err != nil {

@@ -8,6 +8,7 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/workload"
 )
@@ -203,8 +204,8 @@ func (s *scenario) showCut(ctx context.Context) error {
 	if err := s.cluster.Cut(ctx, "br", ""); err != nil {
 		return err
 	}
-	if err := sleepUnlessDone(ctx, cutDetectionDelay); err != nil {
-		return err
+	if !clock.SleepUnlessDone(ctx, cutDetectionDelay) {
+		return context.Cause(ctx)
 	}
 	s.printLine("Both sides keep committing their own rows:")
 	for _, at := range []*session{s.eu, s.br} {
@@ -241,8 +242,8 @@ func (s *scenario) showHeal(ctx context.Context) error {
 		if findServerError(err, codeHomeUnreachable) == nil {
 			return err
 		}
-		if err := sleepUnlessDone(ctx, healRetryInterval); err != nil {
-			return err
+		if !clock.SleepUnlessDone(ctx, healRetryInterval) {
+			return context.Cause(ctx)
 		}
 	}
 	s.printLine("eu has replayed br's log. This account began at 100000, and received 500 during the cut and 500 after it:")
@@ -275,13 +276,4 @@ func (s *scenario) showRow(ctx context.Context, at *session, class, sql string, 
 	s.recordLatency(class, outcome.latency)
 	s.printStatement(at, sql, cmp.Or(strings.Join(outcome.values, " | "), "done"), outcome.latency)
 	return nil
-}
-
-func sleepUnlessDone(ctx context.Context, duration time.Duration) error {
-	select {
-	case <-ctx.Done():
-		return ctx.Err()
-	case <-time.After(duration):
-		return nil
-	}
 }

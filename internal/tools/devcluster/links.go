@@ -9,6 +9,7 @@ import (
 	"syscall"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/tools/linkproxy"
 )
@@ -112,6 +113,6 @@ func (c *Cluster) callProxy(ctx context.Context, call func(linkproxy.Client) err
 		if !errors.Is(err, syscall.ECONNREFUSED) || time.Now().After(deadline) {
 			return err
 		}
-		sleepUnlessDone(ctx, processPollInterval)
+		clock.SleepUnlessDone(ctx, processPollInterval)
 	}
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/config"
 	"github.com/domicile-db/domicile/internal/tools/linkproxy"
@@ -78,7 +79,7 @@ func listenForNode(node config.Node) (linkproxy.Node, error) {
 
 // proxyAddedNodes gives proxy the nodes that are added after those of known, until ctx ends.
 func (c *Cluster) proxyAddedNodes(ctx context.Context, proxy *linkproxy.Proxy, known *atomic.Pointer[config.Cluster]) error {
-	for ; ctx.Err() == nil; sleepUnlessDone(ctx, manifestRefreshInterval) {
+	for ; ctx.Err() == nil; clock.SleepUnlessDone(ctx, manifestRefreshInterval) {
 		current := c.loadConfig()
 		for index := len(known.Swap(current).Nodes); index < len(current.Nodes); index++ {
 			proxied, err := listenForNode(current.Nodes[index])
@@ -104,7 +105,7 @@ func (c *Cluster) getLinkDelay(from, to config.Node) time.Duration {
 }
 
 func (c *Cluster) refreshManifestUntilDone(ctx context.Context, logger *slog.Logger) {
-	for ; ctx.Err() == nil; sleepUnlessDone(ctx, manifestRefreshInterval) {
+	for ; ctx.Err() == nil; clock.SleepUnlessDone(ctx, manifestRefreshInterval) {
 		// Reading the settings first keeps this loop from writing into a directory that was emptied.
 		_, err := ReadSettings(c.directory)
 		if err == nil {

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/server/membership"
 )
 
@@ -124,7 +125,7 @@ func (c *Cluster) WaitUntilReady(ctx context.Context) error {
 		for _, fault := range status.Faults {
 			obstacles = append(obstacles, "\n  active fault: "+fault)
 		}
-		sleepUnlessDone(ctx, readyPollInterval)
+		clock.SleepUnlessDone(ctx, readyPollInterval)
 	}
 }
 
@@ -134,7 +135,7 @@ func (c *Cluster) WaitUntilDown(ctx context.Context) error {
 		if processes, err := c.readProcesses(); err != nil || len(processes) == 0 {
 			return err
 		}
-		sleepUnlessDone(ctx, manifestRefreshInterval)
+		clock.SleepUnlessDone(ctx, manifestRefreshInterval)
 	}
 	return nil
 }
@@ -142,11 +143,4 @@ func (c *Cluster) WaitUntilDown(ctx context.Context) error {
 func (c *Cluster) newExitError(name string) error {
 	path := c.getLogPath(name)
 	return fmt.Errorf("%s exited; from %s:\n%s", name, path, ReadLogTail(path))
-}
-
-func sleepUnlessDone(ctx context.Context, duration time.Duration) {
-	select {
-	case <-ctx.Done():
-	case <-time.After(duration):
-	}
 }

@@ -253,14 +253,3 @@ func hasCode(err error, codes ...sqlerr.Code) bool {
 	var serverError *pgconn.PgError
 	return errors.As(err, &serverError) && slices.Contains(codes, sqlerr.Code(serverError.Code))
 }
-
-func sleep(ctx context.Context, duration time.Duration) error {
-	timer := time.NewTimer(duration)
-	defer timer.Stop()
-	select {
-	case <-timer.C:
-		return nil
-	case <-ctx.Done():
-		return context.Cause(ctx)
-	}
-}

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
@@ -182,8 +183,8 @@ func readDataset(ctx context.Context, target *Target) (dataset, error) {
 			return nil, fmt.Errorf("%d of %d loads are incomplete: run the load phase again", pendingCount, len(status.isComplete))
 		}
 		target.printProgress("waiting for %d of %d drivers to finish loading", pendingCount, len(status.isComplete))
-		if err := sleep(ctx, time.Second); err != nil {
-			return nil, err
+		if !clock.SleepUnlessDone(ctx, time.Second) {
+			return nil, context.Cause(ctx)
 		}
 	}
 }

@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 )
 
@@ -79,7 +80,8 @@ func initializeSchema(ctx context.Context, target *Target, riderCount int64) (*l
 			err = createSchema(ctx, s, riderCount)
 		default:
 			target.printProgress("load: waiting for driver 0 to create the schema")
-			err = sleep(ctx, time.Second)
+			clock.SleepUnlessDone(ctx, time.Second)
+			err = context.Cause(ctx)
 		}
 		if err != nil {
 			return nil, "", err

@@ -10,6 +10,8 @@ import (
 	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
+
 	"github.com/prometheus/common/expfmt"
 	"github.com/prometheus/common/model"
 )
@@ -86,7 +88,7 @@ func monitorResources(ctx context.Context, target *Target, options *RunOptions, 
 	length := measured.end.Sub(measured.start)
 	intervalCount := max(minSampleCount, int(length/maxSampleInterval))
 	for i := range intervalCount + 1 {
-		if sleep(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)))) != nil {
+		if !clock.SleepUnlessDone(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)))) {
 			break
 		}
 		if self, err := readProcessStatus(os.Getpid()); err == nil {

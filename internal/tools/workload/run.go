@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
@@ -129,8 +130,8 @@ func driveTraffic(ctx context.Context, target *Target, options RunOptions, prepa
 		if late := time.Since(options.StartAt); late > 0 {
 			return nil, fmt.Errorf("the driver was ready %v after the start time %v", late.Round(time.Millisecond), options.StartAt)
 		}
-		if err := sleep(ctx, time.Until(options.StartAt)); err != nil {
-			return nil, err
+		if !clock.SleepUnlessDone(ctx, time.Until(options.StartAt)) {
+			return nil, context.Cause(ctx)
 		}
 	}
 	var timelines []*timeline
@@ -306,7 +307,7 @@ func (r *runner) schedule(ctx context.Context, rate float64, generate func() *op
 func (r *runner) printProgress(ctx context.Context) {
 	var previousWrites, previousReads Counts
 	for next := r.start.Add(progressInterval); !next.After(r.measured.end); next = next.Add(progressInterval) {
-		if sleep(ctx, time.Until(next)) != nil {
+		if !clock.SleepUnlessDone(ctx, time.Until(next)) {
 			return
 		}
 		var writes, reads Counts

@@ -8,6 +8,8 @@ import (
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -87,8 +89,8 @@ func (s *session) retry(ctx context.Context, sql string, attempt func(*connectio
 			s.close()
 			s.gatewayIndex++
 		}
-		if err := sleep(ctx, backoff); err != nil {
-			return err
+		if !clock.SleepUnlessDone(ctx, backoff) {
+			return context.Cause(ctx)
 		}
 	}
 }

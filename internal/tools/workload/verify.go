@@ -7,6 +7,8 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
+
 	"golang.org/x/sync/errgroup"
 )
 
@@ -136,8 +138,8 @@ func waitForUnknownOutcomes(ctx context.Context, target *Target, histories []*Hi
 	for _, history := range histories {
 		if wait := min(duration, time.Until(history.LastUnknownAt.Add(duration))); wait > 0 {
 			target.printProgress("verify: waiting %.1f s for the writes with an unknown outcome", wait.Seconds())
-			if err := sleep(ctx, wait); err != nil {
-				return err
+			if !clock.SleepUnlessDone(ctx, wait) {
+				return context.Cause(ctx)
 			}
 		}
 	}
