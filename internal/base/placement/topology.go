@@ -96,6 +96,9 @@ func (t *Topology) GetHomeName(home txn.Home) string {
 // GetNodeCount returns the highest NodeID.
 func (t *Topology) GetNodeCount() int { return len(t.locations) }
 
+// HasNode reports whether node, which may come from a message, is a valid argument of the other methods.
+func (t *Topology) HasNode(node txn.NodeID) bool { return node != 0 && int(node) <= len(t.locations) }
+
 // GetLocation returns where node is.
 func (t *Topology) GetLocation(node txn.NodeID) Location { return t.locations[node-1] }
 

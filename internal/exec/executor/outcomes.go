@@ -44,16 +44,16 @@ func (x *Executor) releaseGlobalOutcomes() {
 
 func (x *Executor) isOwnRegion(origin txn.NodeID) bool {
 	topology := x.config.Topology
-	return origin != 0 && int(origin) <= topology.GetNodeCount() && topology.GetLocation(origin).Region == x.location.Region
+	return topology.HasNode(origin) && topology.GetLocation(origin).Region == x.location.Region
 }
 
 func (x *Executor) keepsOutcome(header *txn.Header) bool {
 	topology, origin := x.config.Topology, header.ID.Origin
-	if x.isOwnRegion(origin) {
-		return true
+	if !topology.HasNode(origin) {
+		return false
 	}
-	return header.Homes.Contains(x.location.Region) && origin != 0 && int(origin) <= topology.GetNodeCount() &&
-		!header.Homes.Contains(topology.GetLocation(origin).Region)
+	region := topology.GetLocation(origin).Region
+	return region == x.location.Region || header.Homes.Contains(x.location.Region) && !header.Homes.Contains(region)
 }
 
 func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {

@@ -29,7 +29,7 @@ func newLostResultsError(outcome shard.Outcome, message string) error {
 func (s *session) fetchTransactionStatus(id string) (string, error) {
 	topology := s.gateway.Topology
 	ticket, isValid := txnstatus.ParseTicket(id)
-	if !isValid || ticket.ID.Origin == 0 || int(ticket.ID.Origin) > topology.GetNodeCount() {
+	if !isValid || !topology.HasNode(ticket.ID.Origin) {
 		return "", sqlerr.New(sqlerr.InvalidParameterValue, "id is not the DETAIL of a 40003 error of this cluster")
 	}
 	if ticket.IsCommitted {

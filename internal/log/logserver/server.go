@@ -98,7 +98,7 @@ func (s *Server) Close() error { return s.store.Close() }
 // Step handles a message whose Kind.IsForLogServer. An error means that the message was refused; the
 // server remains usable.
 func (s *Server) Step(now txn.Time, m message.Message) error {
-	if m.From == 0 || int(m.From) > s.config.Topology.GetNodeCount() {
+	if !s.config.Topology.HasNode(m.From) {
 		return fmt.Errorf("message of kind %d from unknown node %d", m.Kind, m.From)
 	}
 	s.announceStall(m)

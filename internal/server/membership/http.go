@@ -69,10 +69,10 @@ func (c *Coordinator) serveStatus(w http.ResponseWriter, r *http.Request) {
 		}
 		status.Members = append(status.Members, described)
 	}
-	writeJSON(w, status)
+	serveJSON(w, status)
 }
 
-func writeJSON(w http.ResponseWriter, value any) {
+func serveJSON(w http.ResponseWriter, value any) {
 	w.Header().Set("Content-Type", jsonContentType)
 	_, _ = w.Write(encodeJSON(value))
 }

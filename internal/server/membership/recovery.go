@@ -54,7 +54,7 @@ func RegisterRecoveryHandlers(mux *http.ServeMux, host RecoveryHost) {
 			http.Error(w, err.Error(), http.StatusServiceUnavailable)
 			return
 		}
-		writeJSON(w, replicas)
+		serveJSON(w, replicas)
 	}
 	mux.HandleFunc("GET "+RecoveryPath, serveReplicas)
 	mux.HandleFunc("POST "+RecoveryPath, newPostHandler(func(_ context.Context, loss AcceptedLoss) error {

@@ -57,8 +57,8 @@ type Store struct {
 	operationCount atomic.Int64
 }
 
-// Open opens or creates a store. It fails if the store was created with another formatVersion, which
-// numbers the caller's encoding of keys and values.
+// Open opens or creates a store. formatVersion numbers the caller's encoding of keys and values. Open refuses a store of a
+// later version, and marks one of an earlier version with formatVersion, so the caller must still read the earlier encodings.
 func Open(options Options, formatVersion int) (*Store, error) {
 	s := &Store{logger: newPebbleLogger(options.Logger), stagingDirectory: options.FS.PathJoin(options.Directory, "staging")}
 	s.options = newPebbleOptions(options, s.logger)
