@@ -31,7 +31,7 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	if !hasBucket || owner == g.Self {
 		return nil
 	}
-	read := &earlyRead{speculativeRead: speculativeRead{request: *request}}
+	read := &earlyRead{speculativeRead: speculativeRead{owner: owner, request: *request}}
 	read.request.Mode, read.request.Position = shard.ReadAtFrontier, g.getFrontier(g.region).GetLastPosition()
 	needsFlush := g.Reads.QueueRead(g.ReadClock(), owner, &read.request, func(page shard.ReadResult) {
 		read.page = page

@@ -4,6 +4,7 @@ import (
 	"bytes"
 
 	"github.com/domicile-db/domicile/internal/base/memory"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -21,17 +22,19 @@ type pageCache struct {
 }
 
 type pageKey struct {
+	// owner tells apart the pages of a span that several nodes share.
+	owner  txn.NodeID
 	start  string
 	isScan bool
 }
 
-func getPageKey(request *shard.ReadRequest) pageKey {
-	return pageKey{start: string(request.Span.Start), isScan: request.Span.End != nil}
+func getPageKey(owner txn.NodeID, request *shard.ReadRequest) pageKey {
+	return pageKey{owner: owner, start: string(request.Span.Start), isScan: request.Span.End != nil}
 }
 
-// find returns the answer to request, or nil. It may have personal values that request does not ask for.
-func (c *pageCache) find(request *shard.ReadRequest) *shard.ReadResult {
-	read := c.reads[getPageKey(request)]
+// find returns owner's answer to request, or nil. It may have personal values that request does not ask for.
+func (c *pageCache) find(owner txn.NodeID, request *shard.ReadRequest) *shard.ReadResult {
+	read := c.reads[getPageKey(owner, request)]
 	if read == nil {
 		return nil
 	}
@@ -43,8 +46,8 @@ func (c *pageCache) find(request *shard.ReadRequest) *shard.ReadResult {
 	return &read.page
 }
 
-func (c *pageCache) isAbsent(request *shard.ReadRequest) bool {
-	page := c.find(request)
+func (c *pageCache) isAbsent(owner txn.NodeID, request *shard.ReadRequest) bool {
+	page := c.find(owner, request)
 	return page != nil && len(page.Rows) == 0
 }
 
@@ -65,7 +68,7 @@ func (c *pageCache) add(account *memory.Account, read *speculativeRead) bool {
 	if c.reads == nil {
 		c.reads = map[pageKey]*speculativeRead{}
 	}
-	c.reads[getPageKey(&read.request)] = read
+	c.reads[getPageKey(read.owner, &read.request)] = read
 	c.byteCount += byteCount
 	return true
 }

@@ -12,11 +12,13 @@ import (
 func TestCachedPageAnswersOnlyTheRequestsThatItCovers(t *testing.T) {
 	key, frontier := txn.NewKey(0, 1).AppendInt(1), txn.Seal{Time: 100}
 	sent := shard.ReadRequest{Span: txn.NewPrefixSpan(key), Position: frontier.GetLastPosition(), Barrier: frontier}
+	const owner txn.NodeID = 2
 	var pages pageCache
-	pages.add(nil, &speculativeRead{request: sent, page: shard.ReadResult{Status: shard.ReadBlocked}})
-	require.Nil(t, pages.find(&sent), "the page was not served")
-	pages.add(nil, &speculativeRead{request: sent})
-	require.NotNil(t, pages.find(&sent))
+	pages.add(nil, &speculativeRead{owner: owner, request: sent, page: shard.ReadResult{Status: shard.ReadBlocked}})
+	require.Nil(t, pages.find(owner, &sent), "the page was not served")
+	pages.add(nil, &speculativeRead{owner: owner, request: sent})
+	require.NotNil(t, pages.find(owner, &sent))
+	require.Nil(t, pages.find(owner+1, &sent), "another node stores other rows of the span")
 	for name, change := range map[string]func(*shard.ReadRequest){
 		"a higher read index":      func(r *shard.ReadRequest) { r.Position.Time++ },
 		"a lower read index":       func(r *shard.ReadRequest) { r.Position.Time-- },
@@ -28,6 +30,6 @@ func TestCachedPageAnswersOnlyTheRequestsThatItCovers(t *testing.T) {
 	} {
 		request := sent
 		change(&request)
-		require.Nil(t, pages.find(&request), name)
+		require.Nil(t, pages.find(owner, &request), name)
 	}
 }

@@ -102,7 +102,7 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 		if key == nil {
 			continue
 		}
-		if owner := g.Topology.GetBucketOwner(g.Self, key.GetBucket()); owner != g.Self {
+		if owner := g.getOwner(key); owner != g.Self {
 			request, err := src.newRequest(txn.Span{Start: key}, lookups.Flags)
 			if err != nil {
 				return err
@@ -126,11 +126,16 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 
 // readPoint is readPage for one key, which may have been prefetched.
 func (src *source) readPoint(request *shard.ReadRequest) (shard.ReadResult, error) {
-	key, g := request.Span.Start, src.session.gateway
+	key := request.Span.Start
 	if read := src.prefetched[string(key)]; read != nil && read.request.WithPersonal == request.WithPersonal && read.request.Barrier == request.Barrier {
 		delete(src.prefetched, string(key))
 		src.newest = txn.MaxPosition(src.newest, read.page.Position)
 		return read.page, nil
 	}
-	return src.readPage(g.Topology.GetBucketOwner(g.Self, key.GetBucket()), request)
+	return src.readPage(src.session.gateway.getOwner(key), request)
+}
+
+// getOwner returns the node of this zone that stores key.
+func (g *Gateway) getOwner(key txn.Key) txn.NodeID {
+	return g.Topology.GetBucketOwner(g.Self, key.GetBucket())
 }

@@ -181,10 +181,10 @@ func (p *preview) readPage(owner txn.NodeID, request *shard.ReadRequest) (page s
 
 // findRemotePage returns the page that the original execution has for request. Otherwise it returns an empty one.
 func (p *preview) findRemotePage(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult) {
-	if cached := p.original.pages.find(request); cached != nil {
+	if cached := p.original.pages.find(owner, request); cached != nil {
 		return *cached
 	}
-	key := getPageKey(request)
+	key := getPageKey(owner, request)
 	guessed, isKnown := p.original.guesses.find(request, 0)
 	switch {
 	case isKnown && !key.isScan:

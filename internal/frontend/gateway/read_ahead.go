@@ -57,12 +57,12 @@ func (src *source) finishCalls() {
 // readRemotePage is awaitPage for a first page of another node.
 func (src *source) readRemotePage(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	src.remoteReadCount++
-	cached := src.pages.find(request)
+	cached := src.pages.find(owner, request)
 	if cached == nil && src.isPreviewDue() {
 		if err := src.readAhead(owner, request); err != nil {
 			return shard.ReadResult{}, err
 		}
-		cached = src.pages.find(request)
+		cached = src.pages.find(owner, request)
 	}
 	if cached != nil {
 		src.newest = txn.MaxPosition(src.newest, cached.Position)
@@ -71,7 +71,7 @@ func (src *source) readRemotePage(owner txn.NodeID, request *shard.ReadRequest) 
 	page, err := src.awaitPage(owner, request)
 	if err == nil {
 		// The keys that a preview finds may depend on this page.
-		src.pages.add(&src.session.callMemory, &speculativeRead{request: *request, page: page})
+		src.pages.add(&src.session.callMemory, &speculativeRead{owner: owner, request: *request, page: page})
 	}
 	return page, err
 }
@@ -90,7 +90,7 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 	s := src.session
 	// The preview first repeats the steps so far, such as the insertions that precede the checks of foreign keys.
 	window, stepCount := max(minWindow, windowFactor*src.remoteReadCount), s.pollCount*eval.InterruptInterval
-	reads, cost := src.runPreview(getPageKey(request), min(window+stepCount, maxWindow), window*roundTripCost+windowFactor*stepCount)
+	reads, cost := src.runPreview(getPageKey(owner, request), min(window+stepCount, maxWindow), window*roundTripCost+windowFactor*stepCount)
 	// Previews take no longer than the reads between them would one by one, and their number is logarithmic.
 	src.nextPreviewAt = src.remoteReadCount + max(1<<src.previewCount, (cost+len(reads))/roundTripCost)
 	src.previewCount++

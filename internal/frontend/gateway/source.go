@@ -103,7 +103,7 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if err != nil {
 		return nil, err
 	}
-	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(&request) {
+	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(src.session.gateway.getOwner(key), &request) {
 		// An observation is better than an assumption.
 		flags &^= kv.ExpectAbsent
 	}
