@@ -52,6 +52,8 @@ type code struct {
 	columns         []Column
 	returnsRows     bool
 	returnsPersonal bool
+	// locality is plan.Plan.Locality.
+	locality *plan.Locality
 }
 
 func (c *code) setColumns(columns []plan.Column) {
@@ -162,7 +164,7 @@ func compilePlan(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node) (*pl
 }
 
 func wrapPlan(query *plan.Plan) code {
-	wrapped := code{command: query.Command, tagHasRowCount: true, effects: query.Effects}
+	wrapped := code{command: query.Command, tagHasRowCount: true, effects: query.Effects, locality: query.Locality}
 	if query.Command == "INSERT" {
 		wrapped.command = "INSERT 0" // the protocol's obsolete OID field
 	}

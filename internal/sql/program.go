@@ -240,8 +240,20 @@ func (e *Engine) decodeStatement(x *execution, r *codec.Reader, index uint64) (*
 		}
 		return nil, kv.ErrStaleGuess
 	}
-	source := descriptor(r.GetBytes())
-	if index > seenCount || len(source) < fingerprintBytes {
+	if index > seenCount {
+		return nil, newCorruptError("program")
+	}
+	s, err := e.findFingerprinted(c, r.GetBytes())
+	if err == nil {
+		x.programStatements = append(x.programStatements, s)
+	}
+	return s, err
+}
+
+// findFingerprinted returns the statement that a gateway compiled to source, or kv.ErrStaleGuess if its dependencies
+// differ in c.
+func (e *Engine) findFingerprinted(c *catalog.Catalog, source descriptor) (*compiledStatement, error) {
+	if len(source) < fingerprintBytes {
 		return nil, newCorruptError("program")
 	}
 	s, isCached := e.statements.GetBytes(source)
@@ -256,7 +268,6 @@ func (e *Engine) decodeStatement(x *execution, r *codec.Reader, index uint64) (*
 	if !s.dependencies.areCurrent(c) {
 		return nil, kv.ErrStaleGuess
 	}
-	x.programStatements = append(x.programStatements, s)
 	return s, nil
 }
 

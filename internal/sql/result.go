@@ -105,17 +105,25 @@ func decodeResult(r *codec.Reader, p *Prepared) *Result {
 	if p.compiled.isDefinition() {
 		definition.tag = r.GetString()
 	}
+	return p.newResult(tagCount, &definition, decodeRows(r, len(p.Columns)), notices)
+}
+
+func decodeRows(r *codec.Reader, width int) [][]value.Value {
 	// A row may have no column and so no byte, but each value has one.
-	rowCount, width := r.GetUint(), len(p.Columns)
+	rowCount := r.GetUint()
 	if rowCount > maxSequencedResultBytes/rowOverheadBytes || int(rowCount)*width > len(r.GetRemaining()) {
 		r.Fail()
 		return nil
 	}
-	values := make([]value.Value, int(rowCount)*width)
+	return splitRows(decodeValues(r, int(rowCount)*width), int(rowCount))
+}
+
+func decodeValues(r *codec.Reader, count int) []value.Value {
+	values := make([]value.Value, count)
 	for i := range values {
 		values[i] = value.Decode(r)
 	}
-	return p.newResult(tagCount, &definition, splitRows(values, int(rowCount)), notices)
+	return values
 }
 
 // DecodeResults decodes what Replay returned for the program of calls: the results of the statements

@@ -110,12 +110,10 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 	types, clientCount := p.source.parameterTypes, p.Statement.ParameterCount
 	call := &Call{Prepared: p, transaction: t, role: t.environment.Role, zone: t.environment.TimeZone, arguments: make([]value.Value, len(types))}
 	copy(call.arguments, arguments[:clientCount])
-	for i, literal := range p.Statement.Literals {
+	for i := range p.Statement.Literals {
 		var err error
-		if call.arguments[clientCount+i], err = value.ParseText(types[clientCount+i], literal.Text, t.environment.TimeZone); err != nil {
-			if types[clientCount+i].IsPersonal {
-				err = eval.RedactError(err)
-			}
+		call.arguments[clientCount+i], err = p.parseLiteral(i, t.environment.TimeZone)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -123,6 +121,16 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 		return nil, err
 	}
 	return call, nil
+}
+
+// parseLiteral returns the plain value of p.Statement.Literals[index].
+func (p *Prepared) parseLiteral(index int, zone *time.Location) (value.Value, error) {
+	literalType := p.source.parameterTypes[p.Statement.ParameterCount+index]
+	parsed, err := value.ParseText(literalType, p.Statement.Literals[index].Text, zone)
+	if err != nil && literalType.IsPersonal {
+		err = eval.RedactError(err)
+	}
+	return parsed, err
 }
 
 // bindArguments gives call its arguments, and replaces the personal ones among them by references.

@@ -15,10 +15,11 @@ const (
 	maxBatchBytes = 256 * shard.TypicalReadRequestBytes
 )
 
-// readBatch is the requests for one node that wait for Flush.
+// readBatch is the requests of one kind for one node that wait for Flush.
 type readBatch struct {
-	node     txn.NodeID
-	requests codec.Writer
+	node             txn.NodeID
+	kind             message.Kind
+	public, personal codec.Writer
 }
 
 // QueueRead reads the buckets of owner, a node of this region, and calls done exactly once. It asks a replica
@@ -34,14 +35,22 @@ func (c *Client) QueueRead(now txn.Time, owner txn.NodeID, request *shard.ReadRe
 }
 
 func (c *Client) queueReadLocked(now txn.Time, node txn.NodeID, request *shard.ReadRequest, done func(shard.ReadResult)) {
+	batch := c.addPendingReadLocked(now, message.ReadRequest, pendingRead{node: node, done: done})
+	shard.AppendReadRequest(&batch.public, c.lastReadID, request)
+}
+
+// addPendingReadLocked gives read the ID lastReadID, and returns the batch for its request.
+func (c *Client) addPendingReadLocked(now txn.Time, kind message.Kind, read pendingRead) *readBatch {
 	c.lastReadID++
-	c.reads[c.lastReadID], c.readsSentAt = pendingRead{node: node, done: done}, append(c.readsSentAt, now)
-	index := slices.IndexFunc(c.batches, func(batch readBatch) bool { return batch.node == node && len(batch.requests) < maxBatchBytes })
+	c.reads[c.lastReadID], c.readsSentAt = read, append(c.readsSentAt, now)
+	index := slices.IndexFunc(c.batches, func(batch readBatch) bool {
+		return batch.node == read.node && batch.kind == kind && len(batch.public) < maxBatchBytes
+	})
 	if index < 0 {
 		index = len(c.batches)
-		c.batches = append(c.batches, readBatch{node: node, requests: make(codec.Writer, 0, initialBatchBytes)})
+		c.batches = append(c.batches, readBatch{node: read.node, kind: kind, public: make(codec.Writer, 0, initialBatchBytes)})
 	}
-	shard.AppendReadRequest(&c.batches[index].requests, c.lastReadID, request)
+	return &c.batches[index]
 }
 
 // Flush sends the queued reads, in one message for each node unless they exceed maxBatchBytes.
@@ -53,7 +62,7 @@ func (c *Client) Flush() {
 
 func (c *Client) flushLocked() {
 	for _, batch := range c.batches {
-		c.outgoing = append(c.outgoing, message.Message{To: batch.node, Kind: message.ReadRequest, Public: batch.requests})
+		c.outgoing = append(c.outgoing, message.Message{To: batch.node, Kind: batch.kind, Public: batch.public, Personal: batch.personal})
 	}
 	c.sentBatchCount.Add(uint64(len(c.batches)))
 	clear(c.batches)

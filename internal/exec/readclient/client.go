@@ -1,5 +1,5 @@
 // Package readclient makes the requests that a gateway's reads send to other nodes of the region:
-// read indexes from the logs, and rows from the shards. It shares no lock with the executor, so a
+// read indexes from the logs, and rows or results from their owners. It shares no lock with the executor, so a
 // read never queues behind a batch of transactions just to send or receive a message.
 package readclient
 
@@ -54,7 +54,9 @@ type Client struct {
 
 type pendingRead struct {
 	node txn.NodeID
-	done func(shard.ReadResult)
+	// One of these is set.
+	done          func(shard.ReadResult)
+	statementDone func(StatementResult)
 }
 
 // New returns the client of node self. Request numbers start at values from random, so that no reply
@@ -84,10 +86,16 @@ func (c *Client) unlockAndSend() {
 }
 
 func (c *Client) completeReadLocked(id uint64, result shard.ReadResult) {
-	if read, isPending := c.reads[id]; isPending {
-		delete(c.reads, id)
-		c.failures.recordResult(read.node, result.Status)
+	read, isPending := c.reads[id]
+	if !isPending {
+		return
+	}
+	delete(c.reads, id)
+	c.failures.recordResult(read.node, result.Status)
+	if read.done != nil {
 		read.done(result)
+	} else {
+		read.statementDone(StatementResult{Status: StatementFailed})
 	}
 }
 
@@ -106,6 +114,8 @@ func (c *Client) Step(now txn.Time, m message.Message) error {
 		return c.receiveStatusLocked(m)
 	case message.ReadReply:
 		return shard.DecodeReadReply(m, c.completeReadLocked)
+	case message.StatementReply:
+		return c.receiveStatementResultsLocked(m)
 	default:
 		return fmt.Errorf("message of kind %d is not for the read client", m.Kind)
 	}

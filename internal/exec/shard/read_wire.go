@@ -118,3 +118,11 @@ func DecodeReadReply(m message.Message, receive func(id uint64, result ReadResul
 	}
 	return errors.Join(public.Finish(), personal.Finish())
 }
+
+// GetRemainingSpan returns the part of span that is left to scan after result, whose Resume is not nil.
+func (result *ReadResult) GetRemainingSpan(span txn.Span, isReverse bool) txn.Span {
+	if isReverse {
+		return txn.Span{Start: span.Start, End: result.Resume.GetSuccessor()}
+	}
+	return txn.Span{Start: result.Resume, End: span.End}
+}

@@ -54,6 +54,9 @@ type Statement struct {
 	// Prepared is nil until the Session first describes or executes the statement. The Session
 	// replaces it when the catalog changes, and fails with 0A000 if the result types would change.
 	Prepared *sql.Prepared
+
+	// forwardingSkipCount is the number of executions that still fetch rows after an owner has declined one.
+	forwardingSkipCount int
 }
 
 // Call is a statement with plain values for its parameters.

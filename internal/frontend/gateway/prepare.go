@@ -24,13 +24,16 @@ func newSnapshotTooOldError() error {
 
 // loadEra returns the state of an era, waiting for the global log to deliver it.
 func (s *session) loadEra(number txn.Era) (*eraState, error) {
-	g := s.gateway
+	if err := s.awaitEra(number); err != nil {
+		return nil, err
+	}
+	return s.gateway.loadDeliveredEra(number)
+}
+
+func (g *Gateway) loadDeliveredEra(number txn.Era) (*eraState, error) {
 	cached := g.newestEra.Load()
 	if cached != nil && cached.number == number {
 		return cached, nil
-	}
-	if err := s.awaitEra(number); err != nil {
-		return nil, err
 	}
 	era := &eraState{number: number, global: g.Executor.GetGlobalSnapshot(number)}
 	if era.global == nil {

@@ -49,7 +49,10 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, errMayWrite
 		}
 		src := &source{session: s, era: era, snapshot: p}
-		results, err := s.runReads(src, calls)
+		results, err := s.forwardReads(src, calls)
+		if errors.Is(err, errNotForwarded) {
+			results, err = s.runReads(src, calls)
+		}
 		if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
 			// No row was read, but the definitions that were used must be current too.
 			err = cmp.Or(src.coverHome(txn.Global), err)

@@ -53,11 +53,12 @@ type session struct {
 	// readFlush is nil until the first scheduleReadFlush.
 	readFlush *eventloop.Task
 
-	readIndexes    mailbox[readclient.ReadIndex]
-	readResults    mailbox[shard.ReadResult]
-	outcomes       mailbox[shard.Outcome]
-	onReadWakeup   func()
-	checkInterrupt func() error
+	readIndexes      mailbox[readclient.ReadIndex]
+	readResults      mailbox[shard.ReadResult]
+	statementResults mailbox[readclient.StatementResult]
+	outcomes         mailbox[shard.Outcome]
+	onReadWakeup     func()
+	checkInterrupt   func() error
 	// pollCount counts the calls of pollInterrupt during the call in progress.
 	pollCount int
 
@@ -68,6 +69,7 @@ type session struct {
 func newSession(g *Gateway, settings *Settings) *session {
 	s := &session{gateway: g, settings: settings, task: settings.Task, wakeup: make(chan struct{}, 1)}
 	s.readIndexes, s.readResults, s.outcomes = newMailbox[readclient.ReadIndex](s), newMailbox[shard.ReadResult](s), newMailbox[shard.Outcome](s)
+	s.statementResults = newMailbox[readclient.StatementResult](s)
 	s.onReadWakeup = func() { s.readResults.put(shard.ReadResult{}) }
 	s.onFunctionCall = s.runFunction
 	s.checkInterrupt, s.onTransactionStatus = s.pollInterrupt, s.fetchTransactionStatus
@@ -229,9 +231,13 @@ type transaction struct {
 	restoredValues shard.PersonalValues
 }
 
+func (g *Gateway) newReferenceOwner() txn.ID {
+	return txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
+}
+
 func (s *session) newTransaction() transaction {
 	g := s.gateway
-	owner := txn.ID{Origin: g.Self, Serial: g.nextReferenceSerial.Add(1)}
+	owner := g.newReferenceOwner()
 	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
 		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
 		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,

@@ -140,13 +140,9 @@ type scanCursor struct {
 func (cursor *scanCursor) acceptPage(page *shard.ReadResult, guesses *guessedRows) {
 	guesses.observeScanPage(page)
 	cursor.rows, cursor.request.Limit = page.Rows, min(4*cursor.request.Limit, maxPageRowCount)
-	switch {
-	case page.Resume == nil:
-		cursor.isExhausted = true
-	case cursor.request.IsReverse:
-		cursor.request.Span.End = page.Resume.GetSuccessor()
-	default:
-		cursor.request.Span.Start = page.Resume
+	cursor.isExhausted = page.Resume == nil
+	if !cursor.isExhausted {
+		cursor.request.Span = page.GetRemainingSpan(cursor.request.Span, cursor.request.IsReverse)
 	}
 }
 

@@ -19,7 +19,7 @@ const maxDirectBytes = 128 << 10
 func isSentAlone(kind message.Kind) bool {
 	switch kind {
 	case message.LinkPing, message.LinkPong, message.ZoneClockProbe, message.ZoneClockReply, message.ClockProbe, message.ReadIndexRequest,
-		message.ReadRequest, message.ReadReply:
+		message.ReadRequest, message.ReadReply, message.StatementRequest, message.StatementReply:
 		return true
 	default:
 		return false

@@ -39,7 +39,9 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return n.transport.GetCounters().WideAreaSentBytes })
 	addCounter("domicile_dropped_messages_total", "Messages that the transport could not send.",
 		func() uint64 { return n.transport.GetCounters().DroppedMessages })
-	addCounter("domicile_read_messages_total", "Messages that asked other nodes for rows.", func() uint64 { return n.reads.GetSentBatchCount() })
+	addCounter("domicile_forwarded_statements_served_total", "Statements of other gateways that this node has run.", func() uint64 { return n.forwarded.ServedCount.Load() })
+	addCounter("domicile_forwarded_statements_returned_total", "Statements of other gateways that this node has left to them.", func() uint64 { return n.forwarded.ReturnedCount.Load() })
+	addCounter("domicile_read_messages_total", "Messages that asked other nodes for rows or results.", func() uint64 { return n.reads.GetSentBatchCount() })
 	addCounter("domicile_checkpoints_total", "Checkpoints written.", func() uint64 { return n.executor.GetCheckpointCount() })
 	addCounter("domicile_installed_snapshots_total", "Snapshots taken from another zone.", func() uint64 { return n.executor.GetSnapshotCount() })
 	registry.MustRegister(n.listRetentionMetrics()...)

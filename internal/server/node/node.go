@@ -25,6 +25,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/frontend/forwarding"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -79,6 +80,9 @@ type node struct {
 	purge     *purge.Tracker
 	backups   *backup.Agent
 	statuses  *status.Collector
+	// forwarded serves the statements of other gateways.
+	forwarded        *forwarding.Server
+	statementWorkers forwarding.Workers
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled, hasTransport atomic.Bool
 	clock                     atomic.Pointer[clock.Clock]
@@ -151,6 +155,10 @@ func (n *node) run(ctx context.Context) (err error) {
 		n.gateway.RunBackgroundWork(ctx)
 		return nil
 	})
+	group.Go(func() error {
+		n.statementWorkers.Run(ctx)
+		return nil
+	})
 	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, yieldInterval, n.yieldRowCache) })
@@ -211,6 +219,8 @@ func (n *node) deliver(m message.Message) {
 		n.logs.Deliver(m)
 	case m.Kind.IsForLogServer():
 		n.logs.Queue(m)
+	case m.Kind == message.StatementRequest:
+		n.logMalformedMessage(m, n.forwarded.Receive(m))
 	case m.Kind.IsForReadClient():
 		n.logMalformedMessage(m, n.reads.Step(executor.ReadClock(), m))
 	default:
@@ -266,6 +276,8 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Send: n.router.Send, Stopped: stopped, Attempts: metrics.attempts, DeferredSteps: metrics.deferredSteps, ExpiredRows: metrics.expiredRows, Logger: n.logger,
 		IdempotencyKeyLifetime: cmp.Or(time.Duration(n.cluster.IdempotencyKeyLifetimeS)*time.Second, gateway.DefaultIdempotencyKeyLifetime),
 	})
+	n.statementWorkers = forwarding.NewWorkers()
+	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
 		Send: func(m message.Message) { n.transport.Queue(n.router.RouteMessage(m)) }, Flush: n.transport.Flush,

@@ -156,11 +156,14 @@ func (c *Context) Probe(run func() error) error {
 func (c *Context) GetWorld() txn.Home { return txn.Home(len(c.RegionNames)) }
 
 // LookupHome returns the home that a value of type region names.
-func (c *Context) LookupHome(name string) (txn.Home, bool) {
+func (c *Context) LookupHome(name string) (txn.Home, bool) { return LookupHome(c.RegionNames, name) }
+
+// LookupHome is Context.LookupHome for a cluster with regionNames.
+func LookupHome(regionNames []string, name string) (txn.Home, bool) {
 	if name == txn.WorldName {
-		return c.GetWorld(), true
+		return txn.Home(len(regionNames)), true
 	}
-	index := slices.Index(c.RegionNames, name)
+	index := slices.Index(regionNames, name)
 	return txn.Home(index), index >= 0
 }
 

@@ -133,6 +133,7 @@ func (b *compiler) bindRelationName(name *pg_query.RangeVar) *fromItem {
 		return b.newCommonTableItem(common)
 	}
 	if item := b.findSystemRelation(name); item != nil {
+		b.locality.isUnknown = true
 		return item
 	}
 	if b.scope.ResolveView != nil && b.scope.Catalog.FindTable(name.Schemaname, name.Relname) == nil {

@@ -197,6 +197,7 @@ func callRoutine[T any](c *eval.Context, args []eval.Expr, function func(*eval.C
 }
 
 func (b *compiler) generateRoutineCall(e *expr) eval.Expr {
+	b.locality.isUnknown = true
 	args, routine := b.generateAll(e.args), e.routine
 	if routine.Call != nil {
 		call := applyVisibility(routine, routine.Call)
@@ -217,6 +218,7 @@ func (b *compiler) generateRoutineCall(e *expr) eval.Expr {
 
 // newRoutineItem returns the rows of routine as a FROM item. outer lists the columns that args read.
 func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, outer []*column) *fromItem {
+	b.locality.isUnknown = true
 	if routine.Rows == nil {
 		return b.newScalarItem(name, b.newRoutineCall(name, args, routine), outer)
 	}

@@ -66,6 +66,7 @@ func (b *compiler) hasVariableCost(e *expr) bool {
 // visits it, so it is not charged.
 func (b *compiler) generateChargedCall(e *expr) eval.Expr {
 	args, function, isVersion1 := b.generateAll(e.args), e.function, b.scope.IsVersion1
+	b.locality.isUnknown = true
 	bytesPerStep := processedBytesPerStep
 	if isVersion1 || e.isComparison() || slices.Contains(copyingFunctions, e.name) {
 		bytesPerStep = movedBytesPerStep

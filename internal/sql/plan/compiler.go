@@ -83,6 +83,7 @@ type compiler struct {
 	// resolvesPersonal is Effects.ResolvesPersonal without the routines that the statement calls.
 	resolvesPersonal bool
 	subplans         []*operator
+	locality         localityBuilder
 }
 
 // compile calls bind until the types of the parameters are stable, and then calls the function

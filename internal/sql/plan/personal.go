@@ -140,6 +140,7 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 
 // generateComputation generates e, which is a computation, an opDisclose or an opBranch.
 func (b *compiler) generateComputation(e *expr) eval.Expr {
+	b.locality.isUnknown = true
 	b.summary.UsesPersonal = true
 	var p computation
 	root, op := e, e.op

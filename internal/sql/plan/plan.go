@@ -24,6 +24,8 @@ type Plan struct {
 	ReturnsPersonal bool
 	// IsInterleaved marks a loop's SELECT with a volatile call. It reads a snapshot, so its Emit may write.
 	IsInterleaved bool
+	// Locality is nil unless the arguments determine the partitions that the statement reads.
+	Locality *Locality
 
 	layout  frameLayout
 	execute func(*eval.Context, Emit) (int64, error)
@@ -128,6 +130,7 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 			p := build()
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
 			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved
+			p.Locality = b.locality.getLocality(p.Effects)
 			return p
 		}
 	})

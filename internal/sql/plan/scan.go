@@ -115,6 +115,7 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		}
 		s.equalities = append(s.equalities, values)
 	}
+	b.locality.addScan(path, s)
 	return s
 }
 

@@ -48,6 +48,11 @@ func (t *Table) NewReader(index *catalog.Index, columns []int) *Reader {
 	return r
 }
 
+// StaysInPartition reports whether a read with one value of the first key column needs no row of another partition.
+func (r *Reader) StaysInPartition() bool {
+	return r.index == nil || !r.index.IsPersonal && (r.isCovering || len(r.table.keyColumns) > 0 && r.keyColumns[0] == r.table.keyColumns[0])
+}
+
 // ListAllColumns returns every ordinal.
 func (t *Table) ListAllColumns() []int {
 	ordinals := make([]int, len(t.Definition.Columns))

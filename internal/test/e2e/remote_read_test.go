@@ -44,6 +44,8 @@ var remoteReadTemplates = []string{
 	`SELECT (SELECT score FROM users WHERE home = 'eu' AND id = n), (SELECT email FROM users WHERE home = 'eu' AND id = n) FROM generate_series(@low, @high) n`,
 	`WITH RECURSIVE chain (id) AS (SELECT @low UNION ALL SELECT (SELECT next_id FROM users WHERE home = 'eu' AND id = chain.id) FROM chain) SELECT * FROM chain LIMIT 20`,
 	"SELECT 1 / (SELECT count(*) FROM users WHERE home = 'eu' AND id = n) FROM generate_series(@low, @high) n",
+	"SELECT u.email, o.id FROM users u JOIN orders o ON o.home = u.home AND o.user_id = u.id WHERE u.home = 'eu' AND u.id = @low",
+	"SELECT 1 / (score % 2) FROM users WHERE home = 'eu' AND id = @low",
 	"SELECT pay(@low, @high)",
 	"SELECT pay(n, @low) FROM generate_series(@low, @high) n",
 	"SHOW application_name",
@@ -131,6 +133,7 @@ func TestRemoteReads(t *testing.T) {
 		}
 	}
 	require.Greater(t, successCount, 100)
+	require.Positive(t, readMetric(t, sharded.GetNode("eu-b-1"), "domicile_forwarded_statements_served_total"))
 	for _, table := range []string{"users", "shops", "orders"} {
 		require.NoError(t, requireEqualResults("SELECT * FROM "+table+" ORDER BY 1, 2, 3"))
 	}

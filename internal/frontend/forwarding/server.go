@@ -1,0 +1,172 @@
+// Package forwarding runs the read-only statements that other gateways of the region send to the owner of their
+// partition (journal/remote-reads.md).
+//
+// The gateway has chosen the snapshot. The owner runs only what is brief and succeeds: for an error, a pending version
+// or a large result, the gateway runs the statement itself on fetched rows. So timeouts, cancellation, the memory
+// budget, restarts and every error remain the gateway's.
+package forwarding
+
+import (
+	"fmt"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+const (
+	// maxJobStatementCount bounds the statements that share a reply, and maxSlowJobStatementCount those that wait for
+	// each other's disk reads.
+	maxJobStatementCount, maxSlowJobStatementCount = 64, 4
+	// Statements that take less than maxFastStatementTime on average read from memory. A message's first job then runs
+	// on the receiving goroutine, because waking a worker would cost more than most jobs.
+	maxFastStatementTime = 200 * time.Microsecond
+)
+
+// Shards is this node's rows, as executor.Runner reads them.
+type Shards interface {
+	GetFrontier(home txn.Home) txn.Seal
+	TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool)
+}
+
+// Config is what a Server needs from its node.
+type Config struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
+	Engine   *sql.Engine
+	Shards   Shards
+	// FindEra returns the catalog and the global tables of an era without waiting, or nil.
+	FindEra func(txn.Era) (*catalog.Catalog, *globallog.Snapshot)
+	// NewReferenceOwner returns a unique sql.Environment.ReferenceOwner.
+	NewReferenceOwner func() txn.ID
+	Send              message.Sender
+	// Schedule arranges a later call of job, unless the node is overloaded. It never blocks.
+	Schedule func(job func())
+	// Now returns a monotonic time.
+	Now func() time.Time
+}
+
+// Server answers messages of kind StatementRequest. Its methods are goroutine-safe.
+type Server struct {
+	config Config
+	region txn.Home
+	// statementTime is a moving average of the time of one statement.
+	statementTime atomic.Int64
+	// ServedCount counts the statements with status readclient.StatementServed, and ReturnedCount the others.
+	ServedCount, ReturnedCount atomic.Uint64
+}
+
+// NewServer returns a Server.
+func NewServer(config Config) *Server {
+	return &Server{config: config, region: config.Topology.GetLocation(config.Self).Region}
+}
+
+// Receive handles m. An error means that it was malformed.
+func (s *Server) Receive(m message.Message) error {
+	if s.config.Topology.GetLocation(m.From).Region != s.region {
+		return fmt.Errorf("statement of node %d, which is outside this region", m.From)
+	}
+	requests, err := readclient.DecodeStatementRequests(m)
+	if err != nil {
+		return err
+	}
+	ready := requests[:0]
+	var behind []readclient.StatementRequest
+	for _, request := range requests {
+		switch snapshot := &request.Snapshot; {
+		case int(snapshot.Home) >= s.config.Topology.GetHomes().Count():
+			return fmt.Errorf("statement on unknown home %d", snapshot.Home)
+		case s.isBehind(snapshot):
+			behind = append(behind, request)
+		default:
+			ready = append(ready, request)
+		}
+	}
+	s.parkRequests(m.From, behind)
+	inlineCount := 0
+	if s.isFast() {
+		inlineCount = min(len(ready), maxJobStatementCount)
+	}
+	s.queueJobs(m.From, ready[inlineCount:])
+	if inlineCount > 0 {
+		s.runJob(m.From, ready[:inlineCount])
+	}
+	return nil
+}
+
+func (s *Server) isBehind(snapshot *readclient.Snapshot) bool {
+	frontier := s.config.Shards.GetFrontier(snapshot.Home)
+	return !frontier.Covers(snapshot.Position) || frontier.Less(snapshot.Barrier)
+}
+
+func (s *Server) isFast() bool { return s.statementTime.Load() < int64(maxFastStatementTime) }
+
+// parkRequests queues requests once the frontier has reached them, or the shard's wait has ended. Those that need the
+// same frontier, as those of one read index do, share a job.
+func (s *Server) parkRequests(from txn.NodeID, requests []readclient.StatementRequest) {
+	for len(requests) > 0 {
+		first := requests[0].Snapshot
+		var group []readclient.StatementRequest
+		requests = slices.DeleteFunc(requests, func(request readclient.StatementRequest) bool {
+			isInGroup := request.Snapshot.Home == first.Home && getRequiredPosition(&request.Snapshot) == getRequiredPosition(&first)
+			if isInGroup {
+				group = append(group, request)
+			}
+			return isInGroup
+		})
+		queueGroup := func() { s.queueJobs(from, group) }
+		// This key belongs to no relation.
+		probe := shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(first.Home, 0)}, Position: getRequiredPosition(&first), Mode: shard.ReadGuessing, Limit: 1}
+		_, isFinal := s.config.Shards.TryReadOrPark(&probe, queueGroup)
+		if isFinal {
+			queueGroup()
+		}
+	}
+}
+
+func getRequiredPosition(snapshot *readclient.Snapshot) txn.Position {
+	return txn.MaxPosition(snapshot.Position, snapshot.Barrier.GetLastPosition())
+}
+
+// queueJobs never blocks.
+func (s *Server) queueJobs(from txn.NodeID, requests []readclient.StatementRequest) {
+	statementCount := maxSlowJobStatementCount
+	if s.isFast() {
+		statementCount = maxJobStatementCount
+	}
+	for chunk := range slices.Chunk(requests, statementCount) {
+		s.config.Schedule(func() { s.runJob(from, chunk) })
+	}
+}
+
+// runJob answers requests in one reply.
+func (s *Server) runJob(from txn.NodeID, requests []readclient.StatementRequest) {
+	const typicalHeaderBytes, typicalRowsBytes = 32, 96
+	startedAt, count, servedCount := s.config.Now(), len(requests), 0
+	reply := message.Message{
+		To: from, Kind: message.StatementReply, Public: make([]byte, 0, count*typicalHeaderBytes), Personal: make([]byte, 0, count*typicalRowsBytes),
+	}
+	x := &execution{server: s}
+	for i := range requests {
+		result := x.runStatement(&requests[i])
+		if result.Status == readclient.StatementServed {
+			servedCount++
+		}
+		readclient.AppendStatementResult(&reply, requests[i].ID, &result)
+	}
+	s.ServedCount.Add(uint64(servedCount))
+	s.ReturnedCount.Add(uint64(count - servedCount))
+	// The cap keeps one pause of the process from counting as a slow disk.
+	const weight = 16
+	sample := min(s.config.Now().Sub(startedAt)/time.Duration(count), 4*maxFastStatementTime)
+	s.statementTime.Add((int64(sample) - s.statementTime.Load()) / weight)
+	s.config.Send(reply)
+}

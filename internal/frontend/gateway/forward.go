@@ -1,0 +1,119 @@
+package gateway
+
+import (
+	"cmp"
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/forwarding"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// declinedSkipCount is the number of executions for which a statement that an owner has declined is not forwarded.
+const declinedSkipCount = 16
+
+// errNotForwarded means that the gateway must run the calls itself.
+var errNotForwarded = errors.New("no owner has run the statement")
+
+// NewForwardingServer returns the server for the statements that other gateways forward to this node.
+func (g *Gateway) NewForwardingServer(send message.Sender, schedule func(job func())) *forwarding.Server {
+	return forwarding.NewServer(forwarding.Config{
+		Self: g.Self, Topology: g.Topology, Engine: g.Engine, Shards: g.Executor, NewReferenceOwner: g.newReferenceOwner,
+		Send: send, Schedule: schedule, Now: g.Now,
+		FindEra: func(number txn.Era) (*catalog.Catalog, *globallog.Snapshot) {
+			if g.getNewestEra() < number {
+				return nil, nil
+			}
+			era, err := g.loadDeliveredEra(number)
+			if err != nil {
+				return nil, nil
+			}
+			return era.catalog, era.global
+		},
+	})
+}
+
+// forwardReads is runReads on the node that owns all rows of calls. It returns errNotForwarded unless they are one
+// statement on one partition of another node, and that node has served it.
+func (s *session) forwardReads(src *source, calls []Call) ([]*sql.Result, error) {
+	if len(calls) != 1 || !src.IsPrefetching() {
+		return nil, errNotForwarded
+	}
+	g, call, prepared := s.gateway, &calls[0], src.snapshot.plans[0]
+	location, isLocated := g.Engine.LocateCall(prepared, call.Arguments, s.settings.TimeZone)
+	owner := g.Topology.GetBucketOwner(g.Self, location.Bucket)
+	if !isLocated || owner == g.Self {
+		return nil, errNotForwarded
+	}
+	if call.Statement.forwardingSkipCount > 0 {
+		call.Statement.forwardingSkipCount--
+		return nil, errNotForwarded
+	}
+	encoded := prepared.EncodeRemoteCall(call.Arguments, &sql.Environment{Now: g.ReadClock(), Role: s.settings.Role, TimeZone: s.settings.TimeZone})
+	if encoded == nil {
+		return nil, errNotForwarded
+	}
+	snapshot, err := src.coverLocation(location)
+	if err != nil {
+		return nil, err
+	}
+	if location.Home != g.region && src.snapshot.mode == shard.ReadWaiting {
+		s.releaseSlot()
+	}
+	needsFlush := g.Reads.QueueStatement(g.ReadClock(), owner, &readclient.StatementRequest{Snapshot: snapshot, Call: encoded}, s.statementResults.put)
+	if needsFlush {
+		s.scheduleReadFlush()
+	}
+	reply, err := s.statementResults.receive(s)
+	if err != nil {
+		return nil, err
+	}
+	switch reply.Status {
+	case readclient.StatementServed:
+		src.newest = reply.Newest
+		return s.decodeForwardedResult(prepared, reply.Rows)
+	case readclient.StatementBehind:
+		err = g.checkReachable(location.Home)
+	case readclient.StatementDeclined:
+		call.Statement.forwardingSkipCount = declinedSkipCount
+	}
+	return nil, cmp.Or(err, s.checkDeadline(), errNotForwarded)
+}
+
+// coverLocation makes the snapshot valid for all that a statement at location may read, as newRequest does for one read.
+func (src *source) coverLocation(location sql.Location) (readclient.Snapshot, error) {
+	snapshot := readclient.Snapshot{
+		Home: location.Home, Era: src.era.number,
+		CoversGlobal: location.ReadsGlobal, CoversErasures: location.ReadsPersonal && location.Home == src.session.gateway.region,
+	}
+	err := src.coverHome(location.Home)
+	if err == nil && snapshot.CoversGlobal {
+		err = src.coverHome(txn.Global)
+	}
+	if err == nil && snapshot.CoversErasures {
+		snapshot.Barrier, err = src.getErasureBarrier()
+	}
+	if err == nil && snapshot.Barrier.Era > snapshot.Era {
+		// Each read needs checkNotDropped.
+		err = errNotForwarded
+	}
+	snapshot.Position = src.snapshot.position
+	return snapshot, err
+}
+
+func (s *session) decodeForwardedResult(prepared *sql.Prepared, rows []byte) ([]*sql.Result, error) {
+	result, err := prepared.DecodeRemoteResult(rows)
+	if err == nil {
+		s.callMemory.ShrinkTo(s.heldBytes)
+		err = s.callMemory.Grow(MeasureResult(result))
+	}
+	if err != nil {
+		return nil, err
+	}
+	return []*sql.Result{result}, nil
+}
