@@ -11,7 +11,7 @@ import (
 // Accesses accumulates a footprint. The zero value is empty. Keys of the Global home are left out,
 // because they are constant within an era.
 type Accesses struct {
-	keys  map[string]txn.KeyAccess
+	keys  keyList
 	spans []txn.SpanAccess
 	homes txn.HomeSet
 }
@@ -59,9 +59,9 @@ func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
 	if access.Key.GetHome() == txn.Global {
 		return
 	}
-	merged, exists := a.keys[string(access.Key)]
-	if !exists {
-		merged = txn.KeyAccess{Key: access.Key, Mode: access.Mode}
+	merged := a.keys.findKey(access.Key)
+	if merged == nil {
+		merged, a.homes = a.keys.appendKey(access.Key, access.Mode), a.homes.With(access.Key.GetHome())
 	} else if merged.Mode == txn.Write {
 		return
 	}
@@ -80,10 +80,6 @@ func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
 	if merged.Mode != txn.Add {
 		merged.Bounds = nil
 	}
-	if a.keys == nil {
-		a.keys = map[string]txn.KeyAccess{}
-	}
-	a.keys[string(access.Key)], a.homes = merged, a.homes.With(access.Key.GetHome())
 }
 
 func (a *Accesses) declareSpan(span txn.Span, mode txn.Mode) {
@@ -96,22 +92,22 @@ func (a *Accesses) declareSpan(span txn.Span, mode txn.Mode) {
 func (a *Accesses) CollectHomes() txn.HomeSet { return a.homes }
 
 // CountKeys returns the number of single keys in a.
-func (a *Accesses) CountKeys() int { return len(a.keys) }
+func (a *Accesses) CountKeys() int { return len(a.keys.accesses) }
 
 // Unite makes a cover everything that other covers.
 func (a *Accesses) Unite(other *Accesses) {
-	for _, access := range other.keys {
+	a.keys.accesses = slices.Grow(a.keys.accesses, max(other.CountKeys()-a.CountKeys(), 0))
+	for _, access := range other.sortKeys() {
 		a.mergeKey(access, uniteBounds)
 	}
 	a.spans, a.homes = append(a.spans, other.spans...), a.homes|other.homes
 }
 
 func (a *Accesses) sortKeys() []txn.KeyAccess {
-	keys := make([]txn.KeyAccess, 0, len(a.keys))
-	for _, access := range a.keys {
-		keys = append(keys, access)
+	keys := append([]txn.KeyAccess{}, a.keys.accesses...)
+	if a.keys.isUnsorted {
+		slices.SortFunc(keys, func(a, b txn.KeyAccess) int { return bytes.Compare(a.Key, b.Key) })
 	}
-	slices.SortFunc(keys, func(a, b txn.KeyAccess) int { return bytes.Compare(a.Key, b.Key) })
 	return keys
 }
 

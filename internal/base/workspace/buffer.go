@@ -38,6 +38,8 @@ func isWriteLess(a, b Write) bool { return bytes.Compare(a.Key, b.Key) < 0 }
 type Buffer struct {
 	source Source
 	writes *btree.BTreeG[Write] // nil until the first write
+	// hint is the path of the last access to writes. The next is usually to the same key or a neighbor.
+	hint btree.PathHint
 }
 
 // NewBuffer returns a Buffer with no writes.
@@ -47,7 +49,7 @@ func (b *Buffer) findWrite(key txn.Key) (Write, bool) {
 	if b.writes == nil {
 		return Write{}, false
 	}
-	return b.writes.Get(Write{Key: key})
+	return b.writes.GetHint(Write{Key: key}, &b.hint)
 }
 
 // Get implements kv.Store.
@@ -123,7 +125,7 @@ func (b *Buffer) Put(key txn.Key, value row.Row) error {
 	if b.writes == nil {
 		b.writes = btree.NewBTreeGOptions(isWriteLess, btree.Options{NoLocks: true})
 	}
-	b.writes.Set(Write{Key: key, Row: value})
+	b.writes.SetHint(Write{Key: key, Row: value}, &b.hint)
 	return nil
 }
 

@@ -49,7 +49,7 @@ func FindCounter(earlier, latest *Accesses) *Counter {
 func (a *Accesses) listKeysMissingFrom(other *Accesses) map[string][]txn.Key {
 	missing := map[string][]txn.Key{}
 	for _, access := range a.sortKeys() {
-		if _, exists := other.keys[string(access.Key)]; !exists {
+		if other.keys.findKey(access.Key) == nil {
 			relation := string(access.Key[:txn.KeyPrefixLength])
 			missing[relation] = append(missing[relation], access.Key)
 		}
@@ -80,7 +80,7 @@ func measureMove(origin, destination txn.Key) (index int, step int64) {
 
 // CoverCounter extends a by valueCount values of counter, from the one that each key of latest has.
 func (a *Accesses) CoverCounter(latest *Accesses, counter *Counter, valueCount int64) {
-	for _, access := range latest.keys {
+	for _, access := range latest.keys.accesses {
 		index, start := counter.elementIndexes[access.Key.GetRelation()], txn.KeyPrefixLength
 		for range index {
 			start += txn.MeasureElement(access.Key[start:])

@@ -95,7 +95,7 @@ const accessOverheadBytes = 192
 
 // chargeMemory charges for rowBytes, and for the access to key that has just been declared if it is new.
 func (r *Recorder) chargeMemory(key txn.Key, rowBytes int) error {
-	accessCount := len(r.accesses.keys) + len(r.accesses.spans)
+	accessCount := r.accesses.CountKeys() + len(r.accesses.spans)
 	newCount := accessCount - r.chargedAccessCount
 	r.chargedAccessCount = accessCount
 	return r.Memory.Grow(rowBytes + newCount*(accessOverheadBytes+2*len(key)))

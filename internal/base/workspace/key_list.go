@@ -1,0 +1,67 @@
+package workspace
+
+import (
+	"bytes"
+	"slices"
+	"unsafe"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// maxUnindexedKeyCount is the length up to which a keyList is searched linearly.
+const maxUnindexedKeyCount = 16
+
+// keyList is accesses to distinct keys, in the order of their insertion. It builds a hash table only if it is long and is
+// searched out of key order, so neither a small transaction nor a sorted load pays for one. The zero value is empty.
+type keyList struct {
+	accesses   []txn.KeyAccess
+	isUnsorted bool
+	// indexes maps the keys of the first len(indexes) accesses to their indexes.
+	indexes map[string]int
+}
+
+// findKey returns the access to key, which is valid until the next appendKey, or nil.
+func (l *keyList) findKey(key txn.Key) *txn.KeyAccess {
+	if len(l.accesses) == 0 {
+		return nil
+	}
+	index, isFound := len(l.accesses)-1, true
+	switch order := bytes.Compare(key, l.accesses[index].Key); {
+	case order == 0:
+	case order > 0 && !l.isUnsorted:
+		return nil
+	case len(l.accesses) <= maxUnindexedKeyCount:
+		index = slices.IndexFunc(l.accesses, func(access txn.KeyAccess) bool { return bytes.Equal(access.Key, key) })
+		isFound = index >= 0
+	default:
+		l.updateIndexes()
+		index, isFound = l.indexes[string(key)]
+	}
+	if !isFound {
+		return nil
+	}
+	return &l.accesses[index]
+}
+
+func (l *keyList) updateIndexes() {
+	if l.indexes == nil {
+		l.indexes = make(map[string]int, 2*len(l.accesses))
+	}
+	for index := len(l.indexes); index < len(l.accesses); index++ {
+		key := l.accesses[index].Key // immutable, so the string may alias it
+		l.indexes[unsafe.String(unsafe.SliceData(key), len(key))] = index
+	}
+}
+
+// appendKey adds an access to key, which l does not have.
+func (l *keyList) appendKey(key txn.Key, mode txn.Mode) *txn.KeyAccess {
+	const typicalKeyCount = 4
+	count := len(l.accesses)
+	if count == 0 {
+		l.accesses = slices.Grow(l.accesses, typicalKeyCount)
+	} else if !l.isUnsorted {
+		l.isUnsorted = bytes.Compare(key, l.accesses[count-1].Key) < 0
+	}
+	l.accesses = append(l.accesses, txn.KeyAccess{Key: key, Mode: mode})
+	return &l.accesses[count]
+}
