@@ -46,7 +46,11 @@ func (s *session) attachSpeculation(request *executor.Submission, latest *guess,
 	if observations == nil || homes != txn.NewHomeSet(g.region) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
 		return nil
 	}
-	for keys := range slices.Chunk(observations.ListUnobservedKeys(&record.Footprint), maxUnobservedKeyBatch) {
+	unobserved, err := s.observeEmptySpans(observations.ListUnobservedKeys(&record.Footprint), latest.rows)
+	if err != nil {
+		return err
+	}
+	for keys := range slices.Chunk(unobserved, maxUnobservedKeyBatch) {
 		areServed, err := s.readUnobservedKeys(keys, latest.rows)
 		if err != nil || !areServed {
 			return err
