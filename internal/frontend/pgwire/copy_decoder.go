@@ -24,6 +24,23 @@ const (
 type copyDecoder struct {
 	format *copyFormat
 	input  *bufio.Reader
+	// fields is the memory of the last result of readRow. The bytes of fields come from free, and are never reused.
+	fields [][]byte
+	free   []byte
+}
+
+// allocateBytes returns length new bytes. Short results share an allocation.
+func (d *copyDecoder) allocateBytes(length int) []byte {
+	const chunkSize = 4 << 10
+	if length > chunkSize/8 {
+		return make([]byte, length)
+	}
+	if length >= len(d.free) {
+		d.free = make([]byte, chunkSize)
+	}
+	allocated := d.free[:length:length]
+	d.free = d.free[length:]
+	return allocated
 }
 
 func newCopyFormatError(message string) error {
@@ -69,7 +86,7 @@ func (d *copyDecoder) readHeader(columns []sql.Column) error {
 	return refuseEOF(err)
 }
 
-// readRow returns the fields of the next row, nil for each NULL, or io.EOF after the last row.
+// readRow returns the fields of the next row, nil for each NULL, or io.EOF after the last row. The next call overwrites the list.
 func (d *copyDecoder) readRow() ([][]byte, error) {
 	if _, err := d.input.Peek(1); err != nil {
 		return nil, err
@@ -77,7 +94,7 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 	if d.format.code == pgproto3.BinaryFormat {
 		return d.readBinaryRow()
 	}
-	var fields [][]byte
+	fields := d.fields[:0]
 	for remainingSize := maxCopyRowSize; len(fields) < maxCopyFieldCount; {
 		raw, isLast, err := d.readRawField(remainingSize)
 		remainingSize -= len(raw)
@@ -99,6 +116,7 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 			fields = append(fields, unescapeTextField(raw))
 		}
 		if isLast {
+			d.fields = fields
 			return fields, nil
 		}
 	}
@@ -108,7 +126,7 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 // readRawField returns a field with its quotes and escapes, and whether it ends the row.
 func (d *copyDecoder) readRawField(maxSize int) (raw []byte, isLast bool, err error) {
 	f := d.format
-	raw = make([]byte, 0, 16)
+	raw = d.allocateBytes(32)[:0]
 	for isQuoted, isEscaped := false, false; len(raw) <= maxSize; {
 		character, err := d.input.ReadByte()
 		switch {
@@ -190,7 +208,7 @@ func decodeEscape(sequence []byte) (character byte, length int) {
 }
 
 func (d *copyDecoder) readBytes(length int) ([]byte, error) {
-	data := make([]byte, length)
+	data := d.allocateBytes(length)
 	_, err := io.ReadFull(d.input, data)
 	return data, refuseEOF(err)
 }
@@ -207,7 +225,8 @@ func (d *copyDecoder) readBinaryRow() ([][]byte, error) {
 		}
 		return nil, newCopyFormatError("received COPY data after the end marker")
 	}
-	fields := make([][]byte, max(fieldCount, 0))
+	d.fields = append(d.fields[:0], make([][]byte, max(fieldCount, 0))...)
+	fields := d.fields
 	remainingSize := uint32(maxCopyRowSize)
 	for index := range fields {
 		if header, err = d.readBytes(4); err != nil {
