@@ -45,6 +45,12 @@ func TestResolvedRecords(t *testing.T) {
 	resolvedCount := countResolved()
 	c.requireCode("23505", "INSERT INTO owners VALUES ('eu', 1, 7, 0, NULL)")
 	c.requireCode("23505", "INSERT INTO owners VALUES ('eu', 7, 2, 0, NULL)")
+	// One scan checks the keys of each of these. The existing row is at an end of its span, on the gateway's node or another.
+	for _, node := range []string{"eu-a-1", "eu-a-2"} {
+		for _, bounds := range []string{"-90, 1", "2, 90"} {
+			connect(t, cluster, node).requireCode("23505", "INSERT INTO owners SELECT 'eu', n, 1000000 + n, 0, NULL FROM generate_series("+bounds+") n")
+		}
+	}
 	c.requireCode("23514", "INSERT INTO owners VALUES ('eu', 7, 7, 0, NULL); UPDATE owners SET balance = balance - 101 WHERE home = 'eu' AND id = 1")
 	c.query("BEGIN")
 	c.requireRows("100", "SELECT balance FROM owners WHERE home = 'eu' AND id = 1")
