@@ -107,12 +107,16 @@ func (src *source) coverHome(home txn.Home) error {
 	}
 	region := s.gateway.region
 	eraStart := txn.Position{Era: src.era.number}
-	// The region's own home says which global writes the region has acknowledged.
 	if err := src.loadSeals(txn.NewHomeSet(region, home).Without(txn.Global)); err != nil {
 		return err
 	}
 	seal := p.seals[region]
-	if home != txn.Global {
+	switch {
+	case home == txn.Global:
+	case s.settings.ReadMode == ReadFresh:
+		// The read index of the region's own home covers every write that the region has acknowledged.
+		seal = txn.MaxSeal(seal, p.seals[home])
+	default:
 		seal = p.seals[home]
 	}
 	var err error

@@ -93,10 +93,8 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			footprint = footprintState{}
 		default:
 			s.observe(outcome.Position)
-			if guess.erases && outcome.Status == shard.StatusCommitted {
-				if err := s.recordErasures(&request.Record.Footprint, outcome); err != nil {
-					return nil, err
-				}
+			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
+				return nil, err
 			}
 			return s.finishWrite(t, outcome, guess.recorder)
 		}
