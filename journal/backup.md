@@ -78,7 +78,31 @@ Each case was first reproduced by a test in `backup_subject_test.go`.
 | A restore of an older backup reuses table IDs, so an erasure removed another table's values from a newer backup | Raise the next ID at the restore: wrong for two clusters restored from one backup, and for a backup that is unreadable at that time | A table has a creation time. An erasure lists its tables by original ID and that time |
 | A subject key is declared after the backup, and the row is deleted before the erasure | Search the backup for each erasure: a full read each time | An erasure lists its links. A backup adds those that it lacks, and is indexed again once |
 | That table is then dropped, so no erasure lists its link | Keep the link in each backup's registration: it would expire with the backup, but a restore builds the registrations anew | `DROP TABLE` moves the links to the remaining parent's definition. They never expire, and are lost if the subject table is dropped too |
-| A deferred erasure leaves `domicile.deferred_calls` before the ledgers have it | Hold the call back: an unreachable backup would keep the live values. List it from its pending erasure: the view would then fail while a cut leaves any erasure in doubt | Not fixed. Only `purged_at` confirms it |
+| A deferred erasure leaves `domicile.deferred_calls` before the ledgers have it | Hold the call back: an unreachable backup would keep the live values. List it from its pending erasure: the view would then fail while a cut leaves any erasure in doubt | Left at first; see below |
 | A subject's key changes | A relation of former keys. Each entry applies only to backups before the change, whose position a program does not know, and it could never expire | 0A000. Keeping a value under the new key was already 42501 |
 | Deleting a row with an owner link dropped a value that no checkpoint had, and the export wrote NULL | Fail the backup: it would then fail under ordinary load | The export observes dropped values until it has read the changed rows. Any other missing value fails it |
 | 23505 for a resent erasure acknowledged it | Wait for the ledgers at every duplicate: an unreachable backup would block all resends | A claim stores its transaction's start time, which is the partition of its erasures |
+
+## Deferred erasures
+
+An application learns that a deferred call is done from its other writes as well as from the view, so gating the view would not have been enough. The ledger
+entry has to precede the commit. A plain entry would destroy values if the call then failed, so it is *tentative*: a restore applies it, and its own cluster's purge does not.
+Once the record can no longer commit, the purge has copied every committed erasure to the ledger, and writes a *settlement*. The price is the option that was rejected
+above: an unreachable backup holds the call back.
+
+## Keys that are reused after the restore of an older backup
+
+The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Apply a successor's erasure to a newer backup only for keys of the restored one | A person who signed up in the lost period could never be erased from it |
+| Spare the backup whenever the successor has a row with the key | Entering the lost rows again is the usual repair, and their erased values would return |
+| Refuse to insert such a key | An application that takes `max(id) + 1` would stop |
+| Ask the operator about each key | `purged_at` would wait for a person |
+| **Advance the sequences, and compare values for the keys that applications choose** | Chosen. The first part is exact. The second errs towards erasing: one equal value is enough |
+
+The restore stores the keys as rows with their segment's name, so a comparison reads one segment, and still works after the restored backup is deleted.
+
+Tables that the first release created after its own restore have no creation time, and can share an identity with another table of a newer backup. That release
+restored an older backup only with `--purge-newer`, and then zeroed the values of exactly those tables itself, so no code tells them apart.

@@ -32,6 +32,19 @@ func BuildCounterKey(home txn.Home, counterID int64) txn.Key {
 	return txn.NewKey(home, counterRelation).AppendInt(counterID)
 }
 
+// IsCounterRow reports whether key is a result of BuildCounterKey.
+func IsCounterRow(key txn.Key) bool { return key.GetRelation() == counterRelation }
+
+// CountReservedValues returns the number of values of r's generation that counter, a region's row or nil, has reserved.
+func (r Reservation) CountReservedValues(counter row.Row) int64 {
+	var generation, count int64
+	decodeIntegers(counter, &generation, &count)
+	if generation != r.Generation {
+		return 0
+	}
+	return count
+}
+
 // DecodeReservation decodes the result of NewReservation, or the row in home Global.
 func DecodeReservation(stored row.Row) (r Reservation) {
 	decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index)
@@ -57,10 +70,7 @@ func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error
 	if err != nil {
 		return value.Null, err
 	}
-	var generation int64
-	if decodeIntegers(counter, &generation, &reservation.Index); generation != reservation.Generation {
-		reservation.Index = 0
-	}
+	reservation.Index = reservation.CountReservedValues(counter)
 	counter = row.Row{}.AppendInt(reservation.Generation).AppendInt(reservation.Index + arguments[1].GetInt())
 	return value.NewBytea(reservation.encode()), putSystemRow(c, key, counter)
 }

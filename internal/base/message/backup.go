@@ -5,3 +5,6 @@ const (
 	ErasureRecordRequest Kind = 38
 	ErasureRecordReply   Kind = 39
 )
+
+// ErasurePrepareRequest precedes the submission of an erasure. ErasureRecordReply answers it too.
+const ErasurePrepareRequest Kind = 160

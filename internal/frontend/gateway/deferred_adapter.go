@@ -82,7 +82,7 @@ func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key
 	// The routine is a client's code, and gets no privilege from running in the background.
 	statement := t.calls[1].Statement
 	statement.Parsed.IsInternal, statement.ParameterOIDs = false, parameterOIDs
-	s.prepared = t
+	s.prepared, t.isDeferred = t, true
 	return nil
 }
 

@@ -15,8 +15,17 @@ func (g *Gateway) ReadSystemRows(span txn.Span, position txn.Position) ([]shard.
 	return g.startInternalSession().readSystemRows(span, position)
 }
 
-func (s *session) readSystemRows(span txn.Span, position txn.Position) (rows []shard.KeyVersion, err error) {
-	err = s.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []shard.KeyVersion) { rows = append(rows, page...) })
+// ReadRowsWithValues is ReadSystemRows for rows with personal values.
+func (g *Gateway) ReadRowsWithValues(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
+	return g.startInternalSession().collectRows(shard.ReadRequest{Span: span, WithPersonal: true}, position)
+}
+
+func (s *session) readSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
+	return s.collectRows(shard.ReadRequest{Span: span}, position)
+}
+
+func (s *session) collectRows(scan shard.ReadRequest, position txn.Position) (rows []shard.KeyVersion, err error) {
+	err = s.scanAtFloor(context.Background(), scan, &snapshot{floor: position}, func(page []shard.KeyVersion) { rows = append(rows, page...) })
 	return rows, err
 }
 
@@ -24,7 +33,7 @@ func (s *session) readSystemRows(span txn.Span, position txn.Position) (rows []s
 // with their region, so only an entry in each backup keeps a restore from returning the values.
 func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome) error {
 	for _, access := range footprint.Keys {
-		if key := access.Key; sql.NewPendingErasureSpan(key.GetHome()).Contains(key) {
+		if key := access.Key; isPendingErasure(key) {
 			// The rows of one transaction share their partition value.
 			return s.awaitErasureRecord(txn.NewPrefixSpan(key.PartitionPrefix()), outcome)
 		}
@@ -37,12 +46,17 @@ func (s *session) recordErasures(footprint *txn.Footprint, outcome shard.Outcome
 	return nil
 }
 
-func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error {
+// newBackupContext bounds a wait for the backups, also if the statement has no timeout.
+func (s *session) newBackupContext() (context.Context, context.CancelFunc) {
 	timeout := internalTimeout
 	if !s.deadline.IsZero() {
 		timeout = s.getRemainingTime()
 	}
-	ctx, cancel := context.WithTimeout(context.Background(), timeout)
+	return context.WithTimeout(context.Background(), timeout)
+}
+
+func (s *session) awaitErasureRecord(span txn.Span, outcome shard.Outcome) error {
+	ctx, cancel := s.newBackupContext()
 	defer cancel()
 	err := s.gateway.RecordErasures(ctx, span, outcome.Position)
 	if err == nil {

@@ -51,6 +51,10 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 		if guess.erases && homes.Count() > 1 {
 			return nil, newErasureScopeError(t)
+		} else if guess.erases {
+			if err := s.prepareErasures(t, guess.recorder, &request.Record.Footprint); err != nil {
+				return nil, err
+			}
 		}
 		if err := s.applyRecordLimits(request, &guess); err != nil {
 			return nil, err

@@ -21,6 +21,10 @@ type erasedSubjects struct {
 	offsets archive.LedgerOffsets
 	// keys holds subject keys, as catalog.ListSubjectKeys returns them.
 	keys map[string]bool
+	// unsettled holds this cluster's tentative entries that no settlement covers.
+	unsettled []archive.Erasure
+	// settledThrough holds the time of the newest settlement of each archive.Erasure.WriterRestoredAt.
+	settledThrough map[txn.Time]txn.Time
 	// addedLinks holds the links that were declared after the backup. hasNewLink is set when it grows.
 	addedLinks []catalog.Link
 	hasNewLink bool
@@ -51,30 +55,42 @@ func newErasedSubjects(b *archive.Backup) (*erasedSubjects, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &erasedSubjects{catalog: c, seal: seal, offsets: archive.LedgerOffsets{}, keys: map[string]bool{}}, nil
+	return &erasedSubjects{catalog: c, seal: seal, offsets: archive.LedgerOffsets{}, keys: map[string]bool{}, settledThrough: map[txn.Time]txn.Time{}}, nil
 }
 
-// readLedger returns the subject keys that the ledger has gained since the previous call.
-func (s *erasedSubjects) readLedger(b *archive.Backup) (added []txn.Key, err error) {
+// readLedger returns the subject keys that the ledger has gained since the previous call. owner is this cluster's
+// registration of b, or nil in a restore. The cluster learns the outcome of its own tentative erasures. Any other
+// may have been visible in its cluster, and so counts as committed unless it is settled.
+func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (added []txn.Key, err error) {
 	entries, err := b.ReadLedger(s.offsets)
 	for _, entry := range entries {
-		// Values that were written after an erasure are new data.
-		if !entry.IsFromSuccessor && s.seal.Covers(entry.Position) {
-			continue
+		if entry.Kind == archive.Settlement {
+			s.settledThrough[entry.WriterRestoredAt] = max(s.settledThrough[entry.WriterRestoredAt], entry.Position.Time)
 		}
-		keys, links := s.listUnrecorded(sql.DecodeErasure(entry.Row), txn.Home(slices.Index(b.Regions, b.Region)))
-		for _, key := range keys {
-			s.keys[string(key)] = true
+	}
+	entries, s.unsettled = append(entries, s.unsettled...), nil
+	for _, entry := range entries {
+		switch isTentative := entry.Kind == archive.Tentative; {
+		case entry.Kind == archive.Settlement, isTentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt]:
+		case isTentative && owner != nil && owner.restoredAt.Time == entry.WriterRestoredAt:
+			s.unsettled = append(s.unsettled, entry)
+		case !isTentative && !entry.IsFromSuccessor && s.seal.Covers(entry.Position):
+			// Values that were written after an erasure are new data.
+		default:
+			keys, links := s.listUnrecorded(entry, txn.Home(slices.Index(b.Regions, b.Region)))
+			for _, key := range keys {
+				s.keys[string(key)] = true
+			}
+			added, s.addedLinks, s.hasNewLink = append(added, keys...), append(s.addedLinks, links...), s.hasNewLink || len(links) > 0
 		}
-		added, s.addedLinks, s.hasNewLink = append(added, keys...), append(s.addedLinks, links...), s.hasNewLink || len(links) > 0
 	}
 	return added, err
 }
 
-// listUnrecorded returns what erasure, which is of home, adds to s.
-func (s *erasedSubjects) listUnrecorded(erasure sql.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
-	keys, links := erasure.TranslateReach(s.catalog, home)
-	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }),
+// listUnrecorded returns what entry, an erasure of home, adds to s.
+func (s *erasedSubjects) listUnrecorded(entry archive.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
+	keys, links := sql.DecodeErasure(entry.Row).TranslateReach(s.catalog, home)
+	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] || containsKey(entry.ReusedKeys, key) }),
 		slices.DeleteFunc(links, func(link catalog.Link) bool { return slices.Contains(s.addedLinks, link) })
 }
 

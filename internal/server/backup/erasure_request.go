@@ -11,6 +11,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -22,28 +23,49 @@ const (
 	maxRecordRequestCount = 256
 )
 
-// RecordErasures implements gateway.Config.RecordErasures. Only the nodes of a home can reach its backups, and any
-// of them will do, so it asks them in turn, starting with itself if it is one.
+// PrepareErasures implements gateway.Config.PrepareErasures.
+func (a *Agent) PrepareErasures(ctx context.Context, home txn.Home, rows []row.Row, commitDeadline txn.Time) error {
+	backups, err := a.listBackupsAt(0)
+	if !slices.ContainsFunc(backups, func(entry registration) bool { return entry.isInherited() || commitDeadline != 0 }) {
+		return err
+	}
+	if home == a.region {
+		return a.prepareOwnErasures(rows, commitDeadline)
+	}
+	var request codec.Writer
+	request.PutInt(int64(commitDeadline))
+	codec.PutList(&request, rows, func(stored row.Row, w *codec.Writer) { w.PutBytes(stored) })
+	return a.askHome(ctx, home, message.ErasurePrepareRequest, request)
+}
+
+// RecordErasures implements gateway.Config.RecordErasures.
 func (a *Agent) RecordErasures(ctx context.Context, span txn.Span, position txn.Position) error {
 	backups, err := a.listOwnBackups(position.Era)
 	if err != nil || len(backups) == 0 {
 		return err
 	}
+	var request codec.Writer
+	span.Encode(&request)
+	position.Encode(&request)
+	return a.askHome(ctx, span.Start.GetHome(), message.ErasureRecordRequest, request)
+}
+
+// askHome returns once a node of home has served a request. Only those nodes can reach its backups, and any of them
+// will do, so it asks them in turn, starting with itself if it is one.
+func (a *Agent) askHome(ctx context.Context, home txn.Home, kind message.Kind, body []byte) error {
 	id, replied := rand.Uint64(), make(chan struct{})
 	a.awaitedReplies.Store(id, replied)
 	defer a.awaitedReplies.Delete(id)
 	var request codec.Writer
 	request.PutFixed64(id)
-	span.Encode(&request)
-	position.Encode(&request)
-	home := span.Start.GetHome()
+	request = append(request, body...)
 	nodes := a.Topology.ListRegionNodes(home)
 	index := slices.Index(nodes, a.Self)
 	if index < 0 {
 		index = rand.IntN(len(nodes))
 	}
 	for ; ; index += 1 + rand.IntN(len(nodes)-1) {
-		a.Send(message.Message{To: nodes[index%len(nodes)], Kind: message.ErasureRecordRequest, Public: request})
+		a.Send(message.Message{To: nodes[index%len(nodes)], Kind: kind, Public: request})
 		select {
 		case <-replied:
 			return nil
@@ -54,26 +76,33 @@ func (a *Agent) RecordErasures(ctx context.Context, span txn.Span, position txn.
 	}
 }
 
-// Receive handles an ErasureRecordRequest or an ErasureRecordReply without blocking. An error means that m is malformed.
+// Receive handles a request of askHome or its reply without blocking. An error means that m is malformed.
 func (a *Agent) Receive(m message.Message) error {
 	r := codec.NewReader(slices.Clone(m.Public))
 	id := r.GetFixed64()
-	if m.Kind == message.ErasureRecordReply {
+	var serve func() error
+	switch m.Kind {
+	case message.ErasureRecordReply:
 		if replied, isAwaited := a.awaitedReplies.LoadAndDelete(id); isAwaited {
 			close(replied.(chan struct{}))
 		}
 		return r.Finish()
+	case message.ErasurePrepareRequest:
+		commitDeadline, rows := txn.Time(r.GetInt()), codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
+		serve = func() error { return a.prepareOwnErasures(rows, commitDeadline) }
+	default:
+		span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
+		if pending := sql.NewPendingErasureSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {
+			return errors.New("the span is outside the pending erasures of this node's home")
+		}
+		serve = func() error { return a.recordOwnErasures(span, position) }
 	}
-	span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	if pending := sql.NewPendingErasureSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {
-		return errors.New("the span is outside the pending erasures of this node's home")
-	}
 	a.recordRequests.TryGo(func() error {
 		// The purge meets the same error, and logs it once.
-		if a.writeLedgers(span, position) == nil {
+		if serve() == nil {
 			var reply codec.Writer
 			reply.PutFixed64(id)
 			a.Send(message.Message{To: m.From, Kind: message.ErasureRecordReply, Public: reply})

@@ -158,7 +158,7 @@ func loadRestoreFilter(b *archive.Backup) (*catalog.Catalog, archive.Filter, err
 	for _, segment := range manifest.Segments {
 		subjects.segmentNames = append(subjects.segmentNames, segment.Name)
 	}
-	_, err = subjects.readLedger(b)
+	_, err = subjects.readLedger(b, nil)
 	return subjects.catalog, subjects.newFilter(b), err
 }
 
@@ -173,8 +173,11 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		return err
 	}
 	m, ctx := a.newImporter(ctx, j)
-	restorer := table.NewRestorer(c)
-	return m.finishBatches(ctx, visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
+	restorer, newer := table.NewRestorer(c), m.findNewerBackups(b, c)
+	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
+		if newer.observeRestoredRow(found) {
+			return nil
+		}
 		if err := m.prepareBatch(ctx, found.Key.GetHome()); err != nil {
 			return err
 		}
@@ -185,7 +188,11 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		}
 		m.values = append(m.values, found.Values...)
 		return restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m)
-	}))
+	})
+	if err == nil {
+		err = newer.importRows(ctx)
+	}
+	return m.finishBatches(ctx, err)
 }
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.

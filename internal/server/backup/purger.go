@@ -54,6 +54,12 @@ type backupState struct {
 	loggedError string
 }
 
+// pendingErasures holds the erasures up to frontier that have no purged_at. frontier is zero if they could not be read.
+type pendingErasures struct {
+	rows     []storage.KeyVersion
+	frontier txn.Position
+}
+
 // GetPurgePoint returns the erasures whose values this node has removed from every backup.
 func (a *Agent) GetPurgePoint() purge.Point {
 	p := &a.purger
@@ -111,7 +117,11 @@ func (p *purger) runPass(ctx context.Context) {
 		return
 	}
 	// Without these rows, the erasures that the ledgers have already are purged all the same.
-	pending, readErr := a.Gateway.ReadSystemRows(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
+	rows, readErr := a.Gateway.ReadSystemRows(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
+	pending := pendingErasures{rows: rows}
+	if readErr == nil {
+		pending.frontier = frontier.GetLastPosition()
+	}
 	for name, entry := range registrations {
 		if p.backups[entry] == nil {
 			p.backups[entry] = &backupState{}
@@ -150,7 +160,7 @@ func (p *purger) publishRegistrations(registrations map[string]registration, poi
 
 // checkOwnerRuns fails if one of pending may have to leave b, which is read-only. It need not if the cluster that
 // owns b has run since, because this cluster is then a drill and not its successor.
-func (p *purger) checkOwnerRuns(b *archive.Backup, state *backupState, pending []storage.KeyVersion) error {
+func (p *purger) checkOwnerRuns(b *archive.Backup, state *backupState, pending pendingErasures) error {
 	mark, err := b.ReadOwnerMark()
 	if err != nil {
 		return err
@@ -159,13 +169,13 @@ func (p *purger) checkOwnerRuns(b *archive.Backup, state *backupState, pending [
 		state.ownerSeenAt = executor.ReadClock()
 	}
 	state.ownerMark = mark
-	if slices.ContainsFunc(pending, func(erasure storage.KeyVersion) bool { return erasure.Position.Time >= state.ownerSeenAt }) {
+	if slices.ContainsFunc(pending.rows, func(erasure storage.KeyVersion) bool { return erasure.Position.Time >= state.ownerSeenAt }) {
 		return errors.New("its cluster does not run; if this cluster replaces that one, run 'domicile backup take-over'")
 	}
 	return nil
 }
 
-func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry registration, state *backupState, pending []storage.KeyVersion) error {
+func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry registration, state *backupState, pending pendingErasures) error {
 	_ = b.MarkOwned() // without it, only a drill's purged_at waits
 	var failure error
 	if state.segments == nil {
@@ -227,7 +237,7 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 
 // updateFilter brings the ledger of b up to date with pending. It returns the filter of this node's buckets, and the
 // subjects that were erased since the previous call.
-func (p *purger) updateFilter(b *archive.Backup, entry registration, state *backupState, pending []storage.KeyVersion) (filter archive.Filter, added []txn.Key, err error) {
+func (p *purger) updateFilter(b *archive.Backup, entry registration, state *backupState, pending pendingErasures) (filter archive.Filter, added []txn.Key, err error) {
 	a := p.agent
 	if state.subjects == nil {
 		state.subjects, err = newErasedSubjects(b)
@@ -242,25 +252,14 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 		return filter, nil, err
 	}
 	s := state.subjects
-	added, err = s.readLedger(b)
+	added, err = s.readLedger(b, &entry)
+	if err == nil {
+		err = p.completeLedger(b, entry, s, pending)
+	}
 	if err != nil {
 		return filter, nil, err
 	}
-	// A gateway records an erasure before it acknowledges it. These are the ones whose gateway has failed to.
-	unrecorded := slices.DeleteFunc(slices.Clone(pending), func(erasure storage.KeyVersion) bool {
-		decoded := sql.DecodeErasure(erasure.Row)
-		precedesBackup := s.seal.Covers(erasure.Position)
-		if entry.restoredAt != (txn.Seal{}) {
-			// A restored row has lost its position.
-			precedesBackup = entry.restoredAt.Covers(erasure.Position) && decoded.AcknowledgedAt <= s.seal.Time
-		}
-		keys, links := s.listUnrecorded(decoded, a.region)
-		return precedesBackup || len(keys)+len(links) == 0
-	})
-	if err := a.ledgers.appendErasures(b, entry, unrecorded); err != nil {
-		return filter, nil, err
-	}
-	appended, err := s.readLedger(b)
+	appended, err := s.readLedger(b, &entry)
 	all := s.newFilter(b)
 	return archive.Filter{IsErased: all.IsErased, ListSubjects: func(found *archive.Row) ([]txn.Key, error) {
 		if a.Topology.GetBucketOwner(a.Self, found.Key.GetBucket()) != a.Self {
@@ -268,6 +267,33 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 		}
 		return all.ListSubjects(found)
 	}}, append(added, appended...), err
+}
+
+// completeLedger records those of pending that their gateway has failed to. The ledger then has every erasure up to
+// pending.frontier, which settles the tentative entries that cannot commit later.
+func (p *purger) completeLedger(b *archive.Backup, entry registration, s *erasedSubjects, pending pendingErasures) error {
+	a := p.agent
+	isRecorded := func(erasure archive.Erasure) bool {
+		keys, links := s.listUnrecorded(erasure, a.region)
+		return len(keys)+len(links) == 0
+	}
+	candidates := slices.DeleteFunc(slices.Clone(pending.rows), func(erasure storage.KeyVersion) bool {
+		precedesBackup := s.seal.Covers(erasure.Position)
+		if entry.isInherited() {
+			// A restored row has lost its position.
+			precedesBackup = entry.restoredAt.Covers(erasure.Position) && sql.DecodeErasure(erasure.Row).AcknowledgedAt <= s.seal.Time
+		}
+		return precedesBackup || isRecorded(archive.Erasure{Row: erasure.Row})
+	})
+	entries, err := a.buildLedgerEntries(entry, archive.Committed, candidates, pending.frontier)
+	if err != nil {
+		return err
+	}
+	entries = slices.DeleteFunc(entries, isRecorded)
+	if slices.ContainsFunc(s.unsettled, func(tentative archive.Erasure) bool { return tentative.Position.Time <= pending.frontier.Time }) {
+		entries = append(entries, archive.Erasure{Kind: archive.Settlement, Position: pending.frontier, WriterRestoredAt: entry.restoredAt.Time})
+	}
+	return a.ledgers.appendEntries(b, entry, entries)
 }
 
 // listSegmentNames also reports whether those segments have every value that this node's checkpoint has lost.

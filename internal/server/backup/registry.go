@@ -22,6 +22,8 @@ type registration struct {
 	isReadOnly bool
 }
 
+func (r registration) isInherited() bool { return r.restoredAt != txn.Seal{} }
+
 func buildRegistrationKey(name string) txn.Key {
 	return txn.NewKey(txn.Global, sql.BackupRelation).AppendString(name)
 }

@@ -12,7 +12,7 @@ func (n *node) newBackupAgent() *backup.Agent {
 		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
 		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.transport.Send, Logger: n.logger,
 	})
-	n.gateway.RunBackupCommand, n.gateway.RecordErasures = agent.RunCommand, agent.RecordErasures
+	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
 	n.purge.AddHolder(agent.GetPurgePoint)
 	return agent
 }

@@ -211,7 +211,7 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))
 	case m.Kind == message.PurgeReport:
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
-	case m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
+	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
 		n.logMalformedMessage(m, n.backups.Receive(m))
 	case m.Kind == message.StatusRequest || m.Kind == message.StatusReply:
 		n.logMalformedMessage(m, n.statuses.Receive(m))

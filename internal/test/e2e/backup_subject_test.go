@@ -8,6 +8,7 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
@@ -132,11 +133,78 @@ func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
 	require.Empty(t, sendWithKey("update", update))
 	require.Equal(t, "23505", sendWithKey("update", update))
 	c.writer.query("CALL domicile.defer('forget', 'eu', 2)")
-	waitUntil(t, "the deferred erasure has run", func() bool { return c.writer.query("SELECT name FROM people WHERE id = 2") == "NULL" })
-	c.writer.requireRows("2|0", "SELECT count(*), count(purged_at) FROM domicile.erasures")
+	waitUntil(t, "the deferred call has been attempted", func() bool {
+		return sumMetric(t, c.Cluster, `domicile_deferred_steps_total{outcome="retried"}`) > 0
+	})
+	c.writer.requireRows("canary-2-name", "SELECT name FROM people WHERE id = 2")
+	c.writer.requireRows("pending", "SELECT state FROM domicile.deferred_calls")
+	c.writer.requireRows("1|0", "SELECT count(*), count(purged_at) FROM domicile.erasures")
 
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	waitUntil(t, "the erasure is acknowledged", func() bool { return sendWithKey("erasure", erasure) == "23505" })
 	c.waitForErasure(2, "t|")
 	c.requireBackupsPurged("canary-1-", "canary-2-")
+}
+
+func TestErasureOfAReusedKeySparesTheSubjectOfANewerBackup(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.createTokenTable("cards", "data_subject")
+	c.writer.query("CREATE TABLE guests (id serial PRIMARY KEY, name personal.text)")
+	c.runCommand("backup", "--name", "older")
+	c.writer.query(`INSERT INTO people (home, id, name) VALUES
+			('eu', 3, 'canary-kept-3'), ('eu', 4, 'canary-erased-4'), ('eu', 5, 'canary-erased-5'), ('eu', 6, 'canary-erased-6');
+		INSERT INTO cards VALUES ('eu', 10, 2, 'canary-kept-10'), ('eu', 11, 3, 'canary-kept-11');
+		INSERT INTO guests (name) VALUES ('canary-kept-guest');
+		UPDATE people SET name = 'canary-erased-1' WHERE home = 'eu' AND id = 1`)
+	c.runCommand("backup", "--name", "newer")
+	c.destroy()
+
+	// Person 1 is in both backups, 3 and 6 are new people, 4 is entered again, and 5 is only in the newer backup.
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.writer.query(`INSERT INTO people (home, id, name) VALUES ('eu', 3, 'other'), ('eu', 4, 'canary-erased-4'), ('eu', 6, 'other');
+		INSERT INTO cards VALUES ('eu', 10, 1, 'other')`)
+	guestID := c.writer.query("INSERT INTO guests (name) VALUES ('other') RETURNING id")
+	c.writer.query("DELETE FROM guests")
+	c.writer.query("CALL domicile.erase('guests', 'eu', " + guestID + ")")
+	for _, id := range []int{1, 3, 3, 4, 6} {
+		c.erase(id)
+	}
+	// A key that no row has names the subject of the backup.
+	c.writer.query("DELETE FROM people WHERE home = 'eu' AND id = 6")
+	c.erase(6)
+	c.erase(5)
+	c.waitForErasure(5, "t|")
+	c.requireBackupsPurged("canary-erased-")
+	c.writer.query("UPDATE people SET name = 'canary-kept-other' WHERE home = 'eu' AND id = 3")
+	c.runCommand("backup", "--name", "newest")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "newer", "--take-over")
+	c.writer.requireRows("canary-kept-3;NULL;NULL;NULL", "SELECT name FROM people WHERE id >= 3 ORDER BY id")
+	c.writer.requireRows("canary-kept-10;canary-kept-11", "SELECT token FROM cards ORDER BY id")
+	c.writer.requireRows("canary-kept-guest", "SELECT name FROM guests")
+	c.erase(3)
+	c.waitForErasure(3, "t|")
+	c.requireBackupsPurged("canary-kept-3")
+	require.Len(t, scanForCanaries(t, c.getBackupPath(), "canary-kept-other"), 1)
+}
+
+func TestDeferredErasureSurvivesARestoreUnlessItFailed(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.writer.query(`CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$
+		BEGIN CALL domicile.erase('people', 'eu', p_id); IF p_id = 1 THEN RAISE EXCEPTION 'refused'; END IF; END $$`)
+	c.runCommand("backup", "--name", "nightly")
+	c.writer.query("CALL domicile.defer('forget', 1)")
+	waitUntil(t, "the ledger has settled the failed call", func() bool { return len(scanForCanaries(t, c.getBackupPath(), string(archive.Settlement))) > 0 })
+	c.writer.query("CALL domicile.defer('forget', 2)")
+	waitUntil(t, "the deferred erasure is visible", func() bool { return c.writer.query("SELECT name FROM people WHERE id = 2") == "NULL" })
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "nightly")
+	c.writer.requireRows("canary-1-name;NULL", "SELECT name FROM people WHERE id > 0 ORDER BY id")
 }

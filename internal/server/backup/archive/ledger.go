@@ -26,7 +26,24 @@ type Erasure struct {
 	IsFromSuccessor bool `json:",omitempty"`
 	// Row is the erasure's row in the database.
 	Row []byte
+	// ReusedKeys lists the partition prefixes of the backup that belong to another subject than the erased one.
+	ReusedKeys [][]byte  `json:",omitempty"`
+	Kind       EntryKind `json:",omitempty"`
+	// WriterRestoredAt identifies the cluster that wrote the entry, by the time of its restore or 0.
+	WriterRestoredAt txn.Time `json:",omitempty"`
 }
+
+// EntryKind says what an entry of the ledger states.
+type EntryKind string
+
+const (
+	// Committed is an erasure that has committed at Position.
+	Committed EntryKind = ""
+	// Tentative is an erasure that may commit until Position.Time.
+	Tentative EntryKind = "tentative"
+	// Settlement states that the ledger has every erasure that its writer has committed until Position.Time. It has no Row.
+	Settlement EntryKind = "settlement"
+)
 
 // LedgerWriter appends to the ledger of one backup. The zero value is ready, and is not safe for concurrent use.
 type LedgerWriter struct{ fileName string }
