@@ -76,9 +76,9 @@ func (e *delayEstimate) getNewestRoundTrip() time.Duration {
 	return e.samples[max(e.sampleCount-1, 0)%delaySampleCount].roundTrip
 }
 
-func (e *delayEstimate) isRising() bool {
-	return e.getNewestRoundTrip() > 2*e.roundTrip+minRoundTripRise
-}
+func (e *delayEstimate) isRising() bool { return isRise(e.roundTrip, e.getNewestRoundTrip()) }
+
+func isRise(baseline, roundTrip time.Duration) bool { return roundTrip > 2*baseline+minRoundTripRise }
 
 // isClockUsable reports whether other clocks have confirmed this node's. Before that it may be far off,
 // and so would be the expiries and positions of records.
@@ -133,11 +133,26 @@ func (x *Executor) probeClocks(now txn.Time) {
 
 func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 	sentAt, receivedAt, err := logserver.DecodeClockReply(m)
-	if err == nil && x.delays.steppedAt <= sentAt && sentAt <= now {
-		home := x.config.Topology.GetLocation(m.From).Region
-		x.delays.homes[home].addSample(delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)})
+	if err != nil || sentAt < x.delays.steppedAt || sentAt > now {
+		return err
 	}
-	return err
+	estimate := &x.delays.homes[x.config.Topology.GetLocation(m.From).Region]
+	// A slow follower's sample would show a rise, which causes its next probe, and so delay all positions in its home.
+	if x.isRegionLeader(now, m.From) || !isRise(estimate.getNewestRoundTrip(), now.Sub(sentAt)) {
+		estimate.addSample(delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)})
+	}
+	return nil
+}
+
+// isRegionLeader reports whether positions in the region of node must allow for the delay to node: it leads a
+// partition of that home, or it leads home world while that home has no leader.
+func (x *Executor) isRegionLeader(now txn.Time, node txn.NodeID) bool {
+	home := x.config.Topology.GetLocation(node).Region
+	if slices.ContainsFunc(x.followers.byHome[home], func(f *follower) bool { return f.leader == node }) {
+		return true
+	}
+	health := x.GetHomeHealth(now, home)
+	return node == x.followers.byHome[x.config.Topology.GetWorld()][0].leader && (!health.IsKnown || health.Silence >= removalSilence)
 }
 
 // GetMaxRoundTrip returns the highest measured round trip to any region. The estimates take 3 s to follow a

@@ -7,32 +7,56 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-func TestRoundTripToARegionIgnoresItsSlowLeader(t *testing.T) {
-	const us, leader = txn.Home(1), txn.NodeID(4)
-	const fast, slow = 100 * time.Millisecond, 1900 * time.Millisecond
-	for expected, slowNodes := range map[time.Duration][]txn.NodeID{fast: {leader}, slow: {4, 5, 6}} {
-		var probed []txn.NodeID
-		x, err := New(testStartTime, newTestConfig(func(m message.Message) { probed = append(probed, m.To) }))
-		require.NoError(t, err)
-		estimate := x.getDelay(us)
+const fastRoundTrip, slowRoundTrip = 100 * time.Millisecond, 1900 * time.Millisecond
+
+// estimateDelay returns the estimate of region us, which consists of nodes 4 to 6, after each of leaders has led its log in turn.
+func estimateDelay(t *testing.T, slowNodes []txn.NodeID, leaders ...txn.NodeID) *delayEstimate {
+	const us = txn.Home(1)
+	var probed []txn.NodeID
+	x, err := New(testStartTime, newTestConfig(func(m message.Message) { probed = append(probed, m.To) }))
+	require.NoError(t, err)
+	estimate, now := x.getDelay(us), testStartTime
+	estimate.addSample(delaySample{arrival: fastRoundTrip / 2, roundTrip: fastRoundTrip})
+	// replies is keyed by the time of arrival.
+	replies := map[txn.Time][]message.Message{}
+	for _, leader := range leaders {
 		x.followers.byHome[us][0].leader = leader
-		estimate.addSample(delaySample{arrival: fast / 2, roundTrip: fast})
-		for i := range 2 * delaySampleCount {
-			probed = nil
-			x.probeClocks(testStartTime.Add(time.Duration(i) * clockProbeInterval))
+		for range 2 * delaySampleCount {
+			probed, now = nil, now.Add(clockProbeInterval)
+			x.probeClocks(now)
 			for _, node := range probed {
-				roundTrip := fast
+				roundTrip := fastRoundTrip
 				if slices.Contains(slowNodes, node) {
-					roundTrip = slow
+					roundTrip = slowRoundTrip
 				}
-				estimate.addSample(delaySample{arrival: roundTrip / 2, roundTrip: roundTrip})
+				var reply codec.Writer
+				reply.PutInt(int64(now))
+				reply.PutInt(int64(now.Add(roundTrip / 2)))
+				replies[now.Add(roundTrip)] = append(replies[now.Add(roundTrip)], message.Message{From: node, Public: reply})
+			}
+			for _, reply := range slices.Backward(replies[now.Add(fastRoundTrip)]) {
+				require.NoError(t, x.receiveClockReply(now.Add(fastRoundTrip), reply))
 			}
 		}
+	}
+	return estimate
+}
+
+func TestRoundTripToARegionIgnoresItsSlowLeader(t *testing.T) {
+	for expected, slowNodes := range map[time.Duration][]txn.NodeID{fastRoundTrip: {4}, slowRoundTrip: {4, 5, 6}} {
+		estimate := estimateDelay(t, slowNodes, 4)
 		require.Equal(t, expected, estimate.roundTrip)
-		require.Equal(t, slow/2, estimate.arrival, "a position must allow for the way to the leader")
+		require.Equal(t, slowRoundTrip/2, estimate.arrival, "a position must allow for the way to the leader")
+	}
+}
+
+func TestArrivalIgnoresASlowNodeThatHasHandedOver(t *testing.T) {
+	for _, successor := range []txn.NodeID{5, 6} {
+		require.Equal(t, fastRoundTrip/2, estimateDelay(t, []txn.NodeID{4}, 4, successor).arrival, "successor %d", successor)
 	}
 }
