@@ -86,8 +86,8 @@ func (g *Group) tickHandover(now txn.Time) {
 	}
 
 	successor := g.findSuccessor()
-	// While a delay grows, the replies arrive further apart than their lifetime. That is no recovery.
-	isAwaitingReplies := state.slowRounds > 0 && g.role == raft.StateLeader && g.measureQuorumRoundTrip() == 0
+	// While a delay grows, the replies are overdue, and arrive further apart than their lifetime. Those rounds are slow too.
+	isAwaitingReplies := state.wereRepliesOverdue || state.slowRounds > 0 && g.role == raft.StateLeader && g.measureQuorumRoundTrip() == 0
 	state.slowRounds++
 	if successor == 0 && !isAwaitingReplies {
 		state.slowRounds = 0

@@ -94,3 +94,13 @@ func TestHandoverIsPendingWhileMostProbesAreOverdue(t *testing.T) {
 		require.False(t, leader.IsHandoverPending())
 	}
 }
+
+func TestRoundsBeforeTheFirstSlowReplyCountAsSlow(t *testing.T) {
+	c, leader := startMeasuredCluster(t)
+	c.delayLinks(700*time.Millisecond, 1)
+	isDelayed := c.holdMessage
+	c.holdMessage = func(m message.Message) bool { return m.Kind == message.DistanceReply && m.To == 1 && isDelayed(m) }
+	// The first delayed probe is sent within one round, and is overdue in the round after it.
+	c.advance((slowRoundCount+1)*probeHeartbeatCount*leader.config.HeartbeatInterval + 10*time.Millisecond)
+	require.False(t, leader.GetStatus().IsLeader)
+}

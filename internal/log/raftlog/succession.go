@@ -18,6 +18,8 @@ import (
 type successionState struct {
 	// endedTerm is the newest term whose leader is known to have handed over.
 	endedTerm uint64
+	// successors lists the replicas that notices have named for endedTerm.
+	successors []txn.NodeID
 	// namedAt is when this replica was named as the successor of endedTerm, or 0.
 	namedAt txn.Time
 	// alternative is the peer with the longest log among those that have rejected its pre-votes since, or 0.
@@ -60,16 +62,21 @@ func (g *Group) receiveHandoverNotice(now txn.Time, m message.Message) error {
 	state := &g.succession
 	if term == g.getTerm() && term > state.endedTerm {
 		*state = successionState{endedTerm: term}
-		if successor != g.self {
-			// The successor's own notice may have been lost.
-			g.config.Send(message.Message{To: successor, Kind: message.HandoverNotice, Public: g.encodeHandoverNotice(term, successor)})
-		}
 	}
-	if term != state.endedTerm || !g.isSuccessionOpen() {
+	if term != state.endedTerm || !g.isSuccessionOpen() || slices.Contains(state.successors, successor) {
 		return nil
 	}
-	if successor == g.self && state.namedAt == 0 {
+	state.successors = append(state.successors, successor)
+	if successor == g.self {
 		state.namedAt, g.timer.isEager, g.timer.timeout = now, true, 0
+	} else {
+		// The successor's own notice may have been lost.
+		g.config.Send(message.Message{To: successor, Kind: message.HandoverNotice, Public: g.encodeHandoverNotice(term, successor)})
+	}
+	if !g.timer.isEager {
+		// Two successions outlast an election timeout, and a campaign beside the second would split the vote.
+		g.measureSilence(now)
+		g.resetElectionTimer()
 	}
 	g.hasWork = true
 	return g.node.ForgetLeader()

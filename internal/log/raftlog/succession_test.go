@@ -7,6 +7,7 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // successionTimeout is below the election timeout minus one heartbeat interval.
@@ -50,4 +51,32 @@ func TestAppendThatArrivesAfterTheNoticeRestoresNoLease(t *testing.T) {
 	c.inFlight = append(c.inFlight, appends...)
 	c.advance(successionTimeout)
 	require.NotZero(t, c.replicas[1].group.GetLeadershipTerm())
+}
+
+func TestSecondSuccessorCampaignsAlthoughItsNoticeIsLost(t *testing.T) {
+	c, leader := startMeasuredCluster(t)
+	c.holdMessage = func(m message.Message) bool { return m.Kind == message.Raft && m.From == 1 && m.To == 2 }
+	require.NoError(t, leader.Propose([]byte("a"), nil))
+	c.advance(3 * time.Millisecond)
+	// Only node 5 gets the second entry, which makes it the second successor.
+	c.holdMessage = func(m message.Message) bool {
+		return m.Kind == message.Raft && m.From == 1 && m.To < 5 || m.Kind == message.HandoverNotice && m.From == 2 && m.To == 5
+	}
+	require.NoError(t, leader.Propose([]byte("b"), nil))
+	c.advance(3 * time.Millisecond)
+	leader.handOver(2, "test")
+	c.advance(successionTimeout)
+	require.NotZero(t, c.replicas[4].group.GetLeadershipTerm())
+}
+
+func TestElectionTimeoutRestartsOnceForEachSuccessor(t *testing.T) {
+	c, leader := startMeasuredCluster(t)
+	c.holdMessage = func(message.Message) bool { return true }
+	follower := c.replicas[3].group
+	for i, successor := range []txn.NodeID{2, 3, 2, 3} {
+		c.advance(20 * time.Millisecond)
+		notice := message.Message{From: 5, Kind: message.HandoverNotice, Public: leader.encodeHandoverNotice(leader.getTerm(), successor)}
+		require.NoError(t, follower.Step(c.now, notice))
+		require.Equal(t, i < 2, follower.timer.silence == 0, "notice %d", i)
+	}
 }
