@@ -2,7 +2,6 @@ package main
 
 import (
 	"fmt"
-	"math/bits"
 	"slices"
 	"strings"
 )
@@ -59,19 +58,11 @@ func (x *exploration) checkDecided(index int) {
 	s := &x.states[index]
 	live := x.getLiveRegions(s)
 	for r := range x.regionCount {
-		if commit, abort := x.decide(s, r, live); commit || abort || live&getBit(r) == 0 {
-			continue
-		}
-		if bits.OnesCount8(s.tag) == 2 && s.tag&^live != 0 {
-			x.recordViolation(blockedWithoutWitness, index)
-		} else {
+		if commit, abort := x.decide(s, r, live); !commit && !abort && live&getBit(r) != 0 {
 			x.recordViolation("BLOCKED", index)
 		}
 	}
 }
-
-// blockedWithoutWitness is the one violation that the rule accepts.
-const blockedWithoutWitness = "BLOCKED(two-region view, no witness left)"
 
 // formatTrace returns the steps that lead to a state.
 func (x *exploration) formatTrace(index int) string {

@@ -25,7 +25,7 @@ func main() {
 	flag.IntVar(&m.homeCount, "homes", 2, "number of homes of the transaction, 1 or 2")
 	flag.IntVar(&m.viewChangeCount, "v", 2, "number of arbitrary view changes, at most 2")
 	flag.StringVar(&m.rule, "rule", "fix", "le: a fence covers earlier views; eq: only the current view; per-view: one fence for each open view; fix: per-view with repeated reports")
-	flag.StringVar(&m.mutation, "mut", "", "defect to plant: nocert, nofreeze, norelay, late, outsider, allbutone, minreport, maxofmin or onepartition")
+	flag.StringVar(&m.mutation, "mut", "", "defect to plant: nocert, nofreeze, norelay, late, outsider, latewitness, membersonly, allbutone, minreport, maxofmin or onepartition")
 	flag.BoolVar(&m.areCertificatesShared, "share", true, "certificates reach every region, not only the home")
 	flag.BoolVar(&m.hasWorld, "world", false, "the second home is world")
 	partitionCount := flag.Int("k", 1, "number of partitions of the first home, 1 or 2")

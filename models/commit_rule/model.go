@@ -12,6 +12,7 @@ type model struct {
 
 // state follows one transaction T at position p. Sets of regions are bit masks.
 type state struct {
+	// tag holds the witnesses of T's view: its members, and the regions readmitted since.
 	view, tag, tagIsCurrent, changeCount uint8
 	// cut is 0 while the network is unsettled, 1+r once region r is cut off, and 1+regionCount once healed.
 	cut uint8
@@ -89,6 +90,9 @@ func (m *model) decide(s *state, r int, reach uint8) (commit, abort bool) {
 			if m.mutation != "outsider" {
 				from &= s.tag
 			}
+			if s.witnesses[h][0] != 0 && m.mutation != "outsider" && m.mutation != "latewitness" && m.rule == "fix" {
+				from &= s.witnesses[h][0]
+			}
 			if s.certified[j]&from == 0 && (m.holdsFragment(j) || m.mutation != "onepartition") {
 				certified = false
 			}
@@ -151,6 +155,9 @@ func (m *model) emitViewSteps(s state, emit emitter) {
 		t.view ^= getBit(r)
 		t.tagIsCurrent = 0
 		if !in {
+			if s.tag != 0 && m.mutation != "membersonly" {
+				t.tag |= getBit(r)
+			}
 			emit(t, "view readmits", r, -1)
 			continue
 		}

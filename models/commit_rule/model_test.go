@@ -13,10 +13,9 @@ func newModel(homeCount, partitionCount int) *model {
 	}
 }
 
-func TestRuleBlocksOnlyInATwoRegionView(t *testing.T) {
+func TestRuleNeitherDisagreesNorBlocks(t *testing.T) {
 	for _, m := range []*model{newModel(2, 1), newModel(1, 2)} {
 		x := m.explore(false)
-		delete(x.violations, blockedWithoutWitness)
 		for kind, index := range x.violations {
 			t.Errorf("%s: %s", kind, x.formatTrace(index))
 		}
@@ -27,6 +26,7 @@ func TestMutantsFail(t *testing.T) {
 	for mutation, expected := range map[string]string{
 		"nocert": "DISAGREE", "nofreeze": "DISAGREE", "late": "DISAGREE(reversed abort)", "outsider": "DISAGREE", "allbutone": "DISAGREE",
 		"minreport": "DISAGREE", "maxofmin": "DISAGREE", "onepartition": "DISAGREE", "norelay": "BLOCKED",
+		"latewitness": "DISAGREE", "membersonly": "BLOCKED",
 	} {
 		m := newModel(1, 2)
 		m.mutation = mutation

@@ -14,10 +14,12 @@ type ProposalKind uint8
 const (
 	// Remove installs a view without Home, and opens a fence for every unfenced view that contains Home.
 	Remove ProposalKind = iota + 1
-	// Readmit installs a view with Home.
-	Readmit
+	// ReadmitVersion1 installs a view with Home, and leaves the earlier views unchanged. Only old logs hold it.
+	ReadmitVersion1
 	// Report states how far a frozen mirror of one of Home's partitions reaches.
 	Report
+	// Readmit installs a view with Home, and makes Home a witness of every earlier view.
+	Readmit
 )
 
 // Proposal is a record of the global log that changes Views. Applying one twice has no further effect.
@@ -53,7 +55,7 @@ func DecodeProposal(record *txn.Record) (Proposal, error) {
 		Kind: ProposalKind(r.GetByte()), Home: txn.Home(r.GetByte()), View: record.View,
 		Witness: txn.Home(r.GetByte()), Partition: r.GetByte(), Seal: txn.DecodeSeal(&r),
 	}
-	if p.Kind < Remove || p.Kind > Report {
+	if p.Kind < Remove || p.Kind > Readmit {
 		r.Fail()
 	}
 	if err := r.Finish(); err != nil {

@@ -85,7 +85,7 @@ func (e *Evidence) GetFrontier(home txn.Home) txn.Seal {
 	return frontier
 }
 
-// IsCertified reports whether, for each partition of home, another member of the record's view has
+// IsCertified reports whether, for each partition of home, a witness of the record's view has
 // durably mirrored it through the record's position before freezing that view, or whether the reports
 // for the view's fence reach that position.
 func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
@@ -98,11 +98,16 @@ func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
 	if view == nil {
 		return false
 	}
-	if f := view.findFence(home); f != nil && f.getLimit().Covers(header.Position) {
-		return true
+	witnesses := view.witnesses
+	if f := view.findFence(home); f != nil {
+		if f.getLimit().Covers(header.Position) {
+			return true
+		}
+		// The fence closes without the report of a region that was readmitted after it opened.
+		witnesses = f.witnesses
 	}
 	isProof := func(c txn.Certificate) bool {
-		return view.Members.Contains(c.Witness) && c.FrozenBelow <= view.Number && c.Seal.Covers(header.Position)
+		return witnesses.Contains(c.Witness) && c.FrozenBelow <= view.Number && c.Seal.Covers(header.Position)
 	}
 	for i := range e.partitions[home] {
 		if !slices.ContainsFunc(e.partitions[home][i].certificates, isProof) {

@@ -3,7 +3,6 @@ package commit
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
@@ -21,12 +20,14 @@ type View struct {
 
 // fence governs the records that are tagged with one view and name home.
 type fence struct {
-	home       txn.Home
+	home txn.Home
+	// witnesses is those of the view when the fence opened, without home.
+	witnesses  txn.HomeSet
 	partitions []fencePartition
 }
 
 type fencePartition struct {
-	// unreported is the other members of the view whose report is missing.
+	// unreported is the witnesses whose report is missing.
 	unreported txn.HomeSet
 	// highest is the highest seal reported before the fence closed.
 	highest txn.Seal
@@ -47,7 +48,10 @@ func (f *fence) getLimit() txn.Seal {
 
 type viewState struct {
 	View
-	fences []fence
+	// witnesses is Members and the regions readmitted since. Without the latter, the cut of one member of a view
+	// of two would leave the records of the other in doubt, although it is in a majority.
+	witnesses txn.HomeSet
+	fences    []fence
 }
 
 func (v *viewState) findFence(home txn.Home) *fence {
@@ -77,7 +81,7 @@ type Views struct {
 
 // NewViews returns the state before any proposal.
 func NewViews(topology *placement.Topology) *Views {
-	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.GetRegions()}}}}
+	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.GetRegions()}, witnesses: topology.GetRegions()}}}
 	for home := range topology.GetRegions().All() {
 		v.removals = append(v.removals, removal{reported: make([]txn.HomeSet, topology.GetPartitionCount(home))})
 	}
@@ -136,7 +140,12 @@ func (v *Views) Apply(era txn.Era, p Proposal) *Views {
 	if p.Kind == Remove {
 		next.openFences(p.Home, installed.Number)
 	}
-	next.views = append(next.views, viewState{View: installed})
+	if p.Kind == Readmit {
+		for i := range next.views {
+			next.views[i].witnesses = next.views[i].witnesses.With(p.Home)
+		}
+	}
+	next.views = append(next.views, viewState{View: installed, witnesses: installed.Members})
 	return next
 }
 
@@ -146,8 +155,9 @@ func (v *Views) openFences(home txn.Home, installed txn.ViewNumber) {
 	clear(removed.reported)
 	for i := range v.views {
 		if view := &v.views[i]; view.Members.Contains(home) && view.findFence(home) == nil {
-			partitions := slices.Repeat([]fencePartition{{unreported: view.Members.Without(home)}}, len(removed.reported))
-			view.fences = append(view.fences, fence{home: home, partitions: partitions})
+			witnesses := view.witnesses.Without(home)
+			partitions := slices.Repeat([]fencePartition{{unreported: witnesses}}, len(removed.reported))
+			view.fences = append(view.fences, fence{home: home, witnesses: witnesses, partitions: partitions})
 		}
 	}
 }
@@ -162,7 +172,7 @@ func (v *Views) applyReport(p Proposal) *Views {
 	}
 	for i := range next.views {
 		view := &next.views[i]
-		if f := view.findFence(p.Home); f != nil && !f.isClosed() && view.Number < p.View && view.Members.Contains(p.Witness) {
+		if f := view.findFence(p.Home); f != nil && !f.isClosed() && view.Number < p.View && f.witnesses.Contains(p.Witness) {
 			partition := &f.partitions[p.Partition]
 			partition.unreported, partition.highest = partition.unreported.Without(p.Witness), txn.MaxSeal(partition.highest, p.Seal)
 		}
@@ -184,7 +194,7 @@ func (v *Views) NeedsReport(witness txn.Home, stream txn.Stream, seal txn.Seal) 
 		return true
 	}
 	for i := range v.views {
-		if f := v.views[i].findFence(stream.Home); f != nil && v.views[i].Members.Contains(witness) && !v.isSettled(i, f) {
+		if f := v.views[i].findFence(stream.Home); f != nil && f.witnesses.Contains(witness) && !v.isSettled(i, f) {
 			if highest := f.partitions[stream.Partition].highest; highest.Less(seal) && highest.Era < v.views[i+1].FirstEra {
 				return true
 			}
@@ -226,50 +236,4 @@ func (v *Views) clone() *Views {
 		next.removals[i].reported = slices.Clone(next.removals[i].reported)
 	}
 	return next
-}
-
-func encodeHomeSet(set txn.HomeSet, w *codec.Writer) { w.PutUint(uint64(set)) }
-
-func decodeHomeSet(r *codec.Reader) txn.HomeSet { return txn.HomeSet(r.GetUint()) }
-
-// Encode appends v, for a checkpoint.
-func (v *Views) Encode(w *codec.Writer) {
-	codec.PutList(w, v.views, func(view viewState, w *codec.Writer) {
-		w.PutUint(uint64(view.Number))
-		encodeHomeSet(view.Members, w)
-		w.PutUint(uint64(view.FirstEra))
-		codec.PutList(w, view.fences, func(f fence, w *codec.Writer) {
-			w.PutByte(byte(f.home))
-			codec.PutList(w, f.partitions, func(p fencePartition, w *codec.Writer) {
-				encodeHomeSet(p.unreported, w)
-				p.highest.Encode(w)
-			})
-		})
-	})
-	codec.PutList(w, v.removals, func(removed removal, w *codec.Writer) {
-		w.PutUint(uint64(removed.view))
-		codec.PutList(w, removed.reported, encodeHomeSet)
-	})
-}
-
-// DecodeViews consumes what Encode appended.
-func DecodeViews(r *codec.Reader) *Views {
-	decodeFence := func(r *codec.Reader) fence {
-		return fence{home: txn.Home(r.GetByte()), partitions: codec.GetList(r, func(r *codec.Reader) fencePartition {
-			return fencePartition{unreported: decodeHomeSet(r), highest: txn.DecodeSeal(r)}
-		})}
-	}
-	v := &Views{
-		views: codec.GetList(r, func(r *codec.Reader) viewState {
-			view := View{Number: txn.ViewNumber(r.GetUint()), Members: decodeHomeSet(r), FirstEra: txn.Era(r.GetUint())}
-			return viewState{View: view, fences: codec.GetList(r, decodeFence)}
-		}),
-		removals: codec.GetList(r, func(r *codec.Reader) removal {
-			return removal{view: txn.ViewNumber(r.GetUint()), reported: codec.GetList(r, decodeHomeSet)}
-		}),
-	}
-	if len(v.views) == 0 {
-		r.Fail()
-	}
-	return v
 }

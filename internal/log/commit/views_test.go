@@ -1,6 +1,7 @@
 package commit_test
 
 import (
+	"encoding/hex"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -133,4 +134,59 @@ func TestVoidProposals(t *testing.T) {
 	}
 	pair := commit.NewViews(placement.NewUniformTopology([]string{"eu", "br"}, 1, 1))
 	require.Same(t, pair, pair.Apply(1, commit.Proposal{Kind: commit.Remove, Home: br, View: 1}))
+}
+
+// inViewOfTwo is a record of home eu in the view without br.
+var inViewOfTwo = txn.Header{Homes: txn.NewHomeSet(eu), View: 2, Position: header.Position}
+
+// decideInBrazil returns the decision on inViewOfTwo of a region that is the only one to have mirrored eu's log.
+func decideInBrazil(views *commit.Views) commit.Decision {
+	evidence := commit.NewEvidence(topology, br)
+	evidence.SetViews(views)
+	for partition := range uint8(2) {
+		observe(evidence, eu, partition, 100)
+	}
+	return evidence.Decide(&inViewOfTwo, inViewOfTwo.Homes)
+}
+
+// reportLowEU applies witness's reports that its mirrors of eu's log end below position 100.
+func reportLowEU(t *testing.T, views *commit.Views, witness txn.Home) *commit.Views {
+	for partition := range uint8(2) {
+		report := commit.Proposal{Kind: commit.Report, Home: eu, View: views.GetNewest().Number, Witness: witness, Partition: partition, Seal: low}
+		views = applyProposal(t, views, 4, report)
+	}
+	return views
+}
+
+func TestReadmittedRegionIsAWitnessOfEarlierViews(t *testing.T) {
+	views := applyProposal(t, removeBrazil(t), 2, commit.Proposal{Kind: commit.Readmit, Home: br, View: 2})
+	require.Equal(t, commit.Commit, decideInBrazil(views))
+
+	views = reportLowEU(t, applyProposal(t, views, 3, commit.Proposal{Kind: commit.Remove, Home: eu, View: 3}), us)
+	require.False(t, views.IsFencedOff(&inViewOfTwo), "the fence must await the report of br")
+	require.True(t, reportLowEU(t, views, br).IsFencedOff(&inViewOfTwo))
+}
+
+func TestReadmissionOfVersion1AddsNoWitness(t *testing.T) {
+	views := applyProposal(t, removeBrazil(t), 2, commit.Proposal{Kind: commit.ReadmitVersion1, Home: br, View: 2})
+	require.Equal(t, commit.Pending, decideInBrazil(views))
+	views = reportLowEU(t, applyProposal(t, views, 3, commit.Proposal{Kind: commit.Remove, Home: eu, View: 3}), us)
+	require.True(t, views.IsFencedOff(&inViewOfTwo))
+}
+
+func TestRegionReadmittedAfterAFenceOpenedDoesNotCertify(t *testing.T) {
+	views := commit.NewViews(placement.NewUniformTopology([]string{"eu", "br", "us", "in"}, 2, 1))
+	views = applyProposal(t, views, 1, commit.Proposal{Kind: commit.Remove, Home: br, View: 1})
+	views = applyProposal(t, views, 2, commit.Proposal{Kind: commit.Remove, Home: eu, View: 2})
+	views = applyProposal(t, views, 3, commit.Proposal{Kind: commit.Readmit, Home: br, View: 3})
+	require.Equal(t, commit.Pending, decideInBrazil(views))
+}
+
+func TestViewsOfAVersion1CheckpointHaveTheirMembersAsWitnesses(t *testing.T) {
+	// The views after removeBrazil, as version 1 encoded them.
+	encoded, err := hex.DecodeString("020107000101020500000500000205010003000200000202000000020000")
+	require.NoError(t, err)
+	r := codec.NewReader(encoded)
+	require.Equal(t, removeBrazil(t), commit.DecodeViews(&r))
+	require.NoError(t, r.Finish())
 }

@@ -17,7 +17,7 @@ type fenceOracle struct {
 	topology *placement.Topology
 	// members holds the members of view txn.InitialView + index.
 	members []txn.HomeSet
-	// log holds the reports and the effective removals, in order.
+	// log holds the reports and the effective view changes, in order.
 	log []commit.Proposal
 }
 
@@ -34,7 +34,7 @@ func (o *fenceOracle) observe(record *txn.Record) error {
 		o.log = append(o.log, p)
 	case p.View != o.getNewestView():
 	case p.Kind == commit.Readmit && !members.Contains(p.Home):
-		o.members = append(o.members, members.With(p.Home))
+		o.members, o.log = append(o.members, members.With(p.Home)), append(o.log, p)
 	case p.Kind == commit.Remove && members.Contains(p.Home) && members.Count() > 2:
 		o.members, o.log = append(o.members, members.Without(p.Home)), append(o.log, p)
 	}
@@ -68,6 +68,10 @@ func (o *fenceOracle) isFencedOffAt(home txn.Home, header *txn.Header) bool {
 	isOpen, reported, covered := false, map[mirror]bool{}, map[uint8]bool{}
 	for _, p := range o.log {
 		switch {
+		case p.Kind == commit.Readmit:
+			if !isOpen {
+				witnesses = witnesses.With(p.Home).Without(home)
+			}
 		case p.Home != home:
 		case p.Kind == commit.Remove:
 			isOpen = isOpen || p.View >= header.View
