@@ -13,52 +13,72 @@ import (
 
 const (
 	// lateEraDelay covers the positions that gateways have already reserved.
-	lateEraDelay = 200 * time.Millisecond
-	// lateEraSkew is how much longer the homes wait, for the gateways of regions that learn of the era later.
-	lateEraSkew = 70 * time.Millisecond
+	lateEraDelay = 150 * time.Millisecond
+	// lateEraSkew is how much longer the homes wait, for the gateways of regions that learn of the era later. That
+	// includes the 50 ms between a mirror's probes of its own voter.
+	lateEraSkew = 120 * time.Millisecond
 	// lateEraWindow is how long after the first of a series of late eras another is postponed. In a lasting
 	// series that would only add to the lag.
 	lateEraWindow = 2 * time.Second
 )
 
 type lateEraState struct {
-	// postponed is an era, and the time from which this node's gateway reserves positions in it. It is zero for none.
-	postponed txn.Seal
+	// postponed holds eras, each with the time from which this node's gateway reserves positions in it. It is
+	// replaced on change, because logStatus shares it.
+	postponed []txn.Seal
 	// wasOnTime is set if the newest era arrived before its start.
 	wasOnTime bool
 	// lateSince is when the newest series of late eras began.
 	lateSince txn.Time
 }
 
-// observeEra postpones the era with start if it is late, unless an earlier era is still postponed.
+// observeEra postpones the era with start if it is late.
 func (s *lateEraState) observeEra(now txn.Time, start txn.Seal, mayPostpone bool) {
 	isLate := start.Time < now
 	if isLate && s.wasOnTime {
 		s.lateSince = now
 	}
-	if isLate && mayPostpone && s.postponed.Era == 0 && !now.HasElapsed(s.lateSince, lateEraWindow) {
-		s.postponed = txn.Seal{Era: start.Era, Time: now.Add(lateEraDelay)}
+	if isLate && mayPostpone && !now.HasElapsed(s.lateSince, lateEraWindow) {
+		s.postponed = append(slices.Clip(s.postponed), txn.Seal{Era: start.Era, Time: now.Add(lateEraDelay)})
 	}
 	s.wasOnTime = !isLate
 }
 
 // postponeStarts applies the postponement to the schedule of the home logs.
 func (s *lateEraState) postponeStarts(starts []txn.Seal) []txn.Seal {
-	for i, start := range starts {
-		if s.postponed.Era != 0 && start.Era >= s.postponed.Era {
-			starts[i].Time = max(start.Time, s.postponed.Time.Add(lateEraSkew))
+	for i := range starts {
+		for _, postponed := range s.postponed {
+			if starts[i].Era >= postponed.Era {
+				starts[i].Time = max(starts[i].Time, postponed.Time.Add(lateEraSkew))
+			}
 		}
 	}
 	return starts
 }
 
-// tryEndPostponement ends the postponement if a home has entered the era, or the clock has stepped back.
+// tryEndPostponement ends the postponements of the eras that a home has entered, and all if the clock has stepped back.
 func (x *Executor) tryEndPostponement(now txn.Time) bool {
-	postponed := x.followers.lateEra.postponed
-	hasEntered := func(f *follower) bool { return f.stream.Home != txn.Global && f.seal.Era >= postponed.Era }
-	if postponed.Era == 0 || postponed.Time.Sub(now) <= lateEraDelay && !slices.ContainsFunc(x.followers.all, hasEntered) {
+	state := &x.followers.lateEra
+	hasEnded := func(postponed txn.Seal) bool {
+		return postponed.Time.Sub(now) > lateEraDelay || postponed.Era <= x.findEnteredEra()
+	}
+	if !slices.ContainsFunc(state.postponed, hasEnded) {
 		return false
 	}
-	x.followers.lateEra.postponed = txn.Seal{}
+	state.postponed = slices.DeleteFunc(slices.Clone(state.postponed), hasEnded)
 	return true
+}
+
+// findEnteredEra returns the highest era of the home logs. Where at least two regions postpone an era together, it
+// ignores the logs that are led in the region of the global log's leader, which may have learned of the era on time.
+func (x *Executor) findEnteredEra() (era txn.Era) {
+	topology := x.config.Topology
+	leaderRegion := topology.GetLocation(x.followers.find(txn.GlobalStream).leader).Region
+	ignoresLeaderRegion := leaderRegion != x.location.Region && topology.GetRegions().Count() > 2
+	for _, f := range x.followers.all {
+		if f.stream.Home != txn.Global && f.leader != 0 && (!ignoresLeaderRegion || topology.GetLocation(f.leader).Region != leaderRegion) {
+			era = max(era, f.seal.Era)
+		}
+	}
+	return era
 }

@@ -21,7 +21,7 @@ type logStatus struct {
 	isCaughtUp bool
 	quarantine *ZoneQuarantine
 	// postponed is lateEraState.postponed.
-	postponed txn.Seal
+	postponed []txn.Seal
 }
 
 type homeStatus struct {
@@ -113,12 +113,20 @@ func (s *logStatus) estimateArrival(now txn.Time, homes txn.HomeSet) txn.Time {
 }
 
 // reserveSeal returns the seal of a cross-border position: time, in the era scheduled for it, and
-// above token.
-func (s *logStatus) reserveSeal(time txn.Time, token txn.Position) txn.Seal {
+// above token. A postponement does not apply to an era that one of homes has entered.
+func (s *logStatus) reserveSeal(time txn.Time, homes txn.HomeSet, token txn.Position) txn.Seal {
 	time = max(time, token.Time+1)
-	era := s.history.ListStarts(time)[0].Era
-	if time < s.postponed.Time {
-		era = min(era, s.postponed.Era-1)
+	scheduledEra := s.history.ListStarts(time)[0].Era
+	era := scheduledEra
+	for _, postponed := range s.postponed {
+		if time < postponed.Time {
+			era = min(era, postponed.Era-1)
+		}
+	}
+	for home := range homes.All() {
+		for _, stream := range s.homes[home].streams {
+			era = max(era, min(stream.seal.Era, scheduledEra))
+		}
 	}
 	return txn.Seal{Era: max(era, token.Era), Time: time}
 }

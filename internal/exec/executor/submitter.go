@@ -174,7 +174,7 @@ func (u *submitter) completeHeader(now txn.Time, request *Submission) bool {
 	if request.IsHomeSequenced || record.Homes == txn.NewHomeSet(u.region) {
 		return true
 	}
-	seal := status.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), request.Token)
+	seal := status.reserveSeal(arrival.Add(positionMargin<<min(request.LateCount, 6)), record.Homes, request.Token)
 	view, admitted := status.history.GetViews().SelectTag(seal.Era)
 	if record.Homes&^admitted.With(u.world) != 0 {
 		return false
