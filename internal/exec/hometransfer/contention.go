@@ -47,6 +47,9 @@ func (e *Endpoint) recordContention(now txn.Time) {
 // isContended reports whether this region must not yet detach homes to copy them from sourceRegion.
 func (e *Endpoint) isContended(now txn.Time, homes txn.HomeSet, sourceRegion txn.Home) bool {
 	c := &e.coordinator
+	if homes.Contains(e.Topology.GetWorld()) && !now.HasElapsed(c.yieldedAt, claimBackoff) {
+		return true
+	}
 	if e.region < sourceRegion && now.HasElapsed(c.startedAt, priorityDelay) {
 		return false
 	}

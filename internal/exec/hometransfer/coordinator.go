@@ -46,6 +46,7 @@ type round struct {
 	*plan
 	number, generation      uint64
 	advancedAt, commandedAt txn.Time
+	claim                   worldClaim
 	// seals, summaries and cursors are nil until two zones have joined. The first two are indexed by home.
 	seals     []txn.Seal
 	summaries []summary
@@ -62,6 +63,8 @@ type coordinator struct {
 	isBlocked      bool
 	// contendedAt holds when a survey last showed that another region would detach a home.
 	contendedAt map[regionHome]txn.Time
+	// yieldedAt is when a claim last met that of a region with a lower number.
+	yieldedAt txn.Time
 }
 
 func (e *Endpoint) tickCoordinator(now txn.Time) {
@@ -73,6 +76,7 @@ func (e *Endpoint) tickCoordinator(now txn.Time) {
 		var w codec.Writer
 		putTime(now, &w)
 		w.PutUint(uint64(e.GetAwaitedHomes()))
+		w.PutBool(c.round != nil && c.round.claim.announcedAt != 0)
 		for node := range e.Topology.GetNodeCount() {
 			e.Send(message.Message{To: txn.NodeID(node + 1), Kind: message.HomeSurveyRequest, Public: w})
 		}
@@ -85,6 +89,8 @@ func (e *Endpoint) tickCoordinator(now txn.Time) {
 	case r == nil:
 	case now.HasElapsed(r.advancedAt, progressTimeout):
 		e.abandonRound(now, "it made no progress")
+	case r.claim.isPending():
+		e.advanceClaim(now, r)
 	case e.round != r.number:
 		e.submitBegin(now, r)
 	case r.cursors == nil:
@@ -119,6 +125,9 @@ func (e *Endpoint) tryStartRound(now txn.Time) {
 	switch {
 	case selected != nil:
 		c.round = &round{plan: selected, number: e.Random.Uint64() | 1, generation: e.generation, advancedAt: now}
+		if (selected.homes &^ e.GetAwaitedHomes()).Contains(e.Topology.GetWorld()) {
+			c.round.claim.announcedAt = now
+		}
 		e.Logger.Info("copying the rows of homes from another region", "homes", e.listHomeNames(selected.homes), "source_nodes", selected.source)
 	case !isDue(now, &c.warnedAt, warningInterval):
 	case c.isBlocked:

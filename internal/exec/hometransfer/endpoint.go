@@ -55,6 +55,8 @@ type Endpoint struct {
 	// gapTimes holds homeSurvey.gapTime by home.
 	gapTimes  []txn.Time
 	awaitedAt txn.Time
+	// worldClaimedAt is when a coordinator of this region last claimed home world.
+	worldClaimedAt txn.Time
 	importState
 	exports     []*export
 	coordinator coordinator
@@ -111,12 +113,15 @@ func (e *Endpoint) Step(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	switch m.Kind {
 	case message.HomeSurveyRequest:
-		requestedAt, awaited := getTime(&r), txn.HomeSet(r.GetUint())
+		requestedAt, awaited, claimsWorld := getTime(&r), txn.HomeSet(r.GetUint()), r.GetBool()
 		if r.Finish() == nil {
 			if awaited.Contains(e.region) {
 				e.awaitedAt = now
 			}
-			e.Send(message.Message{To: m.From, Kind: message.HomeSurveyReply, Public: e.buildSurvey(requestedAt).encode()})
+			if claimsWorld && e.Topology.GetLocation(m.From).Region == e.region {
+				e.worldClaimedAt = now
+			}
+			e.Send(message.Message{To: m.From, Kind: message.HomeSurveyReply, Public: e.buildSurvey(now, requestedAt).encode()})
 		}
 	case message.HomeSurveyReply:
 		if reply := decodeSurvey(&r, e.homeCount); r.Finish() == nil && e.coordinator.surveys != nil {
@@ -134,8 +139,8 @@ func (e *Endpoint) Step(now txn.Time, m message.Message) error {
 	return r.Err()
 }
 
-func (e *Endpoint) buildSurvey(requestedAt txn.Time) *survey {
-	s := &survey{requestedAt: requestedAt, durableRound: e.durableRound, detached: e.detached}
+func (e *Endpoint) buildSurvey(now, requestedAt txn.Time) *survey {
+	s := &survey{requestedAt: requestedAt, durableRound: e.durableRound, detached: e.detached, isWorldClaimed: e.isWorldClaimed(now)}
 	for index, pendingLinks := range e.Shards.ListPendingLinks() {
 		home := txn.Home(index)
 		if e.Shards.IsImporting(home) {

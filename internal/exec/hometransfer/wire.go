@@ -80,7 +80,9 @@ type survey struct {
 	durableRound uint64
 	// importing is the homes whose rows match no position, and detached those of them that await a copy.
 	importing, detached txn.HomeSet
-	homes               []homeSurvey
+	// isWorldClaimed is set while a coordinator of the node's region may be about to detach home world.
+	isWorldClaimed bool
+	homes          []homeSurvey
 }
 
 func (s *survey) encode() (w codec.Writer) {
@@ -88,6 +90,7 @@ func (s *survey) encode() (w codec.Writer) {
 	w.PutFixed64(s.durableRound)
 	w.PutUint(uint64(s.importing))
 	w.PutUint(uint64(s.detached))
+	w.PutBool(s.isWorldClaimed)
 	codec.PutList(&w, s.homes, func(home homeSurvey, w *codec.Writer) {
 		home.frontier.Encode(w)
 		putTime(home.gapTime, w)
@@ -100,6 +103,7 @@ func (s *survey) encode() (w codec.Writer) {
 func decodeSurvey(r *codec.Reader, homeCount int) *survey {
 	return &survey{
 		requestedAt: getTime(r), durableRound: r.GetFixed64(), importing: txn.HomeSet(r.GetUint()), detached: txn.HomeSet(r.GetUint()),
+		isWorldClaimed: r.GetBool(),
 		homes: getFixedList(r, homeCount, func(r *codec.Reader) homeSurvey {
 			return homeSurvey{frontier: txn.DecodeSeal(r), gapTime: getTime(r), pendingLinks: txn.HomeSet(r.GetUint()), links: decodeLinks(r, homeCount)}
 		}),
