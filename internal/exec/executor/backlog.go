@@ -141,7 +141,7 @@ func (x *Executor) reportReplay(now txn.Time) {
 		}
 	}
 	if len(recipients) > 0 {
-		progress.Frontiers = x.limitFrontiers(now)
+		progress.Frontiers, progress.View, progress.CommonLimit = x.limitFrontiers(now), x.GetNewestView().Number, x.findCommonLimit()
 	}
 	slices.Sort(recipients)
 	for _, recipient := range slices.Compact(recipients) {

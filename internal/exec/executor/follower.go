@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
@@ -41,7 +42,8 @@ type follower struct {
 	// sequence is that of the newest batch.
 	sequence uint64
 	// afterGap is the batch that follows a gap at which the stream has stopped, or nil.
-	afterGap *feed.Delivery
+	afterGap    *feed.Delivery
+	excerptEnds batchlog.ExcerptEnds
 }
 
 type followerSet struct {
@@ -125,7 +127,9 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 
 func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Delivery) error {
 	batch, stream := &delivery.Batch, f.stream
-	if batch.Sequence != f.sequence+1 && !x.tryCrossGap(f, delivery) {
+	if batch.Sequence == f.sequence+1 {
+		f.excerptEnds.ObserveBatch(f.seal.Time, batch)
+	} else if !x.tryCrossGap(f, delivery) {
 		return nil
 	}
 	// A submission goes to the newest leader, and needs a position above the seal. The rest can wait for a tick.

@@ -2,12 +2,12 @@ package executor
 
 import (
 	"fmt"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
@@ -22,13 +22,17 @@ const (
 	// sequencer.MaxReplayLag allows for what it replays before its next reply.
 	minConfirmedLag = sequencer.MaxReplayLag + time.Second
 	maxConfirmedLag = 30 * time.Second
+	// excerptMargin is the end of an excerpt, which is left for the batches that certify the records before it.
+	excerptMargin = time.Second
+	// minBlockingLag exceeds the distance from an ordinary record in flight to the frontiers of its homes.
+	minBlockingLag = time.Second
 )
 
 // frontiersExchange holds what other regions have replied.
 type frontiersExchange struct {
 	timer periodicTimer
-	// frontiers holds, by region and home, the highest time that a node of the region has replied, or nil.
-	frontiers [txn.MaxRegionCount][]txn.Time
+	// frontiers holds, by region and home, the highest time that a node of the region has replied, or nil. Home world never replies.
+	frontiers [txn.Global][]txn.Time
 }
 
 // listLaggingHomes returns the homes whose frontier is too old for a fragment at now.
@@ -41,38 +45,88 @@ func listLaggingHomes(now txn.Time, frontiers []txn.Time) (homes txn.HomeSet) {
 	return homes
 }
 
-// limitFrontiers returns the time of each home's frontier, lowered to that through which its log depends on no
-// batch that this region may lose. It requests the replies that later calls need.
-func (x *Executor) limitFrontiers(now txn.Time) []txn.Time {
-	topology, exchange := x.config.Topology, &x.backlog.exchange
-	var frontiers []txn.Time
-	for home := range topology.GetHomes().All() {
-		frontiers = append(frontiers, x.shards.GetFrontier(home).Time)
+// findReplayLimit returns the time through which the log of home keeps the batches that region lacks.
+func (x *Executor) findReplayLimit(home, region txn.Home) txn.Time {
+	limit := txn.NoDeadline
+	for _, f := range x.followers.byHome[home] {
+		limit = min(limit, f.excerptEnds[region])
 	}
-	limited, lagging := slices.Clone(frontiers), listLaggingHomes(now, frontiers)
-	members, world := x.GetNewestView().Members, topology.GetWorld()
-	for member := range members.All() {
-		// When a cut without a majority heals, home world resumes before a gap is known.
-		limited[world] = min(limited[world], frontiers[member].Add(sequencer.MaxReplayLag))
-	}
-	// A region outside the view commits with no other.
-	stalled := lagging & members.With(world).Without(x.location.Region)
-	if stalled == 0 {
-		return limited
-	}
-	shouldRequest := exchange.timer.fire(now, frontiersRequestInterval)
-	for region := range (topology.GetRegions().Without(x.location.Region) &^ lagging).All() {
-		for home := range stalled.All() {
-			limit := max(frontiers[home].Add(sequencer.MaxReplayLag), exchange.findConfirmedTime(region, home, frontiers[home]))
-			limited[region] = min(limited[region], limit)
+	return limit.Add(-excerptMargin)
+}
+
+// getPartnerHomes returns the other homes that may commit with each other. A region outside the view commits with none.
+func (x *Executor) getPartnerHomes() txn.HomeSet {
+	return x.GetNewestView().Members.With(x.config.Topology.GetWorld()).Without(x.location.Region)
+}
+
+// findCommonLimit returns sequencer.ReplayProgress.CommonLimit.
+func (x *Executor) findCommonLimit() txn.Time {
+	limit := txn.NoDeadline
+	for home := range x.getPartnerHomes().All() {
+		for member := range x.GetNewestView().Members.All() {
+			limit = min(limit, x.findReplayLimit(home, member))
 		}
-		if shouldRequest {
-			for _, node := range topology.ListSequencers(txn.Stream{Home: region}) {
-				x.config.Send(message.Message{To: node, Kind: message.FrontiersRequest})
+	}
+	return limit
+}
+
+// limitFrontiers returns the time of each home's frontier, lowered so that no fragment within sequencer.MaxReplayLag
+// of it depends on a batch that this region may lose. It requests the replies that later calls need.
+func (x *Executor) limitFrontiers(now txn.Time) []txn.Time {
+	// A fragment may depend on the records of a home up to sequencer.MaxReplayLag above its element of safeTimes.
+	var frontiers, safeTimes []txn.Time
+	for home := range x.config.Topology.GetHomes().All() {
+		safeTime := x.findReplayLimit(home, x.location.Region).Add(-sequencer.MaxReplayLag)
+		frontiers, safeTimes = append(frontiers, min(x.shards.GetFrontier(home).Time, safeTime)), append(safeTimes, safeTime)
+	}
+	if lagging := listLaggingHomes(now, frontiers); lagging&x.getPartnerHomes() != 0 {
+		x.requestFrontiers(now, lagging)
+		x.limitToReplayableRecords(safeTimes)
+	}
+	x.propagateSafeTimes(safeTimes)
+	for home := range frontiers {
+		frontiers[home] = min(frontiers[home], safeTimes[home])
+	}
+	return frontiers
+}
+
+// limitToReplayableRecords lowers the safe time of each home whose log has a pending record that may lie beyond the excerpt of another of its homes.
+func (x *Executor) limitToReplayableRecords(safeTimes []txn.Time) {
+	maxLag := batchlog.ExcerptDuration
+	for home := range x.getPartnerHomes().All() {
+		maxLag = min(maxLag, x.findReplayLimit(home, x.location.Region).Sub(x.shards.GetFrontier(home).Time))
+	}
+	for home, blockedTime := range x.shards.ListBlockedTimes(max(maxLag, minBlockingLag)) {
+		safeTimes[home] = min(safeTimes[home], blockedTime.Add(-sequencer.MaxReplayLag))
+	}
+}
+
+// propagateSafeTimes lowers the safe time of each home to that of every home on which its records may depend.
+func (x *Executor) propagateSafeTimes(safeTimes []txn.Time) {
+	partners := x.getPartnerHomes()
+	for isChanged := true; isChanged; {
+		isChanged = false
+		for home := range partners.All() {
+			for source := range partners.All() {
+				limit := max(safeTimes[source], x.backlog.exchange.findConfirmedTime(home, source, x.shards.GetFrontier(source).Time))
+				if limit < safeTimes[home] {
+					safeTimes[home], isChanged = limit, true
+				}
 			}
 		}
 	}
-	return limited
+}
+
+// requestFrontiers asks the regions outside lagging for their frontiers.
+func (x *Executor) requestFrontiers(now txn.Time, lagging txn.HomeSet) {
+	if !x.backlog.exchange.timer.fire(now, frontiersRequestInterval) {
+		return
+	}
+	for region := range (x.config.Topology.GetRegions().Without(x.location.Region) &^ lagging).All() {
+		for _, node := range x.config.Topology.ListSequencers(txn.Stream{Home: region}) {
+			x.config.Send(message.Message{To: node, Kind: message.FrontiersRequest})
+		}
+	}
 }
 
 // findConfirmedTime returns the time of the newest reply of region, if that could not commit with home then, or 0.

@@ -80,10 +80,29 @@ func newExcerptSelector(mirroredTimes ...txn.Time) excerptSelector {
 func (s excerptSelector) selectBatch(previousTime, sealTime txn.Time) (isNeeded bool) {
 	for region, r := range s {
 		if r.start < sealTime && previousTime <= r.end {
-			s[region].end, isNeeded = r.end.Add(max(sealTime.Sub(previousTime)-maxSealInterval, 0)), true
+			s[region].end, isNeeded = r.end.Add(measurePause(previousTime, sealTime)), true
 		}
 	}
 	return isNeeded
+}
+
+func measurePause(previousTime, sealTime txn.Time) time.Duration {
+	return max(sealTime.Sub(previousTime)-maxSealInterval, 0)
+}
+
+// ExcerptEnds holds, by region, a seal time through which a log keeps the batches that the region lacks, as far
+// as a reader of the log can tell. The zero value guarantees nothing.
+type ExcerptEnds [txn.MaxRegionCount]txn.Time
+
+// ObserveBatch takes the next batch of the log. previousTime is the seal time of the batch before it.
+func (ends *ExcerptEnds) ObserveBatch(previousTime txn.Time, batch *txn.Batch) {
+	for region, mirrored := range batch.MirroredTimes[:min(len(batch.MirroredTimes), len(ends))] {
+		end := max(ends[region], mirrored.Add(ExcerptDuration))
+		if previousTime <= end {
+			end = end.Add(measurePause(previousTime, batch.Seal.Time))
+		}
+		ends[region] = end
+	}
 }
 
 // collectExcerpts returns the excerpts that the log needs once it has dropped the first count entries.

@@ -41,6 +41,8 @@ func NewReplayProgress(to txn.NodeID, progress sequencer.ReplayProgress) message
 	codec.PutList(&w, progress.Frontiers, func(t txn.Time, w *codec.Writer) { w.PutInt(int64(t)) })
 	w.PutUint(uint64(progress.NewestEra))
 	w.PutUint(uint64(progress.Blocked))
+	w.PutUint(uint64(progress.View))
+	w.PutInt(int64(progress.CommonLimit))
 	return message.Message{To: to, Kind: message.ReplayProgress, Public: w}
 }
 
@@ -48,7 +50,7 @@ func (s *Server) handleReplayProgress(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	progress := sequencer.ReplayProgress{
 		Frontiers: codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) }),
-		NewestEra: txn.Era(r.GetUint()), Blocked: txn.HomeSet(r.GetUint()),
+		NewestEra: txn.Era(r.GetUint()), Blocked: txn.HomeSet(r.GetUint()), View: txn.ViewNumber(r.GetUint()), CommonLimit: txn.Time(r.GetInt()),
 	}
 	if err := cmp.Or(r.Finish(), s.checkSameRegion(m.From)); err != nil {
 		return err

@@ -26,6 +26,9 @@ const (
 	// batchOverheadBytes is the cost of a fetched batch beyond its encoding.
 	batchOverheadBytes = 64
 	progressInterval   = time.Second
+	// maxUnreportedDuration is the span of seal times after which a mirror that is catching up reports early. Its
+	// region commits with the home only while the last report is recent.
+	maxUnreportedDuration = 2 * progressInterval
 	// forkRetryInterval is the time from a refused batch to the next subscription.
 	forkRetryInterval = time.Second
 )
@@ -64,8 +67,10 @@ type leaderState struct {
 
 	// pendingSince is the later of the last append and the arrival of the first pending batch.
 	pendingSince, recordSeenAt, reportedAt txn.Time
-	committedSequence                      uint64
-	certifier                              certifier
+	// committedTime is the seal time of batch committedSequence, and reportedTime its value at reportedAt.
+	committedTime, reportedTime txn.Time
+	committedSequence           uint64
+	certifier                   certifier
 }
 
 // Mirror is one replica's mirror of a stream.
@@ -104,7 +109,7 @@ func (m *Mirror) getRegion() txn.Home {
 // ObserveCommit implements batchlog.Writer.
 func (m *Mirror) ObserveCommit(batch *txn.Batch) error {
 	if m.leader != nil {
-		m.leader.committedSequence = batch.Sequence
+		m.leader.committedSequence, m.leader.committedTime = batch.Sequence, batch.Seal.Time
 		m.leader.certifier.observeCommit(batch)
 	}
 	return nil
@@ -112,7 +117,7 @@ func (m *Mirror) ObserveCommit(batch *txn.Batch) error {
 
 // StartLeading implements batchlog.Writer.
 func (m *Mirror) StartLeading(now txn.Time, log batchlog.Appender, tail batchlog.Tail) {
-	m.leader = &leaderState{log: log, tail: tail, recordSeenAt: now, committedSequence: tail.Sequence}
+	m.leader = &leaderState{log: log, tail: tail, recordSeenAt: now, committedSequence: tail.Sequence, committedTime: tail.Seal.Time}
 	m.leader.phase = m.config.Topology.GetPhase(m.config.Topology.GetLocation(m.config.Self).Region, txn.BusyAppendInterval)
 	// What a cross-region group has committed is durable in several regions already.
 	if !m.isCrossRegion() {
@@ -198,8 +203,8 @@ func (m *Mirror) Tick(now txn.Time) error {
 		leader.subscriber.Tick(now)
 	}
 	leader.certifier.tick(now)
-	if now.HasReachedMultiple(leader.reportedAt, progressInterval) {
-		leader.reportedAt = now
+	if now.HasReachedMultiple(leader.reportedAt, progressInterval) || leader.committedTime.Sub(leader.reportedTime) >= maxUnreportedDuration {
+		leader.reportedAt, leader.reportedTime = now, leader.committedTime
 		for _, sequencer := range m.sequencers {
 			m.config.SendProgress(sequencer, leader.committedSequence)
 		}

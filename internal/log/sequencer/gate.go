@@ -21,17 +21,24 @@ const (
 
 // ReplayProgress is one executor's report to the logs of its region's home.
 type ReplayProgress struct {
-	// Frontiers holds the time of each home's frontier.
+	// Frontiers holds the time of each home's frontier, or an earlier one. They assume that only the members of View commit
+	// with other homes.
 	Frontiers []txn.Time
+	View      txn.ViewNumber
 	NewestEra txn.Era
+	// CommonLimit is the time through which every member of View can replay the logs of the other homes.
+	CommonLimit txn.Time
 	// Blocked is the homes whose replay waits for a copy of rows, or for a home that is far behind.
 	Blocked txn.HomeSet
 }
 
 // replayGate merges the reports. It is open until the first one.
 type replayGate struct {
-	frontiers, blockedAt []txn.Time // by home
-	newestEra            txn.Era
+	// These are indexed by home. closedAt is when its frontier was last too old for a fragment.
+	frontiers, blockedAt, closedAt []txn.Time
+	commonLimit                    txn.Time
+	view                           txn.ViewNumber
+	newestEra                      txn.Era
 }
 
 // ReportReplay takes the report of an executor of this region.
@@ -41,12 +48,25 @@ func (s *Sequencer) ReportReplay(now txn.Time, progress ReplayProgress) {
 		return
 	}
 	if g.frontiers == nil {
-		g.frontiers, g.blockedAt = make([]txn.Time, homes.Count()), make([]txn.Time, homes.Count())
+		g.frontiers, g.blockedAt, g.closedAt = make([]txn.Time, homes.Count()), make([]txn.Time, homes.Count()), make([]txn.Time, homes.Count())
 	}
 	g.newestEra = max(g.newestEra, progress.NewestEra)
 	for home := range homes.All() {
-		if g.frontiers[home] = max(g.frontiers[home], progress.Frontiers[home]); progress.Blocked.Contains(home) {
+		if progress.Blocked.Contains(home) {
 			g.blockedAt[home] = now
+		}
+		if now.Sub(g.frontiers[home]) > MaxReplayLag {
+			g.closedAt[home] = now
+		}
+	}
+	if progress.View > g.view {
+		g.view, g.commonLimit = progress.View, 0
+		clear(g.frontiers)
+	}
+	if progress.View == g.view {
+		g.commonLimit = max(g.commonLimit, progress.CommonLimit)
+		for home, frontier := range progress.Frontiers {
+			g.frontiers[home] = max(g.frontiers[home], frontier)
 		}
 	}
 }
@@ -63,6 +83,11 @@ func (s *Sequencer) isReplayable(now txn.Time, header *txn.Header) bool {
 	}
 	for home := range (header.Homes & s.config.Topology.GetHomes()).Without(s.config.Stream.Home).All() {
 		if header.Position.Time.Sub(g.frontiers[home]) > MaxReplayLag || !now.HasElapsed(g.blockedAt[home], blockLifetime) {
+			return false
+		}
+		// Another region that has seen this one far behind home accepts fragments with it for MaxReplayLag more. None
+		// of those may come to depend on a batch of home that it cannot get.
+		if header.Position.Time.Sub(g.closedAt[home]) <= MaxReplayLag && header.Position.Time > g.commonLimit {
 			return false
 		}
 	}

@@ -120,6 +120,8 @@ func (s *simulation) checkSeals() {
 				delay += maxDelayStepCount * delayStep
 			case SlowRegion:
 				delay = (maxRealRoundTrip + s.options.AddedRoundTrip) / 2
+			case RestartedCut:
+				delay += maxPauseDuration
 			default:
 			}
 			latest = latest.Add(sequencer.ComputeEraLead(2 * delay))

@@ -41,6 +41,12 @@ const (
 	StalledMirror
 	// ZoneLosses crashes one zone of every region in even seeds, and one region plus one zone in odd ones.
 	ZoneLosses
+	// RestartedCut cuts off one region until the logs on both sides have gaps, and restarts it just before the heal. Nodes pause throughout.
+	RestartedCut
+	// UnreportedMirror loses the progress reports of one region's mirrors, and then cuts that region off for half a minute.
+	UnreportedMirror
+	// RecoveredThirdRegion is StalledMirror with a third region that is also behind the home, until just before it commits with it.
+	RecoveredThirdRegion
 )
 
 const (

@@ -18,17 +18,19 @@ const (
 	transferPageKeyCount = 4
 )
 
+// selectRetentionFault returns the function that injects the fault of a scenario past retention, or nil for any other scenario.
+func (s *simulation) selectRetentionFault() func() {
+	return map[Scenario]func(){
+		LongCut: s.injectLongCut, StalledMirror: s.injectStalledMirror, RestartedCut: s.injectRestartedCut,
+		UnreportedMirror: s.injectUnreportedMirror, RecoveredThirdRegion: s.injectRecoveredThirdRegion,
+	}[s.options.Scenario]
+}
+
 // injectLongCut takes one region from the others for longer than the logs keep batches for it. Nodes on
 // both sides restart during the cut, and while the regions copy each other's rows.
 func (s *simulation) injectLongCut() {
-	if !s.isRecovered() {
-		s.scheduleUnlessDraining(cutCheckInterval, s.injectLongCut)
-		return
-	}
 	region, delay := s.pickRegion(s.topology.GetRegions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
-	for range inFlightCount {
-		s.schedule(delay-s.drawDuration(2*s.network.wideAreaDelay), func() { s.startWrite(s.pickNode(), region) })
-	}
+	s.scheduleWritesInFlight(region, delay)
 	s.schedule(delay, func() {
 		others := s.topology.GetRegions().Without(region)
 		switch s.random.IntN(8) {
@@ -59,6 +61,13 @@ func (s *simulation) injectLongCut() {
 		}
 		s.schedule(s.drawDuration(longCutDuration), func() { s.wipeZoneLogs(s.pickRegion(s.topology.GetRegions())) })
 	})
+}
+
+// scheduleWritesInFlight submits writes to home within the round trip that ends after delay.
+func (s *simulation) scheduleWritesInFlight(home txn.Home, delay time.Duration) {
+	for range inFlightCount {
+		s.schedule(delay-s.drawDuration(2*s.network.wideAreaDelay), func() { s.startWrite(s.pickNode(), home) })
+	}
 }
 
 // removePageRows plants DropCopiedRows in a message.HomePageReply. A refusal or a summary stays as it is.
@@ -133,7 +142,7 @@ func (o *Options) buildTopology() (*placement.Topology, error) {
 // getClientInterval returns the mean time between transactions. These clients ignore the quarantine, so
 // during a long cut most of their transactions stay pending.
 func (s *simulation) getClientInterval() time.Duration {
-	if s.options.Scenario == LongCut || s.options.Scenario == StalledMirror {
+	if s.selectRetentionFault() != nil {
 		return 8 * clientInterval
 	}
 	return clientInterval

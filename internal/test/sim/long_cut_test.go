@@ -20,11 +20,13 @@ func deriveLongCutOptions(seed uint64) sim.Options {
 	}
 }
 
+func requireHomeTransfer(t *testing.T, summary sim.Summary) {
+	require.Positive(t, summary.HomeTransferCount)
+}
+
 func TestRegionThatIsCutOffPastRetentionCopiesTheOtherHomes(t *testing.T) {
 	t.Parallel()
-	runSeeds(t, *longCutSeedCount, deriveLongCutOptions, func(t *testing.T, summary sim.Summary) {
-		require.Positive(t, summary.HomeTransferCount)
-	})
+	runSeeds(t, *longCutSeedCount, deriveLongCutOptions, requireHomeTransfer)
 }
 
 func TestCopyThatOmitsRowsIsCaught(t *testing.T) {
@@ -53,7 +55,38 @@ func TestMirrorWithoutAQuorumPastRetentionRecovers(t *testing.T) {
 			LoadDuration: 45 * time.Second, Scenario: sim.StalledMirror, RegionRetentionBytes: 64 << 10,
 		}
 	}
-	runSeeds(t, *longCutSeedCount, deriveOptions, func(t *testing.T, summary sim.Summary) {
-		require.Positive(t, summary.HomeTransferCount)
-	})
+	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
+}
+
+func TestRegionThatRestartsDuringACutPastRetentionRecovers(t *testing.T) {
+	t.Parallel()
+	deriveOptions := func(seed uint64) sim.Options {
+		return sim.Options{
+			Seed: seed, RegionCount: []int{4, 3, 3, 4, 3, 4, 3, 6}[seed%8], NodesPerZone: 1, PartitionCount: 1 + int(seed%5/4),
+			HasClientTimeouts: seed%3 == 0, LoadDuration: 55 * time.Second, Scenario: sim.RestartedCut, RegionRetentionBytes: 64 << 10,
+		}
+	}
+	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
+}
+
+func TestCutAfterLostProgressReportsRecovers(t *testing.T) {
+	t.Parallel()
+	deriveOptions := func(seed uint64) sim.Options {
+		return sim.Options{
+			Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1, PartitionCount: 1 + int(seed%5/4),
+			LoadDuration: 45 * time.Second, Scenario: sim.UnreportedMirror, RegionRetentionBytes: 64 << 10,
+		}
+	}
+	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
+}
+
+func TestStalledMirrorRecoversAfterAThirdRegionCaughtUpFirst(t *testing.T) {
+	t.Parallel()
+	deriveOptions := func(seed uint64) sim.Options {
+		return sim.Options{
+			Seed: seed, RegionCount: 3, NodesPerZone: 1, PartitionCount: 1 + int(seed%5/4),
+			LoadDuration: 45 * time.Second, Scenario: sim.RecoveredThirdRegion, RegionRetentionBytes: 64 << 10,
+		}
+	}
+	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
 }

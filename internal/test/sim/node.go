@@ -58,6 +58,8 @@ type node struct {
 	bootCount int
 	// logsWakeAt is in simulated time.
 	logsWakeAt txn.Time
+	// pausedUntil is the simulated time before which the process handles no message and no timer.
+	pausedUntil txn.Time
 	// lateSyncAt is when the last job of the defect AcknowledgeBeforeSync is synced.
 	lateSyncAt txn.Time
 	// unansweredCount is the number of this boot's submissions that have no outcome.
@@ -81,7 +83,11 @@ func (n *node) check(err error) {
 func (n *node) schedule(delay time.Duration, run func(now txn.Time)) {
 	bootCount := n.bootCount
 	n.simulation.schedule(delay, func() {
-		if n.bootCount == bootCount {
+		switch remainingPause := n.pausedUntil.Sub(n.simulation.now); {
+		case n.bootCount != bootCount:
+		case remainingPause > 0:
+			n.schedule(remainingPause, run)
+		default:
 			run(n.readClock(n.simulation.now))
 		}
 	})
@@ -144,7 +150,7 @@ func (n *node) crash() {
 	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 	n.logs, n.executor, n.logFiles = nil, nil, n.logFiles.CrashClone(vfs.CrashCloneCfg{})
 	n.bootCount++
-	n.unansweredCount = 0
+	n.unansweredCount, n.pausedUntil = 0, 0
 }
 
 func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
@@ -154,6 +160,10 @@ func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []by
 }
 
 func (n *node) receive(m message.Message) {
+	if n.simulation.now < n.pausedUntil {
+		n.schedule(n.pausedUntil.Sub(n.simulation.now), func(txn.Time) { n.receive(m) })
+		return
+	}
 	now := n.readClock(n.simulation.now)
 	if m.Kind == message.Submit && n.simulation.options.Defect == SkipStatusOwner {
 		m = n.removeStatusBucket(m)

@@ -215,12 +215,9 @@ func Run(options Options) (Summary, error) {
 	case SlowRegion:
 		s.network.disorderRate = 0
 		s.schedule(4*time.Second, s.injectSlowRegion)
-	case LongCut:
+	case LongCut, StalledMirror, RestartedCut, UnreportedMirror, RecoveredThirdRegion:
 		s.followHomeLogs()
-		s.schedule(2*time.Second, s.injectLongCut)
-	case StalledMirror:
-		s.followHomeLogs()
-		s.schedule(2*time.Second, s.injectStalledMirror)
+		s.schedule(2*time.Second, func() { s.runWhen(s.isRecovered, s.selectRetentionFault()) })
 	default:
 		// Round trips of up to 300 ms, as between the farthest real regions.
 		s.network.wideAreaDelay *= 2
