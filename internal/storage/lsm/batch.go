@@ -2,9 +2,7 @@ package lsm
 
 import (
 	"bytes"
-	"cmp"
 	"context"
-	"encoding/binary"
 	"errors"
 	"slices"
 	"strconv"
@@ -12,6 +10,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/objstorage/objstorageprovider"
 	"github.com/cockroachdb/pebble/v2/sstable"
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/keyprefix"
 )
 
 // Batch is a set of writes to distinct keys, in any order. It copies its arguments. An empty value
@@ -61,29 +61,14 @@ func (b *Batch) compareKeys(x, y write) int { return bytes.Compare(b.getKey(x), 
 // SortKeys returns the indexes below count in the order of their keys. A Batch that is filled in that
 // order needs no further sorting.
 func SortKeys(count int, getKey func(index int) []byte) []int {
-	// The start of a key, zero-padded, decides most comparisons without a cache miss.
-	type item struct {
-		high, low uint64
-		index     int
-	}
-	items := make([]item, count)
+	items := make([]keyprefix.Item, count)
 	for index := range items {
-		var start [16]byte
-		copy(start[:], getKey(index))
-		items[index] = item{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:]), index}
+		items[index] = keyprefix.Item{Prefix: keyprefix.New(getKey(index)), Index: uint32(index)}
 	}
-	slices.SortFunc(items, func(x, y item) int {
-		if x.high != y.high {
-			return cmp.Compare(x.high, y.high)
-		}
-		if x.low != y.low {
-			return cmp.Compare(x.low, y.low)
-		}
-		return bytes.Compare(getKey(x.index), getKey(y.index))
-	})
+	keyprefix.Sort(items, func(a, b keyprefix.Item) int { return bytes.Compare(getKey(int(a.Index)), getKey(int(b.Index))) })
 	indexes := make([]int, count)
 	for i := range items {
-		indexes[i] = items[i].index
+		indexes[i] = int(items[i].Index)
 	}
 	return indexes
 }

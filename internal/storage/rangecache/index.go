@@ -2,33 +2,20 @@ package rangecache
 
 import (
 	"bytes"
-	"encoding/binary"
 	"slices"
 	"sort"
 	"sync/atomic"
 
+	"github.com/domicile-db/domicile/internal/base/keyprefix"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 const maxChunkLength = 64
 
-// keyPrefix is the first bytes of a key, zero-padded. It decides most comparisons without a cache miss.
-type keyPrefix struct{ high, low uint64 }
-
-func newKeyPrefix(key txn.Key) keyPrefix {
-	var start [16]byte
-	copy(start[:], key)
-	return keyPrefix{binary.BigEndian.Uint64(start[:]), binary.BigEndian.Uint64(start[8:])}
-}
-
-func (p keyPrefix) isLess(other keyPrefix) bool {
-	return p.high < other.high || p.high == other.high && p.low < other.low
-}
-
 // countStarts returns the number of sorted keys below key, or at it if isInclusive. getStart returns one of those
 // keys, and the prefixes before index first are less than that of key.
-func countStarts(prefixes []keyPrefix, first int, key txn.Key, isInclusive bool, getStart func(index int) txn.Key) int {
-	prefix := newKeyPrefix(key)
+func countStarts(prefixes []keyprefix.Prefix, first int, key txn.Key, isInclusive bool, getStart func(index int) txn.Key) int {
+	prefix := keyprefix.New(key)
 	if first == len(prefixes) || prefixes[first] != prefix {
 		return first
 	}
@@ -44,21 +31,21 @@ func countStarts(prefixes []keyPrefix, first int, key txn.Key, isInclusive bool,
 // chunk is an immutable list of consecutive pages. It is not empty.
 type chunk struct {
 	length   int
-	prefixes [maxChunkLength]keyPrefix
+	prefixes [maxChunkLength]keyprefix.Prefix
 	pages    [maxChunkLength]*page
 }
 
 func (c *chunk) countPages(key txn.Key, isInclusive bool) int {
 	// The cache misses of a linear search overlap, unlike those of a binary search.
-	first, prefix := 0, newKeyPrefix(key)
-	for first < c.length && c.prefixes[first].isLess(prefix) {
+	first, prefix := 0, keyprefix.New(key)
+	for first < c.length && c.prefixes[first].IsLess(prefix) {
 		first++
 	}
 	return countStarts(c.prefixes[:c.length], first, key, isInclusive, func(index int) txn.Key { return c.pages[index].span.Start })
 }
 
 // buildChunks returns as few chunks as hold pages, which is parallel to prefixes.
-func buildChunks(prefixes []keyPrefix, pages []*page) []*chunk {
+func buildChunks(prefixes []keyprefix.Prefix, pages []*page) []*chunk {
 	if len(pages) == 0 {
 		return nil
 	}
@@ -74,15 +61,15 @@ func buildChunks(prefixes []keyPrefix, pages []*page) []*chunk {
 // directory lists the chunks. The pages of chunks[i] start at or above bounds[i], and below bounds[i+1]. bounds[0]
 // is empty. Only the elements of chunks are mutable.
 type directory struct {
-	prefixes []keyPrefix
+	prefixes []keyprefix.Prefix
 	bounds   []txn.Key
 	chunks   []atomic.Pointer[chunk]
 }
 
 // findChunk returns the index of the chunk for a page that starts at key.
 func (d *directory) findChunk(key txn.Key) int {
-	prefix := newKeyPrefix(key)
-	first := sort.Search(len(d.prefixes), func(index int) bool { return !d.prefixes[index].isLess(prefix) })
+	prefix := keyprefix.New(key)
+	first := sort.Search(len(d.prefixes), func(index int) bool { return !d.prefixes[index].IsLess(prefix) })
 	return countStarts(d.prefixes, first, key, true, func(index int) txn.Key { return d.bounds[index] }) - 1
 }
 
@@ -97,16 +84,16 @@ func (d *directory) spliceChunks(index int, replacements []*chunk) *directory {
 		bounds, prefixes = slices.Delete(bounds, index, index+1), slices.Delete(prefixes, index, index+1)
 	} else {
 		bound := slices.Clone(replacements[1].pages[0].span.Start)
-		bounds, prefixes = slices.Insert(bounds, index+1, bound), slices.Insert(prefixes, index+1, newKeyPrefix(bound))
+		bounds, prefixes = slices.Insert(bounds, index+1, bound), slices.Insert(prefixes, index+1, keyprefix.New(bound))
 	}
 	return newDirectory(prefixes, bounds, slices.Replace(chunks, index, index+1, replacements...))
 }
 
-func newDirectory(prefixes []keyPrefix, bounds []txn.Key, chunks []*chunk) *directory {
+func newDirectory(prefixes []keyprefix.Prefix, bounds []txn.Key, chunks []*chunk) *directory {
 	if len(chunks) == 0 {
 		return nil
 	}
-	prefixes[0], bounds[0] = keyPrefix{}, nil
+	prefixes[0], bounds[0] = keyprefix.Prefix{}, nil
 	d := &directory{prefixes: prefixes, bounds: bounds, chunks: make([]atomic.Pointer[chunk], len(chunks))}
 	for index, c := range chunks {
 		d.chunks[index].Store(c)
@@ -121,7 +108,7 @@ type pageIndex struct{ root atomic.Pointer[directory] }
 // setPage makes added, which may be nil, the page that starts at start. It returns the previous one, or nil.
 func (x *pageIndex) setPage(start txn.Key, added *page) (replaced *page) {
 	d, index := x.root.Load(), 0
-	prefixes, pages, offset := make([]keyPrefix, 0, maxChunkLength+1), make([]*page, 0, maxChunkLength+1), 0
+	prefixes, pages, offset := make([]keyprefix.Prefix, 0, maxChunkLength+1), make([]*page, 0, maxChunkLength+1), 0
 	if d != nil {
 		index = d.findChunk(start)
 		c := d.chunks[index].Load()
@@ -132,11 +119,11 @@ func (x *pageIndex) setPage(start txn.Key, added *page) (replaced *page) {
 		prefixes, pages = slices.Delete(prefixes, offset, offset+1), slices.Delete(pages, offset, offset+1)
 	}
 	if added != nil {
-		prefixes, pages = slices.Insert(prefixes, offset, newKeyPrefix(start)), slices.Insert(pages, offset, added)
+		prefixes, pages = slices.Insert(prefixes, offset, keyprefix.New(start)), slices.Insert(pages, offset, added)
 	}
 	switch chunks := buildChunks(prefixes, pages); {
 	case d == nil:
-		x.root.Store(newDirectory(make([]keyPrefix, 1), make([]txn.Key, 1), chunks))
+		x.root.Store(newDirectory(make([]keyprefix.Prefix, 1), make([]txn.Key, 1), chunks))
 	case len(chunks) == 1:
 		d.chunks[index].Store(chunks[0])
 	default:

@@ -44,7 +44,7 @@ func (c *Cursor) AddSet(s *Set, isFinal bool) {
 	}
 	var selected []item
 	for _, x := range unsorted {
-		if x.high >= start.high && x.high <= end.high && compareWithStart(x, start) >= 0 && compareWithEnd(x, end) < 0 {
+		if x.High >= start.High && x.High <= end.High && compareWithStart(x, start) >= 0 && compareWithEnd(x, end) < 0 {
 			selected = append(selected, x)
 		}
 	}
@@ -85,7 +85,7 @@ func (c *Cursor) Next() txn.Key {
 		}
 	}
 	c.key = append(slices.Grow(c.key[:0], txn.KeyPrefixLength+inlineLength+1), c.span.Start[:txn.KeyPrefixLength]...)
-	c.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(c.key, next.high), next.low)
-	c.key = append(c.key[:txn.KeyPrefixLength+min(int(byte(next.low)), inlineLength)], suffix...)
+	c.key = binary.BigEndian.AppendUint64(binary.BigEndian.AppendUint64(c.key, next.High), next.Low)
+	c.key = append(c.key[:txn.KeyPrefixLength+min(int(byte(next.Low)), inlineLength)], suffix...)
 	return c.key
 }

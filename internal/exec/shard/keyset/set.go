@@ -5,17 +5,16 @@ package keyset
 
 import (
 	"bytes"
-	"cmp"
-	"encoding/binary"
 	"slices"
 	"sync"
 
+	"github.com/domicile-db/domicile/internal/base/keyprefix"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 const (
 	// inlineLength is how many bytes after the relation's prefix an item holds.
-	inlineLength = 15
+	inlineLength = keyprefix.Length - 1
 	// maxUnsortedCount is the number of keys that a reader filters instead of sorting them.
 	maxUnsortedCount = 32
 	// chunkItemCount bounds the items that one Add copies when a list grows.
@@ -24,19 +23,16 @@ const (
 	runSizeRatio = 4
 )
 
-// item is a key without pointers. high and low hold its inline bytes, zero-padded, and then their count,
-// which is inlineLength+1 if the key is longer. The rest is then at offset in Set.suffixes.
-type item struct {
-	high, low      uint64
-	offset, length uint32
-}
+// item is a key without pointers. Prefix holds its inline bytes, zero-padded, and then their count, which is
+// inlineLength+1 if the key is longer. The other Length bytes are then at Index in Set.suffixes.
+type item = keyprefix.Item
 
 func newItem(key txn.Key) (_ item, suffix []byte) {
 	var inline [inlineLength + 1]byte
 	elements := key[txn.KeyPrefixLength:]
 	count := copy(inline[:inlineLength], elements)
 	inline[inlineLength] = byte(min(len(elements), inlineLength+1))
-	return item{high: binary.BigEndian.Uint64(inline[:]), low: binary.BigEndian.Uint64(inline[8:])}, elements[count:]
+	return item{Prefix: keyprefix.New(inline[:])}, elements[count:]
 }
 
 // Set is the keys. The zero value is empty. Cursors may run concurrently with each other and with nothing else.
@@ -55,7 +51,7 @@ type Set struct {
 func (s *Set) Add(key txn.Key) {
 	added, suffix := newItem(key)
 	if len(suffix) > 0 {
-		added.offset, added.length = uint32(len(s.suffixes)), uint32(len(suffix))
+		added.Index, added.Length = uint32(len(s.suffixes)), uint32(len(suffix))
 		s.suffixes = append(s.suffixes, suffix...)
 	}
 	if len(s.unsorted) == chunkItemCount {
@@ -64,31 +60,24 @@ func (s *Set) Add(key txn.Key) {
 	s.unsorted = append(s.unsorted, added)
 }
 
-func (s *Set) getSuffix(x item) []byte { return s.suffixes[x.offset:][:x.length] }
-
-func compareInline(x, y item) int {
-	if x.high != y.high {
-		return cmp.Compare(x.high, y.high)
-	}
-	return cmp.Compare(x.low, y.low)
-}
+func (s *Set) getSuffix(x item) []byte { return s.suffixes[x.Index:][:x.Length] }
 
 func (s *Set) compareWithKey(x, y item, ySuffix []byte) int {
-	if order := compareInline(x, y); order != 0 || x.length == 0 {
+	if order := x.Compare(y.Prefix); order != 0 || x.Length == 0 {
 		return order
 	}
 	return bytes.Compare(s.getSuffix(x), ySuffix)
 }
 
 func (s *Set) compareItems(x, y item) int {
-	if order := compareInline(x, y); order != 0 || x.length == 0 {
+	if order := x.Compare(y.Prefix); order != 0 || x.Length == 0 {
 		return order
 	}
 	return bytes.Compare(s.getSuffix(x), s.getSuffix(y))
 }
 
 func (s *Set) sortItems(items []item) []item {
-	slices.SortFunc(items, s.compareItems)
+	keyprefix.Sort(items, s.compareItems)
 	return slices.CompactFunc(items, func(x, y item) bool { return s.compareItems(x, y) == 0 })
 }
 
