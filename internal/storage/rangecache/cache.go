@@ -2,7 +2,7 @@
 // relation, so one lookup answers a point read, a read of an absent key or a short scan, whatever number of
 // levels and tombstones the store would have to merge. Writes update the pages that they fall into.
 //
-// Pages are immutable and the chunks of the index are copied on write, so a hit takes no lock.
+// Pages are immutable and the index changes by atomic stores, so a hit takes no lock.
 package rangecache
 
 import (

@@ -28,11 +28,11 @@ func countStarts(prefixes []keyprefix.Prefix, first int, key txn.Key, isInclusiv
 	})
 }
 
-// chunk is an immutable list of consecutive pages. It is not empty.
+// chunk is a list of consecutive pages. It is not empty. Its only change is that a page replaces one with the same start.
 type chunk struct {
 	length   int
 	prefixes [maxChunkLength]keyprefix.Prefix
-	pages    [maxChunkLength]*page
+	pages    [maxChunkLength]atomic.Pointer[page]
 }
 
 func (c *chunk) countPages(key txn.Key, isInclusive bool) int {
@@ -41,7 +41,7 @@ func (c *chunk) countPages(key txn.Key, isInclusive bool) int {
 	for first < c.length && c.prefixes[first].IsLess(prefix) {
 		first++
 	}
-	return countStarts(c.prefixes[:c.length], first, key, isInclusive, func(index int) txn.Key { return c.pages[index].span.Start })
+	return countStarts(c.prefixes[:c.length], first, key, isInclusive, func(index int) txn.Key { return c.pages[index].Load().span.Start })
 }
 
 // buildChunks returns as few chunks as hold pages, which is parallel to prefixes.
@@ -54,7 +54,9 @@ func buildChunks(prefixes []keyprefix.Prefix, pages []*page) []*chunk {
 	}
 	built := &chunk{length: len(pages)}
 	copy(built.prefixes[:], prefixes)
-	copy(built.pages[:], pages)
+	for index, p := range pages {
+		built.pages[index].Store(p)
+	}
 	return []*chunk{built}
 }
 
@@ -83,7 +85,7 @@ func (d *directory) spliceChunks(index int, replacements []*chunk) *directory {
 	if len(replacements) == 0 {
 		bounds, prefixes = slices.Delete(bounds, index, index+1), slices.Delete(prefixes, index, index+1)
 	} else {
-		bound := slices.Clone(replacements[1].pages[0].span.Start)
+		bound := slices.Clone(replacements[1].pages[0].Load().span.Start)
 		bounds, prefixes = slices.Insert(bounds, index+1, bound), slices.Insert(prefixes, index+1, keyprefix.New(bound))
 	}
 	return newDirectory(prefixes, bounds, slices.Replace(chunks, index, index+1, replacements...))
@@ -112,10 +114,19 @@ func (x *pageIndex) setPage(start txn.Key, added *page) (replaced *page) {
 	if d != nil {
 		index = d.findChunk(start)
 		c := d.chunks[index].Load()
-		prefixes, pages, offset = append(prefixes, c.prefixes[:c.length]...), append(pages, c.pages[:c.length]...), c.countPages(start, false)
+		offset = c.countPages(start, false)
+		if offset < c.length && bytes.Equal(c.pages[offset].Load().span.Start, start) {
+			if added != nil {
+				return c.pages[offset].Swap(added)
+			}
+			replaced = c.pages[offset].Load()
+		}
+		prefixes = append(prefixes, c.prefixes[:c.length]...)
+		for i := range c.length {
+			pages = append(pages, c.pages[i].Load())
+		}
 	}
-	if offset < len(pages) && bytes.Equal(pages[offset].span.Start, start) {
-		replaced = pages[offset]
+	if replaced != nil {
 		prefixes, pages = slices.Delete(prefixes, offset, offset+1), slices.Delete(pages, offset, offset+1)
 	}
 	if added != nil {
@@ -141,7 +152,7 @@ func (x *pageIndex) findPrevious(key txn.Key, isInclusive bool) *page {
 	for index := d.findChunk(key); index >= 0; index-- {
 		c := d.chunks[index].Load()
 		if count := c.countPages(key, isInclusive); count > 0 {
-			return c.pages[count-1]
+			return c.pages[count-1].Load()
 		}
 	}
 	return nil
@@ -156,7 +167,7 @@ func (x *pageIndex) findNext(key txn.Key) *page {
 	for index := d.findChunk(key); index < len(d.chunks); index++ {
 		c := d.chunks[index].Load()
 		if count := c.countPages(key, false); count < c.length {
-			return c.pages[count]
+			return c.pages[count].Load()
 		}
 	}
 	return nil
