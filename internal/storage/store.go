@@ -230,18 +230,18 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	update := s.personal.NewUpdate(number)
 	var value codec.Writer
 	// In key order the reads of the previous rows share blocks, and a subject's values get adjacent slots.
-	for _, index := range lsm.SortKeys(len(checkpoint.Rows), func(index int) []byte { return checkpoint.Rows[index].Key }) {
-		changed := &checkpoint.Rows[index]
+	for changed := range iterateInKeyOrder(checkpoint.Rows) {
+		var previous Version
 		var locator personal.Locator
 		var err error
 		if update.MayHaveEntry(changed.Key) {
-			_, locator, err = s.readRow(changed.Key)
+			previous, locator, err = s.readRow(changed.Key)
 		}
 		if err == nil && locator != (personal.Locator{}) {
 			err = s.keepReplacedValues(changed)
 		}
 		if err == nil {
-			_, locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, locator)
+			locator, err = update.AddRow(changed.Key, changed.Row, changed.Personal, previous.Row, locator)
 		}
 		if err != nil {
 			return err

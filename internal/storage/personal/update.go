@@ -3,6 +3,7 @@ package personal
 import (
 	"bytes"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -37,26 +38,38 @@ func (u *Update) MayHaveEntry(key txn.Key) bool {
 	return isListed
 }
 
-// AddRow records that the row at key, which is stored with previous, becomes r, which is nil for a
-// deletion. It returns the values of r's references that are in values or already stored for key, and
-// the Locator to store with r.
-func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previous Locator) (Values, Locator, error) {
+// AddRow records that the row at key, which is stored as previousRow with previous, becomes r, which is nil for a
+// deletion. It returns the Locator of the values of r's references that are in values or already stored for key.
+func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previousRow row.Row, previous Locator) (Locator, error) {
+	if len(values) == 0 && previous == (Locator{}) {
+		return Locator{}, nil
+	}
 	var stored Values
-	if len(r) > 0 && previous != (Locator{}) {
+	if len(r) > 0 && previous != (Locator{}) && mayKeepStoredValue(r, values, previousRow) {
 		var err error
-		if stored, err = u.store.Get(key, previous); err != nil {
-			return nil, Locator{}, err
+		stored, err = u.store.Get(key, previous)
+		if err != nil {
+			return Locator{}, err
 		}
-	} else if len(values) == 0 && previous == (Locator{}) {
-		return nil, Locator{}, nil
 	}
 	referenced := selectReferenced(r, stored, values)
 	if len(referenced) > 0 && bytes.Equal(referenced, stored) {
-		return referenced, previous, nil
+		return previous, nil
 	}
 	u.store.relations[relationPrefix(key)] = struct{}{}
-	locator, err := u.replaceEntry(key, referenced, previous)
-	return referenced, locator, err
+	return u.replaceEntry(key, referenced, previous)
+}
+
+// mayKeepStoredValue is false if r needs a new entry, because previousRow lacks one of its references, and values has all of them.
+func mayKeepStoredValue(r row.Row, values Values, previousRow row.Row) bool {
+	hasNewReference := false
+	for reference := range r.IterateReferences() {
+		if _, isFound := values.Find(reference); !isFound {
+			return true
+		}
+		hasNewReference = hasNewReference || !previousRow.RefersTo(reference)
+	}
+	return !hasNewReference
 }
 
 // replaceEntry releases the slot at previous, if any, and stores contents unless it is empty.
@@ -142,15 +155,18 @@ func (u *Update) Finish() (err error) {
 	return nil
 }
 
-// selectReferenced returns one value for each distinct reference of r, in field order, from the first
-// of sources that has it.
-func selectReferenced(r row.Row, sources ...Values) Values {
+// selectReferenced returns the value of each reference of r, in field order, from stored or
+// else from supplied.
+func selectReferenced(r row.Row, stored, supplied Values) Values {
+	if len(stored) == 0 && isSelection(r, supplied) {
+		return supplied
+	}
 	var selected Values
 	for reference := range r.IterateReferences() {
 		if _, isSelected := selected.Find(reference); isSelected {
 			continue
 		}
-		for _, source := range sources {
+		for _, source := range [...]Values{stored, supplied} {
 			if value, isFound := source.Find(reference); isFound {
 				if selected == nil {
 					// A row normally refers to all values of one source.
@@ -162,4 +178,16 @@ func selectReferenced(r row.Row, sources ...Values) Values {
 		}
 	}
 	return selected
+}
+
+// isSelection reports whether values has exactly the references of r, in field order. It may repeat one that r repeats.
+func isSelection(r row.Row, values Values) bool {
+	reader := codec.NewReader(values)
+	for reference := range r.IterateReferences() {
+		if txn.DecodeReference(&reader) != reference {
+			return false
+		}
+		reader.GetBytes()
+	}
+	return reader.Finish() == nil
 }
