@@ -78,7 +78,11 @@ func (p *personalSet) findEmbeddedKey(text string) (found string) {
 
 // FindMatches returns the matches in the order of statements and arguments.
 func FindMatches(statements []Statement) (matches []Match) {
-	personal := personalSet{entropies: map[string]int{}, embeddedKeys: map[string]string{}}
+	personalCount := 0
+	for _, statement := range statements {
+		personalCount += len(statement.Personal)
+	}
+	personal := personalSet{entropies: make(map[string]int, personalCount), embeddedKeys: make(map[string]string, personalCount)}
 	spellings := make([]spelling, 0, 2)
 	for _, statement := range statements {
 		for _, v := range statement.Personal {

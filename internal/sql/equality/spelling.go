@@ -13,6 +13,9 @@ import (
 // dateRedundancy is the number of a date's eight digits that carry no information.
 const dateRedundancy = 3
 
+// asciiLowerCaseBit is set in all ASCII digits and lower-case letters.
+const asciiLowerCaseBit = 0x20
+
 // spelling is the text of a value, or of one element of an array.
 type spelling struct {
 	text   string
@@ -42,7 +45,14 @@ func appendSpellings(list []spelling, v value.Value) []spelling {
 	return append(list, spelling{text: v.FormatText(nil)})
 }
 
+func isASCIIAlphanumeric(character byte) bool {
+	return character-'0' < 10 || (character|asciiLowerCaseBit)-'a' < 26
+}
+
 func isAlphanumeric(character rune) bool {
+	if character < utf8.RuneSelf {
+		return isASCIIAlphanumeric(byte(character))
+	}
 	return unicode.IsLetter(character) || unicode.IsDigit(character)
 }
 
@@ -52,6 +62,22 @@ func isDigits(text string) bool {
 
 // foldText returns the letters and digits of text in lower case.
 func foldText(text string) string {
+	folded := make([]byte, 0, maxEmbeddedLength)
+	for _, character := range []byte(text) {
+		if character >= utf8.RuneSelf {
+			return foldUnicodeText(text)
+		}
+		if isASCIIAlphanumeric(character) {
+			folded = append(folded, character|asciiLowerCaseBit)
+		}
+	}
+	if string(folded) == text {
+		return text
+	}
+	return string(folded)
+}
+
+func foldUnicodeText(text string) string {
 	return strings.Map(func(character rune) rune {
 		if isAlphanumeric(character) {
 			return unicode.ToLower(character)

@@ -8,15 +8,25 @@ const maxLinearLookupCount = 16
 // maxShortListBytes bounds a list that is cheaper to search than to hash.
 const maxShortListBytes = 512
 
+// maxPresizedValueCount bounds the initial size of a table, since a few values may be long.
+const maxPresizedValueCount = 8192
+
 // Index finds values in a growing set of lists. Most transactions look up a few values, for which a
 // linear search is cheapest. The zero value is empty.
 type Index struct {
 	// lists holds the lists that are not in table.
 	lists       []Values
-	table       map[txn.Reference][]byte
+	table       map[tableKey][]byte
 	lookupCount int
 	// lastIndex is the list of the last hit. Values are mostly looked up in the order of their rows.
 	lastIndex int
+}
+
+// tableKey is a txn.Reference without padding, which a map hashes in one step.
+type tableKey [2]uint64
+
+func newTableKey(reference txn.Reference) tableKey {
+	return tableKey{reference.Owner.Serial, uint64(reference.Owner.Origin)<<32 | uint64(reference.Slot)}
 }
 
 // NewIndex returns an Index of lists, which it does not modify.
@@ -47,18 +57,23 @@ func (x *Index) Find(reference txn.Reference) ([]byte, bool) {
 		return nil, false
 	}
 	x.BuildTable()
-	value, isFound := x.table[reference]
+	value, isFound := x.table[newTableKey(reference)]
 	return value, isFound
 }
 
 // BuildTable hashes the lists now, so that no later Find takes long.
 func (x *Index) BuildTable() {
 	if x.table == nil {
-		x.table = map[txn.Reference][]byte{}
+		const typicalValueBytes = 32
+		byteCount := 0
+		for _, values := range x.lists {
+			byteCount += len(values)
+		}
+		x.table = make(map[tableKey][]byte, min(byteCount/typicalValueBytes, maxPresizedValueCount))
 	}
 	for _, values := range x.lists {
 		for reference, value := range values.All() {
-			x.table[reference] = value
+			x.table[newTableKey(reference)] = value
 		}
 	}
 	x.lists, x.lastIndex, x.lookupCount = nil, 0, maxLinearLookupCount
