@@ -20,6 +20,8 @@ const (
 	maxSampleInterval = 2 * time.Second
 	minSampleCount    = 6
 	scrapeTimeout     = 2 * time.Second
+	// maxSampleSpread is the time over which the servers are sampled. All at once, they would occupy every core of a shared machine.
+	maxSampleSpread = 300 * time.Millisecond
 	// lagGrowthTolerance is the rise in the foreign lag, from the first third of the window to the last, that is noise.
 	lagGrowthTolerance = 100 * time.Millisecond
 )
@@ -87,8 +89,10 @@ func monitorResources(ctx context.Context, target *Target, options *RunOptions, 
 	defer client.CloseIdleConnections()
 	length := measured.end.Sub(measured.start)
 	intervalCount := max(minSampleCount, int(length/maxSampleInterval))
+	// Each server's window keeps its length, and begins in the warmup.
+	spread := min(maxSampleSpread, options.Warmup)
 	for i := range intervalCount + 1 {
-		if !clock.SleepUnlessDone(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)))) {
+		if !clock.SleepUnlessDone(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)-spread))) {
 			break
 		}
 		if self, err := readProcessStatus(os.Getpid()); err == nil {
@@ -101,7 +105,7 @@ func monitorResources(ctx context.Context, target *Target, options *RunOptions, 
 		if err != nil {
 			usage.recordFailure(target, err)
 		}
-		usage.sampleServers(ctx, target, client, servers)
+		usage.sampleServers(ctx, target, client, servers, spread)
 	}
 	return usage
 }
@@ -113,11 +117,14 @@ func (u *resourceUsage) recordFailure(target *Target, err error) {
 	u.failedSampleCount++
 }
 
-func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, client *http.Client, servers []Server) {
+func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, client *http.Client, servers []Server, spread time.Duration) {
 	samples, failures := make([]serverSample, len(servers)), make([]error, len(servers))
 	var group sync.WaitGroup
 	for i, server := range servers {
-		group.Go(func() { samples[i], failures[i] = sampleServer(ctx, client, server, target.IsPostgres) })
+		group.Go(func() {
+			time.Sleep(spread * time.Duration(i) / time.Duration(len(servers)))
+			samples[i], failures[i] = sampleServer(ctx, client, server, target.IsPostgres)
+		})
 	}
 	group.Wait()
 	lagSeconds := -1.0
