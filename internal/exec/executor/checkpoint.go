@@ -65,15 +65,16 @@ func (x *Executor) describeLayout() string {
 		len(topology.ListZoneNodes(x.location.Region, x.location.Zone)), x.location.Region)
 }
 
-// PrepareCheckpoint is shard.Engine.PrepareSnapshot. It must succeed just before TakeCheckpoint.
-func (x *Executor) PrepareCheckpoint() bool { return x.shards.PrepareSnapshot() }
-
 // TakeCheckpoint captures the state. The caller stores the result of
-// Build and then calls FinishCheckpoint, before it takes another.
+// Build and then calls FinishCheckpoint, before it takes another. If the result is nil, the caller must try again soon.
 func (x *Executor) TakeCheckpoint() *Checkpoint {
 	x.queueDroppedRelations()
+	snapshot := x.shards.TakeSnapshot()
+	if snapshot == nil {
+		return nil
+	}
 	c := &Checkpoint{
-		sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: x.shards.TakeSnapshot(),
+		sequences: x.listSequences(), encodeHistory: x.history.Capture(), snapshot: snapshot,
 		encodeOutcomes: x.captureOutcomes(), droppedSpans: x.dropped.spans, stored: x.config.Storage,
 	}
 	c.header.PutByte(stateVersion)

@@ -78,11 +78,9 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	r.Update(func(x *Executor, _ txn.Time) {
 		// A failed Executor may have stopped in the middle of a transaction.
 		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.recovery.isCheckpointRequested) {
-			isPrepared := x.PrepareCheckpoint()
-			x.recovery.isCheckpointRequested = !isPrepared
-			if isPrepared {
-				checkpoint = x.TakeCheckpoint()
-			} else {
+			checkpoint = x.TakeCheckpoint()
+			x.recovery.isCheckpointRequested = checkpoint == nil
+			if checkpoint == nil {
 				c.retry = time.After(TickInterval)
 			}
 		}

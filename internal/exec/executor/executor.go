@@ -67,6 +67,7 @@ type Executor struct {
 	history   *globallog.History
 	shards    *shard.Engine
 	submitter *submitter
+	driver    shard.Driver
 	// published is shared with other goroutines, and publishedHistory is its copy of history.
 	published        *atomic.Pointer[logStatus]
 	publishedHistory *globallog.History
@@ -96,14 +97,14 @@ func New(now txn.Time, config Config) (*Executor, error) {
 }
 
 func (x *Executor) initialize(now txn.Time, config Config) error {
-	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), published: x.published, submitter: x.submitter}
+	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), published: x.published, submitter: x.submitter, driver: x.driver}
 	defer x.publishHistory()
 	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
 	x.shards = shard.NewEngine(shard.Config{
-		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x}, Send: config.Send,
+		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
 		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome,
 		Limits:     shard.Limits{CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes},
-		WorkLimits: config.WorkLimits, EstimateStepCount: config.EstimateStepCount,
+		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount,
 		Evaluate: func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(global.(*globallog.Snapshot), store, program, encodeResults)
 		},
@@ -131,13 +132,13 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	return nil
 }
 
-// eraSource presents the era history to the shards.
-type eraSource struct{ executor *Executor }
+// eraSource presents the published era history to the shards.
+type eraSource struct{ published *atomic.Pointer[logStatus] }
 
-func (s eraSource) GetNewestEra() txn.Era { return s.executor.history.GetNewestEra() }
+func (s eraSource) GetNewestEra() txn.Era { return s.published.Load().history.GetNewestEra() }
 
 func (s eraSource) GetSource(era txn.Era) workspace.Source {
-	return s.executor.history.GetSnapshot(era)
+	return s.published.Load().history.GetSnapshot(era)
 }
 
 // Step handles one message. The caller calls Run after one or more of them.
@@ -184,8 +185,11 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	return nil
 }
 
-// StartFetch is shard.Engine.StartFetch. The caller may call it between Step and Run.
-func (x *Executor) StartFetch() *shard.Fetch { return x.shards.StartFetch() }
+// SetDriver lets the shards use the goroutines of driver. It must precede the first Run.
+func (x *Executor) SetDriver(driver shard.Driver) { x.driver, x.shards.Driver = driver, driver }
+
+// RunHome is shard.Engine.RunHome.
+func (x *Executor) RunHome(home txn.Home) shard.Turn { return x.shards.RunHome(home) }
 
 // FinishFetch is shard.Engine.FinishFetch. The caller then calls Run.
 func (x *Executor) FinishFetch(fetch *shard.Fetch) { x.shards.FinishFetch(fetch) }

@@ -5,30 +5,30 @@ import (
 	"sync/atomic"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 const (
-	// A fetch of at most maxInlineRowCount rows runs on the Executor's goroutine as long as rows take less
+	// A fetch of at most maxInlineRowCount rows runs on the goroutine of its home as long as rows take less
 	// than maxInlineRowTime, which means that they come from memory. Waking another, or releasing the lock,
 	// would cost more.
 	maxInlineRowCount = 64
 	maxInlineRowTime  = 100 * time.Microsecond
 	// loaderCount is the number of storage reads that wait for the disk at once.
 	loaderCount = 32
-	// maxFetchCount bounds the fetches in progress. A further one runs on the Executor's goroutine.
+	// maxFetchCount bounds the fetches in progress. A further one runs on the goroutine of its home.
 	maxFetchCount = 256
 	// loaderRowCount is the number of rows for which one more loader is woken, while storage is fast.
 	loaderRowCount = 128
 )
 
-// fetchPool loads rows from storage, so that the Executor does not wait for the disk.
+// fetchPool loads rows from storage, so that no home waits for the disk.
 type fetchPool struct {
 	// jobs holds each unfinished job once for every loader that may work on it.
-	jobs     chan *fetchJob
-	finished chan *shard.Fetch
-	// runningCount is used only by the Executor's goroutine.
-	runningCount int
+	jobs         chan *fetchJob
+	finished     chan *shard.Fetch
+	runningCount atomic.Int32
 	// rowTime is a moving average of the time to load one row.
 	rowTime atomic.Int64
 }
@@ -39,7 +39,9 @@ type fetchJob struct {
 }
 
 func newFetchPool() *fetchPool {
-	return &fetchPool{jobs: make(chan *fetchJob, maxFetchCount*loaderCount), finished: make(chan *shard.Fetch, maxFetchCount)}
+	// All homes may find room for one more fetch at the same time.
+	const capacity = maxFetchCount + int(txn.Global)
+	return &fetchPool{jobs: make(chan *fetchJob, capacity*loaderCount), finished: make(chan *shard.Fetch, capacity)}
 }
 
 // loadRows loads rows of job until none is left, and reports whether it loaded the last one.
@@ -66,13 +68,13 @@ func (p *fetchPool) isFast() bool { return p.rowTime.Load() < int64(maxInlineRow
 func (p *fetchPool) load(fetch *shard.Fetch) bool {
 	job, rowCount := &fetchJob{fetch: fetch}, fetch.GetRowCount()
 	isFast := p.isFast()
-	if isFast && rowCount <= maxInlineRowCount || p.runningCount == maxFetchCount {
+	if isFast && rowCount <= maxInlineRowCount || p.runningCount.Load() >= maxFetchCount {
 		return p.loadRows(job)
 	}
 	if isFast {
 		rowCount = 1 + rowCount/loaderRowCount
 	}
-	p.runningCount++
+	p.runningCount.Add(1)
 	for range min(rowCount, loaderCount) {
 		p.jobs <- job
 	}

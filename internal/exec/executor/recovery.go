@@ -74,7 +74,7 @@ func (x *Executor) RequireSnapshot(cause error) error {
 	if wasCaughtUp {
 		x.publishStatus()
 	}
-	x.shards.SetReadable(false)
+	x.shards.Stop()
 	x.abandonSubmissions()
 	// Reporting no progress makes the logs retain all that their limits allow, which covers the snapshot.
 	x.checkpoints.durable = x.listSequences()
@@ -86,6 +86,7 @@ func (x *Executor) RequireSnapshot(cause error) error {
 
 // Reload replaces the whole state with that of the snapshot that is now in the storage.
 func (x *Executor) Reload(now txn.Time, state, personalState []byte) error {
+	x.shards.Stop()
 	x.abandonSubmissions()
 	config := x.config
 	config.State, config.PersonalState = state, personalState

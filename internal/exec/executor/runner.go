@@ -38,7 +38,7 @@ type Runner struct {
 	logger       *slog.Logger
 	fetches      *fetchPool
 	finishedJobs chan *shard.Job
-	// runWakeup has capacity 1, and signals shard.Work.NeedsRun.
+	// runWakeup has capacity 1, and signals the NeedsRun of a shard.Work or shard.Turn.
 	runWakeup chan struct{}
 	// failure is the Executor's error, guarded by mutex.
 	failure       error
@@ -103,6 +103,7 @@ func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRou
 func (r *Runner) Run(ctx context.Context, checkpointInterval time.Duration, store snapshot.Store) error {
 	group, ctx := errgroup.WithContext(ctx)
 	checkpointer := r.newCheckpointer(checkpointInterval, store)
+	r.startHomeWorkers(ctx, group)
 	group.Go(func() error { return r.processMessages(ctx) })
 	group.Go(func() error { return checkpointer.run(ctx) })
 	for range loaderCount {
@@ -130,7 +131,7 @@ func (r *Runner) processMessages(ctx context.Context) error {
 		case job := <-r.finishedJobs:
 			r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishJob(job) })
 		case fetch := <-r.fetches.finished:
-			r.fetches.runningCount--
+			r.fetches.runningCount.Add(-1)
 			r.runTurn(ctx, func(x *Executor, _ txn.Time) { x.FinishFetch(fetch) })
 		case m := <-r.inbox:
 			r.runTurn(ctx, func(x *Executor, now txn.Time) { r.failure = x.Step(now, m) })
@@ -149,9 +150,6 @@ func (r *Runner) runTurn(ctx context.Context, handleEvent func(x *Executor, now 
 		if r.failure != nil {
 			return
 		}
-		if fetch := x.StartFetch(); fetch != nil && r.fetches.load(fetch) {
-			x.FinishFetch(fetch)
-		}
 		r.failure = x.Run(now)
 		if r.failure == nil {
 			r.startWork(ctx, x.TakeWork())
@@ -169,12 +167,6 @@ func (r *Runner) startWork(ctx context.Context, work shard.Work) {
 			case <-ctx.Done():
 			}
 		}()
-	}
-	for _, fetch := range work.Fetches {
-		if r.fetches.load(fetch) {
-			r.executor.FinishFetch(fetch)
-			work.NeedsRun = true
-		}
 	}
 	if work.NeedsRun {
 		signalWakeup(r.runWakeup)

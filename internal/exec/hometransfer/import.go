@@ -140,7 +140,7 @@ func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error
 	if r.Finish() != nil || generation != e.generation {
 		return nil
 	}
-	if err := e.Shards.Run(now); err != nil {
+	if err := e.Shards.RunInline(now); err != nil {
 		return err
 	}
 	e.generation, e.round, e.roundHomes = generation+1, round, homes
@@ -148,10 +148,12 @@ func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error
 		return nil
 	}
 	e.detached = homes
-	for home := range homes.All() {
-		e.Shards.SetReadableFrom(home, detachedSeal)
-		e.Shards.DiscardTransactions(home, e.Shards.GetFrontier(home), e.noteDiscarded)
-	}
+	e.Shards.PauseHomes(func() {
+		for home := range homes.All() {
+			e.Shards.SetReadableFrom(home, detachedSeal)
+			e.Shards.DiscardTransactions(home, e.Shards.GetFrontier(home), e.noteDiscarded)
+		}
+	})
 	return nil
 }
 

@@ -11,12 +11,13 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // Snapshot is the state of an Engine between two calls of its methods. It does not wait for pending
 // transactions: it holds them, with the versions that they may still read.
 type Snapshot struct {
-	changes         versionlog.Changes
+	changes         []versionlog.Changes // by home
 	public, private codec.Writer
 	pending         []pendingRecord
 	encodeOutbox    func(*codec.Writer)
@@ -38,65 +39,149 @@ func (r pendingRecord) encode(w *codec.Writer) {
 	w.PutUint(uint64(r.installed))
 }
 
-// PrepareSnapshot reports whether TakeSnapshot may be called now. If not, a transaction has installed part of its
-// writes. No other then starts to, and the caller must repeat the call until it succeeds.
-func (e *Engine) PrepareSnapshot() bool {
-	e.isSnapshotAwaited = e.installingCount > 0
-	return !e.isSnapshotAwaited
+func (s *Snapshot) addPending(record pendingRecord, section personal.Values) {
+	s.pending = append(s.pending, record)
+	s.private.PutBytes(section)
 }
 
-// TakeSnapshot starts a checkpoint, in time proportional to the pending transactions. The caller
-// stores it and calls FinishCheckpoint before it takes another.
-func (e *Engine) TakeSnapshot() *Snapshot {
-	if !e.PrepareSnapshot() {
-		panic("shard: TakeSnapshot while a write set is partly installed")
-	}
-	e.sliced, e.unsavedInputBytes = unsavedSize{}, 0
-	snapshot := &Snapshot{encodeOutbox: e.outbox.capture(), epoch: e.rows.log.GetEpoch(), notice: e.buildNotice()}
-	e.rows.latch.beginWrite()
-	e.rows.sealGenerations()
-	e.unsavedInputBytes = 0
-	snapshot.changes = e.rows.log.TakeChanges()
-	e.rows.latch.endWrite()
+func (s *Snapshot) addArrival(home txn.Home, next *arrival) {
+	s.addPending(pendingRecord{position: next.position, encoded: next.encoded, accepted: txn.NewHomeSet(home)}, next.section)
+}
 
+// TakeSnapshot starts a checkpoint of all homes, which it pauses for a time proportional to the pending transactions. The
+// caller stores it and calls FinishCheckpoint before it takes another.
+//
+// It returns nil if a transaction has installed part of its writes, or a home has failed. No other transaction then starts
+// to install slices, and the caller must repeat the call until it succeeds.
+func (e *Engine) TakeSnapshot() (snapshot *Snapshot) {
+	e.collectOutputs()
+	if e.isSnapshotAwaited && e.isInstallingSlices() {
+		return nil
+	}
+	e.PauseHomes(func() {
+		e.isSnapshotAwaited = e.isInstallingSlices()
+		if !e.isSnapshotAwaited && e.failure == nil {
+			snapshot = e.captureState()
+		}
+	})
+	return snapshot
+}
+
+func (e *Engine) isInstallingSlices() bool {
+	count := e.installingCount
+	for home := range e.links {
+		count += e.links[home].summary.installingCount
+	}
+	return count > 0
+}
+
+func (e *Engine) captureState() *Snapshot {
+	e.snapshotCount++
+	snapshot := &Snapshot{encodeOutbox: e.outbox.capture(), epoch: e.snapshotCount, notice: e.buildNotice()}
 	w := &snapshot.public
 	e.evidence.Encode(w)
-	for home := range e.homes {
-		state := &e.homes[home]
-		state.frontier.Encode(w)
-		w.PutInt(int64(e.rows.homes[home].foldedTime))
-		state.digest.Base.Encode(w)
-		codec.PutList(w, state.digest.Windows, DigestWindow.Encode)
+	for _, home := range e.homes {
+		snapshot.changes = append(snapshot.changes, home.takeChanges())
+		home.frontier.Encode(w)
+		w.PutInt(int64(home.rows.foldedTime))
+		home.digest.Base.Encode(w)
+		codec.PutList(w, home.digest.Windows, DigestWindow.Encode)
 	}
-	e.encodeTombstones(snapshot)
-	pins := e.findPins(func(*transaction) bool { return true }, nil)
-	copiers := e.findValueCopiers(pins)
-	codec.PutList(w, slices.Sorted(maps.Keys(pins)), func(key string, w *codec.Writer) {
-		e.encodeVersions(txn.Key(key), pins[key], copiers, w, &snapshot.private)
-	})
-	snapshot.pending = make([]pendingRecord, 0, e.pending.count)
-	for t := range e.iteratePending {
-		snapshot.pending = append(snapshot.pending, pendingRecord{t.position, t.encoded, t.accepted, t.installed})
-		snapshot.private.PutBytes(t.section)
-	}
+	e.encodeJoinedList(w, (*homeEngine).encodeTombstones)
+	e.encodeJoinedList(w, func(home *homeEngine, w *codec.Writer) int { return home.encodePinnedKeys(w, &snapshot.private) })
+	e.capturePending(snapshot)
+	e.unsavedInputBytes = 0
+	e.drainMailboxes()
 	return snapshot
+}
+
+// encodeJoinedList appends one list with the elements that encode appends and counts for each home.
+func (e *Engine) encodeJoinedList(w *codec.Writer, encode func(*homeEngine, *codec.Writer) (count int)) {
+	var elements codec.Writer
+	count := 0
+	for _, home := range e.homes {
+		count += encode(home, &elements)
+	}
+	w.PutCount(count)
+	*w = append(*w, elements...)
+}
+
+func (e *homeEngine) takeChanges() versionlog.Changes {
+	e.sliced, e.mailbox.input.otherUnsaved = unsavedSize{}, unsavedChanges{}
+	e.rows.latch.beginWrite()
+	defer e.rows.latch.endWrite()
+	e.rows.sealGeneration()
+	return e.rows.log.TakeChanges()
+}
+
+// capturePending adds each unfinished record once, wherever it is.
+func (e *Engine) capturePending(snapshot *Snapshot) {
+	for t := range e.iteratePending {
+		var installed txn.HomeSet
+		for _, p := range t.parts {
+			if p.local != nil && p.local.isInstalled {
+				installed = installed.With(p.home)
+			}
+		}
+		snapshot.addPending(pendingRecord{t.position, t.encoded, t.accepted, installed}, t.section)
+	}
+	for _, d := range e.decodings {
+		snapshot.addArrival(d.home, &d.arrival)
+	}
+	for _, home := range e.homes {
+		home.capturePending(snapshot)
+	}
+}
+
+// capturePending leaves out the parts of distributed transactions.
+func (e *homeEngine) capturePending(snapshot *Snapshot) {
+	for t := range e.iteratePending {
+		record := pendingRecord{position: t.position, encoded: t.encoded, accepted: e.localHomes}
+		if t.isInstalled {
+			record.installed = e.localHomes
+		}
+		if t.part == nil {
+			snapshot.addPending(record, t.section)
+		}
+	}
+	for _, batch := range e.arrivals {
+		for i := range batch.records {
+			if batch.records[i].part == nil {
+				snapshot.addArrival(e.home, &batch.records[i])
+			}
+		}
+	}
 }
 
 // encodeTombstones stores each relation's newest deletion. A restart forgets the versions, so they
 // all count as collected.
-func (e *Engine) encodeTombstones(snapshot *Snapshot) {
+func (e *homeEngine) encodeTombstones(w *codec.Writer) (count int) {
 	relations := slices.DeleteFunc(slices.Sorted(maps.Keys(e.rows.relations)), func(relation relationKey) bool {
 		return e.rows.relations[relation].deletion == txn.Position{}
 	})
-	codec.PutList(&snapshot.public, relations, func(relation relationKey, w *codec.Writer) {
+	for _, relation := range relations {
 		w.PutBytes(relation.buildPrefix())
 		e.rows.relations[relation].deletion.Encode(w)
-	})
+	}
+	return len(relations)
+}
+
+// encodePinnedKeys stores the versions that the installed transactions may still read.
+func (e *homeEngine) encodePinnedKeys(public, private *codec.Writer) (count int) {
+	pins := e.findPins(func(*transaction) bool { return true }, nil)
+	if len(pins) == 0 {
+		return 0
+	}
+	copiers := e.findValueCopiers(pins)
+	for _, key := range slices.Sorted(maps.Keys(pins)) {
+		e.encodeVersions(txn.Key(key), pins[key], copiers, public, private)
+	}
+	return len(pins)
 }
 
 // encodeVersions stores the versions of key from the one at pin, without the placeholders, which Restore
 // installs again.
-func (e *Engine) encodeVersions(key txn.Key, pin txn.Position, copiers valueCopiers, public, private *codec.Writer) {
+func (e *homeEngine) encodeVersions(key txn.Key, pin txn.Position, copiers valueCopiers, public, private *codec.Writer) {
 	public.PutBytes(key)
 	entries := e.rows.log.ListVersions(key, pin)
 	public.PutCount(len(entries))
@@ -124,7 +209,13 @@ func (e *Engine) encodeVersions(key txn.Key, pin txn.Position, copiers valueCopi
 
 // ListRows returns the newest resolved version of each key that changed since the previous Snapshot. It
 // does not touch the Engine, so it may run on another goroutine.
-func (s *Snapshot) ListRows() []storage.KeyVersion { return s.changes.ListRows() }
+func (s *Snapshot) ListRows() []storage.KeyVersion {
+	lists := make([][]storage.KeyVersion, len(s.changes))
+	for home := range s.changes {
+		lists[home] = s.changes[home].ListRows()
+	}
+	return slices.Concat(lists...)
+}
 
 // Encode appends the state other than the rows. It does not touch the Engine, so it may run on another
 // goroutine. It returns the part of the state that holds personal values.
@@ -137,9 +228,15 @@ func (s *Snapshot) Encode(w *codec.Writer) (personalState []byte) {
 
 // FinishCheckpoint records that snapshot is durable.
 func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
-	e.rows.latch.beginWrite()
-	defer e.rows.latch.endWrite()
-	e.rows.durableEpoch = snapshot.epoch
+	epoch := snapshot.epoch
+	for home := range e.localHomes.All() {
+		e.sendCommand(home, 0, func(engine *homeEngine) error {
+			engine.rows.latch.beginWrite()
+			defer engine.rows.latch.endWrite()
+			engine.rows.durableEpoch = epoch
+			return nil
+		})
+	}
 	e.getPeer(e.Self).notice = snapshot.notice
 }
 
@@ -147,18 +244,18 @@ func (e *Engine) FinishCheckpoint(snapshot *Snapshot) {
 func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	private := codec.NewReader(personalState)
 	e.evidence.Restore(r)
-	for home := range e.homes {
-		state := &e.homes[home]
-		e.setFrontier(state, txn.DecodeSeal(r))
-		versions := &e.rows.homes[home]
-		versions.foldedTime = txn.Time(r.GetInt())
-		versions.collectedTime = versions.foldedTime
-		state.digest.Base, state.digest.Windows = DecodeDigestWindow(r), codec.GetList(r, DecodeDigestWindow)
+	for _, home := range e.homes {
+		home.setFrontier(txn.DecodeSeal(r))
+		e.links[home.home].released, e.links[home.home].needsTurn = home.frontier, true
+		home.rows.foldedTime = txn.Time(r.GetInt())
+		home.rows.collectedTime = home.rows.foldedTime
+		home.digest.Base, home.digest.Windows = DecodeDigestWindow(r), codec.GetList(r, DecodeDigestWindow)
 	}
 	// The checkpoint omits personal values of superseded versions, so no snapshot may read those.
-	e.rows.homes[e.region].collectedTime = e.homes[e.region].frontier.Time
+	e.homes[e.region].rows.collectedTime = e.homes[e.region].frontier.Time
 	for range r.GetCount() {
-		relation := e.rows.openRelation(txn.DecodeKey(r))
+		key, rows := e.decodeStoredKey(r)
+		relation := rows.openRelation(key)
 		relation.deletion = txn.DecodePosition(r)
 		relation.tombstone = relation.deletion
 	}
@@ -175,28 +272,37 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 		return fmt.Errorf("shard checkpoint: %w", err)
 	}
 	e.getPeer(e.Self).notice = e.buildNotice()
-	// Deciding comes last, because an abort resolves the versions above its placeholders.
-	for _, t := range slices.Collect(e.iteratePending) {
+	for t := range e.iteratePending {
 		e.decide(t)
 	}
 	return nil
 }
 
-func (e *Engine) restoreVersions(r, private *codec.Reader) {
+// decodeStoredKey consumes a key, and returns it with the rows of its home.
+func (e *Engine) decodeStoredKey(r *codec.Reader) (txn.Key, *versionStore) {
 	key := txn.DecodeKey(r)
-	hash := e.rows.log.ComputeHash(key)
+	if int(key.GetHome()) >= len(e.homes) {
+		r.Fail()
+		key = txn.NewKey(0, 0)
+	}
+	return key, e.homes[key.GetHome()].rows
+}
+
+func (e *Engine) restoreVersions(r, private *codec.Reader) {
+	key, rows := e.decodeStoredKey(r)
+	hash := rows.log.ComputeHash(key)
 	var newest *versionlog.Entry
 	for range r.GetCount() {
-		newest = e.rows.log.Fill(key, hash, &storage.Version{Position: txn.DecodePosition(r), Row: r.GetBytes(), Personal: private.GetBytes()})
+		newest = rows.log.Fill(key, hash, &storage.Version{Position: txn.DecodePosition(r), Row: r.GetBytes(), Personal: private.GetBytes()})
 	}
-	if newest == nil || int(key.GetHome()) >= len(e.homes) {
+	if newest == nil {
 		r.Fail()
 		return
 	}
-	e.rows.listKey(key)
-	e.rows.noteWriteTime(key, newest.GetPosition().Time)
+	rows.listKey(key)
+	rows.noteWriteTime(newest.GetPosition().Time)
 	for range r.GetCount() {
-		e.rows.openChain(key, hash, newest).insert(pendingVersion{position: txn.DecodePosition(r), deltas: codec.GetList(r, func(r *codec.Reader) row.Delta {
+		rows.openChain(key, hash, newest).insert(pendingVersion{position: txn.DecodePosition(r), deltas: codec.GetList(r, func(r *codec.Reader) row.Delta {
 			return row.Delta{Field: int(r.GetUint()), Amount: r.GetInt()}
 		})})
 	}
@@ -211,26 +317,47 @@ func (e *Engine) restoreTransaction(r, private *codec.Reader) error {
 	if origin := int(t.record.ID.Origin); t.record.Homes&^e.Topology.GetHomes() != 0 || origin < 1 || origin > e.Topology.GetNodeCount() {
 		return fmt.Errorf("pending record at %v in shard checkpoint names an unknown home or node: %w", position, codec.ErrCorrupt)
 	}
-	t.accepted, t.section = txn.HomeSet(r.GetUint()), private.GetBytes()
-	installed := txn.HomeSet(r.GetUint())
+	next := arrival{position: position, encoded: t.encoded, section: private.GetBytes()}
+	accepted, installed := txn.HomeSet(r.GetUint()), txn.HomeSet(r.GetUint())
+	if accepted == 0 || accepted&^t.record.Homes != 0 || installed&^accepted != 0 {
+		return fmt.Errorf("pending record at %v in shard checkpoint is accepted or installed outside its homes: %w", position, codec.ErrCorrupt)
+	}
 	t.position = position
-	if !e.planTransaction(t) {
-		if installed == 0 && !t.record.IsCrossBorder() {
-			return nil // the checkpoint was taken during its decoding
+	selected := e.planRoute(t)
+	if selected == routeDistributed {
+		for home := range installed.All() {
+			e.markReleased(t, home)
 		}
-		return fmt.Errorf("pending record at %v in shard checkpoint belongs to other nodes: the node list changed", position)
+		e.trackDistributed(t)
 	}
-	if installed&^t.record.Homes != 0 {
-		return fmt.Errorf("pending record at %v in shard checkpoint is installed outside its homes: %w", position, codec.ErrCorrupt)
-	}
-	for home := range installed.All() {
-		if err := e.install(t, home); err != nil {
+	for home := range accepted.All() {
+		if selected == routeDistributed {
+			t.addPart(home, &next)
+		}
+		hasPart := false
+		if selected != routeNone {
+			next.isInstalled = installed.Contains(home)
+			hasPart, err = e.homes[home].restoreArrival(&next)
+		}
+		if err != nil {
 			return err
 		}
-		if t.record.IsCrossBorder() {
-			e.homes[home].uncertified = append(e.homes[home].uncertified, t)
+		// A record that was not decoded yet may turn out to have no part on this node.
+		if !hasPart && (installed != 0 || t.record.IsCrossBorder()) {
+			return fmt.Errorf("pending record at %v in shard checkpoint belongs to other nodes: the node list changed", position)
 		}
 	}
-	e.track(t)
+	if selected != routeDistributed {
+		e.reuse(t)
+	}
 	return nil
+}
+
+func (e *homeEngine) restoreArrival(next *arrival) (hasPart bool, _ error) {
+	t, err := e.admit(next)
+	if t != nil && next.isInstalled {
+		err = e.install(t)
+		e.scheduleIfCommitted(t)
+	}
+	return t != nil, err
 }

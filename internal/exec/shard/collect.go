@@ -1,6 +1,7 @@
 package shard
 
 import (
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -15,61 +16,78 @@ const (
 	MaxSnapshotAge = 60 * time.Second
 )
 
+// homeTick is a home's part of Engine.Tick.
+type homeTick struct {
+	isDue          bool
+	oldestSnapshot txn.Time
+	// minHorizon is the time through which no snapshot is protected.
+	minHorizon    txn.Time
+	capacityBytes int
+}
+
 // Tick does the work that depends on time. oldestSnapshot is the time of the oldest snapshot open
 // in this region, or 0. The caller then calls Run.
 func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
+	// Cleaning this many bytes of the version log takes as long as executing one key.
+	const cleanedKeyBytes = 512
+	e.collectOutputs()
 	e.requestMissingInputs(now)
 	e.maintainOutbox(now)
 	e.resumePostponed()
 	e.limitHistory()
-	e.collectVersions(now, oldestSnapshot)
-	e.advanceEraHorizons(oldestSnapshot)
+	e.divideCache()
+	for home := range e.localHomes.All() {
+		link := &e.links[home]
+		tick := homeTick{isDue: true, oldestSnapshot: oldestSnapshot, minHorizon: e.minHorizons[home], capacityBytes: link.capacityBytes}
+		e.updateInput(home, link.growthBytes/cleanedKeyBytes, func(input *homeInput) { input.tick = tick })
+	}
 }
 
-// mayReadCollected reports whether t may need a version that is superseded at or below a collectedTime.
-func (e *Engine) mayReadCollected(t *transaction) bool {
-	for home := range t.installed.All() {
-		if t.position.Time <= e.rows.homes[home].collectedTime || t.position.Era < e.homes[home].frontier.Era {
-			return true
-		}
-	}
-	return false
+func (e *homeEngine) tick(tick homeTick) {
+	e.resumePostponed()
+	e.collectVersions(tick)
+	e.advanceEraHorizon(tick.oldestSnapshot)
+	e.advanceOldestEra()
+}
+
+// mayReadCollected reports whether t, which is installed, may need a version that is superseded at or below collectedTime.
+func (e *homeEngine) mayReadCollected(t *transaction) bool {
+	return t.position.Time <= e.rows.collectedTime || t.position.Era < e.frontier.Era
 }
 
 // findStaleSnapshotTime returns the oldest time at which a read in mode stale may still need a home
 // that has reached frontier. It reads all its homes at the lowest of their frontiers.
-func (e *Engine) findStaleSnapshotTime(frontier txn.Time) txn.Time {
+func (e *homeEngine) findStaleSnapshotTime(frontier txn.Time) txn.Time {
 	oldest := frontier
-	for home := range e.homes {
-		if other := e.homes[home].frontier.Time; frontier.Sub(other) <= MaxSnapshotAge {
+	for _, home := range e.homes {
+		if other := home.publishedFrontier.Load().Time; frontier.Sub(other) <= MaxSnapshotAge {
 			oldest = min(oldest, other)
 		}
 	}
 	return oldest
 }
 
-// findHorizon returns the time above which snapshots of home are protected.
-func (e *Engine) findHorizon(home txn.Home, oldestSnapshot txn.Time) txn.Time {
-	frontier := e.homes[home].frontier.Time
+// findHorizon returns the time above which snapshots are protected.
+func (e *homeEngine) findHorizon(oldestSnapshot txn.Time) txn.Time {
+	frontier := e.frontier.Time
 	horizon := e.findStaleSnapshotTime(frontier).Add(-minVersionRetention)
 	if oldestSnapshot != 0 {
 		horizon = min(horizon, max(oldestSnapshot-1, frontier.Add(-MaxSnapshotAge)))
 	}
-	return e.homes[home].transfer.limitHorizon(horizon)
+	return e.transfer.limitHorizon(horizon)
 }
 
 // collectVersions drops the versions that neither a snapshot nor a pending transaction needs, and evicts
 // rows that are in a durable checkpoint.
-func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
+func (e *homeEngine) collectVersions(tick homeTick) {
 	e.rows.latch.beginWrite()
 	defer e.rows.latch.endWrite()
 	rows := e.rows
-	for home := range e.homes {
-		minHorizon := e.homes[home].transfer.limitHorizon(e.minHorizons[home])
-		e.collectGeneration(txn.Home(home), now, max(e.findHorizon(txn.Home(home), oldestSnapshot), minHorizon))
-	}
+	e.collectGeneration(tick)
 	rows.applyFills()
-	rows.log.Clean(now, rows.durableEpoch, func() *versionlog.Retention {
+	rows.log.SetCapacity(tick.capacityBytes)
+	uncleanedBytes := rows.log.GetByteCount()
+	rows.log.Clean(e.now, rows.durableEpoch, func() *versionlog.Retention {
 		var large []*transaction
 		retention := &versionlog.Retention{
 			Pins:             e.findPinsUnlatched(e.mayReadCollected, &large),
@@ -83,43 +101,38 @@ func (e *Engine) collectVersions(now, oldestSnapshot txn.Time) {
 		if large != nil {
 			retention.FindOtherPin = func(key txn.Key) (txn.Position, bool) { return e.findPin(large, key) }
 		}
-		for home := range rows.homes {
-			retention.Horizons = append(retention.Horizons, rows.homes[home].collectedTime)
-		}
+		retention.Horizons = slices.Repeat([]txn.Time{rows.collectedTime}, len(e.homes))
 		return retention
 	})
+	e.cleanedBytes += uncleanedBytes - rows.log.GetByteCount()
 }
 
-// collectGeneration drops the oldest generation of home if storage has its rows and they lie below horizon.
-func (e *Engine) collectGeneration(home txn.Home, now, horizon txn.Time) {
-	rows := e.rows
-	state := &rows.homes[home]
-	if len(state.sealed) == 0 {
-		if state.current.relations == nil {
-			state.collectedTime = max(state.collectedTime, horizon)
+// collectGeneration drops the oldest generation if storage has its rows and no snapshot needs them.
+func (e *homeEngine) collectGeneration(tick homeTick) {
+	rows, now := e.rows, e.now
+	horizon := max(e.findHorizon(tick.oldestSnapshot), e.transfer.limitHorizon(tick.minHorizon))
+	if len(rows.sealed) == 0 {
+		if rows.current.relations == nil {
+			rows.collectedTime = max(rows.collectedTime, horizon)
 		}
 		return
 	}
-	for i := len(state.sealed) - 1; i >= 0 && state.sealed[i].seenAt == 0; i-- {
-		state.sealed[i].seenAt = now
+	for i := len(rows.sealed) - 1; i >= 0 && rows.sealed[i].seenAt == 0; i-- {
+		rows.sealed[i].seenAt = now
 	}
-	oldest := &state.sealed[0]
-	isRecent := oldest.newestTime > e.minHorizons[home] && !now.HasElapsed(oldest.seenAt, minVersionRetention)
+	oldest := &rows.sealed[0]
+	isRecent := oldest.newestTime > tick.minHorizon && !now.HasElapsed(oldest.seenAt, minVersionRetention)
 	if oldest.epoch > rows.durableEpoch || oldest.newestTime > horizon || isRecent {
 		return
 	}
-	state.collectedTime = max(state.collectedTime, oldest.newestTime)
-	pins := e.findPinsUnlatched(func(t *transaction) bool { return t.installed.Contains(home) && e.mayReadCollected(t) }, nil)
-	state.dropOldestGeneration()
-	e.foldAdds(home)
+	rows.collectedTime = max(rows.collectedTime, oldest.newestTime)
+	pins := e.findPinsUnlatched(e.mayReadCollected, nil)
+	rows.dropOldestGeneration()
+	e.foldAdds()
 	for key := range pins {
-		if txn.Home(key[0]) == home {
-			rows.listKey(txn.Key(key))
-		}
+		rows.listKey(txn.Key(key))
 	}
 	for _, c := range rows.chains {
-		if c.key.GetHome() == home {
-			rows.listKey(c.key)
-		}
+		rows.listKey(c.key)
 	}
 }

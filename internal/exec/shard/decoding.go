@@ -1,88 +1,94 @@
 package shard
 
 import (
+	"cmp"
 	"fmt"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// A large single-home record is decoded by a Job. Meanwhile it is a pending transaction with only its header, and its
-// home's frontier stays below it, since no placeholder can be installed for unknown keys. Other homes continue.
+// A large single-home record is decoded by a Job. Meanwhile its home is not released beyond it, since no placeholder can be
+// installed for unknown keys. Other homes continue.
 
-// encodedKeyBytes converts WorkLimits.InlineKeyCount to the size of a record.
+// encodedKeyBytes converts a number of keys to the size of a record.
 const encodedKeyBytes = 64
 
-// decoding is a transaction that has only its header, and the Job that fills decoded.
+// decoding is a record of which the Engine knows only the header.
 type decoding struct {
-	job     *Job
-	decoded *transaction
-	// hasPart is the result of planTransaction.
-	hasPart bool
+	arrival
+	header txn.Header
+	home   txn.Home
 }
 
-// startDecoding tracks a record, and returns it, if it is large and has one home. Otherwise it returns nil.
-func (e *Engine) startDecoding(encoded []byte, position txn.Position) *transaction {
-	if len(encoded) <= encodedKeyBytes*e.InlineKeyCount {
-		return nil
+// tryStartDecoding starts a Job for a record if it is large and has one home, and reports whether it has.
+func (e *Engine) tryStartDecoding(home txn.Home, next arrival) bool {
+	if len(next.encoded) <= encodedKeyBytes*e.InlineKeyCount {
+		return false
 	}
-	header, err := txn.DecodeHeader(encoded)
-	if err != nil || header.IsCrossBorder() {
-		return nil
+	header, err := txn.DecodeHeader(next.encoded)
+	if err != nil || header.IsCrossBorder() || e.links[home].released.Covers(next.position) {
+		return false
 	}
-	t := &transaction{record: txn.Record{Header: header}}
-	t.position, t.encoded = position, encoded
-	if e.homes[t.getLowestHome()].frontier.Covers(position) {
-		return nil
-	}
-	t.suspend()
-	e.track(t)
-	d := &decoding{decoded: &transaction{}}
-	d.job = &Job{engine: e, transaction: t, run: func() error {
-		if err := d.decoded.decoder.Decode(encoded, &d.decoded.record); err != nil {
-			return fmt.Errorf("record at %v: %w", position, err)
-		}
-		d.hasPart = e.planTransaction(d.decoded)
-		return nil
+	d := &decoding{arrival: next, header: header, home: home}
+	var distributed, local *transaction
+	job := &Job{node: e.nodeState, run: func() (err error) {
+		distributed, local, err = e.decodeAndPlan(d)
+		return err
 	}}
-	e.decodings, e.work.Jobs = append(e.decodings, d), append(e.work.Jobs, d.job)
-	return t
+	job.finish = func() {
+		index := slices.Index(e.decodings, d)
+		if index < 0 {
+			return // discarded
+		}
+		e.decodings, e.failure = slices.Delete(e.decodings, index, index+1), cmp.Or(e.failure, job.err)
+		if local != nil {
+			e.sendDecoded(d, distributed, local)
+		}
+	}
+	e.decodings, e.jobs = append(e.decodings, d), append(e.jobs, job)
+	return true
 }
 
-// finishDecodings completes the transactions whose records have been decoded.
-func (e *Engine) finishDecodings() {
-	e.decodings = slices.DeleteFunc(e.decodings, func(d *decoding) bool {
-		switch t := d.job.transaction; {
-		case t.isFinished:
-		case t.isSuspended:
-			return false
-		case d.job.err != nil:
-			e.decodingError = d.job.err
-		case !d.hasPart:
-			e.finish(t)
-		default:
-			t.record, t.keys, t.inputs, t.exchange = d.decoded.record, d.decoded.keys, d.decoded.inputs, d.decoded.exchange
-			if t.isNamedElsewhere() {
-				e.transactions[t.position] = t
-			}
-			e.claimEarlyInputs(t)
-			e.noteUncheckedKeys(t)
-		}
-		return true
-	})
+// decodeAndPlan returns the transactions of d for the Engine and for its home. Either is nil if that needs none.
+func (e *Engine) decodeAndPlan(d *decoding) (distributed, local *transaction, _ error) {
+	local = &transaction{}
+	if err := local.decoder.Decode(d.encoded, &local.record); err != nil {
+		return nil, nil, fmt.Errorf("record at %v: %w", d.position, err)
+	}
+	selected := e.planRoute(local)
+	if selected == routeDistributed {
+		distributed, local = local, &transaction{}
+		local.shareRecord(distributed)
+	}
+	if selected == routeNone || !e.homes[d.home].planArrival(local) {
+		return nil, nil, nil
+	}
+	return distributed, local, nil
+}
+
+func (e *Engine) sendDecoded(d *decoding, distributed, local *transaction) {
+	d.planned = local
+	e.links[d.home].turnKeyCount += len(local.keys)
+	if distributed != nil {
+		distributed.position, distributed.encoded = d.position, d.encoded
+		e.trackDistributed(distributed)
+		distributed.addPart(d.home, &d.arrival)
+	}
+	e.sendArrivals(d.home, arrivalBatch{floor: getPrecedingSeal(d.position), records: []arrival{d.arrival}})
 }
 
 // limitFrontierByDecodings returns the highest seal up to frontier that covers no undecoded record of home.
 func (e *Engine) limitFrontierByDecodings(home txn.Home, frontier txn.Seal) txn.Seal {
 	for _, d := range e.decodings {
-		if t := d.job.transaction; t.record.Homes.Contains(home) {
-			frontier = txn.MinSeal(frontier, txn.MaxSeal(t.getPrecedingSeal(), e.homes[home].frontier))
+		if d.home == home {
+			frontier = txn.MinSeal(frontier, txn.MaxSeal(getPrecedingSeal(d.position), e.links[home].released))
 		}
 	}
 	return frontier
 }
 
-// getPrecedingSeal returns the highest seal that does not cover t.
-func (t *transaction) getPrecedingSeal() txn.Seal {
-	return txn.Seal{Era: t.position.Era, Time: t.position.Time - 1}
+// getPrecedingSeal returns the highest seal that does not cover position.
+func getPrecedingSeal(position txn.Position) txn.Seal {
+	return txn.Seal{Era: position.Era, Time: position.Time - 1}
 }

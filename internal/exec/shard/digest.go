@@ -80,31 +80,48 @@ func (d *digestHistory) addWrite(position txn.Position, key txn.Key, value row.R
 	d.Windows[index].Sum += xxhash.Sum64(fields)
 }
 
-// CollectDigests returns the digest of each region's home, and folds old windows into the bases.
+// CollectDigests returns the digest of each home. It does not wait for one that is in a turn, but returns an earlier
+// digest of it and asks for a new one.
 func (e *Engine) CollectDigests() []Digest {
-	for home := range e.homes {
-		e.homes[home].digest.FinalBelow = getWindowStart(e.homes[home].frontier)
+	digests := make([]Digest, len(e.homes))
+	for index, home := range e.homes {
+		link := &e.links[index]
+		if e.IsImporting(home.home) {
+			link.digest = Digest{}
+			continue
+		}
+		if home.mutex.TryLock() {
+			link.digest = home.collectDigest()
+			home.mutex.Unlock()
+		} else {
+			e.sendCommand(home.home, 0, func(*homeEngine) error {
+				digest := home.collectDigest()
+				home.report(false, func(*Engine) { link.digest = digest })
+				return nil
+			})
+		}
+		digests[index] = link.digest
 	}
+	return digests
+}
+
+// collectDigest folds old windows into the base, and returns a copy of the digest. It is empty during an import.
+func (e *homeEngine) collectDigest() Digest {
+	if e.frontier.Less(e.transfer.readableFrom) {
+		return Digest{}
+	}
+	digest := &e.digest
+	digest.FinalBelow = getWindowStart(e.frontier)
 	for t := range e.iteratePending {
-		for home := range t.installed.All() {
-			digest := &e.homes[home].digest
+		if t.isInstalled {
 			digest.FinalBelow = txn.MinSeal(digest.FinalBelow, getWindowStart(t.position.GetSeal()))
 		}
 	}
-	digests := make([]Digest, len(e.homes))
-	for home := range e.homes {
-		if e.IsImporting(txn.Home(home)) {
-			continue
-		}
-		digest := &e.homes[home].digest
-		for len(digest.Windows) > maxFinalWindowCount && digest.Windows[maxFinalWindowCount].Start.Less(digest.FinalBelow) {
-			digest.Base = DigestWindow{Start: digest.Windows[1].Start, Sum: digest.Base.Sum + digest.Windows[0].Sum}
-			digest.Windows = digest.Windows[1:]
-		}
-		digests[home] = digest.Digest
-		digests[home].Windows = slices.Clone(digest.Windows)
+	for len(digest.Windows) > maxFinalWindowCount && digest.Windows[maxFinalWindowCount].Start.Less(digest.FinalBelow) {
+		digest.Base = DigestWindow{Start: digest.Windows[1].Start, Sum: digest.Base.Sum + digest.Windows[0].Sum}
+		digest.Windows = digest.Windows[1:]
 	}
-	return digests
+	return Digest{Base: digest.Base, Windows: slices.Clone(digest.Windows), FinalBelow: digest.FinalBelow}
 }
 
 // Encode appends window.

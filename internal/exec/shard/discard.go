@@ -10,14 +10,11 @@ type eraHorizon struct {
 	next txn.Seal
 }
 
-func (e *Engine) advanceEraHorizons(oldestSnapshot txn.Time) {
-	for home := range e.homes {
-		state := &e.homes[home]
-		if horizon := &state.eraHorizon; horizon.next.Era <= horizon.era {
-			horizon.next = state.frontier
-		} else if horizon.next.Time < e.findHorizon(txn.Home(home), oldestSnapshot) {
-			horizon.era = horizon.next.Era
-		}
+func (e *homeEngine) advanceEraHorizon(oldestSnapshot txn.Time) {
+	if horizon := &e.eraHorizon; horizon.next.Era <= horizon.era {
+		horizon.next = e.frontier
+	} else if horizon.next.Time < e.findHorizon(oldestSnapshot) {
+		horizon.era = horizon.next.Era
 	}
 }
 
@@ -26,7 +23,7 @@ func (e *Engine) advanceEraHorizons(oldestSnapshot txn.Time) {
 func (e *Engine) ListOldestReadEras() []txn.Era {
 	eras := make([]txn.Era, len(e.homes))
 	for home := range e.homes {
-		eras[home] = e.homes[home].eraHorizon.era
+		eras[home] = min(e.links[home].summary.horizonEra, e.links[home].summary.oldestEra)
 	}
 	for t := range e.iteratePending {
 		for home := range t.record.Homes.All() {
@@ -39,10 +36,12 @@ func (e *Engine) ListOldestReadEras() []txn.Era {
 // DiscardRelation allows the caller to delete the stored rows of a relation that does not exist in era,
 // which ListOldestReadEras gave for home. A read in an earlier era gets ReadTooOld for a missing row.
 func (e *Engine) DiscardRelation(home txn.Home, relation txn.RelationID, era txn.Era) {
-	e.rows.latch.beginWrite()
-	defer e.rows.latch.endWrite()
-	state, position := e.rows.openRelation(txn.NewKey(home, relation)), txn.Position{Era: era}
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
+	engine.rows.latch.beginWrite()
+	defer engine.rows.latch.endWrite()
+	state, position := engine.rows.openRelation(txn.NewKey(home, relation)), txn.Position{Era: era}
 	state.tombstone, state.deletion = txn.MaxPosition(state.tombstone, position), txn.MaxPosition(state.deletion, position)
 	state.isDiscarded = true
-	e.rows.log.RequestSweep()
+	engine.rows.log.RequestSweep()
 }

@@ -5,9 +5,13 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// ErasureObserver receives each version whose personal values are about to become unreadable. It runs under the
-// executor's lock, and must not retain its arguments.
+// ErasureObserver receives each version whose personal values are about to become unreadable. It runs in a turn
+// of the region's home, and must not retain its arguments.
 type ErasureObserver func(key txn.Key, version storage.Version)
 
 // SetErasureObserver replaces the observer, which may be nil.
-func (e *Engine) SetErasureObserver(observe ErasureObserver) { e.rows.log.ObserveErasure = observe }
+func (e *Engine) SetErasureObserver(observe ErasureObserver) {
+	home := e.lockHome(e.region)
+	defer home.mutex.Unlock()
+	home.rows.log.ObserveErasure = observe
+}

@@ -416,7 +416,7 @@ func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
 		return isFirst
 	}
 	for home := range inputs.homes.All() {
-		if e.homes[home].frontier.Covers(inputs.position) {
+		if e.links[home].released.Covers(inputs.position) {
 			return false // already finished here
 		}
 	}

@@ -20,10 +20,9 @@ type evaluation struct {
 }
 
 // execute runs t, whose inputs are complete, and keeps the writes to this node's buckets.
-func (e *Engine) execute(t *transaction) error {
+func (e *scheduler) execute(t *transaction) error {
 	if t.isTooLarge() {
-		e.complete(t, StatusTooLarge, nil)
-		return nil
+		return e.owner.applyEvaluation(t, evaluation{status: StatusTooLarge})
 	}
 	global, isResponder := e.Eras.GetSource(t.position.Era), e.isResponder(t)
 	class := e.classifyCost(t)
@@ -32,7 +31,7 @@ func (e *Engine) execute(t *transaction) error {
 		if err != nil {
 			return err
 		}
-		return e.applyEvaluation(t, &result)
+		return e.owner.applyEvaluation(t, result)
 	}
 	if e.acquireSlot(t, class) {
 		var result evaluation
@@ -43,16 +42,16 @@ func (e *Engine) execute(t *transaction) error {
 		}, func(copied *transaction) error {
 			if result.status == 0 && t.exchange != nil && !t.exchange.hasSameInputs(copied.exchange) {
 				// The exact row may have arrived during the job.
-				return e.gatherAndExecute(t)
+				return e.owner.gatherAndExecute(t)
 			}
-			return e.applyEvaluation(t, &result)
+			return e.owner.applyEvaluation(t, result)
 		})
 	}
 	return nil
 }
 
 // evaluate runs the program of t on replay. A Job may call it.
-func (e *Engine) evaluate(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (evaluation, error) {
+func (e *scheduler) evaluate(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (evaluation, error) {
 	t.inputs.SpanRows = t.spanRows
 	if t.exchange != nil && !t.assembleInputs() {
 		return evaluation{status: StatusTooLarge}, nil
@@ -76,62 +75,36 @@ func (e *Engine) evaluate(t *transaction, replay *workspace.Replay, global works
 	return evaluation{status: StatusCommitted, results: results, writes: writes}, err
 }
 
-func (e *Engine) applyEvaluation(t *transaction, result *evaluation) error {
-	writes := &result.writes
+func (e *homeEngine) applyEvaluation(t *transaction, result evaluation) error {
 	switch {
 	case result.status == 0:
 		e.demandExactRow(t, result.ambiguousIndex)
-	case writes.findSliceEnd(e.SliceKeyCount) < writes.getLength():
+	case e.needsSlices(&result.writes):
 		// The effects may be in the memory of e.replay.
 		e.replay = workspace.Replay{}
-		e.installInSlices(t, *result)
+		e.installInSlices(t, result)
 	default:
-		if err := e.applyWrites(t, writes, writes.getLength()); err != nil {
-			return err
-		}
-		e.complete(t, result.status, result.results)
+		return e.installAtOnce(t, &result)
 	}
 	return nil
 }
 
-// complete reports the outcome of t, whose writes are installed, and finishes it.
-func (e *Engine) complete(t *transaction, status Status, results []byte) {
-	switch status {
-	case StatusCommitted:
-		e.statistics.CommittedCount++
-	case StatusFailed:
-		e.statistics.FailedCount++
-	case StatusStaleGuess:
-		e.statistics.StaleGuessCount++
-	default:
-	}
-	if e.OnExecuted != nil {
-		e.OnExecuted(&t.record, t.position, status == StatusCommitted)
-	}
-	if e.isResponder(t) {
-		outcome := Outcome{ID: t.record.ID, Position: t.position, Status: status, Results: results}
-		if t.record.ReturnsPersonal {
-			outcome.Values = t.collectValues()
-		}
-		e.reportOutcome(outcome)
+// complete finishes t, whose writes are installed, and reports that to the Engine.
+func (e *homeEngine) complete(t *transaction, result *evaluation) {
+	if t.part != nil {
+		e.report(t.part.isAwaited, t.part.receiveFinished)
+	} else {
+		executed := e.buildExecution(t, result.status, result.results)
+		e.output.executions, e.output.isUrgent = append(e.output.executions, executed), e.output.isUrgent || executed.isResponder
 	}
 	e.finish(t)
 }
 
-// demandExactRow makes t wait for the exact row of a key. The key's owner also executes t, on the
-// same interval, so it reaches this point too and sends its inputs again. That holds for an owner in
-// any zone, because the adds that were not ambiguous are decided alike on every interval.
-func (e *Engine) demandExactRow(t *transaction, index int) {
+// demandExactRow makes t gather the key with index again, without an interval.
+func (e *homeEngine) demandExactRow(t *transaction, index int) {
 	e.statistics.AmbiguousAddCount++
-	if t.keys[index].owner != e.Self {
-		t.exchange.forgetInputs(t.keys[index].owner)
-		return
-	}
 	t.keys[index].needsExact, t.nextKey = true, index
-	if t.exchange != nil {
-		t.exchange.sent = nil
-	}
-	e.schedule(t)
+	e.resume(t)
 }
 
 // collectValues returns the personal values that t's readers have retained. The gateway takes any other from

@@ -39,7 +39,7 @@ func (e *Engine) requestMissingInputs(now txn.Time) {
 		}
 	}
 	for t := range e.iteratePending {
-		if t.exchange == nil || !t.isCommitted || !slices.Contains(t.exchange.writers, e.Self) {
+		if t.exchange == nil || !t.isCommitted || t.isConcluded || !slices.Contains(t.exchange.writers, e.Self) || !e.isInstalledIn(t.record.Homes, t.position) {
 			continue
 		}
 		for _, reader := range t.exchange.readers {
@@ -81,15 +81,19 @@ func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position, hom
 		e.sendInputs(from, &inputs)
 		return
 	}
-	if e.transactions[position] != nil {
-		return
+	if e.transactions[position] == nil && e.isInstalledIn(homes, position) {
+		e.getPeer(from).discards.addPosition(position, homes)
 	}
+}
+
+// isInstalledIn reports whether the frontiers of all homes cover position.
+func (e *Engine) isInstalledIn(homes txn.HomeSet, position txn.Position) bool {
 	for home := range homes.All() {
-		if !e.homes[home].frontier.Covers(position) {
-			return
+		if !e.GetFrontier(home).Covers(position) {
+			return false
 		}
 	}
-	e.getPeer(from).discards.addPosition(position, homes)
+	return true
 }
 
 func (e *Engine) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
@@ -101,36 +105,6 @@ func (e *Engine) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
 // HasLostInputs reports whether a transaction needs inputs that have been discarded. The node can then
 // continue only from a replica's snapshot.
 func (e *Engine) HasLostInputs() bool { return e.hasLostInputs }
-
-// CountPendingThrough returns the number of committed, unfinished transactions that seals, indexed by
-// home, cover in all their homes.
-func (e *Engine) CountPendingThrough(seals []txn.Seal) (count int) {
-	for t := range e.iteratePending {
-		isCovered := t.isCommitted
-		for home := range t.record.Homes.All() {
-			isCovered = isCovered && seals[home].Covers(t.position)
-		}
-		if isCovered {
-			count++
-		}
-	}
-	return count
-}
-
-// SetReadable sets whether reads are answered. If not, all get ReadFailed, those that wait included.
-func (e *Engine) SetReadable(isReadable bool) {
-	e.rows.latch.beginWrite()
-	e.isUnreadable = !isReadable
-	e.rows.latch.endWrite()
-	if isReadable {
-		return
-	}
-	e.collectParkedReads()
-	for i := range e.parkedReads {
-		e.parkedReads[i].wake()
-	}
-	e.parkedReads = nil
-}
 
 // RetractCheckpoint tells the peers that this node has no usable checkpoint, so that they retain the
 // inputs that will follow its snapshot. The caller repeats it in place of Tick and Run.

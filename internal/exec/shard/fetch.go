@@ -10,13 +10,13 @@ import (
 )
 
 const (
-	// maxUncheckedKeyCount bounds the keys that wait for StartFetch.
+	// maxUncheckedKeyCount bounds the keys that wait for fetchUncheckedKeys.
 	maxUncheckedKeyCount = 1 << 20
 	// prefetchKeyCount is the number of keys whose cache misses overlap.
 	prefetchKeyCount = 64
-	// maxQueuedFillCount bounds the rows that reads leave for the next Run to cache.
-	maxQueuedFillCount = 4096
-	// maxFetchedBytes bounds the rows that fetches and reads have loaded and the log does not have yet.
+	// maxQueuedFillCount bounds the rows that reads leave for the next turn to cache, and maxQueuedFillBytes their size.
+	maxQueuedFillCount, maxQueuedFillBytes = 4096, 4 << 20
+	// maxFetchedBytes bounds the rows that fetches have loaded and the logs do not have yet.
 	maxFetchedBytes = 32 << 20
 	// maxFetchingCount is the number of a home's records that may wait for a Fetch before IsFetchBehind.
 	maxFetchingCount = 1024
@@ -36,7 +36,7 @@ func (s *versionStore) queueFill(stored *storage.KeyVersion) {
 	}
 	s.fills.mutex.Lock()
 	defer s.fills.mutex.Unlock()
-	if len(s.fills.rows) < maxQueuedFillCount && s.fills.byteCount < maxFetchedBytes {
+	if len(s.fills.rows) < maxQueuedFillCount && s.fills.byteCount < maxQueuedFillBytes {
 		s.fills.byteCount += len(stored.Row) + len(stored.Personal)
 		s.fills.rows = append(s.fills.rows, storage.KeyVersion{Key: slices.Clone(stored.Key), Version: stored.Version})
 	}
@@ -59,9 +59,9 @@ func (s *versionStore) fillIfMissing(stored *storage.KeyVersion) {
 	}
 }
 
-// fetcher is the part of an Engine that loads rows ahead of their transactions.
+// fetcher is the part of a homeEngine that loads rows ahead of their transactions.
 type fetcher struct {
-	// unchecked and uncheckedHashes are the local keys of the records appended since the last StartFetch or Run.
+	// unchecked and uncheckedHashes are the local keys of the records that this turn has admitted.
 	unchecked       []uncheckedKey
 	uncheckedHashes []versionlog.Hash
 	fetches         []*Fetch
@@ -75,7 +75,7 @@ type uncheckedKey struct {
 	index       int
 }
 
-func (e *Engine) noteUncheckedKeys(t *transaction) {
+func (e *homeEngine) noteUncheckedKeys(t *transaction) {
 	if e.hasManyKeys(t) {
 		return // fetchKeySlice loads them without holding back the frontier
 	}
@@ -91,74 +91,92 @@ func (f *fetcher) forgetUncheckedKeys() {
 	f.unchecked, f.uncheckedHashes = f.unchecked[:0], f.uncheckedHashes[:0]
 }
 
-// Fetch is rows that appended records need from storage. Until FinishFetch, each home's frontier stays
-// below the first of those records, so that Run does not wait for the disk.
+// Fetch is rows that records of one home need from storage. Until FinishFetch, the home's frontier stays
+// below the first of those records, so that no turn waits for the disk.
 type Fetch struct {
-	store *versionStore
-	rows  []storage.KeyVersion
+	home *homeEngine
+	rows []storage.KeyVersion
 	// epoch is the checkpoint that was next at the start. A row written since then stays in the log until
 	// that is durable.
 	epoch uint64
-	// limits holds, for each of homes, the highest frontier that does not cover a record that waits.
-	homes  txn.HomeSet
-	limits []txn.Seal
-	// waiter is set, and homes is empty, if the rows are for a slice of one installed transaction.
+	// limit is the highest frontier that does not cover a record that waits.
+	limit txn.Seal
+	// waiter is set, and limit is unused, if the rows are for a slice of one installed transaction.
 	waiter *transaction
 }
 
-// StartFetch returns the rows that the records appended since the last Run lack, or nil if there are none.
-// Without it, Run reads them one by one.
-func (e *Engine) StartFetch() (fetch *Fetch) {
-	log := e.rows.log
+// fetchUncheckedKeys starts a Fetch of the rows that the new records lack. Without Driver.LoadRows, those are read one by one.
+func (e *homeEngine) fetchUncheckedKeys() {
+	defer e.forgetUncheckedKeys()
+	if e.LoadRows == nil {
+		return
+	}
+	var fetch *Fetch
 	for i, unchecked := range e.unchecked {
 		if i%prefetchKeyCount == 0 {
-			log.Prefetch(e.uncheckedHashes[i:min(i+prefetchKeyCount, len(e.unchecked))])
+			e.rows.log.Prefetch(e.uncheckedHashes[i:min(i+prefetchKeyCount, len(e.unchecked))])
 		}
 		t := unchecked.transaction
 		key := t.record.Footprint.Keys[unchecked.index].Key
-		if log.Use(key, e.uncheckedHashes[i]) != nil {
+		if e.rows.log.Use(key, e.uncheckedHashes[i]) != nil {
 			continue
 		}
+		limit := getPrecedingSeal(t.position)
 		if fetch == nil {
-			fetch = &Fetch{store: e.rows, epoch: log.GetEpoch(), limits: make([]txn.Seal, len(e.homes))}
-			e.fetches = append(e.fetches, fetch)
+			fetch = &Fetch{limit: limit}
 		}
-		home, limit := key.GetHome(), t.getPrecedingSeal()
-		if !fetch.homes.Contains(home) || limit.Less(fetch.limits[home]) {
-			fetch.homes, fetch.limits[home] = fetch.homes.With(home), limit
-		}
-		fetch.rows = append(fetch.rows, storage.KeyVersion{Key: key})
+		fetch.limit, fetch.rows = txn.MinSeal(fetch.limit, limit), append(fetch.rows, storage.KeyVersion{Key: key})
 	}
-	e.forgetUncheckedKeys()
-	return fetch
+	if fetch != nil {
+		e.fetches = append(e.fetches, fetch)
+		e.startFetch(fetch)
+	}
+}
+
+func (e *homeEngine) startFetch(fetch *Fetch) {
+	fetch.home, fetch.epoch = e, e.rows.log.GetEpoch()
+	if e.LoadRows(fetch) {
+		e.finishFetch(fetch)
+	}
 }
 
 // GetRowCount returns the number of rows in f.
 func (f *Fetch) GetRowCount() int { return len(f.rows) }
 
 // Load reads the row with index. It does not touch the Engine, so it may run on any goroutine. After an
-// error Run reads the row again, and reports that. Run also reads the rows beyond maxFetchedBytes.
+// error the home reads the row again, and reports that. It also reads the rows beyond maxFetchedBytes.
 func (f *Fetch) Load(index int) {
 	stored := &f.rows[index]
-	if f.store.fetchedBytes.Load() >= maxFetchedBytes {
+	if f.home.fetchedBytes.Load() >= maxFetchedBytes {
 		stored.Key = nil
 		return
 	}
 	var err error
-	if stored.Version, err = f.store.storage.Get(stored.Key); err != nil {
+	if stored.Version, err = f.home.Storage.Get(stored.Key); err != nil {
 		stored.Key = nil
 	}
-	f.store.fetchedBytes.Add(int64(len(stored.Row) + len(stored.Personal)))
+	f.home.fetchedBytes.Add(int64(len(stored.Row) + len(stored.Personal)))
 }
 
 // FinishFetch takes a Fetch whose rows have all been loaded. Run then executes what has become possible.
 func (e *Engine) FinishFetch(fetch *Fetch) {
-	if fetch.store != e.rows {
+	if fetch.home.nodeState != e.nodeState {
 		return
 	}
+	summary := &e.links[fetch.home.home].summary
+	if fetch.waiter == nil {
+		summary.fetchCount--
+	}
+	e.sendCommand(fetch.home.home, len(fetch.rows)+summary.heldCount, func(home *homeEngine) error {
+		home.finishFetch(fetch)
+		return nil
+	})
+}
+
+func (e *homeEngine) finishFetch(fetch *Fetch) {
 	e.fetches = slices.DeleteFunc(e.fetches, func(other *Fetch) bool { return other == fetch })
 	if fetch.waiter != nil {
-		e.resume(fetch.waiter)
+		e.yielded = append(e.yielded, fetch.waiter)
 		defer e.countSlicedGrowth(e.measureUnsaved())
 	}
 	byteCount := 0
@@ -168,22 +186,22 @@ func (e *Engine) FinishFetch(fetch *Fetch) {
 			e.rows.fillIfMissing(&fetch.rows[i])
 		}
 	}
-	e.rows.fetchedBytes.Add(-int64(byteCount))
+	e.fetchedBytes.Add(-int64(byteCount))
 }
 
 // IsFetchBehind reports whether so many records of home wait for storage that the caller should append no
 // more for now. Appending is much faster than loading, and every Fetch waits behind the earlier ones.
 func (e *Engine) IsFetchBehind(home txn.Home) bool {
-	return len(e.homes[home].held) > maxFetchingCount && slices.ContainsFunc(e.fetches, func(fetch *Fetch) bool { return fetch.homes.Contains(home) })
+	return e.links[home].countAboveFrontier() > maxFetchingCount && e.links[home].summary.fetchCount > 0
 }
 
 // takeCovered removes the next few transactions that frontier covers from held, and brings their rows into
 // the processor's cache. The result is valid until the next call.
-func (e *Engine) takeCovered(held *transactionHeap, frontier txn.Seal) []*transaction {
+func (e *homeEngine) takeCovered(frontier txn.Seal) []*transaction {
 	clear(e.covered)
 	e.covered, e.coveredHashes = e.covered[:0], e.coveredHashes[:0]
-	for len(*held) > 0 && frontier.Covers((*held)[0].position) && len(e.coveredHashes) < prefetchKeyCount {
-		t := held.pop()
+	for len(e.held) > 0 && frontier.Covers(e.held[0].position) && len(e.coveredHashes) < prefetchKeyCount {
+		t := e.held.pop()
 		e.covered = append(e.covered, t)
 		for i := range min(len(t.keys), prefetchKeyCount) {
 			if t.keys[i].owner == e.Self {
@@ -193,14 +211,4 @@ func (e *Engine) takeCovered(held *transactionHeap, frontier txn.Seal) []*transa
 	}
 	e.rows.log.Prefetch(e.coveredHashes)
 	return e.covered
-}
-
-// limitFrontier returns the highest seal up to frontier that home can reach without a Fetch or a decoding in progress.
-func (e *Engine) limitFrontier(home txn.Home, frontier txn.Seal) txn.Seal {
-	for _, fetch := range e.fetches {
-		if fetch.homes.Contains(home) {
-			frontier = txn.MinSeal(frontier, txn.MaxSeal(fetch.limits[home], e.homes[home].frontier))
-		}
-	}
-	return e.limitFrontierByDecodings(home, frontier)
 }

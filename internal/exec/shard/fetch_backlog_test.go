@@ -13,7 +13,7 @@ func TestRecordsBehindAFetchAreBounded(t *testing.T) {
 	h.now += 10
 	first := txn.Batch{Seal: txn.Seal{Time: h.now}, Entries: []txn.Entry{{Record: h.newRecord(step{Key: account}).Encode()}}}
 	require.NoError(t, h.engine.Append(txn.Stream{Home: eu}, &first, nil))
-	fetch := h.engine.StartFetch()
+	fetch := h.startFetch()
 	for !h.engine.IsFetchBehind(eu) {
 		require.Less(t, h.submitLocal(step{Key: otherAccount}), uint64(2000))
 	}

@@ -10,6 +10,17 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
+// startFetch calls Run, and returns the Fetch that it starts.
+func (h *harness) startFetch() (started *shard.Fetch) {
+	h.engine.LoadRows = func(fetch *shard.Fetch) bool {
+		started = fetch
+		return false
+	}
+	require.NoError(h, h.engine.Run(h.now))
+	h.engine.LoadRows = nil
+	return started
+}
+
 func TestFetchHoldsBackOnlyItsOwnHome(t *testing.T) {
 	h := newHarness(t)
 	h.submitLocal(step{Key: account, Row: buildBalance(100)})
@@ -20,7 +31,7 @@ func TestFetchHoldsBackOnlyItsOwnHome(t *testing.T) {
 	debit := h.newRecord(step{Key: account, Delta: -60})
 	batch := txn.Batch{Seal: txn.Seal{Time: h.now}, Entries: []txn.Entry{{Record: debit.Encode()}}}
 	require.NoError(t, h.engine.Append(txn.Stream{Home: eu}, &batch, nil))
-	fetch := h.engine.StartFetch()
+	fetch := h.startFetch()
 	require.Equal(t, 1, fetch.GetRowCount())
 	h.seal(br, nil, nil)
 	require.Equal(t, h.now, h.engine.GetFrontier(br).Time)

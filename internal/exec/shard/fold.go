@@ -10,14 +10,13 @@ import (
 // minFoldedLength spares the short chains, which are nearly all.
 const minFoldedLength = 4
 
-// foldAdds merges the executed adds of home that no read can tell apart: no snapshot may read at or below its
+// foldAdds merges the executed adds that no read can tell apart: no snapshot may read at or below
 // collectedTime, and no pending transaction lies between them. So the chain of a hot row stays bounded however long a
 // transaction below its adds is in doubt.
-func (e *Engine) foldAdds(home txn.Home) {
+func (e *homeEngine) foldAdds() {
 	var pending []txn.Position
-	state := &e.rows.homes[home]
 	for _, c := range e.rows.chains {
-		if c.key.GetHome() != home || len(c.versions) < minFoldedLength || c.versions[0].position.Time > state.collectedTime {
+		if len(c.versions) < minFoldedLength || c.versions[0].position.Time > e.rows.collectedTime {
 			continue
 		}
 		if pending == nil {
@@ -26,7 +25,7 @@ func (e *Engine) foldAdds(home txn.Home) {
 			}
 			slices.SortFunc(pending, txn.Position.Compare)
 		}
-		state.foldedTime = max(state.foldedTime, c.foldAdds(state.collectedTime, pending))
+		e.rows.foldedTime = max(e.rows.foldedTime, c.foldAdds(e.rows.collectedTime, pending))
 	}
 }
 

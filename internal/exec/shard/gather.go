@@ -18,9 +18,9 @@ const seekKeyCount = 8
 
 // gatherKeys reads t's local keys, or returns the transaction that it must wait for. It stops early if t is
 // too large, or is postponed or suspended.
-func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
+func (e *homeEngine) gatherKeys(t *transaction) (*transaction, error) {
 	position := t.position.GetPredecessor()
-	isAdmitted := t.exchange == nil
+	isAdmitted := t.part == nil || !t.part.hasExchange
 	if e.hasManyKeys(t) {
 		defer e.countSlicedGrowth(e.measureUnsaved())
 	}
@@ -72,7 +72,7 @@ func (e *Engine) gatherKeys(t *transaction) (*transaction, error) {
 }
 
 // fetchKeySlice suspends t until it can read the next slice of its keys.
-func (e *Engine) fetchKeySlice(t *transaction) {
+func (e *homeEngine) fetchKeySlice(t *transaction) {
 	if !e.acquireSlot(t, e.classifyCost(t)) {
 		return
 	}
@@ -89,7 +89,7 @@ func (e *Engine) fetchKeySlice(t *transaction) {
 
 // iterateUnreadSpans yields the unread part of each span of t in which this node owns keys. A span counts as read
 // when the loop continues.
-func (e *Engine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
+func (e *homeEngine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 	return func(yield func(txn.Span) bool) {
 		for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
 			span := spans[t.nextSpan].Span
@@ -106,13 +106,13 @@ func (e *Engine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 	}
 }
 
-func (e *Engine) needsValues(t *transaction, span txn.Span) bool {
+func (e *homeEngine) needsValues(t *transaction, span txn.Span) bool {
 	return span.Start.GetHome() == e.region && !t.hasOmittedValues
 }
 
 // gatherSpans reads the local rows of t's spans, returns the transaction that it must wait for, or suspends t.
 // It stops one row past the limits of the record, so every placement agrees on whether they are exceeded.
-func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
+func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 	position := t.position.GetPredecessor()
 	for spans := t.record.Footprint.Spans; t.checkedSpanCount < len(spans); t.checkedSpanCount++ {
 		if span := spans[t.checkedSpanCount].Span; e.ownsPartOf(span) {
@@ -128,7 +128,7 @@ func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 	}
 	keyCount := 0
 	for span := range e.iterateUnreadSpans(t) {
-		isLong := e.isStorageSlow || keyCount >= e.InlineScanKeyCount
+		isLong := e.isStorageSlow.Load() || keyCount >= e.InlineScanKeyCount
 		if !isLong {
 			span, _ = e.rows.deleted.trimSpan(span, false, position)
 			err = e.rows.scan(span, false, e.needsValues(t, span), func(newest *versionlog.Entry, input storage.KeyVersion) bool {
@@ -163,7 +163,7 @@ func (e *Engine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 }
 
 // startSpanJob suspends t while a Job reads its spans, as far as the first pending key.
-func (e *Engine) startSpanJob(t *transaction) {
+func (e *homeEngine) startSpanJob(t *transaction) {
 	if !e.acquireSlot(t, shortSlot) {
 		return
 	}
@@ -184,7 +184,7 @@ func (e *Engine) startSpanJob(t *transaction) {
 	})
 }
 
-func (e *Engine) addSpanRow(t *transaction, input *storage.KeyVersion) {
+func (e *homeEngine) addSpanRow(t *transaction, input *storage.KeyVersion) {
 	t.localSize.AddSpanRow(input.Key, len(input.Row))
 	t.retainValues(input.Personal)
 	if e.isStreamed(t) {

@@ -19,8 +19,8 @@ var errVersionsCollected = errors.New("the versions at the snapshot's seal have 
 // checkpoint that includes the seal, and of the rows at the seal of the keys that had changed by then. Once it
 // is complete it needs no version in the Engine, so its memory does not grow with its age.
 type HomeSnapshot struct {
-	engine   *Engine
-	home     txn.Home
+	node     *Engine
+	engine   *homeEngine
 	position txn.Position
 	// epoch is the first checkpoint that has every write at or below position.
 	epoch uint64
@@ -35,17 +35,19 @@ type HomeSnapshot struct {
 // StartHomeSnapshot returns an incomplete snapshot at a seal for which HasFinishedThrough holds. The caller
 // keeps the versions at seal pinned until it is complete, and closes it.
 func (e *Engine) StartHomeSnapshot(home txn.Home, seal txn.Seal) *HomeSnapshot {
-	return &HomeSnapshot{engine: e, home: home, position: seal.GetLastPosition(), epoch: e.rows.log.GetEpoch()}
+	return &HomeSnapshot{node: e, engine: e.homes[home], position: seal.GetLastPosition(), epoch: e.snapshotCount + 1}
 }
 
 // IsCheckpointAwaited reports whether s needs a checkpoint that has not started yet.
-func (s *HomeSnapshot) IsCheckpointAwaited() bool { return s.engine.rows.log.GetEpoch() == s.epoch }
+func (s *HomeSnapshot) IsCheckpointAwaited() bool { return s.node.snapshotCount < s.epoch }
 
 // IsComplete reports whether ReadPage may be called.
 func (s *HomeSnapshot) IsComplete() bool { return s.stored != nil && len(s.uncaptured) == 0 }
 
 // Advance does a bounded part of the work that completes s. After an error, s can only be closed.
 func (s *HomeSnapshot) Advance() (err error) {
+	s.engine.mutex.Lock()
+	defer s.engine.mutex.Unlock()
 	rows := s.engine.rows
 	if s.stored == nil && rows.durableEpoch >= s.epoch {
 		s.stored, err = rows.storage.OpenSnapshot()
@@ -53,9 +55,7 @@ func (s *HomeSnapshot) Advance() (err error) {
 			return err
 		}
 		for _, relation := range slices.Sorted(maps.Keys(rows.relations)) {
-			if prefix := relation.buildPrefix(); prefix.GetHome() == s.home {
-				s.uncaptured = append(s.uncaptured, txn.NewPrefixSpan(prefix))
-			}
+			s.uncaptured = append(s.uncaptured, txn.NewPrefixSpan(relation.buildPrefix()))
 		}
 	}
 	for keyCount := 0; len(s.uncaptured) > 0; s.uncaptured = s.uncaptured[1:] {

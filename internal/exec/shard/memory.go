@@ -2,7 +2,6 @@ package shard
 
 import (
 	"cmp"
-	"math"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -45,20 +44,16 @@ const (
 
 // memoryState is the part of an Engine that enforces its Limits.
 type memoryState struct {
-	// postponed is the transactions that the next Tick schedules again.
-	postponed []*transaction
-	// largeInputHolders is the pending transactions that admitLargeInputs has accepted.
-	largeInputHolders []*transaction
+	// cacheCapacityBytes is what YieldCache has left of Limits.CacheBytes.
+	cacheCapacityBytes int
 	// unsavedInputBytes is what other nodes retain in their outboxes until this node's next checkpoint.
 	unsavedInputBytes int
-	// sliced is the part of the unsaved changes that slices made.
-	sliced       unsavedSize
-	historyMarks []historyMark
+	historyMarks      []historyMark
 	// minHorizons holds, by home, the time through which no snapshot is protected.
 	minHorizons []txn.Time
 }
 
-// historyMark is the frontier of each home at a value of versionlog.Log.GetHistoryBytes.
+// historyMark is the frontier of each home at a sum of versionlog.Log.GetHistoryBytes.
 type historyMark struct {
 	historyBytes int
 	frontiers    []txn.Time
@@ -66,48 +61,71 @@ type historyMark struct {
 
 // IsCheckpointUrgent reports whether a checkpoint should start now, to free memory here or on other nodes.
 func (e *Engine) IsCheckpointUrgent() bool {
-	return e.rows.log.GetUnsavedBytes() >= e.UnsavedBytes*3/4 || e.unsavedInputBytes >= e.OutboxBytes/4
+	return e.measureNodeUnsaved().total.byteCount >= e.UnsavedBytes*3/4 || e.unsavedInputBytes >= e.OutboxBytes/4
 }
 
 // IsCheckpointOverdue reports whether nothing executes before the next TakeSnapshot. The caller should append no batches.
-func (e *Engine) IsCheckpointOverdue() bool {
+func (e *scheduler) IsCheckpointOverdue() bool {
 	// One large transaction may exceed the limits alone. Only the next large one then waits, in beginInstallation.
-	unsaved := e.measureUnsaved()
-	return unsaved.byteCount >= e.UnsavedBytes && unsaved.byteCount-e.sliced.byteCount >= e.UnsavedBytes/2
+	unsaved := e.owner.measureNodeUnsaved()
+	return unsaved.total.byteCount >= e.UnsavedBytes && unsaved.total.byteCount-unsaved.sliced.byteCount >= e.UnsavedBytes/2
 }
 
 // CountUnslicedChanges returns the number of rows that small transactions have changed since the last TakeSnapshot.
-func (e *Engine) CountUnslicedChanges() int { return e.rows.log.GetDirtyCount() - e.sliced.rowCount }
+func (e *Engine) CountUnslicedChanges() int {
+	unsaved := e.measureNodeUnsaved()
+	return unsaved.total.rowCount - unsaved.sliced.rowCount
+}
 
 // unsavedSize measures changes of the version log since the last TakeSnapshot.
 type unsavedSize struct{ byteCount, rowCount int }
 
-func (e *Engine) measureUnsaved() unsavedSize {
+func (s unsavedSize) add(other unsavedSize) unsavedSize {
+	return unsavedSize{s.byteCount + other.byteCount, s.rowCount + other.rowCount}
+}
+
+// unsavedChanges is the changes of some homes, and the part of them that slices made.
+type unsavedChanges struct{ total, sliced unsavedSize }
+
+func (c unsavedChanges) add(other unsavedChanges) unsavedChanges {
+	return unsavedChanges{c.total.add(other.total), c.sliced.add(other.sliced)}
+}
+
+func (e *Engine) measureUnsavedOf(homes txn.HomeSet) (sum unsavedChanges) {
+	for home := range homes.All() {
+		sum = sum.add(e.links[home].summary.unsaved)
+	}
+	return sum
+}
+
+func (e *Engine) measureNodeUnsaved() unsavedChanges { return e.measureUnsavedOf(e.localHomes) }
+
+func (e *homeEngine) measureNodeUnsaved() unsavedChanges {
+	return e.otherUnsaved.add(e.measureOwnUnsaved())
+}
+
+func (e *homeEngine) measureOwnUnsaved() unsavedChanges {
+	return unsavedChanges{e.measureUnsaved(), e.sliced}
+}
+
+func (e *homeEngine) measureUnsaved() unsavedSize {
 	return unsavedSize{e.rows.log.GetUnsavedBytes(), e.rows.log.GetDirtyCount()}
 }
 
-func (e *Engine) countSlicedGrowth(before unsavedSize) {
+func (e *homeEngine) countSlicedGrowth(before unsavedSize) {
 	after := e.measureUnsaved()
 	e.sliced.byteCount += after.byteCount - before.byteCount
 	e.sliced.rowCount += after.rowCount - before.rowCount
 }
 
-// YieldCache shrinks the row cache by sessionBytes, which the node's gateway holds, and by the exchanged inputs.
-func (e *Engine) YieldCache(sessionBytes int) {
-	const minCacheFraction = 4
-	inputBytes := e.measureLargeInputs(txn.Position{Era: math.MaxUint32})
-	e.rows.latch.beginWrite()
-	defer e.rows.latch.endWrite()
-	e.rows.log.SetCapacity(max(e.CacheBytes-sessionBytes-inputBytes, e.CacheBytes/minCacheFraction))
-}
-
-func (e *Engine) postpone(t *transaction) {
+func (e *scheduler) postpone(t *transaction) {
 	if !t.isPostponed {
 		t.isPostponed, t.hasWaited, e.postponed = true, true, append(e.postponed, t)
+		e.highestPostponed = txn.MaxPosition(e.highestPostponed, t.position)
 	}
 }
 
-func (e *Engine) resumePostponed() {
+func (e *scheduler) resumePostponed() {
 	if e.IsCheckpointOverdue() {
 		return
 	}
@@ -118,39 +136,11 @@ func (e *Engine) resumePostponed() {
 			e.schedule(t)
 		}
 	}
-	e.postponed = nil
+	e.postponed, e.highestPostponed = nil, txn.Position{}
 }
 
-// measureLargeInputs returns the memory that the large inputs of the transactions below position take or have been promised.
-func (e *Engine) measureLargeInputs(position txn.Position) int {
-	byteCount := e.outbox.measureLargeBytes(position)
-	for _, holder := range e.largeInputHolders {
-		if holder.position.Less(position) {
-			byteCount += holder.localSize.KeyBytes + len(holder.exchange.own.payload) + measureInputs(holder.exchange.received)
-			for i := range holder.exchange.downloads {
-				byteCount += holder.exchange.downloads[i].length
-			}
-		}
-	}
-	return byteCount
-}
-
-// admitLargeInputs reports whether t, which has an exchange, may take memory for large inputs now. Otherwise it
-// postpones t. Only the memory of lower positions counts, so these waits form no cycle across nodes.
-func (e *Engine) admitLargeInputs(t *transaction) bool {
-	if e.measureLargeInputs(t.position) > e.OutboxBytes {
-		e.postpone(t)
-		return false
-	}
-	if !slices.Contains(e.largeInputHolders, t) {
-		e.largeInputHolders = append(e.largeInputHolders, t)
-	}
-	return true
-}
-
-// releaseLargeInputs is called when t, which has an exchange, finishes.
-func (e *Engine) releaseLargeInputs(t *transaction) {
-	e.largeInputHolders = slices.DeleteFunc(e.largeInputHolders, func(holder *transaction) bool { return holder == t })
+// countUnsavedInputs is called when t, which has an exchange, finishes.
+func (e *Engine) countUnsavedInputs(t *transaction) {
 	if byteCount := measureInputs(t.exchange.received); byteCount >= minUrgentInputBytes {
 		e.unsavedInputBytes += byteCount
 	}
@@ -158,11 +148,14 @@ func (e *Engine) releaseLargeInputs(t *transaction) {
 
 // limitHistory raises minHorizons so that the versions that the snapshots above them need fit in HistoryBytes.
 func (e *Engine) limitHistory() {
-	historyBytes := e.rows.log.GetHistoryBytes()
+	historyBytes := 0
+	for home := range e.links {
+		historyBytes += e.links[home].summary.historyBytes
+	}
 	if count := len(e.historyMarks); count == 0 || historyBytes-e.historyMarks[count-1].historyBytes > e.HistoryBytes/historyMarkCount {
 		mark := historyMark{historyBytes: historyBytes}
 		for home := range e.homes {
-			mark.frontiers = append(mark.frontiers, e.homes[home].frontier.Time)
+			mark.frontiers = append(mark.frontiers, e.GetFrontier(txn.Home(home)).Time)
 		}
 		e.historyMarks = append(e.historyMarks, mark)
 	}

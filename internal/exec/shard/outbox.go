@@ -61,7 +61,11 @@ func (e *Engine) retainInputs(t *transaction) {
 	if len(entry.writers) == 0 {
 		return
 	}
-	if e.outbox.add(&entry); len(t.exchange.sent.values) > 0 {
+	e.outbox.add(&entry)
+	if entry.inputs.checksum != 0 {
+		e.largeInputs.updateRetained(&e.outbox)
+	}
+	if len(t.exchange.sent.values) > 0 {
 		e.outboxValues[t.position] = t.exchange.sent.values
 	}
 }
@@ -72,14 +76,14 @@ func (e *Engine) IsOutboxFull() bool {
 	return e.outbox.measureBytes() > fullOutboxFactor*e.OutboxBytes
 }
 
-// buildNotice describes a checkpoint of the current state.
+// buildNotice describes a checkpoint of the current state. The homes are paused.
 func (e *Engine) buildNotice() checkpointNotice {
-	notice := checkpointNotice{purgePoint: e.buildPurgePoint()}
+	notice := checkpointNotice{purgePoint: e.homes[e.region].buildPurgePoint()}
 	for home := range e.homes {
 		notice.frontiers = append(notice.frontiers, e.homes[home].frontier)
 	}
 	for t := range e.iteratePending {
-		if t.exchange != nil && t.installed == t.record.Homes {
+		if t.exchange != nil && t.released == t.record.Homes {
 			notice.pending = append(notice.pending, t.position)
 		}
 	}
@@ -134,8 +138,13 @@ func (e *Engine) maintainOutbox(now txn.Time) {
 	e.outbox.sweep(func(chunkIndex int) bool { return isSmall || (chunkIndex+e.sweepCount)%outboxSweepPeriod == 0 }, func(entry *outboxEntry) bool {
 		return slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
 	})
+	e.largeInputs.updateRetained(&e.outbox)
 	e.blockedSweepCount++
-	if !slices.ContainsFunc(e.postponed, func(t *transaction) bool { return e.outbox.measureLargeBytes(t.position) > e.OutboxBytes }) {
+	highestPostponed := e.highestPostponed
+	for home := range e.links {
+		highestPostponed = txn.MaxPosition(highestPostponed, e.links[home].summary.highestPostponed)
+	}
+	if _, retainedBytes := e.largeInputs.measureBelow(highestPostponed); retainedBytes <= e.OutboxBytes {
 		e.blockedSweepCount = 0
 	}
 }

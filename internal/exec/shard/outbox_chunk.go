@@ -87,16 +87,6 @@ func (o *outboxChunks) add(entry *outboxEntry) {
 	o.entryCount, o.byteCount = o.entryCount+1, o.byteCount+len(c.data)-c.lastOffset
 }
 
-// measureLargeBytes returns the size of the large payloads below position.
-func (o *outboxChunks) measureLargeBytes(position txn.Position) (byteCount int) {
-	for i := range o.large {
-		if inputs := &o.large[i].inputs; inputs.position.Less(position) {
-			byteCount += len(inputs.payload)
-		}
-	}
-	return byteCount
-}
-
 // find returns the inputs of the transaction at position, without personal values.
 func (o *outboxChunks) find(position txn.Position) (_ sharedInputs, isFound bool) {
 	for i := range o.large {

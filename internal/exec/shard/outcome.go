@@ -40,13 +40,56 @@ type Outcome struct {
 // isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone
 // does. Unless that is the gateway's own node, so does its replica in the next zone: only a responder
 // encodes results, so they could not be requested once that writer has turned out to be down.
-func (e *Engine) isResponder(t *transaction) bool {
-	origin := t.record.ID.Origin
-	localOrigin := e.findLocalReplica(origin)
-	if localOrigin == 0 || t.record.IsResolved || t.exchange != nil && t.exchange.responder != e.Self {
-		return false
+func (e *nodeState) isResponder(t *transaction) bool {
+	return !t.record.IsResolved && (t.exchange == nil || t.exchange.responder == e.Self) && e.servedOrigins[t.record.ID.Origin]
+}
+
+func (e *Engine) listServedOrigins() map[txn.NodeID]bool {
+	origins := map[txn.NodeID]bool{}
+	for origin := range e.iteratePeers {
+		localOrigin := e.findLocalReplica(origin.node)
+		origins[origin.node] = localOrigin == origin.node || localOrigin != e.Self && origin.replicas[0] == localOrigin
 	}
-	return localOrigin == origin || localOrigin != e.Self && e.getPeer(origin).replicas[0] == localOrigin
+	return origins
+}
+
+// execution is what remains of a transaction that this node has executed.
+type execution struct {
+	header      txn.Header
+	reported    txn.SerialRange
+	outcome     Outcome
+	isResponder bool
+}
+
+func (e *nodeState) buildExecution(t *transaction, status Status, results []byte) execution {
+	executed := execution{
+		header: t.record.Header, reported: t.record.Reported, isResponder: e.isResponder(t),
+		outcome: Outcome{ID: t.record.ID, Position: t.position, Status: status, Results: results},
+	}
+	executed.header.Buckets = nil // in the memory of t
+	if executed.isResponder && t.record.ReturnsPersonal {
+		executed.outcome.Values = t.collectValues()
+	}
+	return executed
+}
+
+func (e *Engine) recordExecution(executed *execution) {
+	switch executed.outcome.Status {
+	case StatusCommitted:
+		e.statistics.CommittedCount++
+	case StatusFailed:
+		e.statistics.FailedCount++
+	case StatusStaleGuess:
+		e.statistics.StaleGuessCount++
+	default:
+	}
+	if e.OnExecuted != nil {
+		e.executedRecord.Header, e.executedRecord.Reported = executed.header, executed.reported
+		e.OnExecuted(&e.executedRecord, executed.outcome.Position, executed.outcome.Status == StatusCommitted)
+	}
+	if executed.isResponder {
+		e.reportOutcome(executed.outcome)
+	}
 }
 
 func (e *Engine) reportOutcome(outcome Outcome) {

@@ -8,10 +8,10 @@ import (
 // findPins returns the lowest position at which a selected, installed transaction reads each key that has
 // a later version, or an executed add that is unresolved. If large is set, it gets the transactions that read
 // too many keys to list, for findPin.
-func (e *Engine) findPins(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
+func (e *homeEngine) findPins(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
 	var pins map[string]txn.Position
 	for t := range e.iteratePending {
-		if t.installed == 0 || !isSelected(t) {
+		if !t.isInstalled || !isSelected(t) {
 			continue
 		}
 		position, keyCount := t.position.GetPredecessor(), 0
@@ -35,14 +35,14 @@ func (e *Engine) findPins(isSelected func(*transaction) bool, large *[]*transact
 }
 
 // findPinsUnlatched is findPins for a caller that holds the latch and has left the rows consistent.
-func (e *Engine) findPinsUnlatched(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
+func (e *homeEngine) findPinsUnlatched(isSelected func(*transaction) bool, large *[]*transaction) map[string]txn.Position {
 	e.rows.latch.endWrite()
 	defer e.rows.latch.beginWrite()
 	return e.findPins(isSelected, large)
 }
 
 // findPin returns what findPins would for key and transactions.
-func (e *Engine) findPin(transactions []*transaction, key txn.Key) (pin txn.Position, isPinned bool) {
+func (e *homeEngine) findPin(transactions []*transaction, key txn.Key) (pin txn.Position, isPinned bool) {
 	for _, t := range transactions {
 		_, isDeclared := t.record.Footprint.FindKey(key)
 		_, isInSpan := t.record.Footprint.FindSpan(key)
@@ -54,7 +54,7 @@ func (e *Engine) findPin(transactions []*transaction, key txn.Key) (pin txn.Posi
 }
 
 // needsPin reports whether a read at position needs more than newest, which may be nil.
-func (e *Engine) needsPin(newest *versionlog.Entry, position txn.Position) bool {
+func (e *homeEngine) needsPin(newest *versionlog.Entry, position txn.Position) bool {
 	if newest == nil {
 		return false
 	}
@@ -62,12 +62,11 @@ func (e *Engine) needsPin(newest *versionlog.Entry, position txn.Position) bool 
 	return position.Less(newest.GetPosition()) || c != nil && len(c.versions) > 1
 }
 
-// visitReadKeys calls visit with the newest version, or nil, of each local key that t reads, and reports whether visit
+// visitReadKeys calls visit with the newest version, or nil, of each local key that t, which is installed, reads, and reports whether visit
 // always returned true. It skips the keys for which t is a span writer, since no later transaction can have written those.
-func (e *Engine) visitReadKeys(t *transaction, visit func(newest *versionlog.Entry) bool) bool {
-	isProtected := func(mode txn.Mode, key txn.Key) bool { return mode == txn.Write && t.installed.Contains(key.GetHome()) }
+func (e *homeEngine) visitReadKeys(t *transaction, visit func(newest *versionlog.Entry) bool) bool {
 	for i, access := range t.record.Footprint.Keys {
-		if t.keys[i].owner != e.Self || e.hasManyKeys(t) && isProtected(access.Mode, access.Key) {
+		if t.keys[i].owner != e.Self || e.hasManyKeys(t) && access.Mode == txn.Write {
 			continue
 		}
 		if !visit(e.rows.log.Find(access.Key, t.keys[i].hash)) {
@@ -75,7 +74,7 @@ func (e *Engine) visitReadKeys(t *transaction, visit func(newest *versionlog.Ent
 		}
 	}
 	for _, access := range t.record.Footprint.Spans {
-		if isProtected(access.Mode, access.Start) {
+		if access.Mode == txn.Write || access.Start.GetHome() != e.home {
 			continue
 		}
 		span, _ := e.rows.deleted.trimSpan(access.Span, false, t.position.GetPredecessor())

@@ -11,9 +11,8 @@ import (
 
 // startProvenance returns the provenance of a guessing read of span. It must precede the reading of the rows: a
 // frontier that is too low only costs a replay, but one that is too high loses an update.
-func (e *Engine) startProvenance(span txn.Span) workspace.Provenance {
-	frontier := e.homes[span.Start.GetHome()].frontier
-	return workspace.Provenance{Frontier: frontier, HasPendingWrite: e.findSpanWriter(span, txn.Position{Era: math.MaxUint32}) != nil}
+func (e *homeEngine) startProvenance(span txn.Span) workspace.Provenance {
+	return workspace.Provenance{Frontier: e.frontier, HasPendingWrite: e.findSpanWriter(span, txn.Position{Era: math.MaxUint32}) != nil}
 }
 
 // guessRow is chain.guessRow, and notes in the provenance what the guess ignores.

@@ -7,17 +7,17 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 )
 
-// buildPurgePoint returns the erasures of the region's home that this node has executed. An erasure is
+// buildPurgePoint returns the erasures of the home that this node has executed. An erasure is
 // a single-home transaction that writes a span.
-func (e *Engine) buildPurgePoint() purge.Point {
+func (e *homeEngine) buildPurgePoint() purge.Point {
 	var pending []txn.Position
 	for t := range e.iteratePending {
-		if t.installed.Contains(e.region) && !t.record.IsCrossBorder() &&
+		if t.isInstalled && !t.record.IsCrossBorder() &&
 			slices.ContainsFunc(t.record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode == txn.Write }) {
 			pending = append(pending, t.position)
 		}
 	}
-	return purge.NewPoint(e.homes[e.region].frontier, pending)
+	return purge.NewPoint(e.frontier, pending)
 }
 
 // GetPurgePoint returns the erasures that the durable checkpoint reflects.
@@ -29,7 +29,7 @@ func (e *Engine) GetPurgePoint() purge.Point { return e.getPeer(e.Self).notice.p
 type valueCopiers map[string][]txn.Position
 
 // findValueCopiers covers the partitions of the keys in pins.
-func (e *Engine) findValueCopiers(pins map[string]txn.Position) valueCopiers {
+func (e *homeEngine) findValueCopiers(pins map[string]txn.Position) valueCopiers {
 	copiers := valueCopiers{"": nil}
 	for key := range pins {
 		copiers[string(txn.Key(key).PartitionValue())] = nil

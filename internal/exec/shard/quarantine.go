@@ -27,48 +27,68 @@ type Quarantine struct {
 
 // BuildQuarantine returns nil unless a transaction is blocked: it is undecided with a position time
 // below overdueBefore, or one of the quarantines of the zone's other nodes has it, or it waits for a
-// blocked one.
-func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) *Quarantine {
-	var blocked []*transaction
-	var isBlocked map[*transaction]bool
-	addBlocked := func(t *transaction) {
-		if t == nil || t.isFinished || t.installed == 0 || isBlocked[t] {
+// blocked one. Only then does it pause the homes.
+func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) (q *Quarantine) {
+	var overdue []*transaction
+	for t := range e.iteratePending {
+		if t.released != 0 && (!t.isCommitted && t.position.Time < overdueBefore ||
+			slices.ContainsFunc(peers, func(peer *Quarantine) bool { return peer.ContainsPosition(t.position) })) {
+			overdue = append(overdue, t)
+		}
+	}
+	if overdue != nil {
+		e.PauseHomes(func() { q = e.buildQuarantineOf(listBlocked(overdue)) })
+	}
+	return q
+}
+
+// listBlocked returns the installed transactions of the homes that are parts of the distributed ones in overdue, or wait for one.
+func listBlocked(overdue []*transaction) (blocked []*transaction) {
+	isListed := map[*transaction]bool{}
+	var addBlocked func(t *transaction)
+	addBlocked = func(t *transaction) {
+		if t == nil || t.isFinished || t.isConcluded || isListed[t] {
 			return
 		}
-		if isBlocked == nil {
-			isBlocked = map[*transaction]bool{}
+		isListed[t] = true
+		if t.isInstalled {
+			blocked = append(blocked, t)
 		}
-		isBlocked[t], blocked = true, append(blocked, t)
-	}
-	for t := range e.iteratePending {
-		if !t.isCommitted && t.position.Time < overdueBefore {
-			addBlocked(t)
+		if t.part != nil {
+			addBlocked(t.part.distributed)
 		}
-	}
-	for _, peer := range peers {
-		for _, position := range peer.Positions {
-			addBlocked(e.transactions[position])
+		for _, p := range t.parts {
+			addBlocked(p.local)
 		}
 	}
+	for _, t := range overdue {
+		addBlocked(t)
+	}
+	for i := 0; i < len(blocked); i++ {
+		for _, waiter := range blocked[i].waiters {
+			addBlocked(waiter)
+		}
+	}
+	return blocked
+}
+
+func (e *Engine) buildQuarantineOf(blocked []*transaction) *Quarantine {
 	if blocked == nil {
 		return nil
 	}
 	q := &Quarantine{Since: txn.NoDeadline}
-	for i := 0; i < len(blocked); i++ {
-		t := blocked[i]
-		for _, waiter := range t.waiters {
-			addBlocked(waiter)
-		}
+	for _, t := range blocked {
 		q.Since, q.Positions = min(q.Since, t.position.Time), append(q.Positions, t.position)
-		e.appendPendingWrites(&q.Writes, t)
+		e.homes[t.getHome()].appendPendingWrites(&q.Writes, t)
 	}
 	slices.SortFunc(q.Positions, txn.Position.Compare)
+	q.Positions = slices.Compact(q.Positions)
 	q.Writes = txn.Footprint{Keys: mergeKeyAccesses(q.Writes.Keys), Spans: mergeSpanAccesses(q.Writes.Spans)}
 	return q
 }
 
 // appendPendingWrites appends the keys and spans in which readers on this node wait for t.
-func (e *Engine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
+func (e *homeEngine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
 	var spans []txn.SpanAccess
 	for i, access := range t.record.Footprint.Keys {
 		switch {
@@ -81,7 +101,7 @@ func (e *Engine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
 	}
 	writes.Spans = append(writes.Spans, spans...)
 	for _, access := range t.listSpans() {
-		if access.Mode == txn.Write && t.installed.Contains(access.Start.GetHome()) && e.ownsPartOf(access.Span) {
+		if access.Mode == txn.Write && e.ownsPartOf(access.Span) {
 			writes.Spans = append(writes.Spans, access)
 		}
 	}

@@ -80,7 +80,7 @@ type ReadResult struct {
 // parkedRead is a read whose answer is not final.
 type parkedRead struct {
 	request ReadRequest
-	// deadline is 0 until the first Run after TryReadOrPark.
+	// deadline is 0 until the first turn after TryReadOrPark.
 	deadline txn.Time
 	// blocker is the transaction that it waits for, or nil if it waits for the frontier.
 	blocker *transaction
@@ -88,15 +88,23 @@ type parkedRead struct {
 	wake func()
 }
 
-// TryReadOrPark is TryRead. If the answer is not final, a later Run calls wake exactly once: when TryRead
+// TryReadOrPark is TryRead. If the answer is not final, a later turn calls wake exactly once: when TryRead
 // may have a final answer, or after maxParkedTime. So the reading is done on the reader's goroutine.
 func (e *Engine) TryReadOrPark(request *ReadRequest, wake func()) (ReadResult, bool) {
+	return e.getHomeOf(request).tryReadOrPark(request, wake)
+}
+
+func (e *Engine) getHomeOf(request *ReadRequest) *homeEngine {
+	return e.homes[request.Span.Start.GetHome()]
+}
+
+func (e *homeEngine) tryReadOrPark(request *ReadRequest, wake func()) (ReadResult, bool) {
 	var result ReadResult
 	var isFinal bool
 	err := e.rows.readLatched(request, func(stored *storedPage) (isDone bool) {
 		result, isFinal, isDone = e.buildResult(request, stored)
 		if isDone && !isFinal && wake != nil {
-			// Under the latch, so that the Run which ends the wait finds the read.
+			// Under the latch, so that the turn which ends the wait finds the read.
 			e.parkRead(parkedRead{request: *request, blocker: result.blocker, wake: wake})
 		}
 		return isDone
@@ -113,14 +121,14 @@ func (e *Engine) TryRead(request *ReadRequest) (ReadResult, bool) {
 	return e.TryReadOrPark(request, nil)
 }
 
-func (e *Engine) parkRead(read parkedRead) {
+func (e *homeEngine) parkRead(read parkedRead) {
 	e.parkedMutex.Lock()
 	defer e.parkedMutex.Unlock()
 	e.newlyParkedReads = append(e.newlyParkedReads, read)
 }
 
 // collectParkedReads moves newlyParkedReads to parkedReads.
-func (e *Engine) collectParkedReads() {
+func (e *homeEngine) collectParkedReads() {
 	e.parkedMutex.Lock()
 	defer e.parkedMutex.Unlock()
 	e.parkedReads = append(e.parkedReads, e.newlyParkedReads...)
@@ -128,7 +136,7 @@ func (e *Engine) collectParkedReads() {
 	e.newlyParkedReads = e.newlyParkedReads[:0]
 }
 
-func (e *Engine) retryParkedReads(now txn.Time) {
+func (e *homeEngine) retryParkedReads(now txn.Time) {
 	e.collectParkedReads()
 	remaining := e.parkedReads[:0]
 	for _, read := range e.parkedReads {
@@ -145,13 +153,33 @@ func (e *Engine) retryParkedReads(now txn.Time) {
 	e.parkedReads = remaining
 }
 
-func (e *Engine) isBehind(request *ReadRequest) bool {
-	frontier := e.homes[request.Span.Start.GetHome()].frontier
-	return !frontier.Covers(request.Position) || frontier.Less(request.Barrier)
+// SetReadable sets whether reads are answered. If not, all get ReadFailed, those that wait included.
+func (e *Engine) SetReadable(isReadable bool) {
+	for home := range e.iterateLockedHomes(e.localHomes) {
+		home.setReadable(isReadable)
+	}
+}
+
+func (e *homeEngine) setReadable(isReadable bool) {
+	e.rows.latch.beginWrite()
+	e.isUnreadable = !isReadable
+	e.rows.latch.endWrite()
+	if isReadable {
+		return
+	}
+	e.collectParkedReads()
+	for i := range e.parkedReads {
+		e.parkedReads[i].wake()
+	}
+	e.parkedReads = nil
+}
+
+func (e *homeEngine) isBehind(request *ReadRequest) bool {
+	return !e.frontier.Covers(request.Position) || e.frontier.Less(request.Barrier)
 }
 
 // buildResult is TryRead under the latch. isDone is false if it needs stored, which is nil.
-func (e *Engine) buildResult(request *ReadRequest, stored *storedPage) (_ ReadResult, isFinal, isDone bool) {
+func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ ReadResult, isFinal, isDone bool) {
 	if e.isUnreadable {
 		return ReadResult{Status: ReadFailed}, true, true
 	}
@@ -175,7 +203,7 @@ func (e *Engine) buildResult(request *ReadRequest, stored *storedPage) (_ ReadRe
 		return ReadResult{}, false, false
 	}
 	if page.result.Status == ReadTooOld {
-		page.result.Position = e.homes[request.Span.Start.GetHome()].frontier.GetLastPosition()
+		page.result.Position = e.frontier.GetLastPosition()
 	}
 	return page.result, page.result.blocker == nil || request.Mode == ReadWithoutWaiting, true
 }

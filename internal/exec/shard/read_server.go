@@ -40,7 +40,7 @@ func (e *Engine) ReceiveReads(m message.Message, schedule func(*ReadJob)) error 
 		if err != nil {
 			return err
 		}
-		result, isFinal := e.tryReadFromMemory(&read.request)
+		result, isFinal := e.getHomeOf(&read.request).tryReadFromMemory(&read.request)
 		switch {
 		case result.Status == ReadBehind:
 			behind = append(behind, read)
@@ -64,7 +64,7 @@ func (e *Engine) ReceiveReads(m message.Message, schedule func(*ReadJob)) error 
 }
 
 // tryReadFromMemory is TryRead, except that an answer which needs storage is empty and not final.
-func (e *Engine) tryReadFromMemory(request *ReadRequest) (ReadResult, bool) {
+func (e *homeEngine) tryReadFromMemory(request *ReadRequest) (ReadResult, bool) {
 	e.rows.latch.beginRead()
 	defer e.rows.latch.endRead()
 	result, isFinal, isDone := e.buildResult(request, nil)
@@ -80,7 +80,7 @@ func (e *Engine) parkRemoteReads(from txn.NodeID, reads []remoteRead, schedule f
 			count++
 		}
 		job := &ReadJob{from: from, reads: reads[:count], hasWaited: true}
-		if !e.parkIfBehind(first, func() { schedule(job) }) {
+		if !e.getHomeOf(first).parkIfBehind(first, func() { schedule(job) }) {
 			job.hasWaited = false
 			schedule(job)
 		}
@@ -94,7 +94,7 @@ func needSameFrontier(a, b *ReadRequest) bool {
 }
 
 // parkIfBehind parks request as TryReadOrPark does, but only if its status is ReadBehind.
-func (e *Engine) parkIfBehind(request *ReadRequest, wake func()) (isParked bool) {
+func (e *homeEngine) parkIfBehind(request *ReadRequest, wake func()) (isParked bool) {
 	e.rows.latch.beginRead()
 	defer e.rows.latch.endRead()
 	result, _, _ := e.buildResult(request, nil)

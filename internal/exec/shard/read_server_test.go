@@ -83,6 +83,7 @@ func TestRemoteReadsWaitIndependently(t *testing.T) {
 	h.seal(eu, nil, nil)
 	require.Equal(t, buildBalance(3), r.results[4].Rows[0].Row)
 
+	h.engine.Tick(h.now.Add(time.Second), 0)
 	require.NoError(t, h.engine.Run(h.now.Add(time.Second)))
 	require.Equal(t, shard.ReadBlocked, r.results[0].Status)
 	require.Equal(t, shard.ReadBehind, r.results[1].Status)

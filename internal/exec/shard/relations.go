@@ -47,7 +47,7 @@ type generation struct {
 	seenAt txn.Time
 }
 
-type homeVersions struct {
+type generations struct {
 	current generation
 	sealed  []generation
 	// collectedTime is the time through which superseded versions are readable only by pending transactions.
@@ -77,34 +77,29 @@ func (s *versionStore) getTombstone(key txn.Key) txn.Position {
 func (s *versionStore) listKey(key txn.Key) {
 	relation := s.openRelation(key)
 	if relation.current == nil {
-		current := &s.homes[key.GetHome()].current
-		relation.current, current.relations = &keyset.Set{}, append(current.relations, relation)
+		relation.current, s.current.relations = &keyset.Set{}, append(s.current.relations, relation)
 	}
 	relation.current.Add(key)
 }
 
-func (s *versionStore) noteWriteTime(key txn.Key, time txn.Time) {
-	current := &s.homes[key.GetHome()].current
-	current.newestTime = max(current.newestTime, time)
+func (s *versionStore) noteWriteTime(time txn.Time) {
+	s.current.newestTime = max(s.current.newestTime, time)
 }
 
-// sealGenerations ends the current generations, just before a checkpoint takes their rows.
-func (s *versionStore) sealGenerations() {
+// sealGeneration ends the current generation, just before a checkpoint takes its rows.
+func (s *versionStore) sealGeneration() {
 	s.dropCollectedSpans()
-	for home := range s.homes {
-		state := &s.homes[home]
-		if state.current.relations == nil {
-			continue
-		}
-		for _, relation := range state.current.relations {
-			relation.sealed, relation.current = append(relation.sealed, sealedKeys{relation.current, relation.deletion}), nil
-		}
-		state.current.epoch = s.log.GetEpoch()
-		state.sealed, state.current = append(state.sealed, state.current), generation{}
+	if s.current.relations == nil {
+		return
 	}
+	for _, relation := range s.current.relations {
+		relation.sealed, relation.current = append(relation.sealed, sealedKeys{relation.current, relation.deletion}), nil
+	}
+	s.current.epoch = s.log.GetEpoch()
+	s.sealed, s.current = append(s.sealed, s.current), generation{}
 }
 
-func (h *homeVersions) dropOldestGeneration() {
+func (h *generations) dropOldestGeneration() {
 	for _, relation := range h.sealed[0].relations {
 		relation.tombstone = txn.MaxPosition(relation.tombstone, relation.sealed[0].deletion)
 		relation.sealed[0], relation.sealed = sealedKeys{}, relation.sealed[1:]

@@ -17,7 +17,7 @@ import (
 
 // planResolved reports whether this node has a part in t, which is resolved. The owner of the bucket that answers for
 // its status has one even if it writes nothing.
-func (e *Engine) planResolved(t *transaction) bool {
+func (e *homeEngine) planResolved(t *transaction) bool {
 	assignments := codec.NewReader(t.record.Program)
 	for i := range t.keys {
 		if t.record.Footprint.Keys[i].Mode != txn.Write {
@@ -32,7 +32,7 @@ func (e *Engine) planResolved(t *transaction) bool {
 }
 
 // evaluateRecord sets the effects of replay, which has been reset for t.
-func (e *Engine) evaluateRecord(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (results []byte, isCommit bool, err error) {
+func (e *nodeState) evaluateRecord(t *transaction, replay *workspace.Replay, global workspace.Source, encodeResults bool) (results []byte, isCommit bool, err error) {
 	if t.record.IsResolved {
 		return nil, true, replay.LoadWriteSet()
 	}

@@ -2,8 +2,7 @@ package shard
 
 import (
 	"math/bits"
-
-	"github.com/domicile-db/domicile/internal/base/txn"
+	"sync"
 )
 
 // A transaction needs a slot for its jobs and slices, which bounds their processors and memory. It releases the slot
@@ -28,36 +27,10 @@ const (
 	maxInlineStepCount, maxShortStepCount, maxMediumStepCount = 1 << 11, 1 << 15, 1 << 19
 	// maxMediumBytes bounds the record and the inputs of a transaction with a mediumSlot.
 	maxMediumBytes = 4 << 20
-	// maxWaitingBytes is the homeSlots.waitingBytes above which IsWorkBehind.
-	maxWaitingBytes = 64 << 20
-	// transactionOverheadBytes is the memory of a pending transaction apart from its record.
-	transactionOverheadBytes = 1 << 10
 )
 
-// homeSlots accounts for the pending transactions whose lowest home is one home.
-type homeSlots struct {
-	usedCounts [slotClassCount]int
-	queues     [slotClassCount][]*transaction
-	// waitingBytes is the memory of those that have no slot.
-	waitingBytes int
-}
-
-func (t *transaction) getLowestHome() int { return bits.TrailingZeros64(uint64(t.record.Homes)) }
-
-// countWaiting adds t to the waitingBytes of its home if sign is 1, and removes it if sign is -1.
-func (e *Engine) countWaiting(t *transaction, sign int) {
-	e.homes[t.getLowestHome()].slots.waitingBytes += sign * (len(t.encoded) + transactionOverheadBytes)
-}
-
-// IsWorkBehind reports whether so many records of home have accumulated behind jobs or slices that the caller should
-// append no more for now.
-func (e *Engine) IsWorkBehind(home txn.Home) bool {
-	slots := &e.homes[home].slots
-	return slots.waitingBytes > maxWaitingBytes && slots.usedCounts != [slotClassCount]int{}
-}
-
 // classifyCost returns the slot that t needs for its inputs so far and its program, or noSlot if they are small.
-func (e *Engine) classifyCost(t *transaction) slotClass {
+func (e *nodeState) classifyCost(t *transaction) slotClass {
 	stepCount, byteCount := 0, len(t.encoded)+t.localSize.KeyBytes+t.localSize.SpanBytes
 	if e.EstimateStepCount != nil && !t.record.IsResolved {
 		stepCount = e.EstimateStepCount(t.record.Program)
@@ -77,56 +50,122 @@ func (e *Engine) classifyCost(t *transaction) slotClass {
 	}
 }
 
-func (e *Engine) hasManyKeys(t *transaction) bool { return len(t.keys) > e.InlineKeyCount }
+func (e *nodeState) hasManyKeys(t *transaction) bool { return len(t.keys) > e.InlineKeyCount }
+
+// slotTable is the slots of a node. Its mutex also guards slotClient.granted.
+type slotTable struct {
+	mutex      sync.Mutex
+	homes      []homeSlots
+	usedCounts [slotClassCount]int
+}
+
+// homeSlots accounts for the transactions whose getHome is one home.
+type homeSlots struct {
+	usedCounts [slotClassCount]int
+	queues     [slotClassCount][]slotRequest
+}
+
+// slotRequest is a suspended transaction, which only the scheduler of client may touch.
+type slotRequest struct {
+	client      *slotClient
+	transaction *transaction
+	class       slotClass
+}
+
+// slotClient is the part of a scheduler that waits for slots. If another scheduler grants one, it notices by the next Tick.
+type slotClient struct {
+	requestCount int
+	granted      []slotRequest
+}
+
+// getHome returns the home in which t is, or the lowest home of a transaction of the Engine.
+func (t *transaction) getHome() int {
+	if t.part != nil {
+		return int(t.part.home)
+	}
+	return bits.TrailingZeros64(uint64(t.record.Homes))
+}
+
+func (s *slotTable) tryTakeLocked(home int, class slotClass) bool {
+	if s.homes[home].usedCounts[class] >= homeSlotCounts[class] || s.usedCounts[class] >= 2*homeSlotCounts[class] {
+		return false
+	}
+	s.homes[home].usedCounts[class]++
+	s.usedCounts[class]++
+	return true
+}
+
+// takeOrEnqueue reports whether request has its slot now.
+func (s *slotTable) takeOrEnqueue(home int, request slotRequest) bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if s.tryTakeLocked(home, request.class) {
+		return true
+	}
+	queue := &s.homes[home].queues[request.class]
+	*queue = append(*queue, request)
+	return false
+}
+
+// release passes a slot of previousHome to a waiting request. The homes take turns.
+func (s *slotTable) release(previousHome int, class slotClass) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.homes[previousHome].usedCounts[class]--
+	s.usedCounts[class]--
+	for offset := range s.homes {
+		home := (previousHome + 1 + offset) % len(s.homes)
+		for queue := &s.homes[home].queues[class]; len(*queue) > 0 && s.tryTakeLocked(home, class); {
+			next := (*queue)[0]
+			(*queue)[0], *queue = slotRequest{}, (*queue)[1:]
+			next.client.granted = append(next.client.granted, next)
+		}
+	}
+}
+
+func (s *slotTable) takeGranted(client *slotClient) (granted []slotRequest) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	granted, client.granted = client.granted, nil
+	return granted
+}
 
 // acquireSlot reports whether t has a slot of class or higher. Otherwise it suspends t until it has.
-func (e *Engine) acquireSlot(t *transaction, class slotClass) bool {
+func (e *scheduler) acquireSlot(t *transaction, class slotClass) bool {
 	if t.slot >= class {
 		return true
 	}
 	e.releaseSlot(t)
-	if e.hasFreeSlot(t.getLowestHome(), class) {
-		e.assignSlot(t, class)
+	if e.slots.takeOrEnqueue(t.getHome(), slotRequest{&e.slotClient, t, class}) {
+		t.slot = class
 		return true
 	}
-	queue := &e.homes[t.getLowestHome()].slots.queues[class]
-	*queue = append(*queue, t)
+	e.requestCount++
 	t.suspend()
 	return false
 }
 
-func (e *Engine) hasFreeSlot(home int, class slotClass) bool {
-	usedCount := 0
-	for other := range e.homes {
-		usedCount += e.homes[other].slots.usedCounts[class]
+// releaseSlot gives up the slot of t, if it has one.
+func (e *scheduler) releaseSlot(t *transaction) {
+	if class := t.slot; class != noSlot {
+		t.slot = noSlot
+		e.slots.release(t.getHome(), class)
+		e.claimGrantedSlots()
 	}
-	return e.homes[home].slots.usedCounts[class] < homeSlotCounts[class] && usedCount < 2*homeSlotCounts[class]
 }
 
-func (e *Engine) assignSlot(t *transaction, class slotClass) {
-	t.slot = class
-	e.homes[t.getLowestHome()].slots.usedCounts[class]++
-	e.countWaiting(t, -1)
-}
-
-// releaseSlot passes the slot of t, if it has one, to a waiting transaction. The homes take turns.
-func (e *Engine) releaseSlot(t *transaction) {
-	class := t.slot
-	if class == noSlot {
+// claimGrantedSlots resumes the transactions that have got their slots.
+func (e *scheduler) claimGrantedSlots() {
+	if e.requestCount == 0 {
 		return
 	}
-	t.slot = noSlot
-	e.homes[t.getLowestHome()].slots.usedCounts[class]--
-	e.countWaiting(t, 1)
-	for offset := range e.homes {
-		home := (t.getLowestHome() + 1 + offset) % len(e.homes)
-		for queue := &e.homes[home].slots.queues[class]; len(*queue) > 0 && e.hasFreeSlot(home, class); {
-			next := (*queue)[0]
-			(*queue)[0], *queue = nil, (*queue)[1:]
-			if !next.isFinished {
-				e.assignSlot(next, class)
-				e.resume(next)
-			}
+	for _, request := range e.slots.takeGranted(&e.slotClient) {
+		t := request.transaction
+		e.requestCount, t.slot = e.requestCount-1, request.class
+		if t.isFinished || t.isConcluded {
+			e.releaseSlot(t)
+		} else {
+			e.resume(t)
 		}
 	}
 }

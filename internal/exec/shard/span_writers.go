@@ -49,31 +49,30 @@ func (t *transaction) listSpans() []txn.SpanAccess {
 	return append(slices.Clip(t.record.Footprint.Spans), t.coveringSpans...)
 }
 
-func (e *Engine) installSpanWriter(t *transaction, home txn.Home) {
-	state := &e.homes[home]
+func (e *homeEngine) installSpanWriter(t *transaction) {
 	for index, access := range t.listSpans() {
-		if access.Mode != txn.Write || access.Start.GetHome() != home || !e.ownsPartOf(access.Span) {
+		if access.Mode != txn.Write || !e.ownsPartOf(access.Span) {
 			continue
 		}
 		e.rows.latch.beginWrite()
-		if state.spanWriters == nil {
-			state.spanWriters = spanWriters{}
+		if e.spanWriters == nil {
+			e.spanWriters = spanWriters{}
 		}
 		relation := getRelationKey(access.Start)
-		state.spanWriters[relation] = append(state.spanWriters[relation], spanWriter{span: access.Span, writer: t, coversKeys: index >= len(t.record.Footprint.Spans)})
+		e.spanWriters[relation] = append(e.spanWriters[relation], spanWriter{span: access.Span, writer: t, coversKeys: index >= len(t.record.Footprint.Spans)})
 		e.rows.latch.endWrite()
 	}
 }
 
-func (e *Engine) removeSpanWriter(t *transaction) {
+func (e *homeEngine) removeSpanWriter(t *transaction) {
 	var previous relationKey
 	for _, access := range t.listSpans() {
 		home, relation := access.Start.GetHome(), getRelationKey(access.Start)
-		if access.Mode != txn.Write || !t.installed.Contains(home) || relation == previous {
+		if access.Mode != txn.Write || !t.isInstalled || home != e.home || relation == previous {
 			continue
 		}
 		previous = relation
-		writers := e.homes[home].spanWriters
+		writers := e.spanWriters
 		e.rows.latch.beginWrite()
 		if remaining := slices.DeleteFunc(writers[relation], func(w spanWriter) bool { return w.writer == t }); len(remaining) > 0 {
 			writers[relation] = remaining
@@ -86,8 +85,8 @@ func (e *Engine) removeSpanWriter(t *transaction) {
 
 // findSpanWriter returns the newest pending transaction at or below position that may write
 // anywhere in a span that overlaps span. If span.End is nil, span is the single key span.Start.
-func (e *Engine) findSpanWriter(span txn.Span, position txn.Position) *transaction {
-	writers := e.homes[span.Start.GetHome()].spanWriters
+func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position) *transaction {
+	writers := e.spanWriters
 	if len(writers) == 0 {
 		return nil
 	}

@@ -15,20 +15,20 @@ import (
 // isStreamed reports whether the local rows of t's spans are too many to hold. gatherSpans then only measures them
 // and waits for their writers, and each later use reads them again. A pending transaction pins the versions in its
 // spans, so every pass sees the same rows.
-func (e *Engine) isStreamed(t *transaction) bool { return t.localSize.SpanBytes > e.LargeInputBytes }
+func (e *nodeState) isStreamed(t *transaction) bool { return t.localSize.SpanBytes > e.LargeInputBytes }
 
 // minStreamedPageKeyCount is the length of the first page of a scan, which may need only one row.
 const minStreamedPageKeyCount = 16
 
 // streamedRows is a workspace.Source of this node's rows just below a pending transaction. Any goroutine may use it.
 type streamedRows struct {
-	rows            *versionStore
+	homes           []*homeEngine
 	position        txn.Position
 	maxPageKeyCount int
 }
 
-func (e *Engine) openStream(t *transaction) streamedRows {
-	return streamedRows{rows: e.rows, position: t.position.GetPredecessor(), maxPageKeyCount: e.SliceKeyCount}
+func (e *scheduler) openStream(t *transaction) streamedRows {
+	return streamedRows{homes: e.homes, position: t.position.GetPredecessor(), maxPageKeyCount: e.SliceKeyCount}
 }
 
 // errPendingInput can only reach the Job of a transaction that has been discarded.
@@ -37,8 +37,9 @@ var errPendingInput = errors.New("a row that was gathered has become pending")
 // readPage is Engine.TryRead for versions that are pinned. The page ends before a pending key, with ReadBlocked.
 func (s streamedRows) readPage(request ReadRequest) (result ReadResult, err error) {
 	request.Position = s.position
-	err = s.rows.readLatched(&request, func(stored *storedPage) bool {
-		page := pageBuilder{request: request, rows: s.rows, isPinned: true}
+	rows := s.homes[request.Span.Start.GetHome()].rows
+	err = rows.readLatched(&request, func(stored *storedPage) bool {
+		page := pageBuilder{request: request, rows: rows, isPinned: true}
 		isDone := page.addRows(stored)
 		result = page.result
 		return isDone
@@ -103,7 +104,7 @@ func (s streamedRows) Scan(span txn.Span, flags kv.Flags, visit workspace.Visito
 }
 
 // visitSpanRows reads the local rows of t's spans again, after gatherSpans has finished.
-func (e *Engine) visitSpanRows(t *transaction, withPersonal bool, visit func(storage.KeyVersion)) error {
+func (e *scheduler) visitSpanRows(t *transaction, withPersonal bool, visit func(storage.KeyVersion)) error {
 	for _, access := range t.record.Footprint.Spans {
 		if !e.ownsPartOf(access.Span) {
 			continue
@@ -120,7 +121,7 @@ func (e *Engine) visitSpanRows(t *transaction, withPersonal bool, visit func(sto
 }
 
 // loadWrittenValues returns the personal values of t's local inputs that the writes in replay refer to.
-func (e *Engine) loadWrittenValues(t *transaction, replay *workspace.Replay) (values personal.Values, err error) {
+func (e *scheduler) loadWrittenValues(t *transaction, replay *workspace.Replay) (values personal.Values, err error) {
 	isMissing := map[txn.Reference]bool{}
 	addReferences := func(write workspace.Write) {
 		for reference := range write.Row.IterateReferences() {

@@ -11,7 +11,8 @@ const maxReusedKeyCount = 64
 
 // transactionBuffers is memory that a transaction passes on to the next that reuses it.
 type transactionBuffers struct {
-	decoder txn.RecordDecoder
+	decoder   txn.RecordDecoder
+	keyInputs []workspace.KeyInput
 	// intervalRows holds the inputs that are intervals.
 	intervalRows   row.Row
 	exchangeBuffer exchange
@@ -20,46 +21,47 @@ type transactionBuffers struct {
 // pendingList is the unfinished transactions in the order of their arrival.
 type pendingList struct {
 	first, last *transaction
-	count       int
 }
 
-// tracker is the part of an Engine that holds the transactions.
+// tracker is the part of a scheduler that holds the transactions.
 type tracker struct {
 	pending pendingList
-	// transactions holds the pending ones that a message or another log can name.
-	transactions map[txn.Position]*transaction
+
 	// finished holds those that can be reused once no parked read refers to them.
 	finished, free []*transaction
 }
 
-func (t *transaction) isNamedElsewhere() bool { return t.exchange != nil || t.record.IsCrossBorder() }
-
 // decodeTransaction returns a transaction that has only its record.
-func (e *Engine) decodeTransaction(encoded []byte) (*transaction, error) {
+func (e *scheduler) decodeTransaction(encoded []byte) (*transaction, error) {
 	t := takeFree(&e.free)
 	t.encoded = encoded
 	return t, t.decoder.Decode(encoded, &t.record)
 }
 
 // reuse puts t, to which nothing refers, on the free list.
-func (e *Engine) reuse(t *transaction) {
+func (e *scheduler) reuse(t *transaction) {
 	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 || t.exchangeBuffer.own.checksum != 0 ||
 		cap(t.intervalRows)+cap(t.exchangeBuffer.own.payload) > maxBufferBytes {
 		return
 	}
 	// A stale slice would keep its batch or its segment in memory.
-	clear(t.record.Footprint.Keys)
-	clear(t.inputs.Keys)
+	if t.part == nil {
+		clear(t.record.Footprint.Keys)
+	}
+	clear(t.keyInputs)
 	clear(t.exchangeBuffer.received)
 	t.exchangeBuffer.own.values, t.exchangeBuffer.downloads = nil, nil
 	clear(t.values[:cap(t.values)])
-	t.transactionState = transactionState{keys: t.keys[:0], inputs: workspace.Inputs{Keys: t.inputs.Keys[:0]}, localInputs: localInputs{values: t.values[:0]}}
-	t.record.Program = nil
+	t.transactionState = transactionState{keys: t.keys[:0], localInputs: localInputs{values: t.values[:0]}}
+	t.record.Footprint, t.record.Program = txn.Footprint{}, nil
 	t.intervalRows = t.intervalRows[:0]
 	putFree(&e.free, t)
 }
 
-func (e *Engine) reuseFinished() {
+// reuseFinished ends a Run or a turn.
+func (e *scheduler) reuseFinished() {
+	// This would keep the rows of the last transaction in memory.
+	e.replay.Release()
 	for _, t := range e.finished {
 		e.reuse(t)
 	}
@@ -67,29 +69,21 @@ func (e *Engine) reuseFinished() {
 	e.finished = e.finished[:0]
 }
 
-// track adds t to the pending set, and holds it in each home that has not installed it.
-func (e *Engine) track(t *transaction) {
-	if t.isNamedElsewhere() {
-		e.transactions[t.position] = t
-	}
+// track adds t to the pending set.
+func (e *scheduler) track(t *transaction) {
 	if t.previous = e.pending.last; t.previous == nil {
 		e.pending.first = t
 	} else {
 		t.previous.next = t
 	}
 	e.pending.last = t
-	e.pending.count++
-	e.countWaiting(t, 1)
-	for home := range (t.record.Homes &^ t.installed).All() {
-		e.homes[home].held.push(t)
+	if t.part == nil {
+		e.statistics.PendingCount++
 	}
 }
 
 // untrack removes t, which has finished, from the pending set.
-func (e *Engine) untrack(t *transaction) {
-	if t.isNamedElsewhere() {
-		delete(e.transactions, t.position)
-	}
+func (e *scheduler) untrack(t *transaction) {
 	if t.previous == nil {
 		e.pending.first = t.next
 	} else {
@@ -101,15 +95,17 @@ func (e *Engine) untrack(t *transaction) {
 		t.next.previous = t.previous
 	}
 	t.previous, t.next = nil, nil
-	e.countWaiting(t, -1)
+	if t.part == nil {
+		e.statistics.PendingCount--
+	}
 	// Lists of the homes and of other transactions may still hold the others.
-	if e.pending.count--; !t.record.IsCrossBorder() && !t.hasWaited && len(e.finished) < maxFreeCount {
+	if !t.record.IsCrossBorder() && !t.hasWaited && len(e.finished) < maxFreeCount {
 		e.finished = append(e.finished, t)
 	}
 }
 
 // iteratePending yields the pending transactions, none of which may finish meanwhile.
-func (e *Engine) iteratePending(yield func(*transaction) bool) {
+func (e *scheduler) iteratePending(yield func(*transaction) bool) {
 	for t := e.pending.first; t != nil; t = t.next {
 		if !yield(t) {
 			return

@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
-// transaction is a record that this node has a part in and has not finished.
+// transaction is an unfinished record in one scheduler.
 type transaction struct {
 	record txn.Record
 	transactionState
@@ -25,7 +25,8 @@ type transactionState struct {
 	// previous and next link the pending transactions.
 	previous, next *transaction
 
-	accepted, installed                  txn.HomeSet
+	// isInstalled is set once its home has its placeholders.
+	isInstalled                          bool
 	isCommitted, isScheduled, isFinished bool
 	// hasWaited is set once the transaction has been among the waiters of another.
 	hasWaited bool
@@ -35,7 +36,9 @@ type transactionState struct {
 	isSuspended bool
 	// isInstalling is set from the first slice of its writes.
 	isInstalling bool
-	slot         slotClass
+	// holdsLargeInputs is set while it is in the largeInputLedger.
+	holdsLargeInputs bool
+	slot             slotClass
 	// nextStep, if set, replaces gatherAndExecute once.
 	nextStep func() error
 	// waiters is the transactions to schedule when this one finishes.
@@ -53,7 +56,13 @@ type transactionState struct {
 	localInputs
 	// coveringSpans stands in for the placeholders of the written keys whose rows install has not loaded.
 	coveringSpans []txn.SpanAccess
-	// exchange is nil if this node owns the whole footprint.
+	// placeholderCount is the number of keys that have a chain.
+	placeholderCount int
+
+	// part is set in a home if the record is a distributed transaction.
+	part *part
+	distributedState
+	// exchange is set in the Engine, unless this node owns the whole footprint.
 	exchange *exchange
 }
 
@@ -73,6 +82,7 @@ type localInputs struct {
 }
 
 type keyState struct {
+	// owner is 0 for a key outside scheduler.localHomes.
 	owner txn.NodeID
 	// hash is set if this node is the owner.
 	hash versionlog.Hash
@@ -87,50 +97,41 @@ type keyState struct {
 	assignmentOffset uint32
 }
 
-// planTransaction prepares t, whose record is decoded, and reports whether this node owns any of its footprint.
-func (e *Engine) planTransaction(t *transaction) bool {
-	keyCount := len(t.record.Footprint.Keys)
-	t.keys = slices.Grow(t.keys, keyCount)[:keyCount]
-	for i := range t.keys {
-		key := t.record.Footprint.Keys[i].Key
-		if t.keys[i] = (keyState{owner: e.getOwner(key)}); t.keys[i].owner == e.Self {
-			t.keys[i].hash = e.rows.log.ComputeHash(key)
+// assignOwners resets t.keys to the owners of the declared keys. A Job may call it.
+func (e *scheduler) assignOwners(t *transaction) {
+	declared := t.record.Footprint.Keys
+	t.keys = slices.Grow(t.keys[:0], len(declared))[:len(declared)]
+	clear(t.keys)
+	for i := range declared {
+		if e.localHomes.Contains(declared[i].Key.GetHome()) {
+			t.keys[i].owner = e.getOwner(declared[i].Key)
 		}
 	}
-	if t.record.IsResolved {
-		if !e.planResolved(t) {
-			return false
-		}
-	} else if len(e.peers) > 1 {
-		if t.exchange = e.planExchange(t); !slices.Contains(t.exchange.readers, e.Self) {
-			return false
-		}
-		if len(t.exchange.readers) == 1 {
-			t.exchange = nil
-		}
-	}
-	t.inputs.Keys = slices.Grow(t.inputs.Keys, keyCount)[:keyCount]
-	return true
 }
 
-func (e *Engine) getOwner(key txn.Key) txn.NodeID {
+func (t *transaction) allocateInputs() {
+	t.keyInputs = slices.Grow(t.keyInputs[:0], len(t.keys))[:len(t.keys)]
+	t.inputs.Keys = t.keyInputs
+}
+
+func (e *nodeState) getOwner(key txn.Key) txn.NodeID {
 	if len(e.peers) == 1 {
 		return e.Self
 	}
 	return e.Topology.GetBucketOwner(e.Self, key.GetBucket())
 }
 
-// ownsPartOf reports whether any key of span belongs to this node.
-func (e *Engine) ownsPartOf(span txn.Span) bool {
-	return slices.Contains(e.Topology.ListSpanOwners(e.Self, span), e.Self)
+// ownsPartOf reports whether any key of span belongs to this node and to localHomes.
+func (e *scheduler) ownsPartOf(span txn.Span) bool {
+	return e.localHomes.Contains(span.Start.GetHome()) && slices.Contains(e.Topology.ListSpanOwners(e.Self, span), e.Self)
 }
 
-// install adds t's placeholders in home. Later readers of those keys and spans wait for t.
-func (e *Engine) install(t *transaction, home txn.Home) error {
-	t.installed = t.installed.With(home)
+// install adds t's placeholders. Later readers of those keys and spans wait for t.
+func (e *homeEngine) install(t *transaction) error {
+	t.isInstalled = true
 	loadedBytes := 0
 	for i, access := range t.record.Footprint.Keys {
-		if access.Mode == txn.Read || access.Key.GetHome() != home || t.keys[i].owner != e.Self {
+		if access.Mode == txn.Read || t.keys[i].owner != e.Self {
 			continue
 		}
 		// A checkpoint may hold adds that have executed above a placeholder of t, which must then be restored.
@@ -153,83 +154,10 @@ func (e *Engine) install(t *transaction, home txn.Home) error {
 			loadedBytes += newest.GetDataLength()
 		}
 		t.keys[i].chain = e.rows.addPlaceholder(access.Key, t.keys[i].hash, newest, pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
+		t.placeholderCount++
 	}
-	e.installSpanWriter(t, home)
+	e.installSpanWriter(t)
 	return nil
 }
 
-// advanceTransaction takes a committed transaction as far as its inputs allow.
-func (e *Engine) advanceTransaction(t *transaction) error {
-	if t.isFinished || t.isSuspended {
-		return nil
-	}
-	var err error
-	if step := t.nextStep; step != nil {
-		t.nextStep = nil
-		err = step()
-	} else {
-		err = e.gatherAndExecute(t)
-	}
-	if !t.isSuspended && t.nextStep == nil {
-		e.releaseSlot(t)
-	}
-	return err
-}
-
 func (t *transaction) isInterrupted() bool { return t.isPostponed || t.isSuspended }
-
-func (e *Engine) gatherAndExecute(t *transaction) error {
-	if e.IsCheckpointOverdue() {
-		e.postpone(t)
-		return nil
-	}
-	t.isPostponed = false
-	blocker, err := e.gatherKeys(t)
-	if len(t.record.Footprint.Spans) > 0 && blocker == nil && err == nil && !t.isInterrupted() && !t.isTooLarge() {
-		blocker, err = e.gatherSpans(t)
-	}
-	if err != nil || t.isInterrupted() {
-		return err
-	}
-	if blocker != nil {
-		blocker.waiters, t.hasWaited = append(blocker.waiters, t), true
-		return nil
-	}
-	if t.exchange != nil {
-		if err := e.shareInputs(t); err != nil || t.isInterrupted() {
-			return err
-		}
-		if !slices.Contains(t.exchange.writers, e.Self) {
-			e.finish(t)
-			return nil
-		}
-		if !t.isTooLarge() && len(t.exchange.received) < len(t.exchange.readers)-1 {
-			e.startDownloads(t)
-			return nil
-		}
-	}
-	return e.execute(t)
-}
-
-// finish removes the placeholders that t has not filled, and wakes what waits for it.
-func (e *Engine) finish(t *transaction) {
-	t.isFinished, t.nextStep = true, nil
-	if t.isInstalling {
-		e.installingCount--
-	}
-	e.releaseSlot(t)
-	for i := range t.keys {
-		if c := t.keys[i].chain; c != nil {
-			e.rows.removePlaceholder(c, t.position)
-		}
-	}
-	e.removeSpanWriter(t)
-	for _, waiter := range t.waiters {
-		e.schedule(waiter)
-	}
-	if t.exchange != nil {
-		e.retainInputs(t)
-		e.releaseLargeInputs(t)
-	}
-	e.untrack(t)
-}

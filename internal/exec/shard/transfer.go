@@ -2,8 +2,11 @@ package shard
 
 import (
 	"bytes"
+	"fmt"
 	"maps"
+	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -15,10 +18,10 @@ import (
 
 // transferState is one home's part in transfers. The caller restores it after a restart.
 type transferState struct {
-	// readableFrom is the frontier below which the home's rows match no position.
+	// readableFrom is the frontier below which the home's rows match no position. Only the Engine changes it.
 	readableFrom txn.Seal
 	// pinnedTime, unless 0, is the time of a seal whose versions are not collected.
-	pinnedTime txn.Time
+	pinnedTime atomic.Int64
 }
 
 // RelationDeletion is the newest deletion of a row of one relation.
@@ -30,50 +33,43 @@ type RelationDeletion struct {
 // SetReadableFrom makes the reads of home wait, and withholds its digest, while its frontier is below seal.
 // Reads below seal then fail.
 func (e *Engine) SetReadableFrom(home txn.Home, seal txn.Seal) {
-	e.rows.latch.beginWrite()
-	defer e.rows.latch.endWrite()
-	e.homes[home].transfer.readableFrom = seal
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
+	engine.rows.latch.beginWrite()
+	defer engine.rows.latch.endWrite()
+	engine.transfer.readableFrom = seal
 }
 
 // IsImporting reports whether home's frontier is below the seal given to SetReadableFrom.
 func (e *Engine) IsImporting(home txn.Home) bool {
-	return e.homes[home].frontier.Less(e.homes[home].transfer.readableFrom)
+	return e.GetFrontier(home).Less(e.homes[home].transfer.readableFrom)
 }
 
 // PinVersions keeps home readable at every position from sealTime on. 0 ends that.
 func (e *Engine) PinVersions(home txn.Home, sealTime txn.Time) {
-	e.homes[home].transfer.pinnedTime = sealTime
+	e.homes[home].transfer.pinnedTime.Store(int64(sealTime))
 }
 
 // limitHorizon lowers the horizon of collection to the pinned time.
 func (s *transferState) limitHorizon(horizon txn.Time) txn.Time {
-	if s.pinnedTime == 0 {
+	pinnedTime := txn.Time(s.pinnedTime.Load())
+	if pinnedTime == 0 {
 		return horizon
 	}
 	// A seal of an earlier era may have a time a little above the start of the next.
-	return min(horizon, s.pinnedTime.Add(-txn.MaxRecordLifetime))
+	return min(horizon, pinnedTime.Add(-txn.MaxRecordLifetime))
 }
 
 // HasInstalledAll reports whether home's frontier has reached every batch that was appended.
 func (e *Engine) HasInstalledAll(home txn.Home) bool {
-	return e.homes[home].frontier == e.evidence.GetFrontier(home)
+	return e.GetFrontier(home) == e.evidence.GetFrontier(home)
 }
 
-// HasFinishedThrough reports whether every transaction of home at or below seal is finished on this node.
-func (e *Engine) HasFinishedThrough(home txn.Home, seal txn.Seal) bool {
-	for t := range e.iteratePending {
-		if t.record.Homes.Contains(home) && seal.Covers(t.position) {
-			return false
-		}
-	}
-	return !e.homes[home].frontier.Less(seal)
-}
-
-// ListPendingLinks returns, by home, the homes of the unfinished transactions that it has installed.
+// ListPendingLinks returns, by home, the homes of the unfinished distributed transactions that it has installed or may install now.
 func (e *Engine) ListPendingLinks() []txn.HomeSet {
 	links := make([]txn.HomeSet, len(e.homes))
 	for t := range e.iteratePending {
-		for home := range t.installed.All() {
+		for home := range t.released.All() {
 			links[home] |= t.record.Homes
 		}
 	}
@@ -97,16 +93,58 @@ func (e *Engine) ListBlockedTimes(maxLag time.Duration) []txn.Time {
 }
 
 // DiscardTransactions ends, without executing them, the transactions of home at or below seal, and calls
-// visit for each. The rows that they would have written must be replaced afterwards.
+// visit for each. The rows that they would have written must be replaced afterwards. The calls for homes that share
+// transactions must be inside one PauseHomes, or a transaction could execute in between without those writes.
 func (e *Engine) DiscardTransactions(home txn.Home, seal txn.Seal, visit func(*txn.Header)) {
+	e.PauseHomes(func() {
+		e.decodings = slices.DeleteFunc(e.decodings, func(d *decoding) bool {
+			isDiscarded := d.home == home && seal.Covers(d.position)
+			if isDiscarded {
+				visit(&d.header)
+			}
+			return isDiscarded
+		})
+		engine := e.homes[home]
+		engine.runUnlessStopped(func() error { return engine.discardTransactions(seal, visit) })
+		for t := range e.iteratePending {
+			if t.record.Homes.Contains(home) && seal.Covers(t.position) {
+				visit(&t.record.Header)
+				e.discardDistributed(t)
+			}
+		}
+		e.drainMailboxes()
+	})
+}
+
+// discardDistributed is called while the homes are paused.
+func (e *Engine) discardDistributed(t *transaction) {
+	// A heap or a Job may still hold the transactions, so they must not be reused.
+	t.hasWaited, t.isConcluded, t.status = true, true, 0
+	for _, p := range t.parts {
+		if !t.unfinished.Contains(p.home) {
+			continue
+		}
+		if p.local != nil {
+			p.local.hasWaited = true
+		}
+		p.isSliced = false
+		e.sendCommand(p.home, 0, p.conclude)
+	}
+}
+
+// discardTransactions leaves the parts of distributed transactions to the Engine.
+func (e *homeEngine) discardTransactions(seal txn.Seal, visit func(*txn.Header)) error {
+	if err := e.admitArrivals(math.MaxInt); err != nil {
+		return err
+	}
 	for _, t := range slices.Collect(e.iteratePending) {
-		if t.record.Homes.Contains(home) && seal.Covers(t.position) {
+		if t.part == nil && seal.Covers(t.position) {
 			visit(&t.record.Header)
-			// A heap may still hold t, so it must not be reused.
 			t.hasWaited = true
 			e.finish(t)
 		}
 	}
+	return nil
 }
 
 // GetWindowEnd returns the last seal of the digest window that holds seal.
@@ -119,9 +157,10 @@ func GetWindowEnd(seal txn.Seal) txn.Seal {
 // SumWritesThrough returns the digest of home's writes at or below seal, for which HasFinishedThrough
 // holds. It fails if they cannot be told from later ones.
 func (e *Engine) SumWritesThrough(home txn.Home, seal txn.Seal) (sum uint64, isKnown bool) {
-	state := &e.homes[home]
-	digest, limit := state.digest.Digest, GetWindowEnd(seal)
-	isSeparate := limit == seal || state.frontier == seal
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
+	digest, limit := engine.digest.Digest, GetWindowEnd(seal)
+	isSeparate := limit == seal || engine.frontier == seal
 	limit.Time++
 	digest.FinalBelow = limit
 	sum, isKnown = digest.SumBelow(limit)
@@ -137,9 +176,11 @@ func (e *Engine) ResetDigest(home txn.Home, seal txn.Seal, sum uint64) {
 
 // ListDeletions returns the newest deletion in each relation of home, as far as seal.
 func (e *Engine) ListDeletions(home txn.Home, seal txn.Seal) []RelationDeletion {
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
 	var deletions []RelationDeletion
-	for _, relation := range slices.Sorted(maps.Keys(e.rows.relations)) {
-		if key, position := relation.buildPrefix(), e.rows.relations[relation].deletion; key.GetHome() == home && position != (txn.Position{}) {
+	for _, relation := range slices.Sorted(maps.Keys(engine.rows.relations)) {
+		if key, position := relation.buildPrefix(), engine.rows.relations[relation].deletion; position != (txn.Position{}) {
 			deletions = append(deletions, RelationDeletion{Relation: key.GetRelation(), Position: txn.MinPosition(position, seal.GetLastPosition())})
 		}
 	}
@@ -148,17 +189,28 @@ func (e *Engine) ListDeletions(home txn.Home, seal txn.Seal) []RelationDeletion 
 
 // AddDeletions records deletions in home that this node did not execute.
 func (e *Engine) AddDeletions(home txn.Home, deletions []RelationDeletion) {
-	e.rows.latch.beginWrite()
-	defer e.rows.latch.endWrite()
+	engine := e.lockHome(home)
+	defer engine.mutex.Unlock()
+	engine.rows.latch.beginWrite()
+	defer engine.rows.latch.endWrite()
 	for _, deletion := range deletions {
-		state := e.rows.openRelation(txn.NewKey(home, deletion.Relation))
+		state := engine.rows.openRelation(txn.NewKey(home, deletion.Relation))
 		state.tombstone, state.deletion = txn.MaxPosition(state.tombstone, deletion.Position), txn.MaxPosition(state.deletion, deletion.Position)
 	}
 }
 
-// FindFirstRelation returns the part of span that lies in the first relation in which this node may have
+// FindFirstRelation returns the part of span, which has one home, that lies in the first relation in which this node may have
 // rows, since a scan covers only one. The result is empty, and ends where span does, if there is none.
 func (e *Engine) FindFirstRelation(span txn.Span) (txn.Span, error) {
+	if span.IsEmpty() {
+		return txn.Span{Start: span.End, End: span.End}, nil
+	}
+	engine := e.lockHome(span.Start.GetHome())
+	defer engine.mutex.Unlock()
+	return engine.findFirstRelation(span)
+}
+
+func (e *homeEngine) findFirstRelation(span txn.Span) (txn.Span, error) {
 	first := span.End
 	err := e.Storage.Scan(span, false, false, func(stored storage.KeyVersion) bool {
 		first = getRelationKey(stored.Key).buildPrefix()
@@ -185,6 +237,16 @@ func (e *Engine) FindFirstRelation(span txn.Span) (txn.Span, error) {
 // ReplaceRows makes rows, which are as of seal, the only rows of this node in span whose buckets satisfy
 // isCovered. No pending transaction may be installed in the home of span.
 func (e *Engine) ReplaceRows(span txn.Span, isCovered func(txn.Bucket) bool, seal txn.Seal, rows []storage.KeyVersion) error {
+	if len(span.Start) == 0 || !e.localHomes.Contains(span.Start.GetHome()) {
+		return fmt.Errorf("replaced rows start at key %x, which is in no home", []byte(span.Start))
+	}
+	engine := e.lockHome(span.Start.GetHome())
+	defer engine.mutex.Unlock()
+	defer engine.publishOutput(false)
+	return engine.replaceRows(span, isCovered, seal, rows)
+}
+
+func (e *homeEngine) replaceRows(span txn.Span, isCovered func(txn.Bucket) bool, seal txn.Seal, rows []storage.KeyVersion) error {
 	replacements := map[string]storage.Version{}
 	for _, replacement := range rows {
 		replacements[string(replacement.Key)] = replacement.Version
@@ -203,7 +265,7 @@ func (e *Engine) ReplaceRows(span txn.Span, isCovered func(txn.Bucket) bool, sea
 		return true
 	}
 	for !span.IsEmpty() {
-		part, err := e.FindFirstRelation(span)
+		part, err := e.findFirstRelation(span)
 		if err == nil && !part.IsEmpty() {
 			err = e.rows.scan(part, false, false, compareRow)
 		}
@@ -223,13 +285,13 @@ func (e *Engine) ReplaceRows(span txn.Span, isCovered func(txn.Bucket) bool, sea
 }
 
 // checkImportedRead answers a read that the rows of an imported home cannot serve, and reports whether it has.
-func (e *Engine) checkImportedRead(request *ReadRequest) (result ReadResult, isAnswered bool) {
-	switch state := &e.homes[request.Span.Start.GetHome()]; {
-	case state.frontier.Less(state.transfer.readableFrom):
+func (e *homeEngine) checkImportedRead(request *ReadRequest) (result ReadResult, isAnswered bool) {
+	switch {
+	case e.frontier.Less(e.transfer.readableFrom):
 		return ReadResult{Status: ReadBehind}, true
-	case request.Mode != ReadGuessing && request.Position.GetSeal().Less(state.transfer.readableFrom):
+	case request.Mode != ReadGuessing && request.Position.GetSeal().Less(e.transfer.readableFrom):
 		// The versions in a gap never reached this node.
-		return ReadResult{Status: ReadTooOld, Position: state.frontier.GetLastPosition()}, true
+		return ReadResult{Status: ReadTooOld, Position: e.frontier.GetLastPosition()}, true
 	}
 	return ReadResult{}, false
 }

@@ -2,7 +2,6 @@ package shard
 
 import (
 	"slices"
-	"sync/atomic"
 	"unsafe"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -18,29 +17,27 @@ const (
 	maxBufferBytes = 16 << 10
 )
 
-// versionStore is the rows of a node. The log overrides storage for every key that it has. An absent row
+// versionStore is the rows of one home on a node. The log overrides storage for every key that it has. An absent row
 // that was loaded from storage has the zero position.
 type versionStore struct {
 	latch   latch
 	storage storage.Reader
 	log     *versionlog.Log
 	// chains holds the keys that the log marks as pending.
-	chains       map[string]*chain
-	freeChains   []*chain
-	relations    map[relationKey]*relationState
-	homes        []homeVersions
+	chains     map[string]*chain
+	freeChains []*chain
+	relations  map[relationKey]*relationState
+	generations
 	durableEpoch uint64
 	fills        fillQueue
 	deleted      deletedSpans
-	// fetchedBytes is the size of the rows in the unfinished fetches.
-	fetchedBytes atomic.Int64
 	rowBuffer    row.Row
 }
 
-func newVersionStore(reader storage.Reader, homeCount, cacheBytes int) *versionStore {
+func newVersionStore(reader storage.Reader, cacheBytes int) *versionStore {
 	return &versionStore{
 		storage: reader, log: versionlog.New(cacheBytes), chains: map[string]*chain{},
-		relations: map[relationKey]*relationState{}, homes: make([]homeVersions, homeCount),
+		relations: map[relationKey]*relationState{},
 	}
 }
 
@@ -81,7 +78,7 @@ func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Posit
 		return newest.GetVersion(), true
 	}
 	found, successor := s.log.FindVersion(newest.GetKey(), position)
-	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.homes[newest.GetKey().GetHome()].collectedTime
+	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.collectedTime
 }
 
 // write appends version, which it copies. The log has key.
@@ -92,7 +89,7 @@ func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage
 	if s.log.Write(key, hash, version) {
 		s.listKey(key)
 	}
-	if s.noteWriteTime(key, version.Position.Time); version.Row == nil {
+	if s.noteWriteTime(version.Position.Time); version.Row == nil {
 		relation := s.openRelation(key)
 		relation.deletion = txn.MaxPosition(relation.deletion, version.Position)
 	}
@@ -108,7 +105,7 @@ func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Posit
 	}
 	if c := s.findChain(newest); c.isPendingAt(position) {
 		c.insert(pendingVersion{position: position, deltas: slices.Clone(deltas)})
-		s.noteWriteTime(key, position.Time)
+		s.noteWriteTime(position.Time)
 	} else {
 		s.writeSum(newest, hash, position, deltas)
 	}

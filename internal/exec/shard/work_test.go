@@ -70,7 +70,7 @@ func TestCheckpointWaitsForSlicesWhichDoNotPostponeSmallTransactions(t *testing.
 		require.True(t, finishWork(engine, engine.TakeWork()))
 		require.NoError(t, engine.Run(z.now))
 	}
-	require.False(t, engine.PrepareSnapshot())
+	require.Nil(t, engine.TakeSnapshot())
 	z.requireRowCount(0, z.submit(txn.NoInputLimit, tally{Targets: []txn.Key{z.findPartition(9, 0)}}))
 
 	z.isWorkHeld = false

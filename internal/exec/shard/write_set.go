@@ -24,7 +24,7 @@ type writeSet struct {
 }
 
 // buildWriteSet returns the writes in replay, whose effects it refers to. A Job may call it.
-func (e *Engine) buildWriteSet(t *transaction, replay *workspace.Replay) (writeSet, error) {
+func (e *scheduler) buildWriteSet(t *transaction, replay *workspace.Replay) (writeSet, error) {
 	writes := writeSet{effects: replay.GetEffects(), erasedSpans: replay.ErasedSpans}
 	replay.VisitWrites(func(write workspace.Write) {
 		if e.getOwner(write.Key) == e.Self {
@@ -62,9 +62,33 @@ func (w *writeSet) findSliceEnd(maxCount int) int {
 	return index
 }
 
-// installInSlices installs the writes of t over several calls of Run, and completes it. Its placeholders and spans hide
-// the rows that are still missing. A checkpoint cannot hold part of a transaction: see PrepareSnapshot.
-func (e *Engine) installInSlices(t *transaction, result evaluation) {
+// keepHome removes the span writes of other homes, without changing the copies of w.
+func (w *writeSet) keepHome(home txn.Home) {
+	var kept []workspace.Write
+	for _, write := range w.spanWrites {
+		if write.Key.GetHome() == home {
+			kept = append(kept, write)
+		}
+	}
+	w.spanWrites = kept
+}
+
+func (e *nodeState) needsSlices(writes *writeSet) bool {
+	return writes.findSliceEnd(e.SliceKeyCount) < writes.getLength()
+}
+
+// installAtOnce installs the writes of t, and completes it.
+func (e *homeEngine) installAtOnce(t *transaction, result *evaluation) error {
+	if err := e.applyWrites(t, &result.writes, result.writes.getLength()); err != nil {
+		return err
+	}
+	e.complete(t, result)
+	return nil
+}
+
+// installInSlices installs the writes of t over several turns, and completes it. Its placeholders and spans hide
+// the rows that are still missing. A checkpoint cannot hold part of a transaction: see TakeSnapshot.
+func (e *homeEngine) installInSlices(t *transaction, result evaluation) {
 	writes, sliceEnd := &result.writes, 0
 	var installSlice func() error
 	installSlice = func() error {
@@ -78,7 +102,7 @@ func (e *Engine) installInSlices(t *transaction, result evaluation) {
 		}
 		e.countSlicedGrowth(before)
 		if sliceEnd == writes.getLength() {
-			e.complete(t, result.status, result.results)
+			e.complete(t, &result)
 			return nil
 		}
 		sliceEnd = writes.findSliceEnd(e.SliceKeyCount)
@@ -90,18 +114,22 @@ func (e *Engine) installInSlices(t *transaction, result evaluation) {
 }
 
 // beginInstallation reports whether t may install its first slice. Otherwise it postpones t until after a checkpoint.
-func (e *Engine) beginInstallation(t *transaction) bool {
-	if e.isSnapshotAwaited || e.rows.log.GetUnsavedBytes() >= e.UnsavedBytes {
+func (e *scheduler) beginInstallation(t *transaction) bool {
+	if e.isSnapshotAwaited || e.owner.measureNodeUnsaved().total.byteCount >= e.UnsavedBytes {
 		e.postpone(t)
 		return false
 	}
-	t.isInstalling = true
-	e.installingCount++
+	e.markInstalling(t)
 	return true
 }
 
+func (e *scheduler) markInstalling(t *transaction) {
+	t.isInstalling = true
+	e.installingCount++
+}
+
 // listMissingBases returns the written keys before the index end that the log does not have.
-func (e *Engine) listMissingBases(t *transaction, writes *writeSet, end int) (missing []storage.KeyVersion) {
+func (e *homeEngine) listMissingBases(t *transaction, writes *writeSet, end int) (missing []storage.KeyVersion) {
 	for index := writes.nextIndex; index < end; index++ {
 		var key txn.Key
 		switch {
@@ -119,12 +147,12 @@ func (e *Engine) listMissingBases(t *transaction, writes *writeSet, end int) (mi
 	return missing
 }
 
-func (e *Engine) isLocalEffect(t *transaction, writes *writeSet, index int) bool {
+func (e *homeEngine) isLocalEffect(t *transaction, writes *writeSet, index int) bool {
 	return t.keys[index].owner == e.Self && (writes.effects[index].IsWritten || writes.effects[index].Deltas != nil)
 }
 
 // applyWrites turns the writes before the index end into versions.
-func (e *Engine) applyWrites(t *transaction, writes *writeSet, end int) (err error) {
+func (e *homeEngine) applyWrites(t *transaction, writes *writeSet, end int) (err error) {
 	for ; writes.nextIndex < end && err == nil; writes.nextIndex++ {
 		if index := writes.nextIndex; index >= len(writes.effects) {
 			write := &writes.spanWrites[index-len(writes.effects)]
@@ -138,7 +166,7 @@ func (e *Engine) applyWrites(t *transaction, writes *writeSet, end int) (err err
 		return err
 	}
 	for _, span := range writes.erasedSpans {
-		if e.Topology.MayHoldPersonal(e.Self, span.Start.GetHome()) {
+		if span.Start.GetHome() == e.home && e.Topology.MayHoldPersonal(e.Self, e.home) {
 			e.rows.erasePersonal(span, t.position)
 		}
 	}
@@ -146,18 +174,19 @@ func (e *Engine) applyWrites(t *transaction, writes *writeSet, end int) (err err
 }
 
 // applyEffect replaces t's placeholder at key, if it has one, by effect.
-func (e *Engine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, values *personal.Index) (err error) {
+func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, effect *workspace.Effect, values *personal.Index) (err error) {
 	e.rows.latch.beginWrite()
 	defer e.rows.latch.endWrite()
 	c := state.chain
 	if c != nil {
 		c.remove(t.position)
 		state.chain = nil
+		t.placeholderCount--
 	}
 	if effect.IsWritten {
 		err = e.writeRow(t, key, state.hash, effect.Row, values)
 	} else {
-		e.homes[key.GetHome()].digest.addWrite(t.position, key, nil, effect.Deltas)
+		e.digest.addWrite(t.position, key, nil, effect.Deltas)
 		err = e.rows.add(key, state.hash, t.position, effect.Deltas)
 	}
 	if err != nil {
@@ -170,7 +199,7 @@ func (e *Engine) applyEffect(t *transaction, key txn.Key, state *keyState, effec
 }
 
 // writeRow stores a row that t wrote, with the values that it refers to if this is its home.
-func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
+func (e *homeEngine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
 	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
 	if _, err := e.rows.load(key, hash); err != nil {
 		return err
@@ -185,7 +214,7 @@ func (e *Engine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, val
 			}
 		}
 	}
-	e.homes[key.GetHome()].digest.addWrite(t.position, key, value, nil)
+	e.digest.addWrite(t.position, key, value, nil)
 	if e.rows.write(key, hash, &version); cap(version.Personal) <= maxBufferBytes {
 		clear(version.Personal)
 		e.valueBuffer = version.Personal[:0]

@@ -74,7 +74,7 @@ type zone struct {
 	serial   uint64
 	queue    []message.Message
 	outcomes map[uint64]shard.Outcome
-	// isWorkHeld keeps jobs and fetches from running.
+	// isWorkHeld keeps jobs from running.
 	isWorkHeld bool
 	// isLost, if set, selects messages to drop.
 	isLost          func(message.Message) bool
@@ -133,8 +133,7 @@ func (z *zone) storeRows(prefix txn.Key, rowCount int) (keys []txn.Key) {
 	return keys
 }
 
-// submit sequences programs in one batch, and returns the serial of the last.
-func (z *zone) submit(limit txn.InputLimit, programs ...tally) uint64 {
+func (z *zone) buildBatch(limit txn.InputLimit, programs ...tally) *txn.Batch {
 	z.now += 10
 	batch := txn.Batch{Seal: txn.Seal{Time: z.now}}
 	z.lastSeal = batch.Seal
@@ -155,8 +154,14 @@ func (z *zone) submit(limit txn.InputLimit, programs ...tally) uint64 {
 		}
 		batch.Entries = append(batch.Entries, txn.Entry{Index: uint32(i), Record: record.Encode()})
 	}
+	return &batch
+}
+
+// submit sequences programs in one batch, and returns the serial of the last.
+func (z *zone) submit(limit txn.InputLimit, programs ...tally) uint64 {
+	batch := z.buildBatch(limit, programs...)
 	for _, engine := range z.engines {
-		require.NoError(z, engine.Append(txn.Stream{Home: eu}, &batch, nil))
+		require.NoError(z, engine.Append(txn.Stream{Home: eu}, batch, nil))
 	}
 	z.runTicks(1)
 	return z.serial
@@ -225,11 +230,5 @@ func finishWork(engine *shard.Engine, work shard.Work) bool {
 		job.Run()
 		engine.FinishJob(job)
 	}
-	for _, fetch := range work.Fetches {
-		for index := range fetch.GetRowCount() {
-			fetch.Load(index)
-		}
-		engine.FinishFetch(fetch)
-	}
-	return work.NeedsRun || len(work.Jobs)+len(work.Fetches) > 0
+	return work.NeedsRun || len(work.Jobs) > 0
 }

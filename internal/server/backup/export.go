@@ -7,6 +7,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -46,9 +47,10 @@ type export struct {
 	watcher *storage.Watcher
 	// replaced keeps the personal values that checkpoints remove after the snapshot.
 	replaced *storage.Watcher
-	// erasedValues holds, by key, the values that have left old versions between the snapshot and captureChanges. The
-	// executor's lock guards it until then.
+	// erasedValues holds, by key, the values that have left old versions between the snapshot and captureChanges.
+	// erasedMutex guards it until then.
 	erasedValues    map[string]personal.Values
+	erasedMutex     sync.Mutex
 	releaseSnapshot func()
 	minSeal, seal   txn.Seal
 
@@ -271,7 +273,8 @@ func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys
 			return nil, errors.New("this node can no longer read at the backup's position")
 		}
 		if len(result.Rows) > 0 && len(result.Rows[0].Row) > 0 {
-			values := slices.Concat(result.Rows[0].Personal, e.erasedValues[string(key)])
+			// A value is kept before it becomes unreadable, so this order misses none.
+			values := slices.Concat(result.Rows[0].Personal, e.getErasedValues(key))
 			rows = append(rows, archive.Row{Key: key, Row: bytes.Clone(result.Rows[0].Row), Values: values})
 		}
 	}

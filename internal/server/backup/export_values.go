@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // The personal store has no snapshots. So an export takes values from the newest checkpoint, or from its
@@ -25,9 +26,17 @@ func (e *export) setErasureObserver(observe shard.ErasureObserver) {
 // keepErasedValues is needed because deleting or reassigning a row with an owner link also drops the values of its old
 // versions, which no checkpoint may have. The ledger removes those of erased subjects from the backup.
 func (e *export) keepErasedValues(key txn.Key, version storage.Version) {
+	e.erasedMutex.Lock()
+	defer e.erasedMutex.Unlock()
 	if len(version.Personal) > 0 {
 		e.erasedValues[string(key)] = append(e.erasedValues[string(key)], version.Personal...)
 	}
+}
+
+func (e *export) getErasedValues(key txn.Key) personal.Values {
+	e.erasedMutex.Lock()
+	defer e.erasedMutex.Unlock()
+	return e.erasedValues[string(key)]
 }
 
 // addValuesLocked sets the Values of added to exactly those that its row refers to.

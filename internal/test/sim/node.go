@@ -133,6 +133,7 @@ func (n *node) start() {
 		return
 	}
 	n.logs.SetResolverFactory(n.newResolver)
+	x.SetDriver(n.buildDriver())
 	n.executor, n.logsWakeAt = x, 0
 	n.schedule(0, n.driveLogs)
 	n.schedule(0, n.tickExecutor)
@@ -188,7 +189,6 @@ func (n *node) receive(m message.Message) {
 		n.receiveTransferMessage(m)
 	default:
 		n.check(n.executor.Step(now, m))
-		n.fetchRows()
 		n.runExecutor(now)
 	}
 }
@@ -250,12 +250,12 @@ func (n *node) startCheckpoint(txn.Time) {
 		n.schedule(s.drawDuration(time.Second), n.startCheckpoint)
 		return
 	}
-	if !n.executor.PrepareCheckpoint() {
+	checkpoint, isCaughtUp := n.executor.TakeCheckpoint(), n.executor.IsCaughtUp()
+	if checkpoint == nil {
 		s.summary.DelayedCheckpointCount++
 		n.schedule(executor.TickInterval, n.startCheckpoint)
 		return
 	}
-	checkpoint, isCaughtUp := n.executor.TakeCheckpoint(), n.executor.IsCaughtUp()
 	n.transfers.isCheckpointing = true
 	n.schedule(s.drawDuration(300*time.Millisecond), func(txn.Time) {
 		built, err := checkpoint.Build()

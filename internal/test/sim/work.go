@@ -17,9 +17,9 @@ func (n *node) hasLongSteps() bool { return (uint64(n.id)+n.simulation.options.S
 
 func (n *node) getWorkLimits() shard.WorkLimits {
 	if !n.hasLongSteps() {
-		return shard.WorkLimits{}
+		return shard.WorkLimits{InlineTurnKeyCount: 1 + int(n.id)%2}
 	}
-	return shard.WorkLimits{InlineKeyCount: 1 + int(n.id)%3, InlineScanKeyCount: 1 + int(n.id)%4, SliceKeyCount: 1 + int(n.id)%2}
+	return shard.WorkLimits{InlineTurnKeyCount: 1, InlineKeyCount: 1 + int(n.id)%3, InlineScanKeyCount: 1 + int(n.id)%4, SliceKeyCount: 1 + int(n.id)%2}
 }
 
 // estimateStepCount gives a third of the programs a cost in any class.
@@ -31,20 +31,41 @@ func (n *node) estimateStepCount(program []byte) int {
 	return 0
 }
 
+// buildDriver lets two in three nodes run their homes as events of their own. Every fourth node fetches no rows ahead.
+func (n *node) buildDriver() (driver shard.Driver) {
+	if (uint64(n.id)+n.simulation.options.Seed)%3 != 0 {
+		driver.StartHome = n.scheduleHomeTurn
+	}
+	if n.id%4 != 1 {
+		driver.LoadRows = n.fetchRows
+	}
+	return driver
+}
+
+// scheduleHomeTurn lets the seed order a turn of home, and the executor's notice of it, among all other events.
+func (n *node) scheduleHomeTurn(home txn.Home) {
+	n.schedule(n.simulation.drawDuration(maxWorkDelay), func(txn.Time) {
+		turn := n.executor.RunHome(home)
+		if turn.NeedsRun {
+			n.schedule(n.simulation.drawDuration(maxWorkDelay), n.runExecutor)
+		}
+		if turn.HasMoreWork {
+			n.scheduleHomeTurn(home)
+		}
+	})
+}
+
 func (n *node) runExecutor(now txn.Time) {
 	n.check(n.executor.Run(now))
 	n.startWork()
 }
 
-// startWork schedules the executor's jobs and fetches, so that other events come before and after each of them runs.
+// startWork schedules the executor's jobs, so that other events come before and after each of them runs.
 func (n *node) startWork() {
 	work := n.executor.TakeWork()
 	n.simulation.summary.JobCount += len(work.Jobs)
 	for _, job := range work.Jobs {
 		n.scheduleWork(job.Run, func() { n.executor.FinishJob(job) })
-	}
-	for _, fetch := range work.Fetches {
-		n.scheduleWork(func() { loadRows(fetch) }, func() { n.executor.FinishFetch(fetch) })
 	}
 	if work.NeedsRun {
 		n.schedule(n.simulation.drawDuration(maxWorkDelay), n.runExecutor)

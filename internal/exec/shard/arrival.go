@@ -1,0 +1,215 @@
+package shard
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// arrival is a record on its way to a home.
+type arrival struct {
+	position txn.Position
+	encoded  []byte
+	section  personal.Values
+	// part is set if the record is a distributed transaction.
+	part *part
+	// planned is set if a Job has done the work of homeEngine.planArrival.
+	planned *transaction
+	// isInstalled is set if a checkpoint holds the record below the frontier.
+	isInstalled bool
+}
+
+// arrivalBatch is records of which floor covers none.
+type arrivalBatch struct {
+	floor   txn.Seal
+	records []arrival
+}
+
+// route says who on a node handles a record.
+type route uint8
+
+const (
+	// routeNone means that the node has no part in the record.
+	routeNone route = iota
+	routeHome
+	routeDistributed
+)
+
+// Append takes this node's slice of the next committed batch of a region's stream. sections is nil
+// or parallel to batch.Entries. Run then executes what has become possible.
+func (e *Engine) Append(stream txn.Stream, batch *txn.Batch, sections [][]byte) error {
+	arrivals := arrivalBatch{floor: e.evidence.GetFrontier(stream.Home), records: make([]arrival, 0, len(batch.Entries))}
+	for i, entry := range batch.Entries {
+		next := arrival{position: txn.NewLocalPosition(batch.Seal, stream, entry.Index), encoded: entry.Record}
+		if sections != nil {
+			next.section = sections[i]
+		}
+		isForHome, err := e.routeRecord(stream.Home, &next)
+		if err != nil {
+			return fmt.Errorf("record %d of batch %d in stream %v: %w", entry.Index, batch.Sequence, stream, err)
+		}
+		if isForHome {
+			arrivals.records = append(arrivals.records, next)
+		}
+	}
+	e.sendArrivals(stream.Home, arrivals)
+	e.links[stream.Home].seals[stream.Partition] = batch.Seal
+	e.evidence.Observe(stream, batch)
+	return nil
+}
+
+// routeRecord completes next, which the log of home has accepted, and reports whether that home must be sent it now.
+func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ error) {
+	if e.tryStartDecoding(home, *next) {
+		return false, nil
+	}
+	if txn.IsResolvedRecord(next.encoded) {
+		return !e.links[home].released.Covers(next.position), nil
+	}
+	decoded, err := e.decodeTransaction(next.encoded)
+	if err != nil {
+		return false, err
+	}
+	if decoded.record.IsCrossBorder() {
+		next.position = decoded.record.Position
+	}
+	decoded.position = next.position
+	t, selected := e.transactions[next.position], routeNone
+	if t == nil && !e.isPassed(decoded) {
+		selected = e.planRoute(decoded)
+	}
+	if selected == routeDistributed {
+		t = decoded
+		e.trackDistributed(t)
+	} else {
+		e.reuse(decoded)
+	}
+	if t == nil || t.isConcluded || t.accepted.Contains(home) {
+		return selected == routeHome, nil
+	}
+	t.addPart(home, next)
+	return true, nil
+}
+
+// isPassed reports whether one of the homes of t has been released beyond it, which means that it is aborted.
+func (e *Engine) isPassed(t *transaction) bool {
+	for home := range t.record.Homes.All() {
+		if e.links[home].released.Covers(t.position) {
+			return true
+		}
+	}
+	return false
+}
+
+// planRoute returns the route of t, whose record is decoded, and prepares t if it is distributed. A Job may call it.
+func (e *Engine) planRoute(t *transaction) route {
+	if t.record.IsResolved || len(e.peers) == 1 && !t.record.IsCrossBorder() {
+		return routeHome
+	}
+	e.assignOwners(t)
+	if len(e.peers) > 1 {
+		plan := e.planExchange(t)
+		switch {
+		case !slices.Contains(plan.readers, e.Self):
+			return routeNone
+		case len(plan.readers) > 1:
+			t.exchange = plan
+		case !t.record.IsCrossBorder():
+			return routeHome
+		}
+	}
+	t.allocateInputs()
+	return routeDistributed
+}
+
+func (e *Engine) sendArrivals(home txn.Home, arrivals arrivalBatch) {
+	if len(arrivals.records) == 0 {
+		return
+	}
+	link, byteCount := &e.links[home], arrivals.measureBytes()
+	link.sentCount, link.sentBytes = link.sentCount+len(arrivals.records), link.sentBytes+byteCount
+	e.updateInput(home, byteCount/encodedKeyBytes, func(input *homeInput) { input.arrivals = append(input.arrivals, arrivals) })
+}
+
+// measureBytes returns the size of the records that the home must decode.
+func (b *arrivalBatch) measureBytes() (byteCount int) {
+	for i := range b.records {
+		if b.records[i].planned == nil {
+			byteCount += len(b.records[i].encoded)
+		}
+	}
+	return byteCount
+}
+
+// admitArrivals decodes and holds whole batches, until they exceed maxKeyCount. So a backlog stays in its compact
+// encoding, and each record is executed while it is in the processor's cache.
+func (e *homeEngine) admitArrivals(maxKeyCount int) error {
+	batchCount := 0
+	for firstBytes := e.admittedBytes; batchCount < len(e.arrivals) && (e.admittedBytes-firstBytes)/encodedKeyBytes <= maxKeyCount; batchCount++ {
+		batch := &e.arrivals[batchCount]
+		for i := range batch.records {
+			if _, err := e.admit(&batch.records[i]); err != nil {
+				return err
+			}
+		}
+		e.admittedCount, e.admittedBytes = e.admittedCount+len(batch.records), e.admittedBytes+batch.measureBytes()
+	}
+	e.arrivals = slices.Delete(e.arrivals, 0, batchCount)
+	return nil
+}
+
+// admit starts tracking a record. It returns nil if the home has nothing to do for it.
+func (e *homeEngine) admit(next *arrival) (t *transaction, err error) {
+	if next.part != nil && next.part.isCanceled {
+		return nil, nil
+	}
+	t = next.planned
+	if t == nil {
+		t, err = e.decodeArrival(next)
+		if err != nil {
+			return nil, fmt.Errorf("record at %v: %w", next.position, err)
+		}
+		if !e.planArrival(t) {
+			e.reuse(t)
+			return nil, nil
+		}
+	}
+	t.position, t.encoded, t.section, t.part = next.position, next.encoded, next.section, next.part
+	if t.part != nil {
+		t.part.local = t
+	}
+	if e.hasManyKeys(t) {
+		e.largeCount++
+	}
+	e.track(t)
+	if !next.isInstalled {
+		e.held.push(t)
+		e.noteUncheckedKeys(t)
+	}
+	return t, nil
+}
+
+func (e *homeEngine) decodeArrival(next *arrival) (*transaction, error) {
+	if next.part == nil {
+		return e.decodeTransaction(next.encoded)
+	}
+	t := takeFree(&e.free)
+	t.shareRecord(next.part.distributed)
+	return t, nil
+}
+
+// planArrival prepares t, whose record is decoded, and reports whether this node has a part in it. A Job may call it.
+func (e *homeEngine) planArrival(t *transaction) bool {
+	e.assignOwners(t)
+	for i := range t.keys {
+		if t.keys[i].owner == e.Self {
+			t.keys[i].hash = e.rows.log.ComputeHash(t.record.Footprint.Keys[i].Key)
+		}
+	}
+	if t.inputs.Keys == nil {
+		t.allocateInputs()
+	}
+	return !t.record.IsResolved || e.planResolved(t)
+}

@@ -1,0 +1,78 @@
+package shard
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/commit"
+)
+
+// AddCertificate takes a certificate of a region's stream ahead of the batch that will carry it.
+func (e *Engine) AddCertificate(stream txn.Stream, certificate txn.Certificate) {
+	e.evidence.AddCertificate(stream, certificate)
+}
+
+// SetViews takes the views of a longer prefix of the global log, and decides the records that their
+// reports and fences settle. Run then executes what has become possible.
+func (e *Engine) SetViews(views *commit.Views) {
+	e.evidence.SetViews(views)
+	for t := range e.iteratePending {
+		e.decide(t)
+	}
+}
+
+// releaseCovered lets home advance as far as its batches and the known eras allow, and decides the distributed
+// transactions that this or a new certificate settles.
+func (e *Engine) releaseCovered(home txn.Home) {
+	link := &e.links[home]
+	frontier := e.limitFrontierByDecodings(home, e.evidence.GetFrontier(home))
+	if link.released.Less(frontier) && frontier.Era <= e.Eras.GetNewestEra() {
+		link.released, link.needsTurn = frontier, true
+		for len(link.held) > 0 && frontier.Covers(link.held[0].position) {
+			e.release(link.held.pop(), home)
+		}
+	}
+	link.uncertified = slices.DeleteFunc(link.uncertified, func(t *transaction) bool {
+		isSettled := t.isConcluded || e.evidence.IsCertified(home, &t.record.Header)
+		if isSettled {
+			e.decide(t)
+		}
+		return isSettled
+	})
+}
+
+// release handles a distributed transaction whose position home has been released to.
+func (e *Engine) release(t *transaction, home txn.Home) {
+	if t.accepted.Contains(home) && !t.isConcluded {
+		e.markReleased(t, home)
+	}
+	e.decide(t)
+}
+
+func (e *Engine) markReleased(t *transaction, home txn.Home) {
+	t.released = t.released.With(home)
+	if t.record.IsCrossBorder() && !e.evidence.IsCertified(home, &t.record.Header) {
+		e.links[home].uncertified = append(e.links[home].uncertified, t)
+	}
+}
+
+// decide aborts t, or lets its parts gather their inputs once it is committed and released in all its homes.
+func (e *Engine) decide(t *transaction) {
+	if t.isCommitted || t.isConcluded {
+		return
+	}
+	if !t.record.IsCrossBorder() {
+		t.isCommitted = t.released != 0
+		return
+	}
+	switch decision := e.evidence.Decide(&t.record.Header, t.accepted); {
+	case decision == commit.Abort:
+		e.statistics.AbortedCount++
+		e.conclude(t, evaluation{})
+	case decision == commit.Commit && t.released == t.record.Homes:
+		t.isCommitted = true
+		for _, p := range t.parts {
+			e.sendCommand(p.home, len(t.keys), p.commit)
+		}
+	}
+}

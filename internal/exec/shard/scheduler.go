@@ -1,0 +1,101 @@
+package shard
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+)
+
+// schedulerOwner is what differs between the schedulers of the Engine and of a homeEngine.
+type schedulerOwner interface {
+	// gatherAndExecute takes a committed transaction as far as its inputs allow.
+	gatherAndExecute(t *transaction) error
+	// applyEvaluation acts on the result of the program of t.
+	applyEvaluation(t *transaction, result evaluation) error
+	// measureNodeUnsaved returns the changes of all homes since the last TakeSnapshot.
+	measureNodeUnsaved() unsavedChanges
+}
+
+// scheduler holds the pending transactions of one goroutine, and runs their steps.
+type scheduler struct {
+	*nodeState
+	owner schedulerOwner
+	// localHomes is the homes whose rows are local inputs of its transactions.
+	localHomes txn.HomeSet
+	tracker
+	ready []*transaction
+	// postponed is the transactions that the next Tick schedules again, and highestPostponed the highest of their positions.
+	postponed        []*transaction
+	highestPostponed txn.Position
+	replay           workspace.Replay
+	// jobs is those that have not been handed out yet.
+	jobs []*Job
+	slotClient
+	// installingCount is the number of transactions that have isInstalling set.
+	installingCount int
+	statistics      Statistics
+}
+
+func (e *scheduler) schedule(t *transaction) {
+	if t.isCommitted && !t.isScheduled && !t.isFinished {
+		t.isScheduled = true
+		e.ready = append(e.ready, t)
+	}
+}
+
+func (e *scheduler) runReady() error {
+	e.claimGrantedSlots()
+	// Finishing a transaction appends its waiters to e.ready.
+	for i := 0; i < len(e.ready); i++ {
+		t := e.ready[i]
+		e.ready[i], t.isScheduled = nil, false
+		if err := e.advanceTransaction(t); err != nil {
+			return err
+		}
+	}
+	e.ready = e.ready[:0]
+	return nil
+}
+
+// advanceTransaction runs the next step of a committed transaction.
+func (e *scheduler) advanceTransaction(t *transaction) error {
+	if t.isFinished || t.isSuspended || t.isConcluded {
+		return nil
+	}
+	var err error
+	if step := t.nextStep; step != nil {
+		t.nextStep = nil
+		err = step()
+	} else {
+		err = e.owner.gatherAndExecute(t)
+	}
+	if !t.isSuspended && t.nextStep == nil {
+		e.releaseSlot(t)
+	}
+	if t.holdsLargeInputs {
+		e.largeInputs.updateHolder(t)
+	}
+	return err
+}
+
+// postponeIfCheckpointOverdue reports whether it has postponed t.
+func (e *scheduler) postponeIfCheckpointOverdue(t *transaction) bool {
+	if e.IsCheckpointOverdue() {
+		e.postpone(t)
+		return true
+	}
+	t.isPostponed = false
+	return false
+}
+
+// retire marks t as finished, and releases what it holds of e.
+func (e *scheduler) retire(t *transaction) {
+	t.isFinished, t.nextStep = true, nil
+	if t.isInstalling {
+		e.installingCount--
+	}
+	e.releaseSlot(t)
+	if t.holdsLargeInputs {
+		e.largeInputs.removeHolder(t)
+	}
+	e.untrack(t)
+}

@@ -1,0 +1,102 @@
+package shard
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// A home's leading streams are paused while more than maxHeldCount records lie above its frontier, or while those
+// that it has not decoded exceed maxUndecodedBytes.
+const maxHeldCount, maxUndecodedBytes = 200_000, 16 << 20
+
+// Statistics counts what an Engine has done since it started, and what it holds now.
+type Statistics struct {
+	CommittedCount, FailedCount, StaleGuessCount, AbortedCount uint64
+	// AmbiguousAddCount counts executions repeated because a bounded add needed the exact row.
+	AmbiguousAddCount uint64
+	// JobCount and SliceCount count the long steps that ran on other goroutines, and the slices of others.
+	JobCount, SliceCount uint64
+	// HomeStartCount counts the calls of Driver.StartHome.
+	HomeStartCount uint64
+	// MissingValueCount counts references stored at home without their value. It must stay 0.
+	MissingValueCount                                 uint64
+	PendingCount, ChainCount, DirtyCount, OutboxCount int
+	// CacheBytes is the memory of the rows and their versions.
+	CacheBytes int
+}
+
+// homeSummary is what the Engine knows of a home without waiting for it.
+type homeSummary struct {
+	// statistics leaves out what the Engine counts.
+	statistics                                                           Statistics
+	unsaved                                                              unsavedChanges
+	admittedCount, admittedBytes, heldCount, installingCount, fetchCount int
+	// insertedBytes is the memory that has ever entered the version log, and historyBytes its GetHistoryBytes.
+	insertedBytes, historyBytes int
+	oldestEra, horizonEra       txn.Era
+	highestPostponed            txn.Position
+	hasLargeTransactions        bool
+}
+
+func (e *homeEngine) buildSummary() homeSummary {
+	log, statistics := e.rows.log, e.statistics
+	statistics.ChainCount, statistics.DirtyCount, statistics.CacheBytes = len(e.rows.chains), log.GetDirtyCount(), log.GetByteCount()
+	return homeSummary{
+		statistics: statistics, unsaved: e.measureOwnUnsaved(), admittedCount: e.admittedCount, admittedBytes: e.admittedBytes, heldCount: len(e.held),
+		installingCount: e.installingCount,
+		insertedBytes:   statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
+		highestPostponed: e.highestPostponed, fetchCount: len(e.fetches), hasLargeTransactions: e.largeCount > 0,
+	}
+}
+
+func (l *homeLink) countUndecoded() int { return l.sentCount - l.summary.admittedCount }
+
+// countAboveFrontier returns the number of records that the home has been sent and has not installed.
+func (l *homeLink) countAboveFrontier() int { return l.countUndecoded() + l.summary.heldCount }
+
+// GetStatistics returns the counters as of the last Run.
+func (e *Engine) GetStatistics() Statistics {
+	total := e.statistics
+	total.PendingCount, total.OutboxCount = total.PendingCount+len(e.decodings), e.outbox.entryCount
+	for i := range e.links {
+		home := &e.links[i].summary.statistics
+		total.AmbiguousAddCount += home.AmbiguousAddCount
+		total.JobCount += home.JobCount
+		total.SliceCount += home.SliceCount
+		total.MissingValueCount += home.MissingValueCount
+		total.PendingCount += home.PendingCount + e.links[i].countUndecoded()
+		total.ChainCount += home.ChainCount
+		total.DirtyCount += home.DirtyCount
+		total.CacheBytes += home.CacheBytes
+	}
+	return total
+}
+
+// IsBacklogged reports whether the caller should stop appending batches of stream for now, because
+// they would only add to records that wait for their home, for another partition or for an era.
+func (e *Engine) IsBacklogged(stream txn.Stream) bool {
+	link := &e.links[stream.Home]
+	isOverfull := link.countAboveFrontier() > maxHeldCount || link.sentBytes-link.summary.admittedBytes > maxUndecodedBytes
+	return isOverfull && e.GetFrontier(stream.Home).Less(link.seals[stream.Partition])
+}
+
+// FindOldestEra returns an era below which no transaction will execute.
+func (e *Engine) FindOldestEra() txn.Era {
+	oldest := e.links[0].summary.oldestEra
+	for home := range e.links {
+		oldest = min(oldest, e.links[home].summary.oldestEra)
+	}
+	for t := range e.iteratePending {
+		oldest = min(oldest, t.position.Era)
+	}
+	return oldest
+}
+
+func (e *homeEngine) advanceOldestEra() {
+	if e.oldestEra == e.frontier.Era {
+		return
+	}
+	e.oldestEra = e.frontier.Era
+	for t := range e.iteratePending {
+		e.oldestEra = min(e.oldestEra, t.position.Era)
+	}
+}
