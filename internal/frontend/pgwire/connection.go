@@ -57,10 +57,11 @@ type connection struct {
 	// isCancelRequested stops a COPY, which spends most of its time outside calls of session.
 	isCancelRequested atomic.Bool
 
-	statements  map[string]*statement
-	portals     map[string]*portal
-	pipeline    pipeline
-	transaction transaction
+	statements      map[string]*statement
+	statementMemory statementMemory
+	portals         map[string]*portal
+	pipeline        pipeline
+	transaction     transaction
 	// isSkippingToSync is set by an error in the extended protocol.
 	isSkippingToSync bool
 	boundary         boundary
@@ -93,6 +94,7 @@ func (c *connection) serveClient() {
 	err := c.callRecovering(c.runProtocol)
 	if c.session != nil {
 		c.server.deregisterSession(c)
+		c.releaseAllStatements()
 		_ = c.callRecovering(func() error {
 			defer c.session.Close()
 			c.rollBackTransaction()
@@ -260,6 +262,7 @@ func (c *connection) finishExchange(err error) error {
 func (c *connection) sendReadyForQuery() {
 	// This releases the results that have been sent. The remaining ones have been charged already.
 	_ = c.reportHeldMemory()
+	c.releaseClosedStatements()
 	c.settings.reportChanges(&c.output)
 	c.output.appendReadyForQuery(c.transaction.status)
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {

@@ -26,6 +26,7 @@ type statement struct {
 	// cursorQuery is the query of a DECLARE, and fetchedColumns describes the cursor of a FETCH.
 	cursorQuery    *statement
 	fetchedColumns []sql.Column
+	charge         statementCharge
 }
 
 func newStatement(parsed *parser.Statement, parameterOIDs []uint32) *statement {
@@ -106,6 +107,9 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 		err = c.describeStatement(s)
 	} else if err == nil {
 		err = c.prepareCursorStatement(s)
+	}
+	if err == nil {
+		err = c.chargeStatement(s, m.Name, len(m.Query))
 	}
 	if err != nil {
 		return err

@@ -70,6 +70,7 @@ func (c *connection) setStatement(name string, prepared *statement) {
 	if p := &c.pipeline; len(p.calls) > 0 {
 		p.statementChanges = append(p.statementChanges, statementChange{name, c.statements[name], len(p.calls)})
 	}
+	c.statementMemory.noteStatementChange(c.statements[name], prepared)
 	if prepared == nil {
 		delete(c.statements, name)
 	} else {

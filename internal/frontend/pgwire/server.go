@@ -18,6 +18,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
@@ -53,6 +54,8 @@ type Server struct {
 	StartupTimeout time.Duration
 	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
 	AdoptSocket func(net.Conn) net.Conn
+	// StatementMemory holds the prepared statements of all connections.
+	StatementMemory memory.SharedAccount
 	// Statistics counts the requests and errors of all connections.
 	Statistics requeststats.Counters
 

@@ -2,7 +2,6 @@ package pgwire
 
 import (
 	"fmt"
-	"maps"
 	"strconv"
 	"strings"
 
@@ -83,7 +82,11 @@ func (c *connection) runDeallocate(node *pg_query.DeallocateStmt) (string, error
 }
 
 func (c *connection) deallocateNamedStatements() {
-	maps.DeleteFunc(c.statements, func(name string, _ *statement) bool { return name != "" })
+	for name := range c.statements {
+		if name != "" {
+			c.setStatement(name, nil)
+		}
+	}
 }
 
 // runDiscard keeps the session token, which never decreases.

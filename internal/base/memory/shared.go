@@ -1,0 +1,61 @@
+package memory
+
+import "sync"
+
+// Object is an immutable value that several sessions may hold.
+type Object struct {
+	// Key is comparable, and equal for all holders.
+	Key       any
+	ByteCount int
+}
+
+// SharedAccount charges each Object once, however many hold it. It is safe for concurrent use. Without a call of
+// SetPool it has no limit.
+type SharedAccount struct {
+	mutex        sync.Mutex
+	account      Account
+	holderCounts map[Object]int
+}
+
+// SetPool must precede all other calls.
+func (a *SharedAccount) SetPool(pool *Pool) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	a.account.Pool = pool
+}
+
+// AcquireObjects adds a holder to each of objects. If the Pool lacks the memory, it changes nothing and returns 53200.
+func (a *SharedAccount) AcquireObjects(objects []Object) error {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	err := a.account.Grow(a.addHolders(objects, 1))
+	if err != nil {
+		a.addHolders(objects, -1)
+	}
+	return err
+}
+
+// ReleaseObjects undoes a successful AcquireObjects.
+func (a *SharedAccount) ReleaseObjects(objects []Object) {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	_ = a.account.Grow(a.addHolders(objects, -1)) // a decrease cannot fail
+}
+
+// addHolders adds increment to the holder counts of objects, and returns the change of the held bytes.
+func (a *SharedAccount) addHolders(objects []Object, increment int) (byteCount int) {
+	if a.holderCounts == nil {
+		a.holderCounts = map[Object]int{}
+	}
+	for _, object := range objects {
+		if a.holderCounts[object] == 0 {
+			byteCount += object.ByteCount
+		}
+		a.holderCounts[object] += increment
+		if a.holderCounts[object] == 0 {
+			byteCount -= object.ByteCount
+			delete(a.holderCounts, object)
+		}
+	}
+	return byteCount
+}
