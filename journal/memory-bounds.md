@@ -52,3 +52,24 @@ Wrong guesses:
 - That a snapshot costs the versions that it keeps from being dropped. An inserted row supersedes only an absence, but cannot be evicted
   before it. A load of inserts kept 770 MiB in a cache of 410 MiB, so the bound now counts the newest version too.
 - That 40% is enough for sessions. A COPY of 500,000 rows of 100 bytes, within the 64 MiB that a transaction may write, got 53200.
+
+## Prepared statements, deferred calls and backfills
+
+A connection could hold 16,384 statements of 8 MiB. The heap of one, in bytes, measured over 20 statements of each shape:
+
+| Statement | Tokens | Tree | Plan |
+|---|---|---|---|
+| A point read | 10 | 2,312 | 2,937 |
+| `IN` with 2,001 literals | 4,012 | 497,777 | 98,322 |
+| 1,000 columns `a+a` | 4,006 | 1,093,688 | 412,719 |
+| `VALUES` with 1,001 rows | 8,015 | 874,354 | 825,460 |
+| A call of 50 updates | 660 | 1,500 | 171,046 |
+
+A tree takes 38 to 272 bytes for each byte of text, so the estimate counts tokens: 192 bytes each for the tree, and again for the plan.
+Charging each connection in full would refuse a large pool that prepares the same statements, although they share one plan. So
+a node counts the holders of each tree and plan.
+
+A deferred call or a backfill step that is refused cannot tell how much more it would have asked for. Retrying without limit would repeat one that
+never fits, and failing would lose a call to another session's cursors. It fails if its refused total was over half of the budget.
+
+A backfill step ended after 500 or 4,096 rows of any width, and every replica held them. The gateway now also ends it at 8 MiB.

@@ -13,7 +13,8 @@ const planOverheadBytes, planBytesPerToken, planBytesPerColumn = 2048, 192, 128
 // ListPlanMemory returns the plans that p shares with other statements of its text. The result does not keep them alive.
 func (p *Prepared) ListPlanMemory() (plans []memory.Object) {
 	for _, compiled := range []*compiledStatement{p.source, p.compiled} {
-		if compiled == nil {
+		// DDL is compiled only when it runs.
+		if compiled == nil || compiled.isDefinition() {
 			continue
 		}
 		tokenCount := parser.EstimateTokenCount(p.Statement.Text)

@@ -33,6 +33,8 @@ type Account struct {
 	Pool *Pool
 	// drawnBytes is usedBytes, rounded down to unitBytes.
 	usedBytes, drawnBytes int64
+	// refusedBytes is the highest total that the Pool has refused.
+	refusedBytes int64
 }
 
 // Grow adds byteCount, which may be negative. If the Pool lacks that much, it changes nothing and returns 53200.
@@ -54,12 +56,19 @@ func (a *Account) Resize(byteCount int) error {
 		totalBytes := a.Pool.usedBytes.Add(increase)
 		if increase > 0 && totalBytes > limitBytes {
 			a.Pool.usedBytes.Add(-increase)
+			a.refusedBytes = max(a.refusedBytes, drawnBytes)
 			return sqlerr.New(sqlerr.OutOfMemory, "out of memory: the sessions of this node may hold %d MiB together", a.Pool.limitBytes>>20).
 				WithHint("Retry later, close cursors, process fewer rows at a time, or raise memory_mib.")
 		}
 	}
 	a.usedBytes, a.drawnBytes = int64(byteCount), drawnBytes
 	return nil
+}
+
+// WasRefusedForOthers reports whether the Pool has refused a, and only totals of at most half its size. The work
+// may then succeed once the other accounts have shrunk.
+func (a *Account) WasRefusedForOthers() bool {
+	return a.refusedBytes > 0 && a.refusedBytes <= a.Pool.limitBytes/2
 }
 
 // ShrinkTo releases all but at most byteCount.

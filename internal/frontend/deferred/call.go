@@ -29,6 +29,8 @@ const (
 
 var callSteps = [...]callStep{stepCompleted, stepRequeued, stepFailed, stepRetried, stepPostponed, stepSkipped, stepDuplicated}
 
+var errMemoryInUse = errors.New("other sessions hold the memory that the deferred call needs")
+
 // advanceCall runs the call of an entry, moves it to another queue, or records its failure.
 func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 	attempt := &callAttempt{}
@@ -65,7 +67,12 @@ func (q *callQueue) attemptCall(a *callAttempt, entry Entry) (callStep, error) {
 	if !a.session.IsEntryAvailable(entry.Key) {
 		return stepSkipped, nil
 	}
-	return q.runCall(a, call, entry.Key)
+	a.session.JoinMemoryBudget()
+	step, err := q.runCall(a, call, entry.Key)
+	if a.session.ReleaseMemory(err) {
+		return step, errMemoryInUse
+	}
+	return step, err
 }
 
 // isTransient reports whether err describes the state of the cluster, and so says nothing about the call.

@@ -51,6 +51,11 @@ type Session interface {
 	RestartTimeout()
 	// CheckDeadline fails once that timeout has expired.
 	CheckDeadline() error
+	// JoinMemoryBudget charges the following calls to the memory budget of the node's sessions.
+	JoinMemoryBudget()
+	// ReleaseMemory returns the attempt's memory to the node's budget. It reports whether err, the result of the
+	// attempt, is a 53200 that other sessions caused.
+	ReleaseMemory(err error) (isRetriable bool)
 }
 
 // Config holds the parameters of RunQueues.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"github.com/domicile-db/domicile/internal/base/memory"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -12,7 +13,8 @@ import (
 // These approximate the bookkeeping of a row in a result, of a call that a transaction keeps, and of a map entry.
 const rowOverheadBytes, callOverheadBytes, entryOverheadBytes = 24, 128, 128
 
-// sessionMemory is a session's part of Config.Memory. The gateway's own sessions have no limit.
+// sessionMemory is a session's part of Config.Memory. The gateway's own sessions have no limit, except
+// those of deferred calls and schema changes, whose size depends on a client's data.
 type sessionMemory struct {
 	// callMemory holds heldBytes, and all that the call in progress needs outside an interactive transaction's store.
 	callMemory memory.Account
@@ -36,6 +38,16 @@ func (s *session) SetHeldMemory(byteCount int) error {
 		s.heldBytes = byteCount
 	}
 	return err
+}
+
+// JoinMemoryBudget charges the following work of one of the gateway's own sessions to Config.Memory.
+func (s *session) JoinMemoryBudget() { s.sessionMemory = newSessionMemory(s.gateway.Memory) }
+
+// ReleaseMemory must follow JoinMemoryBudget. It reports whether err, the result of the session's work,
+// is a 53200 that the other sessions caused.
+func (s *session) ReleaseMemory(err error) (isRetriable bool) {
+	s.callMemory.ShrinkTo(0)
+	return sqlerr.HasCode(err, sqlerr.OutOfMemory) && s.callMemory.WasRefusedForOthers()
 }
 
 // restartExecution releases the memory of the call's earlier executions, and charges the next one through store.

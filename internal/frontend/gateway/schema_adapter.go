@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -13,6 +14,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
+
+// memoryRetryDelay is the pause after a step for which other sessions left no memory.
+const memoryRetryDelay = 200 * time.Millisecond
 
 func (g *Gateway) newSchemaCoordinator() *schemachange.Coordinator {
 	return &schemachange.Coordinator{
@@ -49,7 +53,13 @@ func (g schemaGateway) ReadExpiryClock() txn.Time {
 func (g schemaGateway) GuessRow(key txn.Key) (row.Row, error) { return g.guessRow(key) }
 
 func (g schemaGateway) QueryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
-	return g.queryInternal(token, timeout, calls...)
+	s := newSession(g.Gateway, &Settings{StatementTimeout: timeout})
+	s.JoinMemoryBudget()
+	values, token, err := s.queryInternal(token, calls...)
+	if s.ReleaseMemory(err) {
+		err = cmp.Or(s.sleep(memoryRetryDelay), schemachange.ErrMemoryInUse)
+	}
+	return values, token, err
 }
 
 // schemaSession implements schemachange.Session.

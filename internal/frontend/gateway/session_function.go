@@ -112,7 +112,10 @@ func (s *session) checkLockTimeout(start time.Time) error {
 // queryInternal sequences calls in a session of its own, after token. It returns the one value of each
 // query among them, and the new token.
 func (g *Gateway) queryInternal(token txn.Position, timeout time.Duration, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
-	s := newSession(g, &Settings{StatementTimeout: timeout})
+	return newSession(g, &Settings{StatementTimeout: timeout}).queryInternal(token, calls...)
+}
+
+func (s *session) queryInternal(token txn.Position, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
 	s.token = token
 	s.startCall()
 	t, err := s.newInternalTransaction(calls...)

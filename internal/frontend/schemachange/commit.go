@@ -3,6 +3,7 @@ package schemachange
 import (
 	"cmp"
 	"context"
+	"errors"
 	"maps"
 	"math/rand/v2"
 	"slices"
@@ -174,9 +175,12 @@ func (c *Coordinator) fetchProgress(s Session, id int64, home txn.Home) (sql.Pro
 	return sql.DecodeProgress(values[0].GetBytes(), id), nil
 }
 
-// isStepRepeatable reports whether err only says that a step took too long.
+// ErrMemoryInUse is an error of Gateway.QueryInternal, after which the calls have not been sequenced.
+var ErrMemoryInUse = errors.New("other sessions hold the memory that the schema change needs")
+
+// isStepRepeatable reports whether err only says that a step took too long, or must wait for memory.
 func isStepRepeatable(err error) bool {
-	return sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) || sqlerr.HasCode(err, sqlerr.QueryCanceled)
+	return sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) || sqlerr.HasCode(err, sqlerr.QueryCanceled) || errors.Is(err, ErrMemoryInUse)
 }
 
 // writeHomedRecord sequences all calls of t in their homes, as the commit of the change id.

@@ -92,16 +92,22 @@ func (t *Table) visitStep(ctx *eval.Context, home txn.Home, after []byte, flags 
 
 var lastKeySite = eval.NewSite("last key of a step")
 
-// chooseLastKey returns the key of row number rowCount of span, or an empty key if span has fewer rows. The
-// first reconnaissance decides, and the memo carries the key to all retries and replays. Otherwise each
-// concurrent deletion would bring another row, and another write, into the step.
+// chooseLastKey returns the key of row number rowCount of span or of the row that completes maxStepBytes, whichever
+// comes first, or an empty key if span ends before both. The first reconnaissance decides, and the memo carries the key
+// to all retries and replays. Otherwise each concurrent deletion would bring another row, and another write, into the step.
 func chooseLastKey(ctx *eval.Context, span txn.Span, rowCount int) (txn.Key, error) {
 	lastKey, err := ctx.Compute(lastKeySite, []value.Value{value.NewBytea(span.Start)}, func() (eval.Outcome, error) {
-		rows, err := collectRows(ctx, span, kv.Untracked, rowCount)
-		if err != nil || len(rows) < rowCount {
-			return eval.Outcome{}, err
-		}
-		return eval.Outcome{Disclosed: value.NewBytea(bytes.Clone(rows[rowCount-1].Key))}, nil
+		var outcome eval.Outcome
+		var visitedCount, byteCount int
+		err := ctx.Store.Scan(span, kv.Untracked, func(key txn.Key, encoded row.Row) (bool, error) {
+			visitedCount, byteCount = visitedCount+1, byteCount+len(encoded)
+			isLast := visitedCount >= rowCount || byteCount >= maxStepBytes
+			if isLast {
+				outcome.Disclosed = value.NewBytea(bytes.Clone(key))
+			}
+			return !isLast, ctx.ChargeRow()
+		})
+		return outcome, err
 	})
 	return lastKey.GetBytes(), err
 }

@@ -1,6 +1,7 @@
 package table_test
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -56,6 +57,26 @@ func TestConcurrentWritesAddNoWriteToABackfillStep(t *testing.T) {
 	require.NoError(t, step.replayAndCommit(runStep))
 	require.Subset(t, declaredKeys, writtenKeys)
 	require.Len(t, writtenKeys, table.BackfillRowCount-3)
+}
+
+func TestBackfillStepOverWideRowsEndsAtItsByteLimit(t *testing.T) {
+	d := newDatabase(t, "CREATE TABLE documents (home region, id bigint, serial bigint, payload text, PRIMARY KEY (home, id))")
+	for id := range 20 {
+		require.NoError(t, d.write(eu, insertRow("documents", "eu", id, id, strings.Repeat("a", 1<<20))))
+	}
+	index := d.createIndex("CREATE INDEX ON documents (home, serial)")
+	var writtenKeys []txn.Key
+	var cursor, nextCursor []byte
+	for _, expectedCount := range []int{8, 8, 4} {
+		require.NoError(t, d.write(eu, func(x *transaction) (err error) {
+			writtenKeys, x.ctx.Store = nil, putRecorder{x.ctx.Store, &writtenKeys}
+			nextCursor, err = d.runBackfillStep(x.ctx, index, eu, cursor)
+			return err
+		}))
+		require.Len(t, writtenKeys, expectedCount)
+		cursor = nextCursor
+	}
+	require.Nil(t, cursor)
 }
 
 // putRecorder appends the key of each Put to keys.
