@@ -58,7 +58,7 @@ Each corruption now permits it for one repair of at most 15 s, between the two l
 | `domicile check`, seeds 201 to 230 | 29 pass, and 227 fails as above. Seed 202 passes 13 of 13 |
 | A separately written history checker, 12 runs | All pass |
 
-These three are not fixed, and the proposals are untested:
+These were the first guesses. The causes and the fixes are in [slow-leader.md](slow-leader.md#a-slow-follower-and-a-second-successor) and [readmitted-witness.md](readmitted-witness.md).
 
 | Seed | Failure | Cause | Proposal |
 |---|---|---|---|

@@ -97,3 +97,25 @@ In seed 33272 of `TestMajoritySettlesWhileARegionIsCutOff`, 1 of 450, a transact
 and each got three of the six reachable votes. The next election started 1.1 s later. The zones now campaign 65 ms apart, and only a repeated campaign has jitter.
 
 Such an election needs five of six votes, so two lost messages would cost the same. A candidate now repeats its requests every heartbeat interval. Only a unit test shows that case.
+
+## A slow follower, and a second successor
+
+Seeds 200857 and 202132 committed nothing with `world` in time. The first guess for 200857 was a late election, and a longer timeout in the test. The trace showed a leader 0.4 s
+before the check, and positions that still lay 950 ms ahead. The slow node was in the zone after the new leader's, which is probed after a rise. Each of its replies
+showed a rise, so the estimate never recovered. A sample of a follower now counts only if it is no rise over the newest one. That alone makes the seed pass.
+
+| Cause in 202132 | Fix |
+|---|---|
+| The notice to the second successor was lost, and only a term's first notice was forwarded | One is forwarded for each successor |
+| Two successions outlast the election timeout, so other voters campaigned too | Each new successor restarts the timeout |
+| Three rounds passed before the first slow reply, and the five began only then | Rounds with overdue replies count |
+
+`TestEraThatCommitsAfterItsStartCostsNoRetry` had run on one seed. Others showed:
+
+| Seed | Cause | Fix |
+|---|---|---|
+| 17 | The slow leader's own region learned the era on time and entered it, which ended every postponement | Logs that are led in that region end none. A record that names one takes its era |
+| 21 | A second late era arrived 50 ms before the end of the first one's postponement, and shared it | Each era has its own |
+| 500026 | Two regions learned an era 92 ms apart, one of them by the probe of its own voter, which runs every 50 ms | The homes still wait 270 ms, and the gateways 150 ms instead of 200 |
+
+An era that arrives less than a one-way delay *before* its start is not postponed, and by the code can still cost a retry.
