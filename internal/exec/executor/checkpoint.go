@@ -17,7 +17,7 @@ import (
 
 const (
 	// stateVersion is the format version of Checkpoint.State and Checkpoint.PersonalState.
-	stateVersion = 1
+	stateVersion = 2
 	// progressInterval is the time between reports of the durable checkpoint to the logs.
 	progressInterval = time.Second
 	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
@@ -119,8 +119,8 @@ func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 
 func (x *Executor) restore() error {
 	r := codec.NewReader(x.config.State)
-	if version := r.GetByte(); version != stateVersion {
-		return fmt.Errorf("checkpoint has format version %d, and this release reads version %d", version, stateVersion)
+	if version := r.GetByte(); version < 1 || version > stateVersion {
+		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, stateVersion)
 	}
 	if stored, configured := r.GetString(), x.describeLayout(); stored != configured {
 		return fmt.Errorf("the data was written for %s, but the configuration gives %s", stored, configured)
