@@ -9,19 +9,16 @@ type Object struct {
 	ByteCount int
 }
 
-// SharedAccount charges each Object once, however many hold it. It is safe for concurrent use. Without a call of
-// SetPool it has no limit.
+// SharedAccount charges each Object once, however many hold it. It is safe for concurrent use.
 type SharedAccount struct {
 	mutex        sync.Mutex
 	account      Account
 	holderCounts map[Object]int
 }
 
-// SetPool must precede all other calls.
-func (a *SharedAccount) SetPool(pool *Pool) {
-	a.mutex.Lock()
-	defer a.mutex.Unlock()
-	a.account.Pool = pool
+// NewSharedAccount returns an empty account of pool. If pool is nil, it has no limit.
+func NewSharedAccount(pool *Pool) *SharedAccount {
+	return &SharedAccount{account: Account{Pool: pool}, holderCounts: map[Object]int{}}
 }
 
 // AcquireObjects adds a holder to each of objects. If the Pool lacks the memory, it changes nothing and returns 53200.
@@ -44,9 +41,6 @@ func (a *SharedAccount) ReleaseObjects(objects []Object) {
 
 // addHolders adds increment to the holder counts of objects, and returns the change of the held bytes.
 func (a *SharedAccount) addHolders(objects []Object, increment int) (byteCount int) {
-	if a.holderCounts == nil {
-		a.holderCounts = map[Object]int{}
-	}
 	for _, object := range objects {
 		if a.holderCounts[object] == 0 {
 			byteCount += object.ByteCount

@@ -5,6 +5,7 @@ package gateway
 import (
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -112,4 +113,6 @@ type Session interface {
 type SessionOpener interface {
 	// OpenSession returns a session that reads *settings at the start of each call.
 	OpenSession(settings *Settings) Session
+	// NewSharedAccount returns an account in the sessions' budget, for what their connections share.
+	NewSharedAccount() *memory.SharedAccount
 }

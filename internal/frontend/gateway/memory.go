@@ -28,6 +28,9 @@ func newSessionMemory(pool *memory.Pool) sessionMemory {
 	return sessionMemory{callMemory: account, storeMemory: account, argumentMemory: account}
 }
 
+// NewSharedAccount implements SessionOpener.
+func (g *Gateway) NewSharedAccount() *memory.SharedAccount { return memory.NewSharedAccount(g.Memory) }
+
 // SetHeldMemory implements Session.
 func (s *session) SetHeldMemory(byteCount int) error {
 	if s.interactive == nil {

@@ -53,7 +53,7 @@ func BenchmarkPreparedQuery(b *testing.B) {
 		socket.request, err = message.Encode(socket.request)
 		require.NoError(b, err)
 	}
-	c := newConnection(NewServer(nil, nil), socket)
+	c := newConnection(NewServer(&fakeGateway{}, nil), socket)
 	c.settings.loadDefaults(principal.Principal{User: "alice"}, true)
 	c.session = constantSession{&fakeSession{}, []*sql.Result{{
 		Columns: fakeColumns, Rows: [][]value.Value{{value.NewInt(1), value.NewText("name"), value.Null}}, Tag: "SELECT 1",

@@ -11,6 +11,7 @@ import (
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
@@ -42,6 +43,11 @@ type fakeGateway struct {
 	lastSettings gateway.Settings
 	logs         strings.Builder
 	blocked      chan struct{} // receives when CALL block() starts
+	pool         *memory.Pool
+}
+
+func (g *fakeGateway) NewSharedAccount() *memory.SharedAccount {
+	return memory.NewSharedAccount(g.pool)
 }
 
 func (g *fakeGateway) OpenSession(settings *gateway.Settings) gateway.Session {
@@ -245,7 +251,7 @@ type testServer struct {
 func startTestServer(t testing.TB) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	fake, address := &fakeGateway{blocked: make(chan struct{}, 1)}, listener.Addr().String()
+	fake, address := &fakeGateway{blocked: make(chan struct{}, 1), pool: memory.NewPool(statementPoolBytes)}, listener.Addr().String()
 	server := NewServer(fake, slog.New(slog.NewTextHandler(fake, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	server.MaxSessionCount = testSessionLimit
 	served := make(chan error)

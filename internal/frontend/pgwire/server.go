@@ -54,8 +54,6 @@ type Server struct {
 	StartupTimeout time.Duration
 	// AdoptSocket, if it is set before Serve, replaces each accepted socket. See netbatch.Poller.Adopt.
 	AdoptSocket func(net.Conn) net.Conn
-	// StatementMemory holds the prepared statements of all connections.
-	StatementMemory memory.SharedAccount
 	// Statistics counts the requests and errors of all connections.
 	Statistics requeststats.Counters
 
@@ -63,6 +61,8 @@ type Server struct {
 	logger   *slog.Logger
 	loop     eventloop.Loop
 	isClosed atomic.Bool
+	// statementAccount holds the prepared statements of all connections.
+	statementAccount *memory.SharedAccount
 	// Drain sets isDraining at its start, and refusesTransactions once its connectionWait has passed.
 	isDraining, refusesTransactions atomic.Bool
 
@@ -80,7 +80,7 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 		logger = slog.New(slog.DiscardHandler)
 	}
 	return &Server{
-		MaxSessionCount: DefaultMaxSessionCount, gateway: opener, logger: logger,
+		MaxSessionCount: DefaultMaxSessionCount, gateway: opener, statementAccount: opener.NewSharedAccount(), logger: logger,
 		LoadCatalog: func() (*catalog.Catalog, error) { return catalog.NewEmpty(), nil }, StartupTimeout: defaultStartupTimeout,
 		sockets: map[net.Conn]struct{}{}, sessions: map[uint32]*connection{},
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// maxUnchargedStatementBytes is what a connection's statements may hold outside Server.StatementMemory, so that a
+	// maxUnchargedStatementBytes is what a connection's statements may hold outside Server.statementAccount, so that a
 	// client that prepares every statement can run small ones while the budget is exhausted.
 	maxUnchargedStatementBytes = 64 << 10
 	// maxUntrackedQueryLength exempts a short unnamed statement, which the next one replaces.
@@ -17,7 +17,7 @@ const (
 	statementOverheadBytes, parameterOverheadBytes = 384, 24
 )
 
-// statementMemory is a connection's part of Server.StatementMemory.
+// statementMemory is a connection's part of Server.statementAccount.
 type statementMemory struct {
 	unchargedBytes int
 	// closed holds the tracked statements that have lost their name. A portal or the pipeline may still hold them.
@@ -61,7 +61,7 @@ func (c *connection) chargeStatement(s *statement, name string, queryLength int)
 		return nil
 	}
 	s.charge.objects = objects
-	return c.server.StatementMemory.AcquireObjects(objects)
+	return c.server.statementAccount.AcquireObjects(objects)
 }
 
 // noteStatementChange records that a name passes from previous to next. Either may be nil.
@@ -96,7 +96,7 @@ func (c *connection) releaseClosedStatements() {
 func (c *connection) releaseStatement(s *statement) {
 	c.statementMemory.unchargedBytes -= s.charge.unchargedBytes
 	if s.charge.objects != nil {
-		c.server.StatementMemory.ReleaseObjects(s.charge.objects)
+		c.server.statementAccount.ReleaseObjects(s.charge.objects)
 	}
 }
 

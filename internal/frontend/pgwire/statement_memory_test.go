@@ -19,9 +19,8 @@ const statementPoolBytes, largeLiteralBytes = 4 << 20, 256 << 10
 var largeStatement = "INSERT INTO t VALUES (1, '" + strings.Repeat("a", largeLiteralBytes) + "')"
 
 func startBudgetedServer(t *testing.T) (url string, pool *memory.Pool) {
-	server, pool := startTestServer(t), memory.NewPool(statementPoolBytes)
-	server.StatementMemory.SetPool(pool)
-	return server.url, pool
+	server := startTestServer(t)
+	return server.url, server.fake.pool
 }
 
 func prepareStatement(t *testing.T, client *pgx.Conn, name, text string) error {
