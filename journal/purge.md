@@ -91,3 +91,7 @@ instead of leaving its section, because replay counts a reference without a valu
 Such a node never catches up, so it answered no read, and its log kept values whose erasure it had checkpointed. Serving reads before catching up would
 weaken the rule for old disks. It now scans its own checkpoint, once execution has stopped and two more checkpoints have followed, and scrubs only the records whose
 buckets it owns. An erasure that it has not checkpointed stays, because the node cannot know that its log's tail is committed.
+
+That last sentence was a wrong guess. Each log write stores the commit index, so the node does replay its tail, and a test of an erasure after the checkpoint passed unchanged.
+What failed was the condition that execution has stopped: one transaction that waited for a certificate or for another node's rows disabled the whole scrub. The checkpoint
+already lists the values that its pending transactions may store, so the scrub now keeps those, and runs at any checkpoint.

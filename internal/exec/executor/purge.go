@@ -48,9 +48,3 @@ func (x *Executor) RequestCheckpoint() { x.recovery.isCheckpointRequested = true
 func (x *Executor) SetErasureObserver(observe shard.ErasureObserver) {
 	x.shards.SetErasureObserver(observe)
 }
-
-// IsStoppedAt reports whether this node has executed every transaction of its home through seal, and no later one.
-func (x *Executor) IsStoppedAt(seal txn.Seal) bool {
-	home := x.location.Region
-	return !x.isAwaitingSnapshot() && x.GetFrontier(home) == seal && x.shards.HasFinishedThrough(home, seal)
-}

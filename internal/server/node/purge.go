@@ -96,8 +96,8 @@ func (n *node) scrubLogs(ctx context.Context, seal txn.Seal) (zoneErr error) {
 		}
 	}
 	scrubber.CoversRecord, scrubber.VisitReferences = n.ownsAllBuckets, n.visitCheckpointedReferences
-	err := scrubber.RemoveDeadValues(ctx, seal)
-	if errors.Is(err, errStillExecuting) {
+	err := scrubber.RemoveDeadValues(ctx, n.getCheckpointedSeal())
+	if errors.Is(err, errCheckpointChanged) {
 		return zoneErr
 	}
 	return errors.Join(zoneErr, err)

@@ -226,8 +226,20 @@ func TestCutOffRegionPurgesAroundATransactionInDoubt(t *testing.T) {
 	c.requirePurged(append(erased, overwritten[0]), euZones...)
 	require.Positive(t, readMetric(t, c.GetNode("eu-a"), "domicile_pending_transactions"))
 
+	// A node that restarts alone replays its log around that transaction, and purges the erasures that it finds there.
+	unpurged := c.insertPerson(3)
+	c.erase(3)
+	live := c.insertPerson(4)
+	applyFault(t, c.Kill, "eu")
+	applyFault(t, c.Start, "eu-a")
+	waitUntil(t, "the restarted node has purged", func() bool { return len(c.findCanaries("eu-a", unpurged...)) == 0 })
+	require.NotEmpty(t, c.findCanaries("eu-a", live...))
+
 	require.NoError(t, c.Heal(t.Context()))
+	require.NoError(t, c.Up(t.Context()))
+	c.writer = connect(t, c.Cluster, "eu-a")
+	c.writer.requireRows("NULL;"+live[0], "SELECT name FROM people WHERE home = 'eu' AND id >= 3 ORDER BY id")
 	foreign.continueSession(c.writer)
-	foreign.requireRows("2", "SELECT id FROM people WHERE home = 'eu' AND name IS NULL")
+	foreign.requireRows("2;3", "SELECT id FROM people WHERE home = 'eu' AND name IS NULL")
 	requireEqualDigests(t, c.Cluster)
 }
