@@ -13,3 +13,8 @@ round old, so that far regions have reached it. A lagging region asks with its o
 
 A region's sum needs two zones, so one faulty node never counts against its region. A region stops only against a majority of all regions,
 because stopping cannot be undone and takes its personal values offline. Without a majority nothing shows which side is wrong, and both report it.
+
+## The catalog and the global tables
+
+A sum of writes would have needed a new field in the checkpoint, and upgraded nodes would have started theirs in different eras. Every node holds these rows in memory,
+so their digest is a sum over the rows of an era, which loading a checkpoint recomputes. Both comparisons take it as one more home, and one node stands for its zone.

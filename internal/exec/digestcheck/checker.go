@@ -29,7 +29,7 @@ var ErrRegionDiverged = errors.New("this region has diverged, so keep its data d
 type Config struct {
 	Self     txn.NodeID
 	Topology *placement.Topology
-	// CollectDigests is shard.Engine.CollectDigests.
+	// CollectDigests returns the result of AppendGlobalDigest.
 	CollectDigests func() []shard.Digest
 	Send           message.Sender
 	Logger         *slog.Logger
@@ -93,12 +93,12 @@ func (c *Checker) startRound(now txn.Time) {
 func (c *Checker) finishRound() {
 	topology := c.config.Topology
 	c.outvotedHomes |= c.announcedHomes
-	for home := range topology.GetHomes().All() {
-		sums := c.round.listRegionSums(topology, home)
+	for index, limit := range c.round.limits {
+		home, sums := GetDigestHome(topology, index), c.round.listRegionSums(topology, index)
 		if hasDifference(sums) && !c.differingHomes.Contains(home) {
 			c.differingHomes = c.differingHomes.With(home)
 			c.config.Logger.Error("the regions have made different writes", "home", topology.GetHomeName(home),
-				"below", c.round.limits[home], "regions", topology.GetRegionNames(), "digests", fmt.Sprint(sums))
+				"below", limit, "regions", topology.GetRegionNames(), "digests", fmt.Sprint(sums))
 		}
 		if hasDifference([]optionalSum{sums[c.region], findMajority(sums)}) {
 			c.announcedHomes = c.announcedHomes.With(home)
@@ -128,13 +128,13 @@ func (c *Checker) Step(m message.Message) error {
 		return c.answerRequest(m, &r)
 	case message.DigestReply:
 		limits, sums := codec.GetList(&r, txn.DecodeSeal), codec.GetList(&r, decodeOptionalSum)
-		if r.Finish() == nil && len(sums) == c.config.Topology.GetHomes().Count() && slices.Equal(limits, c.round.limits) {
+		if r.Finish() == nil && len(sums) == len(limits) && len(sums) > 0 && slices.Equal(limits, c.round.limits) {
 			c.round.replies[m.From] = sums
 		}
 	default:
 		homes := txn.HomeSet(r.GetUint())
 		if r.Finish() == nil && c.config.Topology.GetLocation(m.From).Region == c.region {
-			c.outvotedHomes |= homes & c.config.Topology.GetHomes()
+			c.outvotedHomes |= homes & c.config.Topology.GetHomes().With(txn.Global)
 		}
 	}
 	return r.Err()

@@ -31,32 +31,37 @@ func decodeOptionalSum(r *codec.Reader) optionalSum {
 	return optionalSum{value: r.GetFixed64(), isKnown: r.GetBool()}
 }
 
-// round is one comparison. limits and each reply are indexed by home.
+// round is one comparison. limits and each reply are parallel to Config.CollectDigests.
 type round struct {
 	limits  []txn.Seal
 	replies map[txn.NodeID][]optionalSum
 }
 
-// listRegionSums returns, by region, the sum of home on which a majority of its zones agree.
-func (r *round) listRegionSums(topology *placement.Topology, home txn.Home) (sums []optionalSum) {
+// listRegionSums returns, by region, the sum at index on which a majority of its zones agree.
+func (r *round) listRegionSums(topology *placement.Topology, index int) (sums []optionalSum) {
 	for region := range topology.GetRegions().All() {
 		var zoneSums [placement.ZonesPerRegion]optionalSum
 		for zone := range zoneSums {
-			zoneSums[zone] = r.addSums(topology.ListZoneNodes(region, zone), home)
+			nodes := topology.ListZoneNodes(region, zone)
+			if GetDigestHome(topology, index) == txn.Global {
+				// Each node has all of its rows.
+				nodes = nodes[:1]
+			}
+			zoneSums[zone] = r.addSums(nodes, index)
 		}
 		sums = append(sums, findMajority(zoneSums[:]))
 	}
 	return sums
 }
 
-func (r *round) addSums(nodes []txn.NodeID, home txn.Home) optionalSum {
+func (r *round) addSums(nodes []txn.NodeID, index int) optionalSum {
 	total := optionalSum{isKnown: true}
 	for _, node := range nodes {
 		reply := r.replies[node]
-		if reply == nil || !reply[home].isKnown {
+		if reply == nil || !reply[index].isKnown {
 			return optionalSum{}
 		}
-		total.value += reply[home].value
+		total.value += reply[index].value
 	}
 	return total
 }

@@ -114,7 +114,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.outcomes.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
 	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
-		Self: config.Self, Topology: config.Topology, CollectDigests: x.CollectDigests, Send: config.Send, Logger: config.Logger,
+		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
 	})
 	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
 	x.initializeBacklog()

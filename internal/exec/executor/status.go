@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/digestcheck"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
@@ -68,13 +69,13 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 		}
 	}
 
-	digests := x.shards.CollectDigests()
+	digests := x.collectComparedDigests()
 	sums := make([]shard.DigestWindow, len(digests))
 	for home := range digests {
 		sums[home].Start = digests[home].FinalBelow
 		sums[home].Sum, _ = digests[home].SumBelow(sums[home].Start)
 	}
-	differing := x.config.Topology.GetHomes()
+	differing := x.config.Topology.GetHomes().With(txn.Global)
 	for _, node := range replicaPeers {
 		send(node, sums)
 		differing &= x.compareDigests(node, digests)
@@ -84,6 +85,10 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 		return fmt.Errorf("digests of homes %v differ from those of nodes %v: %w", slices.Collect(differing.All()), replicaPeers, ErrDiverged)
 	}
 	return nil
+}
+
+func (x *Executor) collectComparedDigests() []shard.Digest {
+	return digestcheck.AppendGlobalDigest(x.CollectDigests(), x.history)
 }
 
 // compareDigests returns the homes in which node is known to have written something else.
@@ -100,7 +105,7 @@ func (x *Executor) compareDigests(node txn.NodeID, own []shard.Digest) txn.HomeS
 			continue
 		}
 		if sum, isKnown := own[home].SumBelow(theirs.Start); isKnown && sum != theirs.Sum {
-			peer.differing = peer.differing.With(txn.Home(home))
+			peer.differing = peer.differing.With(digestcheck.GetDigestHome(x.config.Topology, home))
 		}
 		peer.unchecked[home] = peer.digests[home]
 	}

@@ -51,6 +51,9 @@ func (h *History) CopyReadOnly() *History { return &History{eras: h.eras, views:
 // GetNewestEra returns the highest era that has been opened, though its start may lie in the future.
 func (h *History) GetNewestEra() txn.Era { return h.eras[len(h.eras)-1].start.Era }
 
+// GetOldestEra returns the lowest era that has not been dropped.
+func (h *History) GetOldestEra() txn.Era { return h.eras[0].start.Era }
+
 // GetViews returns the views and fences as of the newest era.
 func (h *History) GetViews() *commit.Views { return h.views }
 

@@ -1,8 +1,11 @@
 package globallog
 
 import (
+	"encoding/binary"
 	"maps"
+	"slices"
 
+	"github.com/cespare/xxhash/v2"
 	"github.com/tidwall/btree"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -17,6 +20,7 @@ import (
 type Snapshot struct {
 	rows       *btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
+	digest     uint64
 }
 
 // NewEmptySnapshot returns a Snapshot without rows.
@@ -62,6 +66,17 @@ func (s *Snapshot) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 // GetModifiedAt returns the position of the newest write to relation.
 func (s *Snapshot) GetModifiedAt(relation txn.RelationID) txn.Position { return s.modifiedAt[relation] }
 
+// GetDigest returns the sum of the hashes of all rows, which does not depend on the writes that led to them.
+func (s *Snapshot) GetDigest() uint64 { return s.digest }
+
+// hashRow returns 0 for an absent row.
+func hashRow(key txn.Key, stored row.Row) uint64 {
+	if stored == nil {
+		return 0
+	}
+	return xxhash.Sum64(binary.LittleEndian.AppendUint64(slices.Clip(key), xxhash.Sum64(stored)))
+}
+
 // change is one write of a global transaction.
 type change struct {
 	workspace.Write
@@ -72,6 +87,7 @@ type change struct {
 type snapshotBuilder struct {
 	rows       btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
+	digest     uint64
 }
 
 // apply makes changes and returns the resulting snapshot.
@@ -79,12 +95,15 @@ func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 	modifiedAt := map[txn.RelationID]txn.Position{}
 	maps.Copy(modifiedAt, b.modifiedAt)
 	for _, c := range changes {
-		if modifiedAt[c.Key.GetRelation()] = c.position; c.Row == nil {
-			b.rows.Delete(string(c.Key))
+		modifiedAt[c.Key.GetRelation()] = c.position
+		var previous row.Row
+		if c.Row == nil {
+			previous, _ = b.rows.Delete(string(c.Key))
 		} else {
-			b.rows.Set(string(c.Key), c.Row)
+			previous, _ = b.rows.Set(string(c.Key), c.Row)
 		}
+		b.digest += hashRow(c.Key, c.Row) - hashRow(c.Key, previous)
 	}
 	b.modifiedAt = modifiedAt
-	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt}
+	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest}
 }

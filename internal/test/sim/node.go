@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -12,7 +13,9 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -157,6 +160,11 @@ func (n *node) crash() {
 func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
 	results, isCommit, err := evaluate(global, store, encoded, encodeResults)
 	isCorrupt := n.simulation.options.Defect == CorruptExecution && n.region == 1 && xxhash.Sum64(encoded)%100 == 0
+	// Only a global transaction runs on a plain buffer.
+	buffer, isGlobal := store.(*workspace.Buffer)
+	if defect := n.simulation.options.Defect; isGlobal && (defect == CorruptGlobalExecution && n.region == 1 || defect == CorruptGlobalReplica && n.id == 8) {
+		err = errors.Join(err, buffer.Put(txn.NewKey(txn.Global, rates).AppendInt(-1), row.Row{}.AppendInt(0)))
+	}
 	return results, isCommit && !isCorrupt, err
 }
 

@@ -36,6 +36,10 @@ const (
 	LoseSyncedWrites
 	// CorruptExecution makes the nodes of one region skip the writes of some transactions.
 	CorruptExecution
+	// CorruptGlobalExecution makes the nodes of one region add a row, which nothing reads, to each write of home Global.
+	CorruptGlobalExecution
+	// CorruptGlobalReplica does that on one node.
+	CorruptGlobalReplica
 	// LeakPersonalSection copies personal sections into a message to another region.
 	LeakPersonalSection
 	// VoteWithEmptyDisk lets a replica whose logs were wiped vote at once.
