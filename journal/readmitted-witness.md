@@ -15,7 +15,7 @@ region 1, the only other member. They stayed in doubt on the majority side until
 | **A readmission adds its region to the witnesses of all earlier views** | Chosen |
 
 A fence awaits the reports of the witnesses at the time that it opens, and only their certificates count from then on. The mutant `latewitness`, without the latter,
-disagrees, and `membersonly`, the old rule, blocks. With three regions the model now has no blocked state.
+disagrees, and `membersonly`, the old rule, blocks. The model now has no blocked state and no disagreement, with three regions or with four (85,954,436 states).
 
 The new readmission is another kind of proposal, because it changes when a fence closes, and old logs must keep their outcomes.
 With only this change, the seed's longest time in doubt is 2.3 s.
