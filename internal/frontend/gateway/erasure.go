@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -64,8 +65,9 @@ func (src *source) checkErasures(origins []sql.PersonalOrigin) error {
 }
 
 func (src *source) checkAllSamples() error {
-	for _, samples := range src.samples.byPartitionValue {
-		if err := src.checkSamples(samples); err != nil {
+	// The order of the reads must not depend on the map, or the simulation could not repeat a run.
+	for _, partitionValue := range slices.Sorted(maps.Keys(src.samples.byPartitionValue)) {
+		if err := src.checkSamples(src.samples.byPartitionValue[partitionValue]); err != nil {
 			return err
 		}
 	}

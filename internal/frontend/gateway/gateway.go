@@ -27,6 +27,12 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/cache"
 )
 
+// Submitter sends records to the logs. It is an executor.Handle, which the simulation wraps to observe each attempt.
+type Submitter interface {
+	Submit(request *executor.Submission)
+	AbandonSubmission(request *executor.Submission)
+}
+
 // Config is what a Gateway needs from its node.
 type Config struct {
 	Runtime
@@ -36,6 +42,8 @@ type Config struct {
 	Executor *executor.Handle
 	Reads    *readclient.Client
 	Send     message.Sender
+	// Submitter is Executor, or wraps it.
+	Submitter Submitter
 	// Memory is the budget of the sessions of clients. If it is nil, they have no limit.
 	Memory *memory.Pool
 	// Purge must be set before the Gateway is used.

@@ -112,10 +112,10 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 		return shard.Outcome{}, err
 	}
 	request.Done = s.outcomes.put
-	g.Executor.Submit(request)
+	g.Submitter.Submit(request)
 	if !s.awaitOutcome() {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
-		g.Executor.AbandonSubmission(request)
+		g.Submitter.AbandonSubmission(request)
 	}
 	outcome := <-s.outcomes.results
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()

@@ -2,6 +2,7 @@ package sim
 
 import (
 	"bytes"
+	"cmp"
 	"fmt"
 	"slices"
 
@@ -17,7 +18,7 @@ func (s *simulation) checkHistory() error {
 	if err := s.checkFencedOutcomes(); err != nil {
 		return err
 	}
-	serial, err := executeSerially(s.observer)
+	serial, err := s.executeSerially()
 	if err != nil {
 		return err
 	}
@@ -29,11 +30,6 @@ func (s *simulation) checkHistory() error {
 	if err := s.checkTickets(serial); err != nil {
 		return err
 	}
-	for _, read := range s.reads {
-		if err := compareRows(serial, read); err != nil {
-			return fmt.Errorf("snapshot read: %w", err)
-		}
-	}
 	for _, n := range s.nodes {
 		if s.topology.GetLocation(n.id).Index == 0 {
 			if err := s.checkZone(serial, n); err != nil {
@@ -41,7 +37,7 @@ func (s *simulation) checkHistory() error {
 			}
 		}
 	}
-	return s.checkDigests()
+	return cmp.Or(s.checkDigests(), s.checkSQLTransactions(serial))
 }
 
 func checkAttempt(serial *serialState, a attempt) error {
@@ -66,6 +62,13 @@ func checkAttempt(serial *serialState, a attempt) error {
 	return nil
 }
 
+// observedRead is the rows that a zone holds in a span.
+type observedRead struct {
+	span     txn.Span
+	position txn.Position
+	rows     []storage.KeyVersion
+}
+
 func compareRows(serial *serialState, read observedRead) error {
 	serial.position = read.position
 	expected := serial.listRows(read.span)
@@ -79,7 +82,7 @@ func compareRows(serial *serialState, read observedRead) error {
 // checkZone compares every row in the zone of n. Each reference has its value at home and nowhere else.
 func (s *simulation) checkZone(serial *serialState, n *node) error {
 	for home := range s.topology.GetHomes().All() {
-		for _, relation := range []txn.RelationID{accounts, items} {
+		for _, relation := range []txn.RelationID{accounts, items, jobs, jobsByQueue} {
 			read := observedRead{span: txn.NewPrefixSpan(txn.NewKey(home, relation)), position: s.finalSeal.GetLastPosition()}
 			var err error
 			if read.rows, err = s.readZone(n, shard.ReadRequest{Span: read.span, Position: read.position, WithPersonal: true}, func(*shard.ReadResult) {}); err != nil {
@@ -89,7 +92,7 @@ func (s *simulation) checkZone(serial *serialState, n *node) error {
 				return err
 			}
 			for _, version := range read.rows {
-				if err := checkValues(version, n.region); err != nil {
+				if err := s.checkValues(version, n.region); err != nil {
 					return err
 				}
 			}
@@ -98,10 +101,10 @@ func (s *simulation) checkZone(serial *serialState, n *node) error {
 	return nil
 }
 
-func checkValues(version storage.KeyVersion, region txn.Home) error {
+func (s *simulation) checkValues(version storage.KeyVersion, region txn.Home) error {
 	expected := version.Personal[:0:0]
 	if _, reference := parseRow(version.Row); reference != nil && version.Key.GetHome() == region {
-		expected = expected.Append(*reference, getCanary(region, *reference))
+		expected = expected.Append(*reference, s.observer.values[*reference])
 	}
 	if !bytes.Equal(version.Personal, expected) {
 		return fmt.Errorf("row %x has the values %q in region %d, expected %q", version.Key, []byte(version.Personal), region, []byte(expected))

@@ -7,6 +7,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -23,20 +26,14 @@ const accountCount = 8
 func getCanaryPrefix(home txn.Home) []byte { return fmt.Appendf(nil, "canary-%d-", home) }
 
 func getCanary(home txn.Home, reference txn.Reference) []byte {
-	return fmt.Appendf(getCanaryPrefix(home), "%v", reference.Owner)
+	return eval.EncodePersonal(value.NewText(fmt.Sprintf("%s%v", getCanaryPrefix(home), reference.Owner)))
 }
 
 // attempt is what a client saw of one record.
 type attempt struct {
-	token   txn.Position
-	outcome shard.Outcome
-}
-
-// observedRead is what a client saw of one snapshot read.
-type observedRead struct {
-	span     txn.Span
-	position txn.Position
-	rows     []storage.KeyVersion
+	token      txn.Position
+	outcome    shard.Outcome
+	finishedAt txn.Time
 }
 
 func (s *simulation) pickAccount(home txn.Home) txn.Key {
@@ -151,21 +148,39 @@ func (s *simulation) submit(t *clientTransaction) {
 	}
 }
 
+// beginAttempt precedes the submission of request through n. The caller passes the outcome to recordOutcome.
+func (s *simulation) beginAttempt(n *node, request *executor.Submission) (recordOutcome func(shard.Outcome)) {
+	submittedAt := s.now
+	n.unansweredCount++
+	return func(outcome shard.Outcome) {
+		n.unansweredCount--
+		if !request.Record.Homes.Contains(txn.Global) {
+			s.summary.MaxHomedLatency = max(s.summary.MaxHomedLatency, s.now.Sub(submittedAt))
+		}
+		s.attempts = append(s.attempts, attempt{token: request.Token, outcome: outcome, finishedAt: s.now})
+		if outcome.Status == executor.StatusUnknown {
+			s.followTicket(&request.Record)
+		}
+	}
+}
+
+// acknowledgeWrite notes that a client of region has learned the outcome of a record.
+func (s *simulation) acknowledgeWrite(region txn.Home, homes txn.HomeSet, position txn.Position) {
+	for home := range homes.All() {
+		s.acknowledged[region][home] = txn.MaxPosition(s.acknowledged[region][home], position)
+	}
+}
+
 // sendAttempt submits request, and starts the next attempt of t if it needs one.
 func (s *simulation) sendAttempt(t *clientTransaction, request *executor.Submission) {
-	n, submittedAt := t.node, s.now
+	n := t.node
 	if !n.executor.IsCaughtUp() {
 		return
 	}
-	n.unansweredCount++
+	recordOutcome := s.beginAttempt(n, request)
 	request.Done = func(outcome shard.Outcome) {
-		if n.unansweredCount--; !request.Record.Homes.Contains(txn.Global) {
-			s.summary.MaxHomedLatency = max(s.summary.MaxHomedLatency, s.now.Sub(submittedAt))
-		}
-		s.attempts = append(s.attempts, attempt{token: request.Token, outcome: outcome})
+		recordOutcome(outcome)
 		switch outcome.Status {
-		case executor.StatusUnknown:
-			s.followTicket(&request.Record)
 		case shard.StatusStaleGuess:
 			if t.staleCount++; t.staleCount < 5 && !s.isDraining {
 				s.schedule(0, func() { s.submit(t) })
@@ -179,47 +194,23 @@ func (s *simulation) sendAttempt(t *clientTransaction, request *executor.Submiss
 				t.onCommit()
 			}
 			n.token = txn.MaxPosition(n.token, outcome.Position)
-			for home := range request.Record.Homes.Without(txn.Global).All() {
-				acknowledged := &s.acknowledged[n.region][home]
-				*acknowledged = txn.MaxPosition(*acknowledged, outcome.Position)
-			}
+			s.acknowledgeWrite(n.region, request.Record.Homes, outcome.Position)
 		}
 	}
 	id := n.executor.Submit(n.readClock(s.now), request)
-	s.observer.submitted[id] = &request.Record
+	s.observer.addSubmission(request)
 	s.scheduleTimeout(n, id)
 }
 
-// startRead reads one account's items, or the account, through n as read mode fresh does.
+// startRead starts a SQL read through n. A read index that is too low changes few results, so it also checks one directly.
 func (s *simulation) startRead(n *node) {
-	account := s.pickAccount(s.pickHome(n.region))
-	span, home := txn.Span{Start: account}, account.GetHome()
-	if s.random.IntN(2) == 0 {
-		span = txn.NewPrefixSpan(buildItemPrefix(account))
-	}
+	s.startSQLRead(n)
+	home := s.pickHome(n.region)
 	acknowledged := s.acknowledged[n.region][home]
 	n.reads.RequestIndex(n.readClock(s.now), txn.NewHomeSet(home), func(index readclient.ReadIndex) {
-		if index == nil {
-			return
-		}
-		if !index[home].Covers(acknowledged) {
+		if index != nil && !index[home].Covers(acknowledged) {
 			s.check(fmt.Errorf("read index %v of home %d at node %d is below the acknowledged position %v", index[home], home, n.id, acknowledged))
 		}
-		request := shard.ReadRequest{Span: span, Position: index[home].GetLastPosition(), WithPersonal: true, Limit: 1000}
-		n.schedule(s.drawDelay(), func(now txn.Time) {
-			n.reads.QueueRead(now, s.topology.GetBucketOwner(n.id, account.GetBucket()), &request, func(result shard.ReadResult) {
-				if result.Status != shard.ReadServed {
-					return
-				}
-				if span.End == nil {
-					span.End = account.GetSuccessor()
-				} else if result.Resume != nil {
-					span.End = result.Resume
-				}
-				s.reads = append(s.reads, observedRead{span: span, position: request.Position, rows: result.Rows})
-			})
-			n.reads.Flush()
-		})
 	})
 }
 

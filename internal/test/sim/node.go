@@ -57,6 +57,7 @@ type node struct {
 	executor *executor.Executor
 	reads    *readclient.Client
 	router   *relay.Router
+	host     *gatewayHost
 	// bootCount invalidates the events of earlier boots.
 	bootCount int
 	// logsWakeAt is in simulated time.
@@ -96,7 +97,11 @@ func (n *node) schedule(delay time.Duration, run func(now txn.Time)) {
 	})
 }
 
-func (n *node) send(m message.Message) { n.router.Send(m) }
+func (n *node) send(m message.Message) {
+	if n.host == nil || !n.host.isStopping {
+		n.router.Send(m)
+	}
+}
 
 func (n *node) sendDirectly(m message.Message) {
 	m.From = n.id
@@ -117,7 +122,7 @@ func (n *node) start() {
 		IsClockUsable: n.clock.IsUsable,
 		Self:          n.id, Topology: s.topology, Storage: n.transfers.storage, State: n.storage.State, PersonalState: n.storage.PersonalState,
 		Evaluate: n.evaluate, Send: n.send, Random: newRandom(), Logger: slog.New(slog.DiscardHandler),
-		FindOldestSnapshot: func() txn.Time { return 0 }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
+		FindOldestSnapshot: func() txn.Time { return n.host.gateway.FindOldestSnapshot() }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount,
 		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes,
@@ -138,6 +143,7 @@ func (n *node) start() {
 	n.logs.SetResolverFactory(n.newResolver)
 	x.SetDriver(n.buildDriver())
 	n.executor, n.logsWakeAt = x, 0
+	n.startGateway(now, newRandom())
 	n.schedule(0, n.driveLogs)
 	n.schedule(0, n.tickExecutor)
 	n.schedule(0, n.tickRouter)
@@ -149,6 +155,8 @@ func (n *node) crash() {
 	if n.executor == nil {
 		return
 	}
+	n.host.stopSessions()
+	n.host = nil
 	s.summary.CrashCount++
 	s.summary.HomeTransferCount += int(n.executor.GetHomeTransferCount())
 	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
@@ -158,7 +166,7 @@ func (n *node) crash() {
 }
 
 func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
-	results, isCommit, err := evaluate(global, store, encoded, encodeResults)
+	results, isCommit, err := n.simulation.evaluateProgram(global, store, encoded, encodeResults)
 	isCorrupt := n.simulation.options.Defect == CorruptExecution && n.region == 1 && xxhash.Sum64(encoded)%100 == 0
 	// Only a global transaction runs on a plain buffer.
 	buffer, isGlobal := store.(*workspace.Buffer)
@@ -191,6 +199,10 @@ func (n *node) receive(m message.Message) {
 	case m.Kind.IsForLogServer():
 		n.check(n.logs.Step(now, m))
 		n.driveLogs(now)
+	case m.Kind == message.Reservation:
+		n.check(n.host.gateway.Reservations.Receive(m))
+	case m.Kind == message.StatementRequest:
+		n.check(n.host.forwarded.Receive(m))
 	case m.Kind.IsForReadClient():
 		n.check(n.reads.Step(now, m))
 	case m.Kind.IsForSnapshotTransfer():

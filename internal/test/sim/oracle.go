@@ -1,7 +1,7 @@
 package sim
 
 import (
-	"bytes"
+	"cmp"
 	"errors"
 	"fmt"
 	"maps"
@@ -14,10 +14,12 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/hometransfer"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/feed"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // loggedRecord is a record and the homes whose logs hold it.
@@ -33,7 +35,9 @@ type logObserver struct {
 	records     map[txn.ID]*loggedRecord
 	// submitted holds each record as its client built it, since a log has no program for a resolved one.
 	submitted map[txn.ID]*txn.Record
-	fences    fenceOracle
+	// values holds every personal value that was submitted.
+	values map[txn.Reference][]byte
+	fences fenceOracle
 	// send carries the subscribers' requests. It discards them unless followHomeLogs replaces it.
 	send message.Sender
 }
@@ -41,13 +45,19 @@ type logObserver struct {
 func newLogObserver(topology *placement.Topology) *logObserver {
 	observer := &logObserver{subscribers: map[txn.Stream]*feed.Subscriber{}, records: map[txn.ID]*loggedRecord{}, submitted: map[txn.ID]*txn.Record{}}
 	observer.fences = fenceOracle{topology: topology, members: []txn.HomeSet{topology.GetRegions()}}
-	observer.send = func(message.Message) {}
+	observer.send, observer.values = func(message.Message) {}, map[txn.Reference][]byte{}
 	for _, stream := range topology.ListStreams() {
 		observer.subscribers[stream] = feed.NewSubscriber(feed.SubscriberConfig{
 			Self: 1, Stream: stream, Sources: topology.ListSequencers(stream), Send: func(m message.Message) { observer.send(m) },
 		})
 	}
 	return observer
+}
+
+// addSubmission follows the submission of request, which sets its ID.
+func (o *logObserver) addSubmission(request *executor.Submission) {
+	o.submitted[request.Record.ID] = &request.Record
+	maps.Insert(o.values, request.Section.All())
 }
 
 func (o *logObserver) observe(now txn.Time, m message.Message) error {
@@ -110,13 +120,25 @@ type serialVersion struct {
 // workspace.Source it presents the rows as of position.
 type serialState struct {
 	versions map[string][]serialVersion
-	outcomes map[txn.ID]shard.Outcome
-	position txn.Position
+	// keys holds the keys of versions, sorted.
+	keys        []string
+	values      map[txn.Reference][]byte
+	outcomes    map[txn.ID]shard.Outcome
+	erasedSpans map[txn.ID][]txn.Span
+	// schemaPosition is that of the first DDL.
+	schemaPosition txn.Position
+	position       txn.Position
+	// readHomes collects the homes of Get and Scan.
+	readHomes  txn.HomeSet
+	simulation *simulation
 }
 
 // executeSerially runs every record that all of its homes logged and that no fence aborts.
-func executeSerially(observer *logObserver) (*serialState, error) {
-	state := &serialState{versions: map[string][]serialVersion{}, outcomes: map[txn.ID]shard.Outcome{}}
+func (s *simulation) executeSerially() (*serialState, error) {
+	observer := s.observer
+	state := &serialState{
+		versions: map[string][]serialVersion{}, values: observer.values, outcomes: map[txn.ID]shard.Outcome{}, erasedSpans: map[txn.ID][]txn.Span{}, simulation: s,
+	}
 	for _, logged := range observer.listRecords() {
 		if logged.homes != logged.record.Homes || observer.fences.isFencedOff(&logged.record.Header) {
 			continue
@@ -126,10 +148,10 @@ func executeSerially(observer *logObserver) (*serialState, error) {
 		if record.IsResolved {
 			writes := txn.WriteSet{Keys: record.Footprint.Keys, Assignments: record.Program}
 			record = observer.submitted[record.ID]
-			_, err := workspace.VerifyWriteSet(record, state.loadInputs(record), state, bindProgram(record.Program), &writes)
+			_, err := workspace.VerifyWriteSet(record, state.loadInputs(record), state, state.bindProgram(record.Program), &writes)
 			err = errors.Join(err, state.checkUndoPositions(&writes))
 			if err != nil {
-				return nil, fmt.Errorf("serial execution of %s at %v: %w", record.Program, logged.position, err)
+				return nil, fmt.Errorf("serial execution of %q at %v: %w", record.Program, logged.position, err)
 			}
 		} else {
 			outcome.Status = state.findAbortStatus(record)
@@ -137,20 +159,36 @@ func executeSerially(observer *logObserver) (*serialState, error) {
 		if outcome.Status == 0 {
 			// The writes come from a run that knows nothing of footprints, intervals or shards.
 			store := workspace.NewBuffer(state)
-			results, isCommit, err := evaluate(nil, store, record.Program, true)
+			erasures := &erasureRecorder{Store: store}
+			results, isCommit, err := state.bindProgram(record.Program)(erasures)
 			if err != nil {
 				return nil, fmt.Errorf("serial execution at %v: %w", logged.position, err)
 			}
 			if outcome.Results, outcome.Status = results, shard.StatusFailed; isCommit {
-				outcome.Status = shard.StatusCommitted
-				store.VisitWrites(func(write workspace.Write) {
-					state.versions[string(write.Key)] = append(state.versions[string(write.Key)], serialVersion{logged.position, write.Row})
-				})
+				outcome.Status, state.erasedSpans[record.ID] = shard.StatusCommitted, erasures.spans
+				store.VisitWrites(state.addVersion)
 			}
 		}
 		state.outcomes[logged.record.ID] = outcome
 	}
 	return state, nil
+}
+
+func (s *serialState) bindProgram(encoded []byte) workspace.Evaluator {
+	return func(store kv.Store) ([]byte, bool, error) {
+		return s.simulation.evaluateProgram(s, store, encoded, true)
+	}
+}
+
+func (s *serialState) addVersion(write workspace.Write) {
+	key := string(write.Key)
+	if index, isFound := slices.BinarySearch(s.keys, key); !isFound {
+		s.keys = slices.Insert(s.keys, index, key)
+	}
+	if write.Key.GetRelation() == catalog.RelationID {
+		s.schemaPosition = cmp.Or(s.schemaPosition, s.position)
+	}
+	s.versions[key] = append(s.versions[key], serialVersion{s.position, write.Row})
 }
 
 // findAbortStatus returns the status with which record aborts when it is given the exact serial rows as inputs, or 0.
@@ -164,7 +202,7 @@ func (s *serialState) findAbortStatus(record *txn.Record) shard.Status {
 	}
 	var replay workspace.Replay
 	replay.Reset(record, inputs, s)
-	_, _, err := evaluate(nil, &replay, record.Program, false)
+	_, _, err := s.bindProgram(record.Program)(&replay)
 	if errors.Is(err, kv.ErrStaleGuess) {
 		return shard.StatusStaleGuess
 	}
@@ -201,24 +239,37 @@ func (s *serialState) getRow(key txn.Key) row.Row {
 	return nil
 }
 
+// listKeys returns the keys in span that have a version at any position.
+func (s *serialState) listKeys(span txn.Span) []string {
+	start, _ := slices.BinarySearch(s.keys, string(span.Start))
+	count, _ := slices.BinarySearch(s.keys[start:], string(span.End))
+	return s.keys[start : start+count]
+}
+
 func (s *serialState) listRows(span txn.Span) []workspace.Write {
 	var rows []workspace.Write
-	for key := range s.versions {
-		if !span.Contains(txn.Key(key)) {
-			continue
-		}
+	for _, key := range s.listKeys(span) {
 		if value := s.getRow(txn.Key(key)); value != nil {
 			rows = append(rows, workspace.Write{Key: txn.Key(key), Row: value})
 		}
 	}
-	slices.SortFunc(rows, func(a, b workspace.Write) int { return bytes.Compare(a.Key, b.Key) })
 	return rows
 }
 
 // Get implements workspace.Source.
-func (s *serialState) Get(key txn.Key, _ kv.Flags) (row.Row, error) { return s.getRow(key), nil }
+func (s *serialState) Get(key txn.Key, _ kv.Flags) (row.Row, error) {
+	s.readHomes = s.readHomes.With(key.GetHome())
+	return s.getRow(key), nil
+}
 
 // Scan implements workspace.Source.
 func (s *serialState) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	s.readHomes = s.readHomes.With(span.Start.GetHome())
 	return workspace.SortedRows(s.listRows(span)).Scan(span, flags, visit)
+}
+
+// Resolve implements workspace.PersonalSource. It ignores erasures, which checkErasures covers.
+func (s *serialState) Resolve(reference txn.Reference) ([]byte, bool) {
+	value, isFound := s.values[reference]
+	return value, isFound
 }

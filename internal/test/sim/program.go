@@ -1,23 +1,28 @@
 package sim
 
 import (
+	"bytes"
 	"encoding/json"
 	"errors"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/globallog"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// The relations of the simulated schema. A row is an integer followed by an optional reference.
+// The relations of the key-value programs, which are the first tables of schema.
 const (
 	// accounts has keys (id).
-	accounts txn.RelationID = iota + 1
+	accounts txn.RelationID = txn.FirstUserRelationID + iota
 	// items has keys (id, number).
 	items
 	// rates has keys (id) in the Global home.
 	rates
+	// Only SQL sessions use the table jobs and its index.
+	jobs
+	jobsByQueue
 )
 
 type operationKind uint8
@@ -55,7 +60,7 @@ type operation struct {
 	Amount int64
 }
 
-// program stands in for SQL: it uses every method of kv.Store, and its result depends on all that it
+// program is a transaction without SQL. It uses every method of kv.Store, and its result depends on all that it
 // read.
 type program struct {
 	Operations []operation
@@ -74,12 +79,19 @@ func isProgramFailure(err error) bool {
 	return errors.Is(err, errGuardFailed) || errors.Is(err, errResultChanged)
 }
 
-func buildRow(number int64, reference *txn.Reference) row.Row {
+// putRow writes a row in the layout of its SQL table: number, reference, home and the columns of key.
+func (x *programExecution) putRow(key txn.Key, number int64, reference *txn.Reference) error {
 	built := row.Row(nil).AppendInt(number)
 	if reference != nil {
-		built = built.AppendReference(*reference)
+		built = built.AppendReference(*reference).AppendNull()
+	} else if key.GetHome() != txn.Global {
+		built = built.AppendNull().AppendNull()
 	}
-	return built
+	for elements := key[len(txn.NewKey(0, 0)):]; len(elements) > 0; elements = elements[txn.MeasureElement(elements):] {
+		column, _ := txn.DecodeIntElement(elements)
+		built = built.AppendInt(column)
+	}
+	return x.store.Put(key, built)
 }
 
 func parseRow(encoded row.Row) (number int64, reference *txn.Reference) {
@@ -97,8 +109,21 @@ func buildItemPrefix(account txn.Key) txn.Key {
 	return append(txn.NewKey(account.GetHome(), items), account.PartitionValue()...)
 }
 
-// evaluate is the simulation's globallog.Evaluator.
-func evaluate(_ *globallog.Snapshot, store kv.Store, encoded []byte, _ bool) ([]byte, bool, error) {
+func (s *simulation) loadCatalog(global workspace.Source) *catalog.Catalog {
+	loaded, err := s.engine.LoadCatalog(workspace.NewBuffer(global))
+	s.check(err)
+	return loaded
+}
+
+// evaluateProgram replays a key-value program, which is JSON, or a SQL program.
+func (s *simulation) evaluateProgram(global workspace.Source, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
+	if bytes.HasPrefix(encoded, []byte("{")) {
+		return evaluateOperations(store, encoded)
+	}
+	return s.engine.Replay(s.loadCatalog(global), store, encoded, encodeResults)
+}
+
+func evaluateOperations(store kv.Store, encoded []byte) ([]byte, bool, error) {
 	var p program
 	if err := json.Unmarshal(encoded, &p); err != nil {
 		return nil, false, err
@@ -156,21 +181,21 @@ func (x *programExecution) apply(o operation) error {
 	x.accumulate(number)
 	switch o.Kind {
 	case writeValue:
-		return x.store.Put(o.Key, buildRow(o.Amount+x.accumulator%7, reference))
+		return x.putRow(o.Key, o.Amount+x.accumulator%7, reference)
 	case appendItem:
-		if err := x.store.Put(o.Key, buildRow(number+1, reference)); err != nil {
+		if err := x.putRow(o.Key, number+1, reference); err != nil {
 			return err
 		}
-		return x.store.Put(buildItemPrefix(o.Key).AppendInt(number%16), buildRow(x.accumulator, nil))
+		return x.putRow(buildItemPrefix(o.Key).AppendInt(number%16), x.accumulator, nil)
 	case insertRow:
 		if current != nil {
 			return errGuardFailed
 		}
-		return x.store.Put(o.Key, buildRow(x.accumulator, nil))
+		return x.putRow(o.Key, x.accumulator, nil)
 	case storePersonal:
-		return x.store.Put(o.Key, buildRow(number, &x.reference))
+		return x.putRow(o.Key, number, &x.reference)
 	case copyPersonal:
-		return x.store.Put(buildItemPrefix(o.Key).AppendInt(o.Amount), buildRow(number, reference))
+		return x.putRow(buildItemPrefix(o.Key).AppendInt(o.Amount), number, reference)
 	default:
 		return nil
 	}
@@ -228,7 +253,7 @@ func (x *programExecution) erase(prefix txn.Key) error {
 		return true, nil
 	})
 	for i := 0; i < len(keys) && err == nil; i++ {
-		err = x.store.Put(keys[i], buildRow(numbers[i], nil))
+		err = x.putRow(keys[i], numbers[i], nil)
 	}
 	return err
 }

@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -78,7 +79,7 @@ func plantEvaluatorDefect(defect Defect, encoded []byte) workspace.Evaluator {
 			return nil, false, err
 		}
 		accumulator, err := p.run(store)
-		return buildRow(accumulator, nil), err == nil || errors.Is(err, ignored), nil
+		return row.Row(nil).AppendInt(accumulator), err == nil || errors.Is(err, ignored), nil
 	}
 }
 

@@ -52,7 +52,7 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 		"IgnoreEra":               {sim.IgnoreEra, wrongWriteSet},
 		"IgnoreRanges":            {sim.IgnoreRanges, wrongWriteSet},
 		"SkipResultCheck":         {sim.SkipResultCheck, "does not commit"},
-		"AssumeAbsence":           {sim.AssumeAbsence, "does not commit"},
+		"AssumeAbsence":           {sim.AssumeAbsence, "does not commit|diverged"},
 		"ResolveFailedRun":        {sim.ResolveFailedRun, "does not commit"},
 		"SkipStatusOwner":         {sim.SkipStatusOwner, "status of record"},
 		"DropOverwrittenVersions": {sim.DropOverwrittenVersions, "write set|diverged"},

@@ -58,6 +58,8 @@ func TestSeedReplaysExactlyAndReachesTheRarePaths(t *testing.T) {
 		"records in only some logs": first.PartialCount, "snapshot reads": first.ReadCount,
 		"crashes": first.CrashCount, "ambiguous adds": first.AmbiguousAddCount,
 		"jobs": first.JobCount, "checkpoints that waited for slices": first.DelayedCheckpointCount,
+		"SQL commits": first.SQL.CommitCount, "interactive commits": first.SQL.InteractiveCommitCount, "SQL retries": first.SQL.RetriedCount,
+		"final statuses": first.SQL.StatusCount,
 	} {
 		require.Positive(t, count, name)
 	}

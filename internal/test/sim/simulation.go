@@ -1,14 +1,19 @@
 // Package sim runs a whole cluster on one goroutine with simulated time, links and disks. The log
 // servers (Raft, sequencers, mirrors) and executors (commit rule, shards, eras, checkpoints) are the
-// production code; a small key-value language stands in for SQL. Everything that clients see is then
-// compared with serial execution in position order. A run is a function of its Options.
+// production code, and so are the gateways that run its SQL sessions. Programs in a small key-value language
+// write the same rows without a gateway, so the logs also get the records that a gateway would hold back.
+// Everything that clients see is then compared with serial execution in position order. A run is a function of its Options.
 package sim
 
 import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 
 	"github.com/cespare/xxhash/v2"
 
@@ -158,6 +163,7 @@ type Summary struct {
 	ClockFaultCount int
 	MoveCount       int
 	Latencies       []LatencySample
+	SQL             SQLSummary
 }
 
 type simulation struct {
@@ -175,12 +181,20 @@ type simulation struct {
 	trace    *xxhash.Digest
 	summary  Summary
 
+	// All nodes share engine, so that each statement is compiled once. statements caches the parser's results by text.
+	engine     *sql.Engine
+	statements map[string][]*parser.Statement
+	// hosts holds the gateway of every boot.
+	hosts           []*gatewayHost
+	sqlTransactions []*sqlTransaction
+	// lastToken is the token of the session that committed last.
+	lastToken txn.Position
+
 	nextReferenceSerial uint64
 	attempts            []attempt
-	reads               []observedRead
 	tickets             []*ticketHistory
 	// acknowledged holds, by region and home, the highest position that the region has acknowledged.
-	acknowledged [][]txn.Position
+	acknowledged []map[txn.Home]txn.Position
 	isDraining   bool
 	// loadResumesAt is the time until which the random clients start nothing.
 	loadResumesAt txn.Time
@@ -201,14 +215,23 @@ func Run(options Options) (Summary, error) {
 	}
 	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
 	for range options.RegionCount {
-		s.acknowledged = append(s.acknowledged, make([]txn.Position, s.topology.GetHomes().Count()))
+		s.acknowledged = append(s.acknowledged, map[txn.Home]txn.Position{})
 	}
 	for id := range s.topology.GetNodeCount() {
 		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
 	}
+	s.engine, s.statements = sql.NewEngine(s.topology.GetRegionNames()), map[string][]*parser.Statement{}
+	defer func() {
+		for _, h := range s.hosts {
+			h.stopSessions()
+		}
+	}()
 	s.startClockFaults()
 	s.startAllNodes()
 	s.schedule(time.Second, s.runClient)
+	if options.Scenario != SlowRegion {
+		s.schedule(0, s.createSchema)
+	}
 	switch options.Scenario {
 	case MixedFaults:
 		s.schedule(2*time.Second, s.injectFaults)
@@ -286,6 +309,9 @@ func (s *simulation) runClient() {
 	} else if n.executor != nil {
 		s.startTransaction(n)
 	}
+	if s.random.IntN(4) == 0 {
+		s.startSQLWrite(s.pickNode())
+	}
 	s.schedule(max(s.drawDuration(2*s.getClientInterval()), s.loadResumesAt.Sub(s.now)), s.runClient)
 }
 
@@ -317,12 +343,14 @@ func (s *simulation) isQuiescent() bool {
 			}
 		}
 	}
-	return s.now.Sub(s.finalSeal.Time) < 2*time.Second
+	// DDL has no timeout, and nothing proves that a global record was lost.
+	isRunning := func(t *sqlTransaction) bool { return !t.isFinished && !t.isDDL() }
+	return s.now.Sub(s.finalSeal.Time) < 2*time.Second && !slices.ContainsFunc(s.sqlTransactions, isRunning)
 }
 
 func (s *simulation) summarize() Summary {
 	summary := s.summary
-	summary.Trace, summary.ReadCount, summary.OutcomeCounts = s.trace.Sum64(), len(s.reads), map[shard.Status]int{}
+	summary.Trace, summary.OutcomeCounts = s.trace.Sum64(), map[shard.Status]int{}
 	for _, a := range s.attempts {
 		summary.OutcomeCounts[a.outcome.Status]++
 	}

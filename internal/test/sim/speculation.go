@@ -63,7 +63,7 @@ func (*guessSource) Resolve(txn.Reference) ([]byte, bool) { return nil, false }
 
 // bindProgram returns the workspace.Evaluator of an encoded program.
 func bindProgram(encoded []byte) workspace.Evaluator {
-	return func(store kv.Store) ([]byte, bool, error) { return evaluate(nil, store, encoded, true) }
+	return func(store kv.Store) ([]byte, bool, error) { return evaluateOperations(store, encoded) }
 }
 
 // speculate returns the write set that a gateway would offer with record, or nil.

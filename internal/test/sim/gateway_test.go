@@ -1,0 +1,37 @@
+package sim_test
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/test/sim"
+)
+
+func TestPlantedGatewayDefectsAreCaught(t *testing.T) {
+	t.Parallel()
+	for name, test := range map[string]struct {
+		defect   sim.Defect
+		expected string
+	}{
+		"ReuseReadIndex":      {sim.ReuseReadIndex, "fresh read misses|after its erasure"},
+		"ReuseErasureBarrier": {sim.ReuseErasureBarrier, "after its erasure"},
+		"IgnoreToken":         {sim.IgnoreToken, "mode 1.*serial execution of call"},
+		"DropIdempotencyKey":  {sim.DropIdempotencyKey, "second commit with idempotency key"},
+		"RetryUnknownOutcome": {sim.RetryUnknownOutcome, "its error says that it did not"},
+		"RetryResolvedCommit": {sim.RetryResolvedCommit, "attempts committed|its error says that it did not"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			// In some schedules a defect does no harm, and any change to the system changes the schedules.
+			var err error
+			for seed := uint64(0); seed < 24 && err == nil; seed++ {
+				_, err = sim.Run(sim.Options{Seed: seed, RegionCount: 2, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 6 * time.Second, Defect: test.defect})
+			}
+			require.Error(t, err)
+			t.Log(err)
+			require.Regexp(t, test.expected, err.Error())
+		})
+	}
+}
