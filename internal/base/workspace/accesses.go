@@ -11,9 +11,18 @@ import (
 // Accesses accumulates a footprint. The zero value is empty. Keys of the Global home are left out,
 // because they are constant within an era.
 type Accesses struct {
-	keys  keyList
+	keys keyList
+	// roles is parallel to keys.accesses.
+	roles []accessRole
 	spans []txn.SpanAccess
-	homes txn.HomeSet
+	// takenHomes leaves out the homes that only a Probe has touched.
+	homes, takenHomes txn.HomeSet
+}
+
+func (a *Accesses) hasKey(key txn.Key) bool { return a.keys.findKey(key) >= 0 }
+
+func (a *Accesses) addHome(home txn.Home) {
+	a.homes, a.takenHomes = a.homes.With(home), a.takenHomes.With(home)
 }
 
 // combineModes returns the weakest mode that permits both a and b.
@@ -25,7 +34,7 @@ func combineModes(a, b txn.Mode) txn.Mode {
 }
 
 func (a *Accesses) declareKey(key txn.Key, mode txn.Mode) {
-	a.mergeKey(txn.KeyAccess{Key: key, Mode: mode}, nil)
+	a.mergeKey(txn.KeyAccess{Key: key, Mode: mode}, roleRow, nil)
 }
 
 func (a *Accesses) declareAdd(key txn.Key, deltas []row.Delta) {
@@ -33,7 +42,7 @@ func (a *Accesses) declareAdd(key txn.Key, deltas []row.Delta) {
 	for _, delta := range deltas {
 		access.Bounds = append(access.Bounds, newAddBound(delta))
 	}
-	a.mergeKey(access, sumBounds)
+	a.mergeKey(access, roleRow, sumBounds)
 }
 
 func newAddBound(delta row.Delta) txn.AddBound {
@@ -55,14 +64,20 @@ func uniteBounds(a, b txn.AddBound) (txn.AddBound, bool) {
 	return txn.AddBound{Field: a.Field, Min: min(a.Min, b.Min), Max: max(a.Max, b.Max)}, true
 }
 
-func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
+// mergeKey keeps the first role of a key, unless the new one is roleDelete.
+func (a *Accesses) mergeKey(access txn.KeyAccess, role accessRole, combine boundCombiner) {
 	if access.Key.GetHome() == txn.Global {
 		return
 	}
-	merged := a.keys.findKey(access.Key)
-	if merged == nil {
-		merged, a.homes = a.keys.appendKey(access.Key, access.Mode), a.homes.With(access.Key.GetHome())
-	} else if merged.Mode == txn.Write {
+	keyIndex := a.keys.findKey(access.Key)
+	if keyIndex < 0 {
+		keyIndex, a.roles = a.keys.appendKey(access.Key, access.Mode), append(a.roles, role)
+		a.addHome(access.Key.GetHome())
+	} else if role == roleDelete {
+		a.roles[keyIndex] = role
+	}
+	merged := &a.keys.accesses[keyIndex]
+	if merged.Mode == txn.Write {
 		return
 	}
 	merged.Mode = combineModes(merged.Mode, access.Mode)
@@ -84,12 +99,35 @@ func (a *Accesses) mergeKey(access txn.KeyAccess, combine boundCombiner) {
 
 func (a *Accesses) declareSpan(span txn.Span, mode txn.Mode) {
 	if span.Start.GetHome() != txn.Global && !span.IsEmpty() {
-		a.spans, a.homes = append(a.spans, txn.SpanAccess{Span: span, Mode: mode}), a.homes.With(span.Start.GetHome())
+		a.spans = append(a.spans, txn.SpanAccess{Span: span, Mode: mode})
+		a.addHome(span.Start.GetHome())
 	}
 }
 
 // CollectHomes returns the homes that a touches.
 func (a *Accesses) CollectHomes() txn.HomeSet { return a.homes }
+
+// CollectTakenHomes returns the homes that the execution has touched outside a Probe.
+func (a *Accesses) CollectTakenHomes() txn.HomeSet { return a.takenHomes }
+
+// KeepHome removes the accesses to all other homes.
+func (a *Accesses) KeepHome(home txn.Home) {
+	if a.homes.Without(home) == 0 {
+		return
+	}
+	all := *a
+	*a = Accesses{}
+	for _, access := range all.keys.accesses {
+		if access.Key.GetHome() == home {
+			a.mergeKey(access, roleRow, uniteBounds)
+		}
+	}
+	for _, access := range all.spans {
+		if access.Start.GetHome() == home {
+			a.declareSpan(access.Span, access.Mode)
+		}
+	}
+}
 
 // CountKeys returns the number of single keys in a.
 func (a *Accesses) CountKeys() int { return len(a.keys.accesses) }
@@ -98,7 +136,7 @@ func (a *Accesses) CountKeys() int { return len(a.keys.accesses) }
 func (a *Accesses) Unite(other *Accesses) {
 	a.keys.accesses = slices.Grow(a.keys.accesses, max(other.CountKeys()-a.CountKeys(), 0))
 	for _, access := range other.sortKeys() {
-		a.mergeKey(access, uniteBounds)
+		a.mergeKey(access, roleRow, uniteBounds)
 	}
 	a.spans, a.homes = append(a.spans, other.spans...), a.homes|other.homes
 }
@@ -115,8 +153,10 @@ func (a *Accesses) sortKeys() []txn.KeyAccess {
 // overlap are merged with the stronger of their modes.
 func (a *Accesses) BuildFootprint() txn.Footprint {
 	var footprint txn.Footprint
-	slices.SortFunc(a.spans, func(a, b txn.SpanAccess) int { return bytes.Compare(a.Start, b.Start) })
-	for _, access := range a.spans {
+	spans := slices.Clone(a.spans)
+	slices.SortFunc(spans, func(a, b txn.SpanAccess) int { return bytes.Compare(a.Start, b.Start) })
+	footprint.Spans = spans[:0]
+	for _, access := range spans {
 		last := len(footprint.Spans) - 1
 		if last < 0 || bytes.Compare(footprint.Spans[last].End, access.Start) < 0 {
 			footprint.Spans = append(footprint.Spans, access)

@@ -20,16 +20,16 @@ type keyList struct {
 	indexes map[string]int
 }
 
-// findKey returns the access to key, which is valid until the next appendKey, or nil.
-func (l *keyList) findKey(key txn.Key) *txn.KeyAccess {
+// findKey returns the index of the access to key, or -1.
+func (l *keyList) findKey(key txn.Key) int {
 	if len(l.accesses) == 0 {
-		return nil
+		return -1
 	}
 	index, isFound := len(l.accesses)-1, true
 	switch order := bytes.Compare(key, l.accesses[index].Key); {
 	case order == 0:
 	case order > 0 && !l.isUnsorted:
-		return nil
+		return -1
 	case len(l.accesses) <= maxUnindexedKeyCount:
 		index = slices.IndexFunc(l.accesses, func(access txn.KeyAccess) bool { return bytes.Equal(access.Key, key) })
 		isFound = index >= 0
@@ -38,9 +38,9 @@ func (l *keyList) findKey(key txn.Key) *txn.KeyAccess {
 		index, isFound = l.indexes[string(key)]
 	}
 	if !isFound {
-		return nil
+		return -1
 	}
-	return &l.accesses[index]
+	return index
 }
 
 func (l *keyList) updateIndexes() {
@@ -53,8 +53,8 @@ func (l *keyList) updateIndexes() {
 	}
 }
 
-// appendKey adds an access to key, which l does not have.
-func (l *keyList) appendKey(key txn.Key, mode txn.Mode) *txn.KeyAccess {
+// appendKey adds an access to key, which l does not have, and returns its index.
+func (l *keyList) appendKey(key txn.Key, mode txn.Mode) int {
 	const typicalKeyCount = 4
 	count := len(l.accesses)
 	if count == 0 {
@@ -63,5 +63,5 @@ func (l *keyList) appendKey(key txn.Key, mode txn.Mode) *txn.KeyAccess {
 		l.isUnsorted = bytes.Compare(key, l.accesses[count-1].Key) < 0
 	}
 	l.accesses = append(l.accesses, txn.KeyAccess{Key: key, Mode: mode})
-	return &l.accesses[count]
+	return count
 }

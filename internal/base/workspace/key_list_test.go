@@ -20,12 +20,12 @@ func TestKeyListMatchesMap(t *testing.T) {
 				id = random.Int64N(150)
 			}
 			key := txn.NewKey(0, 1).AppendInt(id)
-			found := list.findKey(key)
-			require.Equal(t, isPresent[id], found != nil)
-			if found == nil {
-				found, isPresent[id] = list.appendKey(key, txn.Read), true
+			index := list.findKey(key)
+			require.Equal(t, isPresent[id], index >= 0)
+			if index < 0 {
+				index, isPresent[id] = list.appendKey(key, txn.Read), true
 			}
-			require.Equal(t, key, found.Key)
+			require.Equal(t, key, list.accesses[index].Key)
 		}
 	}
 }

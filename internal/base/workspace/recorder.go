@@ -103,9 +103,12 @@ func (r *Recorder) chargeMemory(key txn.Key, rowBytes int) error {
 
 // Get implements kv.Store.
 func (r *Recorder) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
-	if flags&kv.ForWrite != 0 {
+	switch {
+	case flags&kv.ForWrite != 0 && flags&kv.ExpectAbsent != 0:
+		r.accesses.mergeKey(txn.KeyAccess{Key: key, Mode: txn.Write}, roleInsert, nil)
+	case flags&kv.ForWrite != 0:
 		r.accesses.declareKey(key, txn.Write)
-	} else if flags&kv.Untracked == 0 {
+	case flags&kv.Untracked == 0:
 		r.accesses.declareKey(key, txn.Read)
 	}
 	if err := r.chargeMemory(key, 0); err != nil {
@@ -156,7 +159,11 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 		}
 		r.stored[reference] = struct{}{}
 	}
-	r.accesses.declareKey(key, txn.Write)
+	role := roleInsert
+	if value == nil {
+		role = roleDelete
+	}
+	r.accesses.mergeKey(txn.KeyAccess{Key: key, Mode: txn.Write}, role, nil)
 	if err := r.chargeMemory(key, len(value)); err != nil {
 		return err
 	}
@@ -176,6 +183,13 @@ func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high ro
 func (r *Recorder) Erase(span txn.Span) error {
 	r.accesses.declareSpan(span, txn.Write)
 	return nil
+}
+
+// Probe implements kv.Store.
+func (r *Recorder) Probe(run func() error) error {
+	takenHomes := r.accesses.takenHomes
+	defer func() { r.accesses.takenHomes = takenHomes }()
+	return r.Buffer.Probe(run)
 }
 
 // IterateStoredValues yields the transaction's own values that it stored, in slot order. Only these enter a

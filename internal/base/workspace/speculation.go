@@ -17,8 +17,9 @@ const maxSlackExponent = 56
 type Speculation struct {
 	ReadSet txn.ReadSet
 	Writes  txn.WriteSet
-	// Results stays at the gateway.
-	Results []byte
+	// Results and Footprint, that of the execution, stay at the gateway.
+	Results   []byte
+	Footprint txn.Footprint
 }
 
 // Evaluator runs the program of one record on store, exactly as a shard does.
@@ -76,7 +77,7 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	}
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontier, Reads: store.listReads()}, Results: results,
-		Writes: store.buildWriteSet(store.buildAssignment),
+		Writes: store.buildWriteSet(store.buildAssignment), Footprint: record.Footprint,
 	}
 }
 

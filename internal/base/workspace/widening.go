@@ -67,6 +67,18 @@ func (a *Accesses) Widen(latest *Accesses, level Widening, mayCrossPartitions bo
 	}
 }
 
+// listKeysMissingFrom returns the keys of a that other lacks, by home and relation.
+func (a *Accesses) listKeysMissingFrom(other *Accesses) map[string][]txn.Key {
+	missing := map[string][]txn.Key{}
+	for _, access := range a.keys.accesses {
+		if !other.hasKey(access.Key) {
+			relation := string(access.Key[:txn.KeyPrefixLength])
+			missing[relation] = append(missing[relation], access.Key)
+		}
+	}
+	return missing
+}
+
 // CopyAsReads returns the keys and spans of a in mode txn.Read. Widening around them makes no writer wait.
 func (a *Accesses) CopyAsReads() *Accesses {
 	reads := &Accesses{}

@@ -16,41 +16,71 @@ const (
 	reservedRetryCount = 8
 )
 
+// keepHomesAfter is the number of stale guesses from which a transaction whose latest guess is local still declares the other
+// homes of its earlier guesses and untaken branches.
+const keepHomesAfter = 3
+
 // footprintState is what the attempts of one transaction have declared.
 type footprintState struct {
 	declared workspace.Accesses
 	// stale is the guess of the previous attempt, if that left its footprint.
 	stale      *workspace.Accesses
 	staleCount int
+	// runCount is the number of runs that the lookahead of the previous attempt covered.
+	runCount int
 }
 
-// declareFootprint returns the footprint of t's next attempt, whose guess is latest. After a stale guess it covers
-// more: the next values of a counter, or else the keys of further runs, and in the end whole ranges.
-func (s *session) declareFootprint(t *transaction, f *footprintState, latest *workspace.Accesses) txn.Footprint {
-	g := s.gateway
+// declareFootprint returns the footprint of t's next attempt. If its keys are known to move, that covers more than its
+// guess: the next values of a counter, the keys of further runs, and in the end whole ranges.
+func (s *session) declareFootprint(t *transaction, f *footprintState, guess *guess) txn.Footprint {
+	g, latest := s.gateway, guess.recorder.GetAccesses()
+	isLocal := latest.CollectTakenHomes().Without(g.region) == 0
+	// A pending write is usually a cross-border transaction, or waits for one.
+	isSlow := !isLocal || guess.rows.hasPendingWrite
+	var hint *movementHint
+	isExplained := false
+	if f.stale != nil {
+		hint, isExplained = g.learnMovement(t, f.stale, latest, f.runCount)
+		f.declared.Unite(f.stale)
+		f.stale = nil
+	} else {
+		hint = g.takeHint(t, isSlow)
+	}
+	if hint == nil && f.staleCount == 0 {
+		return g.buildFootprint(latest)
+	}
+	guess.isWidened = true
 	moved, wideningCount := latest, f.staleCount-reservedRetryCount
-	if sql.IsPassStep(t.getHintKey()) {
+	isPassStep := sql.IsPassStep(t.getHintKey())
+	if isPassStep {
 		// A step may wait behind any row of its table, and a written span would pass that wait on to new rows.
-		moved, wideningCount = latest.CopyAsReads(), f.staleCount
+		moved, wideningCount, hint, isExplained = latest.CopyAsReads(), f.staleCount, nil, false
 	}
-	var upcoming *workspace.Accesses
-	if f.stale != nil && !g.learnCounter(t, f.stale, latest) && f.staleCount <= len(lookaheadRunCounts) {
-		upcoming = s.lookAhead(t, latest, lookaheadRunCounts[f.staleCount-1])
+	f.runCount = 0
+	if hint != nil && hint.movement.IsScattered && (f.staleCount > 0 || hint.isLookaheadUseful.Load()) {
+		f.runCount = s.lookAhead(t, latest, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
+		hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
 	}
-	f.stale = nil
-	if upcoming != nil {
-		f.declared.Unite(upcoming)
-	} else if f.staleCount >= widenTailAfter {
+	if f.staleCount >= widenTailAfter && (f.runCount == 0 && !isExplained || f.staleCount >= 2*widenTailAfter) {
 		level := workspace.WidenTail
 		if wideningCount >= widenPrefixAfter {
 			level = workspace.WidenPrefix
 		}
-		isLocal := f.declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(g.region)
-		f.declared.Widen(moved, level, isLocal && wideningCount >= crossPartitionsAfter)
+		hasStayedLocal := f.declared.CollectHomes()|latest.CollectHomes() == txn.NewHomeSet(g.region)
+		f.declared.Widen(moved, level, hasStayedLocal && wideningCount >= crossPartitionsAfter)
 	}
 	f.declared.Unite(latest)
-	g.applyCounterHint(t, &f.declared, moved, f.staleCount > 0)
-	footprint := f.declared.BuildFootprint()
+	if hint != nil {
+		f.declared.Cover(latest, hint.movement)
+	}
+	if isLocal && f.staleCount < keepHomesAfter {
+		f.declared.KeepHome(g.region)
+	}
+	return g.buildFootprint(&f.declared)
+}
+
+func (g *Gateway) buildFootprint(accesses *workspace.Accesses) txn.Footprint {
+	footprint := accesses.BuildFootprint()
 	if len(footprint.Keys)+len(footprint.Spans) == 0 {
 		// Some shard must execute the record. This key belongs to no relation.
 		footprint.Keys = []txn.KeyAccess{{Key: txn.NewKey(g.region, 0)}}

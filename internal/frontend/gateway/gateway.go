@@ -82,9 +82,9 @@ type Gateway struct {
 	attemptCounters attemptCounters
 	sequences       *sequence.Allocator
 	schemaChanges   *schemachange.Coordinator
-	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
-	counterHints      *cache.Cache[*counterHint]
-	hasCounterHints   atomic.Bool
+	// movementHints is keyed by transaction.getHintKey. hasMovementHints spares the lookup while it is empty.
+	movementHints     *cache.Cache[*movementHint]
+	hasMovementHints  atomic.Bool
 	retryGates        retryGates
 	Reservations      reservation.Table
 	CommitCounts      CommitCounts
@@ -101,7 +101,7 @@ func New(config Config) *Gateway {
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
-	g.counterHints = cache.New[*counterHint](counterHintCapacity)
+	g.movementHints = cache.New[*movementHint](movementHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"
 	g.nextReferenceSerial.Store(g.Uint64())

@@ -17,6 +17,8 @@ type guessedRows struct {
 	byteCount        int
 	// readSize counts every row that was read from a shard, as often as it was read.
 	readSize txn.InputSize
+	// hasPendingWrite is set if a read has ignored a pending write other than a bounded add.
+	hasPendingWrite bool
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
 }
@@ -50,8 +52,15 @@ func (g *guessedRows) stopObserving() {
 	}
 }
 
+func (g *guessedRows) notePendingWrite(page *shard.ReadResult) {
+	if g != nil && page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
+		g.hasPendingWrite = true
+	}
+}
+
 // observePoint takes an owner's answer to a point read.
 func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
+	g.notePendingWrite(page)
 	if !g.isObserving() || page.Status != shard.ReadServed {
 		return
 	}
@@ -64,6 +73,7 @@ func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
 
 // observeScanPage must get every page whose rows, or lack of rows, a scan uses.
 func (g *guessedRows) observeScanPage(page *shard.ReadResult) {
+	g.notePendingWrite(page)
 	if g.isObserving() {
 		g.observations.AddScanPage(&page.Provenance)
 	}

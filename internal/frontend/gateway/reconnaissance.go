@@ -20,7 +20,9 @@ type guess struct {
 	erases, returnsPersonal bool
 	// ambiguousKey is the key of a bounded add that would wait for a quarantined one, or nil.
 	ambiguousKey txn.Key
-	duration     time.Duration
+	// isWidened is set if the record declares more than recorder has.
+	isWidened bool
+	duration  time.Duration
 }
 
 // reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal

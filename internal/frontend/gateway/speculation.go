@@ -43,6 +43,11 @@ func (s *session) bindProgram(era *eraState, program []byte) workspace.Evaluator
 func (s *session) attachSpeculation(request *executor.Submission, latest *guess, homes txn.HomeSet) error {
 	g, record, observations := s.gateway, &request.Record, latest.rows.observations
 	recordBytes := record.MeasureMaxLength()
+	if latest.isWidened && observations != nil && !latest.rows.hasPendingWrite {
+		// The write set is logged only if nothing has moved, and then the guess suffices.
+		exact := *record
+		exact.Footprint, record = latest.recorder.GetAccesses().BuildFootprint(), &exact
+	}
 	if observations == nil || homes != txn.NewHomeSet(g.region) || !observations.MaySpeculate(record) || recordBytes+len(request.Section) > maxResolvableBytes {
 		return nil
 	}

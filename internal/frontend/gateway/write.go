@@ -46,7 +46,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		if t.isGlobal {
 			request.Record.Homes = homes
 		} else {
-			request.Record.Footprint = s.declareFootprint(t, &footprint, guess.recorder.GetAccesses())
+			request.Record.Footprint = s.declareFootprint(t, &footprint, &guess)
 			homes = request.Record.Footprint.CollectHomes()
 		}
 		if guess.erases && homes.Count() > 1 {

@@ -42,7 +42,8 @@ func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, po
 	if g.CommitCounts.runningVerifications.Add(1) > maxVerificationCount {
 		return
 	}
-	record, speculation := &request.Record, request.Speculation
+	record, speculation := new(request.Record), request.Speculation
+	record.Footprint = speculation.Footprint
 	below := &snapshot{position: position.GetPredecessor(), covered: record.Homes, isFixed: true}
 	inputs, err := workspace.LoadInputs(&source{session: g.startInternalSession(), era: era, snapshot: below}, &record.Footprint)
 	if err != nil {

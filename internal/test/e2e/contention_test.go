@@ -18,6 +18,7 @@ func TestContendedWorkloadsKeepTheirInvariants(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2}})
 	for _, scenario := range []workload.ScenarioOptions{
 		{Name: "hot-account", Size: 1000}, {Name: "transfers", Size: 1000, ZipfExponent: 1.1}, {Name: "tpcc", Size: 1}, {Name: "tpcc-interactive", Size: 1},
+		{Name: "auction", Size: 100}, {Name: "fulfillment", Size: 1},
 	} {
 		t.Run(scenario.Name, func(t *testing.T) {
 			report, err := workload.RunScenario(t.Context(), buildTarget(cluster), scenario,

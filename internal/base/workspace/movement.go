@@ -1,0 +1,185 @@
+package workspace
+
+import (
+	"bytes"
+	"maps"
+	"math"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+const (
+	// A window covers minWindowLength values, plus windowFactor times the step that was seen. An element that
+	// moves by more than maxStep is taken to be random.
+	minWindowLength, windowFactor, maxStep = 16, 4, 1024
+)
+
+// accessRole tells apart the accesses of one program to one relation, such as the index entry that it deletes and the
+// one that it inserts.
+type accessRole uint8
+
+const (
+	roleRow accessRole = iota
+	roleInsert
+	roleDelete
+	roleScanStart
+	roleScanEnd
+)
+
+type accessGroup struct {
+	relation txn.RelationID
+	role     accessRole
+}
+
+// window is the values around a guessed one that the key element with elementIndex may have.
+type window struct {
+	elementIndex int
+	below, above int64
+}
+
+// Movement describes how concurrent transactions move the keys of one program. It is immutable, and the zero value
+// describes no movement.
+type Movement struct {
+	// windows is for keys that hold a counter, such as the next order ID or the head of a queue.
+	windows map[accessGroup]window
+	// IsScattered is set if keys have moved outside those windows.
+	IsScattered bool
+}
+
+// move is the first element in which two guesses of one key differ. step is 0 unless it is an integer near origin.
+type move struct {
+	group        accessGroup
+	elementIndex int
+	origin, step int64
+	// isAnchor is set if the key is inserted or is the stop of a scan, which a random key rarely is.
+	isAnchor bool
+}
+
+// Learn returns m, updated by the difference between two guesses of one transaction. isExplained is set if keys have
+// moved, and the result's windows cover them all.
+func (m Movement) Learn(earlier, latest *Accesses) (_ Movement, isExplained bool) {
+	moves := listMoves(earlier, latest)
+	anchors := slices.DeleteFunc(slices.Clone(moves), func(other move) bool { return !other.isAnchor || other.step == 0 })
+	isUniform := !slices.ContainsFunc(moves, func(other move) bool { return other.step != moves[0].step })
+	learned := map[accessGroup]window{}
+	for _, moved := range moves {
+		// A window of partition values makes unrelated rows wait, so it needs the stronger evidence.
+		isCounter := isUniform && moved.step > 0 && moved.elementIndex > 0 || slices.ContainsFunc(anchors, func(anchor move) bool {
+			return anchor.step == moved.step && (moved.elementIndex > 0 || anchor.origin == moved.origin)
+		})
+		if isCounter {
+			learned[moved.group] = m.windows[moved.group].adaptTo(moved)
+		}
+	}
+	next := Movement{windows: map[accessGroup]window{}, IsScattered: m.IsScattered}
+	maps.Copy(next.windows, m.windows)
+	isExplained = len(moves) > 0
+	for _, moved := range moves {
+		if w := learned[moved.group]; w.elementIndex != moved.elementIndex || moved.step == 0 || moved.step < -w.below || moved.step > w.above {
+			delete(next.windows, moved.group)
+			next.IsScattered, isExplained = true, false
+		}
+	}
+	maps.Copy(next.windows, learned)
+	return next, isExplained
+}
+
+// adaptTo returns a window that covers moved with a margin, and most of w.
+func (w window) adaptTo(moved move) window {
+	next := window{elementIndex: moved.elementIndex}
+	if w.elementIndex == moved.elementIndex {
+		next.below, next.above = w.below*3/4, w.above*3/4
+	}
+	if moved.step > 0 {
+		next.above = max(next.above, minWindowLength+windowFactor*moved.step)
+	} else {
+		next.below = max(next.below, minWindowLength-windowFactor*moved.step)
+	}
+	return next
+}
+
+// maxComparedAccessCount bounds the work of Learn. A larger footprint gains more from a reservation.
+const maxComparedAccessCount = 2048
+
+// listMoves pairs the keys of each group in key order, and the scans in the order of their execution.
+func listMoves(earlier, latest *Accesses) (moves []move) {
+	if latest.CountKeys()+len(latest.spans) > maxComparedAccessCount {
+		return nil
+	}
+	origins, destinations := earlier.groupKeys(), latest.groupKeys()
+	for group, keys := range destinations {
+		others := origins[group]
+		if len(others) != len(keys) {
+			others, keys = slices.DeleteFunc(others, latest.hasKey), slices.DeleteFunc(keys, earlier.hasKey)
+		}
+		for i := range min(len(others), len(keys)) {
+			moves = appendMove(moves, group.role, others[i], keys[i], group.role == roleInsert)
+		}
+	}
+	for i := range min(len(earlier.spans), len(latest.spans)) {
+		if origin, destination := earlier.spans[i], latest.spans[i]; origin.Start.GetRelation() == destination.Start.GetRelation() {
+			moves = appendMove(moves, roleScanStart, origin.Start, destination.Start, bytes.Equal(origin.End, destination.End))
+			moves = appendMove(moves, roleScanEnd, origin.End, destination.End, bytes.Equal(origin.Start, destination.Start))
+		}
+	}
+	return moves
+}
+
+func (a *Accesses) groupKeys() map[accessGroup][]txn.Key {
+	groups := map[accessGroup][]txn.Key{}
+	for i, access := range a.keys.accesses {
+		group := accessGroup{access.Key.GetRelation(), a.roles[i]}
+		groups[group] = append(groups[group], access.Key)
+	}
+	for _, keys := range groups {
+		slices.SortFunc(keys, compareKeys)
+	}
+	return groups
+}
+
+func appendMove(moves []move, role accessRole, origin, destination txn.Key, isAnchor bool) []move {
+	if bytes.Equal(origin, destination) {
+		return moves
+	}
+	moved := move{group: accessGroup{origin.GetRelation(), role}, isAnchor: isAnchor}
+	from, to := origin[txn.KeyPrefixLength:], destination[txn.KeyPrefixLength:]
+	for length := txn.MeasureElement(from); length > 0 && bytes.HasPrefix(to, from[:length]); length = txn.MeasureElement(from) {
+		from, to = from[length:], to[length:]
+		moved.elementIndex++
+	}
+	low, isLowCounter := decodeCounter(from)
+	high, isHighCounter := decodeCounter(to)
+	if isLowCounter && isHighCounter && origin.GetHome() == destination.GetHome() && max(high-low, low-high) <= maxStep {
+		moved.origin, moved.step = low, high-low
+	}
+	return append(moves, moved)
+}
+
+// decodeCounter returns the first of elements, unless it is no integer or a window or difference could overflow.
+func decodeCounter(elements []byte) (value int64, isCounter bool) {
+	value, isInt := txn.DecodeIntElement(elements)
+	return value, isInt && value > math.MinInt64/2 && value < math.MaxInt64/2
+}
+
+// Cover extends a by the windows of movement around the keys and scans of latest.
+func (a *Accesses) Cover(latest *Accesses, movement Movement) {
+	coverKey := func(key txn.Key, role accessRole, mode txn.Mode) {
+		w, exists := movement.windows[accessGroup{key.GetRelation(), role}]
+		start := txn.KeyPrefixLength
+		for range w.elementIndex {
+			start += txn.MeasureElement(key[start:])
+		}
+		if value, isCounter := decodeCounter(key[start:]); exists && isCounter && mode != txn.Add {
+			prefix := key[:start:start]
+			a.declareSpan(txn.Span{Start: prefix.AppendInt(value - w.below), End: prefix.AppendInt(value + w.above).GetPrefixEnd()}, mode)
+		}
+	}
+	for i, access := range latest.keys.accesses {
+		coverKey(access.Key, latest.roles[i], access.Mode)
+	}
+	for _, access := range latest.spans {
+		coverKey(access.Start, roleScanStart, txn.Read)
+		coverKey(access.End, roleScanEnd, txn.Read)
+	}
+}
