@@ -67,6 +67,8 @@ type dryRun struct {
 	// err ended the run. isSubmittable is false if it came before the failing statement ran.
 	err           error
 	isSubmittable bool
+	// encodedResults, if set, is what a replay that commits must return.
+	encodedResults []byte
 }
 
 // startTransaction dry-runs script as one transaction. Each statement gets the same arguments.
@@ -163,6 +165,9 @@ func (d *testDatabase) replayRun(run *dryRun) (*kvtest.Store, []*Result, error) 
 	}
 	results, err := run.DecodeResults(run.calls, encoded)
 	require.Equal(d.t, commit, err == nil)
+	if commit && run.encodedResults != nil {
+		require.Equal(d.t, encoded, run.encodedResults)
+	}
 	if commit {
 		d.store = store.Clone()
 		d.store.CopyValues(run.store)
@@ -204,6 +209,7 @@ func (d *testDatabase) executeScript(script string, arguments ...string) string 
 
 func (d *testDatabase) sequenceScript(script string, arguments ...string) string {
 	run := d.startTransaction(script, ReconnaissanceAllBranches, arguments...)
+	run.encodedResults = run.EncodeResults(run.calls, run.results)
 	expected := formatOutcome(run, run.results, run.err)
 	if run.isSubmittable {
 		store, results, err := d.replayRun(run)

@@ -21,6 +21,8 @@ type Result struct {
 	MayDisclose bool
 	// PersonalOrigins is for the gateway to set, from ListPersonalOrigins, if rows may be sent later.
 	PersonalOrigins []PersonalOrigin
+
+	tagCount int64
 }
 
 // PersonalOrigin says that a row of a Result has a personal value that derives from stored data.
@@ -67,7 +69,7 @@ func (s *compiledStatement) formatTag(tagCount int64, definition *definitionResu
 func (p *Prepared) newResult(tagCount int64, definition *definitionResult, rows [][]value.Value, notices []*sqlerr.Error) *Result {
 	return &Result{
 		Columns: p.Columns, Rows: rows, Tag: p.compiled.formatTag(tagCount, definition), Notices: notices,
-		MayDisclose: p.compiled.effects.Discloses,
+		MayDisclose: p.compiled.effects.Discloses, tagCount: tagCount,
 	}
 }
 
@@ -85,9 +87,7 @@ const (
 // encodeResult appends the result of the statement that just ran, and its rows if includesRows.
 func (x *execution) encodeResult(tagCount int64, includesRows bool) {
 	w := &x.encodedResults
-	w.PutByte(entryResult)
-	w.PutInt(tagCount)
-	codec.PutList(w, x.Notices, (*sqlerr.Error).Encode)
+	encodeResultHeader(w, tagCount, x.Notices)
 	if x.statement.isDefinition() {
 		w.PutString(x.definition.tag)
 	}
@@ -97,6 +97,32 @@ func (x *execution) encodeResult(tagCount int64, includesRows bool) {
 	}
 	w.PutUint(uint64(x.rowCount))
 	*w = append(*w, x.encodedRows...)
+}
+
+func encodeResultHeader(w *codec.Writer, tagCount int64, notices []*sqlerr.Error) {
+	w.PutByte(entryResult)
+	w.PutInt(tagCount)
+	codec.PutList(w, notices, (*sqlerr.Error).Encode)
+}
+
+// EncodeResults takes the results of the reconnaissance of calls since Restart, and returns what Replay would return on the same
+// rows. It returns nil unless all calls have succeeded and a replay has nothing to check beyond the reads with kv.DeclareOnly.
+func (t *Transaction) EncodeResults(calls []*Call, results []*Result) []byte {
+	if len(results) != len(calls) || t.attempt.budget.HasSkippedError {
+		return nil
+	}
+	w := append(make(codec.Writer, 0, 32), resultsVersion)
+	for i, result := range results {
+		if calls[i].hasDigest || calls[i].Prepared.compiled.isDefinition() {
+			return nil
+		}
+		encodeResultHeader(&w, result.tagCount, result.Notices)
+		w.PutUint(uint64(len(result.Rows)))
+		for _, row := range result.Rows {
+			encodeRow(&w, row)
+		}
+	}
+	return w
 }
 
 func decodeResult(r *codec.Reader, p *Prepared) *Result {

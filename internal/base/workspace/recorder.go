@@ -76,6 +76,7 @@ type Recorder struct {
 	home           txn.Home
 	referenceOwner txn.ID
 	accesses       Accesses
+	trace          trace
 	stored         map[txn.Reference]struct{}
 	// chargedAccessCount is the number of keys and spans in accesses that Memory has been charged for.
 	chargedAccessCount int
@@ -114,7 +115,7 @@ func (r *Recorder) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if err := r.chargeMemory(key, 0); err != nil {
 		return nil, err
 	}
-	return r.Buffer.Get(key, flags)
+	return r.getTraced(key, flags)
 }
 
 // trackScan calls scan, and returns the part of span that it visited.
@@ -173,6 +174,7 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 // Add implements kv.Store. The bounds are declared even if the guard fails on the guessed row.
 func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.Row) (kv.Decision, error)) error {
 	r.accesses.declareAdd(key, deltas)
+	r.trace = trace{}
 	if err := r.chargeMemory(key, 0); err != nil {
 		return err
 	}
@@ -188,6 +190,7 @@ func (r *Recorder) Erase(span txn.Span) error {
 // Probe implements kv.Store.
 func (r *Recorder) Probe(run func() error) error {
 	takenHomes := r.accesses.takenHomes
+	r.trace = trace{}
 	defer func() { r.accesses.takenHomes = takenHomes }()
 	return r.Buffer.Probe(run)
 }
@@ -195,6 +198,9 @@ func (r *Recorder) Probe(run func() error) error {
 // IterateStoredValues yields the transaction's own values that it stored, in slot order. Only these enter a
 // log: a value that was merely compared or returned stays at the gateway.
 func (r *Recorder) IterateStoredValues(yield func(txn.Reference, []byte) bool) {
+	if r.stored == nil {
+		return
+	}
 	bySlot := func(a, b txn.Reference) int { return cmp.Compare(a.Slot, b.Slot) }
 	for _, reference := range slices.SortedFunc(maps.Keys(r.stored), bySlot) {
 		if value, isDefined := r.defined[reference]; isDefined && !yield(reference, value) {

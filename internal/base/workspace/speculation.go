@@ -51,8 +51,7 @@ func (o *Observations) MaySpeculate(record *txn.Record) bool {
 		!slices.ContainsFunc(record.Footprint.Spans, func(access txn.SpanAccess) bool { return access.Mode != txn.Read })
 }
 
-// Speculate replays a single-home record on the observed rows, and on global, the Global home in era. The dry run
-// cannot stand in for that: only a replay applies the record's footprint, memo and result digests. Speculate returns
+// Speculate replays a single-home record on the observed rows, and on global, the Global home in era. It returns
 // nil unless the record commits and its owners could install its writes.
 func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source, evaluate Evaluator) *Speculation {
 	if !o.MaySpeculate(record) {

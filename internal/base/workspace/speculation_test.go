@@ -115,3 +115,45 @@ func TestSpeculationRequiresEachSpanToBeScannedCompletely(t *testing.T) {
 		require.Equal(t, isComplete, speculation != nil)
 	}
 }
+
+func TestTraceGivesTheSpeculationOfAReplay(t *testing.T) {
+	copyRow := func(store kv.Store) error {
+		value, err := store.Get(accountKey, 0)
+		return cmp.Or(err, store.Put(otherKey, buildBalance(0)), store.Put(otherKey, value))
+	}
+	recordCopy := func() *workspace.Recorder {
+		recorder := workspace.NewRecorder(mapSource{string(accountKey): buildBalance(1)}, 0, txn.ID{})
+		recorder.StartTrace()
+		require.NoError(t, copyRow(recorder))
+		return recorder
+	}
+	for i, observed := range []row.Row{buildBalance(1), buildBalance(2), nil} {
+		var o workspace.Observations
+		o.AddPointRead(accountKey, observed, &workspace.Provenance{})
+		recorder := recordCopy()
+		record := txn.Record{Footprint: recorder.GetAccesses().BuildFootprint()}
+		traced := o.Speculate(&record, 0, nil, recorder.GetTraceEvaluator([]byte{7}))
+		if i > 0 {
+			require.Nil(t, traced, "the dry run has read another row")
+			continue
+		}
+		expected := speculateProgram(&o, record.Footprint, copyRow)
+		expected.Results = []byte{7}
+		require.Equal(t, expected, traced)
+	}
+
+	for name, run := range map[string]func(kv.Store) error{
+		"probe": func(store kv.Store) error { return store.Probe(func() error { return nil }) },
+		"add": func(store kv.Store) error {
+			return store.Add(accountKey, nil, func(_, _ row.Row) (kv.Decision, error) { return kv.Skip, nil })
+		},
+		"unchecked second write": func(store kv.Store) error {
+			_, err := store.Get(otherKey, kv.ForWrite|kv.DeclareOnly)
+			return err
+		},
+	} {
+		recorder := recordCopy()
+		require.NoError(t, run(recorder))
+		require.Nil(t, recorder.GetTraceEvaluator([]byte{7}), name)
+	}
+}

@@ -20,6 +20,8 @@ type guess struct {
 	erases, returnsPersonal bool
 	// ambiguousKey is the key of a bounded add that would wait for a quarantined one, or nil.
 	ambiguousKey txn.Key
+	// results is those of the calls that have succeeded, unless the transaction is interactive.
+	results []*sql.Result
 	// isWidened is set if the record declares more than recorder has.
 	isWidened bool
 	duration  time.Duration
@@ -66,6 +68,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 	src, startedAt := &source{session: s, era: era, guesses: rows}, g.Now()
 	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
 	s.restartExecution(&result.recorder.Resolver)
+	if rows.isObserving() && !t.isInteractive {
+		result.recorder.StartTrace()
+	}
 	var store kv.Store = result.recorder
 	var detector *ambiguityDetector
 	if quarantine := g.Executor.GetQuarantine(); quarantine != nil {
@@ -98,6 +103,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		if failure == nil && !t.isInteractive {
 			// This stands for the real result, which cannot be refused.
 			failure = s.chargeResult(&result.recorder.Resolver, guessedResult)
+			result.results = append(result.results, guessedResult)
 		}
 		if failure != nil && t.bound[i].IsExpectedFailure(failure) {
 			failure = nil

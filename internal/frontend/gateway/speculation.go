@@ -40,7 +40,7 @@ func (s *session) bindProgram(era *eraState, program []byte) workspace.Evaluator
 }
 
 // attachSpeculation gives request the write set that follows from the rows of its guess, if there is one.
-func (s *session) attachSpeculation(request *executor.Submission, latest *guess, homes txn.HomeSet) error {
+func (s *session) attachSpeculation(t *transaction, request *executor.Submission, latest *guess, homes txn.HomeSet) error {
 	g, record, observations := s.gateway, &request.Record, latest.rows.observations
 	recordBytes := record.MeasureMaxLength()
 	if latest.isWidened && observations != nil && !latest.rows.hasPendingWrite {
@@ -62,7 +62,11 @@ func (s *session) attachSpeculation(request *executor.Submission, latest *guess,
 		}
 	}
 	record.PersonalHome = g.region
-	speculation := observations.Speculate(record, latest.era.number, latest.era.global, s.bindProgram(latest.era, record.Program))
+	evaluate := latest.recorder.GetTraceEvaluator(t.sql.EncodeResults(t.bound, latest.results))
+	if evaluate == nil {
+		evaluate = s.bindProgram(latest.era, record.Program)
+	}
+	speculation := observations.Speculate(record, latest.era.number, latest.era.global, evaluate)
 	if speculation != nil && len(speculation.Writes.Assignments) <= min(smallWriteSetBytes+maxWriteSetFactor*recordBytes, maxResolvableBytes-recordBytes) {
 		request.Speculation = speculation
 	}

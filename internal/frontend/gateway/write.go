@@ -69,7 +69,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if err := s.attachSpeculation(request, &guess, homes); err != nil {
+		if err := s.attachSpeculation(t, request, &guess, homes); err != nil {
 			return nil, err
 		}
 		outcome, err := s.submit(request, homes)

@@ -37,6 +37,8 @@ type Budget struct {
 	RowIDCount, GatewayCallCount int
 	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.
 	MayHaveHomedWrites bool
+	// HasSkippedError is set once a reconnaissance has continued where a replay on the same rows would fail.
+	HasSkippedError bool
 	// ReplayLimitExponent is log2 of the step limit that LimitReplay has set, or else 0.
 	ReplayLimitExponent uint8
 	// allocatedBytes counts large values since the last measurement of the stack.

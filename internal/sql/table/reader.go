@@ -206,7 +206,12 @@ func (r *Reader) fetchRow(ctx *eval.Context, key txn.Key, flags kv.Flags, values
 // snapshot, so it can meet an entry whose row has been deleted.
 func (r *Reader) fetchIndexedRow(ctx *eval.Context, key txn.Key, flags kv.Flags, values []value.Value) (Stored, error) {
 	stored, err := r.fetchRow(ctx, key, flags, values)
-	if err == nil && !stored.Exists() && ctx.Mode != eval.Reconnaissance {
+	if err != nil || stored.Exists() {
+		return stored, err
+	}
+	if ctx.Mode == eval.Reconnaissance {
+		ctx.HasSkippedError = true
+	} else {
 		err = sqlerr.New(sqlerr.DataCorrupted, `index "%s" has an entry without a row`, r.index.Name)
 	}
 	return stored, err
