@@ -267,7 +267,10 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	for _, watcher := range s.watchers {
 		watcher.recordCheckpoint(checkpoint.Rows)
 	}
-	return update.Finish()
+	if err := update.Finish(); err != nil {
+		return err
+	}
+	return s.cachedRows.CoverDeletions(&batch)
 }
 
 // LoadState returns the State and PersonalState of the newest checkpoint. Each is nil if it was

@@ -266,3 +266,15 @@ func TestReadsDuringApply(t *testing.T) {
 	readers.Wait()
 	requireValidPages(t, cache)
 }
+
+func TestCoveredDeletionsNeedNoReadOfTheSource(t *testing.T) {
+	const deletedCount = 2 * deletionsPerFill
+	cache, source := newTestCache(1<<20, buildEntries(0, deletedCount+10, []byte("job")))
+	deletions := buildEntries(0, deletedCount, nil)
+	source.commitWrites(cache, deletions)
+	require.NoError(t, cache.CoverDeletions(deletions))
+	source.readCount.Store(0)
+	require.EqualValues(t, newKey(deletedCount), collectScan(t, cache, relationSpan, false, 1)[0].key)
+	require.Zero(t, source.readCount.Load())
+	requireValidPages(t, cache)
+}
