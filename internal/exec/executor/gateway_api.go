@@ -65,6 +65,9 @@ func (h *Handle) TryRead(request *shard.ReadRequest) (result shard.ReadResult, i
 	return h.published.Load().shards.TryRead(request)
 }
 
+// ScanDeletions is shard.Engine.ScanDeletions. It may read from storage.
+func (h *Handle) ScanDeletions(txn.Time) { h.published.Load().shards.ScanDeletions() }
+
 // TryReadOrPark is shard.Engine.TryReadOrPark. It may read from storage. wake must not block.
 func (h *Handle) TryReadOrPark(request *shard.ReadRequest, wake func()) (result shard.ReadResult, isFinal bool) {
 	return h.published.Load().shards.TryReadOrPark(request, wake)

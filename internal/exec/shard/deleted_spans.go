@@ -32,6 +32,7 @@ type deletedSpans struct {
 	mutex sync.Mutex
 	// spans is disjoint and in key order.
 	spans []deletedSpan
+	runs  deletionRuns
 }
 
 // countBelow returns the number of spans whose keys are all less than key.

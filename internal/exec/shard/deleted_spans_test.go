@@ -154,3 +154,21 @@ func TestScanSeesRowInsertedAmongDeletionsWhileItReadsStorage(t *testing.T) {
 	}
 	require.Equal(t, []int{5}, h.scanJobs(request).ids)
 }
+
+func TestFirstScanSkipsABulkDeletion(t *testing.T) {
+	const deletedCount, roundKeyCount = 1200, 300
+	h := newHarness(t)
+	for id := range deletedCount + 1 {
+		h.submitLocal(step{Key: newJobKey(id), Row: buildBalance(int64(id))})
+	}
+	h.checkpoint()
+	for id := range deletedCount {
+		h.submitLocal(step{Key: newJobKey(id)})
+		if (id+1)%roundKeyCount == 0 {
+			h.engine.ScanDeletions()
+		}
+	}
+	scan := h.scanJobs(shard.ReadRequest{Span: txn.NewPrefixSpan(txn.NewKey(eu, 1)), Mode: shard.ReadGuessing, Limit: 16})
+	require.Equal(t, []int{deletedCount}, scan.ids)
+	require.Equal(t, 2, scan.pageCount, "the first page starts below the recorded spans")
+}

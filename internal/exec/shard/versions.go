@@ -90,6 +90,7 @@ func (s *versionStore) write(key txn.Key, hash versionlog.Hash, version *storage
 		s.listKey(key)
 	}
 	if s.noteWriteTime(version.Position.Time); version.Row == nil {
+		s.deleted.runs.addKey(key)
 		relation := s.openRelation(key)
 		relation.deletion = txn.MaxPosition(relation.deletion, version.Position)
 	}

@@ -33,6 +33,7 @@ const (
 	minGCPercent, maxGCPercent = 25, 200
 	pacingInterval             = 250 * time.Millisecond
 	yieldInterval              = 100 * time.Millisecond
+	deletionScanInterval       = 100 * time.Millisecond
 	trimInterval               = time.Second
 	// maxHugePageBytes keeps the reservation within what the kernel lets a process overcommit.
 	maxHugePageBytes = 2 << 30

@@ -162,6 +162,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return tickUntilDone(ctx, readclient.TickInterval, n.reads.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, purge.TickInterval, n.purge.Tick) })
 	group.Go(func() error { return tickUntilDone(ctx, yieldInterval, n.yieldRowCache) })
+	group.Go(func() error { return tickUntilDone(ctx, deletionScanInterval, n.executor.ScanDeletions) })
 	group.Go(func() error { return tickUntilDone(ctx, relay.TickInterval, n.router.Tick) })
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return n.backups.Run(ctx) })
