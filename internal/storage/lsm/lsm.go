@@ -195,13 +195,19 @@ func visitEntries(iterator *pebble.Iterator, reverse bool, visit func(key, value
 	return nil
 }
 
-// GetDiskUsage returns the size of the store's files in bytes, or 0 after Close.
+// GetDiskUsage returns the size of the store's files in bytes, or 0 after Close or a fatal error.
 func (s *Store) GetDiskUsage() uint64 {
 	if s.beginOperation() != nil {
 		return 0
 	}
 	defer s.endOperation()
-	return s.database.Metrics().DiskSpaceUsage()
+	// Metrics takes the manifest's lock, which a fatal error never releases.
+	var byteCount atomic.Uint64
+	_ = s.logger.runUnlessFailed(func() error {
+		byteCount.Store(s.database.Metrics().DiskSpaceUsage())
+		return nil
+	})
+	return byteCount.Load()
 }
 
 // Close waits for the operations in progress and releases the store.
