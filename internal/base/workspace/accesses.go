@@ -110,20 +110,20 @@ func (a *Accesses) CollectHomes() txn.HomeSet { return a.homes }
 // CollectTakenHomes returns the homes that the execution has touched outside a Probe.
 func (a *Accesses) CollectTakenHomes() txn.HomeSet { return a.takenHomes }
 
-// KeepHome removes the accesses to all other homes.
-func (a *Accesses) KeepHome(home txn.Home) {
-	if a.homes.Without(home) == 0 {
+// KeepHomes removes the accesses to all other homes.
+func (a *Accesses) KeepHomes(homes txn.HomeSet) {
+	if a.homes&^homes == 0 {
 		return
 	}
 	all := *a
 	*a = Accesses{}
 	for _, access := range all.keys.accesses {
-		if access.Key.GetHome() == home {
+		if homes.Contains(access.Key.GetHome()) {
 			a.mergeKey(access, roleRow, uniteBounds)
 		}
 	}
 	for _, access := range all.spans {
-		if access.Start.GetHome() == home {
+		if homes.Contains(access.Start.GetHome()) {
 			a.declareSpan(access.Span, access.Mode)
 		}
 	}

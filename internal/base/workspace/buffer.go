@@ -174,6 +174,9 @@ func (b *Buffer) Probe(run func() error) error {
 	return run()
 }
 
+// HasWrites reports whether b holds a write.
+func (b *Buffer) HasWrites() bool { return b.writes != nil }
+
 // VisitWrites calls visit for each buffered write in key order.
 func (b *Buffer) VisitWrites(visit func(Write)) {
 	if b.writes != nil {

@@ -85,13 +85,13 @@ func TestRandomKeysGetNoWindow(t *testing.T) {
 	}
 }
 
-func TestKeepHomeDropsTheHomeOfAProbe(t *testing.T) {
+func TestKeepHomesDropsTheHomeOfAProbe(t *testing.T) {
 	recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
 	require.NoError(t, recorder.Probe(func() error { return recorder.Put(txn.NewKey(1, 1), nil) }))
 	require.NoError(t, recorder.Put(buildKey(1), nil))
 	accesses := recorder.GetAccesses()
 	require.Equal(t, []txn.HomeSet{txn.NewHomeSet(0, 1), txn.NewHomeSet(0)}, []txn.HomeSet{accesses.CollectHomes(), accesses.CollectTakenHomes()})
-	accesses.KeepHome(0)
+	accesses.KeepHomes(txn.NewHomeSet(0))
 	require.Equal(t, recordWrites(t, buildKey(1)).BuildFootprint(), accesses.BuildFootprint())
 }
 

@@ -29,6 +29,8 @@ type Provenance struct {
 	HasPendingWrite bool
 	// Interval bounds the row of a point read if only bounded adds are pending. Otherwise its High is nil.
 	Interval KeyInput
+	// PendingPrograms is those of the newest pending writers of the row, if the read has asked for them.
+	PendingPrograms [][]byte
 }
 
 // Observations is the rows that a reconnaissance has read from the owners of one home. The zero value is empty.

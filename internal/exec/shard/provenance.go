@@ -2,6 +2,7 @@ package shard
 
 import (
 	"math"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -28,8 +29,23 @@ func (p *pageBuilder) guessRow(c *chain, base row.Row) row.Row {
 			provenance.Interval = workspace.KeyInput{Row: low, High: high}
 		}
 	}
+	if p.request.WithPendingPrograms {
+		provenance.PendingPrograms = c.listPendingPrograms()
+	}
 	provenance.HasPendingWrite = true
 	return c.guessRow(base)
+}
+
+// These bound Provenance.PendingPrograms, and each of its elements.
+const maxPendingProgramCount, maxPendingProgramBytes = 32, 2 << 10
+
+func (c *chain) listPendingPrograms() (programs [][]byte) {
+	for _, version := range c.versions[max(len(c.versions)-maxPendingProgramCount, 0):] {
+		if writer := version.writer; writer != nil && !writer.record.IsResolved && len(writer.record.Program) <= maxPendingProgramBytes {
+			programs = append(programs, slices.Clone(writer.record.Program))
+		}
+	}
+	return programs
 }
 
 func encodeProvenance(w *codec.Writer, provenance *workspace.Provenance) {
@@ -38,6 +54,7 @@ func encodeProvenance(w *codec.Writer, provenance *workspace.Provenance) {
 	if provenance.HasPendingWrite {
 		w.PutBytes(provenance.Interval.Row)
 		w.PutBytes(provenance.Interval.High)
+		codec.PutList(w, provenance.PendingPrograms, func(program []byte, w *codec.Writer) { w.PutBytes(program) })
 	}
 }
 
@@ -45,6 +62,7 @@ func decodeProvenance(r *codec.Reader) workspace.Provenance {
 	provenance := workspace.Provenance{Frontier: txn.DecodeSeal(r), HasPendingWrite: r.GetBool()}
 	if provenance.HasPendingWrite {
 		provenance.Interval = workspace.KeyInput{Row: r.GetBytes(), High: r.GetBytes()}
+		provenance.PendingPrograms = codec.GetList(r, (*codec.Reader).GetBytes)
 	}
 	return provenance
 }

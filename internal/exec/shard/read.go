@@ -44,6 +44,8 @@ type ReadRequest struct {
 	IsReverse, WithPersonal bool
 	// Limit bounds the keys examined in a span. It is at least 1.
 	Limit int
+	// WithPendingPrograms applies to a guessing read of one key.
+	WithPendingPrograms bool
 }
 
 // ReadStatus says whether a read was served.

@@ -27,6 +27,7 @@ func AppendReadRequest(w *codec.Writer, id uint64, request *ReadRequest) {
 	w.PutBool(request.IsReverse)
 	w.PutBool(request.WithPersonal)
 	w.PutCount(request.Limit)
+	w.PutBool(request.WithPendingPrograms)
 }
 
 // remoteRead is a request of another node, and the ID for its result.
@@ -39,7 +40,7 @@ type remoteRead struct {
 func (e *Engine) decodeRemoteRead(r *codec.Reader) (remoteRead, error) {
 	read := remoteRead{id: r.GetFixed64(), request: ReadRequest{
 		Span: txn.Span{Start: txn.DecodeKey(r), End: r.GetBytes()}, Position: txn.DecodePosition(r), Barrier: txn.DecodeSeal(r),
-		Mode: ReadMode(r.GetByte()), IsReverse: r.GetBool(), WithPersonal: r.GetBool(), Limit: int(r.GetUint()),
+		Mode: ReadMode(r.GetByte()), IsReverse: r.GetBool(), WithPersonal: r.GetBool(), Limit: int(r.GetUint()), WithPendingPrograms: r.GetBool(),
 	}}
 	if r.Err() != nil {
 		return read, r.Err()

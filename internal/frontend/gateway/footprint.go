@@ -61,6 +61,9 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 		f.runCount = s.lookAhead(t, latest, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
 		hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
 	}
+	if hint != nil && hint.movement.IsScattered && !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil {
+		s.anticipateWriters(t, guess.rows.pendingKey, latest, &f.declared)
+	}
 	if f.staleCount >= widenTailAfter && (f.runCount == 0 && !isExplained || f.staleCount >= 2*widenTailAfter) {
 		level := workspace.WidenTail
 		if wideningCount >= widenPrefixAfter {
@@ -74,7 +77,7 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 		f.declared.Cover(latest, hint.movement)
 	}
 	if isLocal && f.staleCount < keepHomesAfter {
-		f.declared.KeepHome(g.region)
+		f.declared.KeepHomes(txn.NewHomeSet(g.region))
 	}
 	return g.buildFootprint(&f.declared)
 }

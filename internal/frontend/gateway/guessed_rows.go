@@ -19,6 +19,8 @@ type guessedRows struct {
 	readSize txn.InputSize
 	// hasPendingWrite is set if a read has ignored a pending write other than a bounded add.
 	hasPendingWrite bool
+	// pendingKey is the key of the first such point read, or nil.
+	pendingKey txn.Key
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
 }
@@ -52,15 +54,18 @@ func (g *guessedRows) stopObserving() {
 	}
 }
 
-func (g *guessedRows) notePendingWrite(page *shard.ReadResult) {
+func (g *guessedRows) notePendingWrite(key txn.Key, page *shard.ReadResult) {
 	if g != nil && page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
 		g.hasPendingWrite = true
+		if g.pendingKey == nil {
+			g.pendingKey = key
+		}
 	}
 }
 
 // observePoint takes an owner's answer to a point read.
 func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
-	g.notePendingWrite(page)
+	g.notePendingWrite(key, page)
 	if !g.isObserving() || page.Status != shard.ReadServed {
 		return
 	}
@@ -73,7 +78,7 @@ func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
 
 // observeScanPage must get every page whose rows, or lack of rows, a scan uses.
 func (g *guessedRows) observeScanPage(page *shard.ReadResult) {
-	g.notePendingWrite(page)
+	g.notePendingWrite(nil, page)
 	if g.isObserving() {
 		g.observations.AddScanPage(&page.Provenance)
 	}

@@ -3,41 +3,60 @@ package gateway
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 )
+
+// trial runs a transaction on rows that it might meet, to learn more keys. It has no effect on the transaction.
+type trial struct {
+	original *transaction
+	sql      *sql.Transaction
+	era      *eraState
+	recorder *workspace.Recorder
+}
+
+// startTrial returns nil if t allows none.
+func (s *session) startTrial(t *transaction) *trial {
+	if t.isInteractive || t.isStaged || slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call == nil || call.Prepared.UsesPersonal }) {
+		return nil
+	}
+	g := s.gateway
+	era, err := s.loadEra(max(g.Executor.GetHomeEra(), s.token.Era))
+	if err != nil || slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return !call.Prepared.IsCurrent(era.catalog) }) {
+		return nil
+	}
+	recorder := workspace.NewRecorder(&source{session: s, era: era, guesses: &guessedRows{mayAssumeAbsence: true}}, g.region, t.referenceOwner)
+	recorder.Memory = &s.callMemory
+	return &trial{original: t, sql: t.sql.NewTrial(), era: era, recorder: recorder}
+}
+
+func (r *trial) runCalls() {
+	r.sql.Restart()
+	for i, bound := range r.original.bound {
+		call, err := r.sql.Bind(bound.Prepared, r.original.calls[i].Arguments)
+		if err == nil {
+			// What a call has touched before an error is as good a guess as any.
+			_, _ = r.sql.Run(r.era.catalog, r.recorder, call, sql.Reconnaissance)
+		}
+	}
+}
 
 type lookaheadLimits struct{ runCount, keyCount int }
 
 // lookAhead extends declared by the accesses of several runs of t, each on the writes of the ones before. A consumer of a queue
 // needs the keys of a later run if concurrent consumers are sequenced before it, and no range holds just those.
-// It returns their number, or 0 if the later runs touch nothing new, or another home than latest does. It has no effect on t.
+// It returns their number, or 0 if the later runs touch nothing new, or another home than latest does.
 func (s *session) lookAhead(t *transaction, latest, declared *workspace.Accesses, limits lookaheadLimits) int {
-	if t.isInteractive || t.isStaged || 2*latest.CountKeys() > limits.keyCount ||
-		slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call == nil || call.Prepared.UsesPersonal }) {
+	r := s.startTrial(t)
+	if r == nil || 2*latest.CountKeys() > limits.keyCount {
 		return 0
 	}
-	g := s.gateway
-	era, err := s.loadEra(max(g.Executor.GetHomeEra(), s.token.Era))
-	if err != nil {
-		return 0
-	}
-	trial := t.sql.NewTrial()
-	recorder := workspace.NewRecorder(&source{session: s, era: era, guesses: &guessedRows{mayAssumeAbsence: true}}, g.region, t.referenceOwner)
-	recorder.Memory = &s.callMemory
-	accesses, growingRunCount := recorder.GetAccesses(), 0
+	accesses, growingRunCount := r.recorder.GetAccesses(), 0
 	for ; growingRunCount < limits.runCount && accesses.CountKeys() < limits.keyCount; growingRunCount++ {
 		keyCount := accesses.CountKeys()
-		trial.Restart()
-		for i, bound := range t.bound {
-			if !bound.Prepared.IsCurrent(era.catalog) {
-				return 0
-			}
-			if call, err := trial.Bind(bound.Prepared, t.calls[i].Arguments); err == nil {
-				// What a call has touched before an error is as good a guess as any.
-				_, _ = trial.Run(era.catalog, recorder, call, sql.Reconnaissance)
-			}
-		}
+		r.runCalls()
 		if accesses.CountKeys() == keyCount {
 			break
 		}
@@ -47,4 +66,34 @@ func (s *session) lookAhead(t *transaction, latest, declared *workspace.Accesses
 	}
 	declared.Unite(accesses)
 	return growingRunCount
+}
+
+// maxAnticipatedStepCount bounds the pending programs that a gateway runs.
+const maxAnticipatedStepCount = 1024
+
+// anticipateWriters extends declared by the accesses of t after each pending writer of key. A bid that refunds the
+// previous bidder needs a key that only the arguments of such a writer hold.
+func (s *session) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) {
+	r := s.startTrial(t)
+	if r == nil || latest.CountKeys() > maxFirstKeyCount {
+		return
+	}
+	page, _ := s.sendRead(s.gateway.getOwner(key), &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true})
+	for _, program := range page.Provenance.PendingPrograms {
+		stepCount := sql.EstimateStepCount(program)
+		if stepCount == 0 || stepCount > maxAnticipatedStepCount {
+			continue
+		}
+		// The Buffer takes the writer's rows without recording its accesses.
+		buffer := &r.recorder.Buffer
+		_ = buffer.Probe(func() error {
+			_, isCommit, err := s.bindProgram(r.era, program)(buffer)
+			if isCommit && buffer.HasWrites() {
+				r.runCalls()
+			}
+			return err
+		})
+	}
+	r.recorder.GetAccesses().KeepHomes(latest.CollectHomes())
+	declared.Unite(r.recorder.GetAccesses())
 }
