@@ -6,6 +6,7 @@ import (
 	"math"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -13,6 +14,8 @@ const (
 	// A window covers minWindowLength values, plus windowFactor times the step that was seen. An element that
 	// moves by more than maxStep is taken to be random.
 	minWindowLength, windowFactor, maxStep = 16, 4, 1024
+	// maxWindowRowCount bounds the rows in a window when it is learned, since every replay reads them.
+	maxWindowRowCount = 1024
 )
 
 // accessRole tells apart the accesses of one program to one relation, such as the index entry that it deletes and the
@@ -36,6 +39,8 @@ type accessGroup struct {
 type window struct {
 	elementIndex int
 	below, above int64
+	// isRefused is set permanently once the partition value has moved backwards or at random.
+	isRefused bool
 }
 
 // Movement describes how concurrent transactions move the keys of one program. It is immutable, and the zero value
@@ -52,13 +57,14 @@ type move struct {
 	group        accessGroup
 	elementIndex int
 	origin, step int64
+	destination  txn.Key
 	// isAnchor is set if the key is inserted or is the stop of a scan, which a random key rarely is.
 	isAnchor bool
 }
 
 // Learn returns m, updated by the difference between two guesses of one transaction. isExplained is set if keys have
-// moved, and the result's windows cover them all.
-func (m Movement) Learn(earlier, latest *Accesses) (_ Movement, isExplained bool) {
+// moved, and the result's windows cover all differences. scan reads the current rows.
+func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, isExplained bool) {
 	moves := listMoves(earlier, latest)
 	anchors := slices.DeleteFunc(slices.Clone(moves), func(other move) bool { return !other.isAnchor || other.step == 0 })
 	isUniform := !slices.ContainsFunc(moves, func(other move) bool { return other.step != moves[0].step })
@@ -68,13 +74,17 @@ func (m Movement) Learn(earlier, latest *Accesses) (_ Movement, isExplained bool
 		isCounter := isUniform && moved.step > 0 && moved.elementIndex > 0 || slices.ContainsFunc(anchors, func(anchor move) bool {
 			return anchor.step == moved.step && (moved.elementIndex > 0 || anchor.origin == moved.origin)
 		})
-		if isCounter {
-			learned[moved.group] = m.windows[moved.group].adaptTo(moved)
+		next := m.windows[moved.group].adaptTo(moved)
+		switch {
+		case m.windows[moved.group].isRefused || learned[moved.group].isRefused || moved.elementIndex == 0 && moved.step <= 0:
+			learned[moved.group] = window{isRefused: true}
+		case isCounter && next != learned[moved.group] && !next.hasTooManyRows(moved.destination, scan):
+			learned[moved.group] = next
 		}
 	}
 	next := Movement{windows: map[accessGroup]window{}, IsScattered: m.IsScattered}
 	maps.Copy(next.windows, m.windows)
-	isExplained = len(moves) > 0
+	isExplained = len(moves) > 0 && !hasOtherBounds(earlier, latest)
 	for _, moved := range moves {
 		if w := learned[moved.group]; w.elementIndex != moved.elementIndex || moved.step == 0 || moved.step < -w.below || moved.step > w.above {
 			delete(next.windows, moved.group)
@@ -83,6 +93,37 @@ func (m Movement) Learn(earlier, latest *Accesses) (_ Movement, isExplained bool
 	}
 	maps.Copy(next.windows, learned)
 	return next, isExplained
+}
+
+// hasOtherBounds reports whether two guesses add different amounts to one key.
+func hasOtherBounds(earlier, latest *Accesses) bool {
+	return slices.ContainsFunc(latest.keys.accesses, func(access txn.KeyAccess) bool {
+		index := earlier.keys.findKey(access.Key)
+		return index >= 0 && !slices.Equal(earlier.keys.accesses[index].Bounds, access.Bounds)
+	})
+}
+
+// buildSpan returns the keys of w around key, or false if there are none.
+func (w window) buildSpan(key txn.Key) (txn.Span, bool) {
+	start := txn.KeyPrefixLength
+	for range w.elementIndex {
+		start += txn.MeasureElement(key[start:])
+	}
+	value, isCounter := decodeCounter(key[start:])
+	if !isCounter || w.below+w.above == 0 {
+		return txn.Span{}, false
+	}
+	prefix := key[:start:start]
+	return txn.Span{Start: prefix.AppendInt(value - w.below), End: prefix.AppendInt(value + w.above).GetPrefixEnd()}, true
+}
+
+func (w window) hasTooManyRows(key txn.Key, scan ScanFunc) bool {
+	span, exists := w.buildSpan(key)
+	rowCount := 0
+	return !exists || scan(span, 0, func(txn.Key, row.Row) (bool, error) {
+		rowCount++
+		return rowCount <= maxWindowRowCount, nil
+	}) != nil || rowCount > maxWindowRowCount
 }
 
 // adaptTo returns a window that covers moved with a margin, and most of w.
@@ -142,7 +183,7 @@ func appendMove(moves []move, role accessRole, origin, destination txn.Key, isAn
 	if bytes.Equal(origin, destination) {
 		return moves
 	}
-	moved := move{group: accessGroup{origin.GetRelation(), role}, isAnchor: isAnchor}
+	moved := move{group: accessGroup{origin.GetRelation(), role}, destination: destination, isAnchor: isAnchor}
 	from, to := origin[txn.KeyPrefixLength:], destination[txn.KeyPrefixLength:]
 	for length := txn.MeasureElement(from); length > 0 && bytes.HasPrefix(to, from[:length]); length = txn.MeasureElement(from) {
 		from, to = from[length:], to[length:]
@@ -165,14 +206,9 @@ func decodeCounter(elements []byte) (value int64, isCounter bool) {
 // Cover extends a by the windows of movement around the keys and scans of latest.
 func (a *Accesses) Cover(latest *Accesses, movement Movement) {
 	coverKey := func(key txn.Key, role accessRole, mode txn.Mode) {
-		w, exists := movement.windows[accessGroup{key.GetRelation(), role}]
-		start := txn.KeyPrefixLength
-		for range w.elementIndex {
-			start += txn.MeasureElement(key[start:])
-		}
-		if value, isCounter := decodeCounter(key[start:]); exists && isCounter && mode != txn.Add {
-			prefix := key[:start:start]
-			a.declareSpan(txn.Span{Start: prefix.AppendInt(value - w.below), End: prefix.AppendInt(value + w.above).GetPrefixEnd()}, mode)
+		span, exists := movement.windows[accessGroup{key.GetRelation(), role}].buildSpan(key)
+		if exists && mode != txn.Add {
+			a.declareSpan(span, mode)
 		}
 	}
 	for i, access := range latest.keys.accesses {

@@ -43,9 +43,9 @@ func recordAllocation(t *testing.T, product, serial, order, buyer int64) *worksp
 }
 
 func TestMovementCoversTheNextValuesInOtherTransactions(t *testing.T) {
-	movement, isExplained := workspace.Movement{}.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 10, 257, 7))
+	movement, isExplained := workspace.Movement{}.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 10, 257, 7), mapSource{}.Scan)
 	require.True(t, isExplained)
-	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 12, 255, 7))
+	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 12, 255, 7), mapSource{}.Scan)
 	require.True(t, isExplained && !movement.IsScattered)
 
 	coversAllocation := func(product, serial, order, buyer int64) bool {
@@ -61,7 +61,7 @@ func TestMovementCoversTheNextValuesInOtherTransactions(t *testing.T) {
 	}
 
 	// A unit was freed below the guess. The buyer moves by the step of the order, but is not the same counter.
-	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 8, 255, 8))
+	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 8, 255, 8), mapSource{}.Scan)
 	require.True(t, !isExplained && movement.IsScattered)
 	require.True(t, coversAllocation(2, 490, 49, 9) && coversAllocation(2, 510, 49, 9))
 	require.False(t, coversAllocation(2, 500, 40, 10))
@@ -77,12 +77,34 @@ func TestRandomKeysGetNoWindow(t *testing.T) {
 		"overflow":        {buildKey(1, math.MinInt64, 1), buildKey(2, math.MinInt64, 1)},
 		"partition value": {buildKey(3, 5, 1), buildKey(4, 5, 1)},
 	} {
-		movement, isExplained := workspace.Movement{}.Learn(recordWrites(t, earlier...), recordWrites(t, latest...))
+		movement, isExplained := workspace.Movement{}.Learn(recordWrites(t, earlier...), recordWrites(t, latest...), mapSource{}.Scan)
 		var declared workspace.Accesses
 		declared.Cover(recordWrites(t, latest...), movement)
 		require.False(t, isExplained, name)
 		require.Empty(t, declared.BuildFootprint().Spans, name)
 	}
+}
+
+func TestInsertsAmongOtherRowsGetNoWindow(t *testing.T) {
+	recordInsert := func(partition int64) *workspace.Accesses {
+		recorder := workspace.NewRecorder(mapSource{}, 0, txn.ID{})
+		require.NoError(t, recorder.Put(buildKey(partition, 1), row.Row{0}))
+		return recorder.GetAccesses()
+	}
+	hasWindowAfter := func(rows mapSource, partitions ...int64) (isExplained bool) {
+		var movement workspace.Movement
+		for i, partition := range partitions[1:] {
+			movement, isExplained = movement.Learn(recordInsert(partitions[i]), recordInsert(partition), rows.Scan)
+		}
+		return isExplained
+	}
+	dense := mapSource{}
+	for id := range int64(2000) {
+		dense[string(buildKey(9, id))] = row.Row{0}
+	}
+	require.True(t, hasWindowAfter(nil, 5, 6))
+	require.False(t, hasWindowAfter(dense, 5, 6))
+	require.False(t, hasWindowAfter(nil, 8, 5, 6))
 }
 
 func TestKeepHomesDropsTheHomeOfAProbe(t *testing.T) {

@@ -28,6 +28,8 @@ type footprintState struct {
 	staleCount int
 	// runCount is the number of runs that the lookahead of the previous attempt covered.
 	runCount int
+	// wasTooLarge is set if a widened footprint has exceeded the input limit.
+	wasTooLarge bool
 }
 
 // declareFootprint returns the footprint of t's next attempt. If its keys are known to move, that covers more than its
@@ -40,10 +42,10 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 	var hint *movementHint
 	isExplained := false
 	if f.stale != nil {
-		hint, isExplained = g.learnMovement(t, f.stale, latest, f.runCount)
+		hint, isExplained = s.learnMovement(t, f.stale, latest, f.runCount)
 		f.declared.Unite(f.stale)
 		f.stale = nil
-	} else {
+	} else if !f.wasTooLarge {
 		hint = g.takeHint(t, isSlow)
 	}
 	if hint == nil && f.staleCount == 0 {

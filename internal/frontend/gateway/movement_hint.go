@@ -82,9 +82,10 @@ func (t *transaction) getHintKey() string {
 	return ""
 }
 
-// takeHint returns the hint for the first attempt of t, or nil.
+// takeHint returns the hint for the first attempt of t, or nil. During a quarantine there is none, since t would be
+// refused for a row that it may not need.
 func (g *Gateway) takeHint(t *transaction, isSlow bool) *movementHint {
-	if !g.hasMovementHints.Load() {
+	if !g.hasMovementHints.Load() || g.Executor.GetQuarantine() != nil {
 		return nil
 	}
 	hint, exists := g.movementHints.Get(t.getHintKey())
@@ -96,10 +97,11 @@ func (g *Gateway) takeHint(t *transaction, isSlow bool) *movementHint {
 
 // learnMovement stores and returns the hint for t's statement after its keys have moved from the stale guess, which
 // looked ahead by staleRunCount runs, to the latest.
-func (g *Gateway) learnMovement(t *transaction, stale, latest *workspace.Accesses, staleRunCount int) (hint *movementHint, isExplained bool) {
+func (s *session) learnMovement(t *transaction, stale, latest *workspace.Accesses, staleRunCount int) (hint *movementHint, isExplained bool) {
+	g := s.gateway
 	previous, _ := g.movementHints.Get(t.getHintKey())
 	hint = newMovementHint(previous)
-	hint.movement, isExplained = hint.movement.Learn(stale, latest)
+	hint.movement, isExplained = hint.movement.Learn(stale, latest, (&source{session: s}).Scan)
 	hint.runCount = max(hint.runCount, min(staleRunCount*3/2, maxRunCount))
 	g.movementHints.Put(t.getHintKey(), hint, 1+len(t.getHintKey())/1024)
 	g.hasMovementHints.Store(true)

@@ -89,12 +89,12 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})
 		case shard.StatusTooLarge:
-			if footprint.staleCount == 0 {
+			if !guess.isWidened {
 				s.observe(outcome.Position)
 				return nil, newInputLimitError(request.Record.InputLimit)
 			}
-			// The rows that the retries have added may be the cause, so the next attempt starts without them.
-			footprint = footprintState{}
+			// The rows that hints and retries have added may be the cause, so the next attempt starts without them.
+			footprint = footprintState{wasTooLarge: true}
 		default:
 			s.observe(outcome.Position)
 			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
