@@ -17,9 +17,8 @@ const maxSlackExponent = 56
 type Speculation struct {
 	ReadSet txn.ReadSet
 	Writes  txn.WriteSet
-	// Results and Footprint, that of the execution, stay at the gateway.
-	Results   []byte
-	Footprint txn.Footprint
+	// Results stays at the gateway.
+	Results []byte
 }
 
 // Evaluator runs the program of one record on store, exactly as a shard does.
@@ -76,7 +75,7 @@ func (o *Observations) Speculate(record *txn.Record, era txn.Era, global Source,
 	}
 	return &Speculation{
 		ReadSet: txn.ReadSet{Era: era, Frontier: o.frontier, Reads: store.listReads()}, Results: results,
-		Writes: store.buildWriteSet(store.buildAssignment), Footprint: record.Footprint,
+		Writes: store.buildWriteSet(store.buildAssignment),
 	}
 }
 
@@ -239,10 +238,16 @@ func (r *Replay) LoadWriteSet() error {
 			continue
 		}
 		start := len(r.deltas)
-		for _, bound := range access.Bounds {
-			r.deltas = append(r.deltas, row.Delta{Field: bound.Field, Amount: bound.Min + bound.Max})
-		}
+		r.deltas = appendDeltas(r.deltas, access.Bounds)
 		r.declared.effects[i].Deltas = slices.Clip(r.deltas[start:])
 	}
 	return assignments.Finish()
+}
+
+// appendDeltas appends the amounts that the bounds of a write set stand for.
+func appendDeltas(deltas []row.Delta, bounds []txn.AddBound) []row.Delta {
+	for _, bound := range bounds {
+		deltas = append(deltas, row.Delta{Field: bound.Field, Amount: bound.Min + bound.Max})
+	}
+	return deltas
 }

@@ -51,22 +51,45 @@ func VerifyWriteSet(record *txn.Record, inputs *Inputs, global Source, evaluate 
 	if err != nil || !isCommit {
 		return nil, errors.Join(errors.New("the record has a write set, but its replay does not commit"), err)
 	}
-	expected := replay.buildWriteSet(func(_ int, value row.Row) txn.Assignment { return txn.Assignment{Row: value} })
-	if len(expected.Keys) != len(writes.Keys) || replay.writes != nil || replay.ErasedSpans != nil {
-		return nil, fmt.Errorf("the write set has %d keys, and the replay writes %d declared keys", len(writes.Keys), len(expected.Keys))
-	}
-	actualRows, expectedRows := codec.NewReader(writes.Assignments), codec.NewReader(expected.Assignments)
-	for i, access := range writes.Keys {
-		isEqual := bytes.Equal(access.Key, expected.Keys[i].Key) && access.Mode == expected.Keys[i].Mode && slices.Equal(access.Bounds, expected.Keys[i].Bounds)
-		if isEqual && access.Mode == txn.Write {
-			index, _ := record.Footprint.FindKey(access.Key)
-			isEqual = isAssignmentOf(txn.DecodeAssignment(&actualRows), inputs.Keys[index].Row, txn.DecodeAssignment(&expectedRows).Row)
+	writtenCount := 0
+	replay.VisitWrites(func(Write) { writtenCount++ })
+	for _, effect := range replay.GetEffects() {
+		if effect.IsWritten || len(effect.Deltas) > 0 {
+			writtenCount++
 		}
-		if !isEqual {
+	}
+	if writtenCount != len(writes.Keys) || replay.ErasedSpans != nil {
+		return nil, fmt.Errorf("the write set has %d keys, and the replay writes %d", len(writes.Keys), writtenCount)
+	}
+	assignments := codec.NewReader(writes.Assignments)
+	for i, access := range writes.Keys {
+		previous, effect := replay.findEffect(access.Key)
+		isEqual := access.Mode == txn.Add && isAddOf(access.Bounds, previous, effect) ||
+			access.Mode == txn.Write && effect.IsWritten && isAssignmentOf(txn.DecodeAssignment(&assignments), previous, effect.Row)
+		if !isEqual || i > 0 && bytes.Compare(writes.Keys[i-1].Key, access.Key) >= 0 {
 			return nil, fmt.Errorf("the write set differs from the replay at key %x", access.Key)
 		}
 	}
 	return results, nil
+}
+
+// findEffect returns the input at key and what the execution did to it, whether a key or a span declares it.
+func (r *Replay) findEffect(key txn.Key) (previous row.Row, _ Effect) {
+	index, isDeclared := r.declared.record.Footprint.FindKey(key)
+	if isDeclared {
+		return r.declared.inputs.Keys[index].Row, r.declared.effects[index]
+	}
+	write, isWritten := r.findWrite(key)
+	return r.declared.inputs.getSpanRow(key), Effect{IsWritten: isWritten, Row: write.Row}
+}
+
+// isAddOf reports whether the bounds of a write set describe effect. An add to a key inside a span is replayed as an assignment.
+func isAddOf(bounds []txn.AddBound, previous row.Row, effect Effect) bool {
+	if !effect.IsWritten {
+		return len(bounds) > 0 && slices.EqualFunc(bounds, effect.Deltas, func(bound txn.AddBound, delta row.Delta) bool { return bound == newAddBound(delta) })
+	}
+	next, fits := previous.ApplyDeltas(appendDeltas(nil, bounds))
+	return fits && bytes.Equal(next, effect.Row)
 }
 
 // isAssignmentOf reports whether assignment describes the replacement of previous by next.

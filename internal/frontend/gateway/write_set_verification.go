@@ -42,8 +42,7 @@ func (g *Gateway) verifyWriteSet(request *executor.Submission, era *eraState, po
 	if g.CommitCounts.runningVerifications.Add(1) > maxVerificationCount {
 		return
 	}
-	record, speculation := new(request.Record), request.Speculation
-	record.Footprint = speculation.Footprint
+	record, speculation := &request.Record, request.Speculation
 	below := &snapshot{position: position.GetPredecessor(), covered: record.Homes, isFixed: true}
 	inputs, err := workspace.LoadInputs(&source{session: g.startInternalSession(), era: era, snapshot: below}, &record.Footprint)
 	if err != nil {
