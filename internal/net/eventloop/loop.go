@@ -9,6 +9,7 @@
 package eventloop
 
 import (
+	"runtime"
 	"sync"
 	"time"
 )
@@ -16,6 +17,10 @@ import (
 const (
 	// maxQueueDelay is the wait of a ready task, or the run time of a task, from which the Loop adds a worker.
 	maxQueueDelay = time.Millisecond
+	// maxDrainTime is the expected time until the queue is empty from which the Loop adds one.
+	maxDrainTime = 250 * time.Microsecond
+	// runTimeWeight is the number of tasks over which Loop.runTime is averaged.
+	runTimeWeight = 32
 	// watchdogInterval bounds the time until that is noticed if no other task becomes ready.
 	watchdogInterval = 5 * time.Millisecond
 )
@@ -28,6 +33,11 @@ var clockOrigin = time.Now()
 type Loop struct {
 	mutex       sync.Mutex
 	first, last *Task
+	readyCount  int
+	// runTime is a moving average of the duration of Task.Run.
+	runTime time.Duration
+	// addedCount is the number of workers that have joined since one started on an idle Loop.
+	addedCount int
 	// newestWorker numbers the workers. Only the newest is relied on, since the others may be blocked in a task.
 	newestWorker uint64
 	state        workerState
@@ -54,7 +64,7 @@ func (l *Loop) Schedule(t *Task) {
 	} else {
 		l.last.next = t
 	}
-	l.last = t
+	l.last, l.readyCount = t, l.readyCount+1
 	l.addWorkerIfNeededLocked(t.readyAt)
 	if !l.hasWatchdog {
 		l.hasWatchdog = true
@@ -77,34 +87,52 @@ func (l *Loop) addWorkerIfNeededLocked(now time.Duration) {
 		return
 	}
 	waitingSince := min(l.dequeuedAt, max(l.first.readyAt, l.startedAt))
-	if l.state == workerFinished || now-waitingSince > maxQueueDelay {
+	isBacklogged := l.state == workerRunning && time.Duration(l.readyCount)*l.runTime > time.Duration(l.addedCount+1)*maxDrainTime
+	if l.state == workerFinished || isBacklogged || now-waitingSince > maxQueueDelay {
+		l.addedCount++
+		if l.state == workerFinished {
+			l.addedCount = 0
+		}
 		l.newestWorker, l.state = l.newestWorker+1, workerStarting
 		go l.runWorker(l.newestWorker)
 	}
 }
 
 func (l *Loop) runWorker(worker uint64) {
-	for t := l.takeTask(worker); t != nil; t = l.takeTask(worker) {
+	for now, runTime := time.Since(clockOrigin), time.Duration(0); ; now += runTime {
+		t, hasStartingWorker := l.takeTask(worker, now, runTime)
+		if t == nil {
+			return
+		}
+		if hasStartingWorker {
+			// The runtime reserves a new goroutine for the thread that created it, and any other sleeps for the timer
+			// slack before it steals it. A goroutine that yields is taken at once.
+			runtime.Gosched()
+			now = time.Since(clockOrigin)
+		}
 		t.Run()
+		runTime = time.Since(clockOrigin) - now
 	}
 }
 
-// takeTask returns nil if no task is ready, and worker must then finish.
-func (l *Loop) takeTask(worker uint64) *Task {
-	now := time.Since(clockOrigin)
+// takeTask returns nil if no task is ready, and worker must then finish. runTime is that of its previous task, or 0.
+func (l *Loop) takeTask(worker uint64, now, runTime time.Duration) (_ *Task, hasStartingWorker bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
+	if runTime > 0 {
+		l.runTime += (min(runTime, maxQueueDelay) - l.runTime) / runTimeWeight
+	}
 	t, isNewest := l.first, worker == l.newestWorker
 	if t == nil {
 		if isNewest {
 			l.state = workerFinished
 		}
-		return nil
+		return nil, false
 	}
 	if isNewest && l.state == workerStarting {
 		l.state, l.startedAt = workerRunning, now
 	}
-	l.first, t.next, l.dequeuedAt = t.next, nil, now
+	l.first, t.next, l.readyCount, l.dequeuedAt = t.next, nil, l.readyCount-1, now
 	l.addWorkerIfNeededLocked(now)
-	return t
+	return t, l.state == workerStarting
 }
