@@ -105,8 +105,10 @@ had no quorum while both regions reached their gaps. The excerpts held records w
 | 20548 on `2ae6f2d` | Both regions detached `world` within 50 ms. No source was left, and a detached home stays so until a round commits | A region detaches no home without a gap while a recent survey shows that its source would detach it too. After 20 s the lower region number proceeds |
 | 30276 on `0dfe8d5` | us detached `world` while one of its own transactions waited for it. So us could not be exported, and eu needed us to finish the `world` that us asked for | The closure followed only the links of homes that had installed a record. The own home's links now also hold back a round |
 
-Reattaching `world` after a failed round was rejected: the begin command discards its pending transactions, and pages may have replaced rows. The exclusion rests on
-surveys and not on consensus. It can fail if both regions come to need a home within one survey of each other, after their start delay.
+Reattaching `world` after a failed round was rejected: the begin command discards its pending transactions, and pages may have replaced rows. The exclusion rested on
+earlier surveys, and failed if both regions came to need `world` within one survey of each other. A round now stores a claim in two zones of its region, and then reads two
+zones of its source. The first version let both regions retry after a conflict, and they refused each other forever when neither coordinator's node had a part in the
+transactions with `world`. The higher region now makes no claim for 20 s. Claims are in memory, so a restart between a claim and its begin command can lose one.
 
 ## An excerpt of one batch
 
@@ -121,7 +123,32 @@ a lost message: a cut between a restart and the next report left an excerpt that
 | Report more often | It only narrows the window. Not built |
 | **Count at most 1 s for each batch toward the 10 s** | Chosen. The excerpt still holds 10 s of writes, and no format changes |
 
-The excerpt still starts at the last report that the leader received. It can be too short if about 5 consecutive reports are lost while batches keep arriving.
+## Three ways past the gate
+
+Each has a scenario in the simulation, whose failing seeds never finished.
+
+| Fault | Failing seeds | Fix |
+|---|---|---|
+| A mirror's progress reports are lost for 10 s before a cut, so it has already used up its excerpt | 2 of 3 | Each batch carries the reports that the log has. The executor derives the excerpt's end from them, and the gate stops 1 s before it |
+| A third region confirms its lag, catches up, and commits with the home. The window was thought to be 500 ms, but the gate honors a confirmation for 4 s | 2 of 2 | A gate that was closed for a home reopens 4 s later, or at once if the logs show that every member can replay the fragment |
+| A home is readmitted through a third region while one member's mirror of it is stalled. That member's gate kept, for 4 s, frontiers from when the home could commit with nobody | 2 of 2 | The gate discards its frontiers when the view changes |
+
+The delay of 4 s is the promise that was rejected above. It costs nothing after a restart or a pause of the home's log, because a pause extends every excerpt.
+A mirror that is catching up reports after every 2 s of the log, or its own region would wait up to 1 s for the next report.
+
+| Option | Why not |
+|---|---|
+| Put the promise in each batch | It would not depend on which node confirms. It changes the batch format. Not built |
+| Repair a blocked region with the write sets of its pending transactions | Other regions would have to retain and checkpoint them, and personal values that are copied between rows have no write set. Not built |
+
+## A gap that a restart closed
+
+`TestRegionRecoversFromACutPastRetention` timed out in 2 of 12 runs on a loaded machine. The first guess was one of the races above, but nothing had stalled. A truncation
+reached the disk only with the next segment, up to 10 s later. The test killed eu once `domicile_log_gap_seconds` exceeded 2, and eu restarted with its dropped batches. It truncates
+again only once every executor has reported a checkpoint. If one node started late, us and br replayed the whole log first, and the copy that the metric had announced never came.
+
+With the kill just before a segment start, the gap was 0 at the heal in 4 of 11 runs, which all passed. With one node also paused for 3 s after its start, 3 of 3 failed.
+A truncation that opens a gap now starts a segment at once, and 4 of 4 such runs passed. Reporting only the durable gap was rejected, because the three replicas start their segments at different times.
 
 ## Not done
 

@@ -69,24 +69,23 @@ func TestRegionThatRestartsDuringACutPastRetentionRecovers(t *testing.T) {
 	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
 }
 
-func TestCutAfterLostProgressReportsRecovers(t *testing.T) {
-	t.Parallel()
+// runMirrorFaultSeeds runs scenario on the numbers of regions in regionCounts, in turn.
+func runMirrorFaultSeeds(t *testing.T, scenario sim.Scenario, regionCounts ...int) {
 	deriveOptions := func(seed uint64) sim.Options {
 		return sim.Options{
-			Seed: seed, RegionCount: 2 + int(seed%2), NodesPerZone: 1, PartitionCount: 1 + int(seed%5/4),
-			LoadDuration: 45 * time.Second, Scenario: sim.UnreportedMirror, RegionRetentionBytes: 64 << 10,
+			Seed: seed, RegionCount: regionCounts[seed%uint64(len(regionCounts))], NodesPerZone: 1, PartitionCount: 1 + int(seed%5/4),
+			LoadDuration: 45 * time.Second, Scenario: scenario, RegionRetentionBytes: 64 << 10,
 		}
 	}
 	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
 }
 
+func TestCutAfterLostProgressReportsRecovers(t *testing.T) {
+	t.Parallel()
+	runMirrorFaultSeeds(t, sim.UnreportedMirror, 2, 3)
+}
+
 func TestStalledMirrorRecoversAfterAThirdRegionCaughtUpFirst(t *testing.T) {
 	t.Parallel()
-	deriveOptions := func(seed uint64) sim.Options {
-		return sim.Options{
-			Seed: seed, RegionCount: 3, NodesPerZone: 1, PartitionCount: 1 + int(seed%5/4),
-			LoadDuration: 45 * time.Second, Scenario: sim.RecoveredThirdRegion, RegionRetentionBytes: 64 << 10,
-		}
-	}
-	runSeeds(t, *longCutSeedCount, deriveOptions, requireHomeTransfer)
+	runMirrorFaultSeeds(t, sim.RecoveredThirdRegion, 3)
 }
