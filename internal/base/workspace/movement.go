@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"cmp"
 	"maps"
 	"math"
 	"slices"
@@ -15,7 +16,8 @@ const (
 	// moves by more than maxStep is taken to be random.
 	minWindowLength, windowFactor, maxStep = 16, 4, 1024
 	// maxWindowRowCount bounds the rows in a window when it is learned, since every replay reads them.
-	maxWindowRowCount = 1024
+	// A window of partition values makes unrelated rows wait, so it must be nearly empty.
+	maxWindowRowCount, maxPartitionWindowRowCount = 1024, 8
 )
 
 // accessRole tells apart the accesses of one program to one relation, such as the index entry that it deletes and the
@@ -48,8 +50,8 @@ type window struct {
 type Movement struct {
 	// windows is for keys that hold a counter, such as the next order ID or the head of a queue.
 	windows map[accessGroup]window
-	// IsScattered is set if keys have moved outside those windows.
-	IsScattered bool
+	// IsScattered is set if keys have moved outside those windows, and HasSufficed if the windows alone have explained a stale guess.
+	IsScattered, HasSufficed bool
 }
 
 // move is the first element in which two guesses of one key differ. step is 0 unless it is an integer near origin.
@@ -68,18 +70,22 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 	moves := listMoves(earlier, latest)
 	anchors := slices.DeleteFunc(slices.Clone(moves), func(other move) bool { return !other.isAnchor || other.step == 0 })
 	isUniform := !slices.ContainsFunc(moves, func(other move) bool { return other.step != moves[0].step })
-	learned := map[accessGroup]window{}
+	// The longest step of each group sets its window.
+	slices.SortStableFunc(moves, func(a, b move) int { return cmp.Compare(max(b.step, -b.step), max(a.step, -a.step)) })
+	learned, isMeasured := map[accessGroup]window{}, map[accessGroup]bool{}
 	for _, moved := range moves {
-		// A window of partition values makes unrelated rows wait, so it needs the stronger evidence.
 		isCounter := isUniform && moved.step > 0 && moved.elementIndex > 0 || slices.ContainsFunc(anchors, func(anchor move) bool {
 			return anchor.step == moved.step && (moved.elementIndex > 0 || anchor.origin == moved.origin)
 		})
-		next := m.windows[moved.group].adaptTo(moved)
 		switch {
 		case m.windows[moved.group].isRefused || learned[moved.group].isRefused || moved.elementIndex == 0 && moved.step <= 0:
 			learned[moved.group] = window{isRefused: true}
-		case isCounter && next != learned[moved.group] && !next.hasTooManyRows(moved.destination, scan):
-			learned[moved.group] = next
+		case isCounter && !isMeasured[moved.group]:
+			isMeasured[moved.group] = true
+			next := m.windows[moved.group].adaptTo(moved)
+			if !next.hasTooManyRows(moved.destination, scan) {
+				learned[moved.group] = next
+			}
 		}
 	}
 	next := Movement{windows: map[accessGroup]window{}, IsScattered: m.IsScattered}
@@ -92,6 +98,7 @@ func (m Movement) Learn(earlier, latest *Accesses, scan ScanFunc) (_ Movement, i
 		}
 	}
 	maps.Copy(next.windows, learned)
+	next.HasSufficed = m.HasSufficed || isExplained
 	return next, isExplained
 }
 
@@ -119,11 +126,14 @@ func (w window) buildSpan(key txn.Key) (txn.Span, bool) {
 
 func (w window) hasTooManyRows(key txn.Key, scan ScanFunc) bool {
 	span, exists := w.buildSpan(key)
-	rowCount := 0
+	remainingCount := maxWindowRowCount
+	if w.elementIndex == 0 {
+		remainingCount = maxPartitionWindowRowCount
+	}
 	return !exists || scan(span, 0, func(txn.Key, row.Row) (bool, error) {
-		rowCount++
-		return rowCount <= maxWindowRowCount, nil
-	}) != nil || rowCount > maxWindowRowCount
+		remainingCount--
+		return remainingCount >= 0, nil
+	}) != nil || remainingCount < 0
 }
 
 // adaptTo returns a window that covers moved with a margin, and most of w.

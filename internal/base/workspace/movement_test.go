@@ -62,7 +62,7 @@ func TestMovementCoversTheNextValuesInOtherTransactions(t *testing.T) {
 
 	// A unit was freed below the guess. The buyer moves by the step of the order, but is not the same counter.
 	movement, isExplained = movement.Learn(recordAllocation(t, 1, 10, 254, 7), recordAllocation(t, 1, 8, 255, 8), mapSource{}.Scan)
-	require.True(t, !isExplained && movement.IsScattered)
+	require.True(t, !isExplained && movement.IsScattered && movement.HasSufficed)
 	require.True(t, coversAllocation(2, 490, 49, 9) && coversAllocation(2, 510, 49, 9))
 	require.False(t, coversAllocation(2, 500, 40, 10))
 }
@@ -99,7 +99,7 @@ func TestInsertsAmongOtherRowsGetNoWindow(t *testing.T) {
 		return isExplained
 	}
 	dense := mapSource{}
-	for id := range int64(2000) {
+	for id := range int64(20) {
 		dense[string(buildKey(9, id))] = row.Row{0}
 	}
 	require.True(t, hasWindowAfter(nil, 5, 6))

@@ -63,9 +63,8 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 		f.runCount = s.lookAhead(t, latest, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
 		hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
 	}
-	if hint != nil && hint.movement.IsScattered && !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil {
+	isAnticipated := hint != nil && hint.movement.IsScattered && !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil &&
 		s.anticipateWriters(t, guess.rows.pendingKey, latest, &f.declared)
-	}
 	if f.staleCount >= widenTailAfter && (f.runCount == 0 && !isExplained || f.staleCount >= 2*widenTailAfter) {
 		level := workspace.WidenTail
 		if wideningCount >= widenPrefixAfter {
@@ -75,7 +74,8 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 		f.declared.Widen(moved, level, hasStayedLocal && wideningCount >= crossPartitionsAfter)
 	}
 	f.declared.Unite(latest)
-	if hint != nil {
+	// If scattered keys always move with the counters, windows alone prevent no stale guess, and a lookahead needs none.
+	if hint != nil && (hint.movement.HasSufficed || isAnticipated) {
 		f.declared.Cover(latest, hint.movement)
 	}
 	if isLocal && f.staleCount < keepHomesAfter {

@@ -73,10 +73,10 @@ const maxAnticipatedStepCount = 1024
 
 // anticipateWriters extends declared by the accesses of t after each pending writer of key. A bid that refunds the
 // previous bidder needs a key that only the arguments of such a writer hold.
-func (s *session) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) {
+func (s *session) anticipateWriters(t *transaction, key txn.Key, latest, declared *workspace.Accesses) (isExtended bool) {
 	r := s.startTrial(t)
 	if r == nil || latest.CountKeys() > maxFirstKeyCount {
-		return
+		return false
 	}
 	page, _ := s.sendRead(s.gateway.getOwner(key), &shard.ReadRequest{Span: txn.Span{Start: key}, Mode: shard.ReadGuessing, WithPendingPrograms: true})
 	for _, program := range page.Provenance.PendingPrograms {
@@ -96,4 +96,5 @@ func (s *session) anticipateWriters(t *transaction, key txn.Key, latest, declare
 	}
 	r.recorder.GetAccesses().KeepHomes(latest.CollectHomes())
 	declared.Unite(r.recorder.GetAccesses())
+	return r.recorder.GetAccesses().CountKeys() > 0
 }
