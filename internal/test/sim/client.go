@@ -204,6 +204,9 @@ func (s *simulation) sendAttempt(t *clientTransaction, request *executor.Submiss
 
 // startRead starts a SQL read through n. A read index that is too low changes few results, so it also checks one directly.
 func (s *simulation) startRead(n *node) {
+	if s.now < n.pausedUntil {
+		return
+	}
 	s.startSQLRead(n)
 	home := s.pickHome(n.region)
 	acknowledged := s.acknowledged[n.region][home]

@@ -53,10 +53,22 @@ func (s *simulation) pauseRandomNodes(maxDuration time.Duration) {
 	selected, choice, duration := s.pickNode(), s.random.IntN(10), s.drawDuration(maxDuration)
 	for _, n := range s.nodes {
 		if n.executor != nil && (n == selected || choice == 0 || choice < 3 && n.region == selected.region) {
-			n.pausedUntil = max(n.pausedUntil, s.now.Add(duration))
-			// driveLogs ignores a timer that fires late.
-			n.schedule(duration, n.driveLogs)
+			n.pauseProcess(duration)
 		}
 	}
 	s.scheduleUnlessDraining(s.drawDuration(2*maxDuration), func() { s.pauseRandomNodes(maxDuration) })
+}
+
+func (n *node) pauseProcess(duration time.Duration) {
+	now := n.simulation.now
+	extension := max(now.Add(duration).Sub(max(n.pausedUntil, now)), 0)
+	n.pausedUntil = max(n.pausedUntil, now.Add(duration))
+	// driveLogs ignores a timer that fires late.
+	n.schedule(duration, n.driveLogs)
+	// A paused process cannot enforce a timeout.
+	for _, c := range n.host.sessions {
+		if c.transaction != nil {
+			c.transaction.timeout += extension
+		}
+	}
 }
