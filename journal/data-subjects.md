@@ -37,3 +37,14 @@ A personal computation for each stored value would add a memo entry to every ins
 one bit in the slot of a value that spells a reference, when it binds or computes it. Only such a value costs
 a computation, which compares it with the column's current reference. That needs no stored value, so it works
 abroad, and a concurrent overwrite changes the computation's inputs and makes the replay stale.
+
+## Copies from abroad
+
+A foreign gateway has no value to put in the record, so a copy across the link got 42501 there. The options were compared by reasoning.
+
+| Option | Verdict |
+|---|---|
+| Send values between the nodes of the home | The outbox, its checkpoints and the purge would all have to handle them |
+| Stage the value in the target's bucket first | A second transaction, and a row that erasures must find |
+| Forward the transaction to the home | A lost reply would leave no ID for 40003, and the gateway's own values cannot go there |
+| **The node that receives the fragment adds the values** | Chosen. It reads the footprint, and drops the fragment if a source is gone, which the gateway retries like a late one |

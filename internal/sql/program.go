@@ -286,3 +286,6 @@ func (x *execution) verifyDigest(digest uint64, tagCount int64, err error) error
 	return sqlerr.New(sqlerr.SerializationFailure, "could not serialize access due to a concurrent update").
 		WithDetail("A result that this transaction returned has changed.").WithHint("The transaction might succeed if retried.")
 }
+
+// ListForeignCopies returns the values that other homes must add to the record of EncodeProgram.
+func (t *Transaction) ListForeignCopies() []txn.ValueCopy { return t.oracle.ListForeignCopies() }

@@ -46,6 +46,8 @@ type Submission struct {
 	Record txn.Record
 	// Section is the personal section. It goes only to the log of this node's region.
 	Section personal.Values
+	// Copies lists the values that other homes add to the record as their own personal sections.
+	Copies []txn.ValueCopy
 	// Speculation, if set, lets the leader log the write set of a record of this region's home.
 	Speculation *workspace.Speculation
 	// Token is the session token, which the position will exceed. Its era must be known to this node.
@@ -67,6 +69,7 @@ type submission struct {
 	header  txn.Header
 	encoded []byte
 	section personal.Values
+	copies  []txn.ValueCopy
 	// resolution and results are from Submission.Speculation.
 	resolution txn.Resolution
 	results    []byte
@@ -118,7 +121,7 @@ func (x *Executor) AbandonSubmission(id txn.ID) { x.submitter.abandon(id) }
 
 // submit encodes and sends without the mutex, because a record may be large.
 func (u *submitter) submit(now txn.Time, request *Submission) txn.ID {
-	record, s := &request.Record, &submission{section: request.Section, submittedAt: now, done: request.Done}
+	record, s := &request.Record, &submission{section: request.Section, copies: request.Copies, submittedAt: now, done: request.Done}
 	id, reported := u.register(s)
 	record.ID, record.Reported = id, reported
 	if u.completeHeader(now, request) {
@@ -221,7 +224,7 @@ func (u *submitter) transmit(t *transmission) {
 			section = t.section
 		}
 		if target := t.status.findStream(home, t.header.ID); target.leader != 0 {
-			u.send(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.resolution))
+			u.send(attachCopies(logserver.NewResolvableSubmit(target.leader, target.stream, t.encoded, section, t.resolution), home, t.copies))
 		}
 	}
 }

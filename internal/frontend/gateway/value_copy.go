@@ -19,8 +19,12 @@ const maxGuessLag = 500 * time.Millisecond
 // beginCopy notes that the client's current call, which writes, has a stored personal value.
 func (s *session) beginCopy() {
 	if s.isClient && s.copyFloor.Load() == nil {
-		s.copyFloor.Store(&txn.Seal{Era: s.gateway.Executor.GetHomeEra(), Time: s.gateway.ReadClock().Add(-maxGuessLag)})
+		s.copyFloor.Store(new(s.gateway.getCopyFloor()))
 	}
+}
+
+func (g *Gateway) getCopyFloor() txn.Seal {
+	return txn.Seal{Era: g.Executor.GetHomeEra(), Time: g.ReadClock().Add(-maxGuessLag)}
 }
 
 // finishCopy is called when the client's call has ended with err.

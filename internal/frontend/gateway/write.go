@@ -38,7 +38,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else if isChanged {
 			continue
 		}
-		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount}
+		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
 		request.SetPersonalValues(guess.recorder.IterateStoredValues)
 		request.Section = append(request.Section, t.restoredValues...)

@@ -61,7 +61,7 @@ func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sende
 // none, because its leader keeps a quorum without one region.
 func canDetour(kind message.Kind) bool {
 	switch kind {
-	case message.Submit, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
+	case message.Submit, message.SubmitWithCopies, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
 		message.FrontiersRequest, message.FrontiersReply, message.Reservation:
 		return true
 	default:

@@ -85,7 +85,9 @@ type node struct {
 	statementWorkers forwarding.Workers
 	// isAssembled is set once the fields above are, and messages can be delivered.
 	isAssembled, hasTransport atomic.Bool
-	clock                     atomic.Pointer[clock.Clock]
+	// copyLoadCount is the number of goroutines of receiveCopies.
+	copyLoadCount atomic.Int32
+	clock         atomic.Pointer[clock.Clock]
 
 	sqlServer  *pgwire.Server
 	isDraining atomic.Bool
@@ -210,6 +212,8 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
 	case m.Kind == message.Reservation:
 		n.logMalformedMessage(m, n.gateway.Reservations.Receive(m))
+	case m.Kind == message.SubmitWithCopies:
+		n.logMalformedMessage(m, n.receiveCopies(m))
 	case m.Kind == message.PurgeReport:
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:

@@ -34,6 +34,8 @@ type memoEntry struct {
 	failure  *sqlerr.Error
 	personal []byte // at the gateway only
 	isUsed   bool
+	// foreignCopy is set, at the gateway, if another home must supply the value of result.
+	foreignCopy *txn.ValueCopy
 }
 
 type definition struct {

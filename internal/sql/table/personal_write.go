@@ -11,8 +11,6 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-var copySite = eval.NewSite("copy to another partition")
-
 // checkSubjects keeps each assigned personal value within one data subject, where an erasure finds it. It
 // returns the ordinals whose values come from another partition of that subject, and so need copyValues.
 // hasNewOwner is set if the write sets or changes the row's owner link.
@@ -69,15 +67,10 @@ func (t *Table) checkSameOwner(ctx *eval.Context, source value.Reference, key tx
 	return err
 }
 
-// copyValues gives the values at ordinals new references. Nodes exchange no personal value, so one that
-// moves to another bucket must pass through the home's gateway and the record's personal section.
+// copyValues gives the values at ordinals new references.
 func copyValues(ctx *eval.Context, values []value.Value, ordinals []int) (err error) {
 	for i := 0; i < len(ordinals) && err == nil; i++ {
-		source := values[ordinals[i]]
-		values[ordinals[i]], err = ctx.Compute(copySite, []value.Value{source}, func() (eval.Outcome, error) {
-			plain, err := ctx.Resolve(source)
-			return eval.Outcome{Personal: eval.EncodePersonal(plain)}, err
-		})
+		values[ordinals[i]], err = ctx.CopyValue(values[ordinals[i]])
 	}
 	return err
 }

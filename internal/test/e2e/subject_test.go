@@ -45,6 +45,32 @@ func testDeclaredSubject(t *testing.T, open func(*testing.T, string) client) {
 	writer.requireRows("moved", "DELETE FROM cards WHERE home = 'eu' AND id = 7 RETURNING token")
 }
 
+func testCopiesFromAbroad(t *testing.T, open func(*testing.T, string) client) {
+	home, abroad := open(t, "eu"), open(t, "br")
+	home.query(`CREATE TABLE owners (home region, id bigint, name personal.text, PRIMARY KEY (home, id));
+		CREATE TABLE badges (home region, id bigint, owner_id bigint, label personal.text, PRIMARY KEY (home, id),
+			CONSTRAINT badges_data_subject FOREIGN KEY (home, owner_id) REFERENCES owners)`)
+	home.query(`INSERT INTO owners VALUES ('eu', 1, 'first'), ('eu', 2, 'second');
+		INSERT INTO badges SELECT 'eu', id, 1, NULL FROM generate_series(1, 20) id`)
+	abroad.continueSession(home)
+	abroad.query("UPDATE badges SET label = (SELECT name FROM owners WHERE home = 'eu' AND id = 1) WHERE home = 'eu' AND owner_id = 1")
+	abroad.requireCode("42501", "UPDATE badges SET label = (SELECT name FROM owners WHERE home = 'eu' AND id = 2) WHERE home = 'eu' AND id = 1")
+	abroad.requireCode("42501", "UPDATE badges SET id = 30 WHERE home = 'eu' AND id = 1 RETURNING upper(label)")
+
+	// This transaction copies a copy, and has a personal value of its own region too.
+	abroad.query("BEGIN")
+	abroad.query("INSERT INTO owners VALUES ('br', 1, 'local')")
+	abroad.query("INSERT INTO badges SELECT home, 40, id, name FROM owners WHERE home = 'eu' AND id = 2")
+	require.Regexp(t, "^ref:eu:", abroad.query("UPDATE badges SET id = 41 WHERE home = 'eu' AND id = 40 RETURNING label"))
+	abroad.query("COMMIT")
+	abroad.requireRows("local", "SELECT name FROM owners WHERE home = 'br'")
+
+	home.continueSession(abroad)
+	home.requireRows("20", "SELECT count(*) FROM badges WHERE home = 'eu' AND label = 'first'")
+	home.query("CALL domicile.erase('owners', 'eu', 1)")
+	home.requireRows("41|second", "SELECT id, label FROM badges WHERE home = 'eu' AND label IS NOT NULL")
+}
+
 func testWrittenReferences(t *testing.T, open func(*testing.T, string) client) {
 	home, abroad := open(t, "eu"), open(t, "br")
 	home.query("CREATE TABLE contacts (home region, id bigint, phone personal.text, visits int, PRIMARY KEY (home, id), UNIQUE (home, phone))")

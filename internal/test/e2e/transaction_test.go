@@ -48,6 +48,7 @@ func TestTransactions(t *testing.T) {
 		"an open transaction keeps no erased value":   testErasureDuringTransaction,
 		"an erasure follows declared foreign keys":    testDeclaredSubject,
 		"a reference is never stored as a value":      testWrittenReferences,
+		"a subject's value is copied from abroad":     testCopiesFromAbroad,
 		"a dropped table keeps no erased value":       testErasureAfterDrop,
 		"a personal unique index admits one of many":  testPersonalUniqueness,
 		"an index is built under concurrent writes":   testIndexBuild,

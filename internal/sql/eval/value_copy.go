@@ -1,0 +1,51 @@
+package eval
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// foreignCopySerialBit gives a foreign copy another Owner than the values in the gateway's own personal section, which
+// can be stored only in the gateway's home.
+const foreignCopySerialBit = 1 << 63
+
+var copySite = NewSite("copy to another partition")
+
+// CopyValue returns a new reference to the value of source. Nodes exchange no personal value, so one that moves to
+// another bucket must pass through the record's personal section. For another home than the gateway's, a node of that
+// home adds it there (see Oracle.ListForeignCopies).
+func (c *Context) CopyValue(source value.Value) (value.Value, error) {
+	inputs := []value.Value{source}
+	if c.CheckResidency(source) == nil {
+		return c.Compute(copySite, inputs, func() (Outcome, error) {
+			plain, err := c.Resolve(source)
+			return Outcome{Personal: EncodePersonal(plain)}, err
+		})
+	}
+	var added *txn.ValueCopy
+	entry, err := c.findOutcome(copySite, inputs, func() (Outcome, error) {
+		added = &txn.ValueCopy{Home: source.GetReference().Key.GetHome(), Source: source.GetReference().Reference, Target: c.Oracle.allocateReference(nil)}
+		added.Target.Owner.Serial ^= foreignCopySerialBit
+		return Outcome{Disclosed: value.NewReference(value.Reference{Reference: added.Target})}, nil
+	})
+	if err != nil {
+		return value.Null, err
+	}
+	if added != nil {
+		entry.foreignCopy = added
+	}
+	return DeriveReference(entry.result.GetReference().Reference, inputs), nil
+}
+
+// ListForeignCopies returns the copies of the current attempt whose values other homes have. A copy of a copy follows it.
+func (o *Oracle) ListForeignCopies() (copies []txn.ValueCopy) {
+	if o == nil {
+		return nil
+	}
+	for _, entry := range o.used {
+		if entry.foreignCopy != nil {
+			copies = append(copies, *entry.foreignCopy)
+		}
+	}
+	return copies
+}
