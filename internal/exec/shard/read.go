@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -15,8 +16,7 @@ const (
 	// checks its deadline and asks again, so abandoned reads do not accumulate.
 	maxParkedTime = 200 * time.Millisecond
 	// maxPageBytes ends a page early.
-	maxPageBytes        = 1 << 20
-	typicalPageRowCount = 12
+	maxPageBytes = 1 << 20
 )
 
 // ReadMode says what a read does about a pending version.
@@ -245,9 +245,8 @@ func (p *pageBuilder) addRows(stored *storedPage) bool {
 		return false
 	}
 	p.storedResume = stored.resume
-	if len(stored.rows) > typicalPageRowCount {
-		p.result.Rows = make([]storage.KeyVersion, 0, len(stored.rows))
-	}
+	p.result.Rows = slices.Grow(stored.merged[:0], min(len(stored.rows), max(p.request.Limit, 1)))
+	defer func() { p.result.Rows = stored.takeMergedRows(p.result.Rows) }()
 	p.examine(stored.deletion)
 	merger := p.rows.openMerger(stored.span, p.request.IsReverse)
 	defer p.rows.deleted.recordDeletions(stored.span, p.request.IsReverse, &merger.leading)
@@ -319,9 +318,6 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 			found.Personal = nil
 		}
 		p.byteCount += len(found.Key) + len(found.Row) + len(found.Personal)
-		if p.result.Rows == nil && p.request.Span.End != nil {
-			p.result.Rows = make([]storage.KeyVersion, 0, min(p.request.Limit, typicalPageRowCount))
-		}
 		p.result.Rows = append(p.result.Rows, found)
 	}
 	return true

@@ -20,6 +20,16 @@ type storedPage struct {
 	// resume is nil if rows exhausts the span. Otherwise it is the key of the last row, at which the page must end.
 	resume       txn.Key
 	durableEpoch uint64
+	// merged is the memory in which a short result is collected, so that it is allocated once and at its final length.
+	merged [16]storage.KeyVersion
+}
+
+// takeMergedRows returns rows in memory of their own, or nil if there are none.
+func (p *storedPage) takeMergedRows(rows []storage.KeyVersion) []storage.KeyVersion {
+	if len(rows) > len(p.merged) {
+		return rows
+	}
+	return append([]storage.KeyVersion(nil), rows...)
 }
 
 var storedPages = sync.Pool{New: func() any { return &storedPage{} }}
