@@ -107,11 +107,19 @@ func (h *generations) dropOldestGeneration() {
 	h.sealed = h.sealed[1:]
 }
 
+// lookaheadKeyCount is the number of listed keys whose cache misses overlap.
+const lookaheadKeyCount = 8
+
 // listedCursor iterates over the newest versions of the listed keys in a span. current is nil at the end.
 type listedCursor struct {
 	keys    keyset.Cursor
 	log     *versionlog.Log
 	current *versionlog.Entry
+	// upcoming[nextIndex:upcomingCount] have been taken from keys, and their bytes are in keyBuffer.
+	upcoming                 [lookaheadKeyCount]txn.Key
+	hashes                   [lookaheadKeyCount]versionlog.Hash
+	nextIndex, upcomingCount int
+	keyBuffer                []byte
 }
 
 func (s *versionStore) openCursor(span txn.Span, isReverse bool) listedCursor {
@@ -130,13 +138,31 @@ func (s *versionStore) openCursor(span txn.Span, isReverse bool) listedCursor {
 
 // advance skips the keys that have been evicted, for which storage is enough.
 func (c *listedCursor) advance() {
-	for c.current = nil; c.current == nil; {
-		key := c.keys.Next()
-		if key == nil {
+	for c.current = nil; c.current == nil; c.nextIndex++ {
+		if c.nextIndex == c.upcomingCount {
+			c.loadUpcomingKeys()
+		}
+		if c.upcomingCount == 0 {
 			return
 		}
-		c.current = c.log.Find(key, c.log.ComputeHash(key))
+		c.current = c.log.Find(c.upcoming[c.nextIndex], c.hashes[c.nextIndex])
 	}
+}
+
+func (c *listedCursor) loadUpcomingKeys() {
+	c.nextIndex, c.keyBuffer = 0, c.keyBuffer[:0]
+	for c.upcomingCount = 0; c.upcomingCount < lookaheadKeyCount; c.upcomingCount++ {
+		key := c.keys.Next()
+		if key == nil {
+			break
+		}
+		if c.keyBuffer == nil {
+			c.keyBuffer = make([]byte, 0, lookaheadKeyCount*len(key))
+		}
+		c.keyBuffer = append(c.keyBuffer, key...)
+		c.upcoming[c.upcomingCount], c.hashes[c.upcomingCount] = c.keyBuffer[len(c.keyBuffer)-len(key):], c.log.ComputeHash(key)
+	}
+	c.log.Prefetch(c.hashes[:c.upcomingCount])
 }
 
 // scan calls visit for each key in span that is listed or has a stored row, until visit returns false.

@@ -3,6 +3,7 @@ package versionlog
 import (
 	"bytes"
 	"hash/maphash"
+	"runtime"
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -77,29 +78,29 @@ func (l *Log) prefetchSlots(hashes []Hash) {
 		t := l.getTable(hash)
 		sum += atomic.LoadUint64(&t.slots[t.getFirstIndex(hash)])
 	}
-	l.prefetchSum += sum
+	runtime.KeepAlive(sum)
 }
 
 // Prefetch brings the slots and the newest versions of hashes into the processor's cache.
 func (l *Log) Prefetch(hashes []Hash) {
-	const cacheLineSize = 64
+	const cacheLineSize, typicalHashCount = 64, 128
 	l.prefetchSlots(hashes)
-	l.addresses = l.addresses[:0]
+	addresses := make([]address, 0, typicalHashCount)
 	for _, hash := range hashes {
 		t := l.getTable(hash)
 		for index := t.getFirstIndex(hash); atomic.LoadUint64(&t.slots[index]) != 0; index = t.getNextIndex(index) {
 			if slot := atomic.LoadUint64(&t.slots[index]); getSlotHash(slot) == hash {
-				l.addresses = append(l.addresses, address(slot))
+				addresses = append(addresses, address(slot))
 				break
 			}
 		}
 	}
 	var sum byte
-	for _, a := range l.addresses {
+	for _, a := range addresses {
 		data := l.getBytes(a)
 		sum += data[0] + data[min(cacheLineSize, len(data)-1)] + data[min(2*cacheLineSize, len(data)-1)]
 	}
-	l.prefetchSum += uint64(sum)
+	runtime.KeepAlive(sum)
 }
 
 // countInsertion notes that an empty slot of the table of hash has been filled.

@@ -47,7 +47,7 @@ func (s *segmentList) getBytes(a address) []byte {
 
 func (s *segmentList) getEntry(a address) *Entry { return (*Entry)(unsafe.Pointer(&s.getBytes(a)[0])) }
 
-// Log is the versions of the cached keys. Find, Use, FindVersion, ListVersions and the Get and Compute
+// Log is the versions of the cached keys. Find, Use, Prefetch, FindVersion, ListVersions and the Get and Compute
 // methods may run concurrently with each other and with nothing else.
 type Log struct {
 	// ObserveErasure, unless it is nil, receives each version before ErasePersonal removes its values.
@@ -75,10 +75,6 @@ type Log struct {
 	newestBytes  int
 	historyBytes int
 	cleaner
-
-	// prefetchSum keeps the compiler from removing the loads of a prefetch.
-	prefetchSum uint64
-	addresses   []address
 }
 
 // New returns an empty Log that Clean keeps within capacityBytes, apart from versions that are needed.
