@@ -86,6 +86,7 @@ type Gateway struct {
 	// movementHints is keyed by transaction.getHintKey. hasMovementHints spares the lookup while it is empty.
 	movementHints     *cache.Cache[*movementHint]
 	hasMovementHints  atomic.Bool
+	indexLead         indexLead
 	retryGates        retryGates
 	Reservations      reservation.Table
 	CommitCounts      CommitCounts
