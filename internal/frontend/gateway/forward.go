@@ -38,40 +38,45 @@ func (g *Gateway) NewForwardingServer(send message.Sender, schedule func(job fun
 	})
 }
 
-// forwardReads is runReads on the node that owns all rows of calls. It returns errNotForwarded unless they are one
+// forwardReads is readOnSnapshot on the node that owns all rows of calls. It returns errNotForwarded unless they are one
 // statement on one partition of another node, and that node has served it.
-func (s *session) forwardReads(src *source, calls []Call) ([]*sql.Result, error) {
+func (s *session) forwardReads(era *eraState, p *snapshot, calls []Call) (results []*sql.Result, newest txn.Position, err error) {
+	src := source{session: s, era: era, snapshot: p}
 	if len(calls) != 1 || !src.IsPrefetching() {
-		return nil, errNotForwarded
+		return nil, newest, errNotForwarded
 	}
-	g, call, prepared := s.gateway, &calls[0], src.snapshot.plans[0]
+	g, call, prepared := s.gateway, &calls[0], p.plans[0]
 	location, isLocated := g.Engine.LocateCall(prepared, call.Arguments, s.settings.TimeZone)
 	owner := g.Topology.GetBucketOwner(g.Self, location.Bucket)
-	if !isLocated || owner == g.Self {
-		return nil, errNotForwarded
+	if !isLocated {
+		return nil, newest, errNotForwarded
+	}
+	if owner == g.Self {
+		// As in awaitReadIndex, the execution then runs without parking.
+		return nil, newest, cmp.Or(src.loadSeals(txn.NewHomeSet(g.region, location.Home)), errNotForwarded)
 	}
 	if call.Statement.forwardingSkipCount > 0 {
 		call.Statement.forwardingSkipCount--
-		return nil, errNotForwarded
+		return nil, newest, errNotForwarded
 	}
 	encoded := prepared.EncodeRemoteCall(call.Arguments, &sql.Environment{Now: g.ReadClock(), Role: s.settings.Role, TimeZone: s.settings.TimeZone})
 	if encoded == nil {
-		return nil, errNotForwarded
+		return nil, newest, errNotForwarded
 	}
 	reply, err := src.sendStatement(owner, location, encoded)
 	if err != nil {
-		return nil, err
+		return nil, newest, err
 	}
 	switch reply.Status {
 	case readclient.StatementServed:
-		src.newest = reply.Newest
-		return s.decodeForwardedResult(prepared, reply.Rows)
+		results, err = s.decodeForwardedResult(prepared, reply.Rows)
+		return results, reply.Newest, err
 	case readclient.StatementBehind:
 		err = g.checkReachable(location.Home)
 	case readclient.StatementDeclined:
 		call.Statement.forwardingSkipCount = declinedSkipCount
 	}
-	return nil, cmp.Or(err, s.checkDeadline(), errNotForwarded)
+	return nil, newest, cmp.Or(err, s.checkDeadline(), errNotForwarded)
 }
 
 // coverLocation makes the snapshot valid for all that a statement at location may read, as newRequest does for one read.

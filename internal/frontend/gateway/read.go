@@ -52,7 +52,10 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		if err := s.awaitReadIndex(p); err != nil {
 			return nil, err
 		}
-		results, newest, err := s.readOnSnapshot(era, p, calls)
+		results, newest, err := s.forwardReads(era, p, calls)
+		if errors.Is(err, errNotForwarded) {
+			results, newest, err = s.readOnSnapshot(era, p, calls)
+		}
 		switch {
 		case errors.Is(err, errRestart):
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
@@ -106,10 +109,7 @@ func (s *session) readOnSnapshot(era *eraState, p *snapshot, calls []Call) (resu
 	x := readExecutions.Get().(*readExecution)
 	src := &x.source
 	src.session, src.era, src.snapshot = s, era, p
-	results, err = s.forwardReads(src, calls)
-	if errors.Is(err, errNotForwarded) {
-		results, err = s.runReads(x, calls)
-	}
+	results, err = s.runReads(x, calls)
 	if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
 		// No row was read, but the definitions that were used must be current too.
 		err = cmp.Or(src.coverHome(txn.Global), err)
