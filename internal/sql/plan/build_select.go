@@ -230,12 +230,13 @@ func (r *rowBuffer) sort(c *eval.Context, keys []sortKey, retainedCount int) err
 	}
 	slices.SortFunc(indexes, func(i, j int) int { return cmp.Or(compareByKeys(keys, r.getRow(i), r.getRow(j)), i-j) })
 	indexes = indexes[:min(len(indexes), retainedCount)]
-	sorted, byteCount := make([]value.Value, 0, len(indexes)*len(r.registers)), 0
+	unsorted, byteCount := *r, 0
+	r.fullChunks, r.values, r.rowCount = nil, make([]value.Value, 0, min(len(indexes), chunkRowCount)*len(r.registers)), 0
 	for _, index := range indexes {
-		sorted = append(sorted, r.getRow(index)...)
-		byteCount += MeasureRow(r.getRow(index))
+		r.startRow()
+		r.values = append(r.values, unsorted.getRow(index)...)
+		byteCount += MeasureRow(unsorted.getRow(index))
 	}
-	r.values, r.rowCount = sorted, len(indexes)
 	r.release(c)
 	return r.reserve(c, byteCount)
 }

@@ -143,21 +143,35 @@ func (r *reservation) release(c *eval.Context) {
 	r.byteCount = 0
 }
 
+// chunkRowCount bounds the rows that the growth of a rowBuffer copies. A copy cannot be preempted, so a long one would
+// hold up the garbage collector, and with it every goroutine that allocates.
+const chunkRowCount = 1024
+
 // rowBuffer holds copies of some registers.
 type rowBuffer struct {
 	reservation
 	registers []int
-	values    []value.Value
-	rowCount  int
+	// fullChunks holds the first rows, chunkRowCount in each element, and values the rest.
+	fullChunks [][]value.Value
+	values     []value.Value
+	rowCount   int
 }
 
 // saveRow appends the current contents of the registers.
 func (r *rowBuffer) saveRow(c *eval.Context) error {
+	r.startRow()
 	for _, register := range r.registers {
 		r.values = append(r.values, c.Row[register])
 	}
-	r.rowCount++
 	return r.reserve(c, MeasureRow(r.getRow(r.rowCount-1)))
+}
+
+// startRow counts a row, which the caller then appends to r.values.
+func (r *rowBuffer) startRow() {
+	if r.rowCount == (len(r.fullChunks)+1)*chunkRowCount {
+		r.fullChunks, r.values = append(r.fullChunks, r.values), make([]value.Value, 0, len(r.values))
+	}
+	r.rowCount++
 }
 
 // MeasureRow returns the memory that a copy of row is charged.
@@ -170,7 +184,11 @@ func MeasureRow(row []value.Value) int {
 }
 
 func (r *rowBuffer) getRow(index int) []value.Value {
-	return r.values[index*len(r.registers):][:len(r.registers)]
+	chunk := r.values
+	if index/chunkRowCount < len(r.fullChunks) {
+		chunk = r.fullChunks[index/chunkRowCount]
+	}
+	return chunk[index%chunkRowCount*len(r.registers):][:len(r.registers)]
 }
 
 func (r *rowBuffer) restoreRow(c *eval.Context, index int) {
