@@ -97,9 +97,9 @@ type Group struct {
 	// highestPromisedTerm is the highest term in a promise that another node has recorded for this replica.
 	highestPromisedTerm uint64
 
-	role                      raft.StateType
-	leader                    txn.NodeID
-	appliedIndex, appliedTerm uint64
+	role        raft.StateType
+	leader      txn.NodeID
+	appliedTerm uint64
 	// hasWork is set when node may have a Ready.
 	hasWork             bool
 	held                []heldMessage
@@ -125,7 +125,7 @@ func (s *Store) StartGroup(now txn.Time, config GroupConfig, stateMachine StateM
 		}
 	}
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: uint64(g.self), Storage: g.log, Applied: g.appliedIndex, AsyncStorageWrites: true,
+		ID: uint64(g.self), Storage: g.log, Applied: g.log.appliedIndex, AsyncStorageWrites: true,
 		HeartbeatTick: 1, ElectionTick: int(2 * config.MaxElectionTimeout / config.HeartbeatInterval),
 		PreVote: true, CheckQuorum: true, DisableProposalForwarding: true,
 		MaxSizePerMsg: maxMessageBytes, MaxInflightMsgs: maxInFlightMessages, MaxInflightBytes: maxInFlightBytes,
@@ -310,7 +310,7 @@ func (g *Group) storeChanges(ready *raft.Ready) error {
 }
 
 func (g *Group) restoreSnapshot() error {
-	g.appliedIndex, g.appliedTerm = g.log.snapshot.Index, g.log.snapshot.Term
+	g.log.appliedIndex, g.appliedTerm = g.log.snapshot.Index, g.log.snapshot.Term
 	return g.stateMachine.Restore(g.log.snapshot)
 }
 
@@ -321,7 +321,7 @@ func (g *Group) routeMessage(m *raftpb.Message) error {
 			if err := g.stateMachine.Apply(splitEntry(entry)); err != nil {
 				return fmt.Errorf("apply entry %d: %w", entry.GetIndex(), err)
 			}
-			g.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
+			g.log.appliedIndex, g.appliedTerm = entry.GetIndex(), entry.GetTerm()
 		}
 		fallthrough
 	case raftpb.MsgStorageAppend:
@@ -438,7 +438,7 @@ func (g *Group) ReadEntry(index uint64) (Entry, error) {
 // returns false unless that entry is in the log, applied and written. Files are deleted when the next
 // segment starts; a restart before then brings the entries back.
 func (g *Group) Truncate(index uint64, data []byte) bool {
-	if index <= g.log.snapshot.Index || index > g.appliedIndex || index >= g.log.unwrittenIndex {
+	if index <= g.log.snapshot.Index || index > g.log.appliedIndex || index >= g.log.unwrittenIndex {
 		return false
 	}
 	g.log.removePrefix(Snapshot{Index: index, Term: g.log.getRecord(index).term, Data: data})
@@ -466,7 +466,7 @@ type GroupStatus struct {
 func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
 		Leader: g.leader, IsLeader: g.role == raft.StateLeader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
-		CommitIndex: g.log.state.commit, AppliedIndex: g.appliedIndex, Phase: g.rejoin.phase,
-		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.appliedIndex == g.log.state.commit,
+		CommitIndex: g.log.state.commit, AppliedIndex: g.log.appliedIndex, Phase: g.rejoin.phase,
+		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.log.appliedIndex == g.log.state.commit,
 	}
 }

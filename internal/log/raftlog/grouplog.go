@@ -68,6 +68,8 @@ type groupLog struct {
 	snapshot Snapshot
 	// purgedIndex is the entry through which personal sections are no longer read from the files.
 	purgedIndex uint64
+	// appliedIndex is the last entry that the state machine has.
+	appliedIndex uint64
 	// firstSegment is as in groupSnapshot.
 	firstSegment uint32
 	// records describes the entries after the snapshot.
@@ -156,9 +158,19 @@ func (l *groupLog) evictEntry() {
 
 // shrinkCache must be called only when every written entry is durable.
 func (l *groupLog) shrinkCache(maxBytes int) {
-	for (l.cacheBytes > maxBytes || l.getFirstCachedIndex() <= l.purgedIndex) && l.getFirstCachedIndex() < l.unwrittenIndex {
+	for l.getFirstCachedIndex() < l.unwrittenIndex && (l.getFirstCachedIndex() <= l.purgedIndex || l.isCacheOversized(maxBytes)) {
 		l.evictEntry()
 	}
+}
+
+// isCacheOversized does not count the first entry if it has yet to be applied, and alone exceeds maxBytes. It will be
+// needed soon, and reading it back would hold up all logs of the node.
+func (l *groupLog) isCacheOversized(maxBytes int) bool {
+	if l.cacheBytes <= maxBytes {
+		return false
+	}
+	cost := computeEntryCost(l.cache[0])
+	return cost <= maxBytes || l.getFirstCachedIndex() <= l.appliedIndex || l.cacheBytes-cost > maxBytes
 }
 
 // readEntry returns an entry that the log holds, from the cache or else from the files.

@@ -18,7 +18,7 @@ func IsPurged(section []byte) bool { return string(section) == purgedSection }
 // sections. It does nothing unless that entry is applied and written. Files are deleted when the next
 // segment starts; a restart before then brings the sections back.
 func (g *Group) PurgePersonal(index uint64) {
-	if index > g.log.purgedIndex && index <= g.appliedIndex && index < g.log.unwrittenIndex {
+	if index > g.log.purgedIndex && index <= g.log.appliedIndex && index < g.log.unwrittenIndex {
 		s := g.store
 		g.log.purgedIndex, s.hasNewSnapshot = index, true
 		// A node that returns serves no client until the files from before its start are gone.

@@ -24,7 +24,7 @@ func TestPurgeDeletesPersonalFilesAndKeepsPublicSections(t *testing.T) {
 		runJob(t, store, startTime.Add(time.Second))
 		require.Equal(t, PersonalSegments{Oldest: 1, Newest: 2}, store.GetPersonalSegments())
 
-		group := &Group{store: store, log: log, appliedIndex: 2}
+		group := newAppliedGroup(log, 2)
 		group.PurgePersonal(3)
 		require.Zero(t, log.purgedIndex, "entry 3 is not applied")
 		group.PurgePersonal(2)
@@ -50,7 +50,7 @@ func TestPurgeDeletesPersonalFilesAndKeepsPublicSections(t *testing.T) {
 		}
 
 		// A file from before the start goes at once, without waiting for SegmentAge.
-		(&Group{store: recovered, log: recovered.logs[0], appliedIndex: 3}).PurgePersonal(3)
+		newAppliedGroup(recovered.logs[0], 3).PurgePersonal(3)
 		runJob(t, recovered, startTime)
 		require.Equal(t, PersonalSegments{Oldest: math.MaxUint32}, recovered.GetPersonalSegments())
 		require.Empty(t, findFiles(t, &recovered.personal, "retained-value"))
@@ -71,7 +71,7 @@ func TestScrubKeepsLiveSectionsAndSurvivesACrash(t *testing.T) {
 	require.Len(t, findFiles(t, &store.personal, "dead-"), 1, "the active file must not be replaced")
 	runJob(t, store, startTime)
 	require.NoError(t, store.ScrubPersonalFile(1, scrub))
-	(&Group{store: store, log: log, appliedIndex: 3}).PurgePersonal(1)
+	newAppliedGroup(log, 3).PurgePersonal(1)
 	require.NoError(t, store.ScrubPersonalFile(1, func(entry Entry) ([]byte, error) { return entry.Personal, nil }))
 
 	recovered := openStore(t, fs.CrashClone(vfs.CrashCloneCfg{}))
@@ -81,4 +81,9 @@ func TestScrubKeepsLiveSectionsAndSurvivesACrash(t *testing.T) {
 		require.NoError(t, err)
 		require.Equal(t, expected, string(section))
 	}
+}
+
+func newAppliedGroup(log *groupLog, appliedIndex uint64) *Group {
+	log.appliedIndex = appliedIndex
+	return &Group{store: log.store, log: log}
 }

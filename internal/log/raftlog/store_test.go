@@ -300,6 +300,21 @@ func TestOpenRefusesForeignFiles(t *testing.T) {
 	require.ErrorContains(t, err, "log format version 255")
 }
 
+func TestOversizedEntryStaysCachedUntilItIsApplied(t *testing.T) {
+	store := openStore(t, vfs.NewMem())
+	log := store.logs[0]
+	for _, public := range []string{"before", string(make([]byte, 2*store.config.CacheBytes)), "after"} {
+		appendEntry(log, public, "")
+		runJob(t, store, startTime)
+	}
+	require.EqualValues(t, 2, log.getFirstCachedIndex())
+
+	log.appliedIndex = 2
+	appendEntry(log, "last", "")
+	runJob(t, store, startTime)
+	require.EqualValues(t, 3, log.getFirstCachedIndex())
+}
+
 func TestReadDetectsCorruptionOfAnEvictedEntry(t *testing.T) {
 	fs := vfs.NewMem()
 	store := openStore(t, fs)
