@@ -208,6 +208,9 @@ func (e *homeEngine) planArrival(t *transaction) bool {
 			t.keys[i].hash = e.rows.log.ComputeHash(t.record.Footprint.Keys[i].Key)
 		}
 	}
+	if e.hasManyKeys(t) {
+		e.coverWrittenKeys(t)
+	}
 	if t.inputs.Keys == nil {
 		t.allocateInputs()
 	}

@@ -44,6 +44,15 @@ func coverKey(spans []txn.SpanAccess, key txn.Key) []txn.SpanAccess {
 	return spans
 }
 
+// coverWrittenKeys sets the coveringSpans of t, which has too many keys for placeholders. A Job may call it.
+func (e *nodeState) coverWrittenKeys(t *transaction) {
+	for i, access := range t.record.Footprint.Keys {
+		if access.Mode != txn.Read && t.keys[i].owner == e.Self {
+			t.coveringSpans, t.hasCoveredAdd = coverKey(t.coveringSpans, access.Key), t.hasCoveredAdd || access.Mode == txn.Add
+		}
+	}
+}
+
 // listSpans returns the spans of t's footprint and its coveringSpans.
 func (t *transaction) listSpans() []txn.SpanAccess {
 	return append(slices.Clip(t.record.Footprint.Spans), t.coveringSpans...)

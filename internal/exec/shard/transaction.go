@@ -56,6 +56,8 @@ type transactionState struct {
 	localInputs
 	// coveringSpans stands in for the placeholders of the written keys whose rows install has not loaded.
 	coveringSpans []txn.SpanAccess
+	// hasCoveredAdd is set if coverWrittenKeys has found a bounded add.
+	hasCoveredAdd bool
 	// placeholderCount is the number of keys that have a chain.
 	placeholderCount int
 
@@ -129,6 +131,16 @@ func (e *scheduler) ownsPartOf(span txn.Span) bool {
 // install adds t's placeholders. Later readers of those keys and spans wait for t.
 func (e *homeEngine) install(t *transaction) error {
 	t.isInstalled = true
+	if !e.hasManyKeys(t) || t.hasCoveredAdd {
+		if err := e.addPlaceholders(t); err != nil {
+			return err
+		}
+	}
+	e.installSpanWriter(t)
+	return nil
+}
+
+func (e *homeEngine) addPlaceholders(t *transaction) error {
 	loadedBytes := 0
 	for i, access := range t.record.Footprint.Keys {
 		if access.Mode == txn.Read || t.keys[i].owner != e.Self {
@@ -136,7 +148,6 @@ func (e *homeEngine) install(t *transaction) error {
 		}
 		// A checkpoint may hold adds that have executed above a placeholder of t, which must then be restored.
 		if e.hasManyKeys(t) && (access.Mode != txn.Add || e.rows.chains[viewString(access.Key)] == nil) {
-			t.coveringSpans = coverKey(t.coveringSpans, access.Key)
 			continue
 		}
 		newest := e.rows.log.Find(access.Key, t.keys[i].hash)
@@ -156,7 +167,6 @@ func (e *homeEngine) install(t *transaction) error {
 		t.keys[i].chain = e.rows.addPlaceholder(access.Key, t.keys[i].hash, newest, pendingVersion{position: t.position, writer: t, bounds: access.Bounds})
 		t.placeholderCount++
 	}
-	e.installSpanWriter(t)
 	return nil
 }
 
