@@ -209,13 +209,7 @@ func (e *homeEngine) encodeVersions(key txn.Key, pin txn.Position, copiers value
 
 // ListRows returns the newest resolved version of each key that changed since the previous Snapshot. It
 // does not touch the Engine, so it may run on another goroutine.
-func (s *Snapshot) ListRows() []storage.KeyVersion {
-	lists := make([][]storage.KeyVersion, len(s.changes))
-	for home := range s.changes {
-		lists[home] = s.changes[home].ListRows()
-	}
-	return slices.Concat(lists...)
-}
+func (s *Snapshot) ListRows() []storage.KeyVersion { return versionlog.ListRows(s.changes...) }
 
 // Encode appends the state other than the rows. It does not touch the Engine, so it may run on another
 // goroutine. It returns the part of the state that holds personal values.

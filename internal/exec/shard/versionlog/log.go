@@ -283,15 +283,22 @@ func (l *Log) TakeChanges() Changes {
 	return changes
 }
 
-// ListRows returns the changes. It does not touch the Log, so it may run on another goroutine.
-func (c *Changes) ListRows() []storage.KeyVersion {
-	// Address order reads the segments sequentially.
-	slices.Sort(c.addresses)
-	rows := make([]storage.KeyVersion, len(c.addresses))
-	for i, a := range c.addresses {
-		entry := c.getEntry(a)
-		rows[i] = storage.KeyVersion{Key: entry.GetKey(), Version: entry.getWrittenVersion()}
-		rows[i].Personal = slices.Clone(rows[i].Personal)
+// ListRows returns the rows of all changes. It touches no Log, so it may run on another goroutine.
+func ListRows(changes ...Changes) []storage.KeyVersion {
+	rowCount := 0
+	for _, c := range changes {
+		rowCount += len(c.addresses)
+	}
+	rows := make([]storage.KeyVersion, 0, rowCount)
+	for _, c := range changes {
+		// Address order reads the segments sequentially.
+		slices.Sort(c.addresses)
+		for _, a := range c.addresses {
+			entry := c.getEntry(a)
+			version := entry.getWrittenVersion()
+			version.Personal = slices.Clone(version.Personal)
+			rows = append(rows, storage.KeyVersion{Key: entry.GetKey(), Version: version})
+		}
 	}
 	return rows
 }

@@ -66,7 +66,7 @@ func (m *model) drawBytes() []byte {
 }
 
 func (m *model) store(changes Changes) {
-	for _, changed := range changes.ListRows() {
+	for _, changed := range ListRows(changes) {
 		m.stored[string(changed.Key)] = changed.Version
 	}
 	m.durableEpoch++
