@@ -35,6 +35,7 @@ func (e *Engine) releaseCovered(home txn.Home) {
 	link.uncertified = slices.DeleteFunc(link.uncertified, func(t *transaction) bool {
 		isSettled := t.isConcluded || e.evidence.IsCertified(home, &t.record.Header)
 		if isSettled {
+			t.uncertified = t.uncertified.Without(home)
 			e.decide(t)
 		}
 		return isSettled
@@ -52,7 +53,7 @@ func (e *Engine) release(t *transaction, home txn.Home) {
 func (e *Engine) markReleased(t *transaction, home txn.Home) {
 	t.released = t.released.With(home)
 	if t.record.IsCrossBorder() && !e.evidence.IsCertified(home, &t.record.Header) {
-		e.links[home].uncertified = append(e.links[home].uncertified, t)
+		e.links[home].uncertified, t.uncertified = append(e.links[home].uncertified, t), t.uncertified.With(home)
 	}
 }
 

@@ -16,6 +16,8 @@ import (
 type distributedState struct {
 	// accepted is the homes whose logs hold the record, and released those of them whose homeLink.released covers it.
 	accepted, released txn.HomeSet
+	// uncertified is the homes whose homeLink.uncertified holds it.
+	uncertified txn.HomeSet
 	// gathered is the homes whose parts have their inputs, and unfinished those whose parts have not finished.
 	gathered, unfinished txn.HomeSet
 	// parts is in the order of the homes, and so of their keys.

@@ -98,11 +98,13 @@ func (e *scheduler) untrack(t *transaction) {
 	if t.part == nil {
 		e.statistics.PendingCount--
 	}
-	// Lists of the homes and of other transactions may still hold the others.
-	if !t.record.IsCrossBorder() && !t.hasWaited && len(e.finished) < maxFreeCount {
+	if !t.mayBeListed() && len(e.finished) < maxFreeCount {
 		e.finished = append(e.finished, t)
 	}
 }
+
+// mayBeListed reports whether a list of a scheduler or of another transaction may still hold t, which has finished.
+func (t *transaction) mayBeListed() bool { return !t.isCommitted || t.hasWaited || t.uncertified != 0 }
 
 // iteratePending yields the pending transactions, none of which may finish meanwhile.
 func (e *scheduler) iteratePending(yield func(*transaction) bool) {
