@@ -14,6 +14,8 @@ const (
 	minVersionRetention = 3 * time.Second
 	// MaxSnapshotAge is how long an open snapshot holds back the collection of versions.
 	MaxSnapshotAge = 60 * time.Second
+	// maxHomeTickInterval is how long the ticks of a home may wait for a turn that it takes anyway.
+	maxHomeTickInterval = 60 * time.Millisecond
 )
 
 // homeTick is a home's part of Engine.Tick.
@@ -38,8 +40,10 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	e.divideCache()
 	for home := range e.localHomes.All() {
 		link := &e.links[home]
-		tick := homeTick{isDue: true, oldestSnapshot: oldestSnapshot, minHorizon: e.minHorizons[home], capacityBytes: link.capacityBytes}
-		e.updateInput(home, link.growthBytes/cleanedKeyBytes, func(input *homeInput) { input.tick = tick })
+		link.tick = homeTick{isDue: true, oldestSnapshot: oldestSnapshot, minHorizon: e.minHorizons[home], capacityBytes: link.capacityBytes}
+		link.turnKeyCount += link.growthBytes / cleanedKeyBytes
+		isUrgent := link.summary.needsTick || link.summary.statistics.CacheBytes > link.capacityBytes
+		link.needsTurn = link.needsTurn || isUrgent || now.HasElapsed(link.tickedAt, maxHomeTickInterval)
 	}
 }
 

@@ -24,6 +24,9 @@ type homeLink struct {
 	collected homeOutput
 	digest    Digest
 	cacheShare
+	// tick goes with the next turn, and tickedAt is when the last one went.
+	tick     homeTick
+	tickedAt txn.Time
 
 	// needsTurn is set if the home has been sent something since its last turn was arranged. turnKeyCount estimates that work.
 	needsTurn    bool
@@ -72,6 +75,9 @@ func (e *Engine) tryDelegateTurn(home txn.Home, now txn.Time, mayStartHome bool)
 	link.needsTurn, link.turnKeyCount = false, 0
 
 	box.mutex.Lock()
+	if link.tick.isDue {
+		box.input.tick, link.tick, link.tickedAt = link.tick, homeTick{}, now
+	}
 	wasStarted := box.isStarted
 	box.input.homeSettings, box.hasInput, box.isStarted = settings, true, wasStarted || isLong
 	box.mutex.Unlock()

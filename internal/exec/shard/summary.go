@@ -35,6 +35,8 @@ type homeSummary struct {
 	oldestEra, horizonEra       txn.Era
 	highestPostponed            txn.Position
 	hasLargeTransactions        bool
+	// needsTick is set if a transaction waits for the next Tick.
+	needsTick bool
 }
 
 func (e *homeEngine) buildSummary() homeSummary {
@@ -45,6 +47,7 @@ func (e *homeEngine) buildSummary() homeSummary {
 		installingCount: e.installingCount,
 		insertedBytes:   statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
 		highestPostponed: e.highestPostponed, fetchCount: len(e.fetches), hasLargeTransactions: e.largeCount > 0,
+		needsTick: len(e.postponed) > 0 || e.requestCount > 0,
 	}
 }
 
