@@ -80,6 +80,7 @@ type Recorder struct {
 	stored         map[txn.Reference]struct{}
 	// chargedAccessCount is the number of keys and spans in accesses that Memory has been charged for.
 	chargedAccessCount int
+	longScans          []longScan
 }
 
 // NewRecorder returns the store of a transaction at a gateway of home, whose new references have
@@ -137,7 +138,7 @@ func trackScan(scan ScanFunc, span txn.Span, flags kv.Flags, visit Visitor) (txn
 
 // Scan implements kv.Store.
 func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
-	visited, err := trackScan(r.Buffer.Scan, span, flags, visit)
+	visited, err := trackScan(r.scanAndCount, span, flags, visit)
 	if flags&kv.Untracked == 0 {
 		r.accesses.declareSpan(visited, txn.Read)
 	}

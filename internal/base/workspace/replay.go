@@ -259,11 +259,19 @@ func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, bool) 
 	if !isFound {
 		return span, false
 	}
-	if bytes.Compare(span.Start, spans[index].Start) < 0 {
-		span.Start = spans[index].Start
+	// Recorder.CoverDenseWrites divides a span into adjacent ones.
+	firstIndex, lastIndex := index, index
+	for firstIndex > 0 && bytes.Equal(spans[firstIndex-1].End, spans[firstIndex].Start) {
+		firstIndex--
 	}
-	if bytes.Compare(spans[index].End, span.End) < 0 {
-		span.End = spans[index].End
+	for lastIndex+1 < len(spans) && bytes.Equal(spans[lastIndex].End, spans[lastIndex+1].Start) {
+		lastIndex++
+	}
+	if bytes.Compare(span.Start, spans[firstIndex].Start) < 0 {
+		span.Start = spans[firstIndex].Start
+	}
+	if bytes.Compare(spans[lastIndex].End, span.End) < 0 {
+		span.End = spans[lastIndex].End
 	}
 	return span, true
 }

@@ -37,6 +37,9 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess)
 	if err := s.callMemory.Grow(2 * recordBytes); err != nil || latest.erases {
 		return err // an erasure must succeed however large its subject is
 	}
+	if latest.recorder.CoverDenseWrites(&record.Footprint) {
+		latest.isWidened = true
+	}
 	record.InputLimit = s.gateway.selectInputLimit(&record.Footprint)
 	// A key that was only written may have the row that a scan has visited.
 	upperBound := latest.rows.readSize
