@@ -14,10 +14,10 @@ const (
 	writerBit         = 1 << 30
 )
 
-// latch lets any goroutine read the rows while the Engine executes. It guards what a read uses: the version log, the
-// chains, the relations, the span writers, the frontiers, and whether and from where a home is readable.
+// latch lets any goroutine read the rows of a home while it executes. It guards what a read uses: the version log, the
+// chains, the relations, the span writers, the frontier, and whether and from where the home is readable.
 //
-// Only the Engine's goroutine changes those, so it reads them without the latch, and takes it for one write at a time.
+// Only the holder of homeEngine.mutex changes those, so it reads them without the latch, and takes it for one write at a time.
 // Neither side holds it during a storage read or a program.
 //
 // A sync.RWMutex would pass the lock to parked readers, so every write would wait for the scheduler to run them. Here

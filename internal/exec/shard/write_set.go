@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"cmp"
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -14,7 +17,7 @@ const maxSliceBytes = 1 << 20
 
 // writeSet is the writes of a committed execution. Its indexes count effects first, and then spanWrites.
 type writeSet struct {
-	// effects is parallel to the footprint's keys, and spanWrites holds the other writes to this node's buckets.
+	// effects is parallel to the footprint's keys, and spanWrites holds the other writes to this node's buckets, in key order.
 	effects     []workspace.Effect
 	spanWrites  []workspace.Write
 	erasedSpans []txn.Span
@@ -26,6 +29,14 @@ type writeSet struct {
 // buildWriteSet returns the writes in replay, whose effects it refers to. A Job may call it.
 func (e *scheduler) buildWriteSet(t *transaction, replay *workspace.Replay) (writeSet, error) {
 	writes := writeSet{effects: replay.GetEffects(), erasedSpans: replay.ErasedSpans}
+	// Growing a long list would be a copy that cannot be preempted, which holds up the garbage collector.
+	writeCount := 0
+	replay.VisitWrites(func(write workspace.Write) {
+		if e.getOwner(write.Key) == e.Self {
+			writeCount++
+		}
+	})
+	writes.spanWrites = make([]workspace.Write, 0, writeCount)
 	replay.VisitWrites(func(write workspace.Write) {
 		if e.getOwner(write.Key) == e.Self {
 			writes.spanWrites = append(writes.spanWrites, write)
@@ -62,15 +73,12 @@ func (w *writeSet) findSliceEnd(maxCount int) int {
 	return index
 }
 
-// keepHome removes the span writes of other homes, without changing the copies of w.
+// keepHome removes the span writes of other homes.
 func (w *writeSet) keepHome(home txn.Home) {
-	var kept []workspace.Write
-	for _, write := range w.spanWrites {
-		if write.Key.GetHome() == home {
-			kept = append(kept, write)
-		}
-	}
-	w.spanWrites = kept
+	compareHome := func(write workspace.Write, home txn.Home) int { return cmp.Compare(write.Key.GetHome(), home) }
+	firstIndex, _ := slices.BinarySearchFunc(w.spanWrites, home, compareHome)
+	endIndex, _ := slices.BinarySearchFunc(w.spanWrites, home+1, compareHome)
+	w.spanWrites = w.spanWrites[firstIndex:endIndex]
 }
 
 func (e *nodeState) needsSlices(writes *writeSet) bool {
