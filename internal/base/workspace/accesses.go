@@ -142,7 +142,7 @@ func (a *Accesses) Unite(other *Accesses) {
 }
 
 func (a *Accesses) sortKeys() []txn.KeyAccess {
-	keys := append([]txn.KeyAccess{}, a.keys.accesses...)
+	keys := a.keys.copyAccesses(len(a.keys.accesses))
 	if a.keys.isUnsorted {
 		slices.SortFunc(keys, func(a, b txn.KeyAccess) int { return bytes.Compare(a.Key, b.Key) })
 	}

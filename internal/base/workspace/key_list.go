@@ -2,6 +2,7 @@ package workspace
 
 import (
 	"bytes"
+	"runtime"
 	"slices"
 	"unsafe"
 
@@ -62,6 +63,24 @@ func (l *keyList) appendKey(key txn.Key, mode txn.Mode) int {
 	} else if !l.isUnsorted {
 		l.isUnsorted = bytes.Compare(key, l.accesses[count-1].Key) < 0
 	}
+	if count >= copyChunkKeyCount && count == cap(l.accesses) {
+		l.accesses = l.copyAccesses(count + count/2)
+	}
 	l.accesses = append(l.accesses, txn.KeyAccess{Key: key, Mode: mode})
 	return count
+}
+
+// copyChunkKeyCount bounds one copy, which cannot be preempted and so would hold up the garbage collector.
+const copyChunkKeyCount = 4096
+
+// copyAccesses returns the accesses in a new slice with capacity.
+func (l *keyList) copyAccesses(capacity int) []txn.KeyAccess {
+	copied := make([]txn.KeyAccess, 0, capacity)
+	for chunk := range slices.Chunk(l.accesses, copyChunkKeyCount) {
+		if len(copied) > 0 {
+			runtime.Gosched()
+		}
+		copied = append(copied, chunk...)
+	}
+	return copied
 }
