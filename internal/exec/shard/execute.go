@@ -57,7 +57,7 @@ func (e *scheduler) evaluate(t *transaction, replay *workspace.Replay, global wo
 		return evaluation{status: StatusTooLarge}, nil
 	}
 	if e.isStreamed(t) {
-		t.inputs.Streamed = e.openStream(t)
+		t.inputs.Streamed = &readAheadRows{streamedRows: e.openStream(t), footprint: &t.record.Footprint}
 	}
 	replay.Reset(&t.record, &t.inputs, global)
 	results, isCommit, err := e.evaluateRecord(t, replay, global, encodeResults)
