@@ -96,3 +96,21 @@ It first showed that the batch limit, which counted queue overhead and both form
 | None | 7.3, 6.5, 7.0 |
 | Committed IDs as bitmaps | 5.6, 5.2, 5.6 |
 | And overlapping the cache misses of a read set | 4.1, 4.4, 5.3 |
+
+## One execution instead of two
+
+The dry run's buffer was rejected above because the dry run skips checks. It now records the rows that its point reads returned, and its writes and results stand for the replay if those
+equal the observed rows. The second execution remains after a bounded add, whose slack needs the program, a probe, a result digest, a row
+that is modified twice, and an index entry without a row. Test clusters and the simulation still replay each resolved record.
+
+Gateway CPU on 8 cores of a shared machine, with the same commit built without and with it, in turn:
+
+| | Two executions | One |
+|---|---|---|
+| `UPDATE` of 50,000 rows, ms | 541, 453, 468 | 341, 403, 318 |
+| `UPDATE` of one row, µs, whole node | 132, 133, 147 | 128, 152, 137 |
+| Reference workload on loaded cores: share of the write path in the profile, % | 11.4, 12.4, 9.8 | 11.9, 12.3, 9.2 |
+
+**The reference workload gains nothing measurable, so the budget of 80 µs is not shown.** I expected the second execution to be half of the path. It was 12%, because the first one takes the cache
+misses and the reads. The rest is flat: the dry run 46% (reads 14), the rest of the speculation 13%, submitting 15%, the search for repeated personal values 4%, and the footprint 3%.
+Allocation is 13% across those. A first attempt also no longer copies its accesses, which was not measured alone. What could close the gap is one reused set of buffers for each session.
