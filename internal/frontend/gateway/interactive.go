@@ -89,6 +89,8 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		var trial snapshot
 		if _, err := s.chooseSnapshotAndRead(&trial, calls); err == nil && trial.covered != 0 {
 			p.position = trial.position
+		} else if err := s.checkDeadline(); err != nil {
+			return err
 		}
 	}
 	var err error

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -50,7 +51,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 		s.scheduleReadFlush()
 	}
 	_, err := s.readResults.receive(s)
-	return err
+	return cmp.Or(err, s.checkDeadline())
 }
 
 // sendSpeculativeReads is that of the session, and counts toward the cost of a preview.

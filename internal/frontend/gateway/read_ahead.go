@@ -116,9 +116,6 @@ func (src *source) readAhead(owner txn.NodeID, request *shard.ReadRequest) error
 			}
 		}
 		reads = reads[count:]
-		if err := s.checkDeadline(); err != nil {
-			return err
-		}
 	}
 	return nil
 }
