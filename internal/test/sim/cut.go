@@ -41,6 +41,8 @@ const (
 	StalledMirror
 	// ZoneLosses crashes one zone of every region in even seeds, and one region plus one zone in odd ones.
 	ZoneLosses
+	// LaggingNodes keeps a few nodes behind their logs at a time, under three times the SQL load.
+	LaggingNodes
 	// RestartedCut cuts off one region until the logs on both sides have gaps, and restarts it just before the heal. Nodes pause throughout.
 	RestartedCut
 	// UnreportedMirror loses the progress reports of one region's mirrors, and then cuts that region off for half a minute.

@@ -9,6 +9,20 @@ import (
 	"github.com/domicile-db/domicile/internal/test/sim"
 )
 
+func TestSessionsOfLaggingNodesMatchSerialExecution(t *testing.T) {
+	t.Parallel()
+	deriveOptions := func(seed uint64) sim.Options {
+		return sim.Options{
+			Seed: seed, RegionCount: 2, NodesPerZone: 3 - int(seed%3), PartitionCount: 1 + int(seed%4/3), HasUnequalRegions: seed%2 == 1,
+			LoadDuration: 8 * time.Second, Scenario: sim.LaggingNodes,
+		}
+	}
+	runSeeds(t, max(*seedCount/6, 1), deriveOptions, func(t *testing.T, summary sim.Summary) {
+		require.Positive(t, summary.ReadCount)
+		require.Positive(t, summary.SQL.CommitCount)
+	})
+}
+
 func TestPlantedGatewayDefectsAreCaught(t *testing.T) {
 	t.Parallel()
 	for name, test := range map[string]struct {

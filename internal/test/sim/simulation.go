@@ -237,6 +237,9 @@ func Run(options Options) (Summary, error) {
 		s.schedule(2*time.Second, s.injectFaults)
 	case FullDisks:
 		s.schedule(2*time.Second, s.injectFullDisk)
+	case LaggingNodes:
+		s.schedule(time.Second, s.runSQLClient)
+		s.schedule(2*time.Second, s.injectLaggingNodes)
 	case Moves:
 		s.schedule(2*time.Second, s.injectMove)
 	case SlowRegion:

@@ -1,13 +1,13 @@
 package sim
 
 import (
-	"bytes"
 	"cmp"
 	"errors"
 	"fmt"
 	"math"
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -138,7 +138,7 @@ func (c sqlChecker) checkSnapshot(t *sqlTransaction) error {
 	}
 	c.summary.ReadCount++
 	c.serial.readHomes = 0
-	if _, err := c.compareResults(t, includeGlobalWrites(t.readToken), txn.ID{Origin: t.node.id}); err != nil || t.mode != gateway.ReadFresh {
+	if _, err := c.compareResults(t, includeGlobalWrites(t.readToken)); err != nil || t.mode != gateway.ReadFresh {
 		return err
 	}
 	floor := t.readToken
@@ -150,7 +150,7 @@ func (c sqlChecker) checkSnapshot(t *sqlTransaction) error {
 	if floor == t.readToken {
 		return nil
 	}
-	if _, err := c.compareResults(t, includeGlobalWrites(floor), txn.ID{Origin: t.node.id}); err != nil {
+	if _, err := c.compareResults(t, includeGlobalWrites(floor)); err != nil {
 		return fmt.Errorf("a fresh read misses an acknowledged write: %w", err)
 	}
 	return nil
@@ -167,19 +167,35 @@ func (c sqlChecker) checkWrite(t *sqlTransaction, record *txn.Record) error {
 	if !t.startToken.Less(position) || t.endToken != position {
 		return fmt.Errorf("its tokens do not match its position %v", position)
 	}
-	expected, err := c.compareResults(t, position.GetPredecessor(), record.ReferenceOwner)
+	expected, err := c.compareResults(t, position.GetPredecessor())
 	if err != nil || t.err != nil {
 		return err
 	}
 	c.countCommit(t, record)
 	c.serial.position = position
 	expected.VisitWrites(func(write workspace.Write) {
+		actualText, expectedText := formatRow(c.serial.getRow(write.Key), c.serial.Resolve), formatRow(write.Row, expected.Resolve)
 		// System rows hold the time of the transaction.
-		if actual := c.serial.getRow(write.Key); write.Key.GetRelation() >= txn.FirstUserRelationID && !bytes.Equal(actual, write.Row) {
-			err = fmt.Errorf("its record leaves %x at key %x, and its statements write %x", actual, write.Key, write.Row)
+		if write.Key.GetRelation() >= txn.FirstUserRelationID && actualText != expectedText {
+			err = fmt.Errorf("its record leaves %s at key %x, and its statements write %s", actualText, write.Key, expectedText)
 		}
 	})
 	return err
+}
+
+// formatRow replaces each reference in stored by its value, since a retry may give the same value another reference.
+func formatRow(stored row.Row, resolve func(txn.Reference) ([]byte, bool)) string {
+	var fields [][]byte
+	for len(stored) > 0 {
+		var field row.Field
+		encoded := stored[:stored.MeasureField()]
+		stored = stored.DecodeNext(&field)
+		if field.Tag == row.TagReference {
+			encoded, _ = resolve(field.Reference)
+		}
+		fields = append(fields, encoded)
+	}
+	return fmt.Sprintf("%q", fields)
 }
 
 func (c sqlChecker) countCommit(t *sqlTransaction, record *txn.Record) {
@@ -197,12 +213,14 @@ func (c sqlChecker) countCommit(t *sqlTransaction, record *txn.Record) {
 }
 
 // compareResults runs the calls of t on the serial state at position, and returns their writes.
-func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position, referenceOwner txn.ID) (*workspace.Recorder, error) {
+func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position) (*workspace.Recorder, error) {
 	// A token may precede the schema, since key-value programs write rows before it exists.
 	c.serial.position = txn.MaxPosition(position, c.serial.schemaPosition)
 	readHomes := c.serial.readHomes
 	catalog := c.loadCatalog(c.serial)
 	c.serial.position, c.serial.readHomes = position, readHomes
+	// No gateway has this owner.
+	referenceOwner := txn.ID{Serial: 1}
 	store := workspace.NewRecorder(c.serial, t.node.region, referenceOwner)
 	alone := c.engine.NewTransaction(sql.Environment{Home: t.node.region, ReferenceOwner: referenceOwner})
 	run := func(call sqlCall) ([]string, error) {

@@ -19,7 +19,7 @@ const (
 	// maxSessionCount is the size of the connection pool of one node's clients.
 	maxSessionCount = 64
 	// maxTimeoutExcess is how long a call may outlast its timeout: one request to another node, which cannot be interrupted.
-	maxTimeoutExcess = 1500 * time.Millisecond
+	maxTimeoutExcess = time.Second
 )
 
 // sqlRequest is what a client asks of a session.
@@ -216,7 +216,7 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 
 func (c *sqlSession) checkTimeout(requestedAt txn.Time) {
 	t, n := c.transaction, c.host.node
-	if duration := n.simulation.now.Sub(requestedAt); !t.isDDL() && duration > t.timeout+maxTimeoutExcess {
+	if duration := n.simulation.now.Sub(max(requestedAt, n.pausedUntil)); !t.isDDL() && duration > t.timeout+maxTimeoutExcess {
 		n.check(fmt.Errorf("%v a call took %v with a timeout of %v", t, duration, t.timeout))
 	}
 }

@@ -46,7 +46,6 @@ END $$`
 const (
 	// sqlAccountCount adds accounts that no key-value program contends for, so that write sets resolve.
 	sqlAccountCount = accountCount + 4
-	jobCount        = 12
 	accountQuery    = `SELECT balance, name FROM accounts WHERE home = $1 AND id = $2`
 	// statementTimeout is the default of a client.
 	statementTimeout = 10 * time.Second
@@ -84,7 +83,7 @@ func (s *simulation) buildCalls(text string, arguments ...any) (calls []sqlCall)
 
 func (s *simulation) generateQuery(region txn.Home) []sqlCall {
 	home, id := s.pickHome(region), s.random.Int64N(sqlAccountCount)
-	switch s.random.IntN(10) {
+	switch s.random.IntN(12) {
 	case 0, 1, 2:
 		return s.buildCalls(accountQuery, home, id)
 	case 3, 4:
@@ -98,6 +97,10 @@ func (s *simulation) generateQuery(region txn.Home) []sqlCall {
 	case 8:
 		return s.buildCalls(`SELECT j.id, a.balance, a.name FROM jobs j JOIN accounts a ON a.home = j.home AND a.id = j.id
 			WHERE j.home = $1 AND j.queue = $2 ORDER BY j.priority, j.id`, home, id%2)
+	case 9:
+		return s.buildCalls(`SELECT account_id, number, name FROM items WHERE home = $1 ORDER BY account_id DESC, number DESC LIMIT 20`, home)
+	case 10:
+		return s.buildCalls(`SELECT id FROM accounts WHERE home = $1 AND right(name, 1) < '5' ORDER BY id`, region)
 	default:
 		return s.buildCalls(`SELECT home, balance FROM accounts WHERE home IN ($1, $2) AND id = $3 ORDER BY home`, home, s.pickHome(region), id)
 	}
@@ -108,7 +111,7 @@ func (s *simulation) generateWrite(region txn.Home) []sqlCall {
 	home, id, amount := s.pickHome(region), s.random.Int64N(sqlAccountCount), s.random.Int64N(30)
 	s.nextReferenceSerial++
 	name := fmt.Sprintf("%s%d", getCanaryPrefix(region), s.nextReferenceSerial)
-	switch s.random.IntN(10) {
+	switch s.random.IntN(13) {
 	case 0, 1:
 		return s.buildCalls(`INSERT INTO accounts VALUES ($1, $2, $3, $4) ON CONFLICT (home, id) DO UPDATE SET name = excluded.name`, amount, name, region, id)
 	case 2:
@@ -123,7 +126,13 @@ func (s *simulation) generateWrite(region txn.Home) []sqlCall {
 		return s.buildCalls(`UPDATE items SET name = (SELECT name FROM accounts WHERE home = $1 AND id = $2)
 			WHERE home = $1 AND account_id = $2 AND number = $3`, home, id, amount/2)
 	case 7:
-		return s.buildCalls(`INSERT INTO jobs VALUES ($1, $2, 0, $3) ON CONFLICT (home, id) DO UPDATE SET priority = excluded.priority`, home, id%jobCount, amount)
+		return s.buildCalls(`INSERT INTO jobs VALUES ($1, $2, 0, $3) ON CONFLICT (home, id) DO UPDATE SET priority = excluded.priority`, home, id, amount)
+	case 8:
+		return s.buildCalls(`UPDATE accounts SET name = $3 || right(name, 2) WHERE home = $1 AND id = $2 RETURNING name`, region, id, name+".")
+	case 9:
+		return s.buildCalls(`UPDATE jobs SET priority = (SELECT sum(balance) % 30 FROM accounts WHERE home = $1 AND id >= 7) WHERE home = $1 AND id = $2`, home, id)
+	case 10:
+		return s.buildCalls(`UPDATE jobs SET priority = priority / 2 WHERE home = $1 AND queue = $2 AND priority > $3`, home, id%2, amount)
 	default:
 		return s.buildCalls(`SELECT advance_job($1, $2)`, home, id%2)
 	}
