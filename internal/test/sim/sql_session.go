@@ -43,7 +43,8 @@ type sqlRequest struct {
 // sqlTransaction is a request and what its client saw.
 type sqlTransaction struct {
 	sqlRequest
-	node *node
+	node      *node
+	startedAt txn.Time
 	// acknowledged is what the region had acknowledged before the transaction began.
 	acknowledged map[txn.Home]txn.Position
 	// The tokens are from before the first call, after the last one, and after COMMIT.
@@ -102,7 +103,7 @@ func (n *node) startSQLTransaction(t *sqlTransaction) {
 	if n.executor == nil || !t.createsSchema && !h.checkSchema() || len(h.sessions)-len(h.idleSessions) == maxSessionCount {
 		return
 	}
-	t.node, t.acknowledged = n, maps.Clone(s.acknowledged[n.region])
+	t.node, t.startedAt, t.acknowledged = n, s.now, maps.Clone(s.acknowledged[n.region])
 	s.sqlTransactions = append(s.sqlTransactions, t)
 	c := h.acquireSession()
 	c.transaction, c.settings.ArrivalMark = t, n.reads.TakeMark()
@@ -203,6 +204,11 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 		request = append(request, gateway.Call{Statement: c.statements[call.statement], Arguments: slices.Clone(call.arguments)})
 	}
 	results, err := c.session.Execute(request)
+	c.checkTimeout(requestedAt)
+	if len(t.responses) == 0 {
+		// The first call began when it arrived, before its task had a turn.
+		requestedAt = t.startedAt
+	}
 	for _, result := range results {
 		t.responses = append(t.responses, sqlResponse{requestedAt, formatResult(result)})
 	}
@@ -210,7 +216,6 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 	if !sql.IsDuplicateTransaction(err) {
 		t.readToken = c.session.GetToken()
 	}
-	c.checkTimeout(requestedAt)
 	return err
 }
 
