@@ -38,14 +38,9 @@ func TestPlantedGatewayDefectsAreCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// In some schedules a defect does no harm, and any change to the system changes the schedules.
-			var err error
-			for seed := uint64(0); seed < 24 && err == nil; seed++ {
-				_, err = sim.Run(sim.Options{Seed: seed, RegionCount: 2, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 6 * time.Second, Defect: test.defect})
-			}
-			require.Error(t, err)
-			t.Log(err)
-			require.Regexp(t, test.expected, err.Error())
+			requireFailingSeed(t, test.expected, func(seed uint64) sim.Options {
+				return sim.Options{Seed: seed, RegionCount: 2, NodesPerZone: 1, PartitionCount: 1, LoadDuration: 6 * time.Second, Defect: test.defect}
+			})
 		})
 	}
 }

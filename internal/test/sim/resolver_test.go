@@ -60,16 +60,11 @@ func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			// In some schedules a defect does no harm, and any change to the system changes the schedules.
-			var err error
-			for seed := uint64(0); seed < 24 && err == nil; seed++ {
+			requireFailingSeed(t, test.expected, func(seed uint64) sim.Options {
 				options := deriveResolverOptions(seed)
 				options.Defect, options.RestartsResolvers = test.defect, test.defect == sim.IgnoreFloor
-				_, err = sim.Run(options)
-			}
-			require.Error(t, err)
-			t.Log(err)
-			require.Regexp(t, test.expected, err.Error())
+				return options
+			})
 		})
 	}
 }

@@ -32,6 +32,18 @@ func runSeeds(t *testing.T, count uint64, deriveOptions func(seed uint64) sim.Op
 	}
 }
 
+// requireFailingSeed requires that one of the first 24 seeds fails, and that its error matches the pattern expected. In some
+// schedules a defect does no harm, and any change to the system changes the schedules.
+func requireFailingSeed(t *testing.T, expected string, deriveOptions func(seed uint64) sim.Options) {
+	var err error
+	for seed := uint64(0); seed < 24 && err == nil; seed++ {
+		_, err = sim.Run(deriveOptions(seed))
+	}
+	require.Error(t, err)
+	t.Log(err)
+	require.Regexp(t, expected, err.Error())
+}
+
 func TestClusterMatchesSerialExecution(t *testing.T) {
 	deriveOptions := func(seed uint64) sim.Options {
 		options := sim.DeriveOptions(seed)
