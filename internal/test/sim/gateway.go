@@ -2,6 +2,7 @@ package sim
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"math/rand/v2"
 	"time"
@@ -35,6 +36,8 @@ type gatewayHost struct {
 	sessionsByTask         map[*eventloop.Task]*sqlSession
 	// running is nil outside the task of a session.
 	running *sqlSession
+	// clockReadCount counts the calls of Now during its turn.
+	clockReadCount int
 }
 
 func (n *node) startGateway(now txn.Time, random *rand.Rand) {
@@ -80,7 +83,7 @@ func (h *gatewayHost) Schedule(task *eventloop.Task) {
 
 func (h *gatewayHost) runReadyTasks() {
 	for i := 0; i < len(h.readyTasks); i++ {
-		h.running = h.sessionsByTask[h.readyTasks[i]]
+		h.running, h.clockReadCount = h.sessionsByTask[h.readyTasks[i]], 0
 		h.readyTasks[i].Run()
 	}
 	h.readyTasks, h.running = nil, nil
@@ -113,8 +116,16 @@ func (h *gatewayHost) AbandonSubmission(request *executor.Submission) {
 // ReadClock implements gateway.Runtime.
 func (h *gatewayHost) ReadClock() txn.Time { return h.node.readClock(h.node.simulation.now) }
 
-// Now implements gateway.Runtime.
-func (h *gatewayHost) Now() time.Time { return time.UnixMicro(int64(h.node.simulation.now)) }
+// Now implements gateway.Runtime. Time stands still during a turn, so it also ends a session that spins on its deadline.
+func (h *gatewayHost) Now() time.Time {
+	const maxClockReadCount = 100_000
+	h.clockReadCount++
+	if h.running != nil && h.clockReadCount > maxClockReadCount {
+		h.node.check(fmt.Errorf("%v it spins without waiting", h.running.transaction))
+		h.running.interrupt()
+	}
+	return time.UnixMicro(int64(h.node.simulation.now))
+}
 
 // AfterFunc implements gateway.Runtime.
 func (h *gatewayHost) AfterFunc(delay time.Duration, run func()) gateway.Timer {

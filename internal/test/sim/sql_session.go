@@ -221,7 +221,7 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 
 func (c *sqlSession) checkTimeout(requestedAt txn.Time) {
 	t, n := c.transaction, c.host.node
-	if duration := n.simulation.now.Sub(max(requestedAt, n.pausedUntil)); !t.isDDL() && duration > t.timeout+maxTimeoutExcess {
+	if duration := n.simulation.now.Sub(requestedAt); !t.isDDL() && duration > t.timeout+maxTimeoutExcess {
 		n.check(fmt.Errorf("%v a call took %v with a timeout of %v", t, duration, t.timeout))
 	}
 }
