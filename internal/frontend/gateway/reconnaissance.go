@@ -27,6 +27,28 @@ type guess struct {
 	duration  time.Duration
 }
 
+// maxImmediateRestartCount bounds the reconnaissances that are repeated without a pause. Further ones would spin on the
+// same local rows.
+const maxImmediateRestartCount = 8
+
+// reconnoiterUntilConsistent repeats reconnoiter while it returns errRestart.
+func (s *session) reconnoiterUntilConsistent(t *transaction, isRetry bool) (guess, error) {
+	for restartCount := 0; ; restartCount++ {
+		if restartCount > maxImmediateRestartCount {
+			if err := s.sleep(pollInterval); err != nil {
+				return guess{}, err
+			}
+		}
+		if err := s.checkDeadline(); err != nil {
+			return guess{}, err
+		}
+		latest, err := s.reconnoiter(t, isRetry)
+		if !errors.Is(err, errRestart) {
+			return latest, err
+		}
+	}
+}
+
 // reconnoiter runs t on the newest local data to learn its footprint and to evaluate its personal
 // computations. A first local attempt declares only the branches that it took, which keeps the cost
 // of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.

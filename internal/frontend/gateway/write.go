@@ -23,13 +23,8 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
 	defer s.finishRetries(&retries)
 	for {
-		if err := s.checkDeadline(); err != nil {
-			return nil, err
-		}
-		guess, err := s.reconnoiter(t, footprint.staleCount > 0)
-		if errors.Is(err, errRestart) {
-			continue
-		} else if err != nil {
+		guess, err := s.reconnoiterUntilConsistent(t, footprint.staleCount > 0)
+		if err != nil {
 			return nil, err
 		}
 		isChanged, err := t.sql.ConcealRepeatedValues(t.bound)
