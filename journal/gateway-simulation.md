@@ -1,0 +1,58 @@
+# The gateway in the simulation
+
+## Problem
+
+The simulation imitated a gateway: one read index, one request for rows, and a retry loop of its own. Snapshot choice, prefetching,
+erasure barriers, forwarding and the handling of outcomes ran only in end-to-end tests. Those mostly have one or two nodes a zone, and
+cannot repeat an interleaving.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Real goroutines in `testing/synctest` | Not tried. It fakes time, but not the order in which goroutines run |
+| Sessions as coroutines of the simulator | Chosen. They were tasks of an event loop already. Five waits on channels became parks, and clocks, timers and random numbers moved behind `gateway.Runtime` |
+| SQL replaces the key-value programs | Rejected. A gateway holds back records for unhealthy homes and quarantined rows, and the fence and retention scenarios need exactly those. The resolver's planted defects need their hooks too |
+| SQL on tables of its own | Rejected. It would need its own write load for reads to meet pending versions |
+| The key-value programs write rows in the layout of the SQL tables | Chosen. Sessions meet that load at no cost, and replace the imitated read |
+
+## Checking a read without its position
+
+A session does not reveal its snapshot, and a search over all positions would be slow and lenient. But the token after a read is the
+higher of the earlier token and the newest version examined. So the results must equal serial execution exactly at that token. This
+also checks the token. In mode `fresh` they must hold at the highest acknowledged position too.
+
+## What it found
+
+| Fault | How it showed |
+|---|---|
+| The cache of remote pages was keyed by span, without the owner. If two owners missed the prefetch of a scan, the page of the first answered for the second. It needs three nodes a zone | `count(*)` was 3 for 5 rows, in one of the first seven seeds |
+| No timeout check after a round of speculative reads, or after the trial run of mode `stale` | Seed 600077: 1.58 s for a timeout of 10 ms |
+| A reconnaissance restarted without a pause while a referenced value was missing | A run with a planted defect never ended. The simulation now fails a session that spins |
+
+Wrong alarms, all in the checker: a key-value program that stores one value for two subjects; a first call that was dated by its turn
+and not by its arrival (seed 600097); references, which differ between attempts; and the token after the check of an idempotency key.
+
+## Can the checks fail?
+
+Six planted defects are tests. The one that reuses an erasure barrier survived 24 seeds of random reads, since the zones execute an
+erasure within a millisecond of each other. Now each erasure is followed by a read in every zone, and the first or second seed catches it.
+
+Ten mutants of the source ran once in the scenario with lagging nodes. Nine failed in their first seed: the page cache without its owner
+or without its position; no token from a forwarded statement or from a prefetched page; no barrier in the gateway or in a forwarded
+statement; values kept between the calls of a transaction; no result digests; and no provenance for scans. No restart for a later home
+failed in its third.
+
+## Cost
+
+CPU seconds of one seed with mixed faults, before and after the first version, on 8 cores of a shared machine. These are single runs, and
+the two builds draw different faults from a seed.
+
+| Seed | Before | After |
+|---|---|---|
+| 0 | 2.2 | 2.2 |
+| 1 | 3.2 | 6.0 |
+| 3 | 6.6 | 6.8 |
+| 4 | 3.8 | 4.3 |
+
+All nodes share one `sql.Engine`, so that each statement compiles once. A fault that needs two engines with different caches cannot show.
