@@ -34,7 +34,8 @@ The old build had a timeout of 20 s.
 Reserving early does not suit hot rows, since all writers of the row then wait for a wide-area attempt. The auction's local p99, one run each, was 399 ms
 with a reservation after five stale guesses, 433 after two, and 3,258 after one.
 
-## What remains
+## The cost of one attempt
 
-One attempt of the indexed `UPDATE` took 3.4 s at one node a zone and 5.6 to 15 s at three, on the loaded machine. About half of that is the
-dry run's round trips, one for each 64 rows that an index names. Two such attempts can exceed the default `statement_timeout`.
+One attempt of the indexed `UPDATE` took 3.4 s at one node a zone and 5.6 to 15 s at three, on the loaded machine. About half of that was the
+dry run's round trips, one for each 64 rows that an index names. After 1,024 small rows it now fetches 1,024 at a time. On three nodes, with builds in turn, that
+gave 2.9, 3.2, 4.7, 4.2, 2.3 and 2.9 s against 5.2, 4.6, 5.4, 4.7, 4.7 and 3.8. On a loaded machine, two or three such attempts can still exceed the default `statement_timeout`.

@@ -12,6 +12,21 @@ import (
 // maxPrefetchCount bounds the rows that one round trip fetches ahead of an index scan.
 const maxPrefetchCount = 64
 
+// A reconnaissance that has scanned maxPageRowCount rows prefetches for whole pages, if the rows that it fetched had
+// smallRowBytes on average. It then retains no row above maxBulkPrefetchRowBytes.
+const smallRowBytes, maxBulkPrefetchRowBytes = 1 << 10, 8 << 10
+
+func (src *source) selectPrefetchCount() int {
+	if src.guesses == nil {
+		return maxPrefetchCount
+	}
+	size := src.guesses.readSize
+	if size.SpanRowCount < maxPageRowCount || size.KeyBytes > size.SpanRowCount*smallRowBytes {
+		return maxPrefetchCount
+	}
+	return maxPageRowCount
+}
+
 // speculativeRead is a read of another node whose answer may turn out not to be needed.
 type speculativeRead struct {
 	owner   txn.NodeID
@@ -97,7 +112,10 @@ func (src *source) AnnounceLookups(lookups kv.Lookups) { src.nextLookups = looku
 // prefetchRows fetches those rows of entries that other nodes own, for Get to find.
 func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) error {
 	g := src.session.gateway
-	reads := make([]speculativeRead, 0, len(entries))
+	reads, maxRowBytes := make([]speculativeRead, 0, len(entries)), 0
+	if len(entries) > maxPrefetchCount {
+		maxRowBytes = maxBulkPrefetchRowBytes
+	}
 	for i := range entries {
 		key := lookups.BuildKey(entries[i].Key, entries[i].Row)
 		if key == nil {
@@ -108,7 +126,7 @@ func (src *source) prefetchRows(lookups kv.Lookups, entries []shard.KeyVersion) 
 			if err != nil {
 				return err
 			}
-			reads = append(reads, speculativeRead{owner: owner, request: request})
+			reads = append(reads, speculativeRead{owner: owner, request: request, maxRowBytes: maxRowBytes})
 		}
 	}
 	if err := src.sendSpeculativeReads(reads); err != nil {

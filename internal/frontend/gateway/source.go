@@ -200,7 +200,7 @@ func (src *source) mergeCursors(cursors []scanCursor, lookups kv.Lookups, flags 
 		}
 		if lookups.BuildKey != nil {
 			if next.prefetchedCount == 0 {
-				next.prefetchedCount = min(len(next.rows), maxPrefetchCount)
+				next.prefetchedCount = min(len(next.rows), src.selectPrefetchCount())
 				if err := src.prefetchRows(lookups, next.rows[:next.prefetchedCount]); err != nil {
 					return err
 				}
