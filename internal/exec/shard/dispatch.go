@@ -82,7 +82,6 @@ func (e *Engine) tryDelegateTurn(home txn.Home, now txn.Time, mayStartHome bool)
 	box.input.homeSettings, box.hasInput, box.isStarted = settings, true, wasStarted || isLong
 	box.mutex.Unlock()
 	if isLong && !wasStarted {
-		e.statistics.HomeStartCount++
 		e.StartHome(home)
 	}
 	return isLong || wasStarted && mayStartHome

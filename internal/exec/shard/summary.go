@@ -15,8 +15,6 @@ type Statistics struct {
 	AmbiguousAddCount uint64
 	// JobCount and SliceCount count the long steps that ran on other goroutines, and the slices of others.
 	JobCount, SliceCount uint64
-	// HomeStartCount counts the calls of Driver.StartHome.
-	HomeStartCount uint64
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
 	MissingValueCount                                 uint64
 	PendingCount, ChainCount, DirtyCount, OutboxCount int
