@@ -77,7 +77,7 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ er
 	}
 	decoded.position = next.position
 	t, selected := e.transactions[next.position], routeNone
-	if t == nil && !e.isPassed(decoded) {
+	if t == nil && !e.isPassed(decoded.record.Homes, decoded.position) {
 		selected = e.planRoute(decoded)
 	}
 	if selected == routeDistributed {
@@ -93,10 +93,11 @@ func (e *Engine) routeRecord(home txn.Home, next *arrival) (isForHome bool, _ er
 	return true, nil
 }
 
-// isPassed reports whether one of the homes of t has been released beyond it, which means that it is aborted.
-func (e *Engine) isPassed(t *transaction) bool {
-	for home := range t.record.Homes.All() {
-		if e.links[home].released.Covers(t.position) {
+// isPassed reports whether one of homes has been released through position. A record there that is not pending is then
+// finished or aborted.
+func (e *Engine) isPassed(homes txn.HomeSet, position txn.Position) bool {
+	for home := range homes.All() {
+		if e.links[home].released.Covers(position) {
 			return true
 		}
 	}

@@ -8,7 +8,7 @@ import (
 )
 
 // AvoidPeer subscribes to the inputs of the replicas of node, if that is another node of this zone.
-func (e *Engine) AvoidPeer(node txn.NodeID) {
+func (e *exchanger) AvoidPeer(node txn.NodeID) {
 	if node == e.Self || !slices.Contains(e.peers, node) {
 		return
 	}

@@ -75,13 +75,13 @@ func (x *exchange) removeDownload(reader txn.NodeID) {
 	x.downloads = slices.DeleteFunc(x.downloads, func(d download) bool { return d.inputs.from == reader })
 }
 
-func (e *Engine) offerInputs(to txn.NodeID, inputs *sharedInputs) {
+func (e *exchanger) offerInputs(to txn.NodeID, inputs *sharedInputs) {
 	offer := chunkAddress{position: inputs.position, checksum: inputs.checksum, offset: len(inputs.payload)}
 	e.Send(message.Message{To: to, Kind: message.InputsOffer, Public: offer.encode(), Personal: inputs.values})
 }
 
 // receiveOffer ignores an offer for a record that has not arrived. A request round gets another.
-func (e *Engine) receiveOffer(reader txn.NodeID, m message.Message) error {
+func (e *exchanger) receiveOffer(reader txn.NodeID, m message.Message) error {
 	offer, _, err := decodeChunkAddress(m)
 	t := e.transactions[offer.position]
 	if err != nil || t == nil || t.exchange == nil || findInputs(t.exchange.received, reader) >= 0 {
@@ -112,7 +112,7 @@ func (e *Engine) receiveOffer(reader txn.NodeID, m message.Message) error {
 }
 
 // startDownloads requests the first chunk of each new offer, or postpones t.
-func (e *Engine) startDownloads(t *transaction) {
+func (e *exchanger) startDownloads(t *transaction) {
 	for i := range t.exchange.downloads {
 		if d := &t.exchange.downloads[i]; d.inputs.payload == nil && e.admitLargeInputs(t) {
 			d.inputs.payload = make([]byte, 0, d.length)
@@ -121,13 +121,13 @@ func (e *Engine) startDownloads(t *transaction) {
 	}
 }
 
-func (e *Engine) requestChunk(d *download) {
+func (e *exchanger) requestChunk(d *download) {
 	address := chunkAddress{position: d.inputs.position, checksum: d.inputs.checksum, offset: len(d.inputs.payload)}
 	e.Send(message.Message{To: d.source, Kind: message.InputsChunkRequest, Public: address.encode()})
 }
 
 // retryDownloads runs once in each request round.
-func (e *Engine) retryDownloads(t *transaction) {
+func (e *exchanger) retryDownloads(t *transaction) {
 	for i := range t.exchange.downloads {
 		d := &t.exchange.downloads[i]
 		if d.inputs.payload == nil {
@@ -140,7 +140,7 @@ func (e *Engine) retryDownloads(t *transaction) {
 	}
 }
 
-func (e *Engine) answerChunkRequest(m message.Message) error {
+func (e *exchanger) answerChunkRequest(m message.Message) error {
 	address, _, err := decodeChunkAddress(m)
 	switch inputs, isFound := e.findOwnInputs(address.position); {
 	case err != nil || !isFound:
@@ -153,7 +153,7 @@ func (e *Engine) answerChunkRequest(m message.Message) error {
 	return err
 }
 
-func (e *Engine) receiveChunk(reader txn.NodeID, m message.Message) error {
+func (e *exchanger) receiveChunk(reader txn.NodeID, m message.Message) error {
 	address, chunk, err := decodeChunkAddress(m)
 	t := e.transactions[address.position]
 	if err != nil || t == nil || t.exchange == nil {

@@ -99,11 +99,9 @@ type nodeState struct {
 type Engine struct {
 	// scheduler holds the distributed transactions.
 	scheduler
-	links    []homeLink
-	evidence *commit.Evidence
-	// transactions holds the distributed transactions by position.
-	transactions map[txn.Position]*transaction
-	decodings    []*decoding
+	links     []homeLink
+	evidence  *commit.Evidence
+	decodings []*decoding
 	exchanger
 	memoryState
 
@@ -122,11 +120,9 @@ func NewEngine(config Config) *Engine {
 	location, homes := config.Topology.GetLocation(config.Self), config.Topology.GetHomes()
 	node := &nodeState{Config: config, region: location.Region, peers: config.Topology.ListZoneNodes(location.Region, location.Zone)}
 	node.slots.homes = make([]homeSlots, homes.Count())
-	e := &Engine{
-		evidence: commit.NewEvidence(config.Topology, location.Region), transactions: map[txn.Position]*transaction{},
-		exchanger: newExchanger(config.Topology, config.Self),
-	}
+	e := &Engine{evidence: commit.NewEvidence(config.Topology, location.Region)}
 	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: homes}
+	e.exchanger = newExchanger(&e.scheduler, e.isPassed)
 	for home := range homes.All() {
 		node.homes = append(node.homes, newHomeEngine(node, home))
 		e.links = append(e.links, homeLink{seals: make([]txn.Seal, config.Topology.GetPartitionCount(home))})
@@ -137,7 +133,9 @@ func NewEngine(config Config) *Engine {
 }
 
 // GetFrontier returns the seal through which home's records are installed on this node.
-func (e *Engine) GetFrontier(home txn.Home) txn.Seal { return *e.homes[home].publishedFrontier.Load() }
+func (e *nodeState) GetFrontier(home txn.Home) txn.Seal {
+	return *e.homes[home].publishedFrontier.Load()
+}
 
 // Run does what the calls since the last one have made possible, and sends the resulting messages. It takes the short
 // turns of the homes itself, and leaves the others to Driver.StartHome. The caller then calls TakeWork.

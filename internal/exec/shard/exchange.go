@@ -95,6 +95,12 @@ type peerState struct {
 
 // exchanger is the part of an Engine that talks to the other nodes of its zone, and to their replicas.
 type exchanger struct {
+	// scheduler is that of the Engine, and transactions holds its transactions by position.
+	*scheduler
+	transactions map[txn.Position]*transaction
+	// isPassed is Engine.isPassed.
+	isPassed func(txn.HomeSet, txn.Position) bool
+
 	// peerStates is indexed by zone, then by index in the zone. A zone with another number of nodes
 	// divides the buckets differently, and is empty.
 	peerStates  [placement.ZonesPerRegion][]peerState
@@ -106,8 +112,12 @@ type exchanger struct {
 	outboxState
 }
 
-func newExchanger(topology *placement.Topology, self txn.NodeID) exchanger {
-	x := exchanger{earlyInputs: map[txn.Position][]sharedInputs{}, outboxState: outboxState{outboxValues: map[txn.Position]personal.Values{}}}
+func newExchanger(distributed *scheduler, isPassed func(txn.HomeSet, txn.Position) bool) exchanger {
+	topology, self := distributed.Topology, distributed.Self
+	x := exchanger{
+		scheduler: distributed, transactions: map[txn.Position]*transaction{}, isPassed: isPassed,
+		earlyInputs: map[txn.Position][]sharedInputs{}, outboxState: outboxState{outboxValues: map[txn.Position]personal.Values{}},
+	}
 	for _, replica := range append(topology.ListBucketReplicas(self), self) {
 		location := topology.GetLocation(replica)
 		for _, node := range topology.ListZoneNodes(location.Region, location.Zone) {
@@ -117,8 +127,8 @@ func newExchanger(topology *placement.Topology, self txn.NodeID) exchanger {
 	return x
 }
 
-func (x *exchanger) iteratePeers(yield func(*peerState) bool) {
-	for _, zone := range x.peerStates {
+func (e *exchanger) iteratePeers(yield func(*peerState) bool) {
+	for _, zone := range e.peerStates {
 		for index := range zone {
 			if !yield(&zone[index]) {
 				return
@@ -128,14 +138,14 @@ func (x *exchanger) iteratePeers(yield func(*peerState) bool) {
 }
 
 // getPeer returns the state of node, for which findLocalReplica is not 0.
-func (e *Engine) getPeer(node txn.NodeID) *peerState {
+func (e *exchanger) getPeer(node txn.NodeID) *peerState {
 	location := e.Topology.GetLocation(node)
 	return &e.peerStates[location.Zone][location.Index]
 }
 
 // findLocalReplica returns the node of this zone that stores the same buckets as node, or 0 if there
 // is none or node is in another region.
-func (e *Engine) findLocalReplica(node txn.NodeID) txn.NodeID {
+func (e *exchanger) findLocalReplica(node txn.NodeID) txn.NodeID {
 	location := e.Topology.GetLocation(node)
 	if location.Region != e.region || e.peerStates[location.Zone] == nil {
 		return 0
@@ -144,7 +154,7 @@ func (e *Engine) findLocalReplica(node txn.NodeID) txn.NodeID {
 }
 
 // planExchange assigns the roles of t. Every node of the zone computes the same ones.
-func (e *Engine) planExchange(t *transaction) *exchange {
+func (e *exchanger) planExchange(t *transaction) *exchange {
 	plan := &t.exchangeBuffer
 	*plan = exchange{readers: plan.readers[:0], writers: plan.writers[:0], received: plan.received[:0], own: sharedInputs{payload: plan.own.payload}}
 	assign := func(node txn.NodeID, mode txn.Mode) {
@@ -176,7 +186,7 @@ func (e *Engine) planExchange(t *transaction) *exchange {
 
 // shareInputs sends t's local inputs, which are complete, to the other writers, unless it has already.
 // It may postpone or suspend t instead.
-func (e *Engine) shareInputs(t *transaction) error {
+func (e *exchanger) shareInputs(t *transaction) error {
 	if t.exchange.sent != nil {
 		return nil
 	}
@@ -195,14 +205,14 @@ func (e *Engine) shareInputs(t *transaction) error {
 }
 
 // shareLargeInputs postpones t, or suspends it while a Job encodes its inputs.
-func (e *Engine) shareLargeInputs(t *transaction) {
+func (e *exchanger) shareLargeInputs(t *transaction) {
 	if !e.admitLargeInputs(t) || !e.acquireSlot(t, max(e.classifyCost(t), mediumSlot)) {
 		return
 	}
 	e.startJob(t, e.encodeLocalInputs, func(copied *transaction) error {
 		t.exchange.own = copied.exchange.own
 		e.sendOwnInputs(t)
-		return e.gatherAndExecute(t)
+		return e.owner.gatherAndExecute(t)
 	})
 }
 
@@ -215,7 +225,7 @@ func (x *exchange) hasSameInputs(other *exchange) bool {
 	return slices.EqualFunc(x.received, other.received, func(a, b sharedInputs) bool { return bytes.Equal(a.payload, b.payload) })
 }
 
-func (e *Engine) sendOwnInputs(t *transaction) {
+func (e *exchanger) sendOwnInputs(t *transaction) {
 	t.exchange.sent = &t.exchange.own
 	if t.record.ReturnsPersonal {
 		t.exchange.sent.values = slices.Concat(t.values...)
@@ -234,7 +244,7 @@ func (e *Engine) sendOwnInputs(t *transaction) {
 }
 
 // encodeLocalInputs sets the payload of t.exchange.own. A Job may call it.
-func (e *Engine) encodeLocalInputs(t *transaction) (err error) {
+func (e *exchanger) encodeLocalInputs(t *transaction) (err error) {
 	// A key and a row below 2 MiB need at most this much for their lengths.
 	const lengthBytes = 5
 	own, size := &t.exchange.own, t.localSize
@@ -263,7 +273,7 @@ func (s *sharedInputs) appendSpanRow(key txn.Key, value row.Row) {
 	w.PutBytes(value)
 }
 
-func (e *Engine) sendInputs(to txn.NodeID, inputs *sharedInputs) {
+func (e *exchanger) sendInputs(to txn.NodeID, inputs *sharedInputs) {
 	if inputs.checksum != 0 {
 		e.offerInputs(to, inputs)
 		return
@@ -349,7 +359,7 @@ func (x *exchange) forgetInputs(from txn.NodeID) {
 
 // Step handles a message from the Engine of another node of this region. Run then executes what has
 // become possible.
-func (e *Engine) Step(m message.Message) error {
+func (e *exchanger) Step(m message.Message) error {
 	reader := e.findLocalReplica(m.From)
 	if reader == 0 || reader == e.Self {
 		return fmt.Errorf("message of kind %d from node %d, which exchanges no inputs with this node", m.Kind, m.From)
@@ -405,7 +415,7 @@ func decodePositions(m message.Message, visit func(txn.Position, txn.HomeSet)) e
 }
 
 // receiveInputs keeps inputs if they may be needed, and reports whether they were missing.
-func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
+func (e *exchanger) receiveInputs(inputs sharedInputs) (isFirst bool) {
 	if t := e.transactions[inputs.position]; t != nil {
 		t.exchange.received, isFirst = replaceInputs(t.exchange.received, inputs)
 		t.exchange.removeDownload(inputs.from)
@@ -415,10 +425,8 @@ func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
 		}
 		return isFirst
 	}
-	for home := range inputs.homes.All() {
-		if e.links[home].released.Covers(inputs.position) {
-			return false // already finished here
-		}
+	if e.isPassed(inputs.homes, inputs.position) {
+		return false // already finished here
 	}
 	if len(e.earlyInputs) < maxEarlyInputsCount && e.earlyBytes < maxEarlyInputsBytes {
 		early := e.earlyInputs[inputs.position]
@@ -429,7 +437,7 @@ func (e *Engine) receiveInputs(inputs sharedInputs) (isFirst bool) {
 	return isFirst
 }
 
-func (e *Engine) claimEarlyInputs(t *transaction) {
+func (e *exchanger) claimEarlyInputs(t *transaction) {
 	if t.exchange == nil {
 		return
 	}
@@ -440,7 +448,7 @@ func (e *Engine) claimEarlyInputs(t *transaction) {
 	}
 }
 
-func (e *Engine) flushMessages() {
+func (e *exchanger) flushMessages() {
 	for peer := range e.iteratePeers {
 		e.flushBatch(peer.node, message.Inputs, &peer.inputs)
 		e.flushOutcomes(peer)
@@ -449,7 +457,7 @@ func (e *Engine) flushMessages() {
 	}
 }
 
-func (e *Engine) flushBatch(to txn.NodeID, kind message.Kind, batch *itemBatch) {
+func (e *exchanger) flushBatch(to txn.NodeID, kind message.Kind, batch *itemBatch) {
 	if len(batch.public) > 0 {
 		e.Send(message.Message{To: to, Kind: kind, Public: batch.public, Personal: batch.personal})
 		*batch = itemBatch{previousLength: min(len(batch.public), maxBufferBytes)}

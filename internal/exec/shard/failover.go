@@ -25,7 +25,7 @@ const (
 // requestMissingInputs asks every replica of a reader for inputs that are overdue, and subscribes to the
 // replicas of the readers that are bypassed, so that later transactions need no request. It also repeats
 // the outcomes that are unacknowledged.
-func (e *Engine) requestMissingInputs(now txn.Time) {
+func (e *exchanger) requestMissingInputs(now txn.Time) {
 	if !now.HasElapsed(e.requestedAt, inputsRequestInterval) || len(e.peers) == 1 {
 		return
 	}
@@ -52,7 +52,7 @@ func (e *Engine) requestMissingInputs(now txn.Time) {
 	}
 }
 
-func (e *Engine) requestInputs(t *transaction, reader *peerState) {
+func (e *exchanger) requestInputs(t *transaction, reader *peerState) {
 	reader.requests.addPosition(t.position, t.record.Homes)
 	for _, replica := range reader.replicas {
 		e.getPeer(replica).requests.addPosition(t.position, t.record.Homes)
@@ -64,7 +64,7 @@ func (e *Engine) requestInputs(t *transaction, reader *peerState) {
 }
 
 // findOwnInputs returns the inputs that this node has shared for the transaction at position.
-func (e *Engine) findOwnInputs(position txn.Position) (inputs sharedInputs, isFound bool) {
+func (e *exchanger) findOwnInputs(position txn.Position) (inputs sharedInputs, isFound bool) {
 	if t := e.transactions[position]; t == nil {
 		inputs, isFound = e.outbox.find(position)
 		inputs.values = e.outboxValues[position]
@@ -76,7 +76,7 @@ func (e *Engine) findOwnInputs(position txn.Position) (inputs sharedInputs, isFo
 
 // answerInputsRequest sends this node's inputs of a committed transaction, or reports that it has
 // discarded them. It sends nothing if it has yet to gather them.
-func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position, homes txn.HomeSet) {
+func (e *exchanger) answerInputsRequest(from txn.NodeID, position txn.Position, homes txn.HomeSet) {
 	if inputs, isFound := e.findOwnInputs(position); isFound {
 		e.sendInputs(from, &inputs)
 		return
@@ -87,7 +87,7 @@ func (e *Engine) answerInputsRequest(from txn.NodeID, position txn.Position, hom
 }
 
 // isInstalledIn reports whether the frontiers of all homes cover position.
-func (e *Engine) isInstalledIn(homes txn.HomeSet, position txn.Position) bool {
+func (e *exchanger) isInstalledIn(homes txn.HomeSet, position txn.Position) bool {
 	for home := range homes.All() {
 		if !e.GetFrontier(home).Covers(position) {
 			return false
@@ -96,7 +96,7 @@ func (e *Engine) isInstalledIn(homes txn.HomeSet, position txn.Position) bool {
 	return true
 }
 
-func (e *Engine) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
+func (e *exchanger) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
 	if t := e.transactions[position]; t != nil && t.exchange != nil && findInputs(t.exchange.received, reader) < 0 {
 		t.exchange.discardedBy = reader
 	}
@@ -104,11 +104,11 @@ func (e *Engine) noteDiscardedInputs(reader txn.NodeID, position txn.Position) {
 
 // HasLostInputs reports whether a transaction needs inputs that have been discarded. The node can then
 // continue only from a replica's snapshot.
-func (e *Engine) HasLostInputs() bool { return e.hasLostInputs }
+func (e *exchanger) HasLostInputs() bool { return e.hasLostInputs }
 
 // RetractCheckpoint tells the peers that this node has no usable checkpoint, so that they retain the
 // inputs that will follow its snapshot. The caller repeats it in place of Tick and Run.
 func (e *Engine) RetractCheckpoint(now txn.Time) {
 	e.getPeer(e.Self).notice = checkpointNotice{}
-	e.maintainOutbox(now)
+	e.maintainOutbox(now, e.findHighestPostponed())
 }

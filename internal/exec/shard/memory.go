@@ -125,6 +125,14 @@ func (e *scheduler) postpone(t *transaction) {
 	}
 }
 
+func (e *Engine) findHighestPostponed() txn.Position {
+	highest := e.highestPostponed
+	for home := range e.links {
+		highest = txn.MaxPosition(highest, e.links[home].summary.highestPostponed)
+	}
+	return highest
+}
+
 func (e *scheduler) resumePostponed() {
 	if e.IsCheckpointOverdue() {
 		return

@@ -47,7 +47,7 @@ type outboxState struct {
 	blockedSweepCount int
 }
 
-func (e *Engine) retainInputs(t *transaction) {
+func (e *exchanger) retainInputs(t *transaction) {
 	if t.exchange.sent == nil {
 		return
 	}
@@ -72,7 +72,7 @@ func (e *Engine) retainInputs(t *transaction) {
 
 // IsOutboxFull reports whether the caller should stop appending batches, because two replicas of some
 // buckets have stopped checkpointing and the inputs that they need cannot be discarded.
-func (e *Engine) IsOutboxFull() bool {
+func (e *exchanger) IsOutboxFull() bool {
 	return e.outbox.measureBytes() > fullOutboxFactor*e.OutboxBytes
 }
 
@@ -102,7 +102,7 @@ func (n *checkpointNotice) hasFinished(inputs *sharedInputs) bool {
 }
 
 // receiveNotice keeps a peer's latest notice, which covers less than the one before if it lost its disk.
-func (e *Engine) receiveNotice(m message.Message) error {
+func (e *exchanger) receiveNotice(m message.Message) error {
 	r := codec.NewReader(m.Public)
 	notice := checkpointNotice{frontiers: codec.GetList(&r, txn.DecodeSeal), pending: codec.GetList(&r, txn.DecodePosition)}
 	if err := r.Finish(); err != nil {
@@ -113,8 +113,9 @@ func (e *Engine) receiveNotice(m message.Message) error {
 	return nil
 }
 
-// maintainOutbox repeats this node's notice, and drops the entries that need not be retained.
-func (e *Engine) maintainOutbox(now txn.Time) {
+// maintainOutbox repeats this node's notice, and drops the entries that need not be retained. highestPostponed is
+// the highest position of a transaction that waits for memory on this node.
+func (e *exchanger) maintainOutbox(now txn.Time, highestPostponed txn.Position) {
 	if !now.HasElapsed(e.sweptAt, noticeInterval) || len(e.peers) == 1 {
 		return
 	}
@@ -140,10 +141,6 @@ func (e *Engine) maintainOutbox(now txn.Time) {
 	})
 	e.largeInputs.updateRetained(&e.outbox)
 	e.blockedSweepCount++
-	highestPostponed := e.highestPostponed
-	for home := range e.links {
-		highestPostponed = txn.MaxPosition(highestPostponed, e.links[home].summary.highestPostponed)
-	}
 	if _, retainedBytes := e.largeInputs.measureBelow(highestPostponed); retainedBytes <= e.OutboxBytes {
 		e.blockedSweepCount = 0
 	}
@@ -152,7 +149,7 @@ func (e *Engine) maintainOutbox(now txn.Time) {
 // isRetainedFor reports whether inputs must be kept for the writers at index in their zones. A large
 // outbox does without one of them if the other two have checkpointed the result, because that one can
 // then take a snapshot even if another zone loses its disks.
-func (e *Engine) isRetainedFor(index int, inputs *sharedInputs) bool {
+func (e *exchanger) isRetainedFor(index int, inputs *sharedInputs) bool {
 	var unfinished *peerState
 	finishedCount := 0
 	for _, zone := range e.peerStates {

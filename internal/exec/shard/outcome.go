@@ -44,7 +44,7 @@ func (e *nodeState) isResponder(t *transaction) bool {
 	return !t.record.IsResolved && (t.exchange == nil || t.exchange.responder == e.Self) && e.servedOrigins[t.record.ID.Origin]
 }
 
-func (e *Engine) listServedOrigins() map[txn.NodeID]bool {
+func (e *exchanger) listServedOrigins() map[txn.NodeID]bool {
 	origins := map[txn.NodeID]bool{}
 	for origin := range e.iteratePeers {
 		localOrigin := e.findLocalReplica(origin.node)
@@ -92,7 +92,7 @@ func (e *Engine) recordExecution(executed *execution) {
 	}
 }
 
-func (e *Engine) reportOutcome(outcome Outcome) {
+func (e *exchanger) reportOutcome(outcome Outcome) {
 	if outcome.ID.Origin == e.Self {
 		e.OnOutcome(outcome)
 		return
@@ -109,7 +109,7 @@ func (e *Engine) reportOutcome(outcome Outcome) {
 	}
 }
 
-func (e *Engine) receiveOutcomes(m message.Message) error {
+func (e *exchanger) receiveOutcomes(m message.Message) error {
 	retries := &e.getPeer(m.From).retries
 	retries.received = append(retries.received, identifyOutcomes(m))
 	return decodeItems(m, func(public *codec.Reader, values personal.Values) {

@@ -48,7 +48,7 @@ func (o *outcomeRetries) removeSent(shouldRemove func(*sentOutcomes) bool) {
 	})
 }
 
-func (e *Engine) flushOutcomes(peer *peerState) {
+func (e *exchanger) flushOutcomes(peer *peerState) {
 	if o := &peer.retries; len(peer.outcomes.public) > 0 && o.byteCount < maxUnacknowledgedBytes {
 		m := message.Message{To: peer.node, Kind: message.Outcome, Public: peer.outcomes.public, Personal: peer.outcomes.personal}
 		sent := sentOutcomes{id: identifyOutcomes(m), message: m}
@@ -58,7 +58,7 @@ func (e *Engine) flushOutcomes(peer *peerState) {
 }
 
 // retryOutcomes runs once in each request round.
-func (e *Engine) retryOutcomes(peer *peerState) {
+func (e *exchanger) retryOutcomes(peer *peerState) {
 	o := &peer.retries
 	if len(o.received) > 0 {
 		var w codec.Writer
@@ -75,7 +75,7 @@ func (e *Engine) retryOutcomes(peer *peerState) {
 	o.removeSent(func(sent *sentOutcomes) bool { return sent.roundCount >= outcomeRetryRoundCount*maxOutcomeRetryCount })
 }
 
-func (e *Engine) receiveOutcomeAcknowledgement(m message.Message) error {
+func (e *exchanger) receiveOutcomeAcknowledgement(m message.Message) error {
 	r, acknowledged := codec.NewReader(m.Public), map[txn.ID]bool{}
 	for range r.GetCount() {
 		acknowledged[txn.DecodeID(&r)] = true
