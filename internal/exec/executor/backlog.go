@@ -31,6 +31,7 @@ type backlogState struct {
 }
 
 func (x *Executor) initializeBacklog() {
+	x.backlog.exchange.nodeContext = &x.nodeContext
 	x.backlog.transfers = hometransfer.NewEndpoint(hometransfer.Config{
 		Self: x.config.Self, Topology: x.config.Topology, Shards: x.shards, Send: x.config.Send, Random: x.config.Random,
 		Logger: x.config.Logger, PageKeyCount: x.config.TransferPageKeyCount,
@@ -141,7 +142,7 @@ func (x *Executor) reportReplay(now txn.Time) {
 		}
 	}
 	if len(recipients) > 0 {
-		progress.Frontiers, progress.View, progress.CommonLimit = x.limitFrontiers(now), x.GetNewestView().Number, x.findCommonLimit()
+		progress.Frontiers, progress.View, progress.CommonLimit = x.backlog.exchange.limitFrontiers(now), x.GetNewestView().Number, x.backlog.exchange.findCommonLimit()
 	}
 	slices.Sort(recipients)
 	for _, recipient := range slices.Compact(recipients) {

@@ -58,28 +58,33 @@ type Config struct {
 	TransferPageKeyCount int
 }
 
-// Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
-// and with nothing else. Callbacks run inside its methods and must not call back into it. After a
-// method returns an error the node must stop.
-type Executor struct {
+// nodeContext is what the parts of an Executor share.
+type nodeContext struct {
 	config    Config
 	location  placement.Location
 	history   *globallog.History
 	shards    *shard.Engine
+	followers followerSet
+}
+
+// Executor is the state machine. Its Get, Check and Try methods may run concurrently with each other
+// and with nothing else. Callbacks run inside its methods and must not call back into it. After a
+// method returns an error the node must stop.
+type Executor struct {
+	nodeContext
 	submitter *submitter
 	driver    shard.Driver
 	// published is shared with other goroutines, and publishedHistory is its copy of history.
 	published        *atomic.Pointer[logStatus]
 	publishedHistory *globallog.History
 
-	followers   followerSet
 	delays      delayEstimator
 	outcomes    outcomeState
 	status      statusExchange
 	digests     *digestcheck.Checker
 	checkpoints checkpointState
 	recovery    recoveryState
-	views       viewState
+	views       viewChanger
 	dropped     droppedRelations
 	quarantines quarantineExchange
 	backlog     backlogState
@@ -97,9 +102,10 @@ func New(now txn.Time, config Config) (*Executor, error) {
 }
 
 func (x *Executor) initialize(now txn.Time, config Config) error {
-	*x = Executor{config: config, location: config.Topology.GetLocation(config.Self), published: x.published, submitter: x.submitter, driver: x.driver}
+	*x = Executor{published: x.published, submitter: x.submitter, driver: x.driver}
+	x.nodeContext = nodeContext{config: config, location: config.Topology.GetLocation(config.Self)}
 	defer x.publishHistory()
-	x.history, x.views.proposals = globallog.NewHistory(commit.NewViews(config.Topology)), map[proposalSubject]sentProposal{}
+	x.history = globallog.NewHistory(commit.NewViews(config.Topology))
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
 		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome,
@@ -112,12 +118,17 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.followers = newFollowerSet(now, config.Topology)
 	x.delays = newDelayEstimator(config.Topology)
 	x.outcomes.journal = txnstatus.NewJournal(txnstatus.MaxEntryCount)
-	x.status = statusExchange{peers: map[txn.NodeID]*peerStatus{}}
+	x.quarantines = quarantineExchange{nodeContext: &x.nodeContext, publishStatus: x.publishStatus}
+	x.status = statusExchange{nodeContext: &x.nodeContext, peers: map[txn.NodeID]*peerStatus{}}
 	x.digests = digestcheck.New(digestcheck.Config{
 		Self: config.Self, Topology: config.Topology, CollectDigests: x.collectComparedDigests, Send: config.Send, Logger: config.Logger,
 	})
 	x.checkpoints.durable, x.dropped.known = x.listSequences(), map[homedRelation]bool{}
 	x.initializeBacklog()
+	x.views = viewChanger{
+		nodeContext: &x.nodeContext, delays: &x.delays, submitter: x.submitter, published: x.published,
+		transfers: x.backlog.transfers, proposals: map[proposalSubject]sentProposal{},
+	}
 	x.shards.SetReadable(false)
 	if string(config.State) == storage.IncompleteState {
 		return x.RequireSnapshot(errIncompleteCheckpoint)
@@ -155,27 +166,29 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	case message.TransactionStatusRequest:
 		err = x.serveStatusRequest(m)
 	case message.FreezeReply:
-		err = x.receiveFreezeReply(now, m)
+		err = x.views.receiveFreezeReply(now, m)
 	case message.RegionObservation:
-		err = x.receiveObservation(now, m)
+		err = x.views.receiveObservation(now, m)
 	case message.CertificateNotice:
 		err = x.receiveCertificate(m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
 	case message.Quarantine:
-		err = x.receiveQuarantine(now, m)
+		err = x.quarantines.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:
 		err = x.stepTransfer(now, m)
 	case message.FrontiersRequest:
-		x.serveFrontiersRequest(now, m.From)
+		if x.IsCaughtUp() {
+			x.backlog.exchange.serveFrontiersRequest(now, m.From)
+		}
 	case message.FrontiersReply:
-		err = x.receiveFrontiersReply(m)
+		err = x.backlog.exchange.receiveFrontiersReply(m)
 	case message.Departure:
 		x.receiveDeparture(now, m.From)
 	case message.DigestRequest, message.DigestReply, message.DivergenceNotice:
 		err = x.digests.Step(m)
 	case message.ShardStatus:
-		err = x.receiveStatus(now, m)
+		err = x.status.receiveStatus(now, m)
 	default:
 		err = x.shards.Step(m)
 	}
@@ -210,7 +223,7 @@ func (x *Executor) Run(now txn.Time) error {
 	if x.isAwaitingSnapshot() {
 		return nil
 	}
-	x.applyViews()
+	x.views.applyViews()
 	if err := x.shards.Run(now); errors.Is(err, storage.ErrCorrupt) {
 		return x.RequireSnapshot(err)
 	} else if err != nil {
@@ -239,13 +252,13 @@ func (x *Executor) Tick(now txn.Time) error {
 	x.publishStatus()
 	x.tickDeparture(now)
 	x.probeClocks(now)
-	x.monitorRegions(now)
-	x.requestFreezes(now)
+	x.views.monitorRegions(now)
+	x.views.requestFreezes(now)
 	x.submitter.tickSubmissions(now)
-	x.exchangeQuarantines(now)
+	x.quarantines.exchangeQuarantines(now, x.followers.getOverdueAge(now))
 	x.forgetOldOutcomes()
 	x.reportProgress(now)
-	if err := errors.Join(x.exchangeStatus(now), x.digests.Tick(now)); err != nil {
+	if err := errors.Join(x.status.exchangeStatus(now), x.digests.Tick(now)); err != nil {
 		return err
 	}
 	x.shards.Tick(now, x.status.oldestSnapshot)

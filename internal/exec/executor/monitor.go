@@ -38,10 +38,10 @@ type regionMonitor struct {
 	observations [txn.MaxRegionCount]observation
 }
 
-func (x *Executor) observeHomes(now txn.Time) observation {
+func (x *viewChanger) observeHomes(now txn.Time) observation {
 	own := observation{view: x.GetNewestView().Number}
 	for home := range x.config.Topology.GetRegions().All() {
-		switch health := x.GetHomeHealth(now, home); {
+		switch health := x.published.Load().getHomeHealth(now, home); {
 		case health.IsPaused:
 		case health.Silence >= removalSilence:
 			own.silent = own.silent.With(home)
@@ -54,9 +54,9 @@ func (x *Executor) observeHomes(now txn.Time) observation {
 
 // monitorRegions proposes to remove a member that every other audible member finds silent, and to
 // readmit a region once it and this region are current with each other's logs.
-func (x *Executor) monitorRegions(now txn.Time) {
+func (x *viewChanger) monitorRegions(now txn.Time) {
 	topology, region := x.config.Topology, x.location.Region
-	if !x.views.monitor.timer.fire(now, monitorInterval) || !slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
+	if !x.monitor.timer.fire(now, monitorInterval) || !slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
 		return
 	}
 	own, view := x.observeHomes(now), x.GetNewestView()
@@ -68,14 +68,14 @@ func (x *Executor) monitorRegions(now txn.Time) {
 	if view.Members.Count() <= commit.MinMemberCount {
 		removable = 0
 	}
-	if removable != 0 || !view.Members.Contains(region) && x.backlog.transfers.IsRegionSettled(now) {
+	if removable != 0 || !view.Members.Contains(region) && x.transfers.IsRegionSettled(now) {
 		x.sendObservation(own, view.Members.Without(region)&^own.silent)
 	}
 	if !view.Members.Contains(region) {
 		return
 	}
 	for peer := range topology.GetRegions().Without(region).All() {
-		theirs := x.views.monitor.observations[peer]
+		theirs := x.monitor.observations[peer]
 		if theirs.view != view.Number || now.HasElapsed(theirs.receivedAt, observationLifetime) {
 			theirs = observation{}
 		}
@@ -92,7 +92,7 @@ func (x *Executor) monitorRegions(now txn.Time) {
 	}
 }
 
-func (x *Executor) sendObservation(own observation, regions txn.HomeSet) {
+func (x *viewChanger) sendObservation(own observation, regions txn.HomeSet) {
 	var w codec.Writer
 	w.PutUint(uint64(own.view))
 	w.PutUint(uint64(own.silent))
@@ -104,12 +104,12 @@ func (x *Executor) sendObservation(own observation, regions txn.HomeSet) {
 	}
 }
 
-func (x *Executor) receiveObservation(now txn.Time, m message.Message) error {
+func (x *viewChanger) receiveObservation(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	theirs := observation{view: txn.ViewNumber(r.GetUint()), silent: txn.HomeSet(r.GetUint()), current: txn.HomeSet(r.GetUint()), receivedAt: now}
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	x.views.monitor.observations[x.config.Topology.GetLocation(m.From).Region] = theirs
+	x.monitor.observations[x.config.Topology.GetLocation(m.From).Region] = theirs
 	return nil
 }

@@ -36,7 +36,10 @@ type peerQuarantine struct {
 
 // quarantineExchange sends no message and allocates nothing while no transaction is overdue.
 type quarantineExchange struct {
-	timer periodicTimer
+	*nodeContext
+	// publishStatus is Executor.publishStatus.
+	publishStatus func()
+	timer         periodicTimer
 	// peers is indexed by the index in the zone, and is nil until a peer has sent a quarantine.
 	peers       []peerQuarantine
 	isPublished bool
@@ -46,8 +49,8 @@ type quarantineExchange struct {
 // GetQuarantine returns the quarantine of this node's zone, or nil if it is empty.
 func (x *Executor) GetQuarantine() *ZoneQuarantine { return x.quarantines.zone }
 
-func (x *Executor) getOverdueAge(now txn.Time) time.Duration {
-	for _, f := range x.followers.all {
+func (s *followerSet) getOverdueAge(now txn.Time) time.Duration {
+	for _, f := range s.all {
 		if f.stream.Home != txn.Global && now.Sub(f.heardAt) >= readmissionSilence {
 			return silentOverdueAge
 		}
@@ -55,40 +58,39 @@ func (x *Executor) getOverdueAge(now txn.Time) time.Duration {
 	return overdueAge
 }
 
-func (x *Executor) exchangeQuarantines(now txn.Time) {
-	state := &x.quarantines
-	if !state.timer.fire(now, quarantineInterval) {
+func (x *quarantineExchange) exchangeQuarantines(now txn.Time, overdueAge time.Duration) {
+	if !x.timer.fire(now, quarantineInterval) {
 		return
 	}
 	var parts []*shard.Quarantine
-	for i := range state.peers {
-		if peer := &state.peers[i]; peer.quarantine != nil && !now.HasElapsed(peer.receivedAt, quarantineLifetime) {
+	for i := range x.peers {
+		if peer := &x.peers[i]; peer.quarantine != nil && !now.HasElapsed(peer.receivedAt, quarantineLifetime) {
 			parts = append(parts, peer.quarantine)
 		} else {
 			peer.quarantine = nil
 		}
 	}
-	own := x.shards.BuildQuarantine(now.Add(-x.getOverdueAge(now)), parts)
-	if own != nil || state.isPublished {
+	own := x.shards.BuildQuarantine(now.Add(-overdueAge), parts)
+	if own != nil || x.isPublished {
 		x.publishQuarantine(own)
 	}
-	if state.isPublished = own != nil; own != nil {
+	if x.isPublished = own != nil; own != nil {
 		parts = append(parts, own)
 	}
-	previous := state.zone
-	if state.zone = nil; parts != nil {
-		state.zone = &ZoneQuarantine{Parts: parts, Since: txn.NoDeadline}
+	previous := x.zone
+	if x.zone = nil; parts != nil {
+		x.zone = &ZoneQuarantine{Parts: parts, Since: txn.NoDeadline}
 		for _, part := range parts {
-			state.zone.Since = min(state.zone.Since, part.Since)
+			x.zone.Since = min(x.zone.Since, part.Since)
 		}
 	}
-	if state.zone != previous {
+	if x.zone != previous {
 		x.publishStatus()
 	}
 }
 
 // publishQuarantine sends own to the other nodes of the zone. An empty message stands for nil.
-func (x *Executor) publishQuarantine(own *shard.Quarantine) {
+func (x *quarantineExchange) publishQuarantine(own *shard.Quarantine) {
 	var w codec.Writer
 	for _, node := range x.listZoneNodes() {
 		if node == x.config.Self {
@@ -101,11 +103,11 @@ func (x *Executor) publishQuarantine(own *shard.Quarantine) {
 	}
 }
 
-func (x *Executor) listZoneNodes() []txn.NodeID {
+func (x *quarantineExchange) listZoneNodes() []txn.NodeID {
 	return x.config.Topology.ListZoneNodes(x.location.Region, x.location.Zone)
 }
 
-func (x *Executor) receiveQuarantine(now txn.Time, m message.Message) error {
+func (x *quarantineExchange) receiveQuarantine(now txn.Time, m message.Message) error {
 	nodes := x.listZoneNodes()
 	index := slices.Index(nodes, m.From)
 	if index < 0 {
@@ -119,9 +121,9 @@ func (x *Executor) receiveQuarantine(now txn.Time, m message.Message) error {
 			return err
 		}
 	}
-	if x.quarantines.peers == nil {
-		x.quarantines.peers = make([]peerQuarantine, len(nodes))
+	if x.peers == nil {
+		x.peers = make([]peerQuarantine, len(nodes))
 	}
-	x.quarantines.peers[index] = peer
+	x.peers[index] = peer
 	return nil
 }

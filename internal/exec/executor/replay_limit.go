@@ -30,6 +30,7 @@ const (
 
 // frontiersExchange holds what other regions have replied.
 type frontiersExchange struct {
+	*nodeContext
 	timer periodicTimer
 	// frontiers holds, by region and home, the highest time that a node of the region has replied, or nil. Home world never replies.
 	frontiers [txn.Global][]txn.Time
@@ -46,7 +47,7 @@ func listLaggingHomes(now txn.Time, frontiers []txn.Time) (homes txn.HomeSet) {
 }
 
 // findReplayLimit returns the time through which the log of home keeps the batches that region lacks.
-func (x *Executor) findReplayLimit(home, region txn.Home) txn.Time {
+func (x *frontiersExchange) findReplayLimit(home, region txn.Home) txn.Time {
 	limit := txn.NoDeadline
 	for _, f := range x.followers.byHome[home] {
 		limit = min(limit, f.excerptEnds[region])
@@ -55,12 +56,12 @@ func (x *Executor) findReplayLimit(home, region txn.Home) txn.Time {
 }
 
 // getPartnerHomes returns the other homes that may commit with each other. A region outside the view commits with none.
-func (x *Executor) getPartnerHomes() txn.HomeSet {
+func (x *frontiersExchange) getPartnerHomes() txn.HomeSet {
 	return x.GetNewestView().Members.With(x.config.Topology.GetWorld()).Without(x.location.Region)
 }
 
 // findCommonLimit returns sequencer.ReplayProgress.CommonLimit.
-func (x *Executor) findCommonLimit() txn.Time {
+func (x *frontiersExchange) findCommonLimit() txn.Time {
 	limit := txn.NoDeadline
 	for home := range x.getPartnerHomes().All() {
 		for member := range x.GetNewestView().Members.All() {
@@ -72,7 +73,7 @@ func (x *Executor) findCommonLimit() txn.Time {
 
 // limitFrontiers returns the time of each home's frontier, lowered so that no fragment within sequencer.MaxReplayLag
 // of it depends on a batch that this region may lose. It requests the replies that later calls need.
-func (x *Executor) limitFrontiers(now txn.Time) []txn.Time {
+func (x *frontiersExchange) limitFrontiers(now txn.Time) []txn.Time {
 	// A fragment may depend on the records of a home up to sequencer.MaxReplayLag above its element of safeTimes.
 	var frontiers, safeTimes []txn.Time
 	for home := range x.config.Topology.GetHomes().All() {
@@ -91,7 +92,7 @@ func (x *Executor) limitFrontiers(now txn.Time) []txn.Time {
 }
 
 // limitToReplayableRecords lowers the safe time of each home whose log has a pending record that may lie beyond the excerpt of another of its homes.
-func (x *Executor) limitToReplayableRecords(safeTimes []txn.Time) {
+func (x *frontiersExchange) limitToReplayableRecords(safeTimes []txn.Time) {
 	maxLag := batchlog.ExcerptDuration
 	for home := range x.getPartnerHomes().All() {
 		maxLag = min(maxLag, x.findReplayLimit(home, x.location.Region).Sub(x.shards.GetFrontier(home).Time))
@@ -102,13 +103,13 @@ func (x *Executor) limitToReplayableRecords(safeTimes []txn.Time) {
 }
 
 // propagateSafeTimes lowers the safe time of each home to that of every home on which its records may depend.
-func (x *Executor) propagateSafeTimes(safeTimes []txn.Time) {
+func (x *frontiersExchange) propagateSafeTimes(safeTimes []txn.Time) {
 	partners := x.getPartnerHomes()
 	for isChanged := true; isChanged; {
 		isChanged = false
 		for home := range partners.All() {
 			for source := range partners.All() {
-				limit := max(safeTimes[source], x.backlog.exchange.findConfirmedTime(home, source, x.shards.GetFrontier(source).Time))
+				limit := max(safeTimes[source], x.findConfirmedTime(home, source, x.shards.GetFrontier(source).Time))
 				if limit < safeTimes[home] {
 					safeTimes[home], isChanged = limit, true
 				}
@@ -118,8 +119,8 @@ func (x *Executor) propagateSafeTimes(safeTimes []txn.Time) {
 }
 
 // requestFrontiers asks the regions outside lagging for their frontiers.
-func (x *Executor) requestFrontiers(now txn.Time, lagging txn.HomeSet) {
-	if !x.backlog.exchange.timer.fire(now, frontiersRequestInterval) {
+func (x *frontiersExchange) requestFrontiers(now txn.Time, lagging txn.HomeSet) {
+	if !x.timer.fire(now, frontiersRequestInterval) {
 		return
 	}
 	for region := range (x.config.Topology.GetRegions().Without(x.location.Region) &^ lagging).All() {
@@ -130,18 +131,15 @@ func (x *Executor) requestFrontiers(now txn.Time, lagging txn.HomeSet) {
 }
 
 // findConfirmedTime returns the time of the newest reply of region, if that could not commit with home then, or 0.
-func (e *frontiersExchange) findConfirmedTime(region, home txn.Home, ownFrontier txn.Time) txn.Time {
-	theirs := e.frontiers[region]
+func (x *frontiersExchange) findConfirmedTime(region, home txn.Home, ownFrontier txn.Time) txn.Time {
+	theirs := x.frontiers[region]
 	if theirs == nil || theirs[region].Sub(theirs[home]) < min(max(theirs[region].Sub(ownFrontier)/2, minConfirmedLag), maxConfirmedLag) {
 		return 0
 	}
 	return theirs[region]
 }
 
-func (x *Executor) serveFrontiersRequest(now txn.Time, from txn.NodeID) {
-	if !x.IsCaughtUp() {
-		return
-	}
+func (x *frontiersExchange) serveFrontiersRequest(now txn.Time, from txn.NodeID) {
 	var w codec.Writer
 	for home := range x.config.Topology.GetHomes().All() {
 		frontier := x.shards.GetFrontier(home).Time
@@ -154,8 +152,8 @@ func (x *Executor) serveFrontiersRequest(now txn.Time, from txn.NodeID) {
 	x.config.Send(message.Message{To: from, Kind: message.FrontiersReply, Public: w})
 }
 
-func (x *Executor) receiveFrontiersReply(m message.Message) error {
-	r, known := codec.NewReader(m.Public), &x.backlog.exchange.frontiers[x.config.Topology.GetLocation(m.From).Region]
+func (x *frontiersExchange) receiveFrontiersReply(m message.Message) error {
+	r, known := codec.NewReader(m.Public), &x.frontiers[x.config.Topology.GetLocation(m.From).Region]
 	merged := make([]txn.Time, x.config.Topology.GetHomes().Count())
 	copy(merged, *known)
 	for home := range merged {

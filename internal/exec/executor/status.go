@@ -38,14 +38,15 @@ type peerStatus struct {
 // statusExchange tells the nodes of this region which versions this gateway's snapshots need, and lets
 // the replicas of the same buckets compare digests.
 type statusExchange struct {
+	*nodeContext
 	timer periodicTimer
 	peers map[txn.NodeID]*peerStatus
 	// oldestSnapshot is the time of the oldest snapshot open in this region, or 0.
 	oldestSnapshot txn.Time
 }
 
-func (x *Executor) exchangeStatus(now txn.Time) error {
-	if !x.status.timer.fire(now, statusInterval) {
+func (x *statusExchange) exchangeStatus(now txn.Time) error {
+	if !x.timer.fire(now, statusInterval) {
 		return nil
 	}
 	ownSnapshot := x.config.FindOldestSnapshot()
@@ -56,16 +57,16 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 		x.config.Send(message.Message{To: to, Kind: message.ShardStatus, Public: w})
 	}
 
-	x.status.oldestSnapshot = ownSnapshot
+	x.oldestSnapshot = ownSnapshot
 	replicaPeers := x.config.Topology.ListBucketReplicas(x.config.Self)
 	// A gateway reads from another zone while a node of its own is down.
 	for _, node := range x.config.Topology.ListRegionNodes(x.location.Region) {
 		if node != x.config.Self && !slices.Contains(replicaPeers, node) {
 			send(node, nil)
 		}
-		if peer := x.status.peers[node]; peer != nil && peer.oldestSnapshot != 0 && now.Sub(peer.receivedAt) < statusLifetime &&
-			(x.status.oldestSnapshot == 0 || peer.oldestSnapshot < x.status.oldestSnapshot) {
-			x.status.oldestSnapshot = peer.oldestSnapshot
+		if peer := x.peers[node]; peer != nil && peer.oldestSnapshot != 0 && now.Sub(peer.receivedAt) < statusLifetime &&
+			(x.oldestSnapshot == 0 || peer.oldestSnapshot < x.oldestSnapshot) {
+			x.oldestSnapshot = peer.oldestSnapshot
 		}
 	}
 
@@ -87,13 +88,13 @@ func (x *Executor) exchangeStatus(now txn.Time) error {
 	return nil
 }
 
-func (x *Executor) collectComparedDigests() []shard.Digest {
-	return digestcheck.AppendGlobalDigest(x.CollectDigests(), x.history)
+func (x *nodeContext) collectComparedDigests() []shard.Digest {
+	return digestcheck.AppendGlobalDigest(x.shards.CollectDigests(), x.history)
 }
 
 // compareDigests returns the homes in which node is known to have written something else.
-func (x *Executor) compareDigests(node txn.NodeID, own []shard.Digest) txn.HomeSet {
-	peer := x.status.peers[node]
+func (x *statusExchange) compareDigests(node txn.NodeID, own []shard.Digest) txn.HomeSet {
+	peer := x.peers[node]
 	if peer == nil || len(peer.digests) != len(own) {
 		return 0
 	}
@@ -112,16 +113,16 @@ func (x *Executor) compareDigests(node txn.NodeID, own []shard.Digest) txn.HomeS
 	return peer.differing
 }
 
-func (x *Executor) receiveStatus(now txn.Time, m message.Message) error {
+func (x *statusExchange) receiveStatus(now txn.Time, m message.Message) error {
 	r := codec.NewReader(m.Public)
 	oldestSnapshot, digests := txn.Time(r.GetInt()), codec.GetList(&r, shard.DecodeDigestWindow)
 	if err := r.Finish(); err != nil {
 		return err
 	}
-	peer := x.status.peers[m.From]
+	peer := x.peers[m.From]
 	if peer == nil {
 		peer = &peerStatus{}
-		x.status.peers[m.From] = peer
+		x.peers[m.From] = peer
 	}
 	peer.receivedAt, peer.oldestSnapshot, peer.digests = now, oldestSnapshot, digests
 	return nil

@@ -4,10 +4,12 @@ import (
 	"fmt"
 	"math"
 	"slices"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/hometransfer"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/commit"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -35,9 +37,15 @@ type sentProposal struct {
 	sentAt txn.Time
 }
 
-// viewState is this node's part in view changes. Nothing in it is durable: what remains to be done
+// viewChanger is this node's part in view changes. Nothing in it is durable: what remains to be done
 // follows from the global log.
-type viewState struct {
+type viewChanger struct {
+	*nodeContext
+	delays    *delayEstimator
+	submitter *submitter
+	transfers *hometransfer.Endpoint
+	published *atomic.Pointer[logStatus]
+
 	// applied is the views that the shards and the submitter have been given.
 	applied     *commit.Views
 	proposals   map[proposalSubject]sentProposal
@@ -46,16 +54,16 @@ type viewState struct {
 }
 
 // applyViews settles the records that new views, reports or fences decide.
-func (x *Executor) applyViews() {
-	if views := x.history.GetViews(); views != x.views.applied {
-		x.views.applied = views
+func (x *viewChanger) applyViews() {
+	if views := x.history.GetViews(); views != x.applied {
+		x.applied = views
 		x.shards.SetViews(views)
 		x.submitter.completeSelected(shard.StatusNotSequenced, func(s *submission) bool { return s.isFencedOff(views) })
 	}
 }
 
 // GetNewestView returns the last view that this node knows to be installed.
-func (x *Executor) GetNewestView() commit.View { return x.history.GetViews().GetNewest() }
+func (x *nodeContext) GetNewestView() commit.View { return x.history.GetViews().GetNewest() }
 
 // GetAdmittedHomes returns the regions that a cross-border record submitted now may name. A readmitted
 // home joins them when the era of its view starts.
@@ -68,8 +76,8 @@ func (x *Executor) FindOldestUnsettled() txn.Time { return x.shards.FindOldestUn
 
 // requestFreezes asks this region's mirrors to freeze, for as long as a fence may need their reports.
 // The executor on each replica's node does so, because the one beside the leader may await a snapshot.
-func (x *Executor) requestFreezes(now txn.Time) {
-	if !x.views.freezeTimer.fire(now, freezeInterval) {
+func (x *viewChanger) requestFreezes(now txn.Time) {
+	if !x.freezeTimer.fire(now, freezeInterval) {
 		return
 	}
 	views, region := x.history.GetViews(), x.location.Region
@@ -86,7 +94,7 @@ func (x *Executor) requestFreezes(now txn.Time) {
 }
 
 // receiveFreezeReply reports a frozen mirror's frontier to the global log.
-func (x *Executor) receiveFreezeReply(now txn.Time, m message.Message) error {
+func (x *viewChanger) receiveFreezeReply(now txn.Time, m message.Message) error {
 	stream, tail, err := logserver.DecodeFreezeReply(m)
 	if err != nil {
 		return err
@@ -105,14 +113,14 @@ func (x *Executor) receiveFreezeReply(now txn.Time, m message.Message) error {
 
 // sendProposal submits a proposal, unless a like one went to the same leader within proposalInterval.
 // The caller repeats the call for as long as the proposal is needed.
-func (x *Executor) sendProposal(now txn.Time, proposal commit.Proposal) {
+func (x *viewChanger) sendProposal(now txn.Time, proposal commit.Proposal) {
 	leader := x.followers.find(txn.GlobalStream).leader
 	subject := proposalSubject{kind: proposal.Kind, stream: txn.Stream{Home: proposal.Home, Partition: proposal.Partition}}
-	last := x.views.proposals[subject]
+	last := x.proposals[subject]
 	if leader == 0 || last.view == proposal.View && last.sentTo == leader && !now.HasElapsed(last.sentAt, proposalInterval) {
 		return
 	}
-	x.views.proposals[subject] = sentProposal{view: proposal.View, sentTo: leader, sentAt: now}
+	x.proposals[subject] = sentProposal{view: proposal.View, sentTo: leader, sentAt: now}
 	expiry := now.Add(x.delays.homes[x.config.Topology.GetLocation(leader).Region].arrival + proposalLifetime)
 	x.config.Send(logserver.NewSubmit(leader, txn.GlobalStream, proposal.BuildRecord(x.submitter.allocateID(), expiry).Encode(), nil))
 }
