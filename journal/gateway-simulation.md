@@ -27,11 +27,13 @@ also checks the token. In mode `fresh` they must hold at the highest acknowledge
 | Fault | How it showed |
 |---|---|
 | The cache of remote pages was keyed by span, without the owner. If two owners missed the prefetch of a scan, the page of the first answered for the second. It needs three nodes a zone | `count(*)` was 3 for 5 rows, in one of the first seven seeds |
-| No timeout check after a round of speculative reads, or after the trial run of mode `stale` | Seed 600077: 1.58 s for a timeout of 10 ms |
+| Requests to other nodes, which take 0.5 s to fail, still started after the timeout | Seed 600077: 1.58 s for a timeout of 10 ms. A check after each round was too little (seeds 600504 and 600511, with lagging nodes), so it now precedes each request for rows |
+| The failed trial run of mode `stale` raised the token above the snapshot. No result was wrong | Seed 600393 |
 | A reconnaissance restarted without a pause while a referenced value was missing | A run with a planted defect never ended. The simulation now fails a session that spins |
 
 Wrong alarms, all in the checker: a key-value program that stores one value for two subjects; a first call that was dated by its turn
-and not by its arrival (seed 600097); references, which differ between attempts; and the token after the check of an idempotency key.
+and not by its arrival (seed 600097); references, which differ between attempts; the token after the check of an idempotency key;
+and the results that a failed transaction omits because a value in them was erased.
 
 ## Can the checks fail?
 

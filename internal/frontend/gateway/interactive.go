@@ -87,7 +87,10 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	} else {
 		// A trial run finds the position at which the first calls wait for nothing. The real run reports errors.
 		var trial snapshot
-		if _, err := s.chooseSnapshotAndRead(&trial, calls); err == nil && trial.covered != 0 {
+		token := s.token
+		_, err := s.chooseSnapshotAndRead(&trial, calls)
+		s.token = token // the client sees nothing of the trial
+		if err == nil && trial.covered != 0 {
 			p.position = trial.position
 		} else if err := s.checkDeadline(); err != nil {
 			return err

@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -42,6 +41,9 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 	if len(reads) == 0 {
 		return nil
 	}
+	if err := s.checkDeadline(); err != nil {
+		return err
+	}
 	var remainingCount atomic.Int64
 	remainingCount.Store(int64(len(reads)))
 	now, needsFlush := s.gateway.ReadClock(), false
@@ -66,7 +68,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 		s.scheduleReadFlush()
 	}
 	_, err := s.readResults.receive(s)
-	return cmp.Or(err, s.checkDeadline())
+	return err
 }
 
 // sendSpeculativeReads is that of the session, and counts toward the cost of a preview.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"sync/atomic"
 	"time"
 
@@ -80,7 +81,16 @@ func newSession(g *Gateway, settings *Settings) *session {
 
 // newNestedSession returns a session of the gateway's own, which s drives on its task during the call in progress.
 func (s *session) newNestedSession(timeout time.Duration) *session {
-	return newSession(s.gateway, &Settings{StatementTimeout: timeout, Task: s.task})
+	return newSession(s.gateway, &Settings{StatementTimeout: s.limitTimeout(timeout), Task: s.task})
+}
+
+// limitTimeout returns timeout, which is 0 for none, or the time left to the call in progress if that is shorter.
+func (s *session) limitTimeout(timeout time.Duration) time.Duration {
+	if s.deadline.IsZero() {
+		return timeout
+	}
+	remaining := max(s.getRemainingTime(), time.Millisecond)
+	return min(cmp.Or(timeout, remaining), remaining)
 }
 
 // startCall starts the timeout of one call from the protocol layer.

@@ -134,14 +134,10 @@ func (s *session) queryInternal(token txn.Position, calls ...sql.InternalCall) (
 
 // runSideEffect sequences call outside the session's transaction, whose outcome it does not affect.
 func (s *session) runSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error) {
-	timeout := internalTimeout
-	if !s.deadline.IsZero() {
-		timeout = max(min(timeout, s.getRemainingTime()), time.Millisecond)
-	}
 	if home != s.gateway.region {
 		s.releaseSlot()
 	}
-	values, token, err := s.gateway.queryInternal(s.token, timeout, call)
+	values, token, err := s.gateway.queryInternal(s.token, s.limitTimeout(internalTimeout), call)
 	if s.observe(token); sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
 		// The ID in that error is not of the client's transaction, which has certainly not committed.
 		err = cmp.Or(s.checkDeadline(), s.gateway.newUnavailableError(home))

@@ -302,6 +302,10 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page shard.ReadResult, err error) {
 	g := s.gateway
 	if owner != g.Self {
+		// Nothing interrupts the wait for another node, so it must not start late.
+		if err := s.checkDeadline(); err != nil {
+			return page, err
+		}
 		if g.Reads.QueueRead(g.ReadClock(), owner, request, s.readResults.put) {
 			s.scheduleReadFlush()
 		}

@@ -250,7 +250,8 @@ func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position) (*w
 		if i >= len(t.responses) && err != nil && sqlerr.Convert(err).Code == code {
 			return store, nil
 		}
-		if i >= len(t.responses) || err != nil || !slices.Equal(t.responses[i].fields, expected) {
+		// A failed transaction omits its earlier results if a value in them has been erased.
+		if err != nil || i < len(t.responses) && !slices.Equal(t.responses[i].fields, expected) {
 			return nil, fmt.Errorf("the responses are %v, and serial execution of call %d at %v gives %v, error %v", t.responses, i, position, expected, fmt.Sprint(err))
 		}
 	}
