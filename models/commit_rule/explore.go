@@ -22,18 +22,14 @@ func (m *model) explore(stopsEarly bool) *exploration {
 	visited := map[state]struct{}{}
 	for i := 0; i < len(x.states) && (!stopsEarly || len(x.violations) == 0); i++ {
 		s, isTerminal := x.states[i], true
-		var canCommit, canAbort bool
-		for r := range m.regionCount {
-			commit, abort := m.decide(&s, r, allRegions)
-			canCommit, canAbort = canCommit || commit, canAbort || abort
-		}
-		if canCommit && canAbort {
+		committed, aborted := m.collectDecisions(&s)
+		if committed != 0 && aborted != 0 {
 			x.recordViolation("DISAGREE", i)
 		}
-		m.emitSuccessors(s, func(next state, label string, _, log int) {
+		m.emitSuccessors(s, func(next state, _ string, _, _ int) {
 			isTerminal = false
-			if label == "accepts" && s.log[log] == 2 && canAbort {
-				x.recordViolation("DISAGREE(reversed abort)", i)
+			if committed|aborted != 0 {
+				x.checkDecisionsPersist(i, committed, aborted, &next)
 			}
 			if _, isVisited := visited[next]; !isVisited {
 				visited[next] = struct{}{}
@@ -45,6 +41,32 @@ func (m *model) explore(stopsEarly bool) *exploration {
 		}
 	}
 	return x
+}
+
+// collectDecisions returns the regions that commit in s, and those that abort, given every certificate.
+func (m *model) collectDecisions(s *state) (committed, aborted uint8) {
+	for r := range m.regionCount {
+		commit, abort := m.decide(s, r, 1<<m.regionCount-1)
+		if commit {
+			committed |= getBit(r)
+		}
+		if abort {
+			aborted |= getBit(r)
+		}
+	}
+	return committed, aborted
+}
+
+// checkDecisionsPersist requires the decisions of the state at index to hold in its successor next. A state gives all
+// regions the same prefix of the global log, so only this check covers a region that decides on a shorter one.
+func (x *exploration) checkDecisionsPersist(index int, committed, aborted uint8, next *state) {
+	nextCommitted, nextAborted := x.collectDecisions(next)
+	if committed&^nextCommitted != 0 {
+		x.recordViolation("DISAGREE(reversed commit)", index)
+	}
+	if aborted&^nextAborted != 0 {
+		x.recordViolation("DISAGREE(reversed abort)", index)
+	}
 }
 
 func (x *exploration) recordViolation(kind string, index int) {

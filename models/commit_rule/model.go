@@ -172,11 +172,21 @@ func (m *model) emitViewSteps(s state, emit emitter) {
 				}
 				t.removed[r] = 1
 			default:
-				t.witnesses[r][0], t.removed[r] = s.tag&^getBit(r), 1
+				if s.removed[r] == 0 {
+					t.witnesses[r][0], t.removed[r] = m.selectFenceWitnesses(s.tag&^getBit(r)), 1
+				}
 			}
 		}
 		emit(t, "view removes", r, -1)
 	}
+}
+
+// selectFenceWitnesses returns the regions whose reports a fence awaits. A later removal of its home does not change them.
+func (m *model) selectFenceWitnesses(witnesses uint8) uint8 {
+	if m.mutation == "onewitness" {
+		return getBit(bits.TrailingZeros8(witnesses))
+	}
+	return witnesses
 }
 
 func (m *model) emitLogSteps(s state, emit emitter) {

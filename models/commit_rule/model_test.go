@@ -14,7 +14,10 @@ func newModel(homeCount, partitionCount int) *model {
 }
 
 func TestRuleNeitherDisagreesNorBlocks(t *testing.T) {
-	for _, m := range []*model{newModel(2, 1), newModel(1, 2)} {
+	// A home is removed a second time after its view has gained a witness only with four regions and three view changes.
+	repeatedRemoval := newModel(1, 1)
+	repeatedRemoval.regionCount, repeatedRemoval.viewChangeCount = 4, 3
+	for _, m := range []*model{newModel(2, 1), newModel(1, 2), repeatedRemoval} {
 		x := m.explore(false)
 		for kind, index := range x.violations {
 			t.Errorf("%s: %s", kind, x.formatTrace(index))
@@ -26,7 +29,7 @@ func TestMutantsFail(t *testing.T) {
 	for mutation, expected := range map[string]string{
 		"nocert": "DISAGREE", "nofreeze": "DISAGREE", "late": "DISAGREE(reversed abort)", "outsider": "DISAGREE", "allbutone": "DISAGREE",
 		"minreport": "DISAGREE", "maxofmin": "DISAGREE", "onepartition": "DISAGREE", "norelay": "BLOCKED",
-		"latewitness": "DISAGREE", "membersonly": "BLOCKED",
+		"latewitness": "DISAGREE", "onewitness": "DISAGREE(reversed commit)", "membersonly": "BLOCKED",
 	} {
 		m := newModel(1, 2)
 		m.mutation = mutation

@@ -11,7 +11,7 @@ import (
 const batchVersion = 2
 
 // Certificate states that region Witness durably mirrored a stream through Seal before it froze any
-// view from FrozenBelow on. It counts for each of those views that Witness is a member of.
+// view from FrozenBelow on. It counts for each of those views that has Witness among its witnesses.
 type Certificate struct {
 	Witness     Home
 	FrozenBelow ViewNumber
