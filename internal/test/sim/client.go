@@ -204,10 +204,11 @@ func (s *simulation) sendAttempt(t *clientTransaction, request *executor.Submiss
 
 // startRead starts a SQL read through n. A read index that is too low changes few results, so it also checks one directly.
 func (s *simulation) startRead(n *node) {
+	s.startSQLRead(n)
+	// A paused process can receive a statement, but cannot start a read index round.
 	if s.now < n.pausedUntil {
 		return
 	}
-	s.startSQLRead(n)
 	home := s.pickHome(n.region)
 	acknowledged := s.acknowledged[n.region][home]
 	n.reads.RequestIndex(n.readClock(s.now), txn.NewHomeSet(home), func(index readclient.ReadIndex) {
