@@ -99,9 +99,13 @@ func measureStore(b *testing.B, cacheBytes int64) {
 	})
 	b.Run("WriteCheckpoint", func(b *testing.B) {
 		checkpoint := newBenchmarkCheckpoint(random, indexes[:checkpointRowCount])
+		b.ReportAllocs()
+		runtime.LockOSThread()
+		defer runtime.UnlockOSThread()
+		startTime := readThreadTime(b)
 		for b.Loop() {
 			require.NoError(b, store.WriteCheckpoint(checkpoint))
 		}
-		b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*checkpointRowCount), "ns/row")
+		b.ReportMetric(float64(readThreadTime(b)-startTime)/float64(b.N*checkpointRowCount), "cpu-ns/row")
 	})
 }
