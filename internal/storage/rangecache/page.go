@@ -3,7 +3,6 @@ package rangecache
 import (
 	"bytes"
 	"encoding/binary"
-	"runtime"
 	"sort"
 	"sync"
 	"sync/atomic"
@@ -43,20 +42,7 @@ func (p *page) getValue(index int) []byte {
 
 // countBelow returns the number of entries whose keys are less than key.
 func (p *page) countBelow(key []byte) int {
-	// Each round loads searchFanout keys before it compares any, so that their cache misses overlap.
-	const searchFanout = 12
-	first, end := 0, p.getEntryCount()
-	for first < end {
-		stride := (end-first-1)/searchFanout + 1
-		var sum byte
-		for index := first + stride - 1; index < end; index += stride {
-			sum += p.data[p.getOffset(2*index)]
-		}
-		runtime.KeepAlive(sum)
-		first += stride * sort.Search((end-first)/stride, func(step int) bool { return bytes.Compare(p.getKey(first+(step+1)*stride-1), key) >= 0 })
-		end = min(end, first+stride-1)
-	}
-	return first
+	return sort.Search(p.getEntryCount(), func(index int) bool { return bytes.Compare(p.getKey(index), key) >= 0 })
 }
 
 func (p *page) measureBytes() int {
@@ -65,13 +51,12 @@ func (p *page) measureBytes() int {
 
 // visitEntries calls visit for the entries in span, and reports whether it asked for more.
 func (p *page) visitEntries(span txn.Span, isReverse bool, visit Visitor) (proceed bool, err error) {
-	index, step := 0, 1
-	if isReverse {
-		index, step = p.countBelow(span.End)-1, -1
-	} else {
-		index = p.countBelow(span.Start)
-	}
-	for ; index >= 0 && index < p.getEntryCount() && span.Contains(p.getKey(index)); index += step {
+	first, end := p.countBelow(span.Start), p.countBelow(span.End)
+	for step := range end - first {
+		index := first + step
+		if isReverse {
+			index = end - 1 - step
+		}
 		proceed, err = visit(p.getKey(index), p.getValue(index))
 		if err != nil || !proceed {
 			return false, err
