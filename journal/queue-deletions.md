@@ -22,3 +22,12 @@ or a placeholder splits it. Recording at each write would spare the first scan t
 | **With deleted spans too**, in turn with the row above, and one earlier run | 6.7, 8.5, 8.3; 10.4 | 170, 449, 324; 374 | 15.2, 13.9, 15.5; 16.5 |
 
 The longest pop did not change. The first scan still passes every deleted key once, and so does the first read near their tombstones.
+
+## The first pop
+
+Both passes now happen before a client needs them. A write notes runs of ascending deletions, and every 100 ms a goroutine scans the long ones, which records their spans.
+A checkpoint fills the range cache over each long run of its tombstones.
+
+With 300,000 deletes and 27 s of pops, the longest took 335 ms before and 43 after, in one simultaneous pair of runs on 8 cores of a shared machine. A second run after
+gave 45. In both, the longest was no longer the first, which took 38 and 25 ms. The cost is one more scan of each bulk deletion on every node.
+Deletions in random key order are still left to the first scan.

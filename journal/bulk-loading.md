@@ -1,0 +1,45 @@
+# Bulk loading
+
+## Problem
+
+With write sets, one client's `COPY` was 10 to 25% slower than on `e670546`. The session's goroutine was busy for 65% of the elapsed time. Of its 2.6 s, the dry run took 0.8, the
+replay for the write set 0.45, the reads that prove each key absent 0.4, decoding 0.25 and the footprint 0.2.
+
+In `domicile bench --phases load`, the engine spent 14% of all CPU time spinning for the latch, and the search for repeated personal values took 9%.
+
+## Changes
+
+- **The latch no longer goes to parked readers** (`bd90481`). A `sync.RWMutex` grants them the lock before they run, so I infer that each following write spun for its whole limit and parked.
+- **One scan proves a range of new keys absent** (`8b86b27`). If it finds a row or a pending write, the keys are read one by one.
+- **Accesses are a list** (`63e2ab3`), with a hash table only if it is long and unsorted.
+- **Fields of `COPY` share allocations** (`90f9c43`).
+- **Hash tables of personal values are presized, and ASCII text skips the Unicode tables** (`f9785cf`).
+
+Rejected on paper: one `INSERT` for many rows of a `COPY`. An error must name its row, and the test for coincidences counts pairs within a statement.
+
+## Measurements
+
+The machine was shared, with a load average of 70 to 150 on 32 cores. `COPY` had 8 of them to itself. Each figure is the ms for 50,000 rows in 25 parts, with the builds in turn.
+
+| Build | First series | Second series |
+|---|---|---|
+| `e670546` | 814, 953, 896, 1,123, 718, 806 | 709, 667, 655, 639 |
+| Before, `e8ffb94` | 1,084, 894, 848, 836, 883, 901 | |
+| These changes and the [radix sort](installation-cost.md) | 792, 691, 657, 647, 707, 713 | |
+| And the write set built from the dry run (`76000a1`), among other commits | | 575, 481, 507, 515 |
+
+An earlier series started a new cluster for each build, and had only the first four changes. It showed no difference: 712 to 1,190 for `e670546`, 793 to 1,237 before and 668 to 1,040 after.
+The changes were not timed one by one.
+
+Loading 50,000 riders into two regions, with two clusters at the same time:
+
+| Build | Server CPU, s | Elapsed, s |
+|---|---|---|
+| `e8ffb94` | 79; 82, 67, 71 | 22.9; 22.1, 16.3, 17.5 |
+| `f9785cf`, beside the first run | 66 | 21.7 |
+| `2e4250b`, beside the other three | 69, 50, 52 | 18.9, 14.0, 14.5 |
+
+## What remains
+
+The gateway takes 41% of a load, installing 18% and checkpoints 11%. About a quarter of all samples lie on the first write to new memory, while the heap grows to its share.
+The search for repeated values is still 8%, so its fast path gained little.
