@@ -31,9 +31,12 @@ also checks the token. In mode `fresh` they must hold at the highest acknowledge
 | The failed trial run of mode `stale` raised the token above the snapshot. No result was wrong | Seed 600393 |
 | A reconnaissance restarted without a pause while a referenced value was missing | A run with a planted defect never ended. The simulation now fails a session that spins |
 
-Wrong alarms, all in the checker: a key-value program that stores one value for two subjects; a first call that was dated by its turn
+False positives, all in the checker: a key-value program that stores one value for two subjects; a first call that was dated by its turn
 and not by its arrival (seed 600097); references, which differ between attempts; the token after the check of an idempotency key;
 and the results that a failed transaction omits because a value in them was erased.
+
+Of the sweep's seeds 600000 to 600464 and 60 seeds with lagging nodes, six failed, all for these causes. After the fixes, 112 seeds
+from 600560 and 60 more with lagging nodes passed.
 
 ## Can the checks fail?
 
@@ -57,4 +60,5 @@ the two builds draw different faults from a seed.
 | 3 | 6.6 | 6.8 |
 | 4 | 3.8 | 4.3 |
 
+In a profile of seeds 3 and 4 with the final workload, the gateway, the SQL engine and their checks take 10% of the samples.
 All nodes share one `sql.Engine`, so that each statement compiles once. A fault that needs two engines with different caches cannot show.
