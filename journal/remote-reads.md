@@ -11,7 +11,7 @@ All figures below are from one region of three nodes a zone, on a shared 32-core
 
 ## Row requests, not statements
 
-The design forwards a statement on one partition whole. That was not built, and so not measured. Every read of the
+The design forwards a statement on one partition whole. That was built [only later](statement-forwarding.md). Every read of the
 reference workload needs one point read or one page, so a row request is already one round trip. Forwarding would move the
 same execution to the owner, and add a second statement cache and a wire form for roles, settings, errors and
 cancellation. It would help a statement that reads several dependent rows of one partition.
@@ -55,7 +55,8 @@ is used only if the snapshot is exactly there and the erasure barrier no higher.
 | Thousands of read messages | 36, 37, 40 | 45, 46, 51 |
 
 This is a trade. A seal often falls between the two answers, so there are a quarter more messages, and at a rate too low
-for batches they cost 9 to 22% more CPU. It is kept for its latency, which a busy machine probably exaggerates.
+for batches they cost 9 to 22% more CPU. It was kept for its latency, which a busy machine probably exaggerates, and
+is now used [only while repeats are rare](statement-forwarding.md#overlapping-the-read-index).
 
 ## Previews
 

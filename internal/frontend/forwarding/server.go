@@ -1,5 +1,5 @@
 // Package forwarding runs the read-only statements that other gateways of the region send to the owner of their
-// partition (journal/remote-reads.md).
+// partition (journal/statement-forwarding.md).
 //
 // The gateway has chosen the snapshot. The owner runs only what is brief and succeeds: for an error, a pending version
 // or a large result, the gateway runs the statement itself on fetched rows. So timeouts, cancellation, the memory
