@@ -7,7 +7,7 @@ an unrelated commit in us took 4.5 to 6 s.
 
 | Option | Result |
 |---|---|
-| An engine and a goroutine for each home | Not built. It leaves eu's own commits behind the heavy transaction, so jobs and slices are needed anyway, and with them it adds no isolation. It wakes up to seven goroutines where one runs now, divides the row cache, and changes the outbox and checkpoint formats. It is the only option that lets small transactions use several cores |
+| An engine and a goroutine for each home | Built later: see `home-engines.md`. It leaves eu's own commits behind the heavy transaction, so jobs and slices are needed anyway, and with them it adds no isolation. It wakes up to seven goroutines where one runs now, divides the row cache, and changes the outbox and checkpoint formats. It is the only option that lets small transactions use several cores |
 | Evaluating small transactions on workers | Not built. With write sets in the log, evaluation is 9% of the engine's goroutine |
 | Checkpoints that hold slice progress | Not built. A checkpoint that waits for the installations in progress, and holds back new ones, keeps the format |
 | **One scheduler without long steps** | Below |
@@ -51,6 +51,36 @@ Timers around the engine's steps showed what remains. Most of it is fresh memory
 The 1.8 and 2.1 s outliers were not traced. The cause behind three of the rows is a record that lists every key. A footprint of ranges would remove them, and
 the record's passage through the logs too. Global transactions, version 1 programs on few rows, and the first sort of a relation's written keys
 (under the latch) can also still hold up a node.
+
+## With an engine for each home
+
+The engines did not meet the target by themselves. Execution traces of all nodes showed that the stalls were no longer in the scheduler:
+
+| Stall | ms | Change |
+|---|---|---|
+| A slice of 500,000 elements grew. That copy cannot be preempted, so a collection that began meanwhile could not finish, and every goroutine that allocated waited for it | 320 to 420 | Row buffers and lists of accesses grow in chunks. Span writes are counted first |
+| A batch larger than the log's cache was evicted by its own sync, and read back several times on the goroutine of all logs | 270 to 370 | It stays until it is applied |
+| The covering spans were found in the home's turn | 60 | In the decoding job |
+| The record listed every key. Each log copied it several times, and its home's frontier waited for its decoding | 160 to 280 | A write of every row of a scan of 131,072 rows or more declares their range |
+
+The plain update, on 8 cores of the shared machine. The first four rows ran alternately.
+
+| Build | Longest commit, ms, eu / us | The `UPDATE`, s |
+|---|---|---|
+| `dbd89b5` | 560/352, 410/358, 393/589 | 6.3, 7.0, 6.9 |
+| Home engines, `0f96d6c` | 111/179, 458/604, 504/243 | 3.9, 6.6, 6.2 |
+| Row buffers, log cache and covering spans, which were not timed alone, `eeb2ee6` | 112/111, 129/74, 103/155 | 3.5, 3.4, 3.7 |
+| Ranges, span writes and lists of accesses, `09eaf3e` | 75/60, 60/62, 71/84, 90/73 | 5.0, 3.9, 4.0, 4.8 |
+| Reading ahead in streamed spans, `1dee7b8` | 102/103, 67/44, 50/47 | 3.8, 3.6, 4.0 |
+
+Six of the last seven runs meet 250/100, and one misses by 3 ms. Computing for 3 s, on the busy cores of the machine, gave 138/123, 42/90 and 45/49.
+
+Ranges have two costs. An insert between the rows now waits for the update, although one before the first or after the last row does not. Such an insert already
+invalidated the update's reconnaissance. And replay looked up each row in storage again, until it read ahead.
+
+**The update of an indexed column still misses:** 1405/1343 before and 1260/846 after, one run each. Its record lists a million index keys. In a trace, the mirror's leader took 495 ms for three copies of
+that batch, each follower 165 for two, each sync 70 to 95, and decoding 420 to 580. Those steps mostly touch fresh memory; at memory bandwidth each copy would take a few milliseconds. The log cache and the ranges were the two attempts.
+A range does not fit index entries, since the transaction has not scanned them: it would block every other writer of the index and read all of it. What would close the gap: deriving a row's index keys at replay, so that no record lists them.
 
 ## Throughput
 
