@@ -100,9 +100,8 @@ The options were compared by reasoning.
 | Spare the backup whenever the successor has a row with the key | Entering the lost rows again is the usual repair, and their erased values would return |
 | Refuse to insert such a key | An application that takes `max(id) + 1` would stop |
 | Ask the operator about each key | `purged_at` would wait for a person |
-| **Advance the sequences, and compare values for the keys that applications choose** | Chosen. The first part is exact. The second errs towards erasing: one equal value is enough |
-
-The restore stores the keys as rows with their segment's name, so a comparison reads one segment, and still works after the restored backup is deleted.
+| Advance the sequences, and compare values for the keys that applications choose | Built, and removed. A person who was entered again and then changed their name counted as another subject, so a restore returned their values after `purged_at` |
+| **Advance the sequences only** | Chosen. It is exact. A key that an application gives to two subjects erases both, as it does without a restore |
 
 Tables that the first release created after its own restore have no creation time, and can share an identity with another table of a newer backup. That release
 restored an older backup only with `--purge-newer`, and then zeroed the values of exactly those tables itself, so no code tells them apart.

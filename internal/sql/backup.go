@@ -46,8 +46,7 @@ var (
 var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine(BackupFunction, value.Text, defineInput("request", value.Text)), Run: runBackupCommand},
 	{Definition: defineSystemRoutine("insert_global_row", value.Bytea, keyParameters...), Effects: globalWrite, Run: insertGlobalRow, IsInternal: true},
-	{Definition: defineSystemRoutine("put_global_row", value.Void, keyParameters...), Effects: globalWrite, Run: putEncodedRow, IsInternal: true},
-	{Definition: defineSystemRoutine("put_homed_row", value.Void, keyParameters...), Effects: homedEffects, Run: putEncodedRow, IsInternal: true},
+	{Definition: defineSystemRoutine("put_global_row", value.Void, keyParameters...), Effects: globalWrite, Run: putGlobalRow, IsInternal: true},
 	{Definition: defineSystemRoutine("delete_global_row", value.Void, keyParameters[0]), Effects: globalWrite, Run: deleteGlobalRow, IsInternal: true},
 	{Definition: defineSystemRoutine("begin_restore", value.Void, restoreParameters[0]), Effects: globalWrite, Run: beginRestore, IsInternal: true},
 	{Definition: defineSystemRoutine("restore_rows", value.Void, restoreParameters...), Effects: plan.Effects{WritesHomed: true}, Run: restoreRows, IsInternal: true},
@@ -85,7 +84,7 @@ func NewGlobalPut(key txn.Key, stored row.Row) InternalCall {
 	return InternalCall{"CALL domicile.put_global_row($1, $2)", []value.Value{value.NewBytea(key), value.NewBytea(stored)}}
 }
 
-func putEncodedRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
+func putGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, putSystemRow(c, txn.Key(arguments[0].GetText()), row.Row(arguments[1].GetText()))
 }
 

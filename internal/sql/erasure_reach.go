@@ -10,10 +10,10 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// An erasure applies to backups, whose catalogs differ from its own. So its row has three lists: the partition prefixes
-// that it cleared, the tables that it reached, starting with the subject's, and the links between those.
+// An erasure applies to backups, whose catalogs differ from its own. So its row has three lists: the tables that it
+// reached, starting with the subject's, the links between those, and the partition prefixes that it cleared.
 
-// reachedTable is an element of the second list. The other two refer to its id.
+// reachedTable is an element of the first list. The other two refer to its id.
 type reachedTable struct {
 	id txn.RelationID
 	catalog.TableIdentity
@@ -50,13 +50,7 @@ func encodeReach(c *catalog.Catalog, subject *catalog.Table, clearedKeys []txn.K
 		w.PutUint(uint64(link.Parent))
 		w.PutInt(int64(link.OwnerField))
 	})
-	return encodeKeyList(clearedKeys).GetText() + string(w)
-}
-
-// ListClearedKeys returns the partition prefixes of the rows whose values e has removed from the cluster.
-func (e Erasure) ListClearedKeys() []txn.Key {
-	r := codec.NewReader([]byte(e.reach))
-	return codec.GetList(&r, txn.DecodeKey)
+	return string(w) + encodeKeyList(clearedKeys).GetText()
 }
 
 // TranslateReach returns the subject keys that e, an erasure of home, erases from a backup with the catalog c, and the
@@ -64,7 +58,7 @@ func (e Erasure) ListClearedKeys() []txn.Key {
 func (e Erasure) TranslateReach(c *catalog.Catalog, home txn.Home) (keys []txn.Key, links []catalog.Link) {
 	tables, r := c.ListTables(), codec.NewReader([]byte(e.reach))
 	subjectIndex := slices.IndexFunc(tables, func(t *catalog.Table) bool { return FormatTableName(t) == e.SubjectTable })
-	clearedKeys, backupIDs := codec.GetList(&r, txn.DecodeKey), map[uint64]txn.RelationID{}
+	backupIDs := map[uint64]txn.RelationID{}
 	for number := range r.GetCount() {
 		id, identity := r.GetUint(), catalog.TableIdentity{OriginalID: txn.RelationID(r.GetUint()), CreatedAt: txn.Time(r.GetInt())}
 		index := slices.IndexFunc(tables, func(t *catalog.Table) bool { return t.GetIdentity() == identity })
@@ -84,7 +78,7 @@ func (e Erasure) TranslateReach(c *catalog.Catalog, home txn.Home) (keys []txn.K
 			links = append(links, link)
 		}
 	}
-	for _, key := range clearedKeys {
+	for _, key := range codec.GetList(&r, txn.DecodeKey) {
 		if id, exists := backupIDs[uint64(key.GetRelation())]; exists {
 			keys = append(keys, append(txn.NewKey(home, id), key.PartitionValue()...))
 		}

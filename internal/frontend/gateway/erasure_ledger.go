@@ -15,17 +15,8 @@ func (g *Gateway) ReadSystemRows(span txn.Span, position txn.Position) ([]shard.
 	return g.startInternalSession().readSystemRows(span, position)
 }
 
-// ReadRowsWithValues is ReadSystemRows for rows with personal values.
-func (g *Gateway) ReadRowsWithValues(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
-	return g.startInternalSession().collectRows(shard.ReadRequest{Span: span, WithPersonal: true}, position)
-}
-
-func (s *session) readSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
-	return s.collectRows(shard.ReadRequest{Span: span}, position)
-}
-
-func (s *session) collectRows(scan shard.ReadRequest, position txn.Position) (rows []shard.KeyVersion, err error) {
-	err = s.scanAtFloor(context.Background(), scan, &snapshot{floor: position}, func(page []shard.KeyVersion) { rows = append(rows, page...) })
+func (s *session) readSystemRows(span txn.Span, position txn.Position) (rows []shard.KeyVersion, err error) {
+	err = s.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []shard.KeyVersion) { rows = append(rows, page...) })
 	return rows, err
 }
 

@@ -16,6 +16,9 @@ import (
 // No client waits for the acknowledgement of a deferred call, so its effects are the only sign that it is done. Its
 // erasures therefore enter the backups before they can commit.
 func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, footprint *txn.Footprint) error {
+	if !t.isDeferred {
+		return nil
+	}
 	var rows []row.Row
 	var keys []txn.KeyAccess
 	recorder.VisitWrites(func(write workspace.Write) {
@@ -23,11 +26,8 @@ func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, 
 			rows, keys = append(rows, write.Row), append(keys, txn.KeyAccess{Key: write.Key, Mode: txn.Write})
 		}
 	})
-	var commitDeadline txn.Time
-	if t.isDeferred {
-		commitDeadline = s.gateway.ReadClock().Add(internalTimeout + txn.MaxRecordLifetime)
-		restrictErasures(footprint, keys)
-	}
+	commitDeadline := s.gateway.ReadClock().Add(internalTimeout + txn.MaxRecordLifetime)
+	restrictErasures(footprint, keys)
 	if rows == nil {
 		return nil
 	}

@@ -52,7 +52,7 @@ type Config struct {
 	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
 	RunBackupCommand func(request string) (string, error)
 	// PrepareErasures precedes the submission of a transaction that writes rows, which are pending erasures of home.
-	// Unless commitDeadline is 0, it stores them in the backups as erasures that may commit until then. It must be set
+	// It stores them in the backups as erasures that may commit until commitDeadline. It must be set
 	// before the Gateway is used.
 	PrepareErasures func(ctx context.Context, home txn.Home, rows []row.Row, commitDeadline txn.Time) error
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must

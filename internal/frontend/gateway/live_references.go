@@ -8,13 +8,12 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
-// scanAtFloor calls visit with each page of scan at p.floor, which rises if its versions are gone, unless p is fixed.
+// scanAtFloor calls visit with each page of span at p.floor, which rises if its versions are gone, unless p is fixed.
 // Each page is a call of s, with its own timeout.
-func (s *session) scanAtFloor(ctx context.Context, scan shard.ReadRequest, p *snapshot, visit func([]shard.KeyVersion)) error {
+func (s *session) scanAtFloor(ctx context.Context, span txn.Span, p *snapshot, visit func([]shard.KeyVersion)) error {
 	g, src := s.gateway, &source{session: s, snapshot: p}
-	for _, owner := range g.Topology.ListSpanOwners(g.Self, scan.Span) {
-		request := scan
-		request.Limit = localPageRowCount
+	for _, owner := range g.Topology.ListSpanOwners(g.Self, span) {
+		request := shard.ReadRequest{Span: span, Limit: localPageRowCount}
 		for request.Span.Start != nil && ctx.Err() == nil {
 			s.startCall()
 			request.Position = p.floor
@@ -42,7 +41,7 @@ func (g *Gateway) VisitReferences(ctx context.Context, seal txn.Seal, visit func
 	}
 	for _, relation := range c.ListRelationsWithReferences() {
 		span := txn.NewPrefixSpan(txn.NewKey(g.region, relation))
-		err := g.startInternalSession().scanAtFloor(ctx, shard.ReadRequest{Span: span}, &snapshot{floor: seal.GetLastPosition(), isFixed: true}, func(rows []shard.KeyVersion) {
+		err := g.startInternalSession().scanAtFloor(ctx, span, &snapshot{floor: seal.GetLastPosition(), isFixed: true}, func(rows []shard.KeyVersion) {
 			for _, found := range rows {
 				for reference := range found.Row.IterateReferences() {
 					visit(reference)

@@ -90,7 +90,7 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 // listUnrecorded returns what entry, an erasure of home, adds to s.
 func (s *erasedSubjects) listUnrecorded(entry archive.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
 	keys, links := sql.DecodeErasure(entry.Row).TranslateReach(s.catalog, home)
-	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] || containsKey(entry.ReusedKeys, key) }),
+	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }),
 		slices.DeleteFunc(links, func(link catalog.Link) bool { return slices.Contains(s.addedLinks, link) })
 }
 

@@ -25,8 +25,8 @@ const (
 
 // PrepareErasures implements gateway.Config.PrepareErasures.
 func (a *Agent) PrepareErasures(ctx context.Context, home txn.Home, rows []row.Row, commitDeadline txn.Time) error {
-	backups, err := a.listBackupsAt(0)
-	if !slices.ContainsFunc(backups, func(entry registration) bool { return entry.isInherited() || commitDeadline != 0 }) {
+	backups, err := a.listOwnBackups(0)
+	if len(backups) == 0 {
 		return err
 	}
 	if home == a.region {

@@ -173,7 +173,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		return err
 	}
 	m, ctx := a.newImporter(ctx, j)
-	restorer, newer := table.NewRestorer(c), m.findNewerBackups(b, c)
+	restorer, newer := table.NewRestorer(c), m.findNewerBackups(b)
 	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
 		if newer.observeRestoredRow(found) {
 			return nil

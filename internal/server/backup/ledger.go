@@ -10,7 +10,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
-	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -20,21 +19,15 @@ type ledgerWriters struct {
 	writers map[registration]*archive.LedgerWriter
 }
 
-// listBackupsAt returns the backups that may hold values which an erasure in era removes. A backup that is registered
-// in a later era has a position above the erasure.
-func (a *Agent) listBackupsAt(era txn.Era) ([]registration, error) {
+// listOwnBackups returns the backups that may hold values which an erasure in era removes, and that this cluster
+// may change. A backup that is registered in a later era has a position above the erasure.
+func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
 	// The newest era omits the backups that have been deleted since.
 	global, _, err := a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
 	if err != nil {
 		return nil, err
 	}
-	return slices.Collect(maps.Values(listRegistrations(global))), nil
-}
-
-// listOwnBackups is listBackupsAt without the backups that this cluster may not change.
-func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
-	backups, err := a.listBackupsAt(era)
-	return slices.DeleteFunc(backups, func(entry registration) bool { return entry.isReadOnly }), err
+	return slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return entry.isReadOnly }), nil
 }
 
 // recordOwnErasures is RecordErasures for this node's home. An erasure that is no longer pending has left every backup.
@@ -44,7 +37,7 @@ func (a *Agent) recordOwnErasures(span txn.Span, position txn.Position) error {
 		return err
 	}
 	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return erasure.Position.Less(position) })
-	return a.writeLedgers(archive.Committed, erasures, position)
+	return a.writeLedgers(archive.Committed, erasures, position.Era)
 }
 
 // prepareOwnErasures is PrepareErasures for this node's home.
@@ -53,30 +46,18 @@ func (a *Agent) prepareOwnErasures(rows []row.Row, commitDeadline txn.Time) erro
 	if err != nil {
 		return err
 	}
-	position := index[a.region].GetLastPosition()
-	backups, err := a.listBackupsAt(position.Era)
 	var tentative []storage.KeyVersion
 	for _, stored := range rows {
 		tentative = append(tentative, storage.KeyVersion{Version: storage.Version{Position: txn.Position{Time: commitDeadline}, Row: stored}})
-		for _, entry := range backups {
-			if entry.isInherited() && err == nil {
-				position, err = a.classifyLostKeys(entry, sql.DecodeErasure(stored), position)
-			}
-		}
 	}
-	if err != nil || commitDeadline == 0 {
-		return err
-	}
-	return a.writeLedgers(archive.Tentative, tentative, position)
+	return a.writeLedgers(archive.Tentative, tentative, index[a.region].Era)
 }
 
-func (a *Agent) writeLedgers(kind archive.EntryKind, erasures []storage.KeyVersion, position txn.Position) (failure error) {
-	backups, failure := a.listOwnBackups(position.Era)
+func (a *Agent) writeLedgers(kind archive.EntryKind, erasures []storage.KeyVersion, era txn.Era) (failure error) {
+	backups, failure := a.listOwnBackups(era)
 	for _, entry := range backups {
-		entries, err := a.buildLedgerEntries(entry, kind, erasures, position)
-		if err == nil {
-			err = a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error { return a.ledgers.appendEntries(b, entry, entries) })
-		}
+		entries := buildLedgerEntries(entry, kind, erasures)
+		err := a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error { return a.ledgers.appendEntries(b, entry, entries) })
 		if err != nil {
 			failure = errors.Join(failure, fmt.Errorf("backup %q: %w", entry.name, err))
 		}
@@ -84,20 +65,16 @@ func (a *Agent) writeLedgers(kind archive.EntryKind, erasures []storage.KeyVersi
 	return failure
 }
 
-// buildLedgerEntries converts the rows of erasures for the backup of entry. It reads the lost keys at floor or later.
-func (a *Agent) buildLedgerEntries(entry registration, kind archive.EntryKind, erasures []storage.KeyVersion, floor txn.Position) ([]archive.Erasure, error) {
+// buildLedgerEntries converts the rows of erasures for the backup of entry.
+func buildLedgerEntries(entry registration, kind archive.EntryKind, erasures []storage.KeyVersion) []archive.Erasure {
 	entries := make([]archive.Erasure, len(erasures))
 	for i, erasure := range erasures {
-		reusedKeys, err := a.listReusedKeys(entry, sql.DecodeErasure(erasure.Row), txn.MaxPosition(floor, erasure.Position))
-		if err != nil {
-			return nil, err
-		}
 		entries[i] = archive.Erasure{
-			Kind: kind, Position: erasure.Position, Row: erasure.Row, ReusedKeys: reusedKeys,
+			Kind: kind, Position: erasure.Position, Row: erasure.Row,
 			IsFromSuccessor: entry.isInherited(), WriterRestoredAt: entry.restoredAt.Time,
 		}
 	}
-	return entries, nil
+	return entries
 }
 
 func (l *ledgerWriters) appendEntries(b *archive.Backup, entry registration, entries []archive.Erasure) error {

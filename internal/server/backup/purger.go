@@ -285,11 +285,7 @@ func (p *purger) completeLedger(b *archive.Backup, entry registration, s *erased
 		}
 		return precedesBackup || isRecorded(archive.Erasure{Row: erasure.Row})
 	})
-	entries, err := a.buildLedgerEntries(entry, archive.Committed, candidates, pending.frontier)
-	if err != nil {
-		return err
-	}
-	entries = slices.DeleteFunc(entries, isRecorded)
+	entries := slices.DeleteFunc(buildLedgerEntries(entry, archive.Committed, candidates), isRecorded)
 	if slices.ContainsFunc(s.unsettled, func(tentative archive.Erasure) bool { return tentative.Position.Time <= pending.frontier.Time }) {
 		entries = append(entries, archive.Erasure{Kind: archive.Settlement, Position: pending.frontier, WriterRestoredAt: entry.restoredAt.Time})
 	}

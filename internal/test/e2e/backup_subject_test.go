@@ -146,50 +146,38 @@ func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
 	c.requireBackupsPurged("canary-1-", "canary-2-")
 }
 
-func TestErasureOfAReusedKeySparesTheSubjectOfANewerBackup(t *testing.T) {
+func TestErasureAfterAnOlderRestoreReachesItsSubjectInANewerBackup(t *testing.T) {
 	t.Parallel()
 	c, settings := startBackupClusterWithPeople(t)
 	c.createTokenTable("cards", "data_subject")
 	c.writer.query("CREATE TABLE guests (id serial PRIMARY KEY, name personal.text)")
 	c.runCommand("backup", "--name", "older")
-	c.writer.query(`INSERT INTO people (home, id, name) VALUES
-			('eu', 3, 'canary-kept-3'), ('eu', 4, 'canary-erased-4'), ('eu', 5, 'canary-erased-5'), ('eu', 6, 'canary-erased-6');
-		INSERT INTO cards VALUES ('eu', 10, 2, 'canary-kept-10'), ('eu', 11, 3, 'canary-kept-11');
+	c.writer.query(`INSERT INTO people (home, id, name) VALUES ('eu', 3, 'canary-kept-3'), ('eu', 4, 'canary-erased-4'), ('eu', 5, 'canary-erased-5');
+		INSERT INTO cards VALUES ('eu', 10, 3, 'canary-kept-10'), ('eu', 11, 4, 'canary-erased-11');
 		INSERT INTO guests (name) VALUES ('canary-kept-guest');
 		UPDATE people SET name = 'canary-erased-1' WHERE home = 'eu' AND id = 1`)
 	c.runCommand("backup", "--name", "newer")
 	c.destroy()
 
-	// Person 1 is in both backups, 3 and 6 are new people, 4 is entered again, and 5 is only in the newer backup.
+	// Person 1 is in both backups, 4 is entered again and renamed, and 5 is only in the newer backup.
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "older", "--take-over")
-	c.writer.query(`INSERT INTO people (home, id, name) VALUES ('eu', 3, 'other'), ('eu', 4, 'canary-erased-4'), ('eu', 6, 'other');
-		INSERT INTO cards VALUES ('eu', 10, 1, 'other')`)
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 4, 'canary-erased-4')")
+	c.writer.query("UPDATE people SET name = 'renamed' WHERE home = 'eu' AND id = 4")
 	guestID := c.writer.query("INSERT INTO guests (name) VALUES ('other') RETURNING id")
-	c.writer.query("DELETE FROM guests")
 	c.writer.query("CALL domicile.erase('guests', 'eu', " + guestID + ")")
-	for _, id := range []int{1, 3, 3, 4, 6} {
+	for _, id := range []int{1, 4, 5} {
 		c.erase(id)
 	}
-	// A key that no row has names the subject of the backup.
-	c.writer.query("DELETE FROM people WHERE home = 'eu' AND id = 6")
-	c.erase(6)
-	c.erase(5)
 	c.waitForErasure(5, "t|")
 	c.requireBackupsPurged("canary-erased-")
-	c.writer.query("UPDATE people SET name = 'canary-kept-other' WHERE home = 'eu' AND id = 3")
-	c.runCommand("backup", "--name", "newest")
 	c.destroy()
 
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "newer", "--take-over")
-	c.writer.requireRows("canary-kept-3;NULL;NULL;NULL", "SELECT name FROM people WHERE id >= 3 ORDER BY id")
-	c.writer.requireRows("canary-kept-10;canary-kept-11", "SELECT token FROM cards ORDER BY id")
+	c.writer.requireRows("canary-kept-3;NULL;NULL", "SELECT name FROM people WHERE id >= 3 ORDER BY id")
+	c.writer.requireRows("canary-kept-10;NULL", "SELECT token FROM cards ORDER BY id")
 	c.writer.requireRows("canary-kept-guest", "SELECT name FROM guests")
-	c.erase(3)
-	c.waitForErasure(3, "t|")
-	c.requireBackupsPurged("canary-kept-3")
-	require.Len(t, scanForCanaries(t, c.getBackupPath(), "canary-kept-other"), 1)
 }
 
 func TestDeferredErasureSurvivesARestoreUnlessItFailed(t *testing.T) {

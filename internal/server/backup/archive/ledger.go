@@ -25,10 +25,8 @@ type Erasure struct {
 	// IsFromSuccessor means that a restored cluster made it, so that it follows the backup whatever Position is.
 	IsFromSuccessor bool `json:",omitempty"`
 	// Row is the erasure's row in the database.
-	Row []byte
-	// ReusedKeys lists the partition prefixes of the backup that belong to another subject than the erased one.
-	ReusedKeys [][]byte  `json:",omitempty"`
-	Kind       EntryKind `json:",omitempty"`
+	Row  []byte
+	Kind EntryKind `json:",omitempty"`
 	// WriterRestoredAt identifies the cluster that wrote the entry, by the time of its restore or 0.
 	WriterRestoredAt txn.Time `json:",omitempty"`
 }

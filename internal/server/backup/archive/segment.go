@@ -37,8 +37,6 @@ type Row struct {
 	Key    txn.Key
 	Row    row.Row
 	Values personal.Values
-	// SegmentName is set by ReadSegment.
-	SegmentName string
 }
 
 // SegmentBuilder collects the rows of one segment in memory.
@@ -182,9 +180,6 @@ func (b *Backup) ReadSegment(segment Segment) (rows []Row, err error) {
 	})
 	if err != nil {
 		return nil, err
-	}
-	for i := range rows {
-		rows[i].SegmentName = segment.Name
 	}
 	return rows, nil
 }
