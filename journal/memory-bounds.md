@@ -73,3 +73,18 @@ A deferred call or a backfill step that is refused cannot tell how much more it 
 never fits, and failing would lose a call to another session's cursors. It fails if its refused total was over half of the budget.
 
 A backfill step ended after 500 or 4,096 rows of any width, and every replica held them. The gateway now also ends it at 8 MiB.
+
+## Transactions that wait
+
+A home's frontier passes a transaction once its placeholders are installed, and only the records above the frontier paused a log. So the writers of a hot row
+behind a job accumulated without bound, as did those that waited for a slow node's inputs. No gateway slows down for another region's replica.
+Above the frontier, decoded and large records were bounded only by a count of 200,000. These were found by reading the code.
+
+| Pause the home's log when its unfinished transactions exceed a limit, and | Assessment |
+|---|---|
+| Nothing else | Deadlocks: the decision of a cross-border transaction needs a later batch of the same log |
+| The zone has no quarantine | A paused node's own undecided transactions become overdue, which would end the pause of the nodes that wait for it |
+| **One of them has a slot or waits for one** | Chosen. A job needs no batch |
+| **Or the lowest distributed one is committed, not quarantined, and below every undecided one** | Chosen. The zone's lowest unfinished transaction then needs no paused batch |
+
+One transaction counts for at most an eighth of the limit, or a single bulk write would stop its home.

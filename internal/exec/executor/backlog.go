@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/hometransfer"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/logserver"
@@ -66,6 +67,16 @@ func (x *Executor) isStopped(f *follower) bool {
 func (x *Executor) isHeld(f *follower) bool {
 	home := f.stream.Home
 	return x.isStopped(f) || home != txn.Global && x.backlog.blocked.Contains(home) && f.seal.Time.Sub(x.backlog.blockedTimes[home]) > batchlog.ExcerptDuration
+}
+
+// isExecutionBehind is shard.Engine.IsExecutionBehind, except that the region's own log is not paused while it must
+// deliver the commands of a copy of other homes.
+func (x *Executor) isExecutionBehind(home txn.Home) bool {
+	var quarantines []*shard.Quarantine
+	if zone := x.quarantines.zone; zone != nil {
+		quarantines = zone.Parts
+	}
+	return x.shards.IsExecutionBehind(home, quarantines) && (home != x.location.Region || x.GetAwaitedHomes() == 0)
 }
 
 // appendHomeBatch gives the shards a batch of a stream other than the global one.

@@ -50,7 +50,7 @@ type Config struct {
 	// ListDroppedRelations returns the tables and indexes that global has dropped. It may be nil.
 	ListDroppedRelations func(global *globallog.Snapshot) ([]txn.RelationID, error)
 	// These are the fields of shard.Limits.
-	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes int
+	OutboxBytes, CacheBytes, UnsavedBytes, LargeInputBytes, PendingBytes int
 	// These are the fields of shard.Config.
 	WorkLimits        shard.WorkLimits
 	EstimateStepCount func(program []byte) int
@@ -109,7 +109,10 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
 		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome,
-		Limits:     shard.Limits{CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes},
+		Limits: shard.Limits{
+			CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes,
+			PendingBytes: config.PendingBytes,
+		},
 		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount,
 		Evaluate: func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(global.(*globallog.Snapshot), store, program, encodeResults)

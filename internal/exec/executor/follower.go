@@ -195,7 +195,7 @@ func (x *Executor) tickFollowers(now txn.Time) {
 	for _, f := range x.followers.all {
 		home := f.stream.Home
 		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||
-			home != x.location.Region && x.shards.IsFetchBehind(home))
+			x.isExecutionBehind(home) || home != x.location.Region && x.shards.IsFetchBehind(home))
 		f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
 		f.subscriber.Tick(now)
 	}

@@ -184,6 +184,8 @@ func (e *homeEngine) admit(next *arrival) (t *transaction, err error) {
 	if e.hasManyKeys(t) {
 		e.largeCount++
 	}
+	t.chargedBytes = e.estimatePendingBytes(len(t.encoded)+len(t.section), len(t.keys))
+	e.pendingMemory.add(t, t.chargedBytes)
 	e.track(t)
 	if !next.isInstalled {
 		e.held.push(t)

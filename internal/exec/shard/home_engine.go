@@ -33,7 +33,8 @@ type homeEngine struct {
 	// held is the decoded transactions that lie above frontier.
 	held transactionHeap
 	// largeCount is the number of pending transactions for which hasManyKeys holds.
-	largeCount int
+	largeCount    int
+	pendingMemory pendingMemory
 	// yielded is the suspended transactions that the next turn resumes.
 	yielded     []*transaction
 	spanWriters spanWriters
@@ -232,5 +233,6 @@ func (e *homeEngine) finish(t *transaction) {
 	if e.hasManyKeys(t) {
 		e.largeCount--
 	}
+	e.pendingMemory.add(t, -t.chargedBytes)
 	e.retire(t)
 }

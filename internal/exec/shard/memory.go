@@ -26,12 +26,15 @@ type Limits struct {
 	OutboxBytes int
 	// LargeInputBytes is the size above which the inputs of a transaction are streamed, and exchanged in chunks.
 	LargeInputBytes int
+	// PendingBytes is the memory of one home's unfinished transactions, on either side of its frontier, above which its log is paused.
+	PendingBytes int
 }
 
 func (l Limits) applyDefaults() Limits {
 	return Limits{
 		CacheBytes: cmp.Or(l.CacheBytes, DefaultCacheBytes), OutboxBytes: cmp.Or(l.OutboxBytes, 64<<20), LargeInputBytes: cmp.Or(l.LargeInputBytes, 1<<20),
 		UnsavedBytes: cmp.Or(l.UnsavedBytes, max(l.CacheBytes/3, 32<<20)), HistoryBytes: cmp.Or(l.HistoryBytes, max(l.CacheBytes/2, 128<<20)),
+		PendingBytes: cmp.Or(l.PendingBytes, max(l.CacheBytes/16, 64<<20)),
 	}
 }
 

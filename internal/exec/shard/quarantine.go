@@ -31,8 +31,7 @@ type Quarantine struct {
 func (e *Engine) BuildQuarantine(overdueBefore txn.Time, peers []*Quarantine) (q *Quarantine) {
 	var overdue []*transaction
 	for t := range e.iteratePending {
-		if t.released != 0 && (!t.isCommitted && t.position.Time < overdueBefore ||
-			slices.ContainsFunc(peers, func(peer *Quarantine) bool { return peer.ContainsPosition(t.position) })) {
+		if t.released != 0 && (!t.isCommitted && t.position.Time < overdueBefore || isQuarantined(peers, t.position)) {
 			overdue = append(overdue, t)
 		}
 	}

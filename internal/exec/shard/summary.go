@@ -4,10 +4,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// A home's leading streams are paused while more than maxHeldCount records lie above its frontier, or while those
-// that it has not decoded exceed maxUndecodedBytes.
-const maxHeldCount, maxUndecodedBytes = 200_000, 16 << 20
-
 // Statistics counts what an Engine has done since it started, and what it holds now.
 type Statistics struct {
 	CommittedCount, FailedCount, StaleGuessCount, AbortedCount uint64
@@ -35,6 +31,7 @@ type homeSummary struct {
 	hasLargeTransactions        bool
 	// needsTick is set if a transaction waits for the next Tick.
 	needsTick bool
+	pendingMemory
 }
 
 func (e *homeEngine) buildSummary() homeSummary {
@@ -42,8 +39,8 @@ func (e *homeEngine) buildSummary() homeSummary {
 	statistics.ChainCount, statistics.DirtyCount, statistics.CacheBytes = len(e.rows.chains), log.GetDirtyCount(), log.GetByteCount()
 	return homeSummary{
 		statistics: statistics, unsaved: e.measureOwnUnsaved(), admittedCount: e.admittedCount, admittedBytes: e.admittedBytes, heldCount: len(e.held),
-		installingCount: e.installingCount,
-		insertedBytes:   statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
+		installingCount: e.installingCount, pendingMemory: e.pendingMemory,
+		insertedBytes: statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
 		highestPostponed: e.highestPostponed, fetchCount: len(e.fetches), hasLargeTransactions: e.largeCount > 0,
 		needsTick: len(e.postponed) > 0 || e.requestCount > 0,
 	}
@@ -70,14 +67,6 @@ func (e *Engine) GetStatistics() Statistics {
 		total.CacheBytes += home.CacheBytes
 	}
 	return total
-}
-
-// IsBacklogged reports whether the caller should stop appending batches of stream for now, because
-// they would only add to records that wait for their home, for another partition or for an era.
-func (e *Engine) IsBacklogged(stream txn.Stream) bool {
-	link := &e.links[stream.Home]
-	isOverfull := link.countAboveFrontier() > maxHeldCount || link.sentBytes-link.summary.admittedBytes > maxUndecodedBytes
-	return isOverfull && e.GetFrontier(stream.Home).Less(link.seals[stream.Partition])
 }
 
 // FindOldestEra returns an era below which no transaction will execute.

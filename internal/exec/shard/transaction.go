@@ -24,6 +24,8 @@ type transactionState struct {
 	section personal.Values
 	// previous and next link the pending transactions.
 	previous, next *transaction
+	// chargedBytes is what it counts toward Limits.PendingBytes in its home.
+	chargedBytes int
 
 	// isInstalled is set once its home has its placeholders.
 	isInstalled                          bool
@@ -130,7 +132,9 @@ func (e *scheduler) ownsPartOf(span txn.Span) bool {
 
 // install adds t's placeholders. Later readers of those keys and spans wait for t.
 func (e *homeEngine) install(t *transaction) error {
+	e.pendingMemory.add(t, -t.chargedBytes)
 	t.isInstalled = true
+	e.pendingMemory.add(t, t.chargedBytes)
 	if !e.hasManyKeys(t) || t.hasCoveredAdd {
 		if err := e.addPlaceholders(t); err != nil {
 			return err

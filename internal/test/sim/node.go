@@ -125,7 +125,7 @@ func (n *node) start() {
 		FindOldestSnapshot: func() txn.Time { return n.host.gateway.FindOldestSnapshot() }, Reads: n.reads, OutboxBytes: s.getOutboxBytes(),
 		TransferPageKeyCount: transferPageKeyCount, CacheBytes: n.getCacheBytes(),
 		WorkLimits: n.getWorkLimits(), EstimateStepCount: n.estimateStepCount,
-		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes,
+		UnsavedBytes: s.options.UnsavedBytes, LargeInputBytes: s.options.LargeInputBytes, PendingBytes: s.options.PendingBytes,
 	})
 	n.check(err)
 	n.logs, err = logserver.New(now, logserver.Config{

@@ -105,8 +105,8 @@ type Options struct {
 	SlowRegionOffset txn.Home
 	// HasLateEra adds a global write at the start of that fault.
 	HasLateEra bool
-	// UnsavedBytes and LargeInputBytes are those of shard.Limits.
-	UnsavedBytes, LargeInputBytes int
+	// These are the fields of shard.Limits.
+	UnsavedBytes, LargeInputBytes, PendingBytes int
 	// InputLimit is that of every record.
 	InputLimit txn.InputLimit
 }
