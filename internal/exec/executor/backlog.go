@@ -39,8 +39,10 @@ func (x *Executor) initializeBacklog() {
 	})
 }
 
-// GetHomeTransferCount returns how often this node has copied other homes' rows since it loaded its checkpoint.
-func (x *Executor) GetHomeTransferCount() uint64 { return x.backlog.transfers.GetCommittedCount() }
+// GetHomeTransferCount returns how often this node has copied other homes' rows since it started.
+func (x *Executor) GetHomeTransferCount() uint64 {
+	return x.inherited.homeTransferCount + x.backlog.transfers.GetCommittedCount()
+}
 
 // GetAwaitedHomes returns the homes that this node cannot replay until it has copied their rows.
 func (x *Executor) GetAwaitedHomes() txn.HomeSet { return x.backlog.transfers.GetAwaitedHomes() }

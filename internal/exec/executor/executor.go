@@ -89,6 +89,13 @@ type Executor struct {
 	quarantines quarantineExchange
 	backlog     backlogState
 	departure   departureState
+	inherited   inheritedCounters
+}
+
+// inheritedCounters is the counts from before the last Reload. They are metrics, which must not decrease within a process.
+type inheritedCounters struct {
+	shards            shard.Counters
+	homeTransferCount uint64
 }
 
 // New returns an Executor that continues from the checkpoint in config.
@@ -102,13 +109,13 @@ func New(now txn.Time, config Config) (*Executor, error) {
 }
 
 func (x *Executor) initialize(now txn.Time, config Config) error {
-	*x = Executor{published: x.published, submitter: x.submitter, driver: x.driver}
+	*x = Executor{published: x.published, submitter: x.submitter, driver: x.driver, inherited: x.inherited}
 	x.nodeContext = nodeContext{config: config, location: config.Topology.GetLocation(config.Self)}
 	defer x.publishHistory()
 	x.history = globallog.NewHistory(commit.NewViews(config.Topology))
 	x.shards = shard.NewEngine(shard.Config{
 		Self: config.Self, Topology: config.Topology, Storage: config.Storage, Eras: eraSource{x.published}, Send: config.Send,
-		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome,
+		OnOutcome: x.submitter.complete, OnExecuted: x.recordOutcome, InitialCounters: x.inherited.shards,
 		Limits: shard.Limits{
 			CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes,
 			PendingBytes: config.PendingBytes,

@@ -88,6 +88,7 @@ func (x *Executor) RequireSnapshot(cause error) error {
 func (x *Executor) Reload(now txn.Time, state, personalState []byte) error {
 	x.shards.Stop()
 	x.abandonSubmissions()
+	x.inherited = inheritedCounters{shards: x.GetStatistics().Counters, homeTransferCount: x.GetHomeTransferCount()}
 	config := x.config
 	config.State, config.PersonalState = state, personalState
 	return x.initialize(now, config)

@@ -55,6 +55,8 @@ type Config struct {
 	Send     message.Sender
 	// OnOutcome receives the outcomes of records that Self submitted.
 	OnOutcome func(Outcome)
+	// InitialCounters is those of the Engine that this one replaces.
+	InitialCounters Counters
 	Limits
 	WorkLimits
 	Driver
@@ -121,7 +123,7 @@ func NewEngine(config Config) *Engine {
 	node := &nodeState{Config: config, region: location.Region, peers: config.Topology.ListZoneNodes(location.Region, location.Zone)}
 	node.slots.homes = make([]homeSlots, homes.Count())
 	e := &Engine{evidence: commit.NewEvidence(config.Topology, location.Region)}
-	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: homes}
+	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: homes, statistics: Statistics{Counters: config.InitialCounters}}
 	e.exchanger = newExchanger(&e.scheduler, e.isPassed)
 	for home := range homes.All() {
 		node.homes = append(node.homes, newHomeEngine(node, home))

@@ -4,15 +4,20 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// Statistics counts what an Engine has done since it started, and what it holds now.
-type Statistics struct {
+// Counters counts what an Engine has done. No field ever decreases.
+type Counters struct {
 	CommittedCount, FailedCount, StaleGuessCount, AbortedCount uint64
 	// AmbiguousAddCount counts executions repeated because a bounded add needed the exact row.
 	AmbiguousAddCount uint64
 	// JobCount and SliceCount count the long steps that ran on other goroutines, and the slices of others.
 	JobCount, SliceCount uint64
 	// MissingValueCount counts references stored at home without their value. It must stay 0.
-	MissingValueCount                                 uint64
+	MissingValueCount uint64
+}
+
+// Statistics is the Counters of an Engine, and what it holds now.
+type Statistics struct {
+	Counters
 	PendingCount, ChainCount, DirtyCount, OutboxCount int
 	// CacheBytes is the memory of the rows and their versions.
 	CacheBytes int
