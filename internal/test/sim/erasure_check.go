@@ -41,6 +41,19 @@ func (s *simulation) findErasureTimes(serial *serialState) map[string]txn.Time {
 	return erasedAt
 }
 
+// isAnyErasedAbove reports whether an erasure above position has removed the value of one of references.
+func (s *serialState) isAnyErasedAbove(references map[txn.Reference]bool, position txn.Position) (isErased bool) {
+	for id, spans := range s.erasedSpans {
+		erasure := s.outcomes[id].Position
+		for _, span := range spans {
+			s.visitReferences(s.listKeys(span), func(_ txn.Key, version txn.Position, reference txn.Reference) {
+				isErased = isErased || references[reference] && version.Less(erasure) && position.Less(erasure)
+			})
+		}
+	}
+	return isErased
+}
+
 // findSingleSubjectReferences leaves out a value that a key-value program has stored for two subjects, since one erasure
 // does not remove it.
 func (s *serialState) findSingleSubjectReferences() map[txn.Reference]bool {

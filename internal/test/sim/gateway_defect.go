@@ -20,6 +20,8 @@ const (
 	RetryUnknownOutcome
 	// RetryResolvedCommit takes a record that was logged as a write set for a stale guess.
 	RetryResolvedCommit
+	// WithholdEarlierResults omits the results before an error, although none of their values was erased.
+	WithholdEarlierResults
 )
 
 func plantSettingsDefect(defect Defect, settings *gateway.Settings) {

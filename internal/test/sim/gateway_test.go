@@ -29,12 +29,13 @@ func TestPlantedGatewayDefectsAreCaught(t *testing.T) {
 		defect   sim.Defect
 		expected string
 	}{
-		"ReuseReadIndex":      {sim.ReuseReadIndex, "fresh read misses|after its erasure"},
-		"ReuseErasureBarrier": {sim.ReuseErasureBarrier, "after its erasure"},
-		"IgnoreToken":         {sim.IgnoreToken, "mode 1.*serial execution of call"},
-		"DropIdempotencyKey":  {sim.DropIdempotencyKey, "second commit with idempotency key"},
-		"RetryUnknownOutcome": {sim.RetryUnknownOutcome, "its error says that it did not"},
-		"RetryResolvedCommit": {sim.RetryResolvedCommit, "attempts committed|its error says that it did not"},
+		"WithholdEarlierResults": {sim.WithholdEarlierResults, "fails at call"},
+		"ReuseReadIndex":         {sim.ReuseReadIndex, "fresh read misses|after its erasure"},
+		"ReuseErasureBarrier":    {sim.ReuseErasureBarrier, "after its erasure"},
+		"IgnoreToken":            {sim.IgnoreToken, "mode 1.*serial execution of call"},
+		"DropIdempotencyKey":     {sim.DropIdempotencyKey, "second commit with idempotency key"},
+		"RetryUnknownOutcome":    {sim.RetryUnknownOutcome, "its error says that it did not"},
+		"RetryResolvedCommit":    {sim.RetryResolvedCommit, "attempts committed|its error says that it did not"},
 	} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()

@@ -212,6 +212,12 @@ func (c sqlChecker) countCommit(t *sqlTransaction, record *txn.Record) {
 	}
 }
 
+// mayWithholdResponses reports whether t, which failed at position, may omit all responses before its error. That requires
+// a sequenced transaction, and a later erasure of one of the values that those responses would have returned.
+func (c sqlChecker) mayWithholdResponses(t *sqlTransaction, returned map[txn.Reference]bool, position txn.Position) bool {
+	return len(t.responses) == 0 && !t.isInteractive && len(t.records) > 0 && c.serial.isAnyErasedAbove(returned, position)
+}
+
 // compareResults runs the calls of t on the serial state at position, and returns their writes.
 func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position) (*workspace.Recorder, error) {
 	// A token may precede the schema, since key-value programs write rows before it exists.
@@ -223,6 +229,11 @@ func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position) (*w
 	referenceOwner := txn.ID{Serial: 1}
 	store := workspace.NewRecorder(c.serial, t.node.region, referenceOwner)
 	alone := c.engine.NewTransaction(sql.Environment{Home: t.node.region, ReferenceOwner: referenceOwner})
+	returned := map[txn.Reference]bool{}
+	resolve := func(reference txn.Reference) ([]byte, bool) {
+		returned[reference] = true
+		return store.Resolve(reference)
+	}
 	run := func(call sqlCall) ([]string, error) {
 		prepared, err := c.engine.Prepare(catalog, call.statement, nil)
 		if err != nil {
@@ -234,7 +245,7 @@ func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position) (*w
 		}
 		result, err := alone.Run(catalog, store, bound, sql.Reconnaissance)
 		if err == nil {
-			err = alone.Reveal(result, store.Resolve)
+			err = alone.Reveal(result, resolve)
 		}
 		if err != nil {
 			return nil, err
@@ -248,9 +259,11 @@ func (c sqlChecker) compareResults(t *sqlTransaction, position txn.Position) (*w
 		}
 		expected, err := run(call)
 		if i >= len(t.responses) && err != nil && sqlerr.Convert(err).Code == code {
+			if i > len(t.responses) && !c.mayWithholdResponses(t, returned, position) {
+				return nil, fmt.Errorf("it has %d responses, and serial execution at %v fails at call %d", len(t.responses), position, i)
+			}
 			return store, nil
 		}
-		// A failed transaction omits its earlier results if a value in them has been erased.
 		if err != nil || i < len(t.responses) && !slices.Equal(t.responses[i].fields, expected) {
 			return nil, fmt.Errorf("the responses are %v, and serial execution of call %d at %v gives %v, error %v", t.responses, i, position, expected, fmt.Sprint(err))
 		}

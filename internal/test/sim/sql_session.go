@@ -205,6 +205,9 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 	}
 	results, err := c.session.Execute(request)
 	c.checkTimeout(requestedAt)
+	if err != nil && c.host.node.simulation.options.Defect == WithholdEarlierResults {
+		results = nil
+	}
 	if len(t.responses) == 0 {
 		// The first call began when it arrived, before its task had a turn.
 		requestedAt = t.startedAt
