@@ -1,9 +1,15 @@
 package sql
 
-// authorizeStatement returns 42501 unless the transaction's role may run s in the current catalog. It runs
-// before each statement, at the gateway and in every replay, so a REVOKE takes effect at its position.
-func (x *execution) authorizeStatement(s *compiledStatement) error {
-	role, err := x.Catalog.ResolvePrincipal(x.Role)
+import "github.com/domicile-db/domicile/internal/sql/catalog"
+
+// AuthorizeRole returns 42501 unless encodedRole, as in Environment.Role, may run p in c.
+func (p *Prepared) AuthorizeRole(c *catalog.Catalog, encodedRole string) error {
+	return p.compiled.authorizeRole(c, encodedRole)
+}
+
+// authorizeRole runs before each statement, at the gateway and in every replay, so a REVOKE takes effect at its position.
+func (s *compiledStatement) authorizeRole(c *catalog.Catalog, encodedRole string) error {
+	role, err := c.ResolvePrincipal(encodedRole)
 	if err != nil || role.IsSuperuser {
 		return err
 	}
@@ -12,7 +18,7 @@ func (x *execution) authorizeStatement(s *compiledStatement) error {
 			return nil
 		}
 	}
-	if err = x.Catalog.CheckPrivileges(role, s.requirements...); err == nil {
+	if err = c.CheckPrivileges(role, s.requirements...); err == nil {
 		s.authorizedRoles[s.authorizationCount.Add(1)%uint32(len(s.authorizedRoles))].Store(role)
 	}
 	return err

@@ -41,7 +41,7 @@ func BenchmarkAuthorize(b *testing.B) {
 	for name, role := range map[string]string{"superuser": "domicile", "member": "app", "unregistered": d.role} {
 		b.Run(name, func(b *testing.B) {
 			for x.Role = role; b.Loop(); {
-				if err := x.authorizeStatement(p.compiled); err != nil {
+				if err := p.compiled.authorizeRole(x.Catalog, x.Role); err != nil {
 					b.Fatal(err)
 				}
 			}

@@ -97,7 +97,7 @@ func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount i
 	if err := x.ChargeStep(); err != nil {
 		return 0, err
 	}
-	if err := x.authorizeStatement(s); err != nil {
+	if err := s.authorizeRole(x.Catalog, x.Role); err != nil {
 		return 0, err
 	}
 	tagCount, err = s.run(x)

@@ -60,7 +60,8 @@ func (s *session) forwardReads(era *eraState, p *snapshot, calls []Call) (result
 		return nil, newest, errNotForwarded
 	}
 	encoded := prepared.EncodeRemoteCall(call.Arguments, &sql.Environment{Now: g.ReadClock(), Role: s.settings.Role, TimeZone: s.settings.TimeZone})
-	if encoded == nil {
+	// The gateway reports a missing privilege itself, since the snapshot for the owner may be unavailable.
+	if encoded == nil || prepared.AuthorizeRole(era.catalog, s.settings.Role) != nil {
 		return nil, newest, errNotForwarded
 	}
 	reply, err := src.sendStatement(owner, location, encoded)

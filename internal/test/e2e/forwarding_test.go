@@ -37,4 +37,18 @@ func TestForwardedStatementsSeeAcknowledgedChanges(t *testing.T) {
 		require.NotContains(t, runQuery(reader, "SELECT name FROM users WHERE home = 'eu' AND id = %d", id), "canary")
 	}
 	require.Positive(t, sumMetric(t, cluster, "domicile_forwarded_statements_served_total"))
+
+	// Without a quorum there is no erasure barrier, which a statement that lacks a privilege does not need.
+	guest := clients[0]
+	for _, text := range []string{"CREATE ROLE guest", "SET ROLE guest", "SET domicile.read_mode = 'session'"} {
+		guest.query(text)
+	}
+	for _, zone := range []string{"eu-b", "eu-c"} {
+		_, err := cluster.Kill(zone)
+		require.NoError(t, err)
+	}
+	for id := range userCount {
+		_, err := guest.tryQuery(fmt.Sprintf("SELECT name FROM users WHERE home = 'eu' AND id = %d", id))
+		require.Equal(t, "42501", getCode(err), "%v", err)
+	}
 }
