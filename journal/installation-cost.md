@@ -54,6 +54,30 @@ None of this was tried.
 - Install a small write set straight from its batch. Decoding and admitting records takes two thirds as long as writing their rows.
 - Keep personal values in the range cache. Their `pread` is a fifth of a read from storage, but the purge would have to cover the pages.
 
+## Prefetching in the executor
+
+With [home engines](home-engines.md), the executor's goroutines took 30% of the servers' CPU in six regions at 15,000 transactions a second. SQL was 5 of those points and writing rows 3.
+The hottest instructions were first accesses to a transaction, its buffers or a row, because milliseconds pass between its steps.
+
+The measure is the executor's samples, without page faults, for each sample of `sendto` to a client in the same 4 s profile. Two regions ran 3,000 transactions a second with 10,000 riders, on 8 cores of a
+shared machine. The builds alternated, and each row includes those above it.
+
+| Change | Executor | The affected function, in thousandths: before; after | Kept |
+|---|---|---|---|
+| Before (`479e085`) | 1.41, 1.34, 1.43 | | |
+| Certificates checked on a copy of the view and position (`6fea6c1`) | 1.37, 1.40, 1.40 | `releaseCovered` 55, 43, 54; 32, 30, 33 | Yes |
+| Transactions, records and rows prefetched in groups, and the exchange buffer allocated on demand (`7fcd8d4`) | 1.28, 1.33, 1.29 | `admitArrivals` 131, 139, 144; 75, 78, 66 | Yes |
+| No search of deleted spans for a relation without any (`436a134`) | 1.25, 1.26, 1.26 | `removeKey` 33, 35, 34; 26, 26, 30 | Yes |
+| A B-tree path hint for each origin in the journal of outcomes (`4a2bcf6`) | 1.24, 1.24, 1.14 | `Journal.Record` 44, 45, 51; 53, 57, 53 | No |
+| Batch messages, the dirty list and 64 parts instead of 16 prefetched (`08947de`) | 1.27, 1.27, 1.30 | `Log.Write` 34, 36, 47; 19, 29, 24 | No |
+
+The kept changes save about 10% of the executor, or 3% of a server, which the servers' total CPU was too noisy to show. **That would make 20 µs about 18; the budget of 12 for installing was not measured separately.**
+In the run with 1.14 the servers used half their usual CPU, so it is not comparable. An earlier pair gave 1.31 before and 1.22 with prefetching. A pair with three regions at 6,000 a second overloaded the cores, and gave 1.59 and 2.14, page faults included,
+at 2,900 and 5,400 transactions a second. Six regions were not measured again.
+
+The guess that most of the bookkeeping is misses that can overlap was wrong. After the prefetching no function has more than 5% of the executor's samples by itself. Writing rows takes 16%, SQL 15%, receiving batches 10%,
+gathering inputs 9% and ticks 7%. A larger gain needs fewer steps, such as installing a write set straight from its batch.
+
 ## More data than memory
 
 `scripts/bench-beyond-memory` on 8 cores, with 670 MiB a node, `memory_mib` 128, 1,000 transactions a second and windows of 14 s. The builds ran in turn, each on a new copy of one directory and with its own generator.
