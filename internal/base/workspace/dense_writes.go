@@ -59,7 +59,45 @@ func (r *Recorder) CoverDenseWrites(footprint *txn.Footprint) (isChanged bool) {
 		before.End, after.Start = scan.span.Start, scan.span.End
 		parts := slices.DeleteFunc([]txn.SpanAccess{before, {Span: scan.span, Mode: txn.Write}, after}, txn.SpanAccess.IsEmpty)
 		footprint.Spans = slices.Concat(footprint.Spans[:spanIndex], parts, footprint.Spans[spanIndex+1:])
-		footprint.Keys, isChanged = slices.Concat(footprint.Keys[:firstIndex], footprint.Keys[endIndex:]), true
+		footprint.Keys, isChanged = slices.Delete(footprint.Keys, firstIndex, endIndex), true
 	}
 	return isChanged
+}
+
+// CoverUnscannedWrites does the same in the relations that a bulk write has not scanned, such as its table's indexes. In each,
+// the span reaches from the first key of footprint up to the first row that is not declared as written, and must have
+// minDenseRowCount rows. Shards read those rows, so with inputSize, the size of the other inputs, they stay within limit.
+// A relation for which scan fails keeps its keys.
+func CoverUnscannedWrites(footprint *txn.Footprint, scan ScanFunc, inputSize txn.InputSize, limit txn.InputLimit) {
+	// The relations are visited from the last, so that removing their keys moves few others.
+	for endIndex := len(footprint.Keys); endIndex >= minDenseRowCount; {
+		firstIndex, _ := footprint.FindKey(footprint.Keys[endIndex-1].Key[:txn.KeyPrefixLength])
+		keys := footprint.Keys[firstIndex:endIndex]
+		endIndex = firstIndex
+		span := txn.Span{Start: keys[0].Key, End: keys[len(keys)-1].Key.GetSuccessor()}
+		spanIndex, _ := footprint.FindSpan(span.Start)
+		if len(keys) < minDenseRowCount || spanIndex < len(footprint.Spans) && footprint.Spans[spanIndex].Overlaps(span) {
+			continue
+		}
+		coveredSize := inputSize
+		err := scan(span, 0, func(key txn.Key, value row.Row) (bool, error) {
+			for len(keys) > 1 && bytes.Compare(keys[0].Key, key) < 0 {
+				keys = keys[1:]
+			}
+			nextSize := coveredSize
+			nextSize.AddSpanRow(key, len(value))
+			if keys[0].Mode != txn.Write || !bytes.Equal(keys[0].Key, key) || limit.IsExceededBy(nextSize) {
+				span.End = key
+				return false, nil
+			}
+			coveredSize = nextSize
+			return true, nil
+		})
+		if err != nil || coveredSize.SpanRowCount-inputSize.SpanRowCount < minDenseRowCount {
+			continue
+		}
+		coveredEndIndex, _ := footprint.FindKey(span.End)
+		footprint.Keys, inputSize = slices.Delete(footprint.Keys, firstIndex, coveredEndIndex), coveredSize
+		footprint.Spans = slices.Insert(footprint.Spans, spanIndex, txn.SpanAccess{Span: span, Mode: txn.Write})
+	}
 }

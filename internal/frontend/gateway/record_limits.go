@@ -2,11 +2,14 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 )
 
@@ -26,7 +29,8 @@ func (g *Gateway) selectInputLimit(footprint *txn.Footprint) txn.InputLimit {
 }
 
 // applyRecordLimits sets the input limit of request, and returns 54000 if a log or the shards would refuse it.
-func (s *session) applyRecordLimits(request *executor.Submission, latest *guess) error {
+// If wasTooLarge is set, it adds no rows to the footprint.
+func (s *session) applyRecordLimits(request *executor.Submission, latest *guess, wasTooLarge bool) error {
 	record := &request.Record
 	recordBytes := record.MeasureMaxLength() + len(request.Section)
 	if recordBytes > executor.MaxRecordBytes {
@@ -37,19 +41,38 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess)
 	if err := s.callMemory.Grow(2 * recordBytes); err != nil || latest.erases {
 		return err // an erasure must succeed however large its subject is
 	}
-	if latest.recorder.CoverDenseWrites(&record.Footprint) {
-		latest.isWidened = true
-	}
-	record.InputLimit = s.gateway.selectInputLimit(&record.Footprint)
 	// A key that was only written may have the row that a scan has visited.
 	upperBound := latest.rows.readSize
 	upperBound.KeyBytes += upperBound.SpanBytes
+	if latest.recorder.CoverDenseWrites(&record.Footprint) {
+		latest.isWidened = true
+		if !wasTooLarge {
+			workspace.CoverUnscannedWrites(&record.Footprint, s.scanUncontendedSpan, upperBound, s.gateway.selectInputLimit(&record.Footprint))
+		}
+		if err := s.checkDeadline(); err != nil {
+			return err
+		}
+	}
+	record.InputLimit = s.gateway.selectInputLimit(&record.Footprint)
 	if !record.InputLimit.IsExceededBy(upperBound) {
 		return nil
 	}
 	size, err := (&source{session: s, guesses: latest.rows}).measureFootprint(record.InputLimit, latest.recorder.GetAccesses().BuildFootprint())
 	if err == nil && record.InputLimit.IsExceededBy(size) {
 		return newInputLimitError(record.InputLimit)
+	}
+	return err
+}
+
+var errContendedSpan = errors.New("the span has a pending write")
+
+// scanUncontendedSpan scans the newest rows of span without changing the attempt's guess. It fails if it passes a
+// pending write, for which a record that declares span would have to wait.
+func (s *session) scanUncontendedSpan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	var guesses guessedRows
+	err := (&source{session: s, guesses: &guesses}).Scan(span, flags, visit)
+	if err == nil && guesses.hasPendingWrite {
+		return errContendedSpan
 	}
 	return err
 }

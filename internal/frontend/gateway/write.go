@@ -51,7 +51,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 				return nil, err
 			}
 		}
-		if err := s.applyRecordLimits(request, &guess); err != nil {
+		if err := s.applyRecordLimits(request, &guess, footprint.wasTooLarge); err != nil {
 			return nil, err
 		}
 		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
