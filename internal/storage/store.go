@@ -224,8 +224,7 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	for i := range checkpoint.Rows {
 		byteCount += len(checkpoint.Rows[i].Key) + estimatedHeaderSize + len(checkpoint.Rows[i].Row)
 	}
-	var batch lsm.Batch
-	batch.Grow(len(checkpoint.Rows), byteCount)
+	batch := lsm.NewBatch(len(checkpoint.Rows), byteCount)
 
 	update := s.personal.NewUpdate(number)
 	var value codec.Writer

@@ -30,9 +30,10 @@ type write struct {
 	keyLength, valueLength uint32
 }
 
-// Grow reserves capacity for entryCount more entries with byteCount bytes of keys and values.
-func (b *Batch) Grow(entryCount, byteCount int) {
-	b.entries, b.data = slices.Grow(b.entries, entryCount), slices.Grow(b.data, byteCount)
+// NewBatch returns an empty Batch with capacity for entryCount entries with byteCount bytes of keys and values.
+func NewBatch(entryCount, byteCount int) Batch {
+	// slices.Grow would clear the capacity without preemption, and so block the garbage collector and every goroutine that assists it.
+	return Batch{entries: make([]write, 0, entryCount), data: make([]byte, 0, byteCount)}
 }
 
 // Set writes the entry at key.
