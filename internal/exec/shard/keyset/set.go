@@ -19,8 +19,10 @@ const (
 	maxUnsortedCount = 32
 	// chunkItemCount bounds the items that one Add copies when a list grows.
 	chunkItemCount = 4096
-	// Each run is at least runSizeRatio times as long as the next.
+	// Each run is at least runSizeRatio times as long as the next, unless it has fullRunItemCount items.
 	runSizeRatio = 4
+	// A run of fullRunItemCount items is never merged again, because the writer waits for a reader that merges.
+	fullRunItemCount = 1 << 17
 )
 
 // item is a key without pointers. Prefix holds its inline bytes, zero-padded, and then their count, which is
@@ -96,14 +98,19 @@ func (s *Set) mergeRuns(a, b []item) []item {
 	return append(append(merged, a...), b...)
 }
 
-// getRuns returns the contents of s. If isFinal, no key will be added, and one run is worth its cost.
+// canMergeBefore reports whether there is a run before runIndex that is not full.
+func (s *Set) canMergeBefore(runIndex int) bool {
+	return runIndex > 0 && len(s.runs[runIndex-1]) < fullRunItemCount
+}
+
+// getRuns returns the contents of s. If isFinal, no key will be added, and fewer runs are worth their cost.
 func (s *Set) getRuns(isFinal bool) (runs [][]item, unsorted []item) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.fullChunks != nil || len(s.unsorted) > maxUnsortedCount || isFinal && len(s.runs) > 1 {
+	if s.fullChunks != nil || len(s.unsorted) > maxUnsortedCount || isFinal && s.canMergeBefore(len(s.runs)-1) {
 		// The copy leaves the unsorted keys intact for a reader that is still filtering them.
 		run, count := s.sortItems(slices.Concat(append(s.fullChunks, s.unsorted)...)), len(s.runs)
-		for ; count > 0 && (isFinal || len(s.runs[count-1]) < runSizeRatio*len(run)); count-- {
+		for ; s.canMergeBefore(count) && (isFinal || len(s.runs[count-1]) < runSizeRatio*len(run)); count-- {
 			run = s.mergeRuns(s.runs[count-1], run)
 		}
 		s.runs, s.unsorted, s.fullChunks = append(s.runs[:count:count], run), nil, nil

@@ -60,3 +60,27 @@ func TestCursorReturnsEveryKeyOfALongUnsortedList(t *testing.T) {
 	}
 	require.Nil(t, cursor.Next())
 }
+
+func TestReaderOfABulkWriteMergesNoFullRun(t *testing.T) {
+	const roundCount, roundKeyCount = 3, 1 << 17
+	var set keyset.Set
+	prefix := slices.Clip(txn.NewKey(0, 1))
+	openCursor := func(isFinal bool) keyset.Cursor {
+		cursor := keyset.NewCursor(txn.NewPrefixSpan(prefix), false)
+		cursor.AddSet(&set, isFinal)
+		return cursor
+	}
+	for round := range int64(roundCount) {
+		for i := range int64(roundKeyCount) {
+			set.Add(prefix.AppendInt(roundCount*i + round))
+		}
+		openCursor(false)
+	}
+	set.Add(prefix.AppendInt(0))
+	cursor := openCursor(true)
+	require.Equal(t, roundCount, set.CountRuns())
+	for i := range int64(roundCount * roundKeyCount) {
+		require.True(t, bytes.Equal(prefix.AppendInt(i), cursor.Next()), "key %d", i)
+	}
+	require.Nil(t, cursor.Next())
+}
