@@ -32,7 +32,9 @@ type scheduler struct {
 	slotClient
 	// installingCount is the number of transactions that have isInstalling set.
 	installingCount int
-	statistics      Statistics
+	// installedSliceAt is when a home last installed a slice of writes, or 0.
+	installedSliceAt txn.Time
+	statistics       Statistics
 }
 
 func (e *scheduler) schedule(t *transaction) {

@@ -46,7 +46,7 @@ func (e *homeEngine) buildSummary() homeSummary {
 		statistics: statistics, unsaved: e.measureOwnUnsaved(), admittedCount: e.admittedCount, admittedBytes: e.admittedBytes, heldCount: len(e.held),
 		installingCount: e.installingCount, pendingMemory: e.pendingMemory,
 		insertedBytes: statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
-		highestPostponed: e.highestPostponed, fetchCount: len(e.fetches), hasLargeTransactions: e.largeCount > 0,
+		highestPostponed: e.highestPostponed, fetchCount: len(e.fetches), hasLargeTransactions: e.mayHaveLongTurns(),
 		needsTick: len(e.postponed) > 0 || e.requestCount > 0,
 	}
 }

@@ -3,6 +3,7 @@ package shard
 import (
 	"cmp"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -109,6 +110,7 @@ func (e *homeEngine) installInSlices(t *transaction, result evaluation) {
 			return err
 		}
 		e.countSlicedGrowth(before)
+		e.installedSliceAt = e.now
 		if sliceEnd == writes.getLength() {
 			e.complete(t, &result)
 			return nil
@@ -119,6 +121,15 @@ func (e *homeEngine) installInSlices(t *transaction, result evaluation) {
 	}
 	t.nextStep = installSlice
 	e.awaitSlice(t, nil)
+}
+
+// bulkWriteSortDelay covers the checkpoint and the ScanDeletions that follow the last slice of a bulk write.
+const bulkWriteSortDelay = time.Second
+
+// mayHaveLongTurns reports whether the turns of e must stay off the goroutine that serves all homes. The first scan after
+// a slice sorts the written keys under the latch, for which even an empty turn would wait.
+func (e *homeEngine) mayHaveLongTurns() bool {
+	return e.largeCount > 0 || e.installedSliceAt != 0 && !e.now.HasElapsed(e.installedSliceAt, bulkWriteSortDelay)
 }
 
 // beginInstallation reports whether t may install its first slice. Otherwise it postpones t until after a checkpoint.
