@@ -78,9 +78,36 @@ Six of the last seven runs meet 250/100, and one misses by 3 ms. Computing for 3
 Ranges have two costs. An insert between the rows now waits for the update, although one before the first or after the last row does not. Such an insert already
 invalidated the update's reconnaissance. And replay looked up each row in storage again, until it read ahead.
 
-**The update of an indexed column still misses:** 1405/1343 before and 1260/846 after, one run each. Its record lists a million index keys. In a trace, the mirror's leader took 495 ms for three copies of
-that batch, each follower 165 for two, each sync 70 to 95, and decoding 420 to 580. Those steps mostly touch fresh memory; at memory bandwidth each copy would take a few milliseconds. The log cache and the ranges were the two attempts.
-A range does not fit index entries, since the transaction has not scanned them: it would block every other writer of the index and read all of it. What would close the gap: deriving a row's index keys at replay, so that no record lists them.
+## The update of an indexed column
+
+The changes above left it at 1260/846, from 1405/1343 (one run each). Traces of all six nodes showed these causes:
+
+| Stall | ms | Change |
+|---|---|---|
+| The record listed a million index keys. One goroutine serves all logs of a node, so the log of us waited while the mirror's leader copied that batch six times, and each follower up to five. In eu the frontier also waited for its decoding | 60 to 80 a copy | After a range has replaced a table's keys, the gateway scans the range of the written keys in each other relation. It declares that range up to the first row that the transaction does not write |
+| `slices.Concat` on the footprint, and `slices.Grow` on a checkpoint's batch, could not be preempted. A collection waited for them, and every allocating goroutine for the collection | 320 to 340 | Deletion in place, and `make` |
+| The background scan of deleted entries merged the index's written keys under the home's latch | 100 to 340 in eu | A run of 131,072 keys is not merged again. A scan searches one more run for each |
+| A transaction of only spans did not count as large, so the log consumer took its home's turns, and waited for that latch with all other homes | 50 to 110 in us | A home stays on its own goroutine for 1 s after a slice |
+
+Backpressure on unsaved rows did not show in the traces. The builds ran alternately, on 8 cores of a shared machine, with `-bench HomeIsolation/indexed`:
+
+| Build | Longest commit, ms, eu / us | The `UPDATE`, s |
+|---|---|---|
+| `479e085` | 259/232, 726/788, 1271/401, 998/600, 914/833 | 12.2, 16.9, 18.4, 16.0, 15.6 |
+| Index ranges and deletion in place | 248/299, 253/260, 179/238 | 15.4, 14.0, 14.1 |
+| And the other three changes, which were not timed alone | 190/60, 114/146, 164/128, 86/106, 121/72, 83/80 | 16.4, 16.6, 16.3, 16.5, 13.5, 15.2 |
+
+**eu meets 250 in all six runs, and us meets 100 in three.** The 146 came 52 ms after the start, long before the record was submitted. One run of the plain update gave 28/30.
+The roofline is the idle cluster's 20 to 50 ms. The last trace, taken before the limit on merges, showed two more stalls in us:
+
+- The log's `fdatasync` takes 45 to 95 ms on all nodes at once, while they write their checkpoints of 1.5 million rows to the one disk that they share. A disk for each node, or pacing a checkpoint's writes, should remove that.
+- The end of a collection's mark phase takes 50 to 80 ms, while six nodes install the same writes on 8 cores.
+
+Index ranges were first rejected, because they block the other writers of the index and read all of it. But a range without a foreign entry holds only entries that the update reads anyway.
+The cost that remains is that a new row whose entry falls inside the range waits for the update.
+
+**The record still lists the keys, and other regions still stall,** from the first entry that the update does not write, if the range has a pending write, if the update skips rows of its scan, and beyond the million rows that a record's spans may hold.
+500,000 rows with one changed index reach that limit exactly, so a second changed index is listed. What would close that gap: deriving a row's index keys at replay, or passing a large batch through the logs in chunks.
 
 ## Throughput
 
