@@ -47,6 +47,11 @@ func (x *Executor) GetHomeTransferCount() uint64 {
 // GetAwaitedHomes returns the homes that this node cannot replay until it has copied their rows.
 func (x *Executor) GetAwaitedHomes() txn.HomeSet { return x.backlog.transfers.GetAwaitedHomes() }
 
+// GetImportedSeal returns the seal below which this node has no versions of home, because it has copied its rows.
+func (x *Executor) GetImportedSeal(home txn.Home) txn.Seal {
+	return x.backlog.transfers.GetImportedSeal(home)
+}
+
 // IsHomeTransferBlocked is hometransfer.Endpoint.IsBlocked.
 func (x *Executor) IsHomeTransferBlocked() bool { return x.backlog.transfers.IsBlocked() }
 

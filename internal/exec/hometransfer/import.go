@@ -57,6 +57,9 @@ func (e *Endpoint) MayHaveMissed(header *txn.Header) bool {
 // GetCommittedCount returns the number of rounds that this node has completed since it started.
 func (e *Endpoint) GetCommittedCount() uint64 { return e.committedCount }
 
+// GetImportedSeal returns the seal of the last copy of home, or the zero Seal.
+func (e *Endpoint) GetImportedSeal(home txn.Home) txn.Seal { return e.importedSeals[home] }
+
 // TryCrossGap reports whether the caller may append a batch of home that has seal and follows a gap. If
 // not, it must stop that stream and ask again after GetCommittedCount has changed.
 func (e *Endpoint) TryCrossGap(home txn.Home, seal txn.Seal) bool {

@@ -341,7 +341,8 @@ func (s *simulation) isQuiescent() bool {
 			return false
 		}
 		for home := range s.topology.GetHomes().All() {
-			if n.executor.GetFrontier(home).Less(s.finalSeal) {
+			// A copy that has finished since finalSeal was chosen may have skipped it.
+			if n.executor.GetFrontier(home).Less(s.finalSeal) || s.finalSeal.Less(n.executor.GetImportedSeal(home)) {
 				return false
 			}
 		}
