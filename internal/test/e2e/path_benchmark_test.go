@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"github.com/jackc/pgx/v5"
+	"github.com/prometheus/procfs"
 	"github.com/stretchr/testify/require"
 	"golang.org/x/sync/errgroup"
 
@@ -65,9 +66,10 @@ func newCopyOperation() pathOperation {
 
 // BenchmarkPaths times what the reference workload does not use, on one region of one or of three nodes a zone.
 func BenchmarkPaths(b *testing.B) {
-	for _, nodesPerZone := range []int{1, 3} {
-		b.Run(fmt.Sprintf("nodes=%d", nodesPerZone), func(b *testing.B) {
-			cluster := devtest.Start(b, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: nodesPerZone}})
+	for _, settings := range []devcluster.Settings{{NodesPerZone: 1}, {NodesPerZone: 1, Secure: true}, {NodesPerZone: 3}} {
+		b.Run(fmt.Sprintf("nodes=%d,tls=%t", settings.NodesPerZone, settings.Secure), func(b *testing.B) {
+			settings.Regions = []string{"eu"}
+			cluster := devtest.Start(b, devtest.Options{Settings: settings})
 			connections, copyItems := openConnections(b, cluster, busyConnectionCount), newCopyOperation()
 			_, err := connections[0].Exec(b.Context(), `CREATE TABLE items (home region, id bigint, group_id bigint, amount bigint, PRIMARY KEY (home, id));
 				CREATE INDEX ON items (home, group_id)`)
@@ -93,10 +95,21 @@ func BenchmarkPaths(b *testing.B) {
 					many = openConnections(b, cluster, manyConnectionCount)
 				}
 				measurePath(b, cluster, many, readItem)
-				b.ReportMetric(sumMetric(b, cluster, "process_resident_memory_bytes")/(1<<20), "server-MiB")
+				b.ReportMetric(sumProcessStatus(b, cluster, procfs.ProcStat.ResidentMemory)/(1<<20), "server-MiB")
 			})
 		})
 	}
+}
+
+func sumProcessStatus[T int | float64](b *testing.B, cluster *devtest.Cluster, getField func(procfs.ProcStat) T) (sum float64) {
+	for _, node := range cluster.ReadManifest().Nodes {
+		process, err := procfs.NewProc(node.PID)
+		require.NoError(b, err)
+		status, err := process.Stat()
+		require.NoError(b, err)
+		sum += float64(getField(status))
+	}
+	return sum
 }
 
 // openConnections spreads count connections over the nodes. They end with the cluster.
@@ -122,7 +135,7 @@ func measurePath(b *testing.B, cluster *devtest.Cluster, connections []*pgx.Conn
 	}
 	var startedCount atomic.Int64
 	var group errgroup.Group
-	startSeconds := sumMetric(b, cluster, "process_cpu_seconds_total")
+	startSeconds := sumProcessStatus(b, cluster, procfs.ProcStat.CPUTime)
 	b.ResetTimer()
 	for range min(len(connections), busyConnectionCount) {
 		group.Go(func() (err error) {
@@ -136,5 +149,5 @@ func measurePath(b *testing.B, cluster *devtest.Cluster, connections []*pgx.Conn
 	}
 	require.NoError(b, group.Wait())
 	b.StopTimer()
-	b.ReportMetric((sumMetric(b, cluster, "process_cpu_seconds_total")-startSeconds)*1e6/float64(b.N), "server-µs/op")
+	b.ReportMetric((sumProcessStatus(b, cluster, procfs.ProcStat.CPUTime)-startSeconds)*1e6/float64(b.N), "server-µs/op")
 }
