@@ -122,7 +122,7 @@ func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySer
 		Regions: r.target.joinRegionNames(), Mix: r.options.Mix,
 		CrossBorderPercent: r.options.CrossBorderPercent, OfferedRate: r.options.Rate, DurationSeconds: seconds,
 		LatencyLimitsMet: true, Latencies: map[string]Latency{}, SchedulingDelay: schedulingDelays.summarize(false),
-		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{}, LatenciesByOperation: map[string]map[string]Latency{},
+		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{},
 	}
 	sendDelays := newLatencySeries()
 	for c := range classCount {
@@ -148,6 +148,9 @@ func (m *Measurements) addOperations(c class, merged *statistics) {
 	for name := range latencies {
 		latencies[name] = merged.mergeSeries(func(key seriesKey) bool { return key.statement.name == name }).summarize(false)
 		m.CompletedByName[name] += latencies[name].Count
+	}
+	if m.LatenciesByOperation == nil {
+		m.LatenciesByOperation = map[string]map[string]Latency{}
 	}
 	m.LatenciesByOperation[classNames[c]] = latencies
 }
