@@ -11,8 +11,9 @@ type clientSession struct{ *session }
 
 // Describe implements Session.
 func (c clientSession) Describe(statement *Statement) error {
-	err := c.session.Describe(statement)
-	for deadline := c.deadline; catalog.IsLockedError(err); err = c.session.Describe(statement) {
+	c.startCall()
+	err := c.describeStatement(statement)
+	for deadline := c.deadline; catalog.IsLockedError(err); err = c.describeStatement(statement) {
 		if c.deadline = deadline; c.interactive != nil && c.interactive.source != nil {
 			err = c.reopenAfterStage(c.interactive)
 		} else {
@@ -47,9 +48,10 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 // Commit implements Session.
 func (c clientSession) Commit() error {
 	defer c.releaseTransactionLocks()
+	c.startCall()
 	err := c.checkResentValues()
 	if err == nil {
-		err = c.session.Commit()
+		err = c.commitInteractive()
 	} else {
 		c.session.Rollback()
 	}

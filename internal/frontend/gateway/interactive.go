@@ -46,9 +46,7 @@ func (s *session) Rollback() {
 	s.snapshotTime.Store(0)
 }
 
-// Commit implements Session.
-func (s *session) Commit() error {
-	s.startCall()
+func (s *session) commitInteractive() error {
 	t := s.interactive
 	s.Rollback()
 	if t == nil || !t.writes {

@@ -19,7 +19,7 @@ func (s *session) read(calls []Call) ([]*sql.Result, error) {
 	results, err := s.chooseSnapshotAndRead(&snapshot{}, calls)
 	if errors.Is(err, errMayWrite) {
 		// A routine was replaced after the calls were classified.
-		return s.Execute(calls)
+		return s.executeCalls(calls)
 	}
 	return results, err
 }

@@ -43,7 +43,7 @@ func (s *session) retryForSchemaChange(calls []Call, results []*sql.Result, err 
 			if err = s.gateway.schemaChanges.AwaitStageEnd(schemaSession{s}); err != nil {
 				return nil, err
 			}
-			results, err = s.Execute(calls)
+			results, err = s.executeCalls(calls)
 		default:
 			return results, err
 		}

@@ -156,9 +156,7 @@ func (s *session) raiseToken(token txn.Position) error {
 	return nil
 }
 
-// Describe implements Session.
-func (s *session) Describe(statement *Statement) error {
-	s.startCall()
+func (s *session) describeStatement(statement *Statement) error {
 	if err := s.gateway.CheckCaughtUp(); err != nil {
 		return err
 	}
@@ -173,6 +171,11 @@ func (s *session) Describe(statement *Statement) error {
 // Execute implements Session.
 func (s *session) Execute(calls []Call) ([]*sql.Result, error) {
 	s.startCall()
+	return s.executeCalls(calls)
+}
+
+// executeCalls is Execute within the timeout of the call in progress.
+func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	if err := s.gateway.CheckCaughtUp(); err != nil {
 		return nil, err
 	}

@@ -316,6 +316,10 @@ func (s *session) sendRead(owner txn.NodeID, request *shard.ReadRequest) (page s
 		if _, err = s.readResults.receive(s); err == nil {
 			page, _ = g.Executor.TryRead(request)
 		}
+		if err == nil && page.Status == shard.ReadServed {
+			// Each of many rows may be served after a wait.
+			err = s.checkDeadline()
+		}
 	}
 	return page, err
 }

@@ -65,7 +65,8 @@ func (s *session) checkResentValues() error {
 		return nil
 	}
 	for range t.recorder.IterateStoredValues {
-		return s.CheckErasures([]sql.PersonalOrigin{{}})
+		t.source.expireValues()
+		return t.source.checkErasures([]sql.PersonalOrigin{{}})
 	}
 	return nil
 }
