@@ -48,6 +48,9 @@ type delayEstimator struct {
 	homes      []delayEstimate
 	timer      periodicTimer
 	probeCount int
+	// world holds the samples of worldLeader alone, whose clock may be ahead of that of its region's leader.
+	world       delayEstimate
+	worldLeader txn.NodeID
 	// steppedAt is the time of the first probe after the last step of the clock.
 	steppedAt txn.Time
 }
@@ -98,17 +101,30 @@ func (x *Executor) getDelay(home txn.Home) *delayEstimate {
 	return &x.delays.homes[home]
 }
 
+// summarizeDelay returns what a position in home must allow for.
+func (x *Executor) summarizeDelay(home txn.Home) delaySummary {
+	summary := x.getDelay(home).delaySummary
+	if home == x.config.Topology.GetWorld() && x.delays.world.sampleCount > 0 {
+		summary.arrival = max(summary.arrival, x.delays.world.arrival)
+	}
+	return summary
+}
+
 // probeClocks measures the delay to one leader of each home, taking the partitions in turn.
 func (x *Executor) probeClocks(now txn.Time) {
 	// Samples from before a step would put positions and expiries as far from the logs' time.
 	if probedAt := x.delays.timer.firedAt; probedAt != 0 && now.Sub(probedAt).Abs() >= minClockStep {
 		clear(x.delays.homes)
-		x.delays.steppedAt = now
+		x.delays.world, x.delays.steppedAt = delayEstimate{}, now
 	}
 	if !x.isClockUsable() || !x.delays.timer.fire(now, clockProbeInterval) {
 		return
 	}
 	x.delays.probeCount++
+	worldLeader, isWorldProbed := x.followers.byHome[x.config.Topology.GetWorld()][0].leader, false
+	if worldLeader != x.delays.worldLeader {
+		x.delays.world, x.delays.worldLeader = delayEstimate{}, worldLeader
+	}
 	for home := range x.delays.homes {
 		followers := x.followers.byHome[home]
 		f := followers[x.delays.probeCount%len(followers)]
@@ -116,18 +132,15 @@ func (x *Executor) probeClocks(now txn.Time) {
 			continue
 		}
 		x.config.Send(logserver.NewClockProbe(f.leader, now))
+		isWorldProbed = isWorldProbed || f.leader == worldLeader
 		if x.delays.homes[home].isRising() {
 			// If only the leader is slow, this sample keeps the region's round trip low, and with it the lead of eras.
 			nextZone := (x.config.Topology.GetLocation(f.leader).Zone + 1) % placement.ZonesPerRegion
 			x.config.Send(logserver.NewClockProbe(x.config.Topology.ListSequencers(f.stream)[nextZone], now))
 		}
 	}
-	// The leader of home world may be in a region whose own log has none.
-	world := x.config.Topology.GetWorld()
-	if leader := x.followers.byHome[world][0].leader; leader != 0 {
-		if health := x.GetHomeHealth(now, x.config.Topology.GetLocation(leader).Region); !health.IsKnown || health.Silence >= clockProbeInterval {
-			x.config.Send(logserver.NewClockProbe(leader, now))
-		}
+	if worldLeader != 0 && !isWorldProbed {
+		x.config.Send(logserver.NewClockProbe(worldLeader, now))
 	}
 }
 
@@ -137,9 +150,13 @@ func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 		return err
 	}
 	estimate := &x.delays.homes[x.config.Topology.GetLocation(m.From).Region]
+	sample := delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)}
+	if m.From == x.delays.worldLeader {
+		x.delays.world.addSample(sample)
+	}
 	// A slow follower's sample would show a rise, which causes its next probe, and so delay all positions in its home.
 	if x.isRegionLeader(now, m.From) || !isRise(estimate.getNewestRoundTrip(), now.Sub(sentAt)) {
-		estimate.addSample(delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)})
+		estimate.addSample(sample)
 	}
 	return nil
 }

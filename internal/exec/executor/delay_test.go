@@ -60,3 +60,27 @@ func TestArrivalIgnoresASlowNodeThatHasHandedOver(t *testing.T) {
 		require.Equal(t, fastRoundTrip/2, estimateDelay(t, []txn.NodeID{4}, 4, successor).arrival, "successor %d", successor)
 	}
 }
+
+func TestArrivalInHomeWorldAllowsForItsLeadersClock(t *testing.T) {
+	const us, homeLeader, worldLeader = txn.Home(1), txn.NodeID(4), txn.NodeID(5)
+	clockOffsets := map[txn.NodeID]time.Duration{worldLeader: 20 * time.Millisecond}
+	var probed []txn.NodeID
+	x, err := New(testStartTime, newTestConfig(func(m message.Message) { probed = append(probed, m.To) }))
+	require.NoError(t, err)
+	world, now := x.config.Topology.GetWorld(), testStartTime
+	x.followers.byHome[us][0].leader = homeLeader
+	for _, leader := range []txn.NodeID{worldLeader, homeLeader} {
+		x.followers.byHome[world][0].leader = leader
+		for range delaySampleCount {
+			probed, now = nil, now.Add(clockProbeInterval)
+			x.probeClocks(now)
+			for _, node := range probed {
+				var reply codec.Writer
+				reply.PutInt(int64(now))
+				reply.PutInt(int64(now.Add(fastRoundTrip/2 + clockOffsets[node])))
+				require.NoError(t, x.receiveClockReply(now.Add(fastRoundTrip), message.Message{From: node, Public: reply}))
+			}
+		}
+		require.Equal(t, fastRoundTrip/2+clockOffsets[leader], x.summarizeDelay(world).arrival, "leader %d", leader)
+	}
+}

@@ -42,7 +42,7 @@ func (x *Executor) publishStatus() {
 		for _, f := range x.followers.byHome[home] {
 			streams = append(streams, f.streamStatus)
 		}
-		status.homes[home] = homeStatus{streams[first:], x.getDelay(txn.Home(home)).delaySummary}
+		status.homes[home] = homeStatus{streams[first:], x.summarizeDelay(txn.Home(home))}
 	}
 	x.published.Store(status)
 }
