@@ -33,6 +33,36 @@ went from 71 to 78 µs to 63 to 67, and with three nodes a zone from 207 to 253 
 - **Hand-offs are most of a read.** On 8-core VMs the loop gained 8 to 26%, and I expected that on the full cluster. It gained 4%. The scheduler had been only 5% of that profile.
 - **The compiler could recover the rest.** The profile is flat. I infer cache misses from where its samples lie: on the first touch of a connection's buffers, of a new object and of a row.
 
+## Prefetching a session
+
+A profile put a read's samples on the returns after each wait, which touch a cold stack. So a task now prefetches its stack and state when it resumes.
+One region ran 3,000 transactions a second on an 8-core VM. Its speed varied by 40% between sets of runs, so the last column divides the samples of reads by those of `sendto`.
+
+| Change, each with those above | Server µs, two runs | Read samples for each `sendto` sample |
+|---|---|---|
+| None | 1,126, 1,040 | 3.53 |
+| Prefetch on resuming (`2c57864`) | 900, 936 | 3.16 |
+| Wait for the read index before executing (`cac7f11`) | 931, 809 | 2.80; in the second set 2.83, 2.89 |
+| Reuse a read's memory (`0dbe7e7`) | Within noise | 2.62, 2.77 |
+| Prefetch sockets and the generator's connections (`ddd22f1`) | Within noise | 2.83, 2.76 |
+
+**On 18 nodes at 10,000 a second they saved no CPU time:** 1,391, 1,413 and 1,407 µs for `b4f2f17`, against 1,395 and 1,428 for `c6334ca`, whose other run timed out on a starved host.
+In the two complete pairs the read p99 fell from 26 to 21 ms and from 16 to 12. I infer that the time went into smaller batches, as [before](one-machine-cpu.md). The last row shows no gain alone.
+
+## The tail at 15,000 a second
+
+Even the smallest region had spikes, at the same moments as the others. These runs had 300,000 riders and lasted 16 s.
+
+| Attempt | Before | After | Kept |
+|---|---|---|---|
+| 8 scheduler threads a node instead of 3 (`14ba5b9`) | 1,208, 1,151, 1,169 µs; read p99 6,279, 50, 35 ms | 1,227, 1,225, 1,228; 86, 45, 35 | No |
+| The generator collects less often, and spreads its samples (`dbd89b5`). Not run in turn | Its own delay at p99.9: 120, 32, 13 ms | 21, 11, 9 | Yes |
+| Time slices of 0.4 ms instead of `SCHED_BATCH` (`d178ed3`) | 1,309, 1,197, 1,178 µs; read p99 825, 62, 35 | 1,282, 1,230, 1,255; 229, 179, 241 | No |
+| Log segments rotate at different times (the same runs; `f49bd39`) | The worst second's local p98 in `au`: 63, 136, 78 ms | 50, 52, 39 | Yes |
+
+Two comparisons were lost to `84f5fd4` and `f49bd39`, on which a transaction cost 4,000 to 10,000 µs. `c6334ca` and `c49dc7c` are normal. The likely cause is the movement hints
+of `9c87cf8`, which `018e0c7` bounded; it was not bisected. No test had noticed.
+
 ## What remains
 
 At 15,000 a second, six of the 18 nodes of `0ef55d6` had this profile, scaled to 1,115 µs:
@@ -48,7 +78,7 @@ At 15,000 a second, six of the 18 nodes of `0ef55d6` had this profile, scaled to
 | Go's scheduler, and the rest | 107 | |
 
 The reply's system call alone takes 15 µs, so a read cannot cost 25 unless everything else takes 10. In the closed-loop benchmark a batch has about ten
-reads, and the read index rounds and the scheduler take about two fifths of the CPU. What might close the gap, none of it tried:
+reads, and the read index rounds and the scheduler take about two fifths of the CPU. What might close the gap:
 
 - One block of memory for a connection's hot state instead of about ten objects and a stack, and results encoded straight from the row.
 - Replies submitted together through `io_uring`.

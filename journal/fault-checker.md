@@ -65,3 +65,16 @@ These were the first guesses. The causes and the fixes are in [slow-leader.md](s
 | 200857 | No commit with `world` in the last 2 s of a slow leader's fault | The successor's log was too short, and the next one was elected 2.1 s after the handover | Scale `handoverTimeout` with the round trip |
 | 202132 | The same | `receiveHandoverNotice` forwards only a term's first notice, so the second successor waited for an election timeout | Forward once for each term and successor |
 | 207425 | A transaction is unsettled 5 s into a cut, and stays so until the heal | The cut began while the view had two regions. Probably the third one's removal was still in flight when the scenario judged the cluster recovered | Confirm that, and then require recovery for a proposal's whole lifetime |
+
+## Sweeps with SQL sessions
+
+Each sweep of 10,000 new seeds followed the previous one's fix. None found a wrong answer.
+
+| Commit | First seed | `domicile check` | Failure | Cause |
+|---|---|---|---|---|
+| `6d24a90` | 310000 | 15 of 15 | 312964: the final read was too old | The simulation chose a final seal below a copy that had just finished. It now waits for one above |
+| `bd222c5` | 320000 | 30 of 30 | 320532: a commit took 11.4 s with a timeout of 10 | The timeout restarted after the check of erasures |
+| `662e76d` | 330000 | 30 of 30 | 338869: a region committed nothing with `world` for 2 s | Its fragments were late. The clock of `world`'s leader was 4 ms ahead of the one that gateways measured, with a margin of 5. They now measure that leader too. Some gateways' clocks were also slewing, which the estimate still follows late |
+
+Nine runs of the end-to-end tests on 8-core VMs found two faults of the purge gate, once each. A node with corrupt logs and no checkpoint served while they held erased
+values. A node that returned just within the absence limit became ready, and then refused clients.
