@@ -75,6 +75,7 @@ Each sweep of 10,000 new seeds followed the previous one's fix. None found a wro
 | `6d24a90` | 310000 | 15 of 15 | 312964: the final read was too old | The simulation chose a final seal below a copy that had just finished. It now waits for one above |
 | `bd222c5` | 320000 | 30 of 30 | 320532: a commit took 11.4 s with a timeout of 10 | The timeout restarted after the check of erasures |
 | `662e76d` | 330000 | 30 of 30 | 338869: a region committed nothing with `world` for 2 s | Its fragments were late. The clock of `world`'s leader was 4 ms ahead of the one that gateways measured, with a margin of 5. They now measure that leader too. Some gateways' clocks were also slewing, which the estimate still follows late |
+| `b2bc948` | 340000 | 30 of 30 | None | |
 
 Nine runs of the end-to-end tests on 8-core VMs found two faults of the purge gate, once each. A node with corrupt logs and no checkpoint served while they held erased
 values. A node that returned just within the absence limit became ready, and then refused clients.
