@@ -7,6 +7,14 @@ import (
 	"github.com/domicile-db/domicile/internal/log/commit"
 )
 
+// uncertifiedTransaction copies the fields that Evidence.IsCertified reads, so that each Run can check it without a
+// cache miss on the transaction.
+type uncertifiedTransaction struct {
+	view        txn.ViewNumber
+	position    txn.Position
+	transaction *transaction
+}
+
 // AddCertificate takes a certificate of a region's stream ahead of the batch that will carry it.
 func (e *Engine) AddCertificate(stream txn.Stream, certificate txn.Certificate) {
 	e.evidence.AddCertificate(stream, certificate)
@@ -32,8 +40,11 @@ func (e *Engine) releaseCovered(home txn.Home) {
 			e.release(link.held.pop(), home)
 		}
 	}
-	link.uncertified = slices.DeleteFunc(link.uncertified, func(t *transaction) bool {
-		isSettled := t.isConcluded || e.evidence.IsCertified(home, &t.record.Header)
+	hasConcluded := link.hasConcludedUncertified
+	link.hasConcludedUncertified = false
+	link.uncertified = slices.DeleteFunc(link.uncertified, func(entry uncertifiedTransaction) bool {
+		t := entry.transaction
+		isSettled := hasConcluded && t.isConcluded || e.evidence.IsCertified(home, &txn.Header{View: entry.view, Position: entry.position})
 		if isSettled {
 			t.uncertified = t.uncertified.Without(home)
 			e.decide(t)
@@ -53,7 +64,16 @@ func (e *Engine) release(t *transaction, home txn.Home) {
 func (e *Engine) markReleased(t *transaction, home txn.Home) {
 	t.released = t.released.With(home)
 	if t.record.IsCrossBorder() && !e.evidence.IsCertified(home, &t.record.Header) {
-		e.links[home].uncertified, t.uncertified = append(e.links[home].uncertified, t), t.uncertified.With(home)
+		entry := uncertifiedTransaction{view: t.record.View, position: t.record.Position, transaction: t}
+		e.links[home].uncertified, t.uncertified = append(e.links[home].uncertified, entry), t.uncertified.With(home)
+	}
+}
+
+// markConcluded sets t.isConcluded, and has the next Run remove t from each homeLink.uncertified.
+func (e *Engine) markConcluded(t *transaction) {
+	t.isConcluded = true
+	for home := range t.uncertified.All() {
+		e.links[home].hasConcludedUncertified = true
 	}
 }
 

@@ -15,7 +15,9 @@ type homeLink struct {
 	// held is the distributed transactions that name the home and lie above released.
 	held transactionHeap
 	// uncertified is the released cross-border transactions that await the home's certificate.
-	uncertified []*transaction
+	uncertified []uncertifiedTransaction
+	// hasConcludedUncertified is set if uncertified may hold a concluded transaction.
+	hasConcludedUncertified bool
 	// sentCount and sentBytes measure the records that the home has been sent.
 	sentCount, sentBytes int
 

@@ -144,7 +144,8 @@ func (e *Engine) demandExactRow(t *transaction, index int) {
 
 // conclude tells the parts of t to apply result and finish. The zero evaluation ends t without an outcome.
 func (e *Engine) conclude(t *transaction, result evaluation) {
-	t.isConcluded, t.isSuspended, t.status, t.results = true, true, result.status, result.results
+	e.markConcluded(t)
+	t.isSuspended, t.status, t.results = true, result.status, result.results
 	isAwaited := t.isInstalling || t.slot != noSlot || result.status != 0 && e.isResponder(t)
 	for _, p := range t.parts {
 		p.writes, p.isSliced, p.isAwaited = result.writes, t.isInstalling, isAwaited

@@ -119,7 +119,8 @@ func (e *Engine) DiscardTransactions(home txn.Home, seal txn.Seal, visit func(*t
 // discardDistributed is called while the homes are paused.
 func (e *Engine) discardDistributed(t *transaction) {
 	// A heap or a Job may still hold the transactions, so they must not be reused.
-	t.hasWaited, t.isConcluded, t.status = true, true, 0
+	e.markConcluded(t)
+	t.hasWaited, t.status = true, 0
 	for _, p := range t.parts {
 		if !t.unfinished.Contains(p.home) {
 			continue
