@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 )
 
 // ID identifies one attempt of a transaction. Serial starts at a random value on each boot of Origin.
@@ -126,6 +127,14 @@ type RecordDecoder struct {
 	bounds  []AddBound
 	spans   []SpanAccess
 	slots   []uint32
+}
+
+// PrefetchBuffers prefetches the first maxBytes of the lists that most calls of Decode write.
+func (d *RecordDecoder) PrefetchBuffers(maxBytes uintptr) {
+	prefetch.GetArrayRange(d.buckets, maxBytes).Prefetch()
+	prefetch.GetArrayRange(d.keys, maxBytes).Prefetch()
+	prefetch.GetArrayRange(d.bounds, maxBytes).Prefetch()
+	prefetch.GetArrayRange(d.slots, maxBytes).Prefetch()
 }
 
 // takeList consumes the length of a list, and returns that many elements of buffer, or nil for none.

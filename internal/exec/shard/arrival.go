@@ -151,6 +151,9 @@ func (e *homeEngine) admitArrivals(maxKeyCount int) error {
 	for firstBytes := e.admittedBytes; batchCount < len(e.arrivals) && (e.admittedBytes-firstBytes)/encodedKeyBytes <= maxKeyCount; batchCount++ {
 		batch := &e.arrivals[batchCount]
 		for i := range batch.records {
+			if i%prefetchTransactionCount == 0 {
+				e.prefetchArrivals(batch.records[i:])
+			}
 			if _, err := e.admit(&batch.records[i]); err != nil {
 				return err
 			}

@@ -93,7 +93,7 @@ func (e *Engine) decide(t *transaction) {
 	case decision == commit.Commit && t.released == t.record.Homes:
 		t.isCommitted = true
 		for _, p := range t.parts {
-			e.sendCommand(p.home, len(t.keys), p.commit)
+			e.sendPartCommand(p, len(t.keys), p.commit)
 		}
 	}
 }

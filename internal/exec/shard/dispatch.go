@@ -42,6 +42,13 @@ func (e *Engine) sendCommand(home txn.Home, keyCount int, command func(*homeEngi
 	e.updateInput(home, keyCount, func(input *homeInput) { input.commands = append(input.commands, command) })
 }
 
+// sendPartCommand is sendCommand for a command that uses the rows of p.
+func (e *Engine) sendPartCommand(p *part, keyCount int, command func(*homeEngine) error) {
+	e.updateInput(p.home, keyCount, func(input *homeInput) {
+		input.commands, input.parts = append(input.commands, command), append(input.parts, p)
+	})
+}
+
 func (e *Engine) updateInput(home txn.Home, keyCount int, update func(*homeInput)) {
 	link, box := &e.links[home], &e.homes[home].mailbox
 	link.needsTurn, link.turnKeyCount = true, link.turnKeyCount+keyCount

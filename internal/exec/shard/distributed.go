@@ -152,7 +152,7 @@ func (e *Engine) conclude(t *transaction, result evaluation) {
 		if len(t.parts) > 1 {
 			p.writes.keepHome(p.home)
 		}
-		e.sendCommand(p.home, p.writes.getLength(), p.conclude)
+		e.sendPartCommand(p, p.writes.getLength(), p.conclude)
 	}
 }
 

@@ -155,7 +155,10 @@ func (e *exchanger) findLocalReplica(node txn.NodeID) txn.NodeID {
 
 // planExchange assigns the roles of t. Every node of the zone computes the same ones.
 func (e *exchanger) planExchange(t *transaction) *exchange {
-	plan := &t.exchangeBuffer
+	if t.exchangeBuffer == nil {
+		t.exchangeBuffer = &exchange{}
+	}
+	plan := t.exchangeBuffer
 	*plan = exchange{readers: plan.readers[:0], writers: plan.writers[:0], received: plan.received[:0], own: sharedInputs{payload: plan.own.payload}}
 	assign := func(node txn.NodeID, mode txn.Mode) {
 		if !slices.Contains(plan.readers, node) {

@@ -65,9 +65,8 @@ type fetcher struct {
 	unchecked       []uncheckedKey
 	uncheckedHashes []versionlog.Hash
 	fetches         []*Fetch
-	// covered and coveredHashes are the buffers of takeCovered.
-	covered       []*transaction
-	coveredHashes []versionlog.Hash
+	// covered is the buffer of takeCovered.
+	covered []*transaction
 }
 
 type uncheckedKey struct {
@@ -199,16 +198,11 @@ func (e *Engine) IsFetchBehind(home txn.Home) bool {
 // the processor's cache. The result is valid until the next call.
 func (e *homeEngine) takeCovered(frontier txn.Seal) []*transaction {
 	clear(e.covered)
-	e.covered, e.coveredHashes = e.covered[:0], e.coveredHashes[:0]
-	for len(e.held) > 0 && frontier.Covers(e.held[0].position) && len(e.coveredHashes) < prefetchKeyCount {
-		t := e.held.pop()
-		e.covered = append(e.covered, t)
-		for i := range min(len(t.keys), prefetchKeyCount) {
-			if t.keys[i].owner == e.Self {
-				e.coveredHashes = append(e.coveredHashes, t.keys[i].hash)
-			}
-		}
+	e.covered = e.covered[:0]
+	for keyCount := 0; len(e.held) > 0 && frontier.Covers(e.held[0].position) && keyCount < prefetchKeyCount; {
+		keyCount += e.held[0].keyCount
+		e.covered = append(e.covered, e.held.pop())
 	}
-	e.rows.log.Prefetch(e.coveredHashes)
+	e.prefetchWithRows(e.covered)
 	return e.covered
 }

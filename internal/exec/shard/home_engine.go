@@ -48,6 +48,7 @@ type homeEngine struct {
 	cleanedBytes int
 	transfer     transferState
 	fetcher
+	prefetchBuffers
 	valueBuffer personal.Values
 
 	// output is what the current turn will put in the mailbox.

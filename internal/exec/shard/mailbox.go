@@ -29,6 +29,8 @@ type homeInput struct {
 	arrivals []arrivalBatch
 	// commands run in order, and may overtake arrivals.
 	commands []func(*homeEngine) error
+	// parts is those whose rows commands use. It serves only for prefetching.
+	parts []*part
 }
 
 // homeSettings is the part of homeInput of which only the newest value matters.
@@ -83,8 +85,10 @@ func (e *homeEngine) receiveInput() error {
 	commands := box.input.commands
 	e.nextTick = cmp.Or(box.input.tick, e.nextTick)
 	moveElements(&e.arrivals, &box.input.arrivals)
+	moveElements(&e.commandParts, &box.input.parts)
 	e.homeSettings, box.input.tick, box.input.commands, box.hasInput = box.input.homeSettings, homeTick{}, nil, false
 	box.mutex.Unlock()
+	e.prefetchCommandParts()
 	for _, command := range commands {
 		if err := command(e); err != nil {
 			return err

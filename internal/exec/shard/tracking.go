@@ -14,8 +14,9 @@ type transactionBuffers struct {
 	decoder   txn.RecordDecoder
 	keyInputs []workspace.KeyInput
 	// intervalRows holds the inputs that are intervals.
-	intervalRows   row.Row
-	exchangeBuffer exchange
+	intervalRows row.Row
+	// exchangeBuffer is nil until the first planExchange.
+	exchangeBuffer *exchange
 }
 
 // pendingList is the unfinished transactions in the order of their arrival.
@@ -40,17 +41,21 @@ func (e *scheduler) decodeTransaction(encoded []byte) (*transaction, error) {
 
 // reuse puts t, to which nothing refers, on the free list.
 func (e *scheduler) reuse(t *transaction) {
-	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 || t.exchangeBuffer.own.checksum != 0 ||
-		cap(t.intervalRows)+cap(t.exchangeBuffer.own.payload) > maxBufferBytes {
+	if len(t.record.Footprint.Keys) > maxReusedKeyCount || len(t.record.Footprint.Spans) > 0 || cap(t.intervalRows) > maxBufferBytes {
 		return
 	}
 	// A stale slice would keep its batch or its segment in memory.
+	if buffer := t.exchangeBuffer; buffer != nil {
+		if buffer.own.checksum != 0 || cap(t.intervalRows)+cap(buffer.own.payload) > maxBufferBytes {
+			return
+		}
+		clear(buffer.received)
+		buffer.own.values, buffer.downloads = nil, nil
+	}
 	if t.part == nil {
 		clear(t.record.Footprint.Keys)
 	}
 	clear(t.keyInputs)
-	clear(t.exchangeBuffer.received)
-	t.exchangeBuffer.own.values, t.exchangeBuffer.downloads = nil, nil
 	clear(t.values[:cap(t.values)])
 	t.transactionState = transactionState{keys: t.keys[:0], localInputs: localInputs{values: t.values[:0]}}
 	t.record.Footprint, t.record.Program = txn.Footprint{}, nil
@@ -120,6 +125,7 @@ type transactionHeap []heldTransaction
 
 type heldTransaction struct {
 	position    txn.Position
+	keyCount    int
 	transaction *transaction
 }
 
@@ -128,7 +134,7 @@ func (h *transactionHeap) push(t *transaction) {
 	for ; index > 0 && t.position.Less(heap[(index-1)/2].position); index = (index - 1) / 2 {
 		heap[index] = heap[(index-1)/2]
 	}
-	heap[index], *h = heldTransaction{t.position, t}, heap
+	heap[index], *h = heldTransaction{t.position, len(t.keys), t}, heap
 }
 
 func (h *transactionHeap) pop() *transaction {

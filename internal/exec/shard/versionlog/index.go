@@ -6,6 +6,7 @@ import (
 	"runtime"
 	"sync/atomic"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -101,6 +102,14 @@ func (l *Log) Prefetch(hashes []Hash) {
 		sum += data[0] + data[min(cacheLineSize, len(data)-1)] + data[min(2*cacheLineSize, len(data)-1)]
 	}
 	runtime.KeepAlive(sum)
+}
+
+// PrefetchForWrites is Prefetch, and also prefetches the memory to which a Write of each of hashes appends.
+func (l *Log) PrefetchForWrites(hashes []Hash) {
+	const typicalEntryBytes = 128
+	l.Prefetch(hashes)
+	prefetch.GetArrayRange(l.dirty[len(l.dirty):], 1).Prefetch()
+	prefetch.GetArrayRange(l.free, typicalEntryBytes*uintptr(len(hashes))).Prefetch()
 }
 
 // countInsertion notes that an empty slot of the table of hash has been filled.
