@@ -32,8 +32,12 @@ type deletedSpans struct {
 	mutex sync.Mutex
 	// spans is disjoint and in key order.
 	spans []deletedSpan
-	runs  deletionRuns
+	// relationMask has the getRelationBit of each span that has ever been added, so that most writes need no search.
+	relationMask uint64
+	runs         deletionRuns
 }
+
+func getRelationBit(key txn.Key) uint64 { return 1 << (getRelationKey(key) % 64) }
 
 // countBelow returns the number of spans whose keys are all less than key.
 func (d *deletedSpans) countBelow(key txn.Key) int {
@@ -68,6 +72,9 @@ func (d *deletedSpans) trimSpan(span txn.Span, isReverse bool, position txn.Posi
 
 // removeKey is called under the write latch when key gets a version or a placeholder.
 func (d *deletedSpans) removeKey(key txn.Key) {
+	if d.relationMask&getRelationBit(key) == 0 {
+		return
+	}
 	if index := d.countBelow(key); index < len(d.spans) && d.spans[index].Contains(key) {
 		d.removeSpan(txn.Span{Start: slices.Clone(key), End: key.GetSuccessor()})
 	}
@@ -97,6 +104,7 @@ func (d *deletedSpans) addSpan(added deletedSpan) {
 	if len(d.spans) >= maxDeletedSpanCount {
 		return
 	}
+	d.relationMask |= getRelationBit(added.Start)
 	index := d.removeSpan(added.Span)
 	d.spans = slices.Insert(d.spans, index, added)
 	d.mergeIntoPrevious(index + 1)
