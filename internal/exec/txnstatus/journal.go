@@ -17,6 +17,7 @@ const (
 	MaxEntryCount = 500_000
 	// sweepInterval is the progress of the horizon that is worth a pass over all entries.
 	sweepInterval = 10 * time.Minute
+	hintCount     = 128
 )
 
 type entry struct {
@@ -41,6 +42,8 @@ type Journal struct {
 	sweptHorizon txn.Time
 	capacity     int
 	obsolete     []entry
+	// hints holds the last search path by origin, whose consecutive records are adjacent. A stale hint costs only time.
+	hints [hintCount]btree.PathHint
 }
 
 // NewJournal returns an empty Journal of at most capacity entries, for a node that has executed nothing.
@@ -54,15 +57,17 @@ func (j *Journal) GetEntryCount() int { return j.entries.Len() }
 // Record notes that record has executed at position.
 func (j *Journal) Record(record *txn.Record, position txn.Position, isCommitted bool) {
 	first := entry{id: txn.ID{Origin: record.ID.Origin, Serial: record.Reported.Start}}
-	j.entries.Ascend(first, func(e entry) bool {
+	hint := &j.hints[record.ID.Origin%hintCount]
+	j.entries.AscendHint(first, func(e entry) bool {
 		isReported := e.id.Origin == first.id.Origin && e.id.Serial < record.Reported.End
 		if isReported {
 			j.obsolete = append(j.obsolete, e)
 		}
 		return isReported
-	})
+	}, hint)
 	j.deleteObsolete()
-	if j.entries.Set(entry{id: record.ID, expiry: record.Expiry, position: position, isCommitted: isCommitted}); j.entries.Len() > j.capacity {
+	j.entries.SetHint(entry{id: record.ID, expiry: record.Expiry, position: position, isCommitted: isCommitted}, hint)
+	if j.entries.Len() > j.capacity {
 		expiries := make([]txn.Time, 0, j.entries.Len())
 		j.entries.Scan(func(e entry) bool {
 			expiries = append(expiries, e.expiry)
