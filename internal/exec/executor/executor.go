@@ -10,12 +10,14 @@ import (
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/digestcheck"
@@ -29,6 +31,9 @@ import (
 
 // TickInterval is how often Tick must be called.
 const TickInterval = 10 * time.Millisecond
+
+// maxPrefetchedBatchBytes bounds the prefix of a message of batches that Step prefetches.
+const maxPrefetchedBatchBytes = 64 << 10
 
 // Config is what an Executor needs from its node.
 type Config struct {
@@ -160,6 +165,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	var err error
 	switch m.Kind {
 	case message.SliceBatches:
+		// Decoding follows the lengths of the records, which would be one dependent cache miss each.
+		prefetch.GetArrayRange(slices.Clip(m.Public), maxPrefetchedBatchBytes).Prefetch()
 		return x.receiveBatches(now, m)
 	case message.ReadRequest:
 		err = x.shards.ReceiveReads(m, x.runReadJob)

@@ -1,6 +1,9 @@
 package shard
 
 import (
+	"iter"
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 )
@@ -12,6 +15,8 @@ import (
 const (
 	// prefetchTransactionCount is the number of transactions whose cache misses overlap.
 	prefetchTransactionCount = 16
+	// maxPrefetchedCount bounds the transactions that are prefetched before the first is used, so that they fit in the cache.
+	maxPrefetchedCount = 64
 	// maxPrefetchBytes bounds the prefetched prefix of each array.
 	maxPrefetchBytes = 1024
 )
@@ -23,8 +28,9 @@ type prefetchBuffers struct {
 	prefetchedHashes []versionlog.Hash
 }
 
-func getPrefetchGroup[T any](elements []T) []T {
-	return elements[:min(len(elements), prefetchTransactionCount)]
+// iteratePrefetchGroups yields the first maxPrefetchedCount of elements in groups.
+func iteratePrefetchGroups[T any](elements []T) iter.Seq[[]T] {
+	return slices.Chunk(elements[:min(len(elements), maxPrefetchedCount)], prefetchTransactionCount)
 }
 
 // prefetchTransactions prefetches transactions, their records and their buffers.
@@ -41,14 +47,14 @@ func prefetchTransactions(transactions []*transaction) {
 }
 
 func prefetchElements[T any](elements []T) {
-	prefetch.GetArrayRange(elements[:len(elements):len(elements)], maxPrefetchBytes).Prefetch()
+	prefetch.GetArrayRange(slices.Clip(elements), maxPrefetchBytes).Prefetch()
 }
 
 // prefetchArrivals prefetches the first few of records, and the free transactions into which they will be decoded.
 func (e *homeEngine) prefetchArrivals(records []arrival) {
 	// The buffers of a free transaction have the capacity of its largest record so far.
 	const typicalBufferBytes = 256
-	records = getPrefetchGroup(records)
+	records = records[:min(len(records), prefetchTransactionCount)]
 	free := e.free[max(len(e.free)-len(records), 0):]
 	for _, t := range free {
 		prefetch.GetObjectRange(t).Prefetch()
@@ -77,20 +83,23 @@ func (e *homeEngine) prefetchWithRows(transactions []*transaction) {
 	e.prefetchedHashes = hashes
 }
 
-// prefetchCommandParts prefetches the first few of e.commandParts, and empties that list.
+// prefetchCommandParts prefetches e.commandParts, and empties that list.
 func (e *homeEngine) prefetchCommandParts() {
-	if len(e.commandParts) == 0 {
-		return
-	}
-	admitted := make([]*transaction, 0, prefetchTransactionCount)
-	for _, p := range getPrefetchGroup(e.commandParts) {
-		if p.local != nil {
-			admitted = append(admitted, p.local)
+	for parts := range iteratePrefetchGroups(e.commandParts) {
+		admitted := make([]*transaction, 0, prefetchTransactionCount)
+		for _, p := range parts {
+			if p.local != nil {
+				admitted = append(admitted, p.local)
+			}
 		}
+		e.prefetchWithRows(admitted)
 	}
-	e.prefetchWithRows(admitted)
 	clearBuffer(&e.commandParts)
 }
 
-// prefetchReady prefetches the first few scheduled transactions.
-func (e *Engine) prefetchReady() { prefetchTransactions(getPrefetchGroup(e.ready)) }
+// prefetchReady prefetches the scheduled transactions.
+func (e *Engine) prefetchReady() {
+	for transactions := range iteratePrefetchGroups(e.ready) {
+		prefetchTransactions(transactions)
+	}
+}

@@ -19,6 +19,8 @@ const (
 	slotSize        = 8
 	// referencedBit is set in a slot whose key has been used since the cleaner last passed it.
 	referencedBit = 1 << 32
+	// typicalHashCount is the number of hashes that Prefetch handles without allocating.
+	typicalHashCount = 128
 )
 
 // Hash is the hash of a key in one Log. Bit 0 is clear and bit 1 is set.
@@ -84,9 +86,13 @@ func (l *Log) prefetchSlots(hashes []Hash) {
 
 // Prefetch brings the slots and the newest versions of hashes into the processor's cache.
 func (l *Log) Prefetch(hashes []Hash) {
-	const cacheLineSize, typicalHashCount = 64, 128
+	l.prefetchEntries(hashes, make([]address, 0, typicalHashCount))
+}
+
+// prefetchEntries is Prefetch, and appends the addresses of those versions to addresses.
+func (l *Log) prefetchEntries(hashes []Hash, addresses []address) []address {
+	const cacheLineSize = 64
 	l.prefetchSlots(hashes)
-	addresses := make([]address, 0, typicalHashCount)
 	for _, hash := range hashes {
 		t := l.getTable(hash)
 		for index := t.getFirstIndex(hash); atomic.LoadUint64(&t.slots[index]) != 0; index = t.getNextIndex(index) {
@@ -102,12 +108,17 @@ func (l *Log) Prefetch(hashes []Hash) {
 		sum += data[0] + data[min(cacheLineSize, len(data)-1)] + data[min(2*cacheLineSize, len(data)-1)]
 	}
 	runtime.KeepAlive(sum)
+	return addresses
 }
 
-// PrefetchForWrites is Prefetch, and also prefetches the memory to which a Write of each of hashes appends.
+// PrefetchForWrites is Prefetch, and also prefetches the other memory that a Write of each of hashes uses.
 func (l *Log) PrefetchForWrites(hashes []Hash) {
 	const typicalEntryBytes = 128
-	l.Prefetch(hashes)
+	for _, a := range l.prefetchEntries(hashes, make([]address, 0, typicalHashCount)) {
+		if index := int(l.getEntry(a).link); index < len(l.dirty) {
+			prefetch.GetObjectRange(&l.dirty[index]).Prefetch()
+		}
+	}
 	prefetch.GetArrayRange(l.dirty[len(l.dirty):], 1).Prefetch()
 	prefetch.GetArrayRange(l.free, typicalEntryBytes*uintptr(len(hashes))).Prefetch()
 }
