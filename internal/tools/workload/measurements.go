@@ -29,6 +29,8 @@ type Measurements struct {
 
 	// Latencies is keyed by local, corporate_local, cross_border, local_read, foreign_read, global_write and erasure.
 	Latencies map[string]Latency `json:"latencies"`
+	// LatenciesByOperation divides each class by the names of its operations.
+	LatenciesByOperation map[string]map[string]Latency `json:"latencies_by_operation"`
 	// CrossBorderByRoundTrip divides the class cross_border, in ascending order of the round-trip time.
 	CrossBorderByRoundTrip []RoundTripLatency `json:"cross_border_by_round_trip"`
 	// CrossBorderExcessP50MS is the median, over the class cross_border, of the latency minus 1.5 round trips.
@@ -120,7 +122,7 @@ func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySer
 		Regions: r.target.joinRegionNames(), Mix: r.options.Mix,
 		CrossBorderPercent: r.options.CrossBorderPercent, OfferedRate: r.options.Rate, DurationSeconds: seconds,
 		LatencyLimitsMet: true, Latencies: map[string]Latency{}, SchedulingDelay: schedulingDelays.summarize(false),
-		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{},
+		CompletedByName: map[string]int64{}, ErrorCounts: map[string]int64{}, LatenciesByOperation: map[string]map[string]Latency{},
 	}
 	sendDelays := newLatencySeries()
 	for c := range classCount {
@@ -138,6 +140,18 @@ func (r *runner) summarize(resources resourceUsage, schedulingDelays *latencySer
 	return m
 }
 
+func (m *Measurements) addOperations(c class, merged *statistics) {
+	latencies := map[string]Latency{}
+	for key := range merged.series {
+		latencies[key.statement.name] = Latency{}
+	}
+	for name := range latencies {
+		latencies[name] = merged.mergeSeries(func(key seriesKey) bool { return key.statement.name == name }).summarize(false)
+		m.CompletedByName[name] += latencies[name].Count
+	}
+	m.LatenciesByOperation[classNames[c]] = latencies
+}
+
 func (m *Measurements) addClass(c class, merged *statistics) {
 	rate := float64(merged.throughputCount) / m.DurationSeconds
 	if c.isRead() {
@@ -147,7 +161,7 @@ func (m *Measurements) addClass(c class, merged *statistics) {
 		m.Transactions.add(merged.due)
 		m.TransactionsPerSecond += rate
 	}
-	addCounters(m.CompletedByName, merged.completedByName)
+	m.addOperations(c, merged)
 	addCounters(m.ErrorCounts, merged.errorCounts)
 
 	latency := merged.mergeSeries(func(seriesKey) bool { return true }).summarize(c.getLatencyLimit(0) > 0)

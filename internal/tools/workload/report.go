@@ -79,9 +79,12 @@ func (m *Measurements) writeLatencies(w io.Writer) {
 		}
 		writeLatency(name, m.Latencies[name], "")
 		switch class(c) {
-		case classLocal:
-			if m.Workload == "" {
+		case classLocal, classLocalRead:
+			if class(c) == classLocal && m.Workload == "" {
 				writeLatency("  "+corporateClassName, m.Latencies[corporateClassName], "")
+			}
+			for _, operation := range slices.Sorted(maps.Keys(m.LatenciesByOperation[name])) {
+				writeLatency("  "+operation, m.LatenciesByOperation[name][operation], "")
 			}
 		case classCrossBorder:
 			fmt.Fprintf(w, "  median of latency minus 1.5 round trips: %+.1f\n", m.CrossBorderExcessP50MS)

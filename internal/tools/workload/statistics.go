@@ -127,6 +127,7 @@ func (s *latencySeries) merge(other *latencySeries) {
 
 // seriesKey identifies a latencySeries within a class.
 type seriesKey struct {
+	statement   *statement
 	roundTrip   time.Duration
 	isCorporate bool
 }
@@ -143,11 +144,10 @@ type statistics struct {
 	mutex sync.Mutex
 	// total covers the whole run, for the progress line.
 	total Counts
-	// due, series, sendDelays and completedByName cover the operations that were due in the window, whenever they ended.
-	due             Counts
-	series          map[seriesKey]*latencySeries
-	sendDelays      *latencySeries
-	completedByName map[string]int64
+	// due, series and sendDelays cover the operations that were due in the window, whenever they ended.
+	due        Counts
+	series     map[seriesKey]*latencySeries
+	sendDelays *latencySeries
 	// throughputCount counts the operations that completed in the window, so a backlog that drains later adds nothing.
 	throughputCount int64
 	// errorCounts covers the whole run, by SQLSTATE.
@@ -155,9 +155,7 @@ type statistics struct {
 }
 
 func newStatistics() *statistics {
-	return &statistics{
-		series: map[seriesKey]*latencySeries{}, sendDelays: newLatencySeries(), completedByName: map[string]int64{}, errorCounts: map[string]int64{},
-	}
+	return &statistics{series: map[seriesKey]*latencySeries{}, sendDelays: newLatencySeries(), errorCounts: map[string]int64{}}
 }
 
 func (s *statistics) getSeries(key seriesKey) *latencySeries {
@@ -177,8 +175,7 @@ func (s *statistics) recordOperation(op *operation, counts Counts, endedAt time.
 	if measured.contains(op.due) {
 		s.due.add(counts)
 		s.sendDelays.record(op.sendDelay, 0, counts)
-		s.completedByName[op.statement.name] += counts.Completed
-		series := s.getSeries(seriesKey{op.roundTrip, op.isCorporate})
+		series := s.getSeries(seriesKey{op.statement, op.roundTrip, op.isCorporate})
 		series.record(endedAt.Sub(op.due), op.class.getLatencyLimit(op.roundTrip), counts)
 	}
 }
@@ -221,7 +218,6 @@ func (s *statistics) merge(other *statistics) {
 	for key, series := range other.series {
 		s.getSeries(key).merge(series)
 	}
-	addCounters(s.completedByName, other.completedByName)
 	addCounters(s.errorCounts, other.errorCounts)
 }
 
