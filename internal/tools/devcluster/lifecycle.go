@@ -226,5 +226,5 @@ func (c *Cluster) buildLaunchSpecs(nodes []config.Node) []launchSpec {
 // since two log syncs can each hold one while they block.
 // By default every node would run a scheduler thread and a garbage collection worker on every core.
 func chooseMaxProcs(coreCount, nodeCount int) int {
-	return max(2*coreCount/nodeCount, 3)
+	return max(2*coreCount/nodeCount, 8)
 }
