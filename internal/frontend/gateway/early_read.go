@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+"os"
 	"sync/atomic"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -21,7 +22,7 @@ type earlyRead struct {
 // to be at that frontier, and the erasure barrier at or below it.
 func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	s, g := src.session, src.session.gateway
-	if src.snapshot.sealed != 0 || s.settings.ReadMode != ReadFresh || src.running.transaction == nil || !src.IsPrefetching() {
+	if xNoEarly || src.snapshot.sealed != 0 || s.settings.ReadMode != ReadFresh || src.running.transaction == nil || !src.IsPrefetching() {
 		return nil
 	}
 	bucket, hasBucket := request.Span.Start.GetBucket(), true
@@ -55,3 +56,4 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	src.pages.add(&s.callMemory, &read.speculativeRead)
 	return nil
 }
+var xNoEarly = os.Getenv("XNOEARLY") != ""

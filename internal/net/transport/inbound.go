@@ -7,6 +7,9 @@ import (
 	"fmt"
 	"io"
 	"net"
+"os"
+"time"
+"github.com/domicile-db/domicile/internal/net/eventloop"
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
@@ -19,6 +22,19 @@ func (t *Transport) Serve(connection net.Conn, preamble Preamble) {
 	t.serving.RLock()
 	defer t.serving.RUnlock()
 	if t.lifetime.Err() != nil {
+		return
+	}
+	if xPoller != nil {
+		connection = xPoller.Adopt(connection)
+		defer connection.Close()
+		defer context.AfterFunc(t.lifetime, func() { _ = connection.Close() })()
+		done := make(chan struct{})
+		eventloop.Start(&xLoop, func(task *eventloop.Task) {
+			connection.(netbatch.Socket).BindTask(task)
+			t.receiveMessages(connection, preamble)
+			close(done)
+		})
+		<-done
 		return
 	}
 	defer context.AfterFunc(t.lifetime, func() { _ = connection.Close() })()
@@ -112,3 +128,6 @@ func (p *peer) replaceInbound(connection net.Conn) {
 		_ = previous.Close()
 	}
 }
+
+var xLoop eventloop.Loop
+var xPoller = func() *netbatch.Poller { d, _ := time.ParseDuration(os.Getenv("XPEER")); p, _ := netbatch.NewPoller(netbatch.Config{Interval: d, DelaysAllSockets: true}); return p }()
