@@ -68,6 +68,12 @@ func (x *execution) runStatement(request *readclient.StatementRequest) readclien
 	if catalog == nil {
 		return readclient.StatementResult{Status: readclient.StatementBlocked}
 	}
+	if request.Snapshot.IsLowerBound {
+		frontier := config.Shards.GetFrontier(request.Snapshot.Home)
+		if frontier.Era == request.Snapshot.Era && request.Snapshot.Barrier.Less(frontier) {
+			request.Snapshot.Position, request.Snapshot.Barrier = frontier.GetLastPosition(), frontier
+		}
+	}
 	x.statementState = statementState{snapshot: &request.Snapshot, global: global}
 	x.store.Resolver, x.rows = *workspace.NewResolver(x), x.rows[:0]
 	environment := sql.Environment{Home: x.server.region, ReferenceOwner: config.NewReferenceOwner(), Interrupt: stopStatement}
@@ -78,7 +84,7 @@ func (x *execution) runStatement(request *readclient.StatementRequest) readclien
 	case err != nil || len(x.rows) > maxResultBytes:
 		return readclient.StatementResult{Status: readclient.StatementDeclined}
 	}
-	return readclient.StatementResult{Newest: x.newest, Rows: x.rows}
+	return readclient.StatementResult{Newest: x.newest, Barrier: request.Snapshot.Barrier, Rows: x.rows}
 }
 
 func (x *execution) stopWithStatus(status readclient.StatementStatus) error {

@@ -190,6 +190,18 @@ func TestStatementsShareMessagesAndReadAtTheirSnapshot(t *testing.T) {
 	}
 }
 
+func TestOwnerRaisesLowerBoundOnlyWithinItsEra(t *testing.T) {
+	z := newTestZone(t)
+	z.snapshot.IsLowerBound, z.snapshot.Position = true, z.frontier.GetLastPosition()
+	later := txn.Seal{Era: 1, Time: 200}
+	for frontier, expected := range map[txn.Seal]txn.Seal{later: later, {Era: 2, Time: 300}: z.snapshot.Barrier} {
+		z.frontier, z.reads = frontier, nil
+		require.Equal(t, expected, z.forwardStatement(selectName).Barrier)
+		require.Equal(t, expected, z.reads[0].Barrier)
+		require.Equal(t, expected.GetLastPosition(), z.reads[0].Position)
+	}
+}
+
 func TestOwnerDeclinesWhatItCannotAnswerBriefly(t *testing.T) {
 	z := newTestZone(t)
 	z.snapshot.CoversErasures = false

@@ -8,6 +8,28 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
+const (
+	// indexLeadScale stands for a share of 1, and indexLeadWeight is the number of samples in the average.
+	indexLeadScale, indexLeadWeight = 1 << 16, 256
+	maxIndexLeadShare               = indexLeadScale / 3
+)
+
+// indexLead is a moving average of the share of read indexes that were above the frontier at their request. A read that
+// goes out with such a round is likely to be repeated. Under steady writes that is about half of them.
+type indexLead struct{ share atomic.Int64 }
+
+func (l *indexLead) addSample(frontier, index txn.Seal) {
+	var sample int64
+	if frontier.Less(index) {
+		sample = indexLeadScale
+	}
+	if change := (sample - l.share.Load()) / indexLeadWeight; change != 0 {
+		l.share.Add(change)
+	}
+}
+
+func (l *indexLead) isRare() bool { return l.share.Load() < maxIndexLeadShare }
+
 // earlyRead is a read that is under way together with the round of its read index.
 type earlyRead struct {
 	speculativeRead
@@ -31,8 +53,12 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	if !hasBucket || owner == g.Self {
 		return nil
 	}
+	startFrontier := g.getFrontier(g.region)
+	if !g.indexLead.isRare() {
+		return src.sampleReadIndex(startFrontier)
+	}
 	read := &earlyRead{speculativeRead: speculativeRead{owner: owner, request: *request}}
-	read.request.Mode, read.request.Position = shard.ReadAtFrontier, g.getFrontier(g.region).GetLastPosition()
+	read.request.Mode, read.request.Position = shard.ReadAtFrontier, startFrontier.GetLastPosition()
 	needsFlush := g.Reads.QueueRead(g.ReadClock(), owner, &read.request, func(page shard.ReadResult) {
 		read.page = page
 		if read.finishedCount.Add(1) == 2 {
@@ -42,7 +68,7 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	if needsFlush {
 		s.scheduleReadFlush()
 	}
-	err := src.loadSeals(txn.NewHomeSet(g.region))
+	err := src.sampleReadIndex(startFrontier)
 	if err == nil && read.finishedCount.Add(1) < 2 {
 		_, err = s.readResults.receive(s)
 	}
@@ -53,4 +79,14 @@ func (src *source) overlapReadIndex(request *shard.ReadRequest) error {
 	read.request.Position, read.request.Barrier = frontier.GetLastPosition(), frontier
 	src.pages.add(&s.callMemory, &read.speculativeRead)
 	return nil
+}
+
+// sampleReadIndex loads the read index of this region's home, and adds it to the gateway's indexLead.
+func (src *source) sampleReadIndex(frontier txn.Seal) error {
+	g := src.session.gateway
+	err := src.loadSeals(txn.NewHomeSet(g.region))
+	if err == nil {
+		g.indexLead.addSample(frontier, src.snapshot.seals[g.region])
+	}
+	return err
 }

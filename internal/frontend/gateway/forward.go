@@ -58,18 +58,7 @@ func (s *session) forwardReads(src *source, calls []Call) ([]*sql.Result, error)
 	if encoded == nil {
 		return nil, errNotForwarded
 	}
-	snapshot, err := src.coverLocation(location)
-	if err != nil {
-		return nil, err
-	}
-	if location.Home != g.region && src.snapshot.mode == shard.ReadWaiting {
-		s.releaseSlot()
-	}
-	needsFlush := g.Reads.QueueStatement(g.ReadClock(), owner, &readclient.StatementRequest{Snapshot: snapshot, Call: encoded}, s.statementResults.put)
-	if needsFlush {
-		s.scheduleReadFlush()
-	}
-	reply, err := s.statementResults.receive(s)
+	reply, err := src.sendStatement(owner, location, encoded)
 	if err != nil {
 		return nil, err
 	}
@@ -116,4 +105,51 @@ func (s *session) decodeForwardedResult(prepared *sql.Prepared, rows []byte) ([]
 		return nil, err
 	}
 	return []*sql.Result{result}, nil
+}
+
+// sendStatement returns the answer of owner at a snapshot that is valid for location.
+func (src *source) sendStatement(owner txn.NodeID, location sql.Location, call []byte) (readclient.StatementResult, error) {
+	s := src.session
+	early, hasEarly, err := src.sendEarlyStatement(owner, location, call)
+	if err != nil || hasEarly && early.Status != readclient.StatementServed {
+		return early, err
+	}
+	snapshot, err := src.coverLocation(location)
+	if err != nil || hasEarly && early.Barrier.Covers(snapshot.Position) && !early.Barrier.Less(snapshot.Barrier) {
+		// The statement reads one home, so any later position in the era is as valid as that of snapshot.
+		return early, err
+	}
+	if location.Home != s.gateway.region && src.snapshot.mode == shard.ReadWaiting {
+		s.releaseSlot()
+	}
+	s.queueStatement(owner, snapshot, call)
+	return s.statementResults.receive(s)
+}
+
+// sendEarlyStatement is overlapReadIndex for a statement: owner runs it at its frontier while the read index is fetched.
+func (src *source) sendEarlyStatement(owner txn.NodeID, location sql.Location, call []byte) (_ readclient.StatementResult, isSent bool, err error) {
+	s, g := src.session, src.session.gateway
+	if s.settings.ReadMode != ReadFresh || location.Home != g.region || src.snapshot.sealed != 0 {
+		return readclient.StatementResult{}, false, nil
+	}
+	frontier := g.getFrontier(g.region)
+	if frontier.Era != src.era.number || !g.indexLead.isRare() {
+		return readclient.StatementResult{}, false, src.sampleReadIndex(frontier)
+	}
+	s.queueStatement(owner, readclient.Snapshot{
+		Home: g.region, Era: frontier.Era, Position: frontier.GetLastPosition(), Barrier: frontier,
+		CoversGlobal: location.ReadsGlobal, CoversErasures: location.ReadsPersonal, IsLowerBound: true,
+	}, call)
+	err = src.sampleReadIndex(frontier)
+	// The mailbox must be empty for the next statement, whatever err is.
+	result, stopError := s.statementResults.receive(s)
+	return result, true, cmp.Or(stopError, err)
+}
+
+func (s *session) queueStatement(owner txn.NodeID, snapshot readclient.Snapshot, call []byte) {
+	g := s.gateway
+	needsFlush := g.Reads.QueueStatement(g.ReadClock(), owner, &readclient.StatementRequest{Snapshot: snapshot, Call: call}, s.statementResults.put)
+	if needsFlush {
+		s.scheduleReadFlush()
+	}
 }

@@ -77,6 +77,7 @@ type Gateway struct {
 	// counterHints is keyed by transaction.getHintKey. hasCounterHints spares the lookup while it is empty.
 	counterHints      *cache.Cache[*counterHint]
 	hasCounterHints   atomic.Bool
+	indexLead         indexLead
 	retryGates        retryGates
 	Reservations      reservation.Table
 	CommitCounts      CommitCounts
