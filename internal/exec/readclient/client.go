@@ -26,6 +26,9 @@ const readTimeout = 500 * time.Millisecond
 // Client is a state machine with no goroutines or clock. Its methods are safe for concurrent use.
 // Callbacks run inside them, and must neither block nor call back.
 type Client struct {
+	// FlushMessages, if it is set before the first use, follows the calls of send, which may then only queue.
+	FlushMessages func()
+
 	topology *placement.Topology
 	location placement.Location
 	send     message.Sender
@@ -46,6 +49,9 @@ type Client struct {
 	lastReadID  uint64
 	batches     []readBatch
 	failures    failureDetector
+	// isFlushDue means that a caller has been told to call Flush, for which zoneIndexRequests wait.
+	isFlushDue        bool
+	zoneIndexRequests []message.Message
 
 	// statusRequests holds the receivers of RequestStatus by request ID.
 	statusRequests map[uint64]func(txnstatus.Answer)
@@ -75,13 +81,16 @@ func New(self txn.NodeID, topology *placement.Topology, send message.Sender, ran
 }
 
 func (c *Client) unlockAndSend() {
-	const typicalMessageCount = 2 // a constant capacity keeps messages off the heap
+	const typicalMessageCount = 4 // a constant capacity keeps messages off the heap
 	messages := append(make([]message.Message, 0, typicalMessageCount), c.outgoing...)
 	clear(c.outgoing)
 	c.outgoing = c.outgoing[:0]
 	c.mutex.Unlock()
 	for _, m := range messages {
 		c.send(m)
+	}
+	if len(messages) > 0 && c.FlushMessages != nil {
+		c.FlushMessages()
 	}
 }
 

@@ -152,6 +152,7 @@ func (c *Client) startRoundIfDueLocked(now txn.Time, r *indexRounds) {
 	if !c.tryDelegateLocked(now, round) {
 		c.sendRequestsLocked(now, r, round, false)
 	}
+	c.releaseBatchesLocked()
 }
 
 func (r *indexRounds) isAwaited(round *indexRound, streamIndex int) bool {
@@ -166,7 +167,7 @@ func (c *Client) sendRequestsLocked(now txn.Time, r *indexRounds, round *indexRo
 		for zone, node := range s.replicas {
 			if r.isAwaited(round, i) && (asksAllZones || zone == c.location.Zone || zone == s.partnerZone) && !slices.Contains(asked, node) {
 				asked = append(asked, node)
-				c.outgoing = append(c.outgoing, logserver.NewReadIndexRequest(node, round.number, round.homes))
+				c.queueIndexRequestLocked(logserver.NewReadIndexRequest(node, round.number, round.homes))
 			}
 		}
 	}

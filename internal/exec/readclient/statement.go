@@ -66,8 +66,9 @@ type StatementResult struct {
 func (c *Client) QueueStatement(now txn.Time, owner txn.NodeID, request *StatementRequest, done func(StatementResult)) (needsFlush bool) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	needsFlush = len(c.batches) == 0
+	needsFlush, c.isFlushDue = !c.isFlushDue, true
 	batch := c.addPendingReadLocked(now, message.StatementRequest, pendingRead{node: c.selectReplicaLocked(owner), statementDone: done})
+	batch.mayAwaitRound = batch.mayAwaitRound && request.Snapshot.IsLowerBound
 	w, snapshot := &batch.public, &request.Snapshot
 	w.PutFixed64(c.lastReadID)
 	w.PutByte(byte(snapshot.Home))

@@ -18,8 +18,7 @@ const maxDirectBytes = 128 << 10
 // the writer goroutine would have nothing to coalesce.
 func isSentAlone(kind message.Kind) bool {
 	switch kind {
-	case message.LinkPing, message.LinkPong, message.ZoneClockProbe, message.ZoneClockReply, message.ClockProbe, message.ReadIndexRequest,
-		message.ReadRequest, message.ReadReply, message.StatementRequest, message.StatementReply:
+	case message.LinkPing, message.LinkPong, message.ZoneClockProbe, message.ZoneClockReply, message.ClockProbe, message.ReadReply, message.StatementReply:
 		return true
 	default:
 		return false
