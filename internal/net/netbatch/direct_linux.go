@@ -9,12 +9,16 @@ import (
 	"golang.org/x/sys/unix"
 )
 
+// delayedAckRenewalCount is the number of reads after which delayAcknowledgements is repeated.
+const delayedAckRenewalCount = 8
+
 // directConnection waits in Go's poller like its net.Conn, but transfers bytes with transferBytes.
 type directConnection struct {
 	net.Conn
 	raw            syscall.RawConn
 	reader, writer directTransfer
 	sendOnce       func(descriptor uintptr)
+	readCount      uint
 }
 
 // directTransfer is the Read or the Write in progress. attempt is a field so that a call allocates nothing.
@@ -67,6 +71,10 @@ func (c *directConnection) runTransfer(t *directTransfer, operation string, buff
 
 // Read implements net.Conn.
 func (c *directConnection) Read(buffer []byte) (int, error) {
+	if c.readCount%delayedAckRenewalCount == 0 {
+		_ = c.raw.Control(delayAcknowledgements)
+	}
+	c.readCount++
 	length, err := c.runTransfer(&c.reader, "read", buffer, c.raw.Read)
 	if err == nil && length == 0 && len(buffer) > 0 {
 		err = io.EOF

@@ -18,6 +18,13 @@ func transferBytes(trap uintptr, descriptor int, buffer []byte, flags uintptr) (
 	return int(length), 0
 }
 
+// delayAcknowledgements makes a TCP socket acknowledge every second small segment. Without it, a socket that sends no data
+// answers each with a packet of its own. The kernel ends this mode when an acknowledgement has waited in vain.
+func delayAcknowledgements(descriptor uintptr) {
+	var isQuick int32
+	_, _, _ = unix.RawSyscall6(unix.SYS_SETSOCKOPT, descriptor, unix.IPPROTO_TCP, unix.TCP_QUICKACK, uintptr(unsafe.Pointer(&isQuick)), unsafe.Sizeof(isQuick), 0)
+}
+
 // takeEvents returns the ready events of an epoll set in the array of events.
 func takeEvents(set int, events []unix.EpollEvent) []unix.EpollEvent {
 	count, _, errno := unix.RawSyscall6(unix.SYS_EPOLL_PWAIT, uintptr(set), uintptr(unsafe.Pointer(&events[0])), uintptr(len(events)), 0, 0, 0)
