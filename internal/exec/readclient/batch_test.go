@@ -37,3 +37,39 @@ func TestQueuedReadsShareAMessageAndFailOverTogether(t *testing.T) {
 	client.Flush()
 	require.Equal(t, topology.ListBucketReplicas(owners[0])[:1], destinations[len(owners):])
 }
+
+func TestEarlyStatementsShareTheWritesOfTheirRound(t *testing.T) {
+	topology := placement.NewUniformTopology([]string{"eu"}, 1, 3)
+	var queued []message.Message
+	var flushes [][]message.Message
+	client := New(3, topology, func(m message.Message) { queued = append(queued, m) }, rand.New(rand.NewPCG(1, 2)))
+	client.FlushMessages = func() { flushes, queued = append(flushes, queued), nil }
+	queueStatement := func(owner txn.NodeID, isEarly bool) {
+		require.True(t, client.QueueStatement(1, owner, &StatementRequest{Snapshot: Snapshot{IsLowerBound: isEarly}}, func(StatementResult) {}))
+		client.RequestIndex(1, txn.NewHomeSet(0), func(ReadIndex) {})
+		client.Flush()
+	}
+	listDestinations := func() (destinations [][]txn.NodeID) {
+		for i, messages := range flushes {
+			destinations = append(destinations, nil)
+			for _, m := range messages {
+				destinations[i] = append(destinations[i], m.To)
+			}
+		}
+		return destinations
+	}
+
+	// Nodes 1 and 4 hold the log. The later early statements wait for the second round, and the other one does not.
+	for range 3 {
+		queueStatement(1, true)
+	}
+	queueStatement(2, false)
+	require.Equal(t, [][]txn.NodeID{{4}, {1, 1}, {2}}, listDestinations())
+
+	requests := []message.Message{flushes[0][0], flushes[1][0]}
+	flushes = nil
+	for _, request := range requests {
+		require.NoError(t, client.Step(1, answerRequest(topology, request, txn.Seal{})))
+	}
+	require.Equal(t, [][]txn.NodeID{{1, 4, 1}}, listDestinations())
+}
