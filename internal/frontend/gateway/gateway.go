@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/memory"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -104,6 +105,7 @@ func New(config Config) *Gateway {
 func (g *Gateway) OpenSession(settings *Settings) Session {
 	s := newSession(g, settings)
 	s.isClient, s.sessionMemory = true, newSessionMemory(g.Memory)
+	s.task.AddHotRange(prefetch.GetObjectRange(s))
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.sessions[s] = struct{}{}

@@ -120,6 +120,7 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 }
 
 func (c *connection) handleBind(m *pgproto3.Bind) error {
+	c.prefetchBuffers()
 	s, err := c.findStatement(m.PreparedStatement)
 	if err != nil {
 		return err

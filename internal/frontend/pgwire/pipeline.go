@@ -3,6 +3,7 @@ package pgwire
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
@@ -45,6 +46,15 @@ type statementChange struct {
 	name               string
 	previous           *statement
 	precedingCallCount int
+}
+
+// prefetchBuffers starts to load the buffers that the next call and its response will fill.
+func (c *connection) prefetchBuffers() {
+	const typicalResponseBytes, cacheLineBytes = 256, 64
+	prefetch.GetArrayRange(c.output.buffer, cacheLineBytes).Prefetch()
+	prefetch.GetArrayRange(c.pipeline.spareBuffer, typicalResponseBytes).Prefetch()
+	prefetch.GetArrayRange(c.pipeline.calls, cacheLineBytes).Prefetch()
+	prefetch.GetArrayRange(c.pipeline.entries, cacheLineBytes).Prefetch()
 }
 
 func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uint32) {

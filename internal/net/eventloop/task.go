@@ -4,6 +4,8 @@ import (
 	"iter"
 	"sync/atomic"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 )
 
 // Scheduler decides where and when tasks run.
@@ -20,6 +22,13 @@ const (
 	taskParked
 )
 
+// Hundreds of tasks take turns, so one that resumes finds none of its memory in the processor's cache. It prefetches
+// this much of its stack, and up to maxHotRangeCount other ranges (journal/event-loop.md).
+const (
+	hotCalleeBytes, hotCallerBytes = 2048, 3072
+	maxHotRangeCount               = 6
+)
+
 // Task is a coroutine.
 type Task struct {
 	scheduler Scheduler
@@ -30,6 +39,9 @@ type Task struct {
 	// next and readyAt belong to the Loop that has the task in its queue.
 	next    *Task
 	readyAt time.Duration
+
+	hotRanges     [maxHotRangeCount]prefetch.Range
+	hotRangeCount int
 }
 
 // Start schedules a new task that calls body.
@@ -44,6 +56,9 @@ func Start(scheduler Scheduler, body func(*Task)) {
 
 // Run continues t on the caller's thread until it is parked or has finished. Only its Scheduler may call it.
 func (t *Task) Run() {
+	for _, hot := range t.hotRanges[:t.hotRangeCount] {
+		hot.Prefetch()
+	}
 	for {
 		_, isAlive := t.resume()
 		if !isAlive || t.state.CompareAndSwap(taskRunning, taskParked) {
@@ -52,11 +67,20 @@ func (t *Task) Run() {
 	}
 }
 
+// AddHotRange names memory that t uses after nearly every Park. Only t itself may call it. It does nothing if t is nil.
+func (t *Task) AddHotRange(hot prefetch.Range) {
+	if t != nil && t.hotRangeCount < maxHotRangeCount {
+		t.hotRanges[t.hotRangeCount] = hot
+		t.hotRangeCount++
+	}
+}
+
 // Park suspends t until Wake, unless that was called since the last Park. Only t itself may call it. It may return for
 // an unrelated Wake, so the caller checks its condition in a loop.
 func (t *Task) Park() {
 	if t.state.Load() != taskWoken {
 		t.suspend(struct{}{})
+		prefetch.GetStackRange(hotCalleeBytes, hotCallerBytes).Prefetch()
 	}
 	// Unlike a store, the swap orders every Wake that it consumes before the caller's next check.
 	t.state.Swap(taskRunning)

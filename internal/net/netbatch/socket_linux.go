@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 )
 
@@ -87,6 +88,7 @@ func (s *socket) BindTask(task *eventloop.Task) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.reader.task, s.writer.task = task, task
+	task.AddHotRange(prefetch.GetObjectRange(s))
 }
 
 func (s *socket) newError(operation string, cause error) error {
@@ -129,6 +131,8 @@ func (s *socket) Read(buffer []byte) (int, error) {
 		default:
 			start := time.Since(clockOrigin)
 			s.reader.wait()
+			prefetch.GetArrayRange(s.input, uintptr(len(s.input))).Prefetch()
+			prefetch.GetArrayRange(buffer, uintptr(len(s.input))).Prefetch()
 			// A task is also woken for reasons other than input.
 			if s.inputOffset < len(s.input) {
 				s.recordWaitLocked(time.Since(clockOrigin) - start)
