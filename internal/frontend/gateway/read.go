@@ -48,6 +48,9 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			s.observe(txn.Position{Era: era.number})
 			return nil, errMayWrite
 		}
+		if err := s.awaitReadIndex(p); err != nil {
+			return nil, err
+		}
 		src := &source{session: s, era: era, snapshot: p}
 		results, err := s.forwardReads(src, calls)
 		if errors.Is(err, errNotForwarded) {
@@ -71,6 +74,16 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, err
 		}
 	}
+}
+
+// awaitReadIndex does the waits that nearly every fresh read has before it begins to execute. The execution then runs
+// without parking, so its frames and objects stay in the processor's cache.
+func (s *session) awaitReadIndex(p *snapshot) error {
+	g, src := s.gateway, source{session: s, snapshot: p}
+	if s.settings.ReadMode != ReadFresh || p.sealed != 0 || src.IsPrefetching() || !slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
+		return nil
+	}
+	return src.loadSeals(txn.NewHomeSet(g.region))
 }
 
 // loadSnapshotEra returns the era that the next execution on p runs in.

@@ -68,8 +68,10 @@ type session struct {
 
 func newSession(g *Gateway, settings *Settings) *session {
 	s := &session{gateway: g, settings: settings, task: settings.Task, wakeup: make(chan struct{}, 1)}
-	s.readIndexes, s.readResults, s.outcomes = newMailbox[readclient.ReadIndex](s), newMailbox[shard.ReadResult](s), newMailbox[shard.Outcome](s)
-	s.statementResults = newMailbox[readclient.StatementResult](s)
+	s.readIndexes.initialize(s)
+	s.readResults.initialize(s)
+	s.statementResults.initialize(s)
+	s.outcomes.initialize(s)
 	s.onReadWakeup = func() { s.readResults.put(shard.ReadResult{}) }
 	s.onFunctionCall = s.runFunction
 	s.checkInterrupt, s.onTransactionStatus = s.pollInterrupt, s.fetchTransactionStatus

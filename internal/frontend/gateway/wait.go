@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -11,17 +12,18 @@ import (
 
 // mailbox carries the result of one request at a time from a callback to a session.
 type mailbox[T any] struct {
-	results chan T
+	result    T
+	hasResult atomic.Bool
 	// put is the callback. It never blocks.
 	put func(T)
 }
 
-func newMailbox[T any](s *session) mailbox[T] {
-	results := make(chan T, 1)
-	return mailbox[T]{results: results, put: func(result T) {
-		results <- result
+func (m *mailbox[T]) initialize(s *session) {
+	m.put = func(result T) {
+		m.result = result
+		m.hasResult.Store(true)
 		s.wake()
-	}}
+	}
 }
 
 // receive waits for the callback, which comes within a second unless the node stops.
@@ -31,10 +33,12 @@ func (m *mailbox[T]) receive(s *session) (result T, err error) {
 			return result, newShutdownError()
 		}
 	}
-	return <-m.results, nil
+	result, m.result = m.result, result
+	m.hasResult.Store(false)
+	return result, nil
 }
 
-func (m *mailbox[T]) isFull() bool { return len(m.results) > 0 }
+func (m *mailbox[T]) isFull() bool { return m.hasResult.Load() }
 
 // park waits for the next wake, or returns false if the node has stopped. The protocol layer then cancels every
 // session, which wakes a parked task.

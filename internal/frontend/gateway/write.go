@@ -117,7 +117,10 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
 		g.Executor.AbandonSubmission(request)
 	}
-	outcome := <-s.outcomes.results
+	outcome, err := s.outcomes.receive(s)
+	if err != nil {
+		outcome.Status = executor.StatusUnknown
+	}
 	g.attemptCounters[g.getPath(homes)][min(outcome.Status, shard.StatusNotSequenced)].Inc()
 	if outcome.Status == executor.StatusUnknown {
 		ticket := executor.NewTicket(&request.Record, g.region)
