@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -82,6 +84,10 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 		if declaredTypes[i].Kind == value.Unknown {
 			return nil, sqlerr.New(sqlerr.IndeterminateDatatype, "could not determine data type of parameter $%d", i+1)
 		}
+	}
+	if len(declaredTypes) == s.ParameterCount {
+		// All connections then read the same memory.
+		declaredTypes = slices.Clip(compiled.parameterTypes[:s.ParameterCount])
 	}
 	return e.newPrepared(c, s, declaredTypes, compiled), nil
 }

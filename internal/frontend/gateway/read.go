@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -51,15 +52,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		if err := s.awaitReadIndex(p); err != nil {
 			return nil, err
 		}
-		src := &source{session: s, era: era, snapshot: p}
-		results, err := s.forwardReads(src, calls)
-		if errors.Is(err, errNotForwarded) {
-			results, err = s.runReads(src, calls)
-		}
-		if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
-			// No row was read, but the definitions that were used must be current too.
-			err = cmp.Or(src.coverHome(txn.Global), err)
-		}
+		results, newest, err := s.readOnSnapshot(era, p, calls)
 		switch {
 		case errors.Is(err, errRestart):
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
@@ -67,7 +60,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			// stale a lagging home could hold every snapshot below the erasure, so this one waits.
 			*p = snapshot{}
 		default:
-			s.observe(src.newest)
+			s.observe(newest)
 			return results, err
 		}
 		if err := s.checkDeadline(); err != nil {
@@ -98,8 +91,37 @@ func (s *session) loadSnapshotEra(p *snapshot) (*eraState, error) {
 	return era, err
 }
 
-func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
-	t, store := s.newTransaction(), workspace.NewResolver(src)
+// readExecution is the memory of one execution of read-only calls. No result or callback refers to it, so each read of
+// a batch can use the memory that the previous one left in the processor's cache.
+type readExecution struct {
+	source      source
+	transaction sql.Transaction
+	store       workspace.Resolver
+}
+
+var readExecutions = sync.Pool{New: func() any { return &readExecution{} }}
+
+// readOnSnapshot executes calls once. newest is the newest version that they examined.
+func (s *session) readOnSnapshot(era *eraState, p *snapshot, calls []Call) (results []*sql.Result, newest txn.Position, err error) {
+	x := readExecutions.Get().(*readExecution)
+	src := &x.source
+	src.session, src.era, src.snapshot = s, era, p
+	results, err = s.forwardReads(src, calls)
+	if errors.Is(err, errNotForwarded) {
+		results, err = s.runReads(x, calls)
+	}
+	if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
+		// No row was read, but the definitions that were used must be current too.
+		err = cmp.Or(src.coverHome(txn.Global), err)
+	}
+	newest, *x = src.newest, readExecution{}
+	readExecutions.Put(x)
+	return results, newest, err
+}
+
+func (s *session) runReads(x *readExecution, calls []Call) ([]*sql.Result, error) {
+	src, t, store := &x.source, &x.transaction, &x.store
+	*t, *store = *s.gateway.Engine.NewTransaction(s.newEnvironment()), *workspace.NewResolver(src)
 	s.restartExecution(store)
 	results := make([]*sql.Result, 0, len(calls))
 	mode := sql.ReadOnly
@@ -107,14 +129,14 @@ func (s *session) runReads(src *source, calls []Call) ([]*sql.Result, error) {
 		mode = sql.ReadOnlyTransaction
 	}
 	for i, call := range calls {
-		bound, err := s.bindArguments(t.sql, src.era.catalog, src.snapshot.plans[i], call, calls)
+		bound, err := s.bindArguments(t, src.era.catalog, src.snapshot.plans[i], call, calls)
 		if err != nil {
 			return results, err
 		}
-		src.running = runningCalls{transaction: t.sql, catalog: src.era.catalog, calls: calls[i:]}
-		result, err := t.sql.Run(src.era.catalog, store, bound, mode)
+		src.running = runningCalls{transaction: t, catalog: src.era.catalog, calls: calls[i:]}
+		result, err := t.Run(src.era.catalog, store, bound, mode)
 		if err == nil {
-			err = t.sql.Reveal(result, store.Resolve)
+			err = t.Reveal(result, store.Resolve)
 		}
 		if err == nil {
 			err = s.chargeResult(store, result)

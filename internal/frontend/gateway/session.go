@@ -240,11 +240,15 @@ func (g *Gateway) newReferenceOwner() txn.ID {
 }
 
 func (s *session) newTransaction() transaction {
+	environment := s.newEnvironment()
+	return transaction{referenceOwner: environment.ReferenceOwner, sql: s.gateway.Engine.NewTransaction(environment)}
+}
+
+func (s *session) newEnvironment() sql.Environment {
 	g := s.gateway
-	owner := g.newReferenceOwner()
-	return transaction{referenceOwner: owner, sql: g.Engine.NewTransaction(sql.Environment{
+	return sql.Environment{
 		Now: g.ReadClock(), Seed: g.Uint64(), TimeZone: s.settings.TimeZone, Role: s.settings.Role,
-		Home: g.region, ReferenceOwner: owner, Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
+		Home: g.region, ReferenceOwner: g.newReferenceOwner(), Interrupt: s.checkInterrupt, FetchTransactionStatus: s.onTransactionStatus,
 		RunAtGateway: s.onFunctionCall,
-	})}
+	}
 }

@@ -60,6 +60,7 @@ type connection struct {
 	statements      map[string]*statement
 	statementMemory statementMemory
 	portals         map[string]*portal
+	firstPortal     portalSlot
 	pipeline        pipeline
 	transaction     transaction
 	// isSkippingToSync is set by an error in the extended protocol.
@@ -266,6 +267,7 @@ func (c *connection) sendReadyForQuery() {
 	c.settings.reportChanges(&c.output)
 	c.output.appendReadyForQuery(c.transaction.status)
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {
+		c.firstPortal = portalSlot{}
 		c.enterBoundary()
 	}
 }

@@ -128,7 +128,8 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 	if err = c.checkBind(m, s); err != nil {
 		return err
 	}
-	p := &portal{statement: s, arguments: make([]value.Value, len(m.Parameters)), savepointSerial: c.transaction.savepointSerial}
+	p := c.firstPortal.allocatePortal(len(m.Parameters))
+	p.statement, p.savepointSerial = s, c.transaction.savepointSerial
 	p.formats = append(p.inlineFormats[:0], m.ResultFormatCodes...)
 	for index, parameterType := range s.getParameterTypes() {
 		format := formatCodes(m.ParameterFormatCodes).getFormat(index)

@@ -40,6 +40,22 @@ type portal struct {
 	suspensionTime time.Time
 }
 
+// portalSlot is memory for one portal inside a connection. It is cleared between transactions, when no portal exists.
+type portalSlot struct {
+	isUsed    bool
+	portal    portal
+	arguments [4]value.Value
+}
+
+// allocatePortal returns an empty portal, which is the slot's own if that is free and large enough.
+func (s *portalSlot) allocatePortal(argumentCount int) *portal {
+	if s.isUsed || argumentCount > len(s.arguments) {
+		return &portal{arguments: make([]value.Value, argumentCount)}
+	}
+	s.isUsed, s.portal.arguments = true, s.arguments[:argumentCount:argumentCount]
+	return &s.portal
+}
+
 // executePortal queues p if it is for the gateway, and otherwise runs it. A rowLimit of 0 is no limit.
 func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	s := p.statement
