@@ -7,8 +7,11 @@ import "unsafe"
 // Range is a range of addresses. It does not keep their memory alive.
 type Range struct{ start, end uintptr }
 
-// GetObjectRange returns the memory of *object, which must be on the heap.
+// GetObjectRange returns the memory of *object, which must be on the heap or nil.
 func GetObjectRange[T any](object *T) Range {
+	if object == nil {
+		return Range{}
+	}
 	start := uintptr(unsafe.Pointer(object))
 	return Range{start, start + unsafe.Sizeof(*object)}
 }
@@ -20,8 +23,9 @@ func GetArrayRange[T any](elements []T, maxBytes uintptr) Range {
 	return Range{start, start + min(uintptr(cap(elements))*unsafe.Sizeof(*first), maxBytes)}
 }
 
-// GetStackRange returns the frames of the caller's callees and callers, up to the given sizes.
-func GetStackRange(calleeBytes, callerBytes uintptr) Range {
+// GetStackRange returns the part of the stack that a goroutine typically uses soon after a wait.
+func GetStackRange() Range {
+	const calleeBytes, callerBytes = 3072, 2048
 	var local byte
 	address := uintptr(unsafe.Pointer(&local))
 	return Range{address - calleeBytes, address + callerBytes}

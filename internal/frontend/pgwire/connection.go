@@ -10,6 +10,7 @@ import (
 
 	"github.com/jackc/pgx/v5/pgproto3"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
@@ -149,6 +150,8 @@ func (c *connection) runProtocol() error {
 	if err := c.negotiateStartup(); err != nil {
 		return err
 	}
+	c.task.AddHotRange(prefetch.GetObjectRange(c))
+	c.task.AddHotRange(prefetch.GetObjectRange(c.backend))
 	return c.handleMessages()
 }
 

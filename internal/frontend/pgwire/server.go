@@ -19,7 +19,6 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/base/memory"
-	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/frontend/requeststats"
@@ -130,8 +129,6 @@ func (s *Server) startConnection(socket net.Conn) {
 	eventloop.Start(&s.loop, func(task *eventloop.Task) {
 		c.task = task
 		c.marks.BindTask(task)
-		task.AddHotRange(prefetch.GetObjectRange(c))
-		task.AddHotRange(prefetch.GetObjectRange(c.backend))
 		serve()
 	})
 }

@@ -23,11 +23,8 @@ const (
 )
 
 // Hundreds of tasks take turns, so one that resumes finds none of its memory in the processor's cache. It prefetches
-// this much of its stack, and up to maxHotRangeCount other ranges (journal/event-loop.md).
-const (
-	hotCalleeBytes, hotCallerBytes = 2048, 3072
-	maxHotRangeCount               = 6
-)
+// its stack, and up to maxHotRangeCount other ranges (journal/event-loop.md).
+const maxHotRangeCount = 6
 
 // Task is a coroutine.
 type Task struct {
@@ -80,7 +77,7 @@ func (t *Task) AddHotRange(hot prefetch.Range) {
 func (t *Task) Park() {
 	if t.state.Load() != taskWoken {
 		t.suspend(struct{}{})
-		prefetch.GetStackRange(hotCalleeBytes, hotCallerBytes).Prefetch()
+		prefetch.GetStackRange().Prefetch()
 	}
 	// Unlike a store, the swap orders every Wake that it consumes before the caller's next check.
 	t.state.Swap(taskRunning)

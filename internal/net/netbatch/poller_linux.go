@@ -8,6 +8,8 @@ import (
 	"sync"
 
 	"golang.org/x/sys/unix"
+
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 )
 
 const (
@@ -33,6 +35,7 @@ type Poller struct {
 	// These belong to the goroutine. woken is the sockets whose readers are to be woken.
 	immediateEvents, delayedEvents [maxEventCount]unix.EpollEvent
 	input                          [maxInputSize]byte
+	eventSockets                   [maxEventCount]*socket
 	woken                          []*socket
 }
 
@@ -117,7 +120,7 @@ func (p *Poller) run() {
 // handleEvents reports whether immediateSet may have more events.
 func (p *Poller) handleEvents() bool {
 	events := takeEvents(p.immediateSet, p.immediateEvents[:])
-	for _, event := range events {
+	for i, event := range events {
 		switch int(event.Fd) {
 		case p.delayedSet:
 			p.startInterval()
@@ -127,7 +130,7 @@ func (p *Poller) handleEvents() bool {
 				p.startInterval()
 			}
 		default:
-			p.collectInput(event)
+			p.collectInput(events[i : i+1])
 		}
 	}
 	mark := p.config.TakeMark()
@@ -148,9 +151,7 @@ func (p *Poller) collectDelayedInput() (eventCount int) {
 	const maxCallCount = 256
 	for range maxCallCount {
 		events := takeEvents(p.delayedSet, p.delayedEvents[:])
-		for _, event := range events {
-			p.collectInput(event)
-		}
+		p.collectInput(events)
 		if eventCount += len(events); len(events) < maxEventCount {
 			break
 		}
@@ -158,13 +159,20 @@ func (p *Poller) collectDelayedInput() (eventCount int) {
 	return eventCount
 }
 
-func (p *Poller) collectInput(event unix.EpollEvent) {
+func (p *Poller) collectInput(events []unix.EpollEvent) {
+	sockets := p.eventSockets[:len(events)]
 	p.mutex.RLock()
-	s := p.sockets[event.Fd]
-	p.mutex.RUnlock()
-	if s != nil && s.handleEvent(event.Events, p.input[:]) {
-		p.woken = append(p.woken, s)
+	for i, event := range events {
+		sockets[i] = p.sockets[event.Fd]
+		prefetch.GetObjectRange(sockets[i]).Prefetch()
 	}
+	p.mutex.RUnlock()
+	for i, s := range sockets {
+		if s != nil && s.handleEvent(events[i].Events, p.input[:]) {
+			p.woken = append(p.woken, s)
+		}
+	}
+	clear(sockets)
 }
 
 func (p *Poller) removeSocket(descriptor int) {

@@ -70,6 +70,7 @@ func (d *direction) wait() {
 	d.isWaiting = true
 	if d.task == nil {
 		d.wakeup.Wait()
+		prefetch.GetStackRange().Prefetch()
 	} else {
 		d.wakeup.L.Unlock()
 		d.task.Park()
@@ -174,6 +175,9 @@ func (s *socket) handleEvent(events uint32, buffer []byte) bool {
 	if !s.reader.isWaiting || s.inputOffset < len(s.input) || s.inputError != nil {
 		return false
 	}
+	// Both arrive during the system call.
+	prefetch.GetObjectRange(s.reader.task).Prefetch()
+	prefetch.GetArrayRange(s.input, uintptr(len(s.input))).Prefetch()
 	s.input, s.inputOffset = append(s.input[:0], buffer[:s.receiveLocked(buffer)]...), 0
 	s.isInputHeld = len(s.input) > 0 || s.inputError != nil
 	return s.isInputHeld

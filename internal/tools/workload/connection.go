@@ -14,6 +14,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/jackc/pgx/v5/pgtype"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
@@ -104,6 +105,12 @@ func (c *connection) close() {
 	ctx, cancel := context.WithTimeout(context.Background(), time.Second)
 	defer cancel()
 	_ = c.pg.Close(ctx) // No transaction is open, so a failure loses nothing.
+}
+
+// prefetchState spares a connection that has been idle a series of cache misses.
+func (c *connection) prefetchState() {
+	prefetch.GetObjectRange(c.pg).Prefetch()
+	prefetch.GetObjectRange(c.pg.Frontend()).Prefetch()
 }
 
 // extendDeadline leaves at least replyTimeout for the next reply, and rarely modifies the socket's timer.

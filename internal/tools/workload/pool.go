@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5/pgconn"
 	"golang.org/x/sync/errgroup"
 
+	"github.com/domicile-db/domicile/internal/base/prefetch"
 	"github.com/domicile-db/domicile/internal/net/netbatch"
 )
 
@@ -177,6 +178,8 @@ func (p *pool) runWorker(ctx context.Context, worker int, isDraining <-chan stru
 		if !isOpen {
 			return
 		}
+		prefetch.GetStackRange().Prefetch()
+		p.connections[worker].prefetchState()
 		op.sendDelay = time.Since(op.due)
 		if op.sendDelay > queueTimeout {
 			p.finish(op, statusDropped, result{}, 0)
