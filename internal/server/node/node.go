@@ -289,7 +289,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
 		Storage: raftlog.Options{
-			SegmentAge: n.getPurgeDeadline().GetSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations,
+			SegmentAge: n.chooseSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations,
 			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default,
 		},
 		IsClockUsable: n.clock.Load().IsUsable,

@@ -18,6 +18,14 @@ func (n *node) getPurgeDeadline() purge.Deadline {
 	return cmp.Or(purge.Deadline(time.Duration(n.cluster.PurgeDeadlineS)*time.Second), purge.DefaultDeadline)
 }
 
+// chooseSegmentAge shortens the age by up to a third, depending on the node. Deleting a segment delays the syncs of its
+// disk, and a commit waits for that if two replicas do it together.
+func (n *node) chooseSegmentAge() time.Duration {
+	const stepCount = 19
+	maxAge := n.getPurgeDeadline().GetSegmentAge()
+	return maxAge - maxAge*time.Duration(n.self%stepCount)/(3*stepCount)
+}
+
 // newPurgeTracker needs the executor and the logs.
 func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 	config := purge.Config{
