@@ -8,8 +8,6 @@ import (
 	"fmt"
 	"io"
 	"math"
-	"os"
-	"runtime"
 	"slices"
 	"strings"
 	"time"
@@ -174,10 +172,9 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 			}
 		}
 		var history *workload.History
-		previousProcessorCount := runtime.GOMAXPROCS(0)
-		b.options.OnStart = b.limitProcessors
+		restoreRuntime := b.tuneRuntimeOnStart()
 		report.Measurements, history, err = workload.Run(ctx, b.target, b.options)
-		runtime.GOMAXPROCS(previousProcessorCount)
+		restoreRuntime()
 		if canaries != nil && err == nil {
 			err = canaries.WriteErased(b.canariesPath, history)
 		}
@@ -204,13 +201,4 @@ func (b *benchFlags) fillReport(ctx context.Context, report *workload.Report) (e
 		}
 	}
 	return nil
-}
-
-// limitProcessors sizes GOMAXPROCS for the offered rate, unless the environment sets it. Idle processors spin and
-// wake each other for every reply, which takes CPU time from servers on the same machine.
-func (b *benchFlags) limitProcessors() {
-	const minProcessorCount, ratePerProcessor = 2, 1250
-	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(runtime.GOMAXPROCS(0), minProcessorCount+int(b.options.Rate/ratePerProcessor)))
-	}
 }

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"runtime"
 	"strings"
 
 	"github.com/spf13/pflag"
@@ -40,8 +39,8 @@ func (b *benchFlags) checkScenarioFlags(flags *pflag.FlagSet) error {
 }
 
 func (b *benchFlags) runScenario(ctx context.Context, report *workload.Report) (err error) {
-	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(0))
-	b.options.OnStart = b.limitProcessors
+	restoreRuntime := b.tuneRuntimeOnStart()
+	defer restoreRuntime()
 	*report, err = workload.RunScenario(ctx, b.target, b.scenario, b.options)
 	return err
 }

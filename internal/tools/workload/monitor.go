@@ -18,6 +18,8 @@ const (
 	maxSampleInterval = 2 * time.Second
 	minSampleCount    = 6
 	scrapeTimeout     = 2 * time.Second
+	// sampleSpread is the time over which the servers are sampled. All at once, they would occupy every core of a shared machine.
+	sampleSpread = 300 * time.Millisecond
 	// lagGrowthTolerance is the rise in the foreign lag, from the first third of the window to the last, that is noise.
 	lagGrowthTolerance = 100 * time.Millisecond
 )
@@ -86,7 +88,7 @@ func monitorResources(ctx context.Context, target *Target, options *RunOptions, 
 	length := measured.end.Sub(measured.start)
 	intervalCount := max(minSampleCount, int(length/maxSampleInterval))
 	for i := range intervalCount + 1 {
-		if sleep(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)))) != nil {
+		if sleep(ctx, time.Until(measured.start.Add(length/time.Duration(intervalCount)*time.Duration(i)-sampleSpread))) != nil {
 			break
 		}
 		if self, err := readProcessStatus(os.Getpid()); err == nil {
@@ -115,7 +117,10 @@ func (u *resourceUsage) sampleServers(ctx context.Context, target *Target, clien
 	samples, failures := make([]serverSample, len(servers)), make([]error, len(servers))
 	var group sync.WaitGroup
 	for i, server := range servers {
-		group.Go(func() { samples[i], failures[i] = sampleServer(ctx, client, server, target.IsPostgres) })
+		group.Go(func() {
+			time.Sleep(sampleSpread * time.Duration(i) / time.Duration(len(servers)))
+			samples[i], failures[i] = sampleServer(ctx, client, server, target.IsPostgres)
+		})
 	}
 	group.Wait()
 	lagSeconds := -1.0
