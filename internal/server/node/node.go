@@ -275,7 +275,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
 		Storage: raftlog.Options{
-			SegmentAge: n.getPurgeDeadline().GetSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations,
+			SegmentAge: n.getPurgeDeadline().GetSegmentAge() * time.Duration(100-int(n.self)*13%34) / 100, GetMembershipVersion: n.host.directory.SumIncarnations,
 			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default,
 		},
 		IsClockUsable: n.clock.Load().IsUsable,

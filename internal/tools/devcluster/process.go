@@ -161,11 +161,11 @@ const timerSlack = time.Millisecond
 // so a kernel that refuses them is no error.
 func reduceWakeups(isNode bool) {
 	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(timerSlack), 0, 0, 0)
-	if !isNode {
-		return
-	}
 	if attributes, err := unix.SchedGetAttr(0, 0); err == nil {
-		attributes.Policy = unix.SCHED_BATCH
+		attributes.Runtime = 100_000
+		if isNode {
+			attributes.Runtime = 400_000
+		}
 		_ = unix.SchedSetAttr(0, attributes, 0)
 	}
 }
