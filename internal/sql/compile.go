@@ -77,7 +77,7 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 	}
 	s = &compiledStatement{}
 	linker, err := plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
-		l.IsVersion1 = e.isVersion1
+		l.ProgramVersion = e.version
 		scope := l.NewScope()
 		scope.Parameters, scope.LiteralCount = slices.Clone(declaredTypes), literalCount
 		s.code, err = compileNode(l, scope, node, text)

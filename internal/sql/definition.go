@@ -29,5 +29,5 @@ func compileDefinition(text string) code {
 func (c *code) isDefinition() bool { return c.command == "" }
 
 func (x *execution) validateRoutine(c *catalog.Catalog, definition *catalog.Routine) error {
-	return plpgsql.Validate(c, systemRoutines, definition, x.IsVersion1)
+	return plpgsql.Validate(c, systemRoutines, definition, x.ProgramVersion)
 }

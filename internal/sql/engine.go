@@ -15,6 +15,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/cache"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
@@ -39,9 +40,9 @@ type Engine struct {
 	// dependencies are unchanged.
 	statements *cache.Cache[*compiledStatement]
 	executions sync.Pool
-	// version1 compiles and caches the statements of programs of version 1. Its isVersion1 is set.
-	version1   *Engine
-	isVersion1 bool
+	// version1 and version2 compile and cache the statements of programs of those versions.
+	version1, version2 *Engine
+	version            builtin.ProgramVersion
 }
 
 // NewEngine returns an Engine for a cluster whose region with Home h is regionNames[h].
@@ -50,7 +51,8 @@ func NewEngine(regionNames []string) *Engine {
 		regionNames: slices.Clone(regionNames),
 		catalogs:    cache.New[*catalog.Catalog](catalogCacheCapacity),
 		statements:  cache.New[*compiledStatement](statementCacheCapacity),
-		version1:    &Engine{isVersion1: true, statements: cache.New[*compiledStatement](statementCacheCapacity)},
+		version1:    &Engine{version: builtin.ProgramVersion1, statements: cache.New[*compiledStatement](statementCacheCapacity)},
+		version2:    &Engine{version: builtin.ProgramVersion2, statements: cache.New[*compiledStatement](statementCacheCapacity)},
 		executions:  sync.Pool{New: func() any { return newExecution() }},
 	}
 }

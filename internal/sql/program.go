@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -28,8 +29,8 @@ import (
 //	    the time zone of this and later calls, if it has one
 //	    one value for each parameter
 //
-// The version also selects the evaluator: see eval.Context.IsVersion1.
-const programVersion = 2
+// The version also selects the evaluator: see builtin.ProgramVersion.
+const programVersion = 3
 
 // The flags in the header of a call.
 const (
@@ -99,7 +100,7 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 // EstimateStepCount returns the steps of the reconnaissance of program, rounded up to a power of two, or 0 if unknown.
 func EstimateStepCount(program []byte) int {
 	const maxExponent = 30
-	if len(program) < 2 || program[0] != programVersion {
+	if len(program) < 2 || program[0] < 2 || program[0] > programVersion {
 		return 0
 	}
 	return 1 << min(program[1], maxExponent) / 2
@@ -156,8 +157,11 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 	if err := x.decodeEnvironment(&r); err != nil {
 		return err
 	}
-	if x.IsVersion1 {
+	switch x.ProgramVersion {
+	case builtin.ProgramVersion1:
 		e = e.version1
+	case builtin.ProgramVersion2:
+		e = e.version2
 	}
 	for range r.GetCount() {
 		header := r.GetUint()
@@ -214,8 +218,11 @@ func (x *execution) decodeEnvironment(r *codec.Reader) (err error) {
 	switch r.GetByte() {
 	case programVersion:
 		x.LimitReplay(r.GetByte())
+	case 2:
+		x.ProgramVersion = builtin.ProgramVersion2
+		x.LimitReplay(r.GetByte())
 	case 1:
-		x.IsVersion1 = true
+		x.ProgramVersion = builtin.ProgramVersion1
 	default:
 		r.Fail()
 	}

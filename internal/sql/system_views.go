@@ -80,7 +80,7 @@ func scanDisclosures(c *eval.Context, emit func(...value.Value) error) error {
 	}
 	for _, routine := range c.Catalog.ListRoutines() {
 		// A routine that does not compile cannot run, and so discloses nothing.
-		effects, err := plpgsql.InferEffects(c.Catalog, systemRoutines, routine, c.IsVersion1)
+		effects, err := plpgsql.InferEffects(c.Catalog, systemRoutines, routine, c.ProgramVersion)
 		discloses := effects.Discloses || !c.IsVersion1 && effects.MayCompareWithShared()
 		if err == nil && (discloses || effects.Branches) {
 			name := value.NewText(formatRoutineName(routine.Schema, routine.Name))

@@ -13,16 +13,21 @@ import (
 
 // replayAsVersion1 replays text, which has no personal value, as a program of version 1 and returns its outcome.
 func (d *testDatabase) replayAsVersion1(text string) string {
+	return d.replayConverted(d.gateway.version1, convertToVersion1, text)
+}
+
+// replayConverted compiles text with engine, replays the result of convert for its program, and returns the outcome.
+func (d *testDatabase) replayConverted(engine *Engine, convert func(program []byte) []byte, text string) string {
 	statements, err := parser.Parse(text)
 	require.NoError(d.t, err)
 	c := d.loadCatalog()
-	prepared, err := d.gateway.version1.Prepare(c, statements[0], nil)
+	prepared, err := engine.Prepare(c, statements[0], nil)
 	require.NoError(d.t, err, text)
 	run := &dryRun{store: d.cloneStore(d.home), Transaction: d.gateway.NewTransaction(Environment{Now: testNow, Seed: 1, Role: d.role})}
 	call, err := run.Bind(prepared, nil)
 	require.NoError(d.t, err, text)
 	program := run.EncodeProgram([]*Call{call})
-	program = convertToVersion1(program)
+	program = convert(program)
 	encoded, commit, err := d.replica.Replay(c, run.store, program, true)
 	require.NoError(d.t, err, text)
 	if commit {

@@ -29,9 +29,7 @@ type Environment struct {
 	// HasPersonalArguments is set during a personal computation. A function must then retain nothing
 	// outside the Environment.
 	HasPersonalArguments bool
-	// IsVersion1 is set in the replay of a program of version 1, which must give the results that it gave in
-	// that version. Later changes of the evaluator do not apply to it.
-	IsVersion1 bool
+	ProgramVersion
 
 	personalRegexps *regexpCache
 	stepCount       int

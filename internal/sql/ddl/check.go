@@ -33,7 +33,7 @@ func (b *tableBuilder) addChecks() error {
 		})
 	}
 	slices.SortFunc(t.Checks, func(x, y catalog.Check) int { return cmp.Compare(x.Name, y.Name) })
-	if err := cmp.Or(plan.ValidateTable(b.Catalog, t, b.ctx.IsVersion1), nameError); err != nil {
+	if err := cmp.Or(plan.ValidateTable(b.Catalog, t, b.ctx.ProgramVersion), nameError); err != nil {
 		return err
 	}
 	for _, name := range usedColumns {

@@ -58,7 +58,7 @@ func compileRowExpression(ctx *eval.Context, t *catalog.Table, text, timeZone st
 	if err != nil {
 		return nil, err
 	}
-	scope := &plan.Scope{Catalog: ctx.Catalog, IsVersion1: ctx.IsVersion1, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC"), ResolveVariable: func(names []string) (*plan.Variable, error) {
+	scope := &plan.Scope{Catalog: ctx.Catalog, ProgramVersion: ctx.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC"), ResolveVariable: func(names []string) (*plan.Variable, error) {
 		ordinal, err := t.ResolveColumn(names[len(names)-1])
 		if err != nil {
 			return nil, err

@@ -181,7 +181,7 @@ func listCheckRows(s *snapshot) (rows []fields) {
 
 func listStandardSequenceRows(s *snapshot) (rows []fields) {
 	for _, c := range s.listClasses(sequenceKind) {
-		if owner := s.catalog.GetTable(c.sequence.OwnerTable); owner != nil && !s.isVersion1 && slices.ContainsFunc(owner.Columns, func(column catalog.Column) bool {
+		if owner := s.catalog.GetTable(c.sequence.OwnerTable); owner != nil && !s.version.IsVersion1 && slices.ContainsFunc(owner.Columns, func(column catalog.Column) bool {
 			return column.Field == c.sequence.OwnerField && column.Identity != ""
 		}) {
 			continue

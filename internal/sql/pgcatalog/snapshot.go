@@ -12,6 +12,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/cache"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -80,8 +81,8 @@ type routine struct {
 // snapshot is one catalog with OIDs. It is immutable and goroutine-safe.
 type snapshot struct {
 	catalog *catalog.Catalog
-	// isVersion1 selects the rows that a program of version 1 saw.
-	isVersion1  bool
+	// version selects the rows that a program of that version sees.
+	version     builtin.ProgramVersion
 	classes     []*class
 	constraints []*constraint
 	routines    []*routine
@@ -99,11 +100,11 @@ func loadSnapshot(c *eval.Context) (*snapshot, error) {
 	if _, err := catalog.ReadVersion(c.Store); err != nil {
 		return nil, err
 	}
-	key := fmt.Sprintf("%p %t", c.Catalog, c.IsVersion1)
+	key := fmt.Sprintf("%p %v", c.Catalog, c.ProgramVersion)
 	s, isCached := snapshots.Get(key)
 	if !isCached {
 		s = newSnapshot(c.Catalog)
-		s.isVersion1 = c.IsVersion1
+		s.version = c.ProgramVersion
 		snapshots.Put(key, s, 1)
 	}
 	return s, nil

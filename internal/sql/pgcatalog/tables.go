@@ -259,7 +259,7 @@ func listRoutineRows(s *snapshot) (rows []fields) {
 			"proallargtypes": selectIf(hasOutputs, allTypes), "proargmodes": selectIf(hasOutputs, modes), "proacl": formatGrants(r.Grants),
 			"proargnames": selectIf(slices.ContainsFunc(names, func(name string) bool { return name != "" }), names),
 		}
-		if !s.isVersion1 {
+		if !s.version.IsVersion1 {
 			row["provolatile"], row["prosecdef"] = parser.ParseVolatility(r.Source), r.IsSecurityDefiner
 		}
 		if r.Language == catalog.LanguagePLpgSQL {

@@ -42,7 +42,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 	}
 	if e.op == opConstant && e.typ.Kind == value.Unknown {
 		// A malformed literal is an error even if it is never evaluated.
-		abortOnError(cast.Convert(&builtin.Environment{IsVersion1: b.scope.IsVersion1}, e.constant))
+		abortOnError(cast.Convert(&builtin.Environment{ProgramVersion: b.scope.ProgramVersion}, e.constant))
 		if zone := b.scope.LiteralTimeZone; zone != "" && cast.Volatility != builtin.Immutable {
 			converted := abortOnError(cast.Convert(&builtin.Environment{TimeZone: abortOnError(value.LoadTimeZone(zone))}, e.constant))
 			return newNode(expr{op: opConstant, typ: target, constant: converted, isLiteral: e.isLiteral})
@@ -162,7 +162,7 @@ func (b *compiler) foldConstants(call *expr) *expr {
 		}
 		arguments[i], isLiteral = arg.constant, isLiteral || arg.isLiteral
 	}
-	result, err := call.function.Call(&builtin.Environment{IsVersion1: b.scope.IsVersion1}, arguments)
+	result, err := call.function.Call(&builtin.Environment{ProgramVersion: b.scope.ProgramVersion}, arguments)
 	if err != nil || result.GetSize() > maxFoldedSize {
 		return call
 	}

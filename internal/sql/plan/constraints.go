@@ -23,8 +23,8 @@ const (
 )
 
 // ValidateTable compiles the defaults and CHECK constraints of definition, and returns the first error.
-func ValidateTable(c *catalog.Catalog, definition *catalog.Table, isVersion1 bool) error {
-	_, err := compile(&Scope{Catalog: c, IsVersion1: isVersion1}, func(b *compiler) func() *checkSet {
+func ValidateTable(c *catalog.Catalog, definition *catalog.Table, version builtin.ProgramVersion) error {
+	_, err := compile(&Scope{Catalog: c, ProgramVersion: version}, func(b *compiler) func() *checkSet {
 		for ordinal := range definition.Columns {
 			b.bindDefault(definition, ordinal)
 		}
@@ -42,7 +42,7 @@ func (b *compiler) bindStored(clause, text, timeZone string, names nameList, con
 	}
 	scope, outer := b.scope, b.names
 	defer func() { b.scope, b.names = scope, outer }()
-	b.scope = &Scope{Catalog: scope.Catalog, IsVersion1: scope.IsVersion1, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC")}
+	b.scope = &Scope{Catalog: scope.Catalog, ProgramVersion: scope.ProgramVersion, IsDefinition: true, LiteralTimeZone: cmp.Or(timeZone, "UTC")}
 	b.names = &namespace{nameList: names, level: &queryLevel{clause: clause}}
 	node := targets[0].GetResTarget().Val
 	if clause == defaultClause && hasColumnReference(node) {

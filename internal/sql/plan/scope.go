@@ -11,6 +11,7 @@
 package plan
 
 import (
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -20,8 +21,8 @@ import (
 // compilation may call a hook several times with the same arguments.
 type Scope struct {
 	Catalog *catalog.Catalog
-	// IsVersion1 compiles for an execution with eval.Context.IsVersion1.
-	IsVersion1 bool
+	// ProgramVersion is that of the executions of the compiled code.
+	builtin.ProgramVersion
 	// Parameters holds the types of a client statement's parameters; $n is in slot n-1. Compilation
 	// updates it in place: an Unknown type is inferred, or becomes Text, and IsPersonal is set on each
 	// parameter that flows into or meets a personal value. The slot of such a parameter must hold a

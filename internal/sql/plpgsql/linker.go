@@ -41,8 +41,8 @@ type RoutineName struct{ Schema, Name string }
 // Linker resolves the routine calls of one statement. It compiles each routine once, and records what
 // the code depends on.
 type Linker struct {
-	// IsVersion1 is plan.Scope.IsVersion1. It may be set only before the first compilation.
-	IsVersion1 bool
+	// ProgramVersion is that of each plan.Scope. It may be set only before the first compilation.
+	builtin.ProgramVersion
 	// Tables and Routines list the definitions that the compiled code depends on.
 	Tables   []*catalog.Table
 	Routines []*catalog.Routine
@@ -86,9 +86,9 @@ func Link(c *catalog.Catalog, system []SystemRoutine, compile func(*Linker) erro
 // Validate compiles definition, a routine of c, as CREATE FUNCTION does. It reports syntax errors,
 // unsupported features and personal type errors. A name that does not exist yet is an error only if
 // the body has a literal.
-func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, isVersion1 bool) error {
+func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, version builtin.ProgramVersion) error {
 	_, err := Link(c, system, func(l *Linker) error {
-		l.IsVersion1 = isVersion1
+		l.ProgramVersion = version
 		l.newDefinition = definition
 		r, err := l.compileRoutine(definition)
 		if err != nil {
@@ -101,7 +101,7 @@ func Validate(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Ro
 
 // NewScope returns a scope whose function calls l resolves.
 func (l *Linker) NewScope() *plan.Scope {
-	return &plan.Scope{Catalog: l.catalog, IsVersion1: l.IsVersion1, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, Require: l.addRequirement}
+	return &plan.Scope{Catalog: l.catalog, ProgramVersion: l.ProgramVersion, ResolveRoutine: l.resolveFunction, ResolveView: l.resolveView, Require: l.addRequirement}
 }
 
 // AddTables records tables as dependencies.

@@ -4,6 +4,7 @@ import (
 	"slices"
 	"strconv"
 
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
@@ -53,9 +54,9 @@ func (scan ViewFunc) collectRows(c *eval.Context, _ []value.Value) (rows [][]val
 }
 
 // InferEffects returns what definition, a routine of c, may do, in the routines that it calls too.
-func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, isVersion1 bool) (effects plan.Effects, err error) {
+func InferEffects(c *catalog.Catalog, system []SystemRoutine, definition *catalog.Routine, version builtin.ProgramVersion) (effects plan.Effects, err error) {
 	_, err = Link(c, system, func(l *Linker) error {
-		l.IsVersion1 = isVersion1
+		l.ProgramVersion = version
 		r, err := l.compileRoutine(definition)
 		if err == nil {
 			effects = r.effects
