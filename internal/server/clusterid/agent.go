@@ -38,10 +38,12 @@ type Config struct {
 	Self          membership.Member
 	Peers         []Peer
 	DataDirectory string
+	// Layout describes the settings of the cluster file that assign numbers to homes, partitions and nodes.
+	Layout string
 	// ReadFingerprints returns hashes of the data in DataDirectory that no other cluster has, or none if it
 	// holds no data. It is called only if DataDirectory has no ID.
 	ReadFingerprints func() ([]uint64, error)
-	// SetID receives the process's ID, and each later one, once it is durable.
+	// SetID receives the ID of the process's connections, and each later one, once it is durable.
 	SetID func(transport.ClusterID)
 	// NewTLSConfig is membership.Coordinator.NewTLSConfig. AnswerTLSConfig must accept the certificate of
 	// every node, since a node needs the ID before it can join. Both are nil without TLS.
@@ -73,10 +75,10 @@ func Open(config Config) (*Agent, error) {
 	if err != nil {
 		return nil, err
 	}
-	config.SetID(own.ID)
+	config.SetID(deriveConnectionID(own.ID, config.Layout))
 	a := &Agent{
 		config: config, wakeups: map[txn.NodeID]chan struct{}{}, Shared: make(chan struct{}),
-		survey: survey{self: config.Self, peers: config.Peers, own: own, answers: map[txn.NodeID]answer{}},
+		survey: newSurvey(config.Self, config.Peers, own, config.Layout),
 	}
 	a.closeShared = sync.OnceFunc(func() { close(a.Shared) })
 	for _, peer := range config.Peers {
@@ -112,13 +114,10 @@ func (a *Agent) runTimers(ctx context.Context) (err error) {
 
 func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		received, callErr := a.callPeer(ctx, peer)
+		callerID, received := a.callPeer(ctx, peer)
 		var retry <-chan time.Time
 		err := a.updateSurvey(func(s *survey) {
-			s.answers[peer.ID] = received
-			if callErr != nil {
-				delete(s.answers, peer.ID)
-			}
+			s.storeReply(peer.ID, callerID, received)
 			if !s.hasOwnID(peer) {
 				retry = time.After(delay)
 			}
@@ -135,7 +134,8 @@ func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 	}
 }
 
-func (a *Agent) callPeer(ctx context.Context, peer Peer) (answer, error) {
+// callPeer returns the ID with which it called peer, and the reply, which is nil if the call failed.
+func (a *Agent) callPeer(ctx context.Context, peer Peer) (transport.ClusterID, *reply) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var tlsConfig *tls.Config
@@ -145,9 +145,11 @@ func (a *Agent) callPeer(ctx context.Context, peer Peer) (answer, error) {
 	a.mutex.Lock()
 	preamble := transport.Preamble{Source: a.config.Self.ID, Destination: peer.ID, ClusterID: a.survey.own.ID, IsClusterIDCall: true}
 	a.mutex.Unlock()
-	var reply record
-	err := transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, struct{}{}, &reply)
-	return newAnswer(preamble.ClusterID, reply), err
+	var received reply
+	if transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, struct{}{}, &received) != nil {
+		return preamble.ClusterID, nil
+	}
+	return preamble.ClusterID, &received
 }
 
 // ServeCall answers a connection whose preamble has IsClusterIDCall.
@@ -155,13 +157,14 @@ func (a *Agent) ServeCall(connection net.Conn, preamble transport.Preamble) {
 	if preamble.Destination != a.config.Self.ID || connection.SetDeadline(time.Now().Add(callTimeout)) != nil {
 		return
 	}
-	transport.AnswerCall(connection, a.config.AnswerTLSConfig, func(struct{}) *record {
+	transport.AnswerCall(connection, a.config.AnswerTLSConfig, func(struct{}) *reply {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		if a.survey.answers[preamble.Source].ID != preamble.ClusterID {
+		// Two processes with different layouts would wake each other without end.
+		if _, hasOtherLayout := a.survey.otherLayouts[preamble.Source]; !hasOtherLayout && a.survey.answers[preamble.Source].ID != preamble.ClusterID {
 			a.wakePoller(preamble.Source)
 		}
-		return new(a.survey.buildReply(preamble.ClusterID))
+		return a.survey.buildReply(preamble.ClusterID)
 	})
 }
 
@@ -187,7 +190,7 @@ func (a *Agent) updateSurvey(change func(*survey)) error {
 	}
 	if s.own.ID != previous.ID {
 		a.config.Logger.Info("adopted a cluster ID", "cluster_id", s.own.ID)
-		a.config.SetID(s.own.ID)
+		a.config.SetID(deriveConnectionID(s.own.ID, s.layout))
 		for _, peer := range s.peers {
 			a.wakePoller(peer.ID)
 		}
@@ -199,7 +202,7 @@ func (a *Agent) updateSurvey(change func(*survey)) error {
 	if slices.ContainsFunc(s.peers, s.hasOwnID) {
 		a.closeShared()
 	}
-	return nil
+	return s.checkLayout()
 }
 
 // AdoptSoleID is an operator's decision that the running nodes are what remains of the cluster. An empty disk

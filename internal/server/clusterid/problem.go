@@ -6,9 +6,9 @@ import (
 	"strings"
 )
 
-// findProblem returns nil if the process has an ID, and no peer has that of another cluster.
+// findProblem returns nil if the process has an ID, and no peer has another layout or the ID of another cluster.
 func (s *survey) findProblem() error {
-	var details []string
+	details := s.describeOtherLayouts()
 	for _, group := range s.groupUnrelatedPeers() {
 		details = append(details, group.String())
 	}
@@ -19,7 +19,7 @@ func (s *survey) findProblem() error {
 		return fmt.Errorf("this node has cluster ID %s; %s", s.own.ID, strings.Join(details, "; "))
 	}
 	if silent := s.listSilentPeers(); len(silent) > 0 {
-		details = append(details, "no answer from "+joinNames(silent))
+		details = append(details, "no usable answer from "+joinNames(silent))
 	}
 	const summary = "this node has no cluster ID yet: it needs a quorum of nodes with one ID, or all nodes on empty data directories"
 	return errors.New(strings.Join(append([]string{summary}, details...), "; "))

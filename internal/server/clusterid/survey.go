@@ -27,19 +27,27 @@ type answer struct {
 	isRelated bool
 }
 
-func newAnswer(callerID transport.ClusterID, reply record) answer {
-	return answer{record: reply, isRelated: reply.ID == callerID}
+// reply is what a process tells a caller.
+type reply struct {
+	record
+	Layout string `json:"layout"`
 }
 
 // survey decides the ID of one process from the answers of its peers. It is a state machine.
 type survey struct {
-	self  membership.Member
-	peers []Peer
-	own   record
-	// answers has the peers whose last call succeeded.
-	answers map[txn.NodeID]answer
+	self   membership.Member
+	peers  []Peer
+	own    record
+	layout string
+	// Each peer whose last call succeeded is in answers if it has layout, and otherwise in otherLayouts.
+	answers      map[txn.NodeID]answer
+	otherLayouts map[txn.NodeID]string
 	// allowsRegionalQuorum is set once the peers have had time to contradict such a quorum.
 	allowsRegionalQuorum bool
+}
+
+func newSurvey(self membership.Member, peers []Peer, own record, layout string) survey {
+	return survey{self: self, peers: peers, own: own, layout: layout, answers: map[txn.NodeID]answer{}, otherLayouts: map[txn.NodeID]string{}}
 }
 
 // holderGroup is the peers that have one ID.
@@ -49,11 +57,24 @@ type holderGroup struct {
 }
 
 // buildReply returns s.own, without the lists that a caller with the same ID does not need.
-func (s *survey) buildReply(callerID transport.ClusterID) record {
+func (s *survey) buildReply(callerID transport.ClusterID) *reply {
 	if callerID == s.own.ID {
-		return record{ID: callerID}
+		return &reply{record{ID: callerID}, s.layout}
 	}
-	return s.own
+	return &reply{s.own, s.layout}
+}
+
+// storeReply records what peer answered to a call with callerID. received is nil if the call failed.
+func (s *survey) storeReply(peer txn.NodeID, callerID transport.ClusterID, received *reply) {
+	delete(s.answers, peer)
+	delete(s.otherLayouts, peer)
+	switch {
+	case received == nil:
+	case received.Layout == s.layout:
+		s.answers[peer] = answer{record: received.record, isRelated: received.ID == callerID}
+	default:
+		s.otherLayouts[peer] = received.Layout
+	}
 }
 
 // updateRecord advances s.own as far as the answers allow. The caller stores it before it tells any peer.
@@ -125,6 +146,7 @@ func (s *survey) groupUnrelatedPeers() []holderGroup {
 	return slices.SortedFunc(maps.Values(groups), func(a, b holderGroup) int { return bytes.Compare(a.record.ID[:], b.record.ID[:]) })
 }
 
+// listSilentPeers includes the peers that have another layout.
 func (s *survey) listSilentPeers() []Peer {
 	return slices.DeleteFunc(slices.Clone(s.peers), func(p Peer) bool {
 		_, hasAnswered := s.answers[p.ID]

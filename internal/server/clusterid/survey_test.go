@@ -18,7 +18,7 @@ import (
 
 // buildSurveys returns one node for each field of disks, in regions of three zones. A field is "_" for an empty
 // disk, a letter for that cluster's ID, digits for the fingerprints of a disk without an ID, or "-" for a
-// node that is down, which gives nil.
+// node that is down, which gives nil. The suffix "*" gives it another layout.
 func buildSurveys(random *rand.Rand, disks string) []*survey {
 	fields := strings.Fields(disks)
 	peers, surveys := make([]Peer, len(fields)), make([]*survey, len(fields))
@@ -27,19 +27,20 @@ func buildSurveys(random *rand.Rand, disks string) []*survey {
 	}
 	for _, i := range random.Perm(len(fields)) {
 		own := newRecord(nil)
-		switch first := fields[i][0]; {
+		disk, hasOtherLayout := strings.CutSuffix(fields[i], "*")
+		switch first := disk[0]; {
 		case first == '-':
 			continue
 		case first <= '9':
 			var fingerprints []uint64
-			for _, digit := range fields[i] {
+			for _, digit := range disk {
 				fingerprints = append(fingerprints, uint64(digit))
 			}
 			own = newRecord(fingerprints)
 		case first != '_':
 			own = record{ID: transport.ClusterID{first}}
 		}
-		surveys[i] = &survey{self: peers[i].Member, peers: slices.Concat(peers[:i], peers[i+1:]), own: own, answers: map[txn.NodeID]answer{}}
+		surveys[i] = new(newSurvey(peers[i].Member, slices.Concat(peers[:i], peers[i+1:]), own, fmt.Sprint(hasOtherLayout)))
 	}
 	return surveys
 }
@@ -54,10 +55,10 @@ func runCalls(random *rand.Rand, surveys []*survey) string {
 		if caller == nil || callee == nil || caller == callee {
 			continue
 		}
-		caller.answers[callee.self.ID] = newAnswer(caller.own.ID, callee.buildReply(caller.own.ID))
+		caller.storeReply(callee.self.ID, caller.own.ID, callee.buildReply(caller.own.ID))
 		caller.allowsRegionalQuorum = step > 1500
 		caller.updateRecord()
-		if caller.findForeignMajority() != nil {
+		if caller.findForeignMajority() != nil || caller.checkLayout() != nil {
 			surveys[index], outcomes[index] = nil, "!"
 		}
 	}
@@ -92,6 +93,10 @@ func TestNodesAgreeInAnyOrderOfCalls(t *testing.T) {
 		{"upgrade with a foreign and an empty disk", "1 9 _ 1 1 1", "A ! A A A A"},
 		{"upgrade while the only related node is down", "1 1 1 1 - 2", "A A A A - B"},
 		{"disk without an ID in a cluster that always had one", "X X 1", "A A !"},
+		{"empty disk with another layout", "X X _*", "A A !"},
+		{"empty disk with another layout in a cut-off region", "X X _* - - -", "A A _ - - -"},
+		{"own disk with another layout", "X X X*", "A A !"},
+		{"new cluster with two layouts", "_ _ _ _* _* _*", "_ _ _ _ _ _"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			for seed := range uint64(20) {
@@ -100,6 +105,21 @@ func TestNodesAgreeInAnyOrderOfCalls(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestConnectionIDDependsOnTheLayout(t *testing.T) {
+	var ids []transport.ClusterID
+	directory := t.TempDir()
+	for _, layout := range []string{"regions eu,us", "regions us,eu", "regions eu,us"} {
+		_, err := Open(Config{
+			DataDirectory: directory, Layout: layout,
+			ReadFingerprints: func() ([]uint64, error) { return []uint64{1}, nil },
+			SetID:            func(id transport.ClusterID) { ids = append(ids, id) },
+		})
+		require.NoError(t, err)
+	}
+	require.NotEqual(t, ids[0], ids[1])
+	require.Equal(t, ids[0], ids[2])
 }
 
 func TestIDSurvivesTheCorruptionOfEitherFile(t *testing.T) {

@@ -9,6 +9,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
@@ -102,6 +103,12 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 	}
 	d.current.Store(d.buildView(placements))
 	return d, nil
+}
+
+// DescribeLayout returns a text that differs between two cluster files if they number homes, partitions or virtual nodes differently.
+func (d *Directory) DescribeLayout() string {
+	return fmt.Sprintf("regions %s, partitions_per_home %d, %d virtual nodes whose hosts have checksum %s",
+		strings.Join(d.cluster.Regions, ","), max(d.cluster.PartitionsPerHome, 1), len(d.cluster.ListInitialHosts()), d.layout)
 }
 
 // GetRoutes implements transport.Directory.

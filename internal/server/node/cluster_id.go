@@ -15,7 +15,7 @@ const sharedIDTimeout = time.Second
 func (h *host) openClusterID() (*clusterid.Agent, error) {
 	config := clusterid.Config{
 		Self: h.coordinator.Self, DataDirectory: h.own.DataDirectory, ReadFingerprints: h.readFingerprints, SetID: h.directory.SetClusterID,
-		NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
+		Layout: h.directory.DescribeLayout(), NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
 	}
 	if h.credentials != nil {
 		config.AnswerTLSConfig = h.credentials.NewAnyPeerConfig()
