@@ -8,15 +8,19 @@ import (
 )
 
 // ListRelationsWithReferences returns the relations whose rows may refer to personal values. During a staged
-// change that is every relation, since the stage may have given a table its first personal column.
-func (c *Catalog) ListRelationsWithReferences() (relations []txn.RelationID) {
-	for _, id := range slices.Concat(slices.Sorted(maps.Keys(c.tables)), slices.Sorted(maps.Keys(c.indexOwners))) {
+// change that is every relation before and after it, since the change writes its rows before it is published.
+func (c *Catalog) ListRelationsWithReferences() []txn.RelationID {
+	if c.Stage != nil {
+		return slices.Compact(slices.Sorted(slices.Values(append(c.listRelations(), c.Stage.Next.listRelations()...))))
+	}
+	return slices.DeleteFunc(c.listRelations(), func(id txn.RelationID) bool {
 		t := c.GetTable(id)
 		_, index := c.GetIndex(id)
-		isShared := t != nil && !t.HasPersonalColumn() && t.DroppedPersonalCount == 0 || index != nil && !index.IsPersonal
-		if !isShared || c.Stage != nil {
-			relations = append(relations, id)
-		}
-	}
-	return relations
+		return t != nil && !t.HasPersonalColumn() && t.DroppedPersonalCount == 0 || index != nil && !index.IsPersonal
+	})
+}
+
+// listRelations returns the IDs of all tables, and then those of all indexes.
+func (c *Catalog) listRelations() []txn.RelationID {
+	return slices.Concat(slices.Sorted(maps.Keys(c.tables)), slices.Sorted(maps.Keys(c.indexOwners)))
 }
