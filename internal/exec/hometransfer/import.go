@@ -122,11 +122,12 @@ func (e *Endpoint) isCovered(stream txn.Stream, seal txn.Seal, record []byte) bo
 
 func (e *Endpoint) applyCommand(now txn.Time, command []byte) error {
 	r := codec.NewReader(command)
-	if version := r.GetByte(); version != commandVersion {
+	if version := r.GetByte(); version != commandVersion && r.Err() == nil {
 		return fmt.Errorf("format version %d, expected %d", version, commandVersion)
 	}
 	var err error
 	switch kind, round := r.GetByte(), r.GetFixed64(); {
+	case r.Err() != nil:
 	case kind == commandBegin:
 		err = e.applyBegin(now, round, &r)
 	case round != e.round:
@@ -135,7 +136,11 @@ func (e *Endpoint) applyCommand(now txn.Time, command []byte) error {
 	default:
 		err = e.applyCommit(&r)
 	}
-	return errors.Join(err, r.Err())
+	if r.Err() != nil {
+		// The purge of release bd2cc5f truncated commands in the log after other replicas had applied them.
+		return errors.Join(r.Err(), ErrMissedRound)
+	}
+	return err
 }
 
 func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error {

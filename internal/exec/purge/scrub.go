@@ -18,13 +18,19 @@ type LogScrubber struct {
 	VisitReferences func(ctx context.Context, seal txn.Seal, visit func(txn.Reference)) error
 }
 
+// mayScrubRecord excludes the records of origin 0. Those are no transactions: their personal section is a
+// command of package hometransfer, and holds no personal value.
+func (s LogScrubber) mayScrubRecord(header *txn.Header) bool {
+	return header.ID.Origin != 0 && s.CoversRecord(header)
+}
+
 // RemoveDeadValues empties each value of the records through seal that no row refers to at seal. No later transaction can
 // store it, unless its own record has the value too. The references stay, so a replay stores the empty values, which
 // read as erased, until it reaches the transactions that removed them.
 func (s LogScrubber) RemoveDeadValues(ctx context.Context, seal txn.Seal) error {
 	dead := map[txn.Reference]bool{}
 	err := s.ScrubSections(seal, func(header *txn.Header, section []byte) []byte {
-		isCovered := s.CoversRecord(header)
+		isCovered := s.mayScrubRecord(header)
 		for reference, value := range personal.Values(section).All() {
 			if isCovered && len(value) > 0 {
 				dead[reference] = true
@@ -39,7 +45,7 @@ func (s LogScrubber) RemoveDeadValues(ctx context.Context, seal txn.Seal) error 
 		return err
 	}
 	return s.ScrubSections(seal, func(header *txn.Header, section []byte) []byte {
-		if !s.CoversRecord(header) {
+		if !s.mayScrubRecord(header) {
 			return section
 		}
 		var scrubbed personal.Values
