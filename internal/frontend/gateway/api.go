@@ -88,6 +88,9 @@ type Session interface {
 	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
 	// The caller then clears the key when the transaction ends, whatever its outcome.
 	TakeIdempotencyKeyUse() bool
+	// SaveIdempotencyKeyUse is called at a savepoint of the open transaction, and its result at each rollback to
+	// that savepoint. The writes between them then claim no key.
+	SaveIdempotencyKeyUse() (restore func())
 	// CheckErasures fails with 40001 if a personal value with one of origins, which are from a result of
 	// the open transaction, has been erased since. Rows that were held back must pass it to be sent.
 	CheckErasures(origins []sql.PersonalOrigin) error

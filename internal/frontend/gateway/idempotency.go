@@ -23,6 +23,16 @@ func (s *session) TakeIdempotencyKeyUse() bool {
 	return isUsed
 }
 
+// SaveIdempotencyKeyUse implements Session.
+func (s *session) SaveIdempotencyKeyUse() (restore func()) {
+	t := s.interactive
+	key, hasKeptWrite := t.idempotencyKey, t.hasKeptWrite
+	return func() {
+		t.idempotencyKey, t.hasKeptWrite = key, hasKeptWrite
+		t.sql.SetIdempotencyKey(key)
+	}
+}
+
 // readTimeBounds returns this node's clock and its home's frontier, the earlier one first. Expiries are
 // set from the later and tested against the earlier, so one wrong clock shortens no lifetime.
 func (g *Gateway) readTimeBounds() (earlier, later txn.Time) {
@@ -41,7 +51,7 @@ func (g *Gateway) newClaim(key string) sql.IdempotencyClaim {
 // adoptIdempotencyKey gives the session's key, if it has one, to t, which writes.
 func (s *session) adoptIdempotencyKey(t *transaction) error {
 	key := s.settings.IdempotencyKey
-	if key == "" {
+	if key == "" || t.isInteractive && !t.hasKeptWrite {
 		return nil
 	}
 	if s.hasUsedIdempotencyKey = true; t.idempotencyKey != "" && t.idempotencyKey != key {
@@ -55,6 +65,7 @@ func (s *session) adoptIdempotencyKey(t *transaction) error {
 // checkInteractiveKey runs before each write of an interactive transaction. Without it, a duplicate
 // could fail on the effects of its original before it reaches the claim at commit.
 func (s *session) checkInteractiveKey(t *transaction) error {
+	t.hasKeptWrite = true
 	previous := t.idempotencyKey
 	if err := s.adoptIdempotencyKey(t); err != nil || t.idempotencyKey == previous {
 		return err

@@ -242,6 +242,8 @@ type transaction struct {
 	isGlobal, isInteractive bool
 	// isStaged marks a homed record that repeats the DDL of a staged change.
 	isStaged bool
+	// hasKeptWrite is set in an interactive transaction by a write that no ROLLBACK TO has undone.
+	hasKeptWrite bool
 	// isDeferred marks the run of a deferred call.
 	isDeferred bool
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.

@@ -23,6 +23,8 @@ import (
 // maxMessageSize admits a Bind with one value of the largest size.
 const maxMessageSize = value.MaxSize + 1<<20
 
+const connectionFailure sqlerr.Code = "08006"
+
 // errDisconnected ends a connection without a response.
 var errDisconnected = errors.New("client disconnected")
 
@@ -66,7 +68,10 @@ type connection struct {
 	transaction     transaction
 	// isSkippingToSync is set by an error in the extended protocol.
 	isSkippingToSync bool
-	boundary         boundary
+	// hasRunCommit is set from an attempt to commit until the next ReadyForQuery.
+	hasRunCommit  bool
+	boundary      boundary
+	resendableKey *resendableKey
 
 	statistics *requeststats.Stripe
 	// failedClass is the class of the request whose error has not been sent yet.
@@ -107,7 +112,12 @@ func (c *connection) serveClient() {
 		if len(c.pipeline.entries) > 0 {
 			c.output.buffer = c.output.buffer[:c.pipeline.entries[0].outputOffset]
 		}
-		c.appendError("FATAL", fatal.cause)
+		cause := fatal.cause
+		if c.hasRunCommit && cause.Code != sqlerr.InternalError {
+			// Drivers report this error as the outcome of the COMMIT, and its own code would mean that nothing was applied.
+			cause = sqlerr.New(connectionFailure, "%s", cause.Message).WithHint("The transaction may have committed.")
+		}
+		c.appendError("FATAL", cause)
 		if c.output.flushBuffer(); fatal == errDrained {
 			c.discardInput()
 		}
@@ -179,6 +189,10 @@ func (c *connection) receiveMessage() (pgproto3.FrontendMessage, error) {
 	if _, isTerminate := message.(*pgproto3.Terminate); isTerminate {
 		return nil, errDisconnected
 	}
+	if _, isSync := message.(*pgproto3.Sync); isSync && c.hasRunCommit && len(c.pipeline.calls) == 0 && !c.transaction.isInteractive {
+		// Drivers report the commit only at ReadyForQuery, so this is answered during a shutdown too. It runs nothing.
+		return message, nil
+	}
 	return message, c.convertReceiveError(err)
 }
 
@@ -205,6 +219,7 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 		return c.finishExchange(nil)
 	}
 	if c.isSkippingToSync {
+		c.noteFailedMessage(message)
 		return nil
 	}
 	var err error
@@ -238,6 +253,7 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 	if err == nil || isConnectionError(err) {
 		return err
 	}
+	c.noteFailedMessage(message)
 	c.reportError(err)
 	c.isSkippingToSync = true
 	// A Flush that follows is skipped, and its sender waits for this error.
@@ -269,6 +285,7 @@ func (c *connection) sendReadyForQuery() {
 	c.releaseClosedStatements()
 	c.settings.reportChanges(&c.output)
 	c.output.appendReadyForQuery(c.transaction.status)
+	c.hasRunCommit = false
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {
 		c.firstPortal = portalSlot{}
 		c.enterBoundary()
@@ -303,20 +320,16 @@ func (c *connection) handleQuery(text string) error {
 	delete(c.portals, "")
 	parsed, err := parser.Parse(text)
 	if err != nil {
+		c.transaction.endsIdempotencyKey = true
 		return err
 	}
 	if len(parsed) == 0 {
 		c.output.appendEmptyMessage(typeEmptyQueryResponse)
 	}
-	for _, each := range parsed {
-		if each.ParameterCount > 0 && each.Kind != parser.DDL {
-			return sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", each.ParameterCount)
-		}
+	for index, each := range parsed {
 		c.transaction.isMultiStatementQuery = len(parsed) > 1
-		if err := c.executePortal(&portal{statement: newStatement(each, nil), isSimpleQuery: true}, 0); err != nil {
-			return err
-		}
-		if err := c.enforcePipelineBounds(); err != nil {
+		if err := c.runSimpleStatement(each); err != nil {
+			c.noteFailedQuery(parsed[index:])
 			return err
 		}
 	}
@@ -331,4 +344,14 @@ func (c *connection) handleQuery(text string) error {
 		c.output.retractCommandComplete()
 	}
 	return err
+}
+
+func (c *connection) runSimpleStatement(parsed *parser.Statement) error {
+	if parsed.ParameterCount > 0 && parsed.Kind != parser.DDL {
+		return sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", parsed.ParameterCount)
+	}
+	if err := c.executePortal(&portal{statement: newStatement(parsed, nil), isSimpleQuery: true}, 0); err != nil {
+		return err
+	}
+	return c.enforcePipelineBounds()
 }

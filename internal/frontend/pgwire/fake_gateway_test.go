@@ -214,6 +214,8 @@ func (s *fakeSession) Rollback() {
 
 func (s *fakeSession) TakeIdempotencyKeyUse() bool { return false }
 
+func (s *fakeSession) SaveIdempotencyKeyUse() func() { return func() {} }
+
 func (s *fakeSession) CheckErasures([]sql.PersonalOrigin) error { return nil }
 
 func (s *fakeSession) GetToken() txn.Position { return s.token }

@@ -135,6 +135,7 @@ func (c *connection) runPipeline() error {
 
 	succeededCount, stagedEnd := len(entries), len(staged)
 	if err != nil {
+		c.noteFailedCalls(calls, err)
 		succeededCount = min(len(results), len(entries)-1)
 		stagedEnd = entries[succeededCount].outputOffset
 		// Classes 22 and 23 are errors of one row. Others may concern the whole transaction.

@@ -66,10 +66,16 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	if err := c.checkNotFailed(s); err != nil {
 		return err
 	}
+	if c.resendableKey != nil {
+		c.restoreResentKey(p)
+	}
 	p.isStarted = true
 	if s.isForGateway() {
 		c.enqueueCall(gateway.Call{Statement: &s.Statement, Arguments: p.arguments}, p, rowLimit)
 		return nil
+	}
+	if s.Parsed.Node.GetCopyStmt().GetIsFrom() {
+		c.transaction.endsIdempotencyKey = true // it may fail or end before its first row
 	}
 	result, err := c.runUtility(p)
 	c.consumeArrivalMark()

@@ -20,6 +20,7 @@ type savepoint struct {
 	name              string
 	serial            int
 	current, onCommit settingValues
+	restoreKeyUse     func()
 }
 
 // runSavepointControl runs SAVEPOINT, RELEASE or ROLLBACK TO, and returns the command tag.
@@ -35,7 +36,7 @@ func (c *connection) runSavepointControl(node *pg_query.TransactionStmt) (string
 		err := c.runInternalCall(sql.NewSavepoint())
 		if err == nil {
 			t.savepointSerial++
-			t.savepoints = append(t.savepoints, savepoint{node.SavepointName, t.savepointSerial, s.current, s.onCommit})
+			t.savepoints = append(t.savepoints, savepoint{node.SavepointName, t.savepointSerial, s.current, s.onCommit, c.session.SaveIdempotencyKeyUse()})
 		}
 		return "SAVEPOINT", err
 	}
@@ -59,7 +60,8 @@ func (c *connection) runSavepointControl(node *pg_query.TransactionStmt) (string
 		t.savepoints = nil // the rollback may be partial, so the transaction cannot continue
 		return "", err
 	}
-	t.status, t.savepoints = statusInBlock, t.savepoints[:index+1]
+	t.status, t.hasFailedAsWritable, t.savepoints = statusInBlock, false, t.savepoints[:index+1]
+	t.savepoints[index].restoreKeyUse()
 	s.current, s.onCommit = t.savepoints[index].current, t.savepoints[index].onCommit
 	s.deriveEffectiveSettings()
 	c.closePortalsSince(t.savepoints[index])

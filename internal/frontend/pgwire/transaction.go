@@ -25,7 +25,10 @@ type transaction struct {
 	isInteractive         bool
 	isMultiStatementQuery bool
 	hasCopy               bool
-	savepoints            []savepoint
+	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
+	// block that is not READ ONLY is failed: its client may have had a write still to send.
+	endsIdempotencyKey, hasFailedAsWritable bool
+	savepoints                              []savepoint
 	// savepointSerial counts the savepoints so far, released ones included.
 	savepointSerial int
 }
@@ -35,6 +38,7 @@ func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMult
 // commitTransaction runs the queued calls and commits. If a call fails the transaction stays open, for
 // the caller to abort, because the error precedes the COMMIT.
 func (c *connection) commitTransaction() error {
+	c.hasRunCommit = true
 	err := c.runPipeline()
 	if err != nil {
 		if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
@@ -68,7 +72,7 @@ func (c *connection) rollBackTransaction() {
 }
 
 func (c *connection) resetTransaction() {
-	if c.session.TakeIdempotencyKeyUse() {
+	if t := &c.transaction; c.session.TakeIdempotencyKeyUse() || (t.endsIdempotencyKey || t.hasFailedAsWritable) && c.settings.hasIdempotencyKey() {
 		c.settings.clearIdempotencyKey()
 	}
 	c.transaction = transaction{}
@@ -79,6 +83,9 @@ func (c *connection) resetTransaction() {
 // abortTransaction rolls back after an error. A transaction block then refuses statements until it ends,
 // or returns to a savepoint.
 func (c *connection) abortTransaction() {
+	if c.transaction.status == statusInBlock {
+		c.transaction.hasFailedAsWritable = !c.settings.effective.IsReadOnly
+	}
 	if len(c.transaction.savepoints) > 0 {
 		c.transaction.status = statusFailed
 		return

@@ -1,0 +1,123 @@
+package pgwire
+
+import (
+	"crypto/sha256"
+	"fmt"
+	"slices"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// An idempotency key ends with the transaction that it was set for. Otherwise an unrelated write would claim it, and
+// the resend would be refused as a duplicate. The gateway reports the writes that reach it. This file finds those
+// that fail earlier, or that an error prevents.
+
+// resendableKey is the key of a write that failed because its plan had changed. Some drivers then prepare
+// the statement again and resend it, unknown to the application, and that resend must have the key.
+type resendableKey struct {
+	key        string
+	callDigest [sha256.Size]byte
+}
+
+// hasIdempotencyKey reports whether a key is set, or will be if the transaction ends.
+func (s *settingStore) hasIdempotencyKey() bool {
+	return s.current[idempotencyKeyIndex] != "" || s.onCommit[idempotencyKeyIndex] != "" || s.onRollback[idempotencyKeyIndex] != ""
+}
+
+// noteFailedStatement is called for a statement that has failed, or that an error has prevented from running.
+func (c *connection) noteFailedStatement(s *gateway.Statement) {
+	if t := &c.transaction; !t.endsIdempotencyKey && c.settings.hasIdempotencyKey() {
+		t.endsIdempotencyKey = mayWrite(s)
+	}
+}
+
+// noteFailedQuery is noteFailedStatement for each of statements.
+func (c *connection) noteFailedQuery(statements []*parser.Statement) {
+	for _, parsed := range statements {
+		c.noteFailedStatement(&gateway.Statement{Parsed: parsed})
+	}
+}
+
+// noteFailedMessage is noteFailedStatement for the statement of a message of the extended protocol.
+func (c *connection) noteFailedMessage(message pgproto3.FrontendMessage) {
+	if !c.settings.hasIdempotencyKey() {
+		return
+	}
+	switch m := message.(type) {
+	case *pgproto3.Parse:
+		parsed, err := parser.Parse(m.Query)
+		if c.noteFailedQuery(parsed); err != nil {
+			c.transaction.endsIdempotencyKey = true
+		}
+	case *pgproto3.Bind:
+		if s := c.statements[m.PreparedStatement]; s != nil {
+			c.noteFailedStatement(&s.Statement)
+		} else if !c.isSkippingToSync { // otherwise its Parse has been noted
+			c.transaction.endsIdempotencyKey = true
+		}
+	}
+}
+
+// noteFailedCalls is noteFailedStatement for a pipeline that has failed with err.
+func (c *connection) noteFailedCalls(calls []gateway.Call, err error) {
+	for _, call := range calls {
+		c.noteFailedStatement(call.Statement)
+	}
+	if key := c.settings.onRollback[idempotencyKeyIndex]; key != "" && c.transaction.status == statusIdle && sqlerr.HasCode(err, sqlerr.FeatureNotSupported) {
+		c.resendableKey = &resendableKey{key, c.computeCallDigest(calls[0])}
+	}
+}
+
+// restoreResentKey sets c.resendableKey for the current transaction if p, the first portal since the failure, is its resend.
+func (c *connection) restoreResentKey(p *portal) {
+	if c.resendableKey.callDigest == c.computeCallDigest(gateway.Call{Statement: &p.statement.Statement, Arguments: p.arguments}) {
+		c.settings.setValue(idempotencyKeyIndex, c.resendableKey.key, true)
+	}
+	c.resendableKey = nil
+}
+
+// computeCallDigest ignores the types of the arguments, which a new plan may change.
+func (c *connection) computeCallDigest(call gateway.Call) [sha256.Size]byte {
+	encoded := fmt.Appendf(nil, "%q", call.Statement.Parsed.Text)
+	for _, literal := range call.Statement.Parsed.Literals {
+		encoded = fmt.Appendf(encoded, "%q", literal.Text)
+	}
+	for _, argument := range call.Arguments {
+		if encoded = append(encoded, ','); !argument.IsNull() {
+			encoded = fmt.Appendf(encoded, "%q", argument.AppendText(nil, c.settings.effective.TimeZone))
+		}
+	}
+	return sha256.Sum256(encoded)
+}
+
+// mayWrite is false only if s is known not to write. Without a plan, a call of any routine may.
+func mayWrite(s *gateway.Statement) bool {
+	switch {
+	case s.Parsed == nil || s.Parsed.Kind == parser.Explain:
+		return false
+	case s.Prepared != nil:
+		return s.Prepared.WritesHomed || s.Prepared.WritesGlobal
+	}
+	root, err := parser.ParseTree(s.Parsed.Text)
+	writes := err != nil || s.Parsed.Kind == parser.DDL || root.GetCopyStmt().GetIsFrom()
+	parser.Walk(root, func(message proto.Message) bool {
+		switch node := message.(type) {
+		case *pg_query.InsertStmt, *pg_query.UpdateStmt, *pg_query.DeleteStmt, *pg_query.MergeStmt, *pg_query.CallStmt, *pg_query.DoStmt:
+			writes = true
+		case *pg_query.FuncCall:
+			writes = writes || slices.ContainsFunc(node.Funcname, func(part *pg_query.Node) bool {
+				name := part.GetString_().GetSval()
+				return name != "pg_catalog" && !builtin.IsFunction(name) && !builtin.IsAggregate(name)
+			})
+		}
+		return !writes
+	})
+	return writes
+}

@@ -1,0 +1,108 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestIdempotencyKeyScope(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	connect(t, cluster, "eu-a").query(`CREATE TABLE payments (amount int CHECK (amount > 0));
+		CREATE FUNCTION get_quotient(n int) RETURNS int LANGUAGE sql AS 'SELECT n / n';
+		CREATE FUNCTION add_payment(n int) RETURNS int LANGUAGE sql AS 'INSERT INTO payments VALUES (n) RETURNING amount'`)
+	const insert, showKey = "INSERT INTO payments VALUES (1)", "SHOW domicile.idempotency_key"
+	connectWithKey := func(t *testing.T) (client, string) {
+		c, key := connect(t, cluster, "eu-a"), fmt.Sprintf("%x", t.Name())
+		c.query("SET domicile.idempotency_key = '" + key + "'")
+		return c, key
+	}
+
+	// Each case is a list of query strings, of which any may fail.
+	for texts, isKeyKept := range map[string]bool{
+		"SELECT 1 / 0":                                                true,
+		"SELECT get_quotient(0)":                                      true,
+		"SELECT count(*), lower('A') FROM missing":                    true,
+		"SET missing = 1":                                             true,
+		"BEGIN | SELECT 1 | ROLLBACK":                                 true,
+		"BEGIN READ ONLY | SELECT 1 / 0 | SELECT 1 | END":             true,
+		"BEGIN | SAVEPOINT s | SELECT 1 / 0 | ROLLBACK TO s | COMMIT": true,
+
+		"BEGIN | SELECT 1 / 0 | ROLLBACK":                                                         false,
+		"BEGIN | SAVEPOINT s | SELECT 1 / 0 | ROLLBACK":                                           false,
+		"BEGIN READ ONLY | " + insert + " | ROLLBACK":                                             false,
+		"SELECT 1 / 0; SHOW TimeZone; " + insert:                                                  false,
+		"SELECT * FROM missing; " + insert:                                                        false,
+		"SELECT add_payment(1) FROM missing":                                                      false,
+		"INSERT INTO missing VALUES (1)":                                                          false,
+		"INSERT INTO":                                                                             false,
+		"COPY missing FROM STDIN":                                                                 false,
+		"BEGIN | SAVEPOINT s | INSERT INTO missing VALUES (1) | ROLLBACK TO s | COMMIT":           false,
+		"BEGIN | SAVEPOINT s | INSERT INTO payments VALUES (0) | ROLLBACK TO s | COMMIT":          false,
+		"BEGIN | SAVEPOINT a | SAVEPOINT b | " + insert + " | RELEASE b | ROLLBACK TO a | COMMIT": false,
+		"BEGIN | SAVEPOINT s | CREATE TABLE undone (id int) | ROLLBACK TO s | COMMIT":             false,
+	} {
+		t.Run(texts, func(t *testing.T) {
+			c, key := connectWithKey(t)
+			for text := range strings.SplitSeq(texts, " | ") {
+				_, _ = c.tryQuery(text)
+			}
+			require.Equal(t, isKeyKept, c.query(showKey) == key)
+			require.Equal(t, "<nil>", c.tryWithKey(key, insert))
+		})
+	}
+
+	t.Run("an invalid parameter ends the key", func(t *testing.T) {
+		c, _ := connectWithKey(t)
+		require.Equal(t, "22P02", getCode(c.PgConn().ExecParams(t.Context(), "INSERT INTO payments VALUES ($1)", [][]byte{[]byte("x")}, nil, nil, nil).Read().Err))
+		c.requireRows("", showKey)
+	})
+
+	t.Run("a write that is skipped after an error ends the key", func(t *testing.T) {
+		c, _ := connectWithKey(t)
+		var batch pgconn.Batch
+		batch.ExecParams("SELECT * FROM missing", nil, nil, nil, nil)
+		batch.ExecParams(insert, nil, nil, nil, nil)
+		require.Equal(t, "42P01", getCode(c.PgConn().ExecBatch(t.Context(), &batch).Close()))
+		c.requireRows("", showKey)
+	})
+
+	for data, expectedCode := range map[string]string{"": "<nil>", "x\n": "22P02"} {
+		t.Run("a COPY that stores no row ends the key", func(t *testing.T) {
+			c, _ := connectWithKey(t)
+			_, err := c.PgConn().CopyFrom(t.Context(), strings.NewReader(data), "COPY payments FROM STDIN")
+			require.Equal(t, expectedCode, getCode(err))
+			c.requireRows("", showKey)
+		})
+	}
+
+	t.Run("ROLLBACK TO undoes only the use of a key after its savepoint", func(t *testing.T) {
+		c := connect(t, cluster, "eu-a")
+		c.query("BEGIN; " + insert + "; SAVEPOINT s; SET LOCAL domicile.idempotency_key = 'undone'; " + insert + "; ROLLBACK TO s; COMMIT")
+		require.Equal(t, "<nil>", c.tryWithKey("undone", insert))
+		for _, body := range []string{insert + "; SAVEPOINT s; " + insert + "; ROLLBACK TO s", "SAVEPOINT s; " + insert + "; ROLLBACK TO s; " + insert} {
+			require.Equal(t, "<nil>", c.tryWithKey(body, "BEGIN; "+body+"; COMMIT"))
+			require.Equal(t, "23505", c.tryWithKey(body, insert))
+		}
+	})
+
+	for amount, expectedCode := range map[string]string{"1": "23505", "2": "<nil>"} {
+		t.Run("only the same write keeps the key after a changed plan", func(t *testing.T) {
+			const text = "INSERT INTO payments VALUES ($1) RETURNING *"
+			c, key := connectWithKey(t)
+			_, err := c.PgConn().Prepare(t.Context(), "outdated", text, nil)
+			require.NoError(t, err)
+			connect(t, cluster, "eu-a").query("ALTER TABLE payments ADD COLUMN added_" + amount + " int")
+			require.Equal(t, "0A000", getCode(c.PgConn().ExecPrepared(t.Context(), "outdated", [][]byte{[]byte("1")}, nil, nil).Read().Err))
+			require.NoError(t, c.PgConn().ExecParams(t.Context(), text, [][]byte{[]byte(amount)}, nil, nil, nil).Read().Err)
+			c.requireRows("", showKey)
+			require.Equal(t, expectedCode, c.tryWithKey(key, insert))
+		})
+	}
+}

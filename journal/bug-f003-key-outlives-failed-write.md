@@ -1,0 +1,18 @@
+# A failed write left its idempotency key set
+
+**Found by.** The `clients`, `histories` and `concurrency` testers.
+
+**Symptom.** A keyed write failed with 55R01, 53000, 53200, 55P03, 25006, an invalid parameter or an invalid first row of `COPY`.
+The next write of the connection claimed the key, and the resend got 23505, which means success.
+
+**Cause.** The key was cleared only if the gateway had adopted it, which follows admission, the snapshot and compilation.
+
+**Fix.** `pgwire/idempotency.go` ends the key with every transaction that fails, unless that is known to be a read. It covers
+statements that an error skips, a failed block that is not `READ ONLY`, and writes that do not compile, since 42P01 and 42501 can
+be transient during a deployment. Clearing on every error would strip the key from a write that follows a failed read. JDBC and
+asyncpg resend a statement by themselves after "cached plan must not change result type", so an identical call that follows 0A000
+at once gets the key back.
+
+**Test.** `TestIdempotencyKeyScope` in `e2e`.
+
+**Cost.** A write that does not compile now ends the key. So does a `SELECT` that calls a routine and fails before it has a plan.
