@@ -38,9 +38,11 @@ type homeEngine struct {
 	// yielded is the suspended transactions that the next turn resumes.
 	yielded     []*transaction
 	spanWriters spanWriters
-	parkedReads []parkedRead
-	digest      digestHistory
-	eraHorizon  eraHorizon
+	// partlyInstalled is the transactions that have applied only some of their writes. The latch guards it.
+	partlyInstalled []*transaction
+	parkedReads     []parkedRead
+	digest          digestHistory
+	eraHorizon      eraHorizon
 	// oldestEra is a lower bound of the eras in which a transaction of the home may still execute.
 	oldestEra txn.Era
 	// sliced is the part of the unsaved changes that slices made.
@@ -228,6 +230,7 @@ func (e *homeEngine) finish(t *transaction) {
 		}
 	}
 	e.removeSpanWriter(t)
+	e.removePartlyInstalled(t)
 	for _, waiter := range t.waiters {
 		e.schedule(waiter)
 	}

@@ -193,6 +193,10 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 		return ReadResult{Status: ReadBehind}, false, true
 	}
 	if request.Mode == ReadGuessing {
+		if writer := e.findPartlyInstalledWriter(request); writer != nil {
+			page.markBlocked(writer)
+			return page.result, false, true
+		}
 		page.result.Provenance = e.startProvenance(request.Span)
 	} else {
 		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition())); writer != nil {

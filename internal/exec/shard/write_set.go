@@ -172,6 +172,9 @@ func (e *homeEngine) isLocalEffect(t *transaction, writes *writeSet, index int) 
 
 // applyWrites turns the writes before the index end into versions.
 func (e *homeEngine) applyWrites(t *transaction, writes *writeSet, end int) (err error) {
+	if e.home == e.region && writes.getLength() > 1 && writes.nextIndex == 0 && end > 0 {
+		e.addPartlyInstalled(t)
+	}
 	for ; writes.nextIndex < end && err == nil; writes.nextIndex++ {
 		if index := writes.nextIndex; index >= len(writes.effects) {
 			write := &writes.spanWrites[index-len(writes.effects)]

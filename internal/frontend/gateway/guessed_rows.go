@@ -1,6 +1,8 @@
 package gateway
 
 import (
+	"bytes"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -42,6 +44,24 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (shard.Ke
 		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
 	}
 	return shard.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+}
+
+// scanFromGuessedRow runs scan, which is ascending, and returns kv.ErrStaleGuess unless it meets the row that a point read
+// has guessed at span.Start. Replay checks that row in place of an untracked scan, and the caller cannot compare the two
+// if its transaction has overwritten the row.
+func (g *guessedRows) scanFromGuessedRow(scan workspace.ScanFunc, span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	guessed, isGuessed := g.rows[string(span.Start)]
+	var scanned row.Row
+	err := scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
+		if bytes.Equal(key, span.Start) {
+			scanned = value
+		}
+		return visit(key, value)
+	})
+	if err == nil && isGuessed && !bytes.Equal(scanned, guessed.Row) {
+		return kv.ErrStaleGuess
+	}
+	return err
 }
 
 func (g *guessedRows) isObserving() bool { return g != nil && g.observations != nil }

@@ -151,6 +151,9 @@ func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) 
 	if src.guesses.isObserving() && flags&kv.Untracked == 0 && span.Start.GetHome() == src.session.gateway.region {
 		return src.guesses.observations.ObserveScan(src.scanOwners, span, flags, visit)
 	}
+	if src.guesses != nil && flags&kv.Untracked != 0 {
+		return src.guesses.scanFromGuessedRow(src.scanOwners, span, flags, visit)
+	}
 	return src.scanOwners(span, flags, visit)
 }
 
