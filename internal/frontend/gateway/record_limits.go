@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
 // The input limits of records. A node streams the rows that it stores, but holds those that it sends or receives.
@@ -38,8 +39,11 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess,
 			WithHint("Divide the rows among several transactions.")
 	}
 	// The program and the encoded record each stay in memory.
-	if err := s.callMemory.Grow(2 * recordBytes); err != nil || latest.erases {
-		return err // an erasure must succeed however large its subject is
+	if err := s.callMemory.Grow(2 * recordBytes); err != nil {
+		return err
+	}
+	if latest.erases {
+		return s.reserveErasureMemory(latest.recorder)
 	}
 	// A key that was only written may have the row that a scan has visited.
 	upperBound := latest.rows.readSize
@@ -62,6 +66,17 @@ func (s *session) applyRecordLimits(request *executor.Submission, latest *guess,
 		return newInputLimitError(record.InputLimit)
 	}
 	return err
+}
+
+// reserveErasureMemory is the only limit on the bytes of an erasure, whose dry run is in recorder. Besides the writes, which
+// recorder has charged, the node's version log holds each row's old and new version until the next checkpoint.
+func (s *session) reserveErasureMemory(recorder *workspace.Recorder) error {
+	byteCount := 0
+	recorder.VisitWrites(func(write workspace.Write) { byteCount += len(write.Key) + len(write.Row) })
+	if err := s.callMemory.Grow(2 * max(byteCount-eval.MaxWrittenBytes, 0)); err != nil {
+		return sqlerr.Convert(err).WithHint("Set the personal columns of some of the subject's rows to NULL in other transactions, and repeat the erasure.")
+	}
+	return nil
 }
 
 var errContendedSpan = errors.New("the span has a pending write")

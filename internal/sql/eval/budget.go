@@ -35,6 +35,8 @@ type Budget struct {
 	MemoryBytes  int
 	// These are not limits, but like the counts they carry over from each statement to the next.
 	RowIDCount, GatewayCallCount int
+	// ErasureCount counts the calls of domicile.erase.
+	ErasureCount int
 	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.
 	MayHaveHomedWrites bool
 	// HasSkippedError is set once a reconnaissance has continued where a replay on the same rows would fail.

@@ -2,8 +2,8 @@ package eval
 
 import "github.com/domicile-db/domicile/internal/base/txn"
 
-// PartitionSet is a set of partition prefixes.
-type PartitionSet map[string]bool
+// PartitionSet maps partition prefixes to their indexes in the order of insertion.
+type PartitionSet map[string]int
 
 // MarkDetached adds prefix to DetachedPartitions, except in a branch that is not taken.
 func (c *Context) MarkDetached(prefix txn.Key) {
@@ -13,10 +13,16 @@ func (c *Context) MarkDetached(prefix txn.Key) {
 	if c.DetachedPartitions == nil {
 		c.DetachedPartitions = PartitionSet{}
 	}
-	c.DetachedPartitions[string(prefix)] = true
+	if _, exists := c.DetachedPartitions[string(prefix)]; !exists {
+		c.DetachedPartitions[string(prefix)] = len(c.DetachedPartitions)
+	}
 }
 
 // ContainsRow reports whether key, which may be nil, is in one of the partitions.
 func (s PartitionSet) ContainsRow(key txn.Key) bool {
-	return key != nil && s[string(key.PartitionPrefix())]
+	if key == nil {
+		return false
+	}
+	_, exists := s[string(key.PartitionPrefix())]
+	return exists
 }

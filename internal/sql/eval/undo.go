@@ -2,6 +2,7 @@ package eval
 
 import (
 	"errors"
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -19,7 +20,8 @@ type UndoLog struct {
 	marks   []undoMark
 }
 
-// undoEntry reverts a bounded add if it has deltas, and else a Put. It has no key for an erasure.
+// undoEntry reverts a bounded add if it has deltas, and else a Put. It has no key for an Erase, which only
+// drops the values of superseded versions.
 type undoEntry struct {
 	key      txn.Key
 	previous row.Row
@@ -27,8 +29,8 @@ type undoEntry struct {
 }
 
 type undoMark struct {
-	entryCount int
-	catalog    *catalog.Catalog
+	entryCount, erasureCount, detachedCount int
+	catalog                                 *catalog.Catalog
 }
 
 // GetDepth returns the number of marks. A nil UndoLog has none.
@@ -41,7 +43,7 @@ func (u *UndoLog) GetDepth() int {
 
 // PushMark marks the current rows and the catalog of c.
 func (u *UndoLog) PushMark(c *Context) {
-	u.marks = append(u.marks, undoMark{len(u.entries), c.Catalog})
+	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Catalog})
 }
 
 // ReleaseMarks keeps only the first depth marks.
@@ -58,7 +60,9 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 		var err error
 		switch {
 		case entry.key == nil:
-			err = sqlerr.NewUnsupported("rolling back domicile.erase without the rest of its transaction")
+			if c.ErasureCount > mark.erasureCount || c.IsBeforeVersion3 {
+				err = sqlerr.NewUnsupported("rolling back domicile.erase without the rest of its transaction")
+			}
 		case entry.deltas != nil:
 			err = u.Store.Add(entry.key, entry.deltas, func(_, _ row.Row) (kv.Decision, error) { return kv.Apply, nil })
 		default:
@@ -67,6 +71,10 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 		if err != nil {
 			return err
 		}
+	}
+	if u == c.Savepoints && !c.IsBeforeVersion3 {
+		// Unlike after an EXCEPTION block, no variable holds a value from the time when a row had another subject.
+		maps.DeleteFunc(c.DetachedPartitions, func(_ string, index int) bool { return index >= mark.detachedCount })
 	}
 	u.entries, u.marks, c.Catalog = u.entries[:mark.entryCount], u.marks[:index+1], mark.catalog
 	return nil

@@ -111,7 +111,7 @@ func (b *compiler) bindRowUpdate(target *writeTarget, nodes []*pg_query.Node) *r
 		}
 		update.ordinals, update.exprs = append(update.ordinals, ordinal), append(update.exprs, e)
 	}
-	keepPersonalValues(target, update)
+	b.keepPersonalValues(target, update)
 	return update
 }
 
@@ -149,14 +149,15 @@ func (b *compiler) bindRowSubquery(node *pg_query.Node) []*expr {
 }
 
 // keepPersonalValues makes the personal values of the old row available if the update needs them to
-// move an entry of a personal index.
-func keepPersonalValues(target *writeTarget, update *rowUpdate) {
+// move an entry of a personal index, or to copy them to another partition.
+func (b *compiler) keepPersonalValues(target *writeTarget, update *rowUpdate) {
 	definition := target.table.Definition
 	isAssigned := func(ordinal int) bool { return slices.Contains(update.ordinals, ordinal) }
 	movesEntry := slices.ContainsFunc(definition.Indexes, func(index *catalog.Index) bool {
 		return index.IsPersonal && slices.ContainsFunc(slices.Concat(index.Columns, definition.PrimaryKey), isAssigned)
 	})
-	if movesEntry {
+	keyColumns := definition.GetKeyColumns()
+	if movesEntry || len(keyColumns) > 0 && isAssigned(keyColumns[0]) && !b.scope.IsBeforeVersion3 {
 		for _, register := range target.row.columns {
 			register.valueUseCount++
 			register.indexUseCount++

@@ -106,6 +106,25 @@ func (t *Table) encodeRow(values []value.Value, old row.Row, assigned columnSet)
 	return slices.Clip(encoded), changed
 }
 
+// hasChangedColumn reports whether the rows old and next differ in one of ordinals. changed is the result of encodeRow,
+// which alone can give a false positive.
+func (t *Table) hasChangedColumn(ctx *eval.Context, old, next row.Row, changed columnSet, ordinals []int) bool {
+	return slices.ContainsFunc(ordinals, func(ordinal int) bool {
+		if !changed.contains(ordinal) {
+			return false
+		}
+		field := t.Definition.Columns[ordinal].Field
+		return ctx.IsBeforeVersion3 || !bytes.Equal(getEncodedField(t.padRow(old), field), getEncodedField(next, field))
+	})
+}
+
+func getEncodedField(stored row.Row, number int) (field row.Row) {
+	for range number + 1 {
+		field, stored = splitField(stored)
+	}
+	return field
+}
+
 // encodeColumns returns a row whose fields are the given columns of values.
 func encodeColumns(values []value.Value, ordinals []int) row.Row {
 	if len(ordinals) == 0 {

@@ -1,9 +1,7 @@
 package table
 
 import (
-	"math"
-	"slices"
-
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -37,6 +35,7 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 	if undeclared := c.ListUndeclaredKeys(subject); len(undeclared) > 0 && !ctx.IsVersion1 {
 		return undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
 	}
+	ctx.ErasureCount++
 	return visitOwnedSpans(ctx, c, subject, owner, id, func(definition *catalog.Table, span txn.Span) error {
 		return newTable(definition).eraseSpan(ctx, span)
 	})
@@ -48,25 +47,54 @@ func (t *Table) eraseSpan(ctx *eval.Context, span txn.Span) error {
 	if err := ctx.Store.Erase(span); err != nil {
 		return err
 	}
-	rows, err := collectRows(ctx, span, 0, math.MaxInt)
-	if err != nil {
-		return err
-	}
-	writer := t.NewWriter(ctx, nil)
-	for _, stored := range slices.DeleteFunc(rows, func(stored Stored) bool { return !stored.Row.HasReference() }) {
-		if err := t.erasePersonalEntries(ctx, stored); err != nil {
+	for span.Start != nil {
+		rows, nextKey, err := collectRowsWithValues(ctx, span)
+		for i := 0; i < len(rows) && err == nil; i++ {
+			err = t.eraseRow(ctx, rows[i])
+		}
+		if err != nil {
 			return err
 		}
-		values := t.decodeAll(ctx, stored)
-		for _, ordinal := range t.personalColumns {
-			values[ordinal] = value.Null
-		}
-		encoded, changed := t.encodeRow(values, stored.Row, allColumnsSet)
-		if _, err := writer.applyChange(t, image{Stored: stored}, image{Stored{stored.Key, encoded}, values}, changed); err != nil {
-			return err
-		}
+		span.Start = nextKey
 	}
 	return nil
+}
+
+// maxErasureChunkBytes bounds the rows that an erasure has read and not yet rewritten.
+const maxErasureChunkBytes = 4 << 20
+
+// collectRowsWithValues returns the first rows of span that have a reference. nextKey is nil if it has scanned all of span.
+func collectRowsWithValues(ctx *eval.Context, span txn.Span) (rows []Stored, nextKey txn.Key, err error) {
+	byteCount := 0
+	err = ctx.Store.Scan(span, 0, func(key txn.Key, encoded row.Row) (bool, error) {
+		if encoded.HasReference() {
+			rows, byteCount = append(rows, Stored{key, encoded}), byteCount+len(key)+len(encoded)
+		}
+		if byteCount >= maxErasureChunkBytes && !ctx.IsBeforeVersion3 {
+			nextKey = key.GetSuccessor()
+		}
+		return nextKey == nil, ctx.ChargeRow()
+	})
+	return rows, nextKey, err
+}
+
+// eraseRow does not count toward eval.MaxWrittenBytes, because an erasure cannot be divided.
+func (t *Table) eraseRow(ctx *eval.Context, stored Stored) error {
+	if !ctx.IsBeforeVersion3 {
+		defer func(writtenBytes int) { ctx.WrittenBytes = writtenBytes }(ctx.WrittenBytes)
+		ctx.WrittenBytes = 0
+	}
+	if err := t.erasePersonalEntries(ctx, stored); err != nil {
+		return err
+	}
+	values := t.decodeAll(ctx, stored)
+	for _, ordinal := range t.personalColumns {
+		values[ordinal] = value.Null
+	}
+	encoded, changed := t.encodeRow(values, stored.Row, allColumnsSet)
+	writer := t.NewWriter(ctx, nil)
+	_, err := writer.applyChange(t, image{Stored: stored}, image{Stored{stored.Key, encoded}, values}, changed)
+	return err
 }
 
 // erasePersonalEntries erases the keyed hashes of a row's values, which are personal data too.

@@ -15,7 +15,11 @@ import (
 // visitOwnedSpans calls visit with each span that may hold personal values of the rows of root in home
 // whose partition value is id. visit may write.
 func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table, home txn.Home, id value.Value, visit func(*catalog.Table, txn.Span) error) error {
-	for _, definition := range c.ListOwnedTables(root) {
+	owned := c.ListOwnedTables(root)
+	if err := readCopyTargets(ctx, c, owned, home, id); err != nil {
+		return err
+	}
+	for _, definition := range owned {
 		if mayHoldValues(definition) {
 			if err := definition.CheckUnlocked(); err != nil {
 				return err
@@ -34,6 +38,32 @@ func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table,
 				err = visitOwnedSpans(ctx, c, child, home, childIDs[i], visit)
 			}
 			if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readCopyTargets reads the rows with partition value id that are outside the tables in erased, and may receive a reference
+// from them. An erasure drops the values of earlier versions, and readers delay nothing. So without this read it would not
+// wait for an earlier transaction that copies such a value, which would then store the reference alone.
+func readCopyTargets(ctx *eval.Context, c *catalog.Catalog, erased []*catalog.Table, home txn.Home, id value.Value) error {
+	if ctx.IsBeforeVersion3 {
+		return nil
+	}
+	covered := slices.Clip(erased)
+	for _, source := range erased {
+		if !mayHoldValues(source) || catalog.ContainsTable(erased, source.Subject) {
+			continue
+		}
+		for _, target := range c.ListTables() {
+			if target.Subject != source.Subject || !mayHoldValues(target) || catalog.ContainsTable(covered, target.ID) {
+				continue
+			}
+			covered = append(covered, target)
+			span := txn.NewPrefixSpan(id.AppendKey(txn.NewKey(home, target.ID)))
+			if err := ctx.Store.Scan(span, 0, func(txn.Key, row.Row) (bool, error) { return true, ctx.ChargeRow() }); err != nil {
 				return err
 			}
 		}
@@ -60,6 +90,12 @@ func listOwnedRowIDs(ctx *eval.Context, child *catalog.Table, ownerColumn int, h
 		return true, nil
 	})
 	return ids, err
+}
+
+// isDetachedByChange reports whether replacing old by next, which differs in changed, needs detachFromOwner.
+func (t *Table) isDetachedByChange(ctx *eval.Context, old, next Stored, changed columnSet) bool {
+	return old.Exists() && t.ownerSet != 0 && (!next.Exists() ||
+		t.hasChangedColumn(ctx, old.Row, next.Row, changed, t.keyColumns) || t.hasChangedColumn(ctx, old.Row, next.Row, changed, t.ownerColumns))
 }
 
 // detachFromOwner precedes the deletion of old, a row of a table with an owner link, or a change of its key

@@ -39,7 +39,8 @@ type Table struct {
 	personalColumns []int
 	// regionColumns is Definition.ListMisleadingRegionColumns.
 	regionColumns []int
-	// ownerSet holds the columns of the owner link.
+	// ownerColumns and ownerSet hold the columns of the owner link.
+	ownerColumns     []int
 	keySet, ownerSet columnSet
 	// constrainedSet holds the columns of the primary key, of indexes and of foreign keys.
 	constrainedSet columnSet
@@ -135,7 +136,7 @@ func newTable(definition *catalog.Table) *Table {
 	for _, key := range definition.ForeignKeys {
 		t.constrainedSet |= newColumnSet(key.Columns...)
 		if key.IsOwnerLink {
-			t.ownerSet |= newColumnSet(key.Columns...)
+			t.ownerColumns, t.ownerSet = append(t.ownerColumns, key.Columns...), t.ownerSet|newColumnSet(key.Columns...)
 		}
 	}
 	t.constrainedColumns = t.newDecoder(t.fieldColumns, t.listColumns(t.constrainedSet))

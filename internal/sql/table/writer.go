@@ -90,7 +90,7 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 			}
 		}
 	}
-	copied, err := t.checkSubjects(w.ctx, key, values, assigned, changed&t.ownerSet != 0)
+	copied, err := t.checkSubjects(w.ctx, key, values, assigned, t.hasChangedColumn(w.ctx, old.Row, encoded, changed, t.ownerColumns))
 	if err == nil && copied != nil {
 		// Version 1 stored the text of references, so a copied value may be one.
 		err = cmp.Or(copyValues(w.ctx, values, copied), t.replaceReferenceTexts(w.ctx, Stored{}, values, assigned))
@@ -209,7 +209,7 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 			defer w.ctx.PopValues(old.values)
 			t.constrainedColumns.decode(w.ctx, old.Key, old.Row, old.values)
 		}
-		if old.Exists() && t.ownerSet != 0 && changed&(t.ownerSet|t.keySet) != 0 {
+		if t.isDetachedByChange(w.ctx, old.Stored, next.Stored, changed) {
 			if err := t.detachFromOwner(w.ctx, old, !next.Exists()); err != nil {
 				return Stored{}, err
 			}

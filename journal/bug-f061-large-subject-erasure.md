@@ -1,0 +1,13 @@
+# F061: a subject with over 64 MiB of rows could not be erased
+
+**Symptom.** Found by the `stress` tester. The erasure of 40,000 rows of 2 kB always got 54000.
+
+**Cause.** The rewritten rows counted toward the write limit, with their shared columns.
+
+**Fix.** They no longer do, and the erasure reads them in chunks, holding only rows that have a value. Memory still bounds it, because a checkpoint cannot hold
+part of a transaction: above a third of the sessions' budget it gets 53200, and its hint says to null some rows first. Dividing the erasure automatically would
+remove that bound, but a failed erasure would then be partly applied.
+
+**Tests.** `TestErasureIsExemptFromTheWriteLimit`.
+
+**Cost.** Every zone holds a large erasure's rows in memory. The limit of 1,000,000 rows stays.
