@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // callStep is what one attempt did with a queue entry. It is the label of Config.Steps.
@@ -78,7 +79,7 @@ func (q *callQueue) attemptCall(a *callAttempt, entry Entry) (callStep, error) {
 // isTransient reports whether err describes the state of the cluster, and so says nothing about the call.
 func isTransient(err error) bool {
 	failure, isSQL := errors.AsType[*sqlerr.Error](err)
-	if !isSQL {
+	if !isSQL || catalog.IsStagedError(err) {
 		return true
 	}
 	switch failure.Code {

@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -41,13 +42,29 @@ func NewLockedError(object string) error {
 
 // IsLockedError reports whether err is from NewLockedError.
 func IsLockedError(err error) bool {
-	return err != nil && sqlerr.HasCode(err, sqlerr.LockNotAvailable) && sqlerr.Convert(err).Constraint == stageConstraint
+	return sqlerr.HasCode(err, sqlerr.LockNotAvailable) && IsStagedError(err)
 }
+
+// MarkStagedError returns a copy of failure for which IsStagedError is true.
+func MarkStagedError(failure *sqlerr.Error) error {
+	marked := *failure
+	marked.Constraint = stageConstraint
+	return &marked
+}
+
+// IsStagedError reports whether err is due to a staged change, and so may end with it.
+func IsStagedError(err error) bool {
+	failure, isSQL := errors.AsType[*sqlerr.Error](err)
+	return isSQL && !failure.IsRaised && failure.Constraint == stageConstraint
+}
+
+// NewLockedError returns the error of a statement that must wait for a staged change of t.
+func (t *Table) NewLockedError() error { return NewLockedError(`table "` + t.Name + `"`) }
 
 // CheckUnlocked fails if a staged change has locked t.
 func (t *Table) CheckUnlocked() error {
 	if t.IsLocked {
-		return NewLockedError(`table "` + t.Name + `"`)
+		return t.NewLockedError()
 	}
 	return nil
 }

@@ -129,7 +129,10 @@ func (b *compiler) generateChecks(checks *checkSet) func(*eval.Context) table.Ch
 			}
 			copy(row.getValues(c), values)
 			result, err := conditions[index](c)
-			return result.IsNull() || result.GetBool(), err
+			if err != nil {
+				return false, table.ConvertStagedError(c, row.definition, row.definition.Checks[index].IsValidating, err)
+			}
+			return result.IsNull() || result.GetBool(), nil
 		}
 	}
 }

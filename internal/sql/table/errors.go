@@ -52,7 +52,7 @@ func (t *Table) newNotNullViolation(ctx *eval.Context, ordinal int, values []val
 	name := t.Definition.Columns[ordinal].Name
 	err := sqlerr.New(sqlerr.NotNullViolation, `null value in column "%s" of relation "%s" violates not-null constraint`, name, t.Definition.Name)
 	err.Column = name
-	return t.describeFailingRow(ctx, err, values)
+	return ConvertStagedError(ctx, t.Definition, !t.Definition.Columns[ordinal].IsNotNull, t.describeFailingRow(ctx, err, values))
 }
 
 // NewCheckViolation returns the 23514 of a typed row that fails Definition.Checks[index].
@@ -60,7 +60,7 @@ func (t *Table) NewCheckViolation(ctx *eval.Context, index int, values []value.V
 	name := t.Definition.Checks[index].Name
 	err := sqlerr.New(sqlerr.CheckViolation, `new row for relation "%s" violates check constraint "%s"`, t.Definition.Name, name)
 	err.Constraint = name
-	return t.describeFailingRow(ctx, err, values)
+	return ConvertStagedError(ctx, t.Definition, t.Definition.Checks[index].IsValidating, t.describeFailingRow(ctx, err, values))
 }
 
 func (t *Table) newUniqueViolation(ctx *eval.Context, name string, ordinals []int, values []value.Value) error {

@@ -147,13 +147,13 @@ func (w *Writer) Finish() error {
 		switch {
 		case check.childKey != nil:
 			err = check.requireParent(w.ctx)
-		case check.action == catalog.Cascade:
+		case check.action == catalog.Cascade && !isStaged(w.ctx, check.key.IsValidating):
 			err = w.deleteChildren(check)
 		default:
 			err = check.requireNoChildren(w.ctx)
 		}
 		if err != nil {
-			return err
+			return ConvertStagedError(w.ctx, check.key.child.Definition, check.key.IsValidating, err)
 		}
 	}
 	return nil

@@ -79,7 +79,7 @@ func (x *index) replaceEntry(ctx *eval.Context, home txn.Home, oldValues, newVal
 	if newValues == nil {
 		return nil
 	}
-	return x.addEntry(ctx, newEntry, newValues)
+	return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, x.addEntry(ctx, newEntry, newValues))
 }
 
 // addEntry writes e unless it is already present.

@@ -76,7 +76,7 @@ func (x *index) replacePersonalEntry(ctx *eval.Context, old image, next *image) 
 		}
 		if !hasEntry {
 			// The row may move behind the cursor of a backfill. Otherwise it has a NULL, and gets no entry.
-			return x.addPersonalEntry(ctx, next)
+			return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, x.addPersonalEntry(ctx, next))
 		}
 		return x.movePersonalEntry(ctx, bucket, old.Key, next.Key)
 	}
@@ -91,7 +91,7 @@ func (x *index) replacePersonalEntry(ctx *eval.Context, old image, next *image) 
 	if !next.Exists() {
 		return nil
 	}
-	return x.addPersonalEntry(ctx, next)
+	return ConvertStagedError(ctx, x.table.Definition, x.IsBuilding, x.addPersonalEntry(ctx, next))
 }
 
 // hasIdenticalValues compares the indexed columns of two typed rows without resolving a reference.
