@@ -92,9 +92,11 @@ func newBackupCommand() *cobra.Command {
 	command.Flags().Uint32Var(&maxRowsPerSecond, "max-rows-per-second", 0, "limit the rate at which each node reads (default: no limit)")
 	deletion := flags.newSubcommand("delete NAME", "Delete a backup in every region", 1, 1,
 		func(command *cobra.Command, cluster *coordinator.Cluster, name string) error {
-			err := cluster.DeleteBackup(command.Context(), name, isForced)
-			if err == nil {
+			areFilesDeleted, err := cluster.DeleteBackup(command.Context(), name, isForced)
+			if err == nil && areFilesDeleted {
 				fmt.Fprintf(command.OutOrStdout(), "deleted backup %s\n", name)
+			} else if err == nil {
+				fmt.Fprintf(command.OutOrStdout(), "unregistered backup %s: its files may remain, and this cluster no longer purges them\n", name)
 			}
 			return err
 		})

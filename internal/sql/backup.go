@@ -1,6 +1,8 @@
 package sql
 
 import (
+	"bytes"
+
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -18,7 +20,7 @@ import (
 const (
 	// BackupRelation lists the backups that this cluster purges.
 	BackupRelation txn.RelationID = 34
-	// LineageRelation holds the ID that a cluster shares with those that are restored from its backups.
+	// LineageRelation holds the ID that a cluster shares with those that are restored from its backups, and its own.
 	LineageRelation txn.RelationID = 35
 )
 
@@ -48,9 +50,15 @@ var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine("insert_global_row", value.Bytea, keyParameters...), Effects: globalWrite, Run: insertGlobalRow, IsInternal: true},
 	{Definition: defineSystemRoutine("put_global_row", value.Void, keyParameters...), Effects: globalWrite, Run: putGlobalRow, IsInternal: true},
 	{Definition: defineSystemRoutine("delete_global_row", value.Void, keyParameters[0]), Effects: globalWrite, Run: deleteGlobalRow, IsInternal: true},
+	{
+		Definition: defineSystemRoutine("swap_global_row", value.Bytea, keyParameters[0], keyParameters[1], defineInput("expected", value.Bytea)),
+		Effects:    globalWrite, Run: swapGlobalRow, IsInternal: true,
+	},
 	{Definition: defineSystemRoutine("begin_restore", value.Void, restoreParameters[0]), Effects: globalWrite, Run: beginRestore, IsInternal: true},
 	{Definition: defineSystemRoutine("restore_rows", value.Void, restoreParameters...), Effects: plan.Effects{WritesHomed: true}, Run: restoreRows, IsInternal: true},
 	{Definition: defineSystemRoutine("restore_global_rows", value.Void, restoreParameters...), Effects: globalWrite, Run: restoreRows, IsInternal: true},
+	{Definition: defineSystemRoutine("restore_fields", value.Void, restoreParameters...), Effects: plan.Effects{WritesHomed: true}, Run: restoreFields, IsInternal: true},
+	{Definition: defineSystemRoutine("restore_global_fields", value.Void, restoreParameters...), Effects: globalWrite, Run: restoreFields, IsInternal: true},
 	{Definition: defineSystemRoutine("end_restore", value.Void, restoreParameters...), Effects: globalWrite, Run: endRestore, IsInternal: true},
 }
 
@@ -79,20 +87,27 @@ func insertGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, err
 	return arguments[1], putSystemRow(c, key, row.Row(arguments[1].GetText()))
 }
 
-// NewGlobalPut returns the call that writes stored at key.
-func NewGlobalPut(key txn.Key, stored row.Row) InternalCall {
-	return InternalCall{"CALL domicile.put_global_row($1, $2)", []value.Value{value.NewBytea(key), value.NewBytea(stored)}}
+// NewGlobalSwap returns the query that writes stored at key if the row there is expected, and returns the previous row.
+// An empty row stands for an absent one.
+func NewGlobalSwap(key txn.Key, expected, stored row.Row) InternalCall {
+	return InternalCall{"SELECT domicile.swap_global_row($1, $2, $3)", []value.Value{value.NewBytea(key), value.NewBytea(stored), value.NewBytea(expected)}}
 }
 
+func swapGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	key := txn.Key(arguments[0].GetText())
+	previous, err := c.Store.Get(key, kv.ForWrite)
+	if err == nil && bytes.Equal(previous, arguments[2].GetBytes()) {
+		err = putSystemRow(c, key, append(row.Row(nil), arguments[1].GetBytes()...))
+	}
+	return value.NewBytea(previous), err
+}
+
+// putGlobalRow occurs only in logged programs before version 3.
 func putGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, putSystemRow(c, txn.Key(arguments[0].GetText()), row.Row(arguments[1].GetText()))
 }
 
-// NewGlobalDeletion returns the call that deletes the row at key.
-func NewGlobalDeletion(key txn.Key) InternalCall {
-	return InternalCall{"CALL domicile.delete_global_row($1)", []value.Value{value.NewBytea(key)}}
-}
-
+// deleteGlobalRow occurs only in logged programs before version 3.
 func deleteGlobalRow(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, putSystemRow(c, txn.Key(arguments[0].GetText()), nil)
 }
@@ -123,14 +138,48 @@ func NewRowRestore(id string, writes []workspace.Write) InternalCall {
 	return newRestoreCall("restore_rows", id, writes)
 }
 
-// restoreRows checks the ID, so that a delayed duplicate cannot overwrite what clients write after the restore.
+// NewFieldRestore returns the call that writes the fields of part.Row that are not NULL, and keeps the row's other
+// fields. The calls for one row may commit in any order, and repeatedly.
+func NewFieldRestore(id string, part workspace.Write) InternalCall {
+	if part.Key.GetHome() == txn.Global {
+		return newRestoreCall("restore_global_fields", id, []workspace.Write{part})
+	}
+	return newRestoreCall("restore_fields", id, []workspace.Write{part})
+}
+
+func restoreFields(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return applyRestoreWrites(c, arguments, mergeFields)
+}
+
+func mergeFields(c *eval.Context, key txn.Key, part row.Row) error {
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	if err != nil {
+		return err
+	}
+	var merged row.Row
+	for len(part) > 0 {
+		field, storedField := part[:part.MeasureField()], stored[:stored.MeasureField()]
+		part, stored = part[len(field):], stored[len(storedField):]
+		if row.Tag(field[0]) == row.TagNull && len(storedField) > 0 {
+			field = storedField
+		}
+		merged = append(merged, field...)
+	}
+	return putSystemRow(c, key, merged)
+}
+
 func restoreRows(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return applyRestoreWrites(c, arguments, putSystemRow)
+}
+
+// applyRestoreWrites checks the ID, so that a delayed duplicate cannot overwrite what clients write after the restore.
+func applyRestoreWrites(c *eval.Context, arguments []value.Value, write func(*eval.Context, txn.Key, row.Row) error) (value.Value, error) {
 	if c.Catalog.RestoreID != arguments[0].GetText() {
 		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "restore %s is not in progress", arguments[0].GetText())
 	}
 	r := codec.NewReader([]byte(arguments[1].GetText()))
 	for range r.GetCount() {
-		if err := putSystemRow(c, txn.DecodeKey(&r), r.GetBytes()); err != nil {
+		if err := write(c, txn.DecodeKey(&r), r.GetBytes()); err != nil {
 			return value.Null, err
 		}
 	}

@@ -45,6 +45,11 @@ func (r Reservation) CountReservedValues(counter row.Row) int64 {
 	return count
 }
 
+// EncodeCounter returns the row of a region that has reserved count values of r's generation.
+func (r Reservation) EncodeCounter(count int64) row.Row {
+	return row.Row{}.AppendInt(r.Generation).AppendInt(count)
+}
+
 // DecodeReservation decodes the result of NewReservation, or the row in home Global.
 func DecodeReservation(stored row.Row) (r Reservation) {
 	decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index)
@@ -71,7 +76,7 @@ func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error
 		return value.Null, err
 	}
 	reservation.Index = reservation.CountReservedValues(counter)
-	counter = row.Row{}.AppendInt(reservation.Generation).AppendInt(reservation.Index + arguments[1].GetInt())
+	counter = reservation.EncodeCounter(reservation.Index + arguments[1].GetInt())
 	return value.NewBytea(reservation.encode()), putSystemRow(c, key, counter)
 }
 

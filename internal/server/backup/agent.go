@@ -111,9 +111,15 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case Register:
 		response.Token, err = a.registerBackup(request.Name, request.ID)
 	case TakeOver:
-		response.Token, err = a.takeOverBackups()
+		response.Token, err = a.takeOverBackups(request.Inherited)
 	case Unregister:
-		err = a.unregisterBackup(request.Name, request.ID)
+		response.Token, err = a.unregisterBackup(request.Name, request.ID)
+	case MarkDeleted:
+		response.Token, err = a.markDeleted(request.Name, request.ID)
+	case AdvanceSequences:
+		err = a.advanceSequences(request.SequenceBounds)
+	case FindSequenceBounds:
+		err = a.jobs.startJob(request, a.findSequenceBounds)
 	case Complete:
 		err = a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })
 	case Delete:
@@ -156,26 +162,49 @@ func (a *Agent) startJob(request *Request, run func(context.Context, *job, *arch
 }
 
 func (a *Agent) createBackup(request *Request) error {
-	lineage, err := a.loadLineage()
+	lineage, err := a.loadOrCreateID(lineageKey)
+	if err != nil {
+		return err
+	}
+	writerID, err := a.loadOrCreateID(identityKey)
 	if err != nil {
 		return err
 	}
 	return a.directory.Create(archive.Header{
-		Name: request.Name, ID: request.ID, Lineage: lineage, CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
+		Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: writerID, CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
 	})
 }
 
+// deleteBackup deletes a backup that is marked as deleted, or that this cluster has written and does not list.
 func (a *Agent) deleteBackup(request *Request) error {
-	if request.ID != "" {
-		if err := a.useBackup(request, func(*archive.Backup) error { return nil }); err != nil {
-			return err
-		}
+	if err := a.awaitEra(request.Token.Era); err != nil {
+		return err
 	}
-	return a.directory.Delete(request.Name)
+	global, _, err := a.loadFreshEra()
+	if err != nil {
+		return err
+	}
+	entry := listRegistrations(global)[request.Name]
+	var header archive.Header
+	err = a.useBackup(&Request{Name: request.Name}, func(b *archive.Backup) error {
+		header = b.Header
+		return nil
+	})
+	isMarked := entry.isDeleted && entry.id == request.ID
+	isUnlisted := entry.id != request.ID && header.WriterID != "" && header.WriterID == readIdentity(global).id
+	switch {
+	case err == nil && header.ID != request.ID:
+		return nil
+	case isMarked || isUnlisted:
+		return a.directory.Delete(request.Name)
+	case errors.Is(err, archive.ErrNoBackup):
+		return nil
+	}
+	return errors.Join(fmt.Errorf("backup %q is not marked as deleted in this cluster", request.Name), err)
 }
 
 func (a *Agent) listBackups() (Response, error) {
-	response := Response{Region: a.directory.Region, Regions: a.Topology.GetRegionNames(), Registered: map[string]string{}}
+	response := Response{Region: a.directory.Region, Regions: a.Topology.GetRegionNames(), Registered: map[string]string{}, Era: a.Runner.GetHomeEra()}
 	global, c, err := a.loadFreshEra()
 	if err != nil {
 		return response, err
@@ -187,8 +216,12 @@ func (a *Agent) listBackups() (Response, error) {
 		response.Registered[name] = entry.id
 		if entry.isReadOnly {
 			response.ReadOnly = append(response.ReadOnly, name)
+		} else if entry.isDeleted {
+			response.Deleted = append(response.Deleted, name)
 		}
 	}
+	identity := readIdentity(global)
+	response.Lineage, response.WriterID, response.IsRestored = readID(global, lineageKey), identity.id, identity.restoredAt != txn.Seal{}
 	names, err := a.directory.ListNames()
 	if err != nil {
 		response.DirectoryError = err.Error()

@@ -74,7 +74,7 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 		case entry.Kind == archive.Settlement, isTentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt]:
 		case isTentative && owner != nil && owner.restoredAt.Time == entry.WriterRestoredAt:
 			s.unsettled = append(s.unsettled, entry)
-		case !isTentative && !entry.IsFromSuccessor && s.seal.Covers(entry.Position):
+		case !isTentative && s.precedesBackup(entry):
 			// Values that were written after an erasure are new data.
 		default:
 			keys, links := s.listUnrecorded(entry, txn.Home(slices.Index(b.Regions, b.Region)))
@@ -85,6 +85,15 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 		}
 	}
 	return added, err
+}
+
+// precedesBackup reports whether the backup has the effects of entry, a committed erasure.
+func (s *erasedSubjects) precedesBackup(entry archive.Erasure) bool {
+	if !entry.IsFromSuccessor {
+		return s.seal.Covers(entry.Position)
+	}
+	// A row that the restore wrote is an erasure of the earlier cluster, and has lost its position.
+	return entry.Position.Time <= entry.WriterRestoredAt && sql.DecodeErasure(entry.Row).AcknowledgedAt <= s.seal.Time
 }
 
 // listUnrecorded returns what entry, an erasure of home, adds to s.

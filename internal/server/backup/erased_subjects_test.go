@@ -14,13 +14,15 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-func TestTentativeErasureAppliesUnlessItsClusterSettlesIt(t *testing.T) {
-	const tableID, commitDeadline = 1024, 100
+const tableID, backupTime = 1024, 10
+
+// createTestBackup returns a backup at backupTime whose catalog has the table "people".
+func createTestBackup(t *testing.T) *archive.Backup {
 	directory := archive.Directory{Path: t.TempDir(), Region: "eu"}
 	require.NoError(t, directory.Create(archive.Header{Name: "test", ID: "id", Regions: []string{"eu"}}))
 	b, err := directory.Open("test", "id")
 	require.NoError(t, err)
-	defer b.Close()
+	t.Cleanup(b.Close)
 	change, store := catalog.NewEmpty().NewChange(), workspace.NewBuffer(globallog.NewEmptySnapshot())
 	change.PutTable(&catalog.Table{
 		ID: tableID, Subject: tableID, Schema: catalog.PublicSchema, Name: "people", Kind: catalog.HomedInRegion,
@@ -28,15 +30,56 @@ func TestTentativeErasureAppliesUnlessItsClusterSettlesIt(t *testing.T) {
 	})
 	_, err = change.Save(store)
 	require.NoError(t, err)
-	builder := b.NewCatalog(txn.Seal{Era: 1})
+	builder := b.NewCatalog(txn.Seal{Era: 1, Time: backupTime})
 	store.VisitWrites(func(write workspace.Write) { builder.Add(archive.Row{Key: write.Key, Row: write.Row}) })
 	_, err = builder.Write(1)
 	require.NoError(t, err)
+	return b
+}
 
+func encodeErasureRow(startedAt txn.Time, id string) row.Row {
+	return row.Row{}.AppendInt(0).AppendInt(int64(startedAt)).AppendInt(0).AppendString("people").AppendString(id)
+}
+
+// listRestoreErasures appends entries to the ledger of b, and returns the keys that a restore then erases.
+func listRestoreErasures(t *testing.T, b *archive.Backup, entries ...archive.Erasure) []txn.Key {
+	require.NoError(t, new(archive.LedgerWriter).Append(b, entries))
+	subjects, err := newErasedSubjects(b)
+	require.NoError(t, err)
+	keys, err := subjects.readLedger(b, nil)
+	require.NoError(t, err)
+	return keys
+}
+
+func TestRestoredErasureDoesNotApplyToALaterBackup(t *testing.T) {
+	const restoredAt = 50
+	newEntry := func(startedAt, writtenAt txn.Time, id string) archive.Erasure {
+		return archive.Erasure{Position: txn.Position{Time: writtenAt}, IsFromSuccessor: true, WriterRestoredAt: restoredAt, Row: encodeErasureRow(startedAt, id)}
+	}
+	keys := listRestoreErasures(t, createTestBackup(t),
+		newEntry(backupTime-1, restoredAt, "1"), newEntry(backupTime+1, restoredAt, "2"), newEntry(backupTime-1, restoredAt+1, "3"))
+	require.Equal(t, []txn.Key{txn.NewKey(0, tableID).AppendInt(2), txn.NewKey(0, tableID).AppendInt(3)}, keys)
+}
+
+func TestAbandonedBackupIsNeverCompleted(t *testing.T) {
+	abandoned, complete := createTestBackup(t), createTestBackup(t)
+	require.False(t, abandoned.IsAbandoned())
+	require.NoError(t, abandoned.Abandon())
+	require.ErrorContains(t, abandoned.Complete(txn.Seal{}, nil), "abandoned")
+	require.True(t, abandoned.IsAbandoned())
+
+	require.NoError(t, complete.Complete(txn.Seal{}, nil))
+	require.NoError(t, complete.Abandon())
+	require.False(t, complete.IsAbandoned())
+}
+
+func TestTentativeErasureAppliesUnlessItsClusterSettlesIt(t *testing.T) {
+	const commitDeadline = 100
+	b := createTestBackup(t)
 	appendEntry := func(kind archive.EntryKind, time, writerRestoredAt txn.Time) {
 		require.NoError(t, new(archive.LedgerWriter).Append(b, []archive.Erasure{{
 			Kind: kind, Position: txn.Position{Time: time}, WriterRestoredAt: writerRestoredAt,
-			Row: row.Row{}.AppendInt(0).AppendInt(1).AppendInt(0).AppendString("people").AppendString("7"),
+			Row: encodeErasureRow(1, "7"),
 		}}))
 	}
 	listErasedKeys := func(owner *registration) []txn.Key {

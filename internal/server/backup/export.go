@@ -95,7 +95,13 @@ func (a *Agent) startExport(request *Request) (response Response, err error) {
 	if err == nil {
 		err = a.jobs.startJob(request, func(ctx context.Context, j *job) error {
 			defer releaseAll()
-			return a.useBackup(request, func(b *archive.Backup) error { return runExports(ctx, j, b, exports) })
+			return a.useBackup(request, func(b *archive.Backup) error {
+				err := runExports(ctx, j, b, exports)
+				if err != nil {
+					_ = b.Abandon() // the purge repeats it after stalledBackupTimeout
+				}
+				return err
+			})
 		})
 	}
 	if response.Parts = listParts(agents); err != nil {

@@ -29,6 +29,8 @@ const (
 	maxBatchRowCount  = 1000
 	maxBatchBytes     = 256 << 10
 	globalBatchFactor = 16
+	// A row that exceeds maxRowPartBytes with its personal values is written in parts, since a record may not hold it.
+	maxRowPartBytes = 4 << 20
 	// maxRunningBatchCount is the transactions that one region has in flight.
 	maxRunningBatchCount = 4
 	// retryTimeout is how long a transaction is repeated while its home is unavailable or overloaded.
@@ -114,6 +116,23 @@ func (m *importer) submitBatch(ctx context.Context) {
 	m.writes, m.values, m.byteCount = m.writes[:0], nil, 0
 }
 
+// attachValues adds the personal values of the row of the last Put to the batch. It takes a row that exceeds
+// maxRowPartBytes out of the batch, and writes it in parts.
+func (m *importer) attachValues(ctx context.Context, values personal.Values) error {
+	last := m.writes[len(m.writes)-1]
+	if len(last.Row)+len(values) <= maxRowPartBytes {
+		m.values = append(m.values, values...)
+		return nil
+	}
+	m.writes, m.byteCount = m.writes[:len(m.writes)-1], m.byteCount-len(last.Key)-len(last.Row)
+	for part, partValues := range splitRow(last.Row, values) {
+		if err := m.write(ctx, sql.NewFieldRestore(m.job.request.JobID, workspace.Write{Key: last.Key, Row: part}), partValues); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // finishBatches waits for all rows. err is that of producing them.
 func (m *importer) finishBatches(ctx context.Context, err error) error {
 	if len(m.writes) > 0 && err == nil {
@@ -173,9 +192,10 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		return err
 	}
 	m, ctx := a.newImporter(ctx, j)
-	restorer, newer := table.NewRestorer(c), m.findNewerBackups(b)
+	restorer, counters := table.NewRestorer(c), map[string]row.Row{}
 	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
-		if newer.observeRestoredRow(found) {
+		if sql.IsCounterRow(found.Key) {
+			counters[string(found.Key)] = slices.Clone(found.Row)
 			return nil
 		}
 		if err := m.prepareBatch(ctx, found.Key.GetHome()); err != nil {
@@ -186,20 +206,23 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		} else if isErased {
 			found.Values = nil
 		}
-		m.values = append(m.values, found.Values...)
-		return restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m)
+		if err := restorer.RestoreRow(found.Key, found.Row, found.Values.Find, m); err != nil {
+			return err
+		}
+		return m.attachValues(ctx, found.Values)
 	})
 	if err == nil {
-		err = newer.importRows(ctx)
+		err = m.importCounters(ctx, b, counters)
 	}
 	return m.finishBatches(ctx, err)
 }
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.
 func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup) error {
-	var finalWrites []workspace.Write
+	identity := clusterIdentity{id: j.request.JobID, restoredAt: j.request.Token.GetSeal()}
+	finalWrites := []workspace.Write{{Key: identityKey, Row: identity.encode()}}
 	for _, name := range slices.Sorted(maps.Keys(j.request.Inherited)) {
-		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: j.request.Token.GetSeal(), isReadOnly: !j.request.TakesOver}
+		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: identity.restoredAt, isReadOnly: !j.request.TakesOver}
 		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})
 	}
 	m, batchCtx := a.newImporter(ctx, j)
@@ -207,8 +230,9 @@ func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup)
 		err := m.prepareBatch(batchCtx, txn.Global)
 		if found.Key.GetRelation() == catalog.RelationID {
 			finalWrites = append(finalWrites, workspace.Write{Key: found.Key, Row: found.Row})
-		} else {
+		} else if err == nil {
 			m.Put(found.Key, found.Row)
+			err = m.attachValues(batchCtx, nil)
 		}
 		return err
 	}))

@@ -25,11 +25,12 @@ type job struct {
 	rowCount atomic.Int64
 
 	// The remaining fields belong to the job's goroutine until done is closed.
-	done          chan struct{}
-	err           error
-	token         txn.Position
-	segments      []archive.Segment
-	missingValues []MissingValues
+	done           chan struct{}
+	err            error
+	token          txn.Position
+	segments       []archive.Segment
+	missingValues  []MissingValues
+	sequenceBounds []SequenceBound
 }
 
 func (j *job) isDone() bool {
@@ -92,7 +93,7 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	if j.lease.Reset(jobLease); !j.isDone() {
 		return Response{RowCount: j.rowCount.Load()}, nil
 	}
-	return Response{IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, MissingValues: j.missingValues}, j.err
+	return Response{IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds}, j.err
 }
 
 // stop cancels the job in progress and waits for it.

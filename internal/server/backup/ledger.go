@@ -56,13 +56,19 @@ func (a *Agent) prepareOwnErasures(rows []row.Row, commitDeadline txn.Time) erro
 func (a *Agent) writeLedgers(kind archive.EntryKind, erasures []storage.KeyVersion, era txn.Era) (failure error) {
 	backups, failure := a.listOwnBackups(era)
 	for _, entry := range backups {
-		entries := buildLedgerEntries(entry, kind, erasures)
-		err := a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error { return a.ledgers.appendEntries(b, entry, entries) })
-		if err != nil {
+		if err := a.writeLedger(entry, buildLedgerEntries(entry, kind, erasures)); err != nil {
 			failure = errors.Join(failure, fmt.Errorf("backup %q: %w", entry.name, err))
 		}
 	}
 	return failure
+}
+
+// writeLedger completes the deletion of a deleted backup instead, so that no restore can use it.
+func (a *Agent) writeLedger(entry registration, entries []archive.Erasure) error {
+	if entry.isDeleted {
+		return a.directory.DeleteByID(entry.name, entry.id)
+	}
+	return a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error { return a.ledgers.appendEntries(b, entry, entries) })
 }
 
 // buildLedgerEntries converts the rows of erasures for the backup of entry.

@@ -4,85 +4,213 @@ import (
 	"context"
 	"maps"
 	"slices"
+	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
-// newerBackups keeps the erasures of a restored cluster from reaching other subjects in the backups that followed the
-// restored one. It advances each sequence past the values that those have drawn.
-type newerBackups struct {
-	importer *importer
-	restored *archive.Backup
-	requests []*Request
-	// counters holds the rows of the sequences, in the region's home and in home Global.
+// A backup that followed the restored one may hold subjects that the cluster lacks. Each sequence advances past the
+// values that such backups have drawn, so that it gives none of their keys to another subject.
+
+// maxCounterValue leaves room for further reservations below the overflow of a counter.
+const maxCounterValue = 1<<63 - 1<<40
+
+// sequenceState is the sequences of a backup or of the cluster, as one region has them.
+type sequenceState struct {
+	region      txn.Home
+	regionCount int
+	catalog     *catalog.Catalog
+	// counters holds the rows of the sequences by key.
 	counters map[string]row.Row
 }
 
-// findNewerBackups skips the backups that cannot be read, since they must not prevent a restore.
-func (m *importer) findNewerBackups(restored *archive.Backup) *newerBackups {
-	n := &newerBackups{importer: m, restored: restored, counters: map[string]row.Row{}}
-	for name, id := range m.job.request.Inherited {
-		var summary Summary
-		request := &Request{Name: name, ID: id}
-		if m.useBackup(request, summary.load) == nil && summary.CreatedAt.After(restored.CreatedAt) {
-			n.requests = append(n.requests, request)
+func (a *Agent) newSequenceState(c *catalog.Catalog) *sequenceState {
+	return &sequenceState{region: a.region, regionCount: a.Topology.GetRegions().Count(), catalog: c, counters: map[string]row.Row{}}
+}
+
+// readBackupSequences reads the counters of the homes that satisfy isSelected.
+func (a *Agent) readBackupSequences(ctx context.Context, b *archive.Backup, isSelected func(txn.Home) bool) (*sequenceState, error) {
+	c, _, err := loadCatalog(b)
+	if err != nil {
+		return nil, err
+	}
+	s := a.newSequenceState(c)
+	return s, visitRows(ctx, b, isSelected, func(found *archive.Row) error {
+		if sql.IsCounterRow(found.Key) {
+			s.counters[string(found.Key)] = slices.Clone(found.Row)
 		}
-	}
-	return n
-}
-
-// observeRestoredRow reports whether importRows writes found, in place of the caller.
-func (n *newerBackups) observeRestoredRow(found *archive.Row) (isRetained bool) {
-	isRetained = n.requests != nil && sql.IsCounterRow(found.Key)
-	if isRetained {
-		n.counters[string(found.Key)] = slices.Clone(found.Row)
-	}
-	return isRetained
-}
-
-// importRows follows observeRestoredRow of every homed row.
-func (n *newerBackups) importRows(ctx context.Context) error {
-	m := n.importer
-	err := visitRows(ctx, n.restored, isGlobal, func(found *archive.Row) error {
-		n.observeRestoredRow(found)
 		return nil
 	})
+}
+
+// readClusterSequences reads only the counters of home Global.
+func (a *Agent) readClusterSequences() (*sequenceState, error) {
+	global, c, err := a.loadFreshEra()
+	if err != nil {
+		return nil, err
+	}
+	s := a.newSequenceState(c)
+	for _, sequence := range c.ListSequences() {
+		key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
+		s.counters[string(key)], _ = global.Get(key, 0) // a snapshot is in memory
+	}
+	return s, nil
+}
+
+func (s *sequenceState) getCounter(home txn.Home, sequence *catalog.Sequence) row.Row {
+	return s.counters[string(sql.BuildCounterKey(home, sequence.CounterID))]
+}
+
+// getReset returns the last setval of sequence, or else its start.
+func (s *sequenceState) getReset(sequence *catalog.Sequence) sql.Reservation {
+	reset := sql.DecodeReservation(s.getCounter(txn.Global, sequence))
+	if reset.Generation == 0 {
+		reset.Base = sequence.First
+	}
+	return reset
+}
+
+// findLastValue returns the last of the first count values of the region, or false if there is none.
+func (s *sequenceState) findLastValue(sequence *catalog.Sequence, count int64) (int64, bool) {
+	reset := s.getReset(sequence)
+	// A reservation may extend past the bounds of the sequence.
+	if count = min(count, s.countValues(sequence, func(int64) bool { return true })); count == 0 {
+		return 0, false
+	}
+	return sequence.FindValue(s.region, s.regionCount, reset.Base, reset.SkippedCount, count-1)
+}
+
+// countValues returns the length of the longest prefix of the region's values that satisfy isCounted.
+func (s *sequenceState) countValues(sequence *catalog.Sequence, isCounted func(int64) bool) int64 {
+	reset := s.getReset(sequence)
+	return int64(sort.Search(maxCounterValue, func(index int) bool {
+		drawn, exists := sequence.FindValue(s.region, s.regionCount, reset.Base, reset.SkippedCount, int64(index))
+		return !exists || !isCounted(drawn)
+	}))
+}
+
+// countSkippedValues returns the lowest counter of the region that satisfies bounds.
+func (s *sequenceState) countSkippedValues(sequence *catalog.Sequence, bounds []SequenceBound) (count int64) {
+	for _, bound := range bounds {
+		if bound.CounterID == sequence.CounterID && (bound.Home == s.region || isGlobal(bound.Home)) {
+			count = max(count, s.countValues(sequence, func(drawn int64) bool { return drawn == bound.Last || (drawn < bound.Last) == (sequence.Increment > 0) }))
+		}
+	}
+	return count
+}
+
+// listBounds returns what the sequences of s must skip because of newer.
+func (s *sequenceState) listBounds(newer *sequenceState) (bounds []SequenceBound) {
+	newerSequences := newer.catalog.ListSequences()
+	for _, sequence := range s.catalog.ListSequences() {
+		reset := s.getReset(sequence)
+		if last, exists := s.findLastValue(sequence, reset.CountReservedValues(newer.getCounter(s.region, sequence))); exists {
+			bounds = append(bounds, SequenceBound{sequence.CounterID, last, s.region})
+		}
+		for _, other := range newerSequences {
+			otherReset := newer.getReset(other)
+			if !s.isSameSequence(sequence, newer, other) || other.CounterID == sequence.CounterID && otherReset == reset {
+				continue
+			}
+			// A setval or RESTART skips the keys of loaded rows, and may have given values to other regions.
+			last, exists := newer.findLastValue(other, otherReset.CountReservedValues(newer.getCounter(s.region, other)))
+			if !exists {
+				last = otherReset.Base - (1-otherReset.SkippedCount)*other.Increment
+				exists = last == otherReset.Base || (last < otherReset.Base) == (other.Increment > 0)
+			}
+			if exists {
+				bounds = append(bounds, SequenceBound{sequence.CounterID, last, txn.Global})
+			}
+		}
+	}
+	return bounds
+}
+
+// isSameSequence reports whether other, a sequence of newer, is sequence or has replaced it.
+func (s *sequenceState) isSameSequence(sequence *catalog.Sequence, newer *sequenceState, other *catalog.Sequence) bool {
+	owner, otherOwner := s.catalog.GetTable(sequence.OwnerTable), newer.catalog.GetTable(other.OwnerTable)
+	switch {
+	case (sequence.Increment > 0) != (other.Increment > 0):
+		return false
+	case sequence.CounterID == other.CounterID || sequence.Schema == other.Schema && sequence.Name == other.Name:
+		return true
+	case owner == nil || otherOwner == nil:
+		return sequence.ID == other.ID
+	}
+	return sequence.OwnerField == other.OwnerField && (owner.GetIdentity() == otherOwner.GetIdentity() || sql.FormatTableName(owner) == sql.FormatTableName(otherOwner))
+}
+
+// findSequenceBounds skips the backups that cannot be read, since they must not prevent a restore.
+func (a *Agent) findSequenceBounds(ctx context.Context, j *job) (err error) {
+	var target *sequenceState
+	if j.request.Name == "" {
+		target, err = a.readClusterSequences()
+	} else {
+		err = a.useBackup(j.request, func(b *archive.Backup) (err error) {
+			target, err = a.readBackupSequences(ctx, b, isGlobal)
+			return err
+		})
+	}
 	if err != nil {
 		return err
 	}
-	for _, request := range n.requests {
-		err := m.useBackup(request, func(b *archive.Backup) error { return n.importBackup(ctx, b) })
-		if err != nil && ctx.Err() == nil {
-			m.Logger.Warn("cannot read a newer backup, so the cluster may reuse its keys", "backup", request.Name, "error", err)
-		}
-	}
-	for _, key := range slices.Sorted(maps.Keys(n.counters)) {
-		if home := txn.Key(key).GetHome(); !isGlobal(home) {
-			if err := m.prepareBatch(ctx, home); err != nil {
-				return err
+	for name, id := range j.request.Newer {
+		err := a.useBackup(&Request{Name: name, ID: id}, func(b *archive.Backup) error {
+			newer, err := a.readBackupSequences(ctx, b, func(home txn.Home) bool { return home == a.region || isGlobal(home) })
+			if newer != nil {
+				j.sequenceBounds = append(j.sequenceBounds, target.listBounds(newer)...)
 			}
-			m.Put(txn.Key(key), n.counters[key])
+			return err
+		})
+		if err != nil && ctx.Err() == nil {
+			a.Logger.Warn("cannot read a newer backup, so the cluster may reuse its keys", "backup", name, "error", err)
 		}
 	}
 	return context.Cause(ctx)
 }
 
-func (n *newerBackups) importBackup(ctx context.Context, b *archive.Backup) error {
-	return visitRows(ctx, b, func(home txn.Home) bool { return home == n.importer.region }, func(found *archive.Row) error {
-		if sql.IsCounterRow(found.Key) {
-			n.advanceCounter(found)
+// importCounters writes counters, the homed rows of the sequences of b, advanced past the bounds of the request.
+func (m *importer) importCounters(ctx context.Context, b *archive.Backup, counters map[string]row.Row) error {
+	s, err := m.readBackupSequences(ctx, b, isGlobal)
+	if err != nil {
+		return err
+	}
+	for _, sequence := range s.catalog.ListSequences() {
+		key, reset := string(sql.BuildCounterKey(m.region, sequence.CounterID)), s.getReset(sequence)
+		if count := s.countSkippedValues(sequence, m.job.request.SequenceBounds); count > reset.CountReservedValues(counters[key]) {
+			counters[key] = reset.EncodeCounter(count)
 		}
-		return nil
-	})
+	}
+	for _, key := range slices.Sorted(maps.Keys(counters)) {
+		if err := m.prepareBatch(ctx, txn.Key(key).GetHome()); err != nil {
+			return err
+		}
+		m.Put(txn.Key(key), counters[key])
+	}
+	return nil
 }
 
-func (n *newerBackups) advanceCounter(found *archive.Row) {
-	globalKey := append(txn.NewKey(txn.Global, found.Key.GetRelation()), found.Key.PartitionValue()...)
-	reset := sql.DecodeReservation(n.counters[string(globalKey)])
-	if reset.CountReservedValues(found.Row) > reset.CountReservedValues(n.counters[string(found.Key)]) {
-		n.counters[string(found.Key)] = slices.Clone(found.Row)
+// advanceSequences reserves the values up to bounds, which is safe while clients draw values.
+func (a *Agent) advanceSequences(bounds []SequenceBound) error {
+	s, err := a.readClusterSequences()
+	if err != nil {
+		return err
 	}
+	for _, sequence := range s.catalog.ListSequences() {
+		// The first reservation is empty, and reads the counter.
+		for skippedCount, count := s.countSkippedValues(sequence, bounds), int64(0); skippedCount > 0; {
+			result, _, err := a.Gateway.WriteWithValues(txn.Position{}, sql.NewReservation(sequence.CounterID, count), nil)
+			if err != nil {
+				return err
+			}
+			if count = skippedCount - sql.DecodeReservation(result.GetBytes()).Index - count; count <= 0 {
+				break
+			}
+		}
+	}
+	return nil
 }

@@ -8,7 +8,7 @@ import (
 )
 
 // ProtocolVersion is the version of Request and Response.
-const ProtocolVersion = 2
+const ProtocolVersion = 3
 
 // Command names one step of a backup or a restore.
 type Command string
@@ -25,12 +25,16 @@ const (
 	Register Command = "register"
 	// Complete writes the region's manifest, with Seal and Segments.
 	Complete Command = "complete"
-	// Delete removes the region's files of Name. If ID is set, it removes only a backup with that ID.
+	// MarkDeleted makes the nodes delete the backup with Name and ID, and returns Response.Token.
+	MarkDeleted Command = "mark_deleted"
+	// Delete removes the region's files of Name and ID. It fails unless they are this cluster's, and no erasure needs them.
 	Delete Command = "delete"
-	// Unregister undoes Register.
+	// Unregister undoes Register, and returns Response.Token.
 	Unregister Command = "unregister"
-	// TakeOver puts the inherited backups under the cluster's purge, and returns Response.Token.
+	// TakeOver puts the read-only backups and Inherited under the cluster's purge, and returns Response.Token.
 	TakeOver Command = "take_over"
+	// AdvanceSequences moves the region's counters past SequenceBounds.
+	AdvanceSequences Command = "advance_sequences"
 	// BeginRestore reserves the empty cluster for the restore JobID, and returns Response.Token.
 	BeginRestore Command = "begin_restore"
 	// AwaitToken waits until the region serves the catalog at Token.
@@ -49,7 +53,10 @@ const (
 	Export Command = "export"
 	// Verify reads the region's files.
 	Verify Command = "verify"
-	// Import writes the region's rows to the cluster.
+	// FindSequenceBounds returns Response.SequenceBounds: the values that the backups in Newer have drawn from the sequences
+	// of the backup Name, or from those of the cluster if Name is "".
+	FindSequenceBounds Command = "find_sequence_bounds"
+	// Import writes the region's rows to the cluster, with its counters past SequenceBounds.
 	Import Command = "import"
 	// EndRestore writes the global rows, installs the catalog and registers Inherited.
 	EndRestore Command = "end_restore"
@@ -72,6 +79,9 @@ type Request struct {
 	// Inherited maps the names of the earlier cluster's backups to their IDs. They are read-only unless TakesOver is set.
 	Inherited map[string]string
 	TakesOver bool
+	// Newer is the part of Inherited that may hold subjects which the cluster lacks.
+	Newer          map[string]string
+	SequenceBounds []SequenceBound
 }
 
 // Response is the result of domicile.backup_command, as JSON. It holds no personal value.
@@ -86,18 +96,33 @@ type Response struct {
 	Segments []archive.Segment
 	// MissingValues is set once a Verify is done.
 	MissingValues []MissingValues
+	// SequenceBounds is set once a FindSequenceBounds is done.
+	SequenceBounds []SequenceBound
 
 	Backups []Summary
 	// DirectoryError says why the region's backup directory cannot be listed, or is "".
 	DirectoryError string
-	// Registered maps the names of the backups that the cluster knows to their IDs. It purges all but those in ReadOnly.
-	Registered map[string]string
-	ReadOnly   []string
+	// Registered maps the names of the backups that the cluster knows in Era to their IDs. It purges all but those in
+	// ReadOnly and Deleted.
+	Registered        map[string]string
+	ReadOnly, Deleted []string
+	Era               txn.Era
+	// Lineage and WriterID are those of the backups that the cluster writes, or "" before its first backup or restore.
+	Lineage, WriterID string
+	// IsRestored means that the cluster is known to be restored from a backup.
+	IsRestored bool
 	// CatalogError says why the cluster cannot take a restore, or is "".
 	CatalogError string
 	// Region and Regions are the node's and the cluster's.
 	Region  string
 	Regions []string
+}
+
+// SequenceBound says that a sequence must continue after Last.
+type SequenceBound struct {
+	CounterID, Last int64
+	// Home is the only region that may draw the values up to Last again, or txn.Global if every region may.
+	Home txn.Home
 }
 
 // Part is the rows of one virtual node: share Index of the Count that make up a zone.

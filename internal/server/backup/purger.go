@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -23,6 +24,8 @@ const (
 	passesPerDeadline = 50
 	// abandonedSegmentAge is when the unfinished segment of a node that is down is deleted by another.
 	abandonedSegmentAge = time.Minute
+	// stalledBackupTimeout is how long the purge waits for a further segment that it needs, before it abandons the backup.
+	stalledBackupTimeout = 2 * jobLease
 )
 
 var errBackupRunning = errors.New("the backup has yet to write rows that the purge needs")
@@ -47,6 +50,10 @@ type backupState struct {
 	indexes  map[string]archive.SegmentIndex
 	// segments is nil until the backup is complete.
 	segments []archive.Segment
+	// segmentSeenAt is when this node last found a new segment.
+	segmentSeenAt time.Time
+	// isAbandoned means that the backup can never be restored, so that all its values are removed.
+	isAbandoned bool
 	// ownerMark is the last mark of a read-only backup, and ownerSeenAt when this node saw it change.
 	ownerMark   time.Time
 	ownerSeenAt txn.Time
@@ -127,12 +134,7 @@ func (p *purger) runPass(ctx context.Context) {
 			p.backups[entry] = &backupState{}
 		}
 		state := p.backups[entry]
-		err := errors.Join(readErr, a.useBackup(&Request{Name: name, ID: entry.id}, func(b *archive.Backup) error {
-			if entry.isReadOnly {
-				return p.checkOwnerRuns(b, state, pending)
-			}
-			return p.purgeBackup(ctx, b, entry, state, pending)
-		}))
+		err := errors.Join(readErr, p.visitBackup(ctx, entry, state, pending))
 		if err == nil {
 			p.mutex.Lock()
 			p.points[name], state.loggedError = point, ""
@@ -142,6 +144,18 @@ func (p *purger) runPass(ctx context.Context) {
 			a.Logger.Warn("cannot purge a backup, so no later erasure is reported as purged", "backup", name, "error", err)
 		}
 	}
+}
+
+func (p *purger) visitBackup(ctx context.Context, entry registration, state *backupState, pending pendingErasures) error {
+	if entry.isDeleted {
+		return p.agent.directory.DeleteByID(entry.name, entry.id)
+	}
+	return p.agent.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error {
+		if entry.isReadOnly {
+			return p.checkOwnerRuns(b, state, pending)
+		}
+		return p.purgeBackup(ctx, b, entry, state, pending)
+	})
 }
 
 // publishRegistrations starts each new backup at the previous listedPoint.
@@ -195,6 +209,9 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 		// The catalog file may be missing until the first segment exists.
 		return failure
 	}
+	if state.segments == nil && !state.isAbandoned && b.IsAbandoned() {
+		*state = backupState{isAbandoned: true}
+	}
 	// A segment keeps its index only if the added subjects are applied to it.
 	indexes := state.indexes
 	state.indexes = map[string]archive.SegmentIndex{}
@@ -207,8 +224,12 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 		if s.hasNewLink || s.lacksOwnerRow && len(names) > len(s.segmentNames) {
 			s.hasNewLink, s.lacksOwnerRow, indexes = false, false, nil
 		}
+		if len(names) > len(s.segmentNames) {
+			state.segmentSeenAt = time.Now()
+		}
 		s.segmentNames = names
 	}
+	isStalled := time.Since(state.segmentSeenAt) > stalledBackupTimeout
 	for _, name := range names {
 		index, isKnown := indexes[name]
 		if ctx.Err() != nil {
@@ -225,7 +246,9 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 		}
 	}
 	if state.segments == nil && state.subjects != nil && state.subjects.lacksOwnerRow {
-		failure = errBackupRunning
+		if failure = errBackupRunning; isStalled {
+			failure = cmp.Or(b.Abandon(), failure)
+		}
 	}
 	for _, segment := range state.segments {
 		if _, isPurged := state.indexes[segment.Name]; !isPurged && failure == nil {
@@ -239,10 +262,10 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 // subjects that were erased since the previous call.
 func (p *purger) updateFilter(b *archive.Backup, entry registration, state *backupState, pending pendingErasures) (filter archive.Filter, added []txn.Key, err error) {
 	a := p.agent
-	if state.subjects == nil {
+	if state.subjects == nil && !state.isAbandoned {
 		state.subjects, err = newErasedSubjects(b)
 	}
-	if errors.Is(err, archive.ErrIncomplete) && !b.HasCatalogFile {
+	if state.isAbandoned || errors.Is(err, archive.ErrIncomplete) && !b.HasCatalogFile {
 		// The subjects of its rows are unknown, and it can never be completed or restored.
 		return archive.Filter{
 			ListSubjects: func(found *archive.Row) ([]txn.Key, error) { return []txn.Key{found.Key}, nil },
@@ -273,19 +296,10 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 // pending.frontier, which settles the tentative entries that cannot commit later.
 func (p *purger) completeLedger(b *archive.Backup, entry registration, s *erasedSubjects, pending pendingErasures) error {
 	a := p.agent
-	isRecorded := func(erasure archive.Erasure) bool {
+	entries := slices.DeleteFunc(buildLedgerEntries(entry, archive.Committed, pending.rows), func(erasure archive.Erasure) bool {
 		keys, links := s.listUnrecorded(erasure, a.region)
-		return len(keys)+len(links) == 0
-	}
-	candidates := slices.DeleteFunc(slices.Clone(pending.rows), func(erasure storage.KeyVersion) bool {
-		precedesBackup := s.seal.Covers(erasure.Position)
-		if entry.isInherited() {
-			// A restored row has lost its position.
-			precedesBackup = entry.restoredAt.Covers(erasure.Position) && sql.DecodeErasure(erasure.Row).AcknowledgedAt <= s.seal.Time
-		}
-		return precedesBackup || isRecorded(archive.Erasure{Row: erasure.Row})
+		return s.precedesBackup(erasure) || len(keys)+len(links) == 0
 	})
-	entries := slices.DeleteFunc(buildLedgerEntries(entry, archive.Committed, candidates), isRecorded)
 	if slices.ContainsFunc(s.unsettled, func(tentative archive.Erasure) bool { return tentative.Position.Time <= pending.frontier.Time }) {
 		entries = append(entries, archive.Erasure{Kind: archive.Settlement, Position: pending.frontier, WriterRestoredAt: entry.restoredAt.Time})
 	}

@@ -1,8 +1,10 @@
 package backup
 
 import (
-	"crypto/rand"
+	"bytes"
 	"fmt"
+	"maps"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -10,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // registration is a row of sql.BackupRelation. It exists before any personal value is written to the backup,
@@ -20,7 +23,15 @@ type registration struct {
 	restoredAt txn.Seal
 	// isReadOnly marks such a backup until this cluster takes it over. A restore drill never does.
 	isReadOnly bool
+	// isDeleted means that the nodes delete the backup's files instead of purging them. The row stays until every region has.
+	isDeleted bool
 }
+
+// The values of the field that holds registration.isReadOnly and registration.isDeleted.
+const (
+	readOnlyState = 1 + iota
+	deletedState
+)
 
 func (r registration) isInherited() bool { return r.restoredAt != txn.Seal{} }
 
@@ -30,11 +41,13 @@ func buildRegistrationKey(name string) txn.Key {
 
 // encode lists the tables of c, which may be nil, from sql.FirstBackupTableField on.
 func (r registration) encode(c *catalog.Catalog) row.Row {
-	var readOnlyFlag int64
+	var state int64
 	if r.isReadOnly {
-		readOnlyFlag = 1
+		state = readOnlyState
+	} else if r.isDeleted {
+		state = deletedState
 	}
-	stored := row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time)).AppendInt(readOnlyFlag)
+	stored := row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time)).AppendInt(state)
 	if c != nil {
 		for _, t := range c.ListTables() {
 			stored = stored.AppendString(sql.FormatTableName(t))
@@ -59,7 +72,10 @@ func decodeRegistration(stored row.Row) registration {
 	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
-	return registration{string(fields[0].Bytes), string(fields[1].Bytes), txn.Seal{Era: txn.Era(fields[2].Int), Time: txn.Time(fields[3].Int)}, fields[4].Int != 0}
+	return registration{
+		name: string(fields[0].Bytes), id: string(fields[1].Bytes), restoredAt: txn.Seal{Era: txn.Era(fields[2].Int), Time: txn.Time(fields[3].Int)},
+		isReadOnly: fields[4].Int == readOnlyState, isDeleted: fields[4].Int == deletedState,
+	}
 }
 
 func listRegistrations(global *globallog.Snapshot) map[string]registration {
@@ -80,22 +96,6 @@ func (a *Agent) loadFreshEra() (*globallog.Snapshot, *catalog.Catalog, error) {
 		return nil, nil, err
 	}
 	return a.Gateway.LoadEra(index[a.region].Era)
-}
-
-// loadLineage returns the cluster's archive.Header.Lineage, which its first backup creates.
-func (a *Agent) loadLineage() (string, error) {
-	global, _, err := a.loadFreshEra()
-	if err != nil {
-		return "", err
-	}
-	key := txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(0)
-	stored, err := global.Get(key, 0)
-	if stored == nil && err == nil {
-		stored, _, err = a.insertGlobalRow(key, row.Row{}.AppendString(rand.Text()))
-	}
-	var lineage row.Field
-	stored.DecodeNext(&lineage)
-	return string(lineage.Bytes), err
 }
 
 // insertGlobalRow returns the row that key has afterwards.
@@ -122,28 +122,65 @@ func (a *Agent) registerBackup(name, id string) (txn.Position, error) {
 	return position, err
 }
 
-// unregisterBackup does nothing if id is set and differs from the registered one.
-func (a *Agent) unregisterBackup(name, id string) error {
-	global, _, err := a.loadFreshEra()
-	if err != nil {
-		return err
-	}
-	if entry, exists := listRegistrations(global)[name]; exists && (id == "" || entry.id == id) {
-		_, _, err = a.Gateway.WriteWithValues(txn.Position{}, sql.NewGlobalDeletion(buildRegistrationKey(name)), nil)
-	}
-	return err
-}
-
-func (a *Agent) takeOverBackups() (position txn.Position, err error) {
+// updateRegistration atomically replaces the row of name, which is empty if it is absent, by the result of update.
+// It always writes to the global log, because this region's era may be outdated.
+func (a *Agent) updateRegistration(name string, update func(row.Row) row.Row) (position txn.Position, err error) {
 	global, _, err := a.loadFreshEra()
 	if err != nil {
 		return position, err
 	}
-	for name, entry := range listRegistrations(global) {
-		if entry.isReadOnly && err == nil {
-			entry.isReadOnly = false
-			_, position, err = a.Gateway.WriteWithValues(position, sql.NewGlobalPut(buildRegistrationKey(name), a.encodeInherited(entry)), nil)
+	key := buildRegistrationKey(name)
+	expected, err := global.Get(key, 0)
+	for err == nil {
+		var previous value.Value
+		previous, position, err = a.Gateway.WriteWithValues(position, sql.NewGlobalSwap(key, expected, update(expected)), nil)
+		if bytes.Equal(previous.GetBytes(), expected) {
+			break
 		}
+		expected = previous.GetBytes()
+	}
+	return position, err
+}
+
+// markDeleted also marks a backup that is not registered, so that a delayed Register has no effect.
+func (a *Agent) markDeleted(name, id string) (txn.Position, error) {
+	return a.updateRegistration(name, func(stored row.Row) row.Row {
+		if entry := decodeRegistration(stored); len(stored) > 0 && (entry.id != id || entry.isReadOnly) {
+			return stored
+		}
+		return registration{name: name, id: id, isDeleted: true}.encode(nil)
+	})
+}
+
+// unregisterBackup does nothing if id differs from the registered one.
+func (a *Agent) unregisterBackup(name, id string) (txn.Position, error) {
+	return a.updateRegistration(name, func(stored row.Row) row.Row {
+		if decodeRegistration(stored).id != id {
+			return stored
+		}
+		return nil
+	})
+}
+
+// takeOverBackups makes the read-only backups this cluster's, and registers adopted, which maps names to IDs.
+func (a *Agent) takeOverBackups(adopted map[string]string) (position txn.Position, err error) {
+	global, _, err := a.loadFreshEra()
+	if err != nil {
+		return position, err
+	}
+	entries := slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return !entry.isReadOnly })
+	for name, id := range adopted {
+		entries = append(entries, registration{name: name, id: id, restoredAt: readIdentity(global).restoredAt})
+	}
+	for i := 0; i < len(entries) && err == nil; i++ {
+		entry := entries[i]
+		entry.isReadOnly = false
+		position, err = a.updateRegistration(entry.name, func(stored row.Row) row.Row {
+			if current := decodeRegistration(stored); current.id == entry.id && !current.isReadOnly {
+				return stored
+			}
+			return a.encodeInherited(entry)
+		})
 	}
 	return position, err
 }

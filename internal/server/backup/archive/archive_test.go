@@ -65,7 +65,7 @@ func TestEveryChangedByteAndTruncationIsDetected(t *testing.T) {
 	original[len(fileMagic)+3]++
 	require.NoError(t, os.WriteFile(s.path, original, 0o600))
 	_, err := s.ReadSegment(s.segment)
-	require.ErrorContains(t, err, "format version 3")
+	require.ErrorContains(t, err, "format version 4")
 }
 
 func TestPurgeRemovesOnlyDeadValuesAndFinishesAnInterruptedOne(t *testing.T) {

@@ -1,6 +1,7 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -19,13 +20,15 @@ const (
 	headerFileName   = "header"
 	manifestFileName = "manifest"
 	catalogFileName  = "catalog"
-	segmentPrefix    = "rows-"
+	// abandonedFileName is an empty file that keeps an incomplete backup from being completed.
+	abandonedFileName = "abandoned"
+	segmentPrefix     = "rows-"
 	// temporaryPrefix and the ID of a node is the segment that it is writing.
 	temporaryPrefix = ".writing-"
 )
 
 // filePattern matches the files that a backup's directory can have. NFS renames a deleted file that is open to .nfs*.
-var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|erasures-\w+|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
+var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
 
 // ErrIncomplete marks a backup without a manifest.
 var ErrIncomplete = errors.New("the backup is incomplete: it is still running, or was interrupted")
@@ -34,7 +37,9 @@ var ErrIncomplete = errors.New("the backup is incomplete: it is still running, o
 type Header struct {
 	Name, ID string
 	// Lineage is shared by a cluster and all that are restored from its backups.
-	Lineage   string
+	Lineage string
+	// WriterID identifies the cluster that wrote the backup. It is "" before format version 3.
+	WriterID  string
 	CreatedAt time.Time
 	// Regions is the cluster's region list, whose indexes are the homes in keys.
 	Regions []string
@@ -110,7 +115,41 @@ func (b *Backup) Complete(seal txn.Seal, segments []Segment) error {
 		}
 	}
 	manifest := Manifest{BackupID: b.ID, Region: b.Region, Seal: seal, Segments: segments}
-	return filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600)
+	if err := b.checkNotAbandoned(); err != nil {
+		return err
+	}
+	if err := filesync.ReplaceFileInRoot(b.root, manifestFileName+".new", manifestFileName, newFileBuilder(manifest).data, 0o600); err != nil {
+		return err
+	}
+	// A concurrent IsAbandoned may have missed the manifest.
+	if err := b.checkNotAbandoned(); err != nil {
+		return errors.Join(err, b.root.Remove(manifestFileName), filesync.SyncRoot(b.root))
+	}
+	return nil
+}
+
+var errAbandoned = errors.New("the backup was abandoned, because one of its nodes stopped writing")
+
+func (b *Backup) checkNotAbandoned() error {
+	_, err := b.root.Stat(abandonedFileName)
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return cmp.Or(err, errAbandoned)
+}
+
+// Abandon makes every later Complete fail. It has no effect on a complete backup.
+func (b *Backup) Abandon() error {
+	return errors.Join(b.root.WriteFile(abandonedFileName, nil, 0o600), filesync.SyncRoot(b.root))
+}
+
+// IsAbandoned reports whether b is known to remain incomplete.
+func (b *Backup) IsAbandoned() bool {
+	if !errors.Is(b.checkNotAbandoned(), errAbandoned) {
+		return false
+	}
+	_, err := b.ReadManifest()
+	return errors.Is(err, ErrIncomplete)
 }
 
 // ListSegmentNames returns the segments that b has now. It deletes each unfinished one for which isAbandoned

@@ -16,6 +16,9 @@ const regionFileName = ".region"
 
 var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
+// ErrNoBackup means that a directory is reachable and lacks a backup.
+var ErrNoBackup = errors.New("found no backup")
+
 // ValidateName fails unless name can be that of a backup.
 func ValidateName(name string) error {
 	if !namePattern.MatchString(name) {
@@ -100,8 +103,10 @@ func (d Directory) Open(name, id string) (*Backup, error) {
 	}
 	defer root.Close() //nolint:errcheck // it has no buffered writes
 	b := &Backup{}
-	if b.root, err = root.OpenRoot(name); err != nil {
-		return nil, fmt.Errorf("found no backup %q in %s: %w", name, d.Path, err)
+	if b.root, err = root.OpenRoot(name); errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("%w %q in %s: %w", ErrNoBackup, name, d.Path, err)
+	} else if err != nil {
+		return nil, fmt.Errorf("cannot open backup %q in %s: %w", name, d.Path, err)
 	}
 	switch err = b.readDescription(headerFileName, &b.Header); {
 	case err != nil:
@@ -134,6 +139,25 @@ func (d Directory) ListNames() (names []string, err error) {
 // Delete removes the backup with name, if d has it. It fails if d cannot be reached, and leaves alone a
 // subdirectory with files that no backup has.
 func (d Directory) Delete(name string) error {
+	return d.deleteIf(name, func(*Backup) (bool, error) { return true, nil })
+}
+
+// DeleteByID is Delete if the header of the backup has id. Several nodes may call it at once, also while another backup
+// takes the name.
+func (d Directory) DeleteByID(name, id string) error {
+	return d.deleteIf(name, func(b *Backup) (bool, error) {
+		err := b.readDescription(headerFileName, &b.Header)
+		if errors.Is(err, fs.ErrNotExist) {
+			// The header is the first file to be written, and the last to be deleted.
+			if segmentNames, _ := fs.Glob(b.root.FS(), segmentPrefix+"*"); segmentNames == nil {
+				return false, nil
+			}
+		}
+		return b.ID == id, err
+	})
+}
+
+func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error)) error {
 	if err := ValidateName(name); err != nil {
 		return err
 	}
@@ -142,20 +166,41 @@ func (d Directory) Delete(name string) error {
 		return err
 	}
 	defer root.Close() //nolint:errcheck // it has no buffered writes
-	entries, err := fs.ReadDir(root.FS(), name)
-	if errors.Is(err, fs.ErrNotExist) {
-		return nil
-	} else if err != nil {
+	b := &Backup{}
+	if b.root, err = root.OpenRoot(name); err != nil {
+		return ignoreAbsence(err)
+	}
+	defer b.Close()
+	if proceeds, err := isSelected(b); !proceeds || err != nil {
 		return err
 	}
+	if err := b.deleteFiles(); err != nil {
+		return err
+	}
+	return errors.Join(ignoreAbsence(root.Remove(name)), filesync.SyncRoot(root))
+}
+
+func (b *Backup) deleteFiles() error {
+	entries, err := fs.ReadDir(b.root.FS(), ".")
+	// Without its manifest, what an interruption leaves cannot pass for a complete backup.
+	names := []string{manifestFileName}
 	for _, entry := range entries {
 		if !filePattern.MatchString(entry.Name()) {
-			return fmt.Errorf("%s holds %q, which is not part of a backup", filepath.Join(d.Path, name), entry.Name())
+			return fmt.Errorf("%s holds %q, which is not part of a backup", b.root.Name(), entry.Name())
+		} else if entry.Name() != headerFileName {
+			names = append(names, entry.Name())
 		}
 	}
-	// Without its manifest, what an interruption leaves cannot pass for a complete backup.
-	if err := root.RemoveAll(filepath.Join(name, manifestFileName)); err != nil {
-		return err
+	names = append(names, headerFileName)
+	for i := 0; i < len(names) && err == nil; i++ {
+		err = b.root.RemoveAll(names[i])
 	}
-	return errors.Join(root.RemoveAll(name), filesync.SyncRoot(root))
+	return ignoreAbsence(err)
+}
+
+func ignoreAbsence(err error) error {
+	if errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	return err
 }

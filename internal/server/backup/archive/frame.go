@@ -5,6 +5,7 @@
 //	NAME/catalog         a segment with the rows of the catalog
 //	NAME/rows-PART-NUMBER  segments: rows in key order, with their personal values
 //	NAME/manifest        a Manifest, written last
+//	NAME/abandoned       marks a backup that will get no manifest
 //	NAME/erasures-RANDOM the ledger of later erasures
 //
 // A header, segment or manifest starts with fileMagic and formatVersion, followed by frames: a length, a
@@ -24,8 +25,8 @@ import (
 const (
 	fileMagic = "domicile backup\n"
 	// formatVersion also covers the encodings of keys, rows and personal values. Version 1 has no catalog file,
-	// and its release ignores the ledger.
-	formatVersion     = 2
+	// and its release ignores the ledger. Version 2 has no Header.WriterID.
+	formatVersion     = 3
 	frameHeaderLength = 8
 )
 

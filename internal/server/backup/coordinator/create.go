@@ -41,11 +41,15 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecon
 		}
 	}
 	request := backup.Request{Name: name, ID: rand.Text(), JobID: rand.Text(), CreatedAt: time.Now().UTC(), MaxRowsPerSecond: maxRowsPerSecond}
-	if err := c.writeBackup(ctx, zones, leaders, request); err != nil {
-		if cleanupErr := c.deleteOwnBackup(context.WithoutCancel(ctx), request); cleanupErr != nil {
-			err = errors.Join(err, fmt.Errorf("the incomplete backup may remain; remove it with 'domicile backup delete %s': %w", name, cleanupErr))
-		}
+	if err := existing.unregisterDeleted(ctx, leaders); err != nil {
 		return Backup{}, err
+	}
+	// The directories come first: a registered backup without one holds back the purge.
+	if _, err := leaders.runCommand(ctx, backup.Create, request); err != nil {
+		return Backup{}, errors.Join(err, c.deleteOwnBackup(ctx, request, false))
+	}
+	if err := c.writeBackup(ctx, zones, leaders, request); err != nil {
+		return Backup{}, errors.Join(err, c.deleteOwnBackup(ctx, request, true))
 	}
 	if existing, err = listBackups(ctx, leaders); err != nil {
 		return Backup{}, err
@@ -54,12 +58,10 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecon
 }
 
 func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders clientSet, request backup.Request) error {
-	// The directories come first: a registered backup without one holds back the purge.
-	if _, err := leaders.runCommand(ctx, backup.Create, request); err != nil {
-		return err
-	}
-	registered, err := leaders[0].runCommand(ctx, backup.Register, request)
+	registered, err := leaders[0].runCommand(context.WithoutCancel(ctx), backup.Register, request)
 	if err != nil {
+		// The registration must not commit after the caller has deleted the backup.
+		time.Sleep(txn.MaxRecordLifetime)
 		return err
 	}
 	request.Token = registered.Token
@@ -101,19 +103,4 @@ func startExports(ctx context.Context, zones []clientSet, request backup.Request
 		responses = responses[len(zones[i]):]
 	}
 	return seal, err
-}
-
-// deleteOwnBackup deletes only what has the ID of request. It connects again, since a node may have failed.
-func (c *Cluster) deleteOwnBackup(ctx context.Context, request backup.Request) error {
-	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
-		for i, region := range existing {
-			if slices.ContainsFunc(region.Backups, func(summary backup.Summary) bool { return summary.ID == request.ID }) {
-				if _, err := regions[i].runCommand(ctx, backup.Delete, request); err != nil {
-					return err
-				}
-			}
-		}
-		_, err := regions[0].runCommand(ctx, backup.Unregister, request)
-		return err
-	})
 }

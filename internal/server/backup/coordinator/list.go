@@ -8,7 +8,6 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/server/backup"
-	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
 // Backup describes a backup in all regions. Its Error says why it cannot be restored, or is "".
@@ -53,13 +52,21 @@ func (c *Cluster) useRegions(ctx context.Context, use func(clientSet, listing) e
 	return use(regions, existing)
 }
 
-// findBackup fails if no region has files of name and it is not registered.
+// getRegistry returns the response with the newest registrations. Those of a region that is cut off are outdated.
+func (l listing) getRegistry() backup.Response {
+	return slices.MaxFunc(l, func(a, b backup.Response) int { return cmp.Compare(a.Era, b.Era) })
+}
+
+// findBackup fails if no region has files of name, and it is not registered or is deleted.
 func (l listing) findBackup(name string) (Backup, error) {
 	var found Backup
 	var rowCount, byteCount int64
 	var firstError string
-	registeredID, exists := l[0].Registered[name]
+	registry := l.getRegistry()
+	registeredID, isDeleted := registry.Registered[name], slices.Contains(registry.Deleted, name)
+	exists := registeredID != "" && !isDeleted
 	for _, region := range l {
+		exists = exists || isDeleted && region.DirectoryError != ""
 		index := slices.IndexFunc(region.Backups, func(summary backup.Summary) bool { return summary.Name == name })
 		problem := cmp.Or(region.DirectoryError, "the backup directory has no part of it")
 		if index >= 0 {
@@ -79,13 +86,16 @@ func (l listing) findBackup(name string) (Backup, error) {
 		return Backup{}, fmt.Errorf("no region has a backup %q (%s)", name, firstError)
 	}
 	found.Name, found.RowCount, found.ByteCount, found.Error = name, rowCount, byteCount, firstError
-	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID) && !slices.Contains(l[0].ReadOnly, name)
+	found.IsRegistered = registeredID != "" && (found.ID == "" || found.ID == registeredID) && !slices.Contains(registry.ReadOnly, name)
+	if found.IsRegistered && isDeleted {
+		found.Error = "being deleted"
+	}
 	return found, nil
 }
 
 // listAll returns the backups, oldest first.
 func (l listing) listAll() (backups []Backup) {
-	names := slices.Collect(maps.Keys(l[0].Registered))
+	names := slices.Collect(maps.Keys(l.getRegistry().Registered))
 	for _, region := range l {
 		for _, summary := range region.Backups {
 			names = append(names, summary.Name)
@@ -93,8 +103,9 @@ func (l listing) listAll() (backups []Backup) {
 	}
 	slices.Sort(names)
 	for _, name := range slices.Compact(names) {
-		found, _ := l.findBackup(name) // it exists
-		backups = append(backups, found)
+		if found, err := l.findBackup(name); err == nil {
+			backups = append(backups, found)
+		}
 	}
 	slices.SortStableFunc(backups, func(a, b Backup) int { return a.CreatedAt.Compare(b.CreatedAt) })
 	return backups
@@ -107,35 +118,4 @@ func (c *Cluster) ListBackups(ctx context.Context) (backups []Backup, err error)
 		return nil
 	})
 	return backups, err
-}
-
-// DeleteBackup removes the files of a backup in every region, and then its registration. If isForced is set,
-// it does the latter even if files may remain.
-func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) error {
-	if err := archive.ValidateName(name); err != nil {
-		return err
-	}
-	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
-		if _, err := existing.findBackup(name); err != nil {
-			return err
-		}
-		request := backup.Request{Name: name}
-		if slices.Contains(existing[0].ReadOnly, name) {
-			if !isForced {
-				return fmt.Errorf("backup %q belongs to the cluster from which this one was restored; --force only makes this cluster forget it", name)
-			}
-			_, err := regions[0].runCommand(ctx, backup.Unregister, request)
-			return err
-		}
-		for _, region := range existing {
-			if region.DirectoryError != "" && !isForced {
-				return fmt.Errorf("region %s: %s\nif you have destroyed these files yourself, repeat with --force", region.Region, region.DirectoryError)
-			}
-		}
-		if _, err := regions.runCommand(ctx, backup.Delete, request); err != nil && !isForced {
-			return err
-		}
-		_, err := regions[0].runCommand(ctx, backup.Unregister, request)
-		return err
-	})
 }

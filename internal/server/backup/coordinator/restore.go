@@ -5,6 +5,7 @@ import (
 	"crypto/rand"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -35,6 +36,12 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 		for i, response := range verified {
 			restored.MissingValues[regions[i].Region] = response.MissingValues
 		}
+		request.Newer = existing.selectBackups(func(other Backup) bool {
+			return other.Lineage == restored.Lineage && other.CreatedAt.After(restored.CreatedAt)
+		})
+		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+			return err
+		}
 		begun, err := regions[0].runCommand(ctx, backup.BeginRestore, request)
 		if err != nil {
 			return err
@@ -49,19 +56,76 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 		}
 		return regions.awaitPosition(ctx, request.Token)
 	})
+	if err == nil && takesOver {
+		// The earlier cluster may have started a backup meanwhile.
+		if err = c.TakeOver(ctx); err != nil {
+			err = fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
+		}
+	}
 	return restored, err
 }
 
-// TakeOver makes a restored cluster purge the backups of the cluster that it replaces.
+// TakeOver makes a restored cluster purge the backups of the cluster that it replaces, also those that followed the restore.
 func (c *Cluster) TakeOver(ctx context.Context) error {
-	return c.useRegions(ctx, func(regions clientSet, _ listing) error {
-		response, err := regions[0].runCommand(ctx, backup.TakeOver, backup.Request{})
+	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
+		adopted, err := existing.planTakeOver()
 		if err != nil {
 			return err
 		}
-		_, err = regions.runCommand(ctx, backup.AwaitToken, backup.Request{Token: response.Token})
+		request := backup.Request{JobID: rand.Text(), Inherited: adopted, Newer: adopted}
+		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+			return err
+		}
+		if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
+			return err
+		}
+		if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
+			return err
+		}
+		_, err = regions.runCommand(ctx, backup.AwaitToken, request)
 		return err
 	})
+}
+
+// planTakeOver returns the IDs, by name, of the backups of the cluster's lineage that it does not know.
+func (l listing) planTakeOver() (map[string]string, error) {
+	registry := l.getRegistry()
+	for _, region := range l {
+		if region.DirectoryError != "" && registry.Lineage != "" {
+			return nil, fmt.Errorf("region %s cannot list the backups: %s", region.Region, region.DirectoryError)
+		}
+	}
+	adopted := l.selectBackups(func(other Backup) bool {
+		isOwn := other.WriterID != "" && other.WriterID == registry.WriterID
+		return other.ID != "" && other.Lineage == registry.Lineage && other.ID != registry.Registered[other.Name] && !isOwn
+	})
+	if len(adopted) > 0 && !registry.IsRestored {
+		return nil, fmt.Errorf("cannot take over the backups %q: this cluster has no record of a restore", slices.Sorted(maps.Keys(adopted)))
+	}
+	return adopted, nil
+}
+
+// selectBackups returns the IDs, by name, of the backups that satisfy isSelected.
+func (l listing) selectBackups(isSelected func(Backup) bool) map[string]string {
+	ids := map[string]string{}
+	for _, found := range l.listAll() {
+		if isSelected(found) {
+			ids[found.Name] = found.ID
+		}
+	}
+	return ids
+}
+
+// findSequenceBounds sets request.SequenceBounds from request.Newer.
+func (c *Cluster) findSequenceBounds(ctx context.Context, regions clientSet, request *backup.Request) error {
+	if len(request.Newer) == 0 {
+		return nil
+	}
+	responses, err := c.runJobs(ctx, regions, backup.FindSequenceBounds, request, "reading newer backups")
+	for _, response := range responses {
+		request.SequenceBounds = append(request.SequenceBounds, response.SequenceBounds...)
+	}
+	return err
 }
 
 // planRestore returns backup.Request.Inherited, or the reason why restored cannot be restored.
@@ -75,13 +139,7 @@ func (l listing) planRestore(restored Backup) (map[string]string, error) {
 	case l[0].CatalogError != "":
 		return nil, errors.New(l[0].CatalogError)
 	}
-	inherited := map[string]string{}
-	for _, other := range l.listAll() {
-		if other.Lineage == restored.Lineage {
-			inherited[other.Name] = other.ID
-		}
-	}
-	return inherited, nil
+	return l.selectBackups(func(other Backup) bool { return other.Lineage == restored.Lineage }), nil
 }
 
 // runJobs runs command to its end on all of s, and advances request.Token past their writes.
