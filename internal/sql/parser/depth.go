@@ -32,6 +32,10 @@ func (s *bracketStack) closeBracket() {
 	last := len(*s) - 1
 	closed, parent := &(*s)[last], &(*s)[last-1]
 	closed.finishItem()
+	if closed.isCase {
+		// A CASE expression has no join of its own, so this CASE was a column label.
+		parent.joinCount, closed.joinCount = parent.joinCount+closed.joinCount, 0
+	}
 	parent.maxChildDepth = max(parent.maxChildDepth, 1+closed.joinCount+closed.maxItemDepth)
 	*s = (*s)[:last]
 }
@@ -47,7 +51,7 @@ func estimateDepth(tokens []Token) int {
 		if (previous == '.' || previous == pg_query.Token_AS) && current.IsKeyword {
 			kind = pg_query.Token_IDENT // any keyword is a name in these positions
 		}
-		previous = current.Kind
+		previous = kind
 		top := &stack[len(stack)-1]
 		switch kind {
 		case pg_query.Token_IDENT, pg_query.Token_UIDENT, pg_query.Token_PARAM, pg_query.Token_ICONST,

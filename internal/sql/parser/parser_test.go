@@ -115,6 +115,9 @@ func TestNestingIsBounded(t *testing.T) {
 		{"select ", "(select ", "1", ")"},
 		{"select * from ", "", "t", " join t on a and b"},
 		{"", "select 1, 2 union ", "select 1, 2", ""},
+		{"", "select 1 end, 2 case union ", "select 1, 2", ""},
+		{"", "select 1, 2 as as union ", "select 1, 2", ""},
+		{"select * from ", "", "t", " join t on a or t.as"},
 	} {
 		build := func(depth int) string {
 			return c.prefix + strings.Repeat(c.opening, depth) + c.middle + strings.Repeat(c.closing, depth)
