@@ -23,6 +23,8 @@ type compiledStatement struct {
 	parameterTypes []value.Type
 	// convertedKinds is plan.Scope.ConvertedKinds.
 	convertedKinds []value.Kind
+	// literalKinds is plan.Scope.LiteralKinds.
+	literalKinds map[int][]value.Kind
 	// numberCalls is plan.Scope.NumberCalls.
 	numberCalls []plan.NumberCall
 	// isConcealmentFree caches Engine.needsConcealment for coincidences, by the index of the parameter.
@@ -79,9 +81,10 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 	linker, err := plpgsql.Link(c, systemRoutines, func(l *plpgsql.Linker) (err error) {
 		l.ProgramVersion = e.version
 		scope := l.NewScope()
-		scope.Parameters, scope.LiteralCount = slices.Clone(declaredTypes), literalCount
+		scope.Parameters, scope.DeclaredParameters, scope.LiteralCount = slices.Clone(declaredTypes), declaredTypes, literalCount
 		s.code, err = compileNode(l, scope, node, text)
 		s.parameterTypes, s.convertedKinds, s.numberCalls = scope.Parameters, scope.ConvertedKinds, scope.NumberCalls
+		s.literalKinds = scope.LiteralKinds
 		return err
 	})
 	if err != nil {

@@ -125,8 +125,13 @@ func (t *Transaction) Bind(p *Prepared, arguments []value.Value) (*Call, error) 
 
 // parseLiteral returns the plain value of p.Statement.Literals[index].
 func (p *Prepared) parseLiteral(index int, zone *time.Location) (value.Value, error) {
-	literalType := p.source.parameterTypes[p.Statement.ParameterCount+index]
-	parsed, err := value.ParseText(literalType, p.Statement.Literals[index].Text, zone)
+	slot, text := p.Statement.ParameterCount+index, p.Statement.Literals[index].Text
+	literalType := p.source.parameterTypes[slot]
+	parsed, err := value.ParseText(literalType, text, zone)
+	// A malformed literal is an error even if its conversion is never evaluated.
+	for kinds := p.source.literalKinds[slot]; len(kinds) > 0 && err == nil; kinds = kinds[1:] {
+		_, err = value.ParseText(value.NewType(kinds[0]), text, zone)
+	}
 	if err != nil && literalType.IsPersonal {
 		err = eval.RedactError(err)
 	}

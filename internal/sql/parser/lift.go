@@ -105,18 +105,23 @@ func claimTokens(tokens []Token, replacements []string, location int32) (int, bo
 		index++
 	}
 	switch tokens[index].Kind {
-	case pg_query.Token_ICONST, pg_query.Token_FCONST, pg_query.Token_SCONST:
+	case pg_query.Token_ICONST, pg_query.Token_FCONST:
+		// The location of a string is that of its minus sign too, but that sign remains an operator.
+		for i := first; i < index; i++ {
+			if tokens[i].Kind == '-' {
+				replacements[i] = omittedToken
+			}
+		}
+	case pg_query.Token_SCONST:
+		if index > 0 && tokens[index-1].Kind == pg_query.Token_NCHAR {
+			replacements[index-1] = "nchar" // the N of N'text' is this keyword only before a quote
+		}
 	case pg_query.Token_USCONST:
 		if index+2 < len(tokens) && tokens[index+1].Kind == pg_query.Token_UESCAPE {
 			replacements[index+1], replacements[index+2] = omittedToken, omittedToken
 		}
 	default:
 		return 0, false
-	}
-	for i := first; i < index; i++ {
-		if tokens[i].Kind == '-' {
-			replacements[i] = omittedToken
-		}
 	}
 	return index, true
 }

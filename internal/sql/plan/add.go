@@ -69,6 +69,9 @@ func (b *compiler) generateBoundedAdd(m *modification, path *accessPath, scan *t
 	if m.update == nil || m.returning != nil || path.index != nil {
 		return nil
 	}
+	if b.volatileCount > 0 && !b.scope.IsBeforeVersion3 {
+		return nil // the operands, with their subqueries, are evaluated before the row is known to match
+	}
 	a := &boundedAdd{table: m.target.table, scan: scan, low: m.target.row, high: m.update.row, ordinary: ordinary}
 	for i, ordinal := range m.update.ordinals {
 		column, e := a.table.Definition.Columns[ordinal], m.update.exprs[i]

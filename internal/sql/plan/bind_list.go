@@ -13,7 +13,7 @@ import (
 // bindListComparison compares a value with each element of a list: IN, NOT IN, ANY and ALL. If none is
 // a row, it passes the value and the elements to compareScalars, which may return nil to have each compared separately.
 func (b *compiler) bindListComparison(name string, isAny bool, testedNode *pg_query.Node, nodes []*pg_query.Node, compareScalars func(string, bool, []*expr) *expr) *expr {
-	tested := b.bindOperand(testedNode)
+	tested := b.bindRepeatedOperand(testedNode)
 	elements := make([]operand, len(nodes))
 	scalars, hasRow := slices.Clone(tested.fields), tested.isRow
 	for i, node := range nodes {

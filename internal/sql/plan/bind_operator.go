@@ -20,7 +20,9 @@ func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
 	_, name := splitQualifiedName(node.Name)
 	switch node.Kind {
 	case pg_query.A_Expr_Kind_AEXPR_IN:
-		return b.bindListComparison(name, name == "=", node.Lexpr, node.Rexpr.GetList().Items, b.newInComparison)
+		return b.bindComparisons(func() *expr {
+			return b.bindListComparison(name, name == "=", node.Lexpr, node.Rexpr.GetList().Items, b.newInComparison)
+		})
 	case pg_query.A_Expr_Kind_AEXPR_OP_ANY, pg_query.A_Expr_Kind_AEXPR_OP_ALL:
 		isAny, elements := node.Kind == pg_query.A_Expr_Kind_AEXPR_OP_ANY, node.Rexpr.GetAArrayExpr().GetElements()
 		if len(elements) == 0 {
@@ -34,9 +36,9 @@ func (b *compiler) bindOperatorExpr(node *pg_query.A_Expr) *expr {
 	case pg_query.A_Expr_Kind_AEXPR_NULLIF:
 		return b.bindNullIf(node)
 	case pg_query.A_Expr_Kind_AEXPR_BETWEEN, pg_query.A_Expr_Kind_AEXPR_BETWEEN_SYM:
-		return b.bindBetween(node)
+		return b.bindComparisons(func() *expr { return b.bindBetween(node) })
 	case pg_query.A_Expr_Kind_AEXPR_NOT_BETWEEN, pg_query.A_Expr_Kind_AEXPR_NOT_BETWEEN_SYM:
-		return newLogical(opNot, b.bindBetween(node))
+		return newLogical(opNot, b.bindComparisons(func() *expr { return b.bindBetween(node) }))
 	}
 	if !isPresent(node.Lexpr) {
 		operand := b.bindExpr(node.Rexpr)
@@ -89,9 +91,9 @@ func (b *compiler) resolveOperator(name string, left, right *expr) (*builtin.Fun
 	return function, b.coerceArguments(args, function.Parameters)
 }
 
-// refreshParameter gives an operand that is used twice the type that its first use inferred.
+// refreshParameter gives a client's parameter that is used twice the type that its first use inferred.
 func (b *compiler) refreshParameter(e *expr) *expr {
-	if e.op == opParameter && e.typ.Kind == value.Unknown {
+	if e.op == opParameter && e.typ.Kind == value.Unknown && !b.mayHaveSeveralTypes(e.slot) {
 		return b.bindParameter(e.slot + 1)
 	}
 	return e
@@ -154,7 +156,7 @@ func (b *compiler) compareLeadingField(strict string, left, right, rest *expr) *
 
 func (b *compiler) bindBetween(node *pg_query.A_Expr) *expr {
 	bounds := node.Rexpr.GetList().Items
-	tested, low, high := b.bindOperand(node.Lexpr), b.bindOperand(bounds[0]), b.bindOperand(bounds[1])
+	tested, low, high := b.bindRepeatedOperand(node.Lexpr), b.bindOperand(bounds[0]), b.bindOperand(bounds[1])
 	testRange := func(low, high operand) *expr {
 		return newLogical(opAnd, b.compareOperands(">=", tested, low), b.compareOperands("<=", tested, high))
 	}

@@ -54,11 +54,16 @@ func (b *compiler) buildQuery(q *query) *operator {
 		window = b.generateWindow(q)
 	}
 	if needsSort {
-		registers := q.outputs.listRegisters()
-		if len(late) > 0 {
+		// The sets read their arguments after the sort, and any number of its rows may give no output.
+		registers, expandsLater := q.outputs.listRegisters(), len(lateSets) > 0 && !b.scope.IsBeforeVersion3
+		if len(late) > 0 || expandsLater {
 			registers = append(registers, listUsedRegisters(q.listResultRelations()...)...)
 		}
-		input = b.buildSort(q, input, registers, window)
+		if expandsLater || len(q.distinctTargets) > 0 {
+			input = b.buildSort(q, input, registers, nil)
+		} else {
+			input = b.buildSort(q, input, registers, window)
+		}
 	}
 	if len(q.distinctTargets) > 0 {
 		keys := make([]*expr, len(q.distinctTargets))
@@ -184,7 +189,8 @@ func compareByKeys(keys []sortKey, x, y []value.Value) int {
 	return 0
 }
 
-// buildSort sorts the given registers, which begin with q.outputs. Equal rows keep their order.
+// buildSort sorts the given registers, which begin with q.outputs. Equal rows keep their order. It discards the
+// rows after window, unless that is nil.
 func (b *compiler) buildSort(q *query, input *operator, registers []int, window *rowWindow) *operator {
 	keys := slices.Clone(q.order)
 	var resolution projection
@@ -196,12 +202,11 @@ func (b *compiler) buildSort(q *query, input *operator, registers []int, window 
 		}
 	}
 	input = buildProjection(input, resolution)
-	isBounded := window != nil && len(q.distinctTargets) == 0
 	return newOperator("Sort", func(c *eval.Context, next consumer) error {
 		rows := &rowBuffer{registers: registers}
 		defer rows.release(c)
 		retainedCount := math.MaxInt32
-		if isBounded {
+		if window != nil {
 			retainedCount = int(min(c.Row[window.endRegister].GetInt(), math.MaxInt32))
 		}
 		err := input.run(c, func(c *eval.Context) error {

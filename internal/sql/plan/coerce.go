@@ -19,7 +19,7 @@ func (b *compiler) coerce(e *expr, target value.Type, context builtin.CastContex
 	if target.Kind.IsOIDAlias() && e.typ.Kind != target.Kind {
 		return b.coerceToOIDAlias(e, target.GetBase(), context)
 	}
-	if e.op == opParameter && e.typ.Kind == value.Unknown {
+	if e.op == opParameter && e.typ.Kind == value.Unknown && !b.recordLiteralUse(e.slot, target.Kind) {
 		if target.Kind == value.Interval && e.slot >= len(b.scope.Parameters)-b.scope.LiteralCount {
 			// The modifier gives an interval literal its unit, as in INTERVAL '2' DAY.
 			b.scope.Parameters[e.slot].Modifier = target.Modifier
@@ -65,7 +65,7 @@ func (b *compiler) resolveUnknown(e *expr) *expr {
 	if e.typ.Kind != value.Unknown {
 		return e
 	}
-	if e.op == opParameter {
+	if e.op == opParameter && !b.recordLiteralUse(e.slot, value.Text) {
 		return b.inferParameter(e.slot, value.Text)
 	}
 	return b.coerce(e, textType, builtin.Implicit)

@@ -275,7 +275,11 @@ func (b *compiler) readVariable(variable *Variable) *expr {
 func (b *compiler) bindParameter(number int) *expr {
 	if number >= 1 && number <= len(b.scope.Parameters) {
 		b.parameterUses[number-1].readCount++
-		return newNode(expr{op: opParameter, typ: b.scope.Parameters[number-1], slot: number - 1})
+		typ := b.scope.Parameters[number-1]
+		if b.scope.LiteralKinds[number-1] != nil {
+			typ.Kind = value.Unknown
+		}
+		return newNode(expr{op: opParameter, typ: typ, slot: number - 1})
 	}
 	var variable *Variable
 	if b.scope.Parameters == nil {

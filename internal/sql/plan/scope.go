@@ -28,6 +28,8 @@ type Scope struct {
 	// parameter that flows into or meets a personal value. The slot of such a parameter must hold a
 	// reference (eval.Oracle.Bind).
 	Parameters []value.Type
+	// DeclaredParameters is Parameters before the compilation.
+	DeclaredParameters []value.Type
 	// ConvertedKinds is an output, parallel to Parameters. The statement has the same meaning if the
 	// caller casts a parameter to this kind and declares it so.
 	ConvertedKinds []value.Kind
@@ -35,6 +37,8 @@ type Scope struct {
 	NumberCalls []NumberCall
 	// LiteralCount is the number of trailing Parameters that stand for literals of the client's text.
 	LiteralCount int
+	// LiteralKinds is an output: by slot, the kinds of each string literal that is used as several. Its parameter is Text.
+	LiteralKinds map[int][]value.Kind
 	// IsDefinition marks text that the catalog stores, such as a routine body. Its literals are
 	// public, so one that meets a personal value is refused.
 	IsDefinition bool

@@ -25,6 +25,9 @@ var suites = map[string]func(*comparison){
 	"constructs":     compareConstructs,
 	"evaluation":     compareEvaluation,
 	"unfetched rows": compareUnfetchedRows,
+	"set functions":  compareSetFunctions,
+	"literals":       compareRepeatedLiterals,
+	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
 }

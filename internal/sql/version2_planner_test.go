@@ -1,0 +1,42 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+)
+
+// Each statement has a wrong result in a program of version 2, which a replay must reproduce.
+func TestVersion2KeepsItsPlans(t *testing.T) {
+	const schema = `CREATE TABLE items (id int PRIMARY KEY, n int, first_day date, expires_at timestamp);
+		CREATE FUNCTION clear_item() RETURNS int LANGUAGE sql AS 'UPDATE items SET n = 0 WHERE id = 3 RETURNING n'`
+	const rows = "INSERT INTO items VALUES (1, 1, '2024-06-01', '2024-06-01 09:00'), (2, 0, NULL, NULL), (3, 2, NULL, NULL)"
+	// probe, if it is set, reads the effect of text.
+	for _, c := range []struct{ text, probe, version2, current string }{
+		{"SELECT generate_series(1, n) FROM items ORDER BY n LIMIT 1", "", "SELECT 0", "SELECT 1"},
+		{"SELECT count(*) FROM (SELECT generate_series(1, n) FROM items ORDER BY n) s", "", "> 6", "> 3"},
+		{"SELECT id FROM items WHERE '2024-06-01 12:00' BETWEEN first_day AND expires_at", "", "SELECT 1", "SELECT 0"},
+		{"UPDATE items SET n = n + (SELECT clear_item()) WHERE id = 9", "SELECT sum(n) FROM items", "> 1", "> 3"},
+	} {
+		for expected, run := range map[string]func(*testDatabase, string) string{
+			c.version2: (*testDatabase).replayAsVersion2,
+			c.current:  func(d *testDatabase, text string) string { return d.sequenceScript(text) },
+		} {
+			d := newTestDatabase(t)
+			d.mustExecute(schema)
+			d.mustExecute(rows)
+			outcome := run(d, c.text)
+			if c.probe != "" {
+				outcome = d.mustExecute(c.probe)
+			}
+			assert.Contains(t, outcome, expected, c.text)
+		}
+	}
+}
+
+func TestLiteralOfSeveralTypesStaysPersonal(t *testing.T) {
+	d := newTestDatabase(t)
+	d.mustExecute("CREATE TABLE people (id int PRIMARY KEY, name personal.text, photo personal.bytea, n int)")
+	d.mustExecute("INSERT INTO people VALUES (1, 'canary-name', 'canary-photo')")
+	assert.Equal(t, "UPDATE 1", d.mustExecute("UPDATE people SET n = 1 WHERE 'canary-photo' IN (name, photo)"))
+}

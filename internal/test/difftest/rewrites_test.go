@@ -1,0 +1,29 @@
+package difftest
+
+import (
+	_ "embed"
+	"strings"
+)
+
+// compareRepeatedLiterals checks that a string literal gets a type for each comparison that it is a part of.
+func compareRepeatedLiterals(c *comparison) {
+	b := newBuilder(23)
+	c.runSetup("CREATE TABLE offers (id int PRIMARY KEY, d date, ts timestamp, tz timestamptz, n numeric, f real, t text, c char(3))")
+	c.runSetup(`INSERT INTO offers VALUES (1, '2024-06-01', '2024-06-01 09:00', '2024-06-01 07:00Z', 1.0, 16777216, '01', '1'),
+		(16777217, '2024-06-02', '2024-06-01 12:00', NULL, 2, 1, '1 ', '2')`)
+	for range 150 * *scale {
+		literals, operands := []string{"'1'", "'01'", "'1 '", "'16777217'"}, []string{"id", "id::int8", "n", "f", "t", "c", "2"}
+		if b.sampleChance(50) {
+			literals, operands = []string{"'2024-06-01 12:00'", "'2024-06-01 09:00+02'"}, []string{"d", "ts", "tz", "t", "d + interval '6 hours'"}
+		}
+		condition := strings.NewReplacer("L", selectOne(b, literals...), "X", selectOne(b, operands...), "Y", selectOne(b, operands...)).Replace(
+			selectOne(b, "L between X and Y", "L not between symmetric X and Y", "L in (X, Y)", "L not in (X, Y)", "(L, 1) in ((X, 1), (Y, 1))"))
+		c.compare(newSimpleRequest(selectOne(b, "SELECT id FROM offers WHERE "+condition, "SELECT "+condition+" FROM offers GROUP BY "+condition)))
+	}
+}
+
+//go:embed testdata/rewrites.sql
+var rewritesSQL string
+
+// compareRewrites covers statements that Domicile runs in another form than the written one.
+func compareRewrites(c *comparison) { c.compareLines(rewritesSQL) }
