@@ -5,6 +5,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -23,17 +24,28 @@ func formatValue(ctx *eval.Context, v value.Value) string {
 	return v.FormatText(ctx.TimeZone)
 }
 
-// formatKey returns "(a, b)=(1, 2)" for the given ordinals and their parallel values.
+// mayShowValues reports whether an error may quote the rows of t, which needs SELECT on it.
+func (t *Table) mayShowValues(ctx *eval.Context) bool {
+	return ctx.IsBeforeVersion3 || ctx.Catalog.Authorize(ctx.Role, catalog.Requirement{Table: t.Definition, Privileges: catalog.Select}) == nil
+}
+
+// formatKey returns "Key (a, b)=(1, 2)" for the given ordinals and their parallel values, or "Key" if they may not be shown.
 func (t *Table) formatKey(ctx *eval.Context, ordinals []int, keyValues []value.Value) string {
+	if !t.mayShowValues(ctx) {
+		return "Key"
+	}
 	texts := make([]string, len(keyValues))
 	for i, v := range keyValues {
 		texts[i] = formatValue(ctx, v)
 	}
-	return "(" + strings.Join(t.Definition.GetColumnNames(ordinals), ", ") + ")=(" + strings.Join(texts, ", ") + ")"
+	return "Key (" + strings.Join(t.Definition.GetColumnNames(ordinals), ", ") + ")=(" + strings.Join(texts, ", ") + ")"
 }
 
 // describeFailingRow adds the table and the typed row to err.
 func (t *Table) describeFailingRow(ctx *eval.Context, err *sqlerr.Error, values []value.Value) *sqlerr.Error {
+	if err.Table = t.Definition.Name; !t.mayShowValues(ctx) {
+		return err
+	}
 	texts := make([]string, len(t.Definition.GetVisibleColumns()))
 	for i := range texts {
 		if texts[i] = formatValue(ctx, values[i]); len(texts[i]) > maxFailingValueLength {
@@ -44,7 +56,6 @@ func (t *Table) describeFailingRow(ctx *eval.Context, err *sqlerr.Error, values 
 			texts[i] = texts[i][:length] + "..."
 		}
 	}
-	err.Table = t.Definition.Name
 	return err.WithDetail("Failing row contains (%s).", strings.Join(texts, ", "))
 }
 
@@ -66,21 +77,21 @@ func (t *Table) NewCheckViolation(ctx *eval.Context, index int, values []value.V
 func (t *Table) newUniqueViolation(ctx *eval.Context, name string, ordinals []int, values []value.Value) error {
 	err := sqlerr.New(sqlerr.UniqueViolation, `duplicate key value violates unique constraint "%s"`, name)
 	err.Table, err.Constraint = t.Definition.Name, name
-	return err.WithDetail("Key %s already exists.", t.formatKey(ctx, ordinals, selectColumns(values, ordinals)))
+	return err.WithDetail("%s already exists.", t.formatKey(ctx, ordinals, selectColumns(values, ordinals)))
 }
 
 // newDuplicateError returns the 23505 of a backfill.
 func (x *index) newDuplicateError(ctx *eval.Context, values []value.Value) error {
 	err := sqlerr.New(sqlerr.UniqueViolation, `could not create unique index "%s"`, x.Name)
 	err.Table, err.Constraint = x.table.Definition.Name, x.Name
-	return err.WithDetail("Key %s is duplicated.", x.table.formatKey(ctx, x.Columns, selectColumns(values, x.Columns)))
+	return err.WithDetail("%s is duplicated.", x.table.formatKey(ctx, x.Columns, selectColumns(values, x.Columns)))
 }
 
 func (f *foreignKey) newMissingParentError(ctx *eval.Context, keyValues []value.Value) error {
 	child, parent := f.child.Definition.Name, f.parent.Definition.Name
 	err := sqlerr.New(sqlerr.ForeignKeyViolation, `insert or update on table "%s" violates foreign key constraint "%s"`, child, f.Name)
 	err.Table, err.Constraint = child, f.Name
-	return err.WithDetail(`Key %s is not present in table "%s".`, f.child.formatKey(ctx, f.Columns, keyValues), parent)
+	return err.WithDetail(`%s is not present in table "%s".`, f.child.formatKey(ctx, f.Columns, keyValues), parent)
 }
 
 func (f *foreignKey) newStillReferencedError(ctx *eval.Context, keyValues []value.Value) error {
@@ -88,5 +99,5 @@ func (f *foreignKey) newStillReferencedError(ctx *eval.Context, keyValues []valu
 	err := sqlerr.New(sqlerr.ForeignKeyViolation,
 		`update or delete on table "%s" violates foreign key constraint "%s" on table "%s"`, parent, f.Name, child)
 	err.Table, err.Constraint = child, f.Name
-	return err.WithDetail(`Key %s is still referenced from table "%s".`, f.parent.formatKey(ctx, f.ParentColumns, keyValues), child)
+	return err.WithDetail(`%s is still referenced from table "%s".`, f.parent.formatKey(ctx, f.ParentColumns, keyValues), child)
 }
