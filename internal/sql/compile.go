@@ -33,6 +33,8 @@ type compiledStatement struct {
 	public atomic.Pointer[compiledStatement]
 	// revealsInteger caches the result of Engine.revealsInteger.
 	revealsInteger atomic.Pointer[bool]
+	// uncheckedInputError refuses to log the statement, or is nil. See plpgsql.Linker.UncheckedInputError.
+	uncheckedInputError error
 	// internalCallError refuses the statement to a client, or is nil. Replay ignores it.
 	internalCallError error
 	requirements      []catalog.Requirement
@@ -100,9 +102,11 @@ func (e *Engine) compileStatement(c *catalog.Catalog, source descriptor) (s *com
 			s.parameterTypes[i].Kind = value.Text
 		}
 	}
-	hasSharedArgument := slices.ContainsFunc(s.parameterTypes, func(t value.Type) bool { return !t.IsPersonal })
-	if linker.UncheckedInputError != nil && hasSharedArgument && s.effects.HasWrites() {
-		return nil, linker.UncheckedInputError
+	if slices.ContainsFunc(s.parameterTypes, func(t value.Type) bool { return !t.IsPersonal }) {
+		s.uncheckedInputError = linker.UncheckedInputError
+	}
+	if s.uncheckedInputError != nil && s.effects.HasWrites() {
+		return nil, s.uncheckedInputError
 	}
 	s.internalCallError, s.requirements = linker.InternalCallError, linker.ListRequirements()
 	s.dependencies.tables, s.dependencies.routines = linker.Tables, linker.Routines

@@ -18,6 +18,11 @@ const maxOptionalArgumentCount = 256
 // shared ones personal too, and returns true if calls changed and need a new dry run. It fails with 42501 if
 // calls must not be logged.
 func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err error) {
+	for _, call := range calls {
+		if err := call.Prepared.source.uncheckedInputError; err != nil {
+			return false, err
+		}
+	}
 	// A dry run that failed before its first write has not reported this.
 	if err = t.oracle.GetComparisonError(); err != nil || len(t.personalValues) == 0 {
 		return false, err

@@ -2,10 +2,12 @@ package plpgsql
 
 import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
+	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -85,6 +87,8 @@ func (l *Linker) linkCall(scope *plan.Scope, r *routine, arguments []*pg_query.N
 	for slot, parameter := range r.definition.Parameters {
 		if parameter.Mode.IsInput() {
 			inputs, call.site.argumentSlots = append(inputs, arguments[slot]), append(call.site.argumentSlots, slot)
+		} else if parameter.Type.IsPersonal && !l.IsBeforeVersion3 {
+			markParametersPersonal(scope, arguments[slot])
 		}
 		if parameter.Mode.IsOutput() {
 			call.outputs = append(call.outputs, arguments[slot])
@@ -97,6 +101,16 @@ func (l *Linker) linkCall(scope *plan.Scope, r *routine, arguments []*pg_query.N
 	call.Effects.Merge(call.arguments.Effects)
 	l.AddTables(call.arguments.Tables...)
 	return call, nil
+}
+
+// markParametersPersonal keeps the parameters and literals of argument, which is never evaluated, out of the log.
+func markParametersPersonal(scope *plan.Scope, argument *pg_query.Node) {
+	parser.Walk(argument, func(message proto.Message) bool {
+		if reference, isParameter := message.(*pg_query.ParamRef); isParameter && reference.Number >= 1 && int(reference.Number) <= len(scope.Parameters) {
+			scope.Parameters[reference.Number-1].IsPersonal = true
+		}
+		return true
+	})
 }
 
 // Run calls the procedure, and sets outputs, which has one element for each of Columns.
