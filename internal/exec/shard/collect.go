@@ -88,6 +88,7 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 	defer e.rows.latch.endWrite()
 	rows := e.rows
 	e.collectGeneration(tick)
+	rows.collectImpliedRuns()
 	rows.applyFills()
 	rows.log.SetCapacity(tick.capacityBytes)
 	uncleanedBytes := rows.log.GetByteCount()

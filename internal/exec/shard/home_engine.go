@@ -62,7 +62,8 @@ type homeEngine struct {
 }
 
 func newHomeEngine(node *nodeState, home txn.Home) *homeEngine {
-	e := &homeEngine{home: home, rows: newVersionStore(node.Storage, node.CacheBytes)}
+	e := &homeEngine{home: home}
+	e.rows = newVersionStore(node.Storage, node.Limits, e.listReaders)
 	e.scheduler = scheduler{nodeState: node, owner: e, localHomes: txn.NewHomeSet(home)}
 	e.publishedFrontier.Store(&txn.Seal{})
 	return e

@@ -44,13 +44,17 @@ func (e *homeEngine) findPinsUnlatched(isSelected func(*transaction) bool, large
 // findPin returns what findPins would for key and transactions.
 func (e *homeEngine) findPin(transactions []*transaction, key txn.Key) (pin txn.Position, isPinned bool) {
 	for _, t := range transactions {
-		_, isDeclared := t.record.Footprint.FindKey(key)
-		_, isInSpan := t.record.Footprint.FindSpan(key)
-		if position := t.position.GetPredecessor(); (isDeclared || isInSpan) && (!isPinned || position.Less(pin)) {
+		if position := t.position.GetPredecessor(); t.declaresKey(key) && (!isPinned || position.Less(pin)) {
 			pin, isPinned = position, true
 		}
 	}
 	return pin, isPinned && e.needsPin(e.rows.log.Find(key, e.rows.log.ComputeHash(key)), pin)
+}
+
+func (t *transaction) declaresKey(key txn.Key) bool {
+	_, isDeclared := t.record.Footprint.FindKey(key)
+	_, isInSpan := t.record.Footprint.FindSpan(key)
+	return isDeclared || isInSpan
 }
 
 // needsPin reports whether a read at position needs more than newest, which may be nil.

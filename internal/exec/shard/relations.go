@@ -52,7 +52,7 @@ type generations struct {
 	sealed  []generation
 	// collectedTime is the time through which superseded versions are readable only by pending transactions.
 	collectedTime txn.Time
-	// foldedTime is the time through which some adds have no version of their own. It is at most collectedTime.
+	// foldedTime is the time through which some adds have no version of their own in the log. A restart raises collectedTime to it.
 	foldedTime txn.Time
 }
 

@@ -28,16 +28,18 @@ type versionStore struct {
 	freeChains []*chain
 	relations  map[relationKey]*relationState
 	generations
+	impliedVersions
 	durableEpoch uint64
 	fills        fillQueue
 	deleted      deletedSpans
 	rowBuffer    row.Row
 }
 
-func newVersionStore(reader storage.Reader, cacheBytes int) *versionStore {
+func newVersionStore(reader storage.Reader, limits Limits, listReaders func(txn.Key) []txn.Position) *versionStore {
 	return &versionStore{
-		storage: reader, log: versionlog.New(cacheBytes), chains: map[string]*chain{},
-		relations: map[relationKey]*relationState{},
+		storage: reader, log: versionlog.New(limits.CacheBytes), chains: map[string]*chain{},
+		relations:       map[relationKey]*relationState{},
+		impliedVersions: impliedVersions{impliedRuns: map[string][]impliedRun{}, maxCopiedBytes: limits.UnsavedBytes / resolvedAddsDivisor, listReaders: listReaders},
 	}
 }
 
@@ -78,7 +80,10 @@ func (s *versionStore) readSnapshot(newest *versionlog.Entry, position txn.Posit
 		return newest.GetVersion(), true
 	}
 	found, successor := s.log.FindVersion(newest.GetKey(), position)
-	return found.GetVersion(), !position.Less(found.GetPosition()) && successor.GetPosition().Time > s.collectedTime
+	if position.Less(found.GetPosition()) || successor.GetPosition().Time <= s.collectedTime {
+		return found.GetVersion(), false
+	}
+	return s.applyImpliedAdds(newest.GetKey(), found.GetVersion(), position), true
 }
 
 // write appends version, which it copies. The log has key.
@@ -114,17 +119,22 @@ func (s *versionStore) add(key txn.Key, hash versionlog.Hash, position txn.Posit
 }
 
 func (s *versionStore) writeSum(newest *versionlog.Entry, hash versionlog.Hash, position txn.Position, deltas []row.Delta) {
-	version := newest.GetVersion()
-	if version.Position = position; version.Row != nil {
-		var fits bool
-		if version.Row, fits = version.Row.AppendWithDeltas(s.rowBuffer, deltas); !fits {
-			panic("shard: a bounded add overflowed inside the interval that was checked")
-		}
-		if cap(version.Row) <= maxBufferBytes {
-			s.rowBuffer = version.Row[:0]
-		}
+	version := addDeltas(newest.GetVersion(), position, deltas, s.rowBuffer)
+	if version.Row != nil && cap(version.Row) <= maxBufferBytes {
+		s.rowBuffer = version.Row[:0]
 	}
 	s.write(newest.GetKey(), hash, &version)
+}
+
+// addDeltas returns the version at position that follows from version by deltas. It appends the row to buffer.
+func addDeltas(version storage.Version, position txn.Position, deltas []row.Delta, buffer row.Row) storage.Version {
+	if version.Position = position; version.Row != nil {
+		var fits bool
+		if version.Row, fits = version.Row.AppendWithDeltas(buffer, deltas); !fits {
+			panic("shard: a bounded add overflowed inside the interval that was checked")
+		}
+	}
+	return version
 }
 
 // findChain returns the chain of a key, given its newest resolved version, or nil.
@@ -169,9 +179,12 @@ func (s *versionStore) removePlaceholder(c *chain, position txn.Position) {
 
 // resolveChain writes the rows of the adds that no placeholder lies below, and discards c if it is empty.
 func (s *versionStore) resolveChain(c *chain) {
-	for len(c.versions) > 0 && c.versions[0].writer == nil {
-		s.writeSum(s.log.Find(c.key, c.hash), c.hash, c.versions[0].position, c.versions[0].deltas)
-		c.remove(c.versions[0].position)
+	addCount := 0
+	for addCount < len(c.versions) && c.versions[addCount].writer == nil {
+		addCount++
+	}
+	if addCount > 0 {
+		s.resolveAdds(c, addCount)
 	}
 	if len(c.versions) > 0 {
 		return
