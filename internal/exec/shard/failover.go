@@ -75,15 +75,26 @@ func (e *exchanger) findOwnInputs(position txn.Position) (inputs sharedInputs, i
 }
 
 // answerInputsRequest sends this node's inputs of a committed transaction, or reports that it has
-// discarded them. It sends nothing if it has yet to gather them.
+// discarded them. It sends nothing if it has yet to gather them, or if a copy from another region is replacing the
+// transaction: all replicas of the writer may have declined that copy's round, and none could send the others a snapshot.
 func (e *exchanger) answerInputsRequest(from txn.NodeID, position txn.Position, homes txn.HomeSet) {
 	if inputs, isFound := e.findOwnInputs(position); isFound {
 		e.sendInputs(from, &inputs)
 		return
 	}
-	if e.transactions[position] == nil && e.isInstalledIn(homes, position) {
+	if e.transactions[position] == nil && e.isInstalledIn(homes, position) && !e.isImportingAny(homes) {
 		e.getPeer(from).discards.addPosition(position, homes)
 	}
+}
+
+// isImportingAny reports whether the frontier of one of homes is below the seal given to Engine.SetReadableFrom.
+func (e *exchanger) isImportingAny(homes txn.HomeSet) bool {
+	for home := range homes.All() {
+		if e.IsImporting(home) {
+			return true
+		}
+	}
+	return false
 }
 
 // isInstalledIn reports whether the frontiers of all homes cover position.

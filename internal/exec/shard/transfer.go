@@ -41,7 +41,7 @@ func (e *Engine) SetReadableFrom(home txn.Home, seal txn.Seal) {
 }
 
 // IsImporting reports whether home's frontier is below the seal given to SetReadableFrom.
-func (e *Engine) IsImporting(home txn.Home) bool {
+func (e *nodeState) IsImporting(home txn.Home) bool {
 	return e.GetFrontier(home).Less(e.homes[home].transfer.readableFrom)
 }
 
