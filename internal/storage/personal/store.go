@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"maps"
+	"math"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -111,8 +112,8 @@ func (s *Store) openStamp(checkpointNumber uint64) (err error) {
 		return err
 	}
 	versionCopy, version, finished := binary.BigEndian.Uint32(stamp[:]), binary.BigEndian.Uint32(stamp[4:]), binary.BigEndian.Uint64(stamp[8:])
-	// One wrong copy is damage, not the work of another release.
-	if version != 0 && version != storeFormatVersion && versionCopy != storeFormatVersion {
+	// Another release writes one small number, once or twice. Anything else is damage.
+	if (versionCopy == version || versionCopy == 0) && version > storeFormatVersion && version <= math.MaxUint8 {
 		return fmt.Errorf("%w: format version is \"%d\", expected \"%d\"", lsm.ErrFormatVersion, version, storeFormatVersion)
 	}
 	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
