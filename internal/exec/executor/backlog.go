@@ -23,9 +23,9 @@ const backlogInterval = 100 * time.Millisecond
 type backlogState struct {
 	transfers *hometransfer.Endpoint
 	timer     periodicTimer
-	// blockedTimes is shard.Engine.ListBlockedTimes, and blocked the other regions' homes that have one.
-	blockedTimes []txn.Time
-	blocked      txn.HomeSet
+	// blockedTimes and lagging are from shard.Engine.ListBlockedTimes. blocked is the other regions' homes that have a time.
+	blockedTimes     []txn.Time
+	blocked, lagging txn.HomeSet
 	// committedCount is the rounds after which the gaps have been tried again.
 	committedCount uint64
 	exchange       frontiersExchange
@@ -122,7 +122,8 @@ func (x *Executor) tickBacklog(now txn.Time) error {
 	x.abandonAwaitedSubmissions()
 	b.transfers.Tick(now, x.IsCaughtUp() && x.followers.byHome[x.location.Region][0].leader == x.config.Self)
 	if b.timer.fire(now, backlogInterval) {
-		b.blockedTimes, b.blocked = x.shards.ListBlockedTimes(sequencer.MaxReplayLag), 0
+		b.blockedTimes, b.lagging = x.shards.ListBlockedTimes(sequencer.MaxReplayLag)
+		b.blocked = 0
 		for home := range x.config.Topology.GetHomes().Without(x.location.Region).All() {
 			if b.blockedTimes[home] != txn.NoDeadline {
 				b.blocked = b.blocked.With(home)
@@ -146,7 +147,7 @@ func (x *Executor) reportReplay(now txn.Time) {
 	progress := sequencer.ReplayProgress{NewestEra: x.history.GetNewestEra(), Blocked: x.GetAwaitedHomes()}
 	if x.IsCaughtUp() {
 		// A node that has just started is behind its region.
-		progress.Blocked |= x.backlog.blocked
+		progress.Waiting, progress.Lagging = x.backlog.blocked, x.backlog.lagging
 	}
 	// The members of the view commit with each other and with home world, so a fragment could come to depend
 	// on a record of one that this region has yet to copy. A region outside the view commits with none.
@@ -155,7 +156,7 @@ func (x *Executor) reportReplay(now txn.Time) {
 	}
 	var recipients []txn.NodeID
 	for _, f := range x.followers.byHome[x.location.Region] {
-		if replicas := x.config.Topology.ListSequencers(f.stream); progress.Blocked != 0 || slices.Contains(replicas, x.config.Self) {
+		if replicas := x.config.Topology.ListSequencers(f.stream); progress.Blocked|progress.Waiting != 0 || slices.Contains(replicas, x.config.Self) {
 			recipients = append(recipients, replicas...)
 		}
 	}

@@ -97,7 +97,8 @@ func (x *frontiersExchange) limitToReplayableRecords(safeTimes []txn.Time) {
 	for home := range x.getPartnerHomes().All() {
 		maxLag = min(maxLag, x.findReplayLimit(home, x.location.Region).Sub(x.shards.GetFrontier(home).Time))
 	}
-	for home, blockedTime := range x.shards.ListBlockedTimes(max(maxLag, minBlockingLag)) {
+	blockedTimes, _ := x.shards.ListBlockedTimes(max(maxLag, minBlockingLag))
+	for home, blockedTime := range blockedTimes {
 		safeTimes[home] = min(safeTimes[home], blockedTime.Add(-sequencer.MaxReplayLag))
 	}
 }

@@ -77,19 +77,20 @@ func (e *Engine) ListPendingLinks() []txn.HomeSet {
 }
 
 // ListBlockedTimes returns, by home, the time of the oldest record in its log that names another home whose
-// log this node has only up to more than maxLag before it, or txn.NoDeadline.
-func (e *Engine) ListBlockedTimes(maxLag time.Duration) []txn.Time {
-	times := slices.Repeat([]txn.Time{txn.NoDeadline}, len(e.homes))
+// log this node has only up to more than maxLag before it, or txn.NoDeadline. lagging is those other homes.
+func (e *Engine) ListBlockedTimes(maxLag time.Duration) (times []txn.Time, lagging txn.HomeSet) {
+	times = slices.Repeat([]txn.Time{txn.NoDeadline}, len(e.homes))
 	for t := range e.iteratePending {
 		for missing := range (t.record.Homes &^ t.accepted).All() {
 			if t.position.Time.Sub(e.evidence.GetFrontier(missing).Time) > maxLag {
+				lagging = lagging.With(missing)
 				for home := range t.accepted.All() {
 					times[home] = min(times[home], t.position.Time)
 				}
 			}
 		}
 	}
-	return times
+	return times, lagging
 }
 
 // DiscardTransactions ends, without executing them, the transactions of home at or below seal, and calls

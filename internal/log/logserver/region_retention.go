@@ -43,6 +43,8 @@ func NewReplayProgress(to txn.NodeID, progress sequencer.ReplayProgress) message
 	w.PutUint(uint64(progress.Blocked))
 	w.PutUint(uint64(progress.View))
 	w.PutInt(int64(progress.CommonLimit))
+	w.PutUint(uint64(progress.Waiting))
+	w.PutUint(uint64(progress.Lagging))
 	return message.Message{To: to, Kind: message.ReplayProgress, Public: w}
 }
 
@@ -51,6 +53,7 @@ func (s *Server) handleReplayProgress(now txn.Time, m message.Message) error {
 	progress := sequencer.ReplayProgress{
 		Frontiers: codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) }),
 		NewestEra: txn.Era(r.GetUint()), Blocked: txn.HomeSet(r.GetUint()), View: txn.ViewNumber(r.GetUint()), CommonLimit: txn.Time(r.GetInt()),
+		Waiting: txn.HomeSet(r.GetUint()), Lagging: txn.HomeSet(r.GetUint()),
 	}
 	if err := cmp.Or(r.Finish(), s.checkSameRegion(m.From)); err != nil {
 		return err

@@ -28,8 +28,10 @@ type ReplayProgress struct {
 	NewestEra txn.Era
 	// CommonLimit is the time through which every member of View can replay the logs of the other homes.
 	CommonLimit txn.Time
-	// Blocked is the homes whose replay waits for a copy of rows, or for a home that is far behind.
+	// Blocked is the homes whose replay waits for a copy of rows.
 	Blocked txn.HomeSet
+	// Waiting is the homes with a record that waits for one of Lagging, whose logs the executor is far behind.
+	Waiting, Lagging txn.HomeSet
 }
 
 // replayGate merges the reports. It is open until the first one.
@@ -52,9 +54,6 @@ func (s *Sequencer) ReportReplay(now txn.Time, progress ReplayProgress) {
 	}
 	g.newestEra = max(g.newestEra, progress.NewestEra)
 	for home := range homes.All() {
-		if progress.Blocked.Contains(home) {
-			g.blockedAt[home] = now
-		}
 		if now.Sub(g.frontiers[home]) > MaxReplayLag {
 			g.closedAt[home] = now
 		}
@@ -69,6 +68,20 @@ func (s *Sequencer) ReportReplay(now txn.Time, progress ReplayProgress) {
 			g.frontiers[home] = max(g.frontiers[home], frontier)
 		}
 	}
+	for home := range (g.selectBlockedHomes(now, progress) & homes).All() {
+		g.blockedAt[home] = now
+	}
+}
+
+// selectBlockedHomes omits progress.Waiting if other executors are current with all of progress.Lagging. The region then has
+// those logs, and only the reporting node is behind.
+func (g *replayGate) selectBlockedHomes(now txn.Time, progress ReplayProgress) txn.HomeSet {
+	for home, frontier := range g.frontiers {
+		if progress.Lagging.Contains(txn.Home(home)) && now.Sub(frontier) > MaxReplayLag {
+			return progress.Blocked | progress.Waiting
+		}
+	}
+	return progress.Blocked
 }
 
 // isReplayable reports whether this region can count on replaying the other homes of a fragment.

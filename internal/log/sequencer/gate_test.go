@@ -1,6 +1,7 @@
 package sequencer
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -16,6 +17,23 @@ func (l *testLog) reportLag(lag time.Duration, view txn.ViewNumber, commonLimit 
 
 func (l *testLog) isGateOpen() bool {
 	return l.isReplayable(l.now, &txn.Header{Homes: txn.NewHomeSet(0, 1), Position: txn.Position{Time: l.now}})
+}
+
+func TestOneLaggingExecutorDoesNotCloseTheGate(t *testing.T) {
+	const laggingHome = 2
+	for regionLag, isOpen := range map[time.Duration]bool{0: true, time.Minute: false} {
+		l := newTestLog(t, 0, 1)
+		buildProgress := func(lag time.Duration) ReplayProgress {
+			frontiers := slices.Repeat([]txn.Time{l.now}, l.config.Topology.GetHomes().Count())
+			frontiers[laggingHome] = l.now.Add(-lag)
+			return ReplayProgress{Frontiers: frontiers, View: txn.InitialView, CommonLimit: l.now}
+		}
+		l.ReportReplay(l.now, buildProgress(regionLag))
+		behind := buildProgress(time.Minute)
+		behind.Waiting, behind.Lagging = txn.NewHomeSet(1), txn.NewHomeSet(laggingHome)
+		l.ReportReplay(l.now, behind)
+		require.Equal(t, isOpen, l.isGateOpen(), "the region lags by %v", regionLag)
+	}
 }
 
 func TestGateReopensLateOnlyWhileAnotherMemberIsFarBehind(t *testing.T) {
