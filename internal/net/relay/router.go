@@ -1,6 +1,6 @@
 // Package relay sends small messages around a cut link between two regions, through one node of a
-// third, and likewise around one between two zones of a region. Batches do not take this path, since
-// they can be fetched from any replica. A personal section takes only a detour inside its region.
+// third, and likewise around one between two zones or two nodes. A mirror's batches take only the detour around
+// a cut between nodes, since they can be fetched from any region. A personal section takes only a detour inside its region.
 package relay
 
 import (
@@ -49,12 +49,16 @@ type Router struct {
 	mutex     sync.Mutex
 	links     []link                         // by region
 	zoneLinks [placement.ZonesPerRegion]link // by zone of this node's region
+	nodePaths []nodePath                     // by node ID
 	tickCount int
 }
 
 // NewRouter returns the router of node self, which sends through send.
 func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sender) *Router {
-	return &Router{self: self, location: topology.GetLocation(self), topology: topology, send: send, links: make([]link, topology.GetRegions().Count())}
+	return &Router{
+		self: self, location: topology.GetLocation(self), topology: topology, send: send,
+		links: make([]link, topology.GetRegions().Count()), nodePaths: make([]nodePath, topology.GetNodeCount()+1),
+	}
 }
 
 // canDetour reports whether messages of kind may take a detour. The global log's Raft messages need
@@ -69,21 +73,33 @@ func canDetour(kind message.Kind) bool {
 	}
 }
 
+// isMirrorKind reports whether messages of kind between two regions belong to a mirror's subscription. Only the leader
+// of a mirror fetches, and it stays the leader if its zone loses only its wide-area links.
+func isMirrorKind(kind message.Kind) bool {
+	return kind == message.Subscribe || kind == message.MirrorBatches
+}
+
 // Send is a message.Sender that takes a detour while the direct link is cut and another path is up.
 func (r *Router) Send(m message.Message) { r.send(r.RouteMessage(m)) }
 
 // RouteMessage returns the message that Send passes to the transport for m.
 func (r *Router) RouteMessage(m message.Message) message.Message {
-	if destination := r.topology.GetLocation(m.To); canDetour(m.Kind) && r.mayCarry(m, destination) {
-		if via := r.selectVia(destination); via != 0 {
-			w := make(codec.Writer, 0, 8+len(m.Public))
-			w.PutUint(uint64(r.self))
-			w.PutUint(uint64(m.To))
-			w.PutByte(byte(m.Kind))
-			m = message.Message{To: via, Kind: message.Detour, Public: append(w, m.Public...), Personal: m.Personal}
-		}
+	if (canDetour(m.Kind) || isMirrorKind(m.Kind) && !r.isInRegion(m.To)) && r.mayCarry(m, r.topology.GetLocation(m.To)) {
+		return r.buildDetour(m, r.selectVia(m))
 	}
 	return m
+}
+
+// buildDetour returns the message that takes m through via, or m if via is 0.
+func (r *Router) buildDetour(m message.Message, via txn.NodeID) message.Message {
+	if via == 0 {
+		return m
+	}
+	w := make(codec.Writer, 0, 8+len(m.Public))
+	w.PutUint(uint64(r.self))
+	w.PutUint(uint64(m.To))
+	w.PutByte(byte(m.Kind))
+	return message.Message{To: via, Kind: message.Detour, Public: append(w, m.Public...), Personal: m.Personal}
 }
 
 func (r *Router) mayCarry(m message.Message, destination placement.Location) bool {
@@ -94,10 +110,14 @@ func (r *Router) isInRegion(node txn.NodeID) bool {
 	return r.topology.GetLocation(node).Region == r.location.Region
 }
 
-// selectVia returns the node on the shortest detour to destination, or 0 to send directly.
-func (r *Router) selectVia(destination placement.Location) txn.NodeID {
+// selectVia returns the node on the shortest detour for m, or 0 to send it directly.
+func (r *Router) selectVia(m message.Message) txn.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if via := r.useNodePathLocked(m.To); via != 0 || !canDetour(m.Kind) {
+		return via
+	}
+	destination := r.topology.GetLocation(m.To)
 	if destination.Region == r.location.Region {
 		return r.selectViaZoneLocked(destination.Zone)
 	}
@@ -130,36 +150,36 @@ func (r *Router) selectViaRegionLocked(destination txn.Home) (via txn.NodeID) {
 	return via
 }
 
-// Tick pings one node of each other zone of this region, and of each other region.
+// Tick pings one node of each other zone of this region, and of each other region, and the nodes that are in use.
 func (r *Router) Tick(now txn.Time) {
 	var w codec.Writer
 	w.PutInt(int64(now))
 	for _, target := range r.selectPingTargets() {
-		r.send(message.Message{To: target, Kind: message.LinkPing, Public: w})
+		r.send(r.buildDetour(message.Message{To: target.to, Kind: message.LinkPing, Public: w}, target.via))
 	}
 }
 
 // selectPingTargets counts a ping to each of its results as unanswered.
-func (r *Router) selectPingTargets() (targets []txn.NodeID) {
+func (r *Router) selectPingTargets() (targets []pingRoute) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	r.tickCount++
 	for zone := range r.zoneLinks {
 		if nodes := r.topology.ListZoneNodes(r.location.Region, zone); zone != r.location.Zone {
 			r.zoneLinks[zone].unansweredCount++
-			targets = append(targets, nodes[(r.location.Index+r.tickCount)%len(nodes)])
+			targets = r.appendDirectPingLocked(targets, nodes[(r.location.Index+r.tickCount)%len(nodes)])
 		}
 	}
-	// Two regions have no detour.
+	// Two regions have no detour through a third.
 	if len(r.links) < 3 {
-		return targets
+		return r.appendNodePingsLocked(targets)
 	}
 	for region := range r.topology.GetRegions().Without(r.location.Region).All() {
 		r.links[region].unansweredCount++
 		nodes := r.topology.ListZoneNodes(region, (r.location.Zone+r.tickCount)%placement.ZonesPerRegion)
-		targets = append(targets, nodes[(r.location.Index+r.tickCount/placement.ZonesPerRegion)%len(nodes)])
+		targets = r.appendDirectPingLocked(targets, nodes[(r.location.Index+r.tickCount/placement.ZonesPerRegion)%len(nodes)])
 	}
-	return targets
+	return r.appendNodePingsLocked(targets)
 }
 
 // IsRouterKind reports whether Receive handles kind.
@@ -206,6 +226,7 @@ func (r *Router) receivePong(now txn.Time, m message.Message) error {
 	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	r.nodePaths[m.From].unansweredSince = 0
 	if from := r.topology.GetLocation(m.From); from.Region == r.location.Region {
 		r.zoneLinks[from.Zone] = link{peer: m.From}
 	} else {
@@ -218,14 +239,19 @@ func (r *Router) receiveDetour(m message.Message, deliver func(message.Message))
 	reader := codec.NewReader(m.Public)
 	origin, destination, kind := reader.GetUint(), reader.GetUint(), message.Kind(reader.GetByte())
 	nodeCount := uint64(r.topology.GetNodeCount())
+	isRelayedKind := canDetour(kind) || isMirrorKind(kind) || kind == message.LinkPing || kind == message.LinkPong
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
-	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !canDetour(kind) || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))):
+	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !isRelayedKind || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))):
 		return fmt.Errorf("a message of kind %d from node %d to node %d cannot take a detour", kind, origin, destination)
-	case txn.NodeID(destination) == r.self && r.isInRegion(txn.NodeID(origin)) != r.isInRegion(m.From):
+	case txn.NodeID(destination) == r.self && r.isInRegion(txn.NodeID(origin)) && !r.isInRegion(m.From):
 		// The transport has verified only m.From, so a node abroad must not speak for one of this region.
 		return fmt.Errorf("node %d cannot relay a message from node %d", m.From, origin)
+	case txn.NodeID(destination) == r.self && kind == message.LinkPing:
+		r.send(r.buildDetour(message.Message{To: txn.NodeID(origin), Kind: message.LinkPong}, m.From))
+	case txn.NodeID(destination) == r.self && kind == message.LinkPong:
+		r.noteRelayedPong(txn.NodeID(origin), m.From)
 	case txn.NodeID(destination) == r.self:
 		deliver(message.Message{From: txn.NodeID(origin), To: r.self, Kind: kind, Public: reader.GetRemaining(), Personal: m.Personal})
 	case txn.NodeID(origin) == m.From:

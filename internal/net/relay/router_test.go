@@ -23,8 +23,11 @@ type testNetwork struct {
 }
 
 func newTestNetwork(t *testing.T) *testNetwork {
+	return newTestNetworkWithTopology(t, placement.NewUniformTopology([]string{"eu", "us", "br"}, 1, 1))
+}
+
+func newTestNetworkWithTopology(t *testing.T, topology *placement.Topology) *testNetwork {
 	n := &testNetwork{t: t, isBlocked: func(_, _ txn.NodeID) bool { return false }}
-	topology := placement.NewUniformTopology([]string{"eu", "us", "br"}, 1, 1)
 	for id := range txn.NodeID(topology.GetNodeCount()) {
 		n.routers = append(n.routers, relay.NewRouter(id+1, topology, func(m message.Message) {
 			if m.From = id + 1; !n.isBlocked(m.From, m.To) {

@@ -49,6 +49,8 @@ const (
 	UnreportedMirror
 	// RecoveredThirdRegion is StalledMirror with a third region that is also behind the home, until just before it commits with it.
 	RecoveredThirdRegion
+	// PartialCuts cuts the leader of a mirror from one zone abroad or from all, or the leader of a home from one node of its region.
+	PartialCuts
 )
 
 const (
@@ -116,6 +118,8 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(cutCheckInterval, s.injectCut)
 	case s.options.Scenario == LinkCuts:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectLinkCut)
+	case s.options.Scenario == PartialCuts:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectPartialCut)
 	case s.options.Scenario == QuorumLosses:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectQuorumLoss)
 	case s.options.Scenario == ZoneLosses:

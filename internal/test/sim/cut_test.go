@@ -39,6 +39,10 @@ func TestOneCutLinkStopsNothing(t *testing.T) {
 	runCutSeeds(t, *cutSeedCount/2, sim.LinkCuts, 14*time.Second, requireCheckedCut)
 }
 
+func TestPartialCutStopsNoGateway(t *testing.T) {
+	runCutSeeds(t, *cutSeedCount, sim.PartialCuts, 20*time.Second, requireCheckedCut)
+}
+
 func TestWorldCommitsWhileItsLeadersRegionHasNoQuorum(t *testing.T) {
 	runCutSeeds(t, *cutSeedCount/2, sim.QuorumLosses, 12*time.Second, requireCheckedCut)
 }

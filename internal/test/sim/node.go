@@ -98,9 +98,16 @@ func (n *node) schedule(delay time.Duration, run func(now txn.Time)) {
 }
 
 func (n *node) send(m message.Message) {
-	if n.host == nil || !n.host.isStopping {
-		n.router.Send(m)
+	if n.host != nil && n.host.isStopping {
+		return
 	}
+	routed := n.router.RouteMessage(m)
+	// The network shows the observer only the batches that travel directly.
+	if s := n.simulation; m.Kind == message.MirrorBatches && routed.Kind == message.Detour {
+		m.From = n.id
+		s.check(s.observer.observe(s.now, m))
+	}
+	n.sendDirectly(routed)
 }
 
 func (n *node) sendDirectly(m message.Message) {
