@@ -23,6 +23,8 @@ type Result struct {
 	PersonalOrigins []PersonalOrigin
 
 	tagCount int64
+	// oracle is nil unless the Result comes from Transaction.Run.
+	oracle *eval.Oracle
 }
 
 // PersonalOrigin says that a row of a Result has a personal value that derives from stored data.
@@ -39,12 +41,8 @@ func (r *Result) ListPersonalOrigins(home txn.Home) (origins []PersonalOrigin) {
 			if !v.IsReference() {
 				continue
 			}
-			switch reference := v.GetReference(); {
-			case reference.Key == nil || reference.Key.GetHome() != home:
-			case reference.Subject == eval.SeveralSubjects:
-				origins = append(origins, PersonalOrigin{RowIndex: i})
-			default:
-				origins = append(origins, PersonalOrigin{RowIndex: i, Key: reference.Key})
+			if reference := v.GetReference(); reference.Key != nil && reference.Key.GetHome() == home {
+				origins = append(origins, PersonalOrigin{RowIndex: i, Key: r.oracle.FindOrigin(reference)})
 			}
 		}
 	}

@@ -209,6 +209,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	var result *Result
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
+		result.oracle = &t.oracle
 	}
 	if call.isDigestOutdated {
 		t.renewDigest(call, result, err)

@@ -34,6 +34,9 @@ const (
 	// DeclareOnly says that the caller has read the row before and ignores the result, which may then be nil. It
 	// applies to Get only.
 	DeclareOnly
+	// ForErasureCheck says that the caller only passes the row's references to CheckValue. The result may be nil if no
+	// erasure can have followed the read position. It applies to Get only.
+	ForErasureCheck
 )
 
 // Store is one transaction's view of the data, its own writes included. Keys and rows are immutable
@@ -66,6 +69,10 @@ type Store interface {
 	// one passed to Define. It returns false if the value has been erased or lives in another home.
 	// Only a gateway's Store resolves anything.
 	Resolve(reference txn.Reference) ([]byte, bool)
+	// CheckValue precedes each use of the value of reference, also one whose outcome is memoized. It returns 40001 if the
+	// value, or the data subject of the row at origin, has been erased since the read position. A nil origin stands for all
+	// rows that the transaction has read. Only a gateway calls it.
+	CheckValue(reference txn.Reference, origin txn.Key) error
 	// Define records the value of a reference that this transaction created. Only a gateway calls it.
 	Define(reference txn.Reference, value []byte)
 

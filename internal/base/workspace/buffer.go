@@ -158,6 +158,9 @@ func (*Buffer) Erase(txn.Span) error { return nil }
 // Resolve implements kv.Store. A Buffer resolves nothing.
 func (*Buffer) Resolve(txn.Reference) ([]byte, bool) { return nil, false }
 
+// CheckValue implements kv.Store.
+func (*Buffer) CheckValue(txn.Reference, txn.Key) error { return nil }
+
 // Define implements kv.Store. A Buffer discards the value.
 func (*Buffer) Define(txn.Reference, []byte) {}
 

@@ -41,6 +41,19 @@ func (r *Resolver) Resolve(reference txn.Reference) ([]byte, bool) {
 	return r.personalSource.Resolve(reference)
 }
 
+// ValueChecker is implemented by a PersonalSource that may return rows whose values are gone.
+type ValueChecker interface {
+	CheckValue(reference txn.Reference, origin txn.Key) error
+}
+
+// CheckValue implements kv.Store.
+func (r *Resolver) CheckValue(reference txn.Reference, origin txn.Key) error {
+	if checker, isChecker := r.personalSource.(ValueChecker); isChecker {
+		return checker.CheckValue(reference, origin)
+	}
+	return nil
+}
+
 // ReportMemory implements kv.Store.
 func (r *Resolver) ReportMemory(byteCount int) error {
 	err := r.Memory.Grow(byteCount - r.statementBytes)

@@ -132,6 +132,10 @@ func (x *execution) readPage(span txn.Span, flags kv.Flags, limit int) (shard.Re
 	}
 	x.newest = txn.MaxPosition(x.newest, page.Position)
 	for i := range page.Rows {
+		if x.request.WithPersonal && page.Rows[i].Personal.ListMissing(page.Rows[i].Row) != nil {
+			// Another row with the same reference must not supply the value.
+			return page, x.stopWithStatus(readclient.StatementDeclined)
+		}
 		x.values.Add(page.Rows[i].Personal)
 		x.byteCount += len(page.Rows[i].Row) + len(page.Rows[i].Personal)
 	}

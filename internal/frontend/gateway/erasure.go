@@ -19,6 +19,8 @@ type valueSamples struct {
 	byPartitionValue map[string][]valueSample
 	// requestNumber counts the client's requests. An erasure binds those that start after it.
 	requestNumber int
+	// areAllChecked is set if the current request has found the value of every sample.
+	areAllChecked bool
 }
 
 type valueSample struct {
@@ -28,26 +30,51 @@ type valueSample struct {
 	requestNumber int
 }
 
-func (v *valueSamples) addRow(found *shard.KeyVersion) {
+// addRow takes a row that was read with its values. isAfterBarrier is set if the read has waited for the current
+// request's erasure barrier.
+func (v *valueSamples) addRow(found *shard.KeyVersion, isAfterBarrier bool) {
 	samples := v.byPartitionValue[string(found.Key.PartitionValue())]
-	if index := slices.IndexFunc(samples, func(s valueSample) bool { return s.key.GetRelation() == found.Key.GetRelation() }); index >= 0 {
-		if _, isFound := found.Personal.Find(samples[index].reference); isFound {
+	index := slices.IndexFunc(samples, func(s valueSample) bool { return s.key.GetRelation() == found.Key.GetRelation() })
+	for reference := range found.Row.IterateReferences() {
+		if index < 0 {
+			if v.byPartitionValue == nil {
+				v.byPartitionValue = map[string][]valueSample{}
+			}
+			index, samples = len(samples), append(samples, valueSample{slices.Clone(found.Key), reference, v.requestNumber - 1})
+			v.byPartitionValue[string(found.Key.PartitionValue())] = samples
+		}
+		if _, isFound := found.Personal.Find(samples[index].reference); isFound && isAfterBarrier {
 			samples[index].requestNumber = v.requestNumber
 		}
+		v.areAllChecked = v.areAllChecked && samples[index].requestNumber == v.requestNumber
 		return
 	}
-	for reference := range found.Personal.All() {
-		if v.byPartitionValue == nil {
-			v.byPartitionValue = map[string][]valueSample{}
+}
+
+// recordMissingValues adds to src.missingValues the references of found that lack their values, and returns their number.
+func (src *source) recordMissingValues(found *shard.KeyVersion) int {
+	missing := found.Personal.ListMissing(found.Row)
+	for _, reference := range missing {
+		if src.missingValues == nil {
+			src.missingValues = map[txn.Reference]error{}
 		}
-		v.byPartitionValue[string(found.Key.PartitionValue())] = append(samples, valueSample{slices.Clone(found.Key), reference, v.requestNumber})
-		break
+		src.missingValues[reference] = eval.NewErasedError()
 	}
+	return len(missing)
+}
+
+// CheckValue implements workspace.ValueChecker.
+func (src *source) CheckValue(reference txn.Reference, origin txn.Key) error {
+	if err := src.missingValues[reference]; err != nil || src.samples == nil {
+		return err
+	}
+	return src.checkErasures([]sql.PersonalOrigin{{Key: origin}})
 }
 
 // expireValues starts a new request, before which any value read so far may have been erased.
 func (src *source) expireValues() {
-	src.values, src.snapshot.hasBarrier = shard.PersonalIndex{}, false
+	src.values, src.missingValues, src.snapshot.hasBarrier = shard.PersonalIndex{}, nil, false
+	src.samples.areAllChecked = false
 	src.samples.requestNumber++
 }
 
@@ -65,12 +92,16 @@ func (src *source) checkErasures(origins []sql.PersonalOrigin) error {
 }
 
 func (src *source) checkAllSamples() error {
+	if src.samples.areAllChecked {
+		return nil
+	}
 	// The order of the reads must not depend on the map, or the simulation could not repeat a run.
 	for _, partitionValue := range slices.Sorted(maps.Keys(src.samples.byPartitionValue)) {
 		if err := src.checkSamples(src.samples.byPartitionValue[partitionValue]); err != nil {
 			return err
 		}
 	}
+	src.samples.areAllChecked = true
 	return nil
 }
 
@@ -90,15 +121,20 @@ func (src *source) checkSamples(samples []valueSample) error {
 	return nil
 }
 
-// checkNotDropped returns 40001 if relation has been dropped or truncated by the given era. An erasure
-// since then has not reached its rows, so an older snapshot must not read their personal values.
+// checkNotDropped returns 40001 if relation has been dropped or truncated, or has lost a personal column, by the given era.
+// An erasure since then may not have reached its rows, so an older snapshot must not read their personal values.
 func (src *source) checkNotDropped(relation txn.RelationID, number txn.Era) error {
 	era, err := src.session.loadEra(number)
-	if err != nil || !era.catalog.IsDropped(relation) {
+	if err != nil {
 		return err
 	}
+	old, current := src.era.catalog.GetTable(relation), era.catalog.GetTable(relation)
+	hasLostColumn := old != nil && current != nil && current.DroppedPersonalCount > old.DroppedPersonalCount
+	if !hasLostColumn && !era.catalog.IsDropped(relation) {
+		return nil
+	}
 	src.session.observe(txn.Position{Era: number})
-	return sqlerr.New(sqlerr.SerializationFailure, "a table with personal values was dropped or truncated during the transaction")
+	return sqlerr.New(sqlerr.SerializationFailure, "a table or column with personal values was dropped or truncated during the transaction")
 }
 
 // CheckErasures implements Session.

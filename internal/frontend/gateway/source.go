@@ -30,6 +30,9 @@ type source struct {
 	newest txn.Position
 	// values holds the personal values of the rows read by the current statement.
 	values shard.PersonalIndex
+	// missingValues holds the error for each reference whose value one of those rows lacks. Another row may have the
+	// same reference with its value.
+	missingValues map[txn.Reference]error
 	// origins maps references to the keys that they were read from while recordOrigins was set. It is
 	// set while a statement writes, because a later read may get such a reference from the write buffer.
 	origins       map[txn.Reference]txn.Key
@@ -102,6 +105,9 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	request, err := src.newRequest(txn.Span{Start: key}, flags)
 	if err != nil {
 		return nil, err
+	}
+	if flags&kv.ForErasureCheck != 0 && (src.snapshot == nil || !request.Position.Less(request.Barrier.GetLastPosition())) {
+		return nil, nil
 	}
 	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(src.session.gateway.getOwner(key), &request) {
 		// An observation is better than an assumption.
@@ -342,15 +348,19 @@ func (s *session) scheduleReadFlush() {
 func (src *source) chargeMemory(byteCount int) error { return src.session.callMemory.Grow(byteCount) }
 
 func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
-	byteCount := 0
-	if flags&kv.WithPersonal != 0 {
-		byteCount += len(found.Personal)
+	if found.Key.GetHome() != src.session.gateway.region {
+		return nil
+	}
+	byteCount, isResolvable := 0, flags&kv.WithPersonal != 0
+	if isResolvable {
+		byteCount += len(found.Personal) + entryOverheadBytes*src.recordMissingValues(found)
 		src.values.Add(found.Personal)
-		if src.samples != nil {
-			src.samples.addRow(found)
-		} else if src.snapshot == nil && len(found.Personal) > 0 {
+		if src.snapshot == nil && len(found.Personal) > 0 {
 			src.session.beginCopy()
 		}
+	}
+	if src.samples != nil && (isResolvable || src.recordOrigins) {
+		src.samples.addRow(found, isResolvable)
 	}
 	if src.recordOrigins {
 		for reference := range found.Personal.All() {
@@ -370,8 +380,11 @@ func (src *source) Resolve(reference txn.Reference) ([]byte, bool) {
 	if key, isKnown := src.origins[reference]; !isFound && isKnown {
 		// Reading it again is what shows that the value has not been erased since.
 		if _, err := src.Get(key, kv.WithPersonal); err == nil {
-			return src.values.Find(reference)
+			value, isFound = src.values.Find(reference)
 		}
+	}
+	if src.missingValues[reference] != nil {
+		return nil, false
 	}
 	return value, isFound
 }

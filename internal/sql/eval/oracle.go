@@ -54,6 +54,9 @@ type Oracle struct {
 	// inherited is the memo of the Oracle that this is a Fork of.
 	inherited map[string]*memoEntry
 
+	// copyTargets holds the partition values of the rows that have received a value from another partition.
+	copyTargets map[string]bool
+
 	isMixed         map[txn.Reference]bool
 	comparisonError error
 	regionNames     []string
@@ -155,10 +158,8 @@ func DecodeOracle(r *codec.Reader) *Oracle {
 // An error of run becomes public, so it must hold no personal value (see RedactError). A new
 // reference belongs to the data subject of the inputs.
 func (c *Context) Compute(site Site, inputs []value.Value, run func() (Outcome, error)) (value.Value, error) {
-	for _, input := range inputs {
-		if err := c.CheckResidency(input); err != nil {
-			return value.Null, err
-		}
+	if err := c.CheckUsable(inputs...); err != nil {
+		return value.Null, err
 	}
 	entry, err := c.findOutcome(site, inputs, run)
 	if err != nil {
@@ -183,7 +184,7 @@ func (c *Context) findOutcome(site Site, inputs []value.Value, run func() (Outco
 		return c.runComputation(run)
 	}
 	key := make(codec.Writer, 0, 128)
-	key.PutFixed64(uint64(site))
+	key.PutFixed64(uint64(c.addTimeZone(site)))
 	for _, input := range inputs {
 		input.Encode(&key)
 	}
@@ -222,6 +223,14 @@ func (c *Context) findOutcome(site Site, inputs []value.Value, run func() (Outco
 		o.used = append(o.used, entry)
 	}
 	return entry, nil
+}
+
+// addTimeZone returns the site of a computation in the current time zone, which may change within a transaction.
+func (c *Context) addTimeZone(site Site) Site {
+	if name := c.TimeZone.String(); name != "UTC" && !c.IsBeforeVersion3 {
+		return site ^ NewSite(name)
+	}
+	return site
 }
 
 // runComputation returns the outcome of run, or an error that another attempt might not meet.

@@ -47,7 +47,7 @@ func (c *Context) Resolve(v value.Value) (value.Value, error) {
 	if !v.IsReference() {
 		return v, nil
 	}
-	if err := c.CheckResidency(v); err != nil {
+	if err := c.CheckUsable(v); err != nil {
 		return value.Null, err
 	}
 	data, isFound := c.Store.Resolve(v.GetReference().Reference)
@@ -55,6 +55,23 @@ func (c *Context) Resolve(v value.Value) (value.Value, error) {
 		return value.Null, NewErasedError()
 	}
 	return DecodePersonal(data)
+}
+
+// CheckUsable fails if one of values is a reference whose value is in another home, or derives from an erased one.
+func (c *Context) CheckUsable(values ...value.Value) (err error) {
+	for _, v := range values {
+		if !v.IsReference() {
+			continue
+		}
+		reference := v.GetReference()
+		if err = c.CheckResidency(v); err == nil && reference.Key != nil && c.Mode != Replay {
+			err = c.Store.CheckValue(reference.Reference, c.Oracle.FindOrigin(reference))
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // CheckResidency returns 42501 if v is a reference of another home than the gateway's.

@@ -11,12 +11,15 @@ const foreignCopySerialBit = 1 << 63
 
 var copySite = NewSite("copy to another partition")
 
-// CopyValue returns a new reference to the value of source. Nodes exchange no personal value, so one that moves to
+// CopyValue returns a new reference to the value of source, for the row at target. Nodes exchange no personal value, so one that moves to
 // another bucket must pass through the record's personal section. For another home than the gateway's, a node of that
 // home adds it there (see Oracle.ListForeignCopies).
-func (c *Context) CopyValue(source value.Value) (value.Value, error) {
+func (c *Context) CopyValue(source value.Value, target txn.Key) (value.Value, error) {
 	inputs := []value.Value{source}
 	if c.CheckResidency(source) == nil {
+		if c.Mode != Replay {
+			c.Oracle.addCopyTarget(target)
+		}
 		return c.Compute(copySite, inputs, func() (Outcome, error) {
 			plain, err := c.Resolve(source)
 			return Outcome{Personal: EncodePersonal(plain)}, err
@@ -35,6 +38,22 @@ func (c *Context) CopyValue(source value.Value) (value.Value, error) {
 		entry.foreignCopy = added
 	}
 	return DeriveReference(entry.result.GetReference().Reference, inputs), nil
+}
+
+func (o *Oracle) addCopyTarget(target txn.Key) {
+	if o.copyTargets == nil {
+		o.copyTargets = map[string]bool{}
+	}
+	o.copyTargets[string(target.PartitionValue())] = true
+}
+
+// FindOrigin returns a key in the partition whose stored values reference may derive from, or nil if it may derive from
+// several partitions. reference.Key is not nil.
+func (o *Oracle) FindOrigin(reference value.Reference) txn.Key {
+	if reference.Subject == SeveralSubjects || o != nil && reference.Owner == o.owner && o.copyTargets[string(reference.Key.PartitionValue())] {
+		return nil
+	}
+	return reference.Key
 }
 
 // ListForeignCopies returns the copies of the current attempt whose values other homes have. A copy of a copy follows it.

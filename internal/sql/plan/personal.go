@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"fmt"
 	"strconv"
 	"strings"
 
@@ -113,6 +114,7 @@ type computation struct {
 	// description names the function that the tree computes. It has operators and types, and no values.
 	description strings.Builder
 	check       comparisonCheck
+	version     builtin.ProgramVersion
 }
 
 // extractBody returns e as a shared expression that reads the plain value of inputs[i] from slot i.
@@ -128,6 +130,10 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 	p.description.WriteString(" " + strconv.Itoa(int(e.op)) + strconv.Quote(e.name))
 	if e.op == opFunction {
 		p.description.WriteString(e.function.Result.String())
+		if !p.version.IsBeforeVersion3 {
+			// The name of an interval type omits its fields and its precision.
+			fmt.Fprint(&p.description, e.function.Result.Modifier, e.fieldNames)
+		}
 	}
 	p.description.WriteString("(")
 	args := make([]*expr, len(e.args))
@@ -142,7 +148,7 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 func (b *compiler) generateComputation(e *expr) eval.Expr {
 	b.locality.isUnknown = true
 	b.summary.UsesPersonal = true
-	var p computation
+	p := computation{version: b.scope.ProgramVersion}
 	root, op := e, e.op
 	if !e.isComputation() {
 		root = e.args[0]

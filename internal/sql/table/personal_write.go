@@ -67,10 +67,10 @@ func (t *Table) checkSameOwner(ctx *eval.Context, source value.Reference, key tx
 	return err
 }
 
-// copyValues gives the values at ordinals new references.
-func copyValues(ctx *eval.Context, values []value.Value, ordinals []int) (err error) {
+// copyValues gives the values at ordinals new references, for the row at key.
+func copyValues(ctx *eval.Context, key txn.Key, values []value.Value, ordinals []int) (err error) {
 	for i := 0; i < len(ordinals) && err == nil; i++ {
-		values[ordinals[i]], err = ctx.CopyValue(values[ordinals[i]])
+		values[ordinals[i]], err = ctx.CopyValue(values[ordinals[i]], key)
 	}
 	return err
 }

@@ -145,7 +145,9 @@ func (s *personalSearch) createHashReference(rowKey txn.Key) (value.Value, error
 
 // hasMatch reports whether a row has the elements, without disclosing which.
 func (s *personalSearch) hasMatch() (bool, error) {
-	result, err := s.searchBucket(hasMatchSite, func(rowKey txn.Key) value.Value { return value.NewBool(rowKey != nil) })
+	result, err := s.searchBucket(hasMatchSite, func(rowKey txn.Key) (value.Value, error) {
+		return value.NewBool(rowKey != nil), s.checkMatchNotErased(rowKey)
+	})
 	if result.GetBool() && s.ctx.HasMixed(s.elements...) {
 		s.ctx.RecordComparison()
 	}
@@ -157,15 +159,29 @@ func (s *personalSearch) findMatch() (txn.Key, error) {
 	if s.ctx.HasMixed(s.elements...) {
 		s.ctx.RecordComparison()
 	}
-	result, err := s.searchBucket(findMatchSite, func(rowKey txn.Key) value.Value { return value.NewBytea(rowKey) })
+	result, err := s.searchBucket(findMatchSite, func(rowKey txn.Key) (value.Value, error) { return value.NewBytea(rowKey), nil })
 	if len(result.GetBytes()) == 0 || err != nil {
 		return nil, err
 	}
-	return slices.Clone(result.GetBytes()), nil
+	rowKey := slices.Clone(result.GetBytes())
+	return rowKey, s.checkMatchNotErased(rowKey)
+}
+
+// checkMatchNotErased returns 40001 if the indexed values of the table row at rowKey have been erased since the snapshot.
+// An erasure drops only the hashes of a row's current values, so a snapshot can still match an earlier one.
+func (s *personalSearch) checkMatchNotErased(rowKey txn.Key) error {
+	if rowKey == nil || s.ctx.Mode == eval.Replay {
+		return nil
+	}
+	stored, err := s.ctx.Store.Get(rowKey, kv.Untracked|kv.WithPersonal|kv.ForErasureCheck)
+	if stored == nil || err != nil {
+		return err
+	}
+	return s.ctx.CheckUsable(selectColumns(s.index.table.decodeAll(s.ctx, Stored{rowKey, stored}), s.index.keyColumns)...)
 }
 
 // searchBucket reads the bucket's version, and returns what disclose makes of the matching row's key.
-func (s *personalSearch) searchBucket(site eval.Site, disclose func(rowKey txn.Key) value.Value) (value.Value, error) {
+func (s *personalSearch) searchBucket(site eval.Site, disclose func(rowKey txn.Key) (value.Value, error)) (value.Value, error) {
 	bucketKey := s.index.buildBucketKey(s.secretKey.GetHome(), s.bucket)
 	version, err := getRow(s.ctx, bucketKey, 0)
 	if err != nil {
@@ -173,7 +189,11 @@ func (s *personalSearch) searchBucket(site eval.Site, disclose func(rowKey txn.K
 	}
 	return s.computeOnHash(site, version, func(hash []byte) (eval.Outcome, error) {
 		rowKey, err := s.scanBucket(bucketKey, version, hash)
-		return eval.Outcome{Disclosed: disclose(rowKey)}, err
+		if err != nil {
+			return eval.Outcome{}, err
+		}
+		disclosed, err := disclose(rowKey)
+		return eval.Outcome{Disclosed: disclosed}, err
 	})
 }
 

@@ -41,7 +41,7 @@ type image struct {
 func (w *Writer) Insert(values []value.Value) (Stored, error) {
 	key, copied, err := w.validateRow(values)
 	if err == nil {
-		err = copyValues(w.ctx, values, copied)
+		err = copyValues(w.ctx, key, values, copied)
 	}
 	if err == nil {
 		err = cmp.Or(w.table.replaceReferenceTexts(w.ctx, Stored{}, values, allColumnsSet), w.table.checkRegionColumns(w.ctx, values, allColumnsSet))
@@ -93,7 +93,7 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 	copied, err := t.checkSubjects(w.ctx, key, values, assigned, t.hasChangedColumn(w.ctx, old.Row, encoded, changed, t.ownerColumns))
 	if err == nil && copied != nil {
 		// Version 1 stored the text of references, so a copied value may be one.
-		err = cmp.Or(copyValues(w.ctx, values, copied), t.replaceReferenceTexts(w.ctx, Stored{}, values, assigned))
+		err = cmp.Or(copyValues(w.ctx, key, values, copied), t.replaceReferenceTexts(w.ctx, Stored{}, values, assigned))
 		encoded, changed = t.encodeRow(values, old.Row, assigned)
 	}
 	if err := cmp.Or(err, t.checkRegionColumns(w.ctx, values, changed), t.checkSubjectKey(w.ctx, old, key)); err != nil {

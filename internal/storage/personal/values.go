@@ -6,6 +6,7 @@ import (
 	"iter"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -49,6 +50,22 @@ func (v Values) Find(reference txn.Reference) ([]byte, bool) {
 		}
 	}
 	return nil, false
+}
+
+// ListMissing returns the references of stored for which v has no value, or the empty one that a scrub of the log leaves.
+func (v Values) ListMissing(stored row.Row) (missing []txn.Reference) {
+	r := codec.NewReader(v)
+	for reference := range stored.IterateReferences() {
+		// A row's values are normally in the order of its references.
+		next, value := txn.DecodeReference(&r), r.GetBytes()
+		if next != reference {
+			value, _ = v.Find(reference)
+		}
+		if len(value) == 0 {
+			missing = append(missing, reference)
+		}
+	}
+	return missing
 }
 
 // String keeps the values out of logs and error messages.

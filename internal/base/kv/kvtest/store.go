@@ -250,6 +250,9 @@ func (s *Store) Resolve(reference txn.Reference) ([]byte, bool) {
 	return stored.data, true
 }
 
+// CheckValue implements kv.Store. No other transaction runs concurrently.
+func (*Store) CheckValue(txn.Reference, txn.Key) error { return nil }
+
 // Define implements kv.Store.
 func (s *Store) Define(reference txn.Reference, value []byte) {
 	s.available[reference] = true

@@ -1,0 +1,16 @@
+# F060: an older transaction could use an erased value
+
+**Symptom.** Found by the `privacy`, `leads` and `histories` testers: through its own copy in another partition, a branch or an error on a derived value, a
+memoized comparison, the index entry of an overwritten value, and a column that was dropped with its foreign key.
+
+**Cause.** Only results and disclosures were checked for erasures, and only in the partition of the row that held them.
+
+**Fix.** Every use of a reference now passes `Store.CheckValue`, before the memo is consulted. The transaction's own values in a partition that has received a
+copy depend on every subject that it has read. A match in a personal index checks the matched row's values. A table that has lost a personal column counts as
+dropped.
+
+**Tests.** `TestNoResultOfAnOlderTransactionDependsOnAnErasedValue`.
+
+**Cost.** An index match below the erasure barrier reads its row once more. After `DROP COLUMN` of a personal column, an older transaction gets 40001 for the
+table's other personal columns too. For up to 60 s, an older snapshot's index lookup still tells an erased value from most others, because it gets 40001 and not
+an empty result.
