@@ -23,7 +23,7 @@ type Result struct {
 	PersonalOrigins []PersonalOrigin
 
 	tagCount int64
-	// oracle is nil unless the Result comes from Transaction.Run.
+	// oracle is nil unless the transaction has copied a value to another partition.
 	oracle *eval.Oracle
 }
 

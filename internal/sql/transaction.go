@@ -209,7 +209,9 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	var result *Result
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
-		result.oracle = &t.oracle
+		if t.oracle.HasCopies() {
+			result.oracle = &t.oracle
+		}
 	}
 	if call.isDigestOutdated {
 		t.renewDigest(call, result, err)
@@ -245,7 +247,7 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 			}
 			data, isFound := resolve(reference.Reference)
 			if !isFound {
-				return eval.NewErasedError()
+				return t.explainMissingValue(reference)
 			}
 			plain, err := eval.DecodePersonal(data)
 			if kind := result.Columns[i].Type.Kind; kind.IsInteger() && plain.GetKind() == value.Numeric {
@@ -261,4 +263,14 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 		}
 	}
 	return nil
+}
+
+// explainMissingValue returns the error for a reference that the store of the last Run does not resolve.
+func (t *Transaction) explainMissingValue(reference value.Reference) error {
+	if t.attempt.store != nil {
+		if err := t.attempt.store.CheckValue(reference.Reference, reference.Key); err != nil {
+			return err
+		}
+	}
+	return eval.NewErasedError()
 }

@@ -34,7 +34,7 @@ type Budget struct {
 	WrittenBytes int
 	MemoryBytes  int
 	// These are not limits, but like the counts they carry over from each statement to the next.
-	RowIDCount, GatewayCallCount int
+	RowIDCount, GatewayCallCount, PersonalDrawCount int
 	// ErasureCount counts the calls of domicile.erase.
 	ErasureCount int
 	// MayHaveHomedWrites tells DDL that a table of this transaction may have rows.

@@ -47,6 +47,9 @@ func (o *Oracle) addCopyTarget(target txn.Key) {
 	o.copyTargets[string(target.PartitionValue())] = true
 }
 
+// HasCopies reports whether the transaction has copied a value of the gateway's home to another partition.
+func (o *Oracle) HasCopies() bool { return o.copyTargets != nil }
+
 // FindOrigin returns a key in the partition whose stored values reference may derive from, or nil if it may derive from
 // several partitions. reference.Key is not nil.
 func (o *Oracle) FindOrigin(reference value.Reference) txn.Key {

@@ -111,6 +111,9 @@ func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
 	default:
 		var function *builtin.Function
 		if function, builtinError = builtin.ResolveFunction(call.name, listTypes(call.args)); builtinError == nil {
+			if function.Volatility == builtin.Volatile && !b.scope.IsBeforeVersion3 {
+				return b.bindDraw(call.name, function), nil
+			}
 			return b.newCall(call.name, function, b.coerceArguments(call.args, function.Parameters)...), nil
 		}
 	}
@@ -224,8 +227,12 @@ func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, o
 	}
 	args = b.passArguments(args, routine)
 	r := b.newRelation(name, routine.Columns)
+	origins := args
+	if routine.Effects.DrawsSharedRandom {
+		origins = append(slices.Clip(args), newNode(expr{op: opRoutine, name: name, routine: routine}))
+	}
 	for _, output := range r.columns {
-		output.origins = args
+		output.origins = origins
 	}
 	return &fromItem{relation: r, outer: outer, build: func() *operator {
 		arguments, call := b.generateAll(args), applyVisibility(routine, routine.Rows)

@@ -58,6 +58,9 @@ type compiler struct {
 	relationCount int
 	registerCount int
 	cacheCount    int
+	// drawCount counts the draws bound so far. personalDraws holds the numbers of the personal ones, from all passes.
+	drawCount     int
+	personalDraws map[int]bool
 	// volatileCount counts the volatile calls bound so far.
 	volatileCount int
 	// declaredVolatileCount counts the calls of routines with IsDeclaredVolatile bound so far.
@@ -99,10 +102,11 @@ func compile[T any](scope *Scope, bind func(*compiler) func() T) (result T, err 
 		}
 	}()
 	var writes writeSet
+	personalDraws := map[int]bool{}
 	for range maxPassCount {
 		b := &compiler{
 			scope: scope, names: &namespace{level: &queryLevel{clause: "this expression"}},
-			parameterUses: make([]parameterUse, len(scope.Parameters)), writes: writes,
+			parameterUses: make([]parameterUse, len(scope.Parameters)), writes: writes, personalDraws: personalDraws,
 		}
 		build := bind(b)
 		for i := range scope.Parameters {

@@ -69,6 +69,8 @@ type expr struct {
 	subquery  *subquery
 	// fieldNames is parallel to the args of a row constructor, if its fields have names.
 	fieldNames []string
+	// drawNumber identifies a shared draw among the draws of its statement. It is 0 for any other node.
+	drawNumber int
 
 	// size is the number of nodes in the tree, with a shared node counted for each use.
 	size int

@@ -1,7 +1,6 @@
 package plan
 
 import (
-	"fmt"
 	"strconv"
 	"strings"
 
@@ -43,6 +42,7 @@ func (b *compiler) markSources(e *expr, visited map[*column]bool) {
 	if e.isPersonal() {
 		return
 	}
+	b.markDraw(e)
 	var sources []*expr
 	switch e.op {
 	case opParameter:
@@ -130,9 +130,9 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 	p.description.WriteString(" " + strconv.Itoa(int(e.op)) + strconv.Quote(e.name))
 	if e.op == opFunction {
 		p.description.WriteString(e.function.Result.String())
-		if !p.version.IsBeforeVersion3 {
+		if e.function.Result.Modifier != 0 && !p.version.IsBeforeVersion3 {
 			// The name of an interval type omits its fields and its precision.
-			fmt.Fprint(&p.description, e.function.Result.Modifier, e.fieldNames)
+			p.description.WriteString(strconv.Itoa(int(e.function.Result.Modifier)))
 		}
 	}
 	p.description.WriteString("(")

@@ -133,6 +133,8 @@ type Effects struct {
 	LocksRows bool
 	// IsVolatile means that the number of evaluations is observable, as with nextval or random.
 	IsVolatile bool
+	// DrawsSharedRandom means a call of random() or the like whose result is not personal.
+	DrawsSharedRandom bool
 	// CallsSessionFunction means a call of nextval, set_config or the like, of which TakesAdvisoryLock is one case.
 	CallsSessionFunction, TakesAdvisoryLock bool
 	// MixesShared means a personal computation with a shared input. TestsPersonal means a public outcome,
@@ -149,6 +151,7 @@ func (e *Effects) Merge(other Effects) {
 	e.Branches = e.Branches || other.Branches
 	e.LocksRows = e.LocksRows || other.LocksRows
 	e.IsVolatile = e.IsVolatile || other.IsVolatile
+	e.DrawsSharedRandom = e.DrawsSharedRandom || other.DrawsSharedRandom
 	e.CallsSessionFunction = e.CallsSessionFunction || other.CallsSessionFunction
 	e.TakesAdvisoryLock = e.TakesAdvisoryLock || other.TakesAdvisoryLock
 	e.MixesShared = e.MixesShared || other.MixesShared

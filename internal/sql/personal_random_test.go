@@ -1,0 +1,65 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+)
+
+func newTokenDatabase(t *testing.T) *testDatabase {
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE riders (id int PRIMARY KEY, token personal.uuid DEFAULT gen_random_uuid(), code personal.text, public_id uuid);
+		CREATE FUNCTION draw_personal() RETURNS personal.uuid LANGUAGE plpgsql AS $$ BEGIN RETURN gen_random_uuid(); END $$;
+		CREATE FUNCTION draw_shared() RETURNS uuid LANGUAGE plpgsql AS $$ BEGIN RETURN gen_random_uuid(); END $$;
+		CREATE FUNCTION draw_shared_rows() RETURNS TABLE (u uuid) LANGUAGE sql AS $$ SELECT draw_shared() $$`)
+	d.mustExecute("INSERT INTO riders (id, code) VALUES (1, '5')")
+	return d
+}
+
+// Two runs have one seed and one reference owner. Their programs must be equal, and their results must not.
+func TestPersonalRandomValueDoesNotFollowFromTheProgram(t *testing.T) {
+	d := newTokenDatabase(t)
+	for _, text := range []string{
+		"INSERT INTO riders (id) VALUES (2) RETURNING token",
+		"UPDATE riders SET token = DEFAULT RETURNING token",
+		"UPDATE riders SET token = draw_personal() RETURNING token",
+		"UPDATE riders SET code = md5(random()::text) RETURNING code",
+		"UPDATE riders SET code = code::float8 + random() RETURNING code",
+		"UPDATE riders SET code = (SELECT random()) RETURNING code",
+		"UPDATE riders SET code = coalesce(NULL, CASE WHEN id > 0 THEN random() END) RETURNING code",
+		"INSERT INTO riders (id, token) SELECT 2, u FROM (SELECT gen_random_uuid() u) s RETURNING token",
+		"INSERT INTO riders (id, token) SELECT 2, u FROM gen_random_uuid() u RETURNING token",
+		"WITH s AS (SELECT random() r UNION ALL SELECT random()) INSERT INTO riders (id, code) SELECT 2, r FROM s LIMIT 1 RETURNING code",
+		"INSERT INTO riders (id) VALUES (1) ON CONFLICT (id) DO UPDATE SET token = excluded.token RETURNING token",
+	} {
+		var programs, outcomes [2]string
+		for i := range programs {
+			d.serial = 100
+			run := d.startTransaction(text, Reconnaissance)
+			require.NoError(t, run.err, text)
+			programs[i], outcomes[i] = string(run.EncodeProgram(run.calls)), formatOutcome(run, run.results, nil)
+		}
+		assert.Equal(t, programs[0], programs[1], text)
+		assert.NotEqual(t, outcomes[0], outcomes[1], text)
+	}
+}
+
+func TestPersonalRandomValuesAreDistinctAndReplay(t *testing.T) {
+	d := newTokenDatabase(t)
+	d.mustExecute("INSERT INTO riders (id, public_id) SELECT g, gen_random_uuid() FROM generate_series(2, 9) g; INSERT INTO riders (id) VALUES (10), (11)")
+	assert.Contains(t, d.mustExecute("SELECT count(DISTINCT token), count(DISTINCT public_id) FROM riders"), "> 11 | 8")
+}
+
+func TestSharedRandomValueCannotBecomePersonal(t *testing.T) {
+	d := newTokenDatabase(t)
+	for _, text := range []string{
+		"UPDATE riders SET token = draw_shared()",
+		"UPDATE riders SET token = u FROM draw_shared_rows()",
+		"INSERT INTO riders (id, token, public_id) SELECT 2, u, u FROM (SELECT gen_random_uuid() u) s",
+	} {
+		assert.Contains(t, d.executeScript(text), "ERROR 42501", text)
+	}
+	assert.Contains(t, d.executeScript("UPDATE riders SET code = (SELECT max(random()) FROM generate_series(1, 2))"), "ERROR 0A000")
+	assert.Equal(t, "UPDATE 0", d.replayAsVersion2("UPDATE riders SET token = draw_shared() WHERE id = 0"))
+}
