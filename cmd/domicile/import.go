@@ -89,6 +89,9 @@ func runImport(ctx context.Context, output io.Writer, path string, options csvim
 		progressbar.OptionShowCount(), progressbar.OptionShowIts(), progressbar.OptionSetItsString("rows"), progressbar.OptionClearOnFinish())
 	err = prepared.Run(ctx, func(rowCount int) { _ = bar.Add(rowCount) })
 	_ = bar.Clear()
+	if errors.Is(err, csvimport.ErrUnverifiedValues) {
+		return fmt.Errorf("%s: %w", path, err)
+	}
 	if err != nil {
 		return fmt.Errorf("%s: %w\nOther chunks may have committed. Repeat the command to resume; to omit a row, leave its line empty", path, err)
 	}

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"math"
 	"slices"
 	"strings"
@@ -38,20 +39,28 @@ type chunk struct {
 	// digest covers the column names and the shared values. The ledger is stored in every region, so of
 	// a personal value it covers only whether it is NULL.
 	digest string
+	// homes is those of all rows, and personalRecords the rows that have a personal value.
+	homes           map[string]bool
+	personalRecords []record
 }
+
+func newChunk() *chunk { return &chunk{homes: map[string]bool{}} }
 
 // file is a CSV file with its layout.
 type file struct {
-	input     io.ReaderAt
-	options   *Options
-	target    *target
-	encoding  encoding.Encoding
-	delimiter rune
+	input    io.ReaderAt
+	options  *Options
+	target   *target
+	encoding encoding.Encoding
+	// isTranscoded is set unless the file is UTF-8.
+	isTranscoded bool
+	delimiter    rune
 	// columns has a column for each field, and then the home column if Options.Home supplies it.
 	columns    []column
 	fieldCount int
-	// chunkLineCount is set by validate.
+	// chunkLineCount and homes, those of all rows, are set by validate.
 	chunkLineCount int
+	homes          map[string]bool
 }
 
 func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err error) {
@@ -63,6 +72,7 @@ func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err erro
 			f.encoding = encoding.Nop // that decoder would replace invalid bytes
 		}
 	}
+	f.isTranscoded = f.hasPrefix("\xff\xfe") || f.hasPrefix("\xfe\xff") || f.encoding != encoding.Nop && !f.hasPrefix("\ufeff")
 	if options.Columns == nil {
 		err = f.readHeader()
 	} else if f.columns, err = t.resolveColumns(options.Columns); err != nil {
@@ -84,9 +94,15 @@ func openFile(input io.ReaderAt, options *Options, t *target) (f *file, err erro
 	return f, nil
 }
 
+func (f *file) hasPrefix(prefix string) bool {
+	start := make([]byte, len(prefix))
+	_, _ = f.input.ReadAt(start, 0) // reading the records reports an error
+	return string(start) == prefix
+}
+
 func (f *file) openRecords(delimiter rune) *recordReader {
 	decoded := transform.NewReader(io.NewSectionReader(f.input, 0, math.MaxInt64), unicode.BOMOverride(f.encoding.NewDecoder()))
-	return newRecordReader(decoded, delimiter, f.options.NullText)
+	return newRecordReader(decoded, delimiter, f.options.NullText, f.isTranscoded)
 }
 
 func listTexts(r record) (texts []string) {
@@ -130,9 +146,10 @@ type chunkSummary struct {
 // validate checks every row, chooses f.chunkLineCount, and returns the chunks by their first lines.
 func (f *file) validate(ctx context.Context) (summaries map[int]chunkSummary, err error) {
 	for _, f.chunkLineCount = range chunkLineCounts {
-		summaries = map[int]chunkSummary{}
+		summaries, f.homes = map[int]chunkSummary{}, map[string]bool{}
 		if err = f.readChunks(func(c *chunk) error {
 			summaries[c.lines[0]] = chunkSummary{c.digest, len(c.lines)}
+			maps.Copy(f.homes, c.homes)
 			return ctx.Err()
 		}); !errors.Is(err, errChunkTooLarge) {
 			break
@@ -143,13 +160,13 @@ func (f *file) validate(ctx context.Context) (summaries map[int]chunkSummary, er
 
 // readChunks calls visit for each chunk, in order. No chunk holds a row that fails checkRecord.
 func (f *file) readChunks(visit func(*chunk) error) error {
-	records, pending, sharedData := f.openRecords(f.delimiter), &chunk{}, []byte(nil)
+	records, pending, sharedData := f.openRecords(f.delimiter), newChunk(), []byte(nil)
 	finishChunk := func() error {
 		if len(pending.lines) == 0 {
 			return nil
 		}
 		finished, digest := pending, sha256.Sum256(append(sharedData, formatColumnList(f.columns)...))
-		finished.digest, pending, sharedData = ledgerVersion+hex.EncodeToString(digest[:16]), &chunk{}, sharedData[:0]
+		finished.digest, pending, sharedData = ledgerVersion+hex.EncodeToString(digest[:16]), newChunk(), sharedData[:0]
 		return visit(finished)
 	}
 	for isFirst := true; ; isFirst = false {
@@ -174,12 +191,17 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 			}
 		}
 		pending.lines, pending.home = append(pending.lines, r.line), cmp.Or(pending.home, home)
+		pending.homes[home] = true
+		hasPersonalValue := false
 		for index, each := range r.fields {
 			pending.copyData = appendCopyField(pending.copyData, each)
 			if f.columns[index].isPersonal {
-				each.text = ""
+				each.text, hasPersonalValue = "", hasPersonalValue || !each.isNull
 			}
 			sharedData = appendCopyField(sharedData, each)
+		}
+		if hasPersonalValue {
+			pending.personalRecords = append(pending.personalRecords, r)
 		}
 		if pending.copyData[len(pending.copyData)-1] = '\n'; len(pending.copyData) > maxChunkBytes && len(pending.lines) > 1 {
 			return errChunkTooLarge
@@ -227,8 +249,12 @@ func (f *file) checkRecord(r *record) (home string, err error) {
 	return home, nil
 }
 
-// isIdentifiedByDigests reports whether files with equal digests conflict or hold equal rows.
-func (f *file) isIdentifiedByDigests() bool {
-	return !slices.ContainsFunc(f.columns, func(c column) bool { return c.isPersonal }) ||
+func (f *file) hasPersonalColumns() bool {
+	return slices.ContainsFunc(f.columns, func(c column) bool { return c.isPersonal })
+}
+
+// hasKeyColumns reports whether the table has a primary key, and the file all of its columns.
+func (f *file) hasKeyColumns() bool {
+	return slices.ContainsFunc(f.columns, func(c column) bool { return c.isKey }) &&
 		!slices.ContainsFunc(f.target.columns, func(c column) bool { return c.isKey && !slices.Contains(f.columns, c) })
 }

@@ -69,6 +69,43 @@ func TestCarriageReturnInQuotesIsKeptIfLinesEndWithLF(t *testing.T) {
 	require.Equal(t, "eu\t1\ta\\r\\nb\\nc\n", string(chunks[0].copyData))
 }
 
+func TestLastRowWithoutALineEndingIsReadLikeTheOthers(t *testing.T) {
+	for ending, expected := range map[string]string{"\r\n": `a\nb`, "\n": `a\r\nb`} {
+		chunks, err := listChunks("home,id,name"+ending+"eu,1,\"a\r\nb\"", Options{})
+		require.NoError(t, err)
+		require.Equal(t, "eu\t1\t"+expected+"\n", string(chunks[0].copyData))
+	}
+}
+
+func TestUndecodableBytesAreRefused(t *testing.T) {
+	const start = "home,id,name\neu,1,a"
+	utf16Start, err := unicode.UTF16(unicode.LittleEndian, unicode.UseBOM).NewEncoder().String(start)
+	require.NoError(t, err)
+	for content, encoding := range map[string]string{
+		start + "\xf0\x40\n": "shift_jis", start + "\x93\n": "shift_jis", start + "\x81\n": "windows-1252",
+		utf16Start + "\x3d\xd8\n\x00": "", utf16Start + "b": "",
+	} {
+		_, err := listChunks(content, Options{Encoding: encoding})
+		require.ErrorContains(t, err, "line 2: field 3 has bytes that are not valid in the file's encoding", "%q", content)
+	}
+	for content, encoding := range map[string]string{start + "\ufffd": "", start + "\ufffd\n": "utf-8", "\ufeff" + start + "\ufffd": "shift_jis"} {
+		_, err := listChunks(content, Options{Encoding: encoding})
+		require.NoError(t, err, "%q", content)
+	}
+}
+
+func TestOnlyDatesThatStartWithTheirYearAreValid(t *testing.T) {
+	dateType := value.NewType(value.Date)
+	arrayType, err := value.NewArrayType(dateType)
+	require.NoError(t, err)
+	for text, isValid := range map[string]bool{
+		"2024-01-31": true, "20240131": true, "10000-01-31": true, "-infinity": true, "310124": false, "310124 12:00": false, "01/02/2024": false,
+	} {
+		require.Equal(t, isValid, (&column{valueType: dateType}).checkField(field{text: text}) == nil, text)
+		require.Equal(t, isValid, (&column{valueType: arrayType}).checkField(field{text: `{NULL,"` + text + `"}`}) == nil, text)
+	}
+}
+
 func TestEmptyingAWideRowChangesOnlyItsChunk(t *testing.T) {
 	row := "eu,1," + strings.Repeat("x", 10_000) + "\n"
 	before, err := listChunks("home,id,name\n"+strings.Repeat(row, 900), Options{})

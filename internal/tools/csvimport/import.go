@@ -68,7 +68,7 @@ func Prepare(ctx context.Context, input io.ReaderAt, options Options) (*Import, 
 	if p.file, err = openFile(input, &options, t); err != nil {
 		return nil, err
 	}
-	if options.Name == "" && !p.file.isIdentifiedByDigests() {
+	if options.Name == "" && p.file.hasPersonalColumns() && !p.file.hasKeyColumns() {
 		return nil, errors.New("--name is required, and must be new for each new file: this one has personal columns but not the primary key, " +
 			"so its shared values do not distinguish it from another")
 	}
@@ -92,12 +92,19 @@ func Prepare(ctx context.Context, input io.ReaderAt, options Options) (*Import, 
 }
 
 func (p *Import) loadCommitted(ctx context.Context, connection *pgx.Conn) (err error) {
-	p.committed, err = p.ledger.loadEntries(ctx, connection, p.digests)
+	p.committed, err = p.ledger.loadEntries(ctx, connection, p.digests, p.file.homes)
 	return err
 }
 
 // Run sends the remaining chunks. It calls reportProgress, concurrently, with the row count of each one that commits.
 func (p *Import) Run(ctx context.Context, reportProgress func(rowCount int)) error {
+	if err := p.sendChunks(ctx, reportProgress); err != nil {
+		return err
+	}
+	return p.verifySkippedChunks(ctx)
+}
+
+func (p *Import) sendChunks(ctx context.Context, reportProgress func(rowCount int)) error {
 	group, ctx := errgroup.WithContext(ctx)
 	chunks := make(chan *chunk)
 	var remainingRowCount atomic.Int64
@@ -132,11 +139,13 @@ func (p *Import) Run(ctx context.Context, reportProgress func(rowCount int)) err
 			}
 		})
 	})
-	err := group.Wait()
-	if err == nil && remainingRowCount.Load() != 0 {
+	if err := group.Wait(); err != nil {
+		return err
+	}
+	if remainingRowCount.Load() != 0 {
 		return errors.New("the file was truncated during the import")
 	}
-	return err
+	return nil
 }
 
 // sendChunk returns nil once c has committed, through this call or an earlier one.
@@ -144,12 +153,19 @@ func (p *Import) sendChunk(ctx context.Context, connection *pgx.Conn, c *chunk) 
 	// With the INSERT last, the gateway sequences both statements as one transaction without a snapshot.
 	t := p.file.target
 	_, err := connection.PgConn().CopyFrom(ctx, bytes.NewReader(c.copyData), fmt.Sprintf("COPY %s (%s) FROM STDIN; %s",
-		pgx.Identifier{t.schema, t.name}.Sanitize(), formatColumnList(p.file.columns), p.ledger.formatInsert(c)))
+		t.formatName(), formatColumnList(p.file.columns), p.ledger.formatInsert(c, t.formatIdentityTest())))
 	if code := getCode(err); code == "" || slices.Contains(transientCodes, code) {
 		return err
 	}
+	var isSameTable, hasCommitted bool
+	lookupErr := connection.QueryRow(ctx, "SELECT "+t.formatIdentityTest()).Scan(&isSameTable)
+	if lookupErr == nil && !isSameTable {
+		return fmt.Errorf("table %s was truncated or replaced during the import, which must start again", t.formatName())
+	}
 	// A repeated chunk may violate a constraint of the table before that of the ledger.
-	hasCommitted, lookupErr := p.ledger.hasEntry(ctx, connection, c)
+	if lookupErr == nil {
+		hasCommitted, lookupErr = p.ledger.hasEntry(ctx, connection, c)
+	}
 	if hasCommitted || slices.Contains(transientCodes, getCode(lookupErr)) || connection.IsClosed() {
 		return lookupErr
 	}

@@ -3,7 +3,6 @@ package csvimport
 import (
 	"context"
 	"fmt"
-	"maps"
 	"slices"
 
 	"github.com/jackc/pgx/v5"
@@ -48,9 +47,10 @@ func (l ledger) createTable(ctx context.Context, connection *pgx.Conn) error {
 	return err
 }
 
-func (l ledger) formatInsert(c *chunk) string {
-	return fmt.Sprintf("INSERT INTO %s VALUES (%s, %d, %s, %d, %d, '%s')",
-		l.getTableName(), builtin.QuoteLiteral(c.home), l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines), c.digest)
+// formatInsert returns the statement that inserts the entry of c. It gives 23502 unless condition holds.
+func (l ledger) formatInsert(c *chunk, condition string) string {
+	return fmt.Sprintf("INSERT INTO %s VALUES (%s, CASE WHEN %s THEN %d END, %s, %d, %d, '%s')",
+		l.getTableName(), builtin.QuoteLiteral(c.home), condition, l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines), c.digest)
 }
 
 // hasEntry reports whether c has committed.
@@ -60,24 +60,34 @@ func (l ledger) hasEntry(ctx context.Context, connection *pgx.Conn, c *chunk) (e
 	return exists, err
 }
 
-// loadEntries returns the committed chunks. It fails if one is not among expected, the file's chunks.
-func (l ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine) (digestsByLine, error) {
-	rows, _ := connection.Query(ctx, "SELECT first_line, digest FROM "+l.getTableName()+" WHERE table_oid = $1 AND name = $2", l.tableOID, l.importName)
-	committed, differing := digestsByLine{}, digestsByLine{}
+// loadEntries returns the committed chunks. It fails if one is not among expected, the file's chunks. Once
+// a chunk of the file has committed, it ignores entries outside homes: another region has begun its own file with this name meanwhile.
+func (l ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine, homes map[string]bool) (digestsByLine, error) {
+	rows, _ := connection.Query(ctx, "SELECT home, first_line, digest FROM "+l.getTableName()+" WHERE table_oid = $1 AND name = $2", l.tableOID, l.importName)
+	committed := digestsByLine{}
+	var differingLines, foreignLines []int
 	var line int
-	var digest string
-	if _, err := pgx.ForEachRow(rows, []any{&line, &digest}, func() error {
-		if committed[line] = digest; digest != expected[line] {
-			differing[line] = digest
+	var home, digest string
+	if _, err := pgx.ForEachRow(rows, []any{&home, &line, &digest}, func() error {
+		switch {
+		case digest == expected[line]:
+			committed[line] = digest
+		case homes[home]:
+			differingLines = append(differingLines, line)
+		default:
+			foreignLines = append(foreignLines, line)
 		}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	if len(differing) > 0 {
+	if len(committed) == 0 {
+		differingLines = append(differingLines, foreignLines...)
+	}
+	if len(differingLines) > 0 {
 		return nil, fmt.Errorf("line %d: the chunk that starts there differs from the one that import %q has committed; "+
 			"restore those lines and their line numbers, or use another --name if this is a new file",
-			slices.Min(slices.Collect(maps.Keys(differing))), l.importName)
+			slices.Min(differingLines), l.importName)
 	}
 	return committed, nil
 }

@@ -34,14 +34,18 @@ type recordReader struct {
 	input    io.Reader
 	parser   *csv.Reader
 	nullText string
+	// isTranscoded means that input comes from a decoder, which gives U+FFFD for invalid bytes.
+	isTranscoded bool
+	// hasCRLFEnding describes the last record that had a line ending.
+	hasCRLFEnding bool
 	// source holds the bytes that parser has read, from the start of line sourceLine at sourceOffset.
 	source       []byte
 	sourceOffset int64
 	sourceLine   int
 }
 
-func newRecordReader(input io.Reader, delimiter rune, nullText string) *recordReader {
-	r := &recordReader{input: input, nullText: nullText, sourceLine: 1}
+func newRecordReader(input io.Reader, delimiter rune, nullText string, isTranscoded bool) *recordReader {
+	r := &recordReader{input: input, nullText: nullText, isTranscoded: isTranscoded, sourceLine: 1}
 	r.parser = csv.NewReader(r)
 	r.parser.Comma, r.parser.FieldsPerRecord, r.parser.ReuseRecord = delimiter, -1, true
 	return r
@@ -68,7 +72,9 @@ func (r *recordReader) readRecord() (record, error) {
 	}
 	length := r.parser.InputOffset() - r.sourceOffset
 	lines, firstLine := bytes.SplitAfter(r.source[:length], []byte("\n")), r.sourceLine
-	hasCRLFEnding := bytes.HasSuffix(r.source[:length], []byte("\r\n"))
+	if bytes.HasSuffix(r.source[:length], []byte("\n")) {
+		r.hasCRLFEnding = bytes.HasSuffix(r.source[:length], []byte("\r\n"))
+	}
 	r.source, r.sourceOffset, r.sourceLine = r.source[length:], r.sourceOffset+length, firstLine+len(lines)-1
 
 	result := record{fields: make([]field, len(texts))}
@@ -80,11 +86,13 @@ func (r *recordReader) readRecord() (record, error) {
 		switch {
 		case !utf8.ValidString(text) || strings.Contains(text, "\x00"):
 			return record{}, fmt.Errorf("line %d: field %d is not UTF-8 text; name the file's encoding with --encoding", line, index+1)
+		case r.isTranscoded && strings.ContainsRune(text, utf8.RuneError):
+			return record{}, fmt.Errorf("line %d: field %d has bytes that are not valid in the file's encoding, or U+FFFD; check --encoding, or convert the file to UTF-8", line, index+1)
 		case !isQuoted && strings.Contains(text, "\r"):
 			return record{}, fmt.Errorf("line %d: field %d has an unquoted carriage return; lines must end with LF or CRLF", line, index+1)
 		case !isQuoted && text == r.nullText:
 			result.fields[index].isNull = true
-		case isQuoted && !hasCRLFEnding:
+		case isQuoted && !r.hasCRLFEnding:
 			result.fields[index].text = restoreCarriageReturns(text, lines[line-firstLine:])
 		default:
 			result.fields[index].text = text

@@ -11,6 +11,7 @@ import (
 	"github.com/jackc/pgx/v5"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -33,7 +34,7 @@ type column struct {
 func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*target, error) {
 	rows, _ := connection.Query(ctx, `
 		SELECT t.oid, d.table_schema, d.table_name, coalesce(d.table_home, ''), domicile.current_region(),
-			d.column_name, a.atttypid, d.is_home, d.is_personal, a.attnotnull,
+			d.column_name, a.atttypid, a.atttypmod, d.is_home, d.is_personal, a.attnotnull,
 			EXISTS (SELECT FROM pg_constraint k WHERE k.conrelid = t.oid AND k.contype = 'p' AND a.attnum = ANY (k.conkey))
 		FROM pg_class t JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_attribute a ON a.attrelid = t.oid
 			JOIN domicile.columns d ON d.table_schema = n.nspname AND d.table_name = t.relname AND d.column_name = a.attname
@@ -41,10 +42,12 @@ func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*targe
 	var t target
 	var c column
 	var typeOID uint32
+	var typmod int32
 	_, err := pgx.ForEachRow(rows, []any{
-		&t.oid, &t.schema, &t.name, &t.home, &t.gatewayRegion, &c.name, &typeOID, &c.isHome, &c.isPersonal, &c.isNotNull, &c.isKey,
+		&t.oid, &t.schema, &t.name, &t.home, &t.gatewayRegion, &c.name, &typeOID, &typmod, &c.isHome, &c.isPersonal, &c.isNotNull, &c.isKey,
 	}, func() error {
 		c.valueType, _ = value.LookupOID(typeOID)
+		c.valueType.Modifier = typmod + 1
 		t.columns = append(t.columns, c)
 		return nil
 	})
@@ -52,6 +55,13 @@ func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*targe
 		err = fmt.Errorf("table %q does not exist", table)
 	}
 	return &t, err
+}
+
+func (t *target) formatName() string { return pgx.Identifier{t.schema, t.name}.Sanitize() }
+
+// formatIdentityTest returns a condition that holds while the table's name refers to t.oid.
+func (t *target) formatIdentityTest() string {
+	return fmt.Sprintf("to_regclass(%s)::oid::bigint IS NOT DISTINCT FROM %d", builtin.QuoteLiteral(t.formatName()), t.oid)
 }
 
 // resolveColumns returns the column for each of names, ignoring case unless a name
@@ -85,17 +95,28 @@ func formatColumnList(columns []column) string {
 	return strings.Join(names, ", ")
 }
 
-// unambiguousDate matches the start of a date whose fields have only one reading.
-var unambiguousDate = regexp.MustCompile(`^\s*(\d{4}|[+-]?(?i:infinity))`)
+// unambiguousDate matches the start of a date whose fields have only one reading. Six digits may be DDMMYY.
+var unambiguousDate = regexp.MustCompile(`^\s*(\d{4}\D|\d{5,6}-\d+-|\d{7}|[+-]?(?i:infinity))`)
+
+// hasAmbiguousDate reports whether text, a value of kind, is or holds a date that does not start with its year.
+func hasAmbiguousDate(kind value.Kind, text string) bool {
+	if !kind.IsArray() {
+		return (kind == value.Date || kind == value.Timestamp || kind == value.Timestamptz) && !unambiguousDate.MatchString(text)
+	}
+	elements, err := value.ParseText(value.NewType(value.Array+value.Text), text, time.UTC)
+	return err == nil && slices.ContainsFunc(elements.ListElements(), func(element value.Value) bool {
+		return !element.IsNull() && hasAmbiguousDate(kind.GetElement(), element.GetText())
+	})
+}
 
 // checkField returns an error that does not quote f: in a malformed row any field may be personal.
 func (c *column) checkField(f field) error {
 	switch kind := c.valueType.Kind; {
 	case f.isNull && c.isNotNull:
 		return fmt.Errorf("column %q must not be NULL", c.name)
-	case f.isNull || kind.IsText():
+	case f.isNull || kind.IsText() && c.valueType.Modifier == 0:
 		return nil
-	case (kind == value.Date || kind == value.Timestamp || kind == value.Timestamptz) && !unambiguousDate.MatchString(f.text):
+	case hasAmbiguousDate(kind, f.text):
 		return fmt.Errorf("column %q needs a date that starts with its year, such as 2024-01-31", c.name)
 	}
 	if _, err := value.ParseText(c.valueType, f.text, time.UTC); err != nil {

@@ -1,0 +1,76 @@
+package e2e
+
+import (
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/jackc/pgx/v5"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/csvimport"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// prepareImport validates content and reads the ledger, so that a test can act before the first chunk is sent.
+func prepareImport(t *testing.T, cluster *devtest.Cluster, region, table, content string) *csvimport.Import {
+	config, err := pgx.ParseConfig(cluster.GetNode(region).SQLURL)
+	require.NoError(t, err)
+	prepared, err := csvimport.Prepare(t.Context(), strings.NewReader(content),
+		csvimport.Options{Connection: config, Table: table, FileName: "rows.csv", JobCount: 1, RetryTimeout: 2 * time.Minute})
+	require.NoError(t, err)
+	return prepared
+}
+
+func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
+	eu, us := connect(t, cluster, "eu"), connect(t, cluster, "us")
+	eu.query(`CREATE TABLE payments (id bigint, currency varchar(3));
+		CREATE TABLE trips (home region, id int CHECK (id >= 0), PRIMARY KEY (home, id));
+		CREATE TABLE riders (home region, id int CHECK (id >= 0), phone personal.text, seen_at personal.timestamptz, PRIMARY KEY (home, id))`)
+	us.continueSession(eu)
+	us.query("INSERT INTO trips VALUES ('us', 1000000)")
+
+	t.Run("a corrected personal value of a committed chunk is reported", func(t *testing.T) {
+		c, content := connect(t, cluster, "eu"), formatNumberedLines("home,id,phone,seen_at", "eu,%d,canary,2024-01-31 12:00", 3000)
+		i := newImporter(t, cluster, "riders", strings.Replace(content, "eu,2500,", "eu,-1,", 1))
+		i.requireOutput("eu", false, "line 2502", "--jobs", "1")
+		i.writeFile(strings.Replace(content, "eu,7,canary", "eu,7,canary-corrected", 1))
+		i.requireOutput("eu", false, `line 9: column "phone" differs`)
+		c.requireRows("3000", "SELECT count(*) FROM riders")
+
+		c.query("CALL domicile.erase('riders', 'eu', 8); DELETE FROM riders WHERE home = 'eu' AND id = 9")
+		c.query("UPDATE riders SET phone = 'canary-corrected' WHERE home = 'eu' AND id = 7")
+		i.requireOutput("eu", true, "imported 0 rows")
+	})
+
+	t.Run("a value over its length is found before any row is sent", func(t *testing.T) {
+		i := newImporter(t, cluster, "payments", formatNumberedLines("id,currency", "%d,EUR", 3000)+"1,EURO\n")
+		i.requireOutput("eu", false, "(SQLSTATE 22001) (no row was sent)")
+	})
+
+	t.Run("TRUNCATE stops a running import", func(t *testing.T) {
+		c, content := connect(t, cluster, "eu"), formatNumberedLines("id", "%d", 3000)
+		running := prepareImport(t, cluster, "eu", "payments", content)
+		c.query("TRUNCATE payments")
+		require.ErrorContains(t, running.Run(t.Context(), func(int) {}), "was truncated or replaced during the import")
+		newImporter(t, cluster, "payments", content).requireOutput("eu", true, "imported 3000 rows")
+		c.requireRows("3000", "SELECT count(*) FROM payments")
+	})
+
+	t.Run("two regions resume files with one name", func(t *testing.T) {
+		contents, running := map[string]string{}, map[string]*csvimport.Import{}
+		for _, region := range []string{"eu", "us"} {
+			contents[region] = formatNumberedLines("home,id", region+",%d", 3000)
+			running[region] = prepareImport(t, cluster, region, "trips", contents[region]+region+",-1\n")
+		}
+		for _, each := range running {
+			require.ErrorContains(t, each.Run(t.Context(), func(int) {}), "violates check constraint")
+		}
+		for region, content := range contents {
+			newImporter(t, cluster, "trips", content).requireOutput(region, true, "imported 1002 rows")
+		}
+	})
+}
