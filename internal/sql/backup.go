@@ -16,16 +16,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// These relations are in home Global. Package backup defines their rows.
-const (
-	// BackupRelation lists the backups that this cluster purges.
-	BackupRelation txn.RelationID = 34
-	// LineageRelation holds the ID that a cluster shares with those that are restored from its backups, and its own.
-	LineageRelation txn.RelationID = 35
-)
-
-// FirstBackupTableField is the field of a row of BackupRelation from which it lists the names of the backup's tables.
-const FirstBackupTableField = 5
+// LineageRelation is in home Global. It holds the ID that a cluster shares with those that are restored from its backups, and
+// its own. Package backup defines its rows.
+const LineageRelation txn.RelationID = 35
 
 // BackupFunction is the eval.GatewayCall.Function of domicile.backup_command.
 const BackupFunction = "backup_command"
@@ -36,7 +29,7 @@ func IsBackedUp(c *catalog.Catalog, relation txn.RelationID) bool {
 	if _, index := c.GetIndex(relation); index != nil {
 		return !index.IsPersonal
 	}
-	return relation != advisoryLockRelation && relation != placementRelation && relation != BackupRelation && !c.IsDropped(relation)
+	return relation != advisoryLockRelation && relation != placementRelation && relation != catalog.BackupRelation && !c.IsDropped(relation)
 }
 
 var (

@@ -5,10 +5,7 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/kv"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -16,59 +13,67 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// erasedKeyCollector is a kv.Store that collects the starts of the erased spans.
-type erasedKeyCollector struct {
-	kv.Store
-	keys []txn.Key
-}
-
-// Erase implements kv.Store.
-func (s *erasedKeyCollector) Erase(span txn.Span) error {
-	s.keys = append(s.keys, slices.Clone(span.Start))
-	return s.Store.Erase(span)
-}
-
 // eraseSubject implements domicile.erase.
 func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if arguments[0].IsNull() {
 		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
 	}
 	schema, name := parser.SplitQualifiedName(arguments[0].GetText())
+	home, id := arguments[1], arguments[2]
+	if c.IsBeforeVersion3 {
+		return value.Null, eraseBeforeVersion3(c, schema, name, home, id)
+	}
+	erasure := Erasure{SubjectTable: catalog.FormatName(schema, name)}
+	var named []catalog.TableSummary
+	var ownedRows []table.Partition
 	subject, err := c.Catalog.ResolveTable(schema, name)
-	if err != nil && !c.IsVersion1 {
-		return value.Null, eraseFromDroppedTable(c, formatRoutineName(schema, name), arguments[1], arguments[2], err)
-	} else if err != nil {
+	if err == nil {
+		named = append(named, subject.GetSummary())
+		ownedRows, err = table.Erase(c, c.Catalog, subject, home, id)
+	} else {
+		named, err = resolveDroppedTables(c, erasure.SubjectTable, err)
+	}
+	if err != nil {
 		return value.Null, err
 	}
-	collector := &erasedKeyCollector{Store: c.Store}
-	c.Store = collector
-	defer func() { c.Store = collector.Store }()
-	if err := table.Erase(c, c.Catalog, subject, arguments[1], arguments[2]); err != nil {
-		return value.Null, err
+	// Dropped tables of one name may differ in their key types and homes. The arguments must suit one of them.
+	var key value.Value
+	for _, t := range named {
+		if _, key, err = table.ResolveSubject(c, t, home, id); err == nil {
+			erasure.reach = newErasureReach(c.Catalog, erasure.SubjectTable, named, key, ownedRows).encode()
+			return value.Null, erasure.putPendingRow(c, home, id)
+		}
 	}
-	reached := slices.DeleteFunc(collector.keys, func(key txn.Key) bool { return c.Catalog.GetTable(key.GetRelation()) == nil })
-	erasure := Erasure{SubjectTable: FormatTableName(subject), reach: encodeReach(c.Catalog, subject, reached)}
-	return value.Null, erasure.putPendingRow(c, arguments[1], arguments[2])
+	return value.Null, err
 }
 
-// eraseFromDroppedTable erases a subject that only backups hold. It returns undefinedErr unless one of them has the table.
-func eraseFromDroppedTable(c *eval.Context, name string, home, id value.Value, undefinedErr error) error {
-	isBackedUp := false
-	err := c.Store.Scan(txn.NewPrefixSpan(txn.NewKey(txn.Global, BackupRelation)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		var field row.Field
-		for number := 0; len(stored) > 0 && !isBackedUp; number++ {
-			stored = stored.DecodeNext(&field)
-			isBackedUp = number >= FirstBackupTableField && string(field.Bytes) == name
+// resolveDroppedTables returns the dropped tables that had name at their end, or have it in a backup. It returns
+// undefinedErr if there is none, or no backup.
+func resolveDroppedTables(c *eval.Context, name string, undefinedErr error) ([]catalog.TableSummary, error) {
+	backedUp, hasBackups, err := listBackedUpTables(c, name)
+	tables := c.Catalog.ListDroppedTables(name)
+	for _, t := range backedUp {
+		if t.OriginalID != 0 && c.Catalog.FindTableByIdentity(t.TableIdentity) == nil && !slices.Contains(tables, t) {
+			tables = append(tables, t)
 		}
-		return !isBackedUp, nil
-	})
-	switch {
-	case err != nil || !isBackedUp:
-		return cmp.Or(err, undefinedErr)
-	case home.IsNull() || id.IsNull():
-		return sqlerr.New(sqlerr.NullValueNotAllowed, "subject_home and subject_id must not be null")
 	}
-	return Erasure{SubjectTable: name}.putPendingRow(c, home, id)
+	if tables == nil || !hasBackups {
+		return nil, cmp.Or(err, undefinedErr)
+	}
+	return tables, err
+}
+
+// listBackedUpTables returns the table that has name in each backup.
+func listBackedUpTables(c *eval.Context, name string) (tables []catalog.TableSummary, hasBackups bool, err error) {
+	backups, err := catalog.ListBackups(c.Store)
+	for _, backup := range backups {
+		for _, t := range backup.ListTables() {
+			if t.Name == name {
+				tables = append(tables, t.TableSummary)
+			}
+		}
+	}
+	return tables, len(backups) > 0, err
 }
 
 // putPendingRow lists an erasure that has succeeded. Home world holds no personal value and has no gateway.
@@ -84,4 +89,4 @@ func (e Erasure) putPendingRow(c *eval.Context, homeName, id value.Value) error 
 }
 
 // FormatTableName returns the name of t as Erasure.SubjectTable has it.
-func FormatTableName(t *catalog.Table) string { return formatRoutineName(t.Schema, t.Name) }
+func FormatTableName(t *catalog.Table) string { return catalog.FormatName(t.Schema, t.Name) }

@@ -1,96 +1,204 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// An erasure applies to backups, whose catalogs differ from its own. So its row has three lists: the tables that it
-// reached, starting with the subject's, the links between those, and the partition prefixes that it cleared.
+// ErasureReach says what an erasure removes from a backup, whose catalog may differ from the erasure's own. Tables are
+// given by their identities. A name selects a table of a backup only if the cluster no longer has that table.
+type ErasureReach struct {
+	// OwnedRows holds the rows that belong to the subject through owner links. They count where a backup names no owner.
+	OwnedRows []table.Partition
 
-// reachedTable is an element of the first list. The other two refer to its id.
-type reachedTable struct {
-	id txn.RelationID
-	catalog.TableIdentity
+	// name and id are the arguments of the erasure.
+	name string
+	id   value.Value
+	// roots holds the subject in the named table, and in the dropped tables that preceded that.
+	roots []table.Partition
+	// renamedTables holds the live tables that may have name in a backup, and are not the subject's.
+	renamedTables []catalog.TableIdentity
+	// links holds the links that lead to roots.
+	links []reachedLink
+	// isBeforeVersion3 means that renamedTables is unknown, so that name counts only if the backup lacks the root.
+	isBeforeVersion3 bool
 }
 
-func encodeReach(c *catalog.Catalog, subject *catalog.Table, clearedKeys []txn.Key) string {
-	var w codec.Writer
-	tables := c.ListErasedTables(subject)
-	var reached []reachedTable
-	for _, t := range tables {
-		reached = append(reached, reachedTable{t.ID, t.GetIdentity()})
-	}
-	// No other table has the original ID of a table, so it is unique in the list.
-	addTable := func(identity catalog.TableIdentity) txn.RelationID {
-		index := slices.IndexFunc(reached, func(t reachedTable) bool { return t.TableIdentity == identity })
-		if index < 0 {
-			index, reached = len(reached), append(reached, reachedTable{identity.OriginalID, identity})
-		}
-		return reached[index].id
-	}
-	links := c.ListLinks(tables)
-	for _, t := range tables {
-		for _, link := range t.DroppedLinks {
-			links = append(links, catalog.Link{Child: addTable(link.Child), Parent: addTable(link.Parent), OwnerField: link.OwnerField})
-		}
-	}
-	codec.PutList(&w, reached, func(t reachedTable, w *codec.Writer) {
-		w.PutUint(uint64(t.id))
-		w.PutUint(uint64(t.OriginalID))
-		w.PutInt(int64(t.CreatedAt))
-	})
-	codec.PutList(&w, links, func(link catalog.Link, w *codec.Writer) {
-		w.PutUint(uint64(link.Child))
-		w.PutUint(uint64(link.Parent))
-		w.PutInt(int64(link.OwnerField))
-	})
-	return string(w) + encodeKeyList(clearedKeys).GetText()
+type reachedLink struct {
+	catalog.DroppedLink
+	// removedAt is 0 if the link applies to every backup, and otherwise it applies to the earlier ones.
+	removedAt txn.Time
 }
 
-// TranslateReach returns the subject keys that e, an erasure of home, erases from a backup with the catalog c, and the
-// links that e has followed and c lacks. If c lacks the erased table, the table that had its name stands for it.
-func (e Erasure) TranslateReach(c *catalog.Catalog, home txn.Home) (keys []txn.Key, links []catalog.Link) {
-	tables, r := c.ListTables(), codec.NewReader([]byte(e.reach))
-	subjectIndex := slices.IndexFunc(tables, func(t *catalog.Table) bool { return FormatTableName(t) == e.SubjectTable })
-	backupIDs := map[uint64]txn.RelationID{}
-	for number := range r.GetCount() {
-		id, identity := r.GetUint(), catalog.TableIdentity{OriginalID: txn.RelationID(r.GetUint()), CreatedAt: txn.Time(r.GetInt())}
-		index := slices.IndexFunc(tables, func(t *catalog.Table) bool { return t.GetIdentity() == identity })
-		if number == 0 && index < 0 {
-			index = subjectIndex
-		} else if number == 0 {
-			subjectIndex = index
-		}
-		if index >= 0 {
-			backupIDs[id] = tables[index].ID
+// reachMarker starts an encoded ErasureReach. The result of encodeReach starts with a count above 0.
+const reachMarker = 0
+
+// newErasureReach returns the reach of an erasure of id in named, the tables that name stands for.
+func newErasureReach(c *catalog.Catalog, name string, named []catalog.TableSummary, id value.Value, ownedRows []table.Partition) ErasureReach {
+	reach := ErasureReach{OwnedRows: ownedRows, name: name, id: id, renamedTables: c.ListRenamedTables(name)}
+	var parents []catalog.TableIdentity
+	for _, t := range c.AppendPredecessors(slices.Concat(named, c.ListDroppedTables(name))) {
+		if root, exists := reach.findSubject(t); exists && !slices.Contains(reach.roots, root) {
+			reach.roots, parents = append(reach.roots, root), append(parents, t.TableIdentity)
 		}
 	}
-	ownLinks := c.ListLinks(tables)
-	for range r.GetCount() {
-		link := catalog.Link{Child: backupIDs[r.GetUint()], Parent: backupIDs[r.GetUint()], OwnerField: int(r.GetInt())}
-		if link.Child != 0 && link.Parent != 0 && !slices.Contains(ownLinks, link) {
-			links = append(links, link)
+	for _, event := range c.GetHistory() {
+		// A backup may have a dropped table under this name.
+		if event.Kind == catalog.TableRenamed && event.Table.Name == name && c.FindTableByIdentity(event.Table.TableIdentity) == nil {
+			parents = append(parents, event.Table.TableIdentity)
 		}
 	}
-	for _, key := range codec.GetList(&r, txn.DecodeKey) {
-		if id, exists := backupIDs[uint64(key.GetRelation())]; exists {
-			keys = append(keys, append(txn.NewKey(home, id), key.PartitionValue()...))
+	reach.links = listLinksTo(c, parents)
+	return reach
+}
+
+// listLinksTo returns the present and the removed links that lead to one of parents.
+func listLinksTo(c *catalog.Catalog, parents []catalog.TableIdentity) (links []reachedLink) {
+	addLink := func(link catalog.DroppedLink, removedAt txn.Time) {
+		if links = append(links, reachedLink{link, removedAt}); !slices.Contains(parents, link.Child) {
+			parents = append(parents, link.Child)
 		}
 	}
-	if subjectIndex < 0 || len(tables[subjectIndex].GetKeyColumns()) == 0 {
-		return keys, links
+	for i := 0; i < len(parents); i++ {
+		if t := c.FindTableByIdentity(parents[i]); t != nil {
+			for _, link := range slices.Concat(c.ListChildLinks(t), t.DroppedLinks) {
+				addLink(link, 0)
+			}
+		}
+		for _, event := range c.GetHistory() {
+			if event.Kind == catalog.LinkRemoved && event.Link.Parent == parents[i] {
+				addLink(event.Link, event.Time)
+			}
+		}
 	}
-	subject := tables[subjectIndex]
-	id, err := value.ParseText(value.NewType(subject.Columns[subject.GetKeyColumns()[0]].Type.Kind), e.SubjectID, time.UTC)
+	return links
+}
+
+// findSubject returns false if no key of t equals the erased ID. A migration may have changed the type of the key, so the ID
+// also matches by its text.
+func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool) {
+	if t.KeyKind == value.Unknown {
+		return table.Partition{}, false
+	}
+	env := &builtin.Environment{TimeZone: time.UTC}
+	key, err := table.ConvertSubjectID(env, e.id, t.KeyKind)
 	if err != nil {
-		// No row of the backup has such an ID.
-		return keys, links
+		key, err = table.ConvertSubjectID(env, value.NewText(e.id.FormatText(time.UTC)), t.KeyKind)
 	}
-	return append(keys, id.AppendKey(txn.NewKey(home, subject.ID))), links
+	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, err == nil
+}
+
+// ListRoots returns the subject's own rows in a backup with the catalog c. c may lack their tables.
+func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
+	roots, named := slices.Clone(e.roots), c.FindTable("", e.name)
+	if e.isBeforeVersion3 && roots != nil {
+		roots, named = nil, cmp.Or(c.FindTableByIdentity(roots[0].Table), named)
+	}
+	if named != nil && !slices.Contains(e.renamedTables, named.GetIdentity()) {
+		if root, exists := e.findSubject(named.GetSummary()); exists && !slices.Contains(roots, root) {
+			roots = append(roots, root)
+		}
+	}
+	return roots
+}
+
+// ListLinks returns the links that the erasure follows in a backup with the catalog c and a position at backupTime.
+func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links []catalog.DroppedLink) {
+	named := c.FindTable("", e.name)
+	for _, link := range e.links {
+		if e.isBeforeVersion3 && named != nil && link.Parent == e.roots[0].Table && c.FindTableByIdentity(link.Parent) == nil {
+			link.Parent = named.GetIdentity()
+		}
+		if link.removedAt == 0 || backupTime <= link.removedAt {
+			links = append(links, link.DroppedLink)
+		}
+	}
+	return links
+}
+
+func (e ErasureReach) encode() string {
+	w := codec.Writer{reachMarker}
+	e.id.Encode(&w)
+	codec.PutList(&w, e.renamedTables, encodeIdentity)
+	codec.PutList(&w, e.links, func(link reachedLink, w *codec.Writer) {
+		encodeIdentity(link.Child, w)
+		encodeIdentity(link.Parent, w)
+		w.PutInt(int64(link.OwnerField))
+		w.PutInt(int64(link.removedAt))
+	})
+	encodePartitions(e.roots, &w)
+	encodePartitions(e.OwnedRows, &w)
+	return string(w)
+}
+
+// DecodeReach returns the reach of e, a pending erasure of any program version.
+func (e Erasure) DecodeReach() (reach ErasureReach) {
+	r := codec.NewReader([]byte(e.reach))
+	if e.reach == "" || e.reach[0] != reachMarker {
+		reach = decodeVersion2Reach(&r)
+		reach.name, reach.id, reach.isBeforeVersion3 = e.SubjectTable, value.NewText(e.SubjectID), true
+		return reach
+	}
+	r.GetRaw(1)
+	reach = ErasureReach{name: e.SubjectTable, id: value.Decode(&r), renamedTables: codec.GetList(&r, decodeIdentity)}
+	reach.links = codec.GetList(&r, func(r *codec.Reader) reachedLink {
+		return reachedLink{catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}, txn.Time(r.GetInt())}
+	})
+	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
+	return reach
+}
+
+// AddVersion1Reach returns stored, the row of a pending erasure. If program version 1 wrote it, it has only a table name,
+// and gets the reach of the table that had this name in c.
+func AddVersion1Reach(c *catalog.Catalog, stored row.Row) row.Row {
+	erasure := DecodeErasure(stored)
+	if !erasure.isVersion1 {
+		return stored
+	}
+	t := c.FindTableByFormerName(erasure.SubjectTable, erasure.AcknowledgedAt)
+	if t == nil || t.CreatedAt != 0 {
+		return stored
+	}
+	reach := newErasureReach(c, erasure.SubjectTable, []catalog.TableSummary{t.GetSummary()}, value.NewText(erasure.SubjectID), nil)
+	return slices.Clip(stored).AppendString(reach.encode())
+}
+
+func encodeIdentity(identity catalog.TableIdentity, w *codec.Writer) {
+	w.PutUint(uint64(identity.OriginalID))
+	w.PutInt(int64(identity.CreatedAt))
+}
+
+func decodeIdentity(r *codec.Reader) catalog.TableIdentity {
+	return catalog.TableIdentity{OriginalID: txn.RelationID(r.GetUint()), CreatedAt: txn.Time(r.GetInt())}
+}
+
+// encodePartitions writes the table of a partition only if it differs from the previous one.
+func encodePartitions(partitions []table.Partition, w *codec.Writer) {
+	var previous catalog.TableIdentity
+	codec.PutList(w, partitions, func(p table.Partition, w *codec.Writer) {
+		if w.PutBool(p.Table != previous); p.Table != previous {
+			encodeIdentity(p.Table, w)
+		}
+		w.PutString(p.Value)
+		previous = p.Table
+	})
+}
+
+func decodePartitions(r *codec.Reader) []table.Partition {
+	var identity catalog.TableIdentity
+	return codec.GetList(r, func(r *codec.Reader) table.Partition {
+		if r.GetBool() {
+			identity = decodeIdentity(r)
+		}
+		return table.Partition{Table: identity, Value: r.GetString()}
+	})
 }

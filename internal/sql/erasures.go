@@ -32,8 +32,9 @@ type Erasure struct {
 	// PurgedAt is 0 in the pending relation.
 	PurgedAt                txn.Time
 	SubjectTable, SubjectID string
-	// reach is the result of encodeReach. Only the pending rows of version 2 programs have it.
-	reach string
+	// reach is what DecodeReach decodes. Only pending rows have it, and isVersion1 means that such a row lacks the field.
+	reach      string
+	isVersion1 bool
 }
 
 // NewPendingErasureSpan returns the erasures of home that are not purged yet, oldest first.
@@ -49,7 +50,7 @@ func DecodeErasure(stored row.Row) Erasure {
 	}
 	return Erasure{
 		AcknowledgedAt: txn.Time(fields[1].Int), PurgedAt: txn.Time(fields[2].Int),
-		SubjectTable: string(fields[3].Bytes), SubjectID: string(fields[4].Bytes), reach: string(fields[5].Bytes),
+		SubjectTable: string(fields[3].Bytes), SubjectID: string(fields[4].Bytes), reach: string(fields[5].Bytes), isVersion1: fields[5].Tag == row.TagNull,
 	}
 }
 

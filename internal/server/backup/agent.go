@@ -81,6 +81,9 @@ func NewAgent(config Config) *Agent {
 
 // Run purges the backups until ctx ends, and then stops the job in progress.
 func (a *Agent) Run(ctx context.Context) error {
+	var repairer sync.WaitGroup
+	defer repairer.Wait()
+	repairer.Go(func() { a.repairSummaries(ctx) })
 	a.purger.run(ctx)
 	a.jobs.stop()
 	return nil

@@ -16,17 +16,15 @@ import (
 
 // erasedSubjects decides which rows of one backup its ledger has erased. The purge and the restore share it.
 type erasedSubjects struct {
-	catalog *catalog.Catalog
-	seal    txn.Seal
+	subjectGraph
 	offsets archive.LedgerOffsets
-	// keys holds subject keys, as catalog.ListSubjectKeys returns them.
+	// keys holds subject keys, as listSubjectKeys returns them.
 	keys map[string]bool
 	// unsettled holds this cluster's tentative entries that no settlement covers.
 	unsettled []archive.Erasure
 	// settledThrough holds the time of the newest settlement of each archive.Erasure.WriterRestoredAt.
 	settledThrough map[txn.Time]txn.Time
-	// addedLinks holds the links that were declared after the backup. hasNewLink is set when it grows.
-	addedLinks []catalog.Link
+	// hasNewLink is set when addedLinks grows.
 	hasNewLink bool
 	finder     archive.RowFinder
 	// segmentNames is where finder looks.
@@ -55,7 +53,7 @@ func newErasedSubjects(b *archive.Backup) (*erasedSubjects, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &erasedSubjects{catalog: c, seal: seal, offsets: archive.LedgerOffsets{}, keys: map[string]bool{}, settledThrough: map[txn.Time]txn.Time{}}, nil
+	return &erasedSubjects{subjectGraph: newSubjectGraph(c, seal), offsets: archive.LedgerOffsets{}, keys: map[string]bool{}, settledThrough: map[txn.Time]txn.Time{}}, nil
 }
 
 // readLedger returns the subject keys that the ledger has gained since the previous call. owner is this cluster's
@@ -81,7 +79,10 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 			for _, key := range keys {
 				s.keys[string(key)] = true
 			}
-			added, s.addedLinks, s.hasNewLink = append(added, keys...), append(s.addedLinks, links...), s.hasNewLink || len(links) > 0
+			for _, link := range links {
+				s.addedLinks[link.Child], s.hasNewLink = append(s.addedLinks[link.Child], link), true
+			}
+			added = append(added, keys...)
 		}
 	}
 	return added, err
@@ -98,23 +99,22 @@ func (s *erasedSubjects) precedesBackup(entry archive.Erasure) bool {
 
 // listUnrecorded returns what entry, an erasure of home, adds to s.
 func (s *erasedSubjects) listUnrecorded(entry archive.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
-	keys, links := sql.DecodeErasure(entry.Row).TranslateReach(s.catalog, home)
-	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }),
-		slices.DeleteFunc(links, func(link catalog.Link) bool { return slices.Contains(s.addedLinks, link) })
+	keys, links := s.translateErasure(sql.DecodeErasure(entry.Row), home)
+	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }), links
 }
 
 func (s *erasedSubjects) newFilter(b *archive.Backup) archive.Filter {
 	return archive.Filter{
 		IsErased: func(subject txn.Key) bool { return s.keys[string(subject)] },
 		ListSubjects: func(found *archive.Row) ([]txn.Key, error) {
-			return s.catalog.ListSubjectKeys(found.Key, func(key txn.Key) (row.Row, error) {
+			return s.listSubjectKeys(found.Key, func(key txn.Key) (row.Row, error) {
 				if bytes.Equal(key, found.Key) {
 					return found.Row, nil
 				}
 				stored, err := s.finder.FindRow(b, s.segmentNames, key)
 				s.lacksOwnerRow = s.lacksOwnerRow || stored == nil
 				return stored, err
-			}, s.addedLinks...)
+			})
 		},
 	}
 }

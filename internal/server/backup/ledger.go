@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -30,9 +31,25 @@ func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
 	return slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return entry.isReadOnly }), nil
 }
 
+// readPendingErasures returns the rows of span at position or later, as the ledgers take them.
+func (a *Agent) readPendingErasures(span txn.Span, position txn.Position) ([]storage.KeyVersion, error) {
+	erasures, err := a.Gateway.ReadSystemRows(span, position)
+	if err != nil || len(erasures) == 0 {
+		return nil, err
+	}
+	_, c, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
+	if err != nil {
+		return nil, err
+	}
+	for i := range erasures {
+		erasures[i].Row = sql.AddVersion1Reach(c, erasures[i].Row)
+	}
+	return erasures, nil
+}
+
 // recordOwnErasures is RecordErasures for this node's home. An erasure that is no longer pending has left every backup.
 func (a *Agent) recordOwnErasures(span txn.Span, position txn.Position) error {
-	erasures, err := a.Gateway.ReadSystemRows(span, position)
+	erasures, err := a.readPendingErasures(span, position)
 	if err != nil {
 		return err
 	}

@@ -124,7 +124,7 @@ func (p *purger) runPass(ctx context.Context) {
 		return
 	}
 	// Without these rows, the erasures that the ledgers have already are purged all the same.
-	rows, readErr := a.Gateway.ReadSystemRows(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
+	rows, readErr := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
 	pending := pendingErasures{rows: rows}
 	if readErr == nil {
 		pending.frontier = frontier.GetLastPosition()

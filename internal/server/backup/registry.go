@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -15,7 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// registration is a row of sql.BackupRelation. It exists before any personal value is written to the backup,
+// registration is a row of catalog.BackupRelation. It exists before any personal value is written to the backup,
 // so the cluster knows of a backup that it cannot reach. A cluster changes no other backup.
 type registration struct {
 	name, id string
@@ -36,39 +37,36 @@ const (
 func (r registration) isInherited() bool { return r.restoredAt != txn.Seal{} }
 
 func buildRegistrationKey(name string) txn.Key {
-	return txn.NewKey(txn.Global, sql.BackupRelation).AppendString(name)
+	return txn.NewKey(txn.Global, catalog.BackupRelation).AppendString(name)
 }
 
-// encode lists the tables of c, which may be nil, from sql.FirstBackupTableField on.
-func (r registration) encode(c *catalog.Catalog) row.Row {
+// encode returns the row without its catalog.BackupSummary.
+func (r registration) encode() row.Row {
 	var state int64
 	if r.isReadOnly {
 		state = readOnlyState
 	} else if r.isDeleted {
 		state = deletedState
 	}
-	stored := row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time)).AppendInt(state)
-	if c != nil {
-		for _, t := range c.ListTables() {
-			stored = stored.AppendString(sql.FormatTableName(t))
-		}
-	}
-	return stored
+	return row.Row{}.AppendString(r.name).AppendString(r.id).AppendInt(int64(r.restoredAt.Era)).AppendInt(int64(r.restoredAt.Time)).AppendInt(state)
 }
 
-// encodeInherited lists no table if the backup is incomplete or damaged.
+// encodeInherited returns a row with the summary of the backup's own catalog, or without one if that cannot be read.
 func (a *Agent) encodeInherited(entry registration) row.Row {
-	var c *catalog.Catalog
-	_ = a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) (err error) {
-		c, _, err = loadCatalog(b)
+	stored := entry.encode()
+	_ = a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error {
+		c, seal, err := loadCatalog(b)
+		if err == nil {
+			stored = catalog.AppendBackupSummary(stored, seal.Time, c.ListBackupTables())
+		}
 		return err
 	})
-	return entry.encode(c)
+	return stored
 }
 
 // decodeRegistration also accepts a row that ends after restoredAt.
 func decodeRegistration(stored row.Row) registration {
-	var fields [sql.FirstBackupTableField]row.Field
+	var fields [catalog.BackupSummaryField]row.Field
 	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
@@ -81,7 +79,7 @@ func decodeRegistration(stored row.Row) registration {
 func listRegistrations(global *globallog.Snapshot) map[string]registration {
 	found := map[string]registration{}
 	// Only the visitor could fail.
-	_ = global.Scan(txn.NewPrefixSpan(txn.NewKey(txn.Global, sql.BackupRelation)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+	_ = global.Scan(txn.NewPrefixSpan(txn.NewKey(txn.Global, catalog.BackupRelation)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
 		entry := decodeRegistration(stored)
 		found[entry.name] = entry
 		return true, nil
@@ -115,7 +113,7 @@ func (a *Agent) registerBackup(name, id string) (txn.Position, error) {
 	if err != nil {
 		return txn.Position{}, err
 	}
-	stored, position, err := a.insertGlobalRow(buildRegistrationKey(name), registration{name: name, id: id}.encode(c))
+	stored, position, err := a.insertGlobalRow(buildRegistrationKey(name), catalog.AppendBackupSummary(registration{name: name, id: id}.encode(), executor.ReadClock(), c.ListBackupTables()))
 	if err == nil && decodeRegistration(stored).id != id {
 		err = fmt.Errorf("the cluster already has a backup %q", name)
 	}
@@ -148,7 +146,7 @@ func (a *Agent) markDeleted(name, id string) (txn.Position, error) {
 		if entry := decodeRegistration(stored); len(stored) > 0 && (entry.id != id || entry.isReadOnly) {
 			return stored
 		}
-		return registration{name: name, id: id, isDeleted: true}.encode(nil)
+		return registration{name: name, id: id, isDeleted: true}.encode()
 	})
 }
 

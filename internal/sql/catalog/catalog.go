@@ -51,6 +51,7 @@ type Catalog struct {
 	routines  map[qualifiedName]*Routine
 	sequences map[qualifiedName]*Sequence
 	roles     map[string]*Role
+	history   []HistoryEvent
 
 	// The remaining members derive from tables.
 	sortedTables []*Table
@@ -59,6 +60,7 @@ type Catalog struct {
 	relations   map[qualifiedName]*Table
 	indexOwners map[txn.RelationID]*Table
 	children    map[txn.RelationID][]*Table
+	identities  map[TableIdentity]*Table
 }
 
 // NewEmpty returns the catalog of a new database.
@@ -71,7 +73,9 @@ func (c *Catalog) buildLookupMaps() {
 	c.relations = map[qualifiedName]*Table{}
 	c.indexOwners = map[txn.RelationID]*Table{}
 	c.children = map[txn.RelationID][]*Table{}
+	c.identities = map[TableIdentity]*Table{}
 	for _, table := range c.sortedTables {
+		c.identities[table.GetIdentity()] = table
 		c.relations[qualifyName(table.Schema, table.Name)] = table
 		if table.HasPrimaryKey() {
 			c.relations[qualifyName(table.Schema, table.PrimaryKeyName)] = table

@@ -22,6 +22,8 @@ type Change struct {
 	routines  map[qualifiedName]*Routine
 	sequences map[qualifiedName]*Sequence
 	roles     map[string]*Role
+	// events extends the history.
+	events []HistoryEvent
 }
 
 // NewChange starts a change to c. It never modifies c.
@@ -51,7 +53,7 @@ func (ch *Change) DropRoutine(schema, name string) { ch.routines[qualifyName(sch
 
 // Save writes the change to store, which holds the base catalog, and returns the new catalog.
 func (ch *Change) Save(store kv.Store) (*Catalog, error) {
-	if len(ch.roles)+len(ch.tables)+len(ch.sequences)+len(ch.routines) == 0 {
+	if len(ch.roles)+len(ch.tables)+len(ch.sequences)+len(ch.routines)+len(ch.events) == 0 {
 		return ch.base, nil
 	}
 	if err := ch.base.CheckUnstaged(); err != nil {
@@ -103,10 +105,14 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 	for _, name := range slices.Sorted(maps.Keys(ch.roles)) {
 		writes = append(writes, newWrite(newRoleKey(name), ch.roles[name]))
 	}
+	for i, event := range ch.events {
+		writes = append(writes, newWrite(newHistoryKey(len(ch.base.history)+i), &event))
+	}
 	version := computeNextVersion(ch.base.Version, writes)
 	next := &Catalog{
 		Version:   version,
 		nextID:    ch.nextID,
+		history:   append(slices.Clip(ch.base.history), ch.events...),
 		roles:     applyRoleEdits(ch.base.roles, ch.roles),
 		tables:    applyEdits(ch.base.tables, ch.tables, func(table *Table) { table.Version = version }),
 		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),

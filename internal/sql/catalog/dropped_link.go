@@ -18,15 +18,15 @@ func (t *Table) GetIdentity() TableIdentity {
 	return TableIdentity{cmp.Or(t.OriginalID, t.ID), t.CreatedAt}
 }
 
-// DroppedLink is a Link that DROP TABLE has removed or disconnected from its data subject. A backup may have the rows
-// of Child and be older than the link's declaration, so erasures keep following it there.
+// DroppedLink is a Link between table identities, so it outlives its tables. A backup may have the rows of Child and be
+// older than the link's declaration, so erasures keep following it there.
 type DroppedLink struct {
 	Child, Parent TableIdentity
 	OwnerField    int
 }
 
 // RecordDroppedLinks adds the links to and below each of dropped to the DroppedLinks of its remaining parents.
-// ch must have no other edit.
+// ch must have no other edit. From program version 3 on, RecordHistory replaces it.
 func (ch *Change) RecordDroppedLinks(dropped []*Table) {
 	c := ch.base
 	for _, t := range dropped {

@@ -18,6 +18,7 @@ import (
 //	(routineElement, schema, name) a Routine
 //	(sequenceElement, schema, name) a Sequence
 //	(roleElement, name)            a Role
+//	(historyElement, index)        a HistoryEvent
 const RelationID txn.RelationID = 1
 
 const formatVersion = 1
@@ -28,6 +29,7 @@ const (
 	routineElement
 	sequenceElement
 	roleElement
+	historyElement
 )
 
 type header struct {
@@ -106,6 +108,9 @@ func Load(store kv.Store) (*Catalog, error) {
 		return nil, err
 	}
 	if err := loadDefinitions(store, roleElement, func(role *Role, _ Version) { c.roles[role.Name] = role }); err != nil {
+		return nil, err
+	}
+	if err := loadDefinitions(store, historyElement, func(event *HistoryEvent, _ Version) { c.history = append(c.history, *event) }); err != nil {
 		return nil, err
 	}
 	err = loadDefinitions(store, sequenceElement, func(sequence *Sequence, _ Version) {

@@ -102,25 +102,32 @@ func (c *Catalog) appendLinks(links []Link, child *Table) []Link {
 }
 
 // ListSubjectKeys returns the (home, table, partition value) of each erasure that reaches the row at key.
-// The first is key.PartitionPrefix(). Without addedLinks, which it follows besides those of c, the last is the row's
-// data subject. It returns nil if key is not a row of a table.
+// The first is key.PartitionPrefix(), and the last is the row's data subject. It returns nil if key is not a row of a table.
 //
 // getRow returns the row at a key, or nil. It is called only for rows of tables with an owner link, which
 // may include key itself.
-func (c *Catalog) ListSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error), addedLinks ...Link) ([]txn.Key, error) {
+func (c *Catalog) ListSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error)) ([]txn.Key, error) {
+	return c.followLinks(key, getRow, func(child txn.RelationID) []Link { return c.appendLinks(nil, c.tables[child]) }, false)
+}
+
+// FollowLinks is ListSubjectKeys with the links that listLinks returns for each table. Those may form cycles, and may lead
+// to relations that c lacks.
+func (c *Catalog) FollowLinks(key txn.Key, getRow func(txn.Key) (row.Row, error), listLinks func(child txn.RelationID) []Link) ([]txn.Key, error) {
+	return c.followLinks(key, getRow, listLinks, true)
+}
+
+func (c *Catalog) followLinks(key txn.Key, getRow func(txn.Key) (row.Row, error), listLinks func(txn.RelationID) []Link, omitsDuplicates bool) ([]txn.Key, error) {
 	if c.tables[key.GetRelation()] == nil {
 		return nil, nil
 	}
 	keys := []txn.Key{key.PartitionPrefix()}
 	for i := 0; i < len(keys); i++ {
-		t := c.tables[keys[i].GetRelation()]
-		for _, link := range c.appendLinks(slices.Clip(addedLinks), t) {
-			parentKey, err := link.findParentKey(t, keys[i], getRow)
+		for _, link := range listLinks(keys[i].GetRelation()) {
+			parentKey, err := link.findParentKey(c.tables[link.Child], keys[i], getRow)
 			if err != nil {
 				return nil, err
 			}
-			// Only added links can close a cycle.
-			isRepeated := addedLinks != nil && slices.ContainsFunc(keys, func(listed txn.Key) bool { return bytes.Equal(listed, parentKey) })
+			isRepeated := omitsDuplicates && slices.ContainsFunc(keys, func(listed txn.Key) bool { return bytes.Equal(listed, parentKey) })
 			if parentKey != nil && !isRepeated {
 				keys = append(keys, parentKey)
 			}
@@ -129,9 +136,9 @@ func (c *Catalog) ListSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, er
 	return keys, nil
 }
 
-// findParentKey returns the partition prefix that link leads to from prefix, which is one of t, or nil.
+// findParentKey returns the partition prefix that link leads to from prefix, or nil. t is link.Child, or nil if that is absent.
 func (link Link) findParentKey(t *Table, prefix txn.Key, getRow func(txn.Key) (row.Row, error)) (txn.Key, error) {
-	if link.Child != t.ID {
+	if t == nil && link.OwnerField >= 0 {
 		return nil, nil
 	}
 	parentKey := txn.NewKey(prefix.GetHome(), link.Parent)

@@ -65,3 +65,36 @@ func (k UndeclaredKey) NewError(code sqlerr.Code) error {
 		WithHint(`End the key's name with "%s" if it names the subject, or else with "%s". ALTER TABLE ... RENAME CONSTRAINT declares an existing key.`,
 			SubjectSuffix, NotSubjectSuffix)
 }
+
+// IgnoresName reports whether the name of k has a declaration that is not in effect, because program version 1 gave it.
+func (k ForeignKey) IgnoresName() bool {
+	return !k.IsNotSubject && (strings.HasSuffix(k.Name, NotSubjectSuffix) || strings.HasSuffix(k.Name, SubjectSuffix) && !k.NamesSubject())
+}
+
+// CheckDeclarationsApplied returns 55000 if the name of a key would change what an erasure of a row of subject reaches.
+func (c *Catalog) CheckDeclarationsApplied(subject *Table) error {
+	isFollowed := func(_ *Table, key ForeignKey) bool {
+		return key.NamesSubject() || key.IgnoresName() && !strings.HasSuffix(key.Name, NotSubjectSuffix)
+	}
+	for _, parent := range c.listDescendants(subject, isFollowed) {
+		for _, t := range c.children[parent.ID] {
+			for _, key := range t.ForeignKeys {
+				if key.Parent == parent.ID && key.IgnoresName() && (isFollowed(t, key) || slices.Contains(c.ListUndeclaredKeys(subject), UndeclaredKey{t, key.Name})) &&
+					slices.ContainsFunc(c.listDescendants(t, isFollowed), (*Table).HasPersonalColumn) {
+					return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `the data subject of table "%s" is ambiguous`, t.Name).
+						WithDetail(`Foreign key "%s" got its name in a release in which that was no declaration.`, key.Name).
+						WithHint("Rename the key to the same name with ALTER TABLE ... RENAME CONSTRAINT.")
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// ListBackupLinks returns the links from child that an erasure follows in a backup with the catalog c. It omits those that
+// a name denies, since no DDL can apply that declaration there.
+func (c *Catalog) ListBackupLinks(child *Table) []Link {
+	declared := child.Clone()
+	declared.ForeignKeys = slices.DeleteFunc(declared.ForeignKeys, func(key ForeignKey) bool { return strings.HasSuffix(key.Name, NotSubjectSuffix) })
+	return c.appendLinks(nil, declared)
+}

@@ -86,6 +86,9 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		err = e.checkErasability(request.Catalog)
 	}
 	if err == nil {
+		err = e.recordHistory(request.Catalog)
+	}
+	if err == nil {
 		err = e.completeLocalTables()
 	}
 	if err != nil {

@@ -65,7 +65,7 @@ func (e *execution) dropTables(statement *pg_query.DropStmt) error {
 	if err != nil {
 		return err
 	}
-	if !e.ctx.IsVersion1 {
+	if !e.ctx.IsVersion1 && e.ctx.IsBeforeVersion3 {
 		e.change.RecordDroppedLinks(dropped)
 		if err := e.saveChange(); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -57,6 +58,9 @@ func (e *execution) renameRelation(statement *pg_query.RenameStmt) error {
 // renameConstraint also renames an index.
 func (b *tableBuilder) renameConstraint(name, newName string) (err error) {
 	t := b.table
+	if name == newName && !b.ctx.IsBeforeVersion3 && slices.ContainsFunc(t.ForeignKeys, func(key catalog.ForeignKey) bool { return key.Name == name && key.IgnoresName() }) {
+		return b.redeclareKey(name, newName)
+	}
 	if target, _ := findConstraint(t, name); target != nil {
 		*target, err = b.chooseConstraintName(newName, nil, "")
 		if err := cmp.Or(err, b.addChecks()); err != nil {

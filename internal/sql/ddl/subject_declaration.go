@@ -102,6 +102,12 @@ func (b *tableBuilder) redeclareKey(oldName, newName string) error {
 		return nil
 	}
 	b.redeclaresSubject = b.hasDeclaration(newName)
+	for i, key := range keys {
+		// Such a key would count as a second declaration of the subject.
+		if key.IgnoresName() && key.IsSubjectLink && b.redeclaresSubject && !b.ctx.IsBeforeVersion3 {
+			keys[i].IsSubjectLink, keys[i].IsNotSubject = false, true
+		}
+	}
 	for _, step := range []func() error{func() error { return b.classifyKey(&keys[index]) }, b.assignSubject, b.saveDrop, b.checkSubjects} {
 		if err := step(); err != nil {
 			return err

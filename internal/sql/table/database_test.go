@@ -220,7 +220,8 @@ func deleteRows(name string, key ...any) func(*transaction) error { return chang
 
 func eraseSubject(name, home string, id any) func(*transaction) error {
 	return func(x *transaction) error {
-		return table.Erase(x.ctx, x.catalog, x.catalog.FindTable("", name), value.NewText(home), x.convertValues(id)[0])
+		_, err := table.Erase(x.ctx, x.catalog, x.catalog.FindTable("", name), value.NewText(home), x.convertValues(id)[0])
+		return err
 	}
 }
 

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"strings"
+
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -12,33 +14,43 @@ import (
 // Erase sets every personal column of one data subject to NULL: in subject, and in each table that
 // reaches it through subject links and owner links. It needs no personal value.
 //
-// home is a region name. id is a plain value of any type, and is converted through text to the type
-// of the partition column. Its dependencies are all covered by subject.Version.
-func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value) error {
-	if subject.Kind == catalog.Global || len(subject.GetKeyColumns()) == 0 {
-		return sqlerr.New(sqlerr.WrongObjectType, `table "%s" cannot hold data subjects`, subject.Name)
+// home is a region name, and id a plain value for ConvertSubjectID. Its dependencies are all covered by subject.Version.
+// It returns the rows that belong to the subject through owner links, for the backups that lack those links.
+func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, id value.Value) ([]Partition, error) {
+	owner, id, err := ResolveSubject(ctx, subject.GetSummary(), home, id)
+	if err == nil && !ctx.IsBeforeVersion3 {
+		err = c.CheckDeclarationsApplied(subject)
 	}
-	if home.IsNull() || id.IsNull() {
-		return sqlerr.New(sqlerr.NullValueNotAllowed, "the home and the ID of a data subject must not be null")
-	}
-	owner, err := resolveRegion(ctx, home)
 	if err != nil {
-		return err
-	}
-	if subject.Kind == catalog.HomedInRegion && owner != subject.Home {
-		return sqlerr.New(sqlerr.InvalidParameterValue, `table "%s" is homed in region "%s", not "%s"`, subject.Name, ctx.GetHomeName(subject.Home), home)
-	}
-	idType := value.NewType(subject.Columns[subject.GetKeyColumns()[0]].Type.Kind)
-	if id, err = ctx.ParseText(idType, id.FormatText(ctx.TimeZone), ctx.TimeZone); err != nil {
-		return err
+		return nil, err
 	}
 	if undeclared := c.ListUndeclaredKeys(subject); len(undeclared) > 0 && !ctx.IsVersion1 {
-		return undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
+		return nil, undeclared[0].NewError(sqlerr.ObjectNotInPrerequisiteState)
 	}
 	ctx.ErasureCount++
-	return visitOwnedSpans(ctx, c, subject, owner, id, func(definition *catalog.Table, span txn.Span) error {
+	collector := &ownedRowCollector{ctx: ctx, catalog: c, subject: subject, home: owner, declarationTimes: map[txn.RelationID]txn.Time{}}
+	err = visitOwnedSpans(ctx, c, subject, owner, id, collector, func(definition *catalog.Table, span txn.Span) error {
 		return newTable(definition).eraseSpan(ctx, span)
 	})
+	return collector.rows, err
+}
+
+// ResolveSubject validates the arguments of an erasure in subject, and returns the home and the partition value.
+func ResolveSubject(ctx *eval.Context, subject catalog.TableSummary, home, id value.Value) (owner txn.Home, _ value.Value, err error) {
+	if subject.KeyKind == value.Unknown {
+		return 0, id, sqlerr.New(sqlerr.WrongObjectType, `table "%s" cannot hold data subjects`, strings.TrimPrefix(subject.Name, catalog.GlobalSchema+"."))
+	}
+	if home.IsNull() || id.IsNull() {
+		return 0, id, sqlerr.New(sqlerr.NullValueNotAllowed, "the home and the ID of a data subject must not be null")
+	}
+	if owner, err = resolveRegion(ctx, home); err != nil {
+		return 0, id, err
+	}
+	if subject.Kind == catalog.HomedInRegion && owner != subject.Home {
+		return 0, id, sqlerr.New(sqlerr.InvalidParameterValue, `table "%s" is homed in region "%s", not "%s"`, subject.Name, ctx.GetHomeName(subject.Home), home)
+	}
+	id, err = ConvertSubjectID(&ctx.Environment, id, subject.KeyKind)
+	return owner, id, err
 }
 
 // eraseSpan erases the rows in span. No foreign key or CHECK can fail, because DDL refuses those on

@@ -13,13 +13,18 @@ import (
 )
 
 // visitOwnedSpans calls visit with each span that may hold personal values of the rows of root in home
-// whose partition value is id. visit may write.
-func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table, home txn.Home, id value.Value, visit func(*catalog.Table, txn.Span) error) error {
+// whose partition value is id. visit may write. collector, if not nil, receives every partition on the way.
+func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table, home txn.Home, id value.Value, collector *ownedRowCollector, visit func(*catalog.Table, txn.Span) error) error {
 	owned := c.ListOwnedTables(root)
 	if err := readCopyTargets(ctx, c, owned, home, id); err != nil {
 		return err
 	}
 	for _, definition := range owned {
+		if collector != nil {
+			if err := collector.addPartition(definition, id, definition == root && root != collector.subject); err != nil {
+				return err
+			}
+		}
 		if mayHoldValues(definition) {
 			if err := definition.CheckUnlocked(); err != nil {
 				return err
@@ -35,7 +40,7 @@ func visitOwnedSpans(ctx *eval.Context, c *catalog.Catalog, root *catalog.Table,
 			}
 			childIDs, err := listOwnedRowIDs(ctx, child, ownerColumn, home, id)
 			for i := 0; i < len(childIDs) && err == nil; i++ {
-				err = visitOwnedSpans(ctx, c, child, home, childIDs[i], visit)
+				err = visitOwnedSpans(ctx, c, child, home, childIDs[i], collector, visit)
 			}
 			if err != nil {
 				return err
@@ -103,8 +108,11 @@ func (t *Table) isDetachedByChange(ctx *eval.Context, old, next Stored, changed 
 // which a snapshot could still read, are dropped now. If the row remains, the rows that belong to it must
 // hold no value, since they would take it to another subject.
 func (t *Table) detachFromOwner(ctx *eval.Context, old image, isDeleted bool) error {
+	if err := t.recordFormerOwner(ctx, old); err != nil {
+		return err
+	}
 	id := old.values[t.keyColumns[0]]
-	return visitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, func(definition *catalog.Table, span txn.Span) error {
+	return visitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
 		ctx.MarkDetached(span.Start)
 		err := ctx.Store.Erase(span)
 		if err != nil || isDeleted || definition.ID == t.Definition.ID {

@@ -55,7 +55,7 @@ func TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues(t *testing.T) {
 			FOREIGN KEY (home, card_id) REFERENCES cards)`)
 	c.writer.query(`INSERT INTO cards VALUES ('eu', 7, 1, 'canary-1-token'), ('eu', 8, 2, 'canary-2-token');
 		INSERT INTO charges VALUES ('eu', 7, 1, 'canary-1-memo'), ('eu', 8, 1, 'canary-2-memo');
-		INSERT INTO devices VALUES ('eu', 1, 1, 'canary-1-former'), ('eu', 2, 2, 'canary-1-resent'), ('eu', 100, 2, 'short-lived')`)
+		INSERT INTO devices VALUES ('eu', 1, 1, 'canary-1-former'), ('eu', 2, 2, 'canary-2-former'), ('eu', 100, 2, 'short-lived')`)
 
 	// Most of these rows are deleted before a checkpoint has their values.
 	failures := make(chan error, 1)
@@ -81,7 +81,7 @@ func TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues(t *testing.T) {
 
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
-	c.writer.requireRows("NULL;NULL;short-lived", "SELECT token FROM devices ORDER BY id")
+	c.writer.requireRows("NULL;canary-2-former;short-lived", "SELECT token FROM devices ORDER BY id")
 	c.writer.requireRows("NULL|NULL;canary-2-token|canary-2-memo", "SELECT token, memo FROM cards c JOIN charges ON card_id = c.id ORDER BY c.id")
 }
 

@@ -1,0 +1,96 @@
+package backup
+
+import (
+	"math"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/table"
+)
+
+// subjectGraph says whom the rows of one backup belong to. It follows the backup's own links, and those that erasures add.
+type subjectGraph struct {
+	catalog *catalog.Catalog
+	seal    txn.Seal
+	// ownLinks and addedLinks are keyed by catalog.Link.Child.
+	ownLinks, addedLinks map[txn.RelationID][]catalog.Link
+	// absentIDs gives an unused ID to each table that an erasure names and the backup lacks.
+	absentIDs map[catalog.TableIdentity]txn.RelationID
+}
+
+func newSubjectGraph(c *catalog.Catalog, seal txn.Seal) subjectGraph {
+	g := subjectGraph{c, seal, map[txn.RelationID][]catalog.Link{}, map[txn.RelationID][]catalog.Link{}, map[catalog.TableIdentity]txn.RelationID{}}
+	for _, t := range c.ListTables() {
+		g.ownLinks[t.ID] = c.ListBackupLinks(t)
+	}
+	return g
+}
+
+func (g *subjectGraph) getRelation(identity catalog.TableIdentity) txn.RelationID {
+	if t := g.catalog.FindTableByIdentity(identity); t != nil {
+		return t.ID
+	}
+	if g.absentIDs[identity] == 0 {
+		g.absentIDs[identity] = math.MaxUint32 - txn.RelationID(len(g.absentIDs))
+	}
+	return g.absentIDs[identity]
+}
+
+// markOwnerless returns the subject key that erases the rows of prefix only if the backup names no owner of them.
+func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNull() }
+
+// translateErasure returns the subject keys that an erasure of home erases, and the links that g lacks for it.
+func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (keys []txn.Key, links []catalog.Link) {
+	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
+	reach := erasure.DecodeReach()
+	var roots []txn.RelationID
+	for _, root := range reach.ListRoots(g.catalog) {
+		keys, roots = append(keys, buildKey(root)), append(roots, g.getRelation(root.Table))
+	}
+	for _, owned := range reach.OwnedRows {
+		key := buildKey(owned)
+		if g.hasOwnerPath(key.GetRelation(), roots, false) {
+			// The row may have had another owner, whose values it then holds.
+			key = markOwnerless(key)
+		}
+		keys = append(keys, key)
+	}
+	for _, found := range reach.ListLinks(g.catalog, g.seal.Time) {
+		link := catalog.Link{Child: g.getRelation(found.Child), Parent: g.getRelation(found.Parent), OwnerField: found.OwnerField}
+		if !slices.Contains(g.listLinks(link.Child), link) {
+			links = append(links, link)
+		}
+	}
+	return keys, links
+}
+
+// hasOwnerPath reports whether the backup's own links lead from child to one of roots, with an owner link on the way or before it.
+func (g *subjectGraph) hasOwnerPath(child txn.RelationID, roots []txn.RelationID, hasOwnerLink bool) bool {
+	return hasOwnerLink && slices.Contains(roots, child) ||
+		slices.ContainsFunc(g.ownLinks[child], func(link catalog.Link) bool {
+			return g.hasOwnerPath(link.Parent, roots, hasOwnerLink || link.OwnerField >= 0)
+		})
+}
+
+func (g *subjectGraph) listLinks(child txn.RelationID) []catalog.Link {
+	return append(slices.Clip(g.ownLinks[child]), g.addedLinks[child]...)
+}
+
+// listSubjectKeys returns the subject keys whose erasure reaches the row at key.
+func (g *subjectGraph) listSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error)) ([]txn.Key, error) {
+	keys, err := g.catalog.FollowLinks(key, getRow, g.listLinks)
+	isOwnerless := slices.ContainsFunc(keys, func(prefix txn.Key) bool {
+		return slices.ContainsFunc(g.ownLinks[prefix.GetRelation()], func(link catalog.Link) bool {
+			return !slices.ContainsFunc(keys, func(parent txn.Key) bool { return parent.GetRelation() == link.Parent })
+		})
+	})
+	if isOwnerless {
+		for _, prefix := range keys {
+			keys = append(keys, markOwnerless(prefix))
+		}
+	}
+	return keys, err
+}

@@ -1,0 +1,193 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// An erasure applies to backups, which hold tables and links that the catalog no longer has. So the catalog keeps a
+// history of the changes to both. Programs before version 3 add nothing to it.
+
+// TableSummary is what an erasure needs of a table that may be in no live catalog.
+type TableSummary struct {
+	TableIdentity
+	// Name is the result of FormatName.
+	Name string
+	// KeyKind is the kind of the partition column, or value.Unknown if the table cannot hold data subjects.
+	KeyKind value.Kind `json:",omitempty"`
+	// Kind and Home are those of the Table.
+	Kind TableKind `json:",omitempty"`
+	Home txn.Home  `json:",omitempty"`
+}
+
+// FormatName returns name, qualified unless schema is "" or PublicSchema.
+func FormatName(schema, name string) string {
+	if schema == "" || schema == PublicSchema {
+		return name
+	}
+	return schema + "." + name
+}
+
+// GetSummary returns the summary of t.
+func (t *Table) GetSummary() TableSummary {
+	summary := TableSummary{TableIdentity: t.GetIdentity(), Name: FormatName(t.Schema, t.Name), Kind: t.Kind, Home: t.Home}
+	if t.Kind != Global && len(t.GetKeyColumns()) > 0 {
+		summary.KeyKind = t.Columns[t.GetKeyColumns()[0]].Type.Kind
+	}
+	return summary
+}
+
+// EventKind says what a HistoryEvent records.
+type EventKind string
+
+const (
+	// FirstTableCreated means that the history has every rename of Table, and of the tables with higher original IDs.
+	FirstTableCreated EventKind = "first_table"
+	// TableRenamed means that Table has lost its Name.
+	TableRenamed EventKind = "renamed"
+	// TableDropped means that Table was dropped.
+	TableDropped EventKind = "dropped"
+	// LinkAdded means that an existing table got Link.
+	LinkAdded EventKind = "link_added"
+	// LinkRemoved means that Link was dropped, with a table or alone. A declaration that replaces it is no such event.
+	LinkRemoved EventKind = "link_removed"
+)
+
+// HistoryEvent is one change of a table or a link. Time is the start of its transaction.
+type HistoryEvent struct {
+	Kind  EventKind
+	Time  txn.Time
+	Table TableSummary `json:",omitzero"`
+	Link  DroppedLink  `json:",omitzero"`
+}
+
+func newHistoryKey(index int) txn.Key { return newKey(historyElement).AppendInt(int64(index)) }
+
+// GetHistory returns the events of c, oldest first. The caller must not modify the list.
+func (c *Catalog) GetHistory() []HistoryEvent { return c.history }
+
+// FindTableByIdentity returns nil if c has no such table.
+func (c *Catalog) FindTableByIdentity(identity TableIdentity) *Table { return c.identities[identity] }
+
+// ListChildLinks returns the links to parent.
+func (c *Catalog) ListChildLinks(parent *Table) (links []DroppedLink) {
+	for _, child := range c.children[parent.ID] {
+		links = append(links, c.listParentLinks(child.GetIdentity())...)
+	}
+	return slices.DeleteFunc(links, func(link DroppedLink) bool { return link.Parent != parent.GetIdentity() })
+}
+
+// listParentLinks returns the links from the table with identity, if c has it.
+func (c *Catalog) listParentLinks(identity TableIdentity) (links []DroppedLink) {
+	if child := c.identities[identity]; child != nil {
+		for _, link := range c.appendLinks(nil, child) {
+			links = append(links, c.convertLink(link))
+		}
+	}
+	return links
+}
+
+// RecordHistory adds the events of the statement that has changed before into the base of ch. committed is the catalog at
+// the start of its transaction. isDeclaration means that the statement declares which key names a subject.
+func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDeclaration bool) {
+	after := ch.base
+	addLinkEvents := func(kind EventKind, identity TableIdentity, with, without *Catalog) {
+		for _, link := range with.listParentLinks(identity) {
+			if !slices.Contains(without.listParentLinks(identity), link) {
+				ch.events = append(ch.events, HistoryEvent{Kind: kind, Time: now, Link: link})
+			}
+		}
+	}
+	for _, previous := range before.sortedTables {
+		summary, current := previous.GetSummary(), after.identities[previous.GetIdentity()]
+		switch {
+		case current == previous || summary.KeyKind == value.Unknown:
+			continue
+		case current == nil:
+			ch.events = append(ch.events, HistoryEvent{Kind: TableDropped, Time: now, Table: summary})
+			for _, link := range previous.DroppedLinks {
+				ch.events = append(ch.events, HistoryEvent{Kind: LinkRemoved, Time: now, Link: link})
+			}
+		case current.Name != previous.Name:
+			ch.events = append(ch.events, HistoryEvent{Kind: TableRenamed, Time: now, Table: summary})
+		}
+		if !isDeclaration {
+			addLinkEvents(LinkRemoved, summary.TableIdentity, before, after)
+		}
+		if committed.identities[summary.TableIdentity] != nil {
+			addLinkEvents(LinkAdded, summary.TableIdentity, after, before)
+		}
+	}
+	if len(after.sortedTables) > len(before.sortedTables) && after.findFirstRecordedID() == 0 {
+		ch.events = append(ch.events, HistoryEvent{Kind: FirstTableCreated, Time: now, Table: after.sortedTables[len(after.sortedTables)-1].GetSummary()})
+	}
+}
+
+// findFirstRecordedID returns the original ID of the event FirstTableCreated, or 0.
+func (c *Catalog) findFirstRecordedID() txn.RelationID {
+	if index := slices.IndexFunc(c.history, func(event HistoryEvent) bool { return event.Kind == FirstTableCreated }); index >= 0 {
+		return c.history[index].Table.OriginalID
+	}
+	return 0
+}
+
+// ListRenamedTables returns the tables of c that may have name in a backup, and have another one now.
+func (c *Catalog) ListRenamedTables(name string) (identities []TableIdentity) {
+	firstRecordedID, hadName := c.findFirstRecordedID(), map[TableIdentity]bool{}
+	for _, event := range c.history {
+		if event.Kind == TableRenamed && event.Table.Name == name {
+			hadName[event.Table.TableIdentity] = true
+		}
+	}
+	for _, t := range c.sortedTables {
+		summary := t.GetSummary()
+		isUnrecorded := firstRecordedID == 0 || summary.OriginalID < firstRecordedID
+		if summary.Name != name && summary.KeyKind != value.Unknown && (isUnrecorded || hadName[summary.TableIdentity]) {
+			identities = append(identities, summary.TableIdentity)
+		}
+	}
+	return identities
+}
+
+// FindTableByFormerName returns the table of c that had name at the given time, as far as the history shows, or nil.
+func (c *Catalog) FindTableByFormerName(name string, time txn.Time) *Table {
+	for _, event := range c.history {
+		if (event.Kind == TableRenamed || event.Kind == TableDropped) && event.Table.Name == name && event.Time > time {
+			return c.identities[event.Table.TableIdentity]
+		}
+	}
+	return c.FindTable("", name)
+}
+
+// ListDroppedTables returns the tables that had name when they were dropped.
+func (c *Catalog) ListDroppedTables(name string) []TableSummary {
+	return listDroppedTables(c.history, func(t TableSummary) bool { return t.Name == name })
+}
+
+func listDroppedTables(events []HistoryEvent, isSelected func(TableSummary) bool) (tables []TableSummary) {
+	for _, event := range events {
+		if event.Kind == TableDropped && isSelected(event.Table) {
+			tables = append(tables, event.Table)
+		}
+	}
+	return tables
+}
+
+// AppendPredecessors appends the dropped tables whose subjects one of tables has inherited, transitively: those that its
+// key prefix referenced, and those that were dropped under a name that it then had.
+func (c *Catalog) AppendPredecessors(tables []TableSummary) []TableSummary {
+	for i := 0; i < len(tables); i++ {
+		for index, event := range c.history {
+			var found []TableSummary
+			if event.Kind == TableRenamed && event.Table.TableIdentity == tables[i].TableIdentity {
+				found = listDroppedTables(c.history[:index], func(t TableSummary) bool { return t.Name == event.Table.Name })
+			} else if event.Kind == LinkRemoved && event.Link.Child == tables[i].TableIdentity && event.Link.OwnerField < 0 {
+				found = listDroppedTables(c.history, func(t TableSummary) bool { return t.TableIdentity == event.Link.Parent })
+			}
+			tables = append(tables, slices.DeleteFunc(found, func(t TableSummary) bool { return slices.Contains(tables, t) })...)
+		}
+	}
+	return tables
+}

@@ -1,0 +1,58 @@
+package ddl
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
+
+// recordHistory ends a statement that has changed the catalog from before.
+func (e *execution) recordHistory(before *catalog.Catalog) error {
+	if e.ctx.IsBeforeVersion3 {
+		return nil
+	}
+	if err := e.checkBackedUpOwnersKept(before); err != nil {
+		return err
+	}
+	e.change.RecordHistory(e.Committed, before, e.ctx.Now, e.redeclaresSubject)
+	return e.saveChange()
+}
+
+// checkBackedUpOwnersKept refuses a statement that discards the rows or the owner link of a table, if only those say whom
+// the values in a backup belong to.
+func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
+	for _, previous := range before.ListTables() {
+		owner, ownerColumn := before.FindOwner(previous)
+		if owner == nil || e.redeclaresSubject {
+			continue
+		}
+		if current := e.Catalog.GetTable(previous.ID); current != nil && slices.ContainsFunc(current.ForeignKeys, catalog.ForeignKey.NamesSubject) {
+			continue
+		}
+		backups, err := catalog.ListBackups(e.ctx.Store)
+		if err != nil {
+			return err
+		}
+		for _, backup := range backups {
+			if column := previous.Columns[ownerColumn]; lacksOwnerColumn(backup.ListTables(), before.ListErasedTables(previous), column) {
+				return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `personal values in backup "%s" would lose their data subject "%s"`, backup.Name, owner.Name).
+					WithDetail(`The backup is older than column "%s" of table "%s", which names their subjects.`, column.Name, previous.Name).
+					WithHint("Take a new backup, and delete that one.")
+			}
+		}
+	}
+	return nil
+}
+
+// lacksOwnerColumn reports whether a backup with tables may have values of one of erased, and lacks column of erased[0].
+func lacksOwnerColumn(tables []catalog.BackupTable, erased []*catalog.Table, column catalog.Column) bool {
+	hasValues := false
+	for _, t := range tables {
+		if t.TableIdentity == erased[0].GetIdentity() && t.FieldCount > column.Field {
+			return false
+		}
+		hasValues = hasValues || t.HasPersonalColumn && slices.ContainsFunc(erased, func(other *catalog.Table) bool { return other.GetIdentity() == t.TableIdentity })
+	}
+	return hasValues
+}

@@ -1,0 +1,95 @@
+package e2e
+
+import (
+	"cmp"
+	"fmt"
+	"strings"
+	"testing"
+
+	"github.com/stretchr/testify/assert"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+// In these statements, $ stands for the prefix of a case's names, and "-- SQLSTATE" for an expected error.
+const (
+	subjectColumns = " (home region, id bigint, name personal.text, PRIMARY KEY (home, id))"
+	loadRiders     = "CREATE TABLE $riders" + subjectColumns + "; INSERT INTO $riders VALUES ('eu', 1, 'a'), ('eu', 2, 'b');"
+	loadCards      = "CREATE TABLE $cards" + subjectColumns + "; INSERT INTO $cards VALUES ('eu', 7, 'a'), ('eu', 8, 'b');"
+	addOwnerColumn = "ALTER TABLE $cards ADD rider_id bigint; UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';"
+	declareOwner   = "ALTER TABLE $cards ADD CONSTRAINT c_data_subject FOREIGN KEY (home, rider_id) REFERENCES $riders ON DELETE CASCADE;"
+	copyRiders     = `CREATE TABLE $new (home region, id bigint, name personal.text, PRIMARY KEY (home, id), FOREIGN KEY (home, id) REFERENCES $riders);
+		INSERT INTO $new SELECT * FROM $riders WHERE home = 'eu';`
+	deleteRiders = "DELETE FROM $riders WHERE home = 'eu';"
+	reassignCard = "UPDATE $cards SET rider_id = 1, name = 'c' WHERE home = 'eu' AND id = 8;"
+	eraseRider   = "CALL domicile.erase('$riders', 'eu', 1);"
+)
+
+// Unless expected is set, the restored table must lack the value of its first row and have that of its second.
+var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expected string }{
+	{"reused name", loadRiders, "ALTER TABLE $riders RENAME TO $staff; CREATE TABLE $riders" + subjectColumns + ";" + eraseRider, "riders", "a;b"},
+	{"former name", loadRiders, "ALTER TABLE $riders RENAME TO $staff; CALL domicile.erase('$riders', 'eu', 1) -- 42P01", "riders", "a;b"},
+	{"copy and swap", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "riders", ""},
+	{"copy under another name", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; CALL domicile.erase('$new', 'eu', 1)", "riders", ""},
+	{
+		"swap with another key type", loadRiders + "CREATE TABLE $new (home region, id text, PRIMARY KEY (home, id))",
+		"ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders; DROP TABLE $old; CALL domicile.erase('$riders', 'eu', '1')", "riders", "",
+	},
+	{
+		"swap and rename", loadRiders + "CREATE TABLE $new" + subjectColumns,
+		"DROP TABLE $riders; ALTER TABLE $new RENAME TO $riders; ALTER TABLE $riders RENAME TO $users; CALL domicile.erase('$users', 'eu', 1)", "riders", "",
+	},
+	{"rename and drop", loadRiders, "ALTER TABLE $riders RENAME TO $users; DROP TABLE $users; CALL domicile.erase('$users', 'eu', 1)", "riders", ""},
+	{
+		"ID of a dropped table", loadRiders,
+		"DROP TABLE $riders; CALL domicile.erase('$riders', 'eu', '2.0') -- 22P02; CALL domicile.erase('$riders', 'eu', 1.0)", "riders", "",
+	},
+	{"reassigned row", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + eraseRider, "cards", ""},
+	{"row without an owner", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint;" + declareOwner, reassignCard + eraseRider, "cards", "a;NULL"},
+	{"late link, reassigned row", loadRiders + loadCards + addOwnerColumn, declareOwner + reassignCard + eraseRider, "cards", ""},
+	{"late link, dropped tables", loadRiders + loadCards + addOwnerColumn, declareOwner + "DROP TABLE $cards; DROP TABLE $riders;" + eraseRider, "cards", ""},
+	{
+		"late link, dropped key", loadRiders + loadCards + addOwnerColumn,
+		declareOwner + "ALTER TABLE $cards DROP name, DROP CONSTRAINT c_data_subject;" + eraseRider, "cards", "",
+	},
+	{
+		"key dropped before the backup", loadRiders + loadCards + addOwnerColumn + declareOwner + `ALTER TABLE $cards DROP name, DROP CONSTRAINT c_data_subject;
+			ALTER TABLE $cards ADD name personal.text; UPDATE $cards SET name = 'c' WHERE home = 'eu'`, eraseRider, "cards", "c;c",
+	},
+	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + deleteRiders + eraseRider, "cards", ""},
+	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + reassignCard + deleteRiders + eraseRider, "cards", ""},
+	{
+		"late column, discarded rows", loadRiders + loadCards,
+		addOwnerColumn + declareOwner + "TRUNCATE $cards -- 55000; DROP TABLE $cards -- 55000;" + eraseRider, "cards", "",
+	},
+}
+
+func TestErasureReachesExactlyItsSubjectInABackup(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir()}
+	c := startBackupCluster(t, settings)
+	runScript := func(index int, script string) {
+		for line := range strings.SplitSeq(strings.TrimSuffix(strings.ReplaceAll(script, "$", fmt.Sprintf("c%d_", index)), ";"), ";") {
+			statement, expectedCode, _ := strings.Cut(line, " -- ")
+			if _, err := c.writer.tryQuery(statement); expectedCode == "" {
+				assert.NoError(t, err, statement)
+			} else if assert.Error(t, err, statement) {
+				assert.Equal(t, expectedCode, getCode(err), statement)
+			}
+		}
+	}
+	for i, testCase := range backupIdentityCases {
+		runScript(i, testCase.beforeBackup)
+	}
+	c.runCommand("backup", "--name", "nightly")
+	for i, testCase := range backupIdentityCases {
+		runScript(i, testCase.afterBackup)
+	}
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "nightly")
+	for i, testCase := range backupIdentityCases {
+		assert.Equal(t, cmp.Or(testCase.expected, "NULL;b"), c.writer.query(fmt.Sprintf("SELECT name FROM c%d_%s ORDER BY id", i, testCase.table)), testCase.name)
+	}
+}

@@ -1,0 +1,8 @@
+# After a copy and swap, a restore returned erased values
+
+- **Found by** the `operator` and `privacy` testers.
+- **Symptom:** the backup had `riders` and `riders_new`, and an erasure after the swap reached only the second.
+- **Cause:** a match by identity replaced the match by name, and an erasure in a dropped table had only a name.
+- **Fix:** an erasure has several roots: its table, the dropped tables of its name, and the dropped tables that those referenced by key prefix or replaced by name. Following every name that two tables ever shared was rejected: a staging name such as `tmp` would join unrelated tables.
+- **Test:** `TestErasureReachesExactlyItsSubjectInABackup`.
+- **Cost:** see the history in `bug-f011-reused-table-name.md`. Erasures of the earlier release are not repeated.

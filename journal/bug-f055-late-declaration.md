@@ -1,0 +1,8 @@
+# Erasures missed backups after a late declaration and a deletion
+
+- **Found by** the `privacy` and `known` testers.
+- **Symptom:** `purged_at` was set, and a restore returned a card's token.
+- **Cause:** a link was lost if the backup lacked its parent, if its key or both its tables were dropped, or if the backup lacked its column and the live row was gone. An invalid ID for a dropped table was ignored.
+- **Fix:** links live in the catalog's history, apply to the backups that precede their removal, and may lead to a table that a backup lacks. While a backup is older than a link, a row that leaves its owner records that owner. `TRUNCATE` and drops cannot, so they get 55000 while a backup lacks the column. Holding every erasure pending on such a backup was rejected: one migration would block them all. **Still open:** a backup that has the column, but not yet its values, misses rows that `TRUNCATE` or a drop then removes.
+- **Test:** `TestErasureReachesExactlyItsSubjectInABackup`.
+- **Cost:** two system rows for each such deletion, which stay after the backup is gone, and one more read for each owned row of an erasure.
