@@ -100,6 +100,11 @@ func (x *execution) runStatement(s *compiledStatement, sink rowSink) (tagCount i
 	if err := s.authorizeRole(x.Catalog, x.Role); err != nil {
 		return 0, err
 	}
+	for i := 0; s.effects.WritesGlobal && i < len(s.dependencies.tables); i++ {
+		if err := s.dependencies.tables[i].CheckWritable(); err != nil {
+			return 0, err
+		}
+	}
 	tagCount, err = s.run(x)
 	// A transaction that never writes is not logged, and so may compare anything.
 	x.hasWrites = x.hasWrites || s.effects.HasWrites()

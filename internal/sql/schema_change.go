@@ -84,6 +84,7 @@ func stageChange(c *eval.Context, arguments []value.Value) (value.Value, error) 
 	if _, err := verifyCatalog(c, []value.Value{value.NewInt(int64(stage.BaseVersion))}); err != nil {
 		return value.Null, err
 	}
+	stage.IsSinceVersion3 = !c.IsBeforeVersion3
 	return value.Null, c.Catalog.SaveStage(c.Store, &stage)
 }
 
@@ -192,19 +193,31 @@ func enterChange(c *eval.Context, arguments []value.Value) (value.Value, error) 
 		}
 		c.Catalog = c.Catalog.Stage.Base
 	}
-	c.Store, c.IsStaged = globalWriteFilter{c.Store}, true // a gateway's Store buffers them, and needs no filter in later calls
+	c.Store, c.IsStaged = globalWriteFilter{Store: c.Store, refusesRows: !c.IsBeforeVersion3}, true // a gateway's Store buffers them, and needs no filter in later calls
 	return value.Null, nil
 }
 
-// globalWriteFilter discards the writes to home Global.
-type globalWriteFilter struct{ kv.Store }
+// NewStagedGlobalWriteError refuses a transaction that needs a staged change and writes rows of a global table.
+func NewStagedGlobalWriteError() error {
+	return sqlerr.NewUnsupported("writing rows of a global table in a transaction that uses or validates homed rows")
+}
+
+// globalWriteFilter discards the writes to the catalog, which the staged change has. It has no other write to
+// home Global, so rows that were inserted after the gateway's snapshot would lack theirs.
+type globalWriteFilter struct {
+	kv.Store
+	refusesRows bool
+}
 
 // Put implements kv.Store.
 func (f globalWriteFilter) Put(key txn.Key, stored row.Row) error {
-	if key.GetHome() == txn.Global {
-		return nil
+	switch {
+	case key.GetHome() != txn.Global:
+		return f.Store.Put(key, stored)
+	case f.refusesRows && key.GetRelation() != catalog.RelationID:
+		return NewStagedGlobalWriteError()
 	}
-	return f.Store.Put(key, stored)
+	return nil
 }
 
 // NewHomedWriteNote returns the call after which DDL no longer assumes that a new table is empty.
@@ -227,6 +240,9 @@ func completeTable(c *eval.Context, arguments []value.Value) (value.Value, error
 	}
 	return value.Null, ddl.CompleteTable(c, t)
 }
+
+// GetStartTime returns now() of t.
+func (t *Transaction) GetStartTime() txn.Time { return t.environment.Now }
 
 // ListTables returns the tables that p depends on.
 func (p *Prepared) ListTables() []*catalog.Table { return p.compiled.dependencies.tables }

@@ -20,7 +20,7 @@ const (
 	stepFailed    callStep = "failed"
 	// stepRetried means a transient error, after which the entry may or may not be in its queue.
 	stepRetried callStep = "retried"
-	// stepPostponed means that the call is expensive, and that enough others are waiting.
+	// stepPostponed means that the call is expensive, and that enough others are waiting, or ErrUnpublished.
 	stepPostponed callStep = "postponed"
 	// stepSkipped means that another transaction had taken the entry, or was pending on it, and
 	// stepDuplicated that this became known only after a record was sequenced.
@@ -31,6 +31,9 @@ const (
 var callSteps = [...]callStep{stepCompleted, stepRequeued, stepFailed, stepRetried, stepPostponed, stepSkipped, stepDuplicated}
 
 var errMemoryInUse = errors.New("other sessions hold the memory that the deferred call needs")
+
+// ErrUnpublished is an error of Session.PrepareTransaction.
+var ErrUnpublished = errors.New("the schema change of the transaction that deferred the call is not published yet")
 
 // advanceCall runs the call of an entry, moves it to another queue, or records its failure.
 func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
@@ -43,6 +46,9 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 		attempt = &callAttempt{mayCompute: true}
 		step, err = q.attemptCall(attempt, entry)
 		q.pacer.releaseTurn(attempt.runTime)
+	}
+	if errors.Is(err, ErrUnpublished) {
+		return stepPostponed
 	}
 	isFinal := err != nil && !sql.IsEntryGone(err) && !isTransient(err)
 	if !isFinal && sqlerr.HasCode(err, sqlerr.QueryCanceled) {

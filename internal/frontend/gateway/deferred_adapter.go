@@ -66,6 +66,10 @@ func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key
 	if err != nil {
 		return err
 	}
+	if call.AwaitsPublication(era.catalog, s.gateway.region) {
+		return deferred.ErrUnpublished
+	}
+	s.observe(txn.Position{Era: era.number})
 	if call.TimeZone != "" {
 		if s.settings.TimeZone, err = value.LoadTimeZone(call.TimeZone); err != nil {
 			return err

@@ -107,6 +107,8 @@ func (t schemaTransaction) ListCalls() []*sql.Call { return t.open.bound }
 
 func (t schemaTransaction) HasIdempotencyKey() bool { return t.open.idempotencyKey != "" }
 
+func (t schemaTransaction) GetStartTime() txn.Time { return t.open.sql.GetStartTime() }
+
 func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
 	call, err := parseInternalCall(internal)
 	if err == nil {

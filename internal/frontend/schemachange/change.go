@@ -20,6 +20,7 @@ type Transaction interface {
 	// ListCalls returns the calls that have run.
 	ListCalls() []*sql.Call
 	HasIdempotencyKey() bool
+	GetStartTime() txn.Time
 	// RunInternalCall runs call as the next of the transaction.
 	RunInternalCall(call sql.InternalCall) error
 	// WriteGlobalRecord sequences the calls in the global log.
@@ -97,6 +98,21 @@ func (c *Change) addUsedTables(tables []*catalog.Table) {
 			}
 		}
 	}
+}
+
+// addChangedGlobalTables adds the global tables that the DDL has changed or dropped, and so may have read. It reports
+// whether any used table is global.
+func (c *Change) addChangedGlobalTables() (usesGlobalRows bool) {
+	for _, table := range c.transaction.GetBaseCatalog().ListTables() {
+		if table.Kind != catalog.Global {
+			continue
+		}
+		if next := c.transaction.GetCatalog().GetTable(table.ID); next == nil || next.Version != table.Version {
+			c.usedTables[table.ID] = true
+		}
+		usesGlobalRows = usesGlobalRows || c.usedTables[table.ID]
+	}
+	return usesGlobalRows
 }
 
 // completeUsedTables does the pending work that involves a used table.

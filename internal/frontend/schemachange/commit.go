@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 const (
@@ -33,9 +34,12 @@ func (c *Change) Commit() ([]*sql.Result, error) {
 	if homes == 0 && len(next.ListPendingTables()) == 0 {
 		return t.WriteGlobalRecord()
 	}
+	// The rows of a global table may have changed since the snapshot. The homed record repeats the transaction
+	// on them once they are locked.
+	usesGlobalRows := c.addChangedGlobalTables()
 	stage := &catalog.Stage{
-		ID: rand.Int64() | 1, Home: c.coordinator.Region, BaseVersion: base.Version, Next: next,
-		HasHomedRecord: homes != 0 || t.HasIdempotencyKey(), LockedTables: slices.Sorted(maps.Keys(c.usedTables)),
+		ID: rand.Int64() | 1, StartedAt: t.GetStartTime(), Home: c.coordinator.Region, BaseVersion: base.Version, Next: next,
+		HasHomedRecord: homes != 0 || usesGlobalRows || t.HasIdempotencyKey(), LockedTables: slices.Sorted(maps.Keys(c.usedTables)),
 	}
 	if err := collectCatalogWrites(t, stage); err != nil {
 		return nil, err
@@ -82,11 +86,17 @@ func collectCatalogWrites(t Transaction, stage *catalog.Stage) (err error) {
 			return
 		}
 		if stage.Writes = append(stage.Writes, write); write.Key.GetRelation() != catalog.RelationID {
-			err = sqlerr.NewUnsupported("writing rows of a global table in a transaction that uses or validates homed rows")
+			err = sql.NewStagedGlobalWriteError()
 		}
 	})
 	if slices.ContainsFunc(t.ListCalls(), func(call *sql.Call) bool { return call.Prepared.Erases }) {
 		return sqlerr.NewUnsupported("domicile.erase in a transaction with DDL")
+	}
+	// A statement that found no row to write at the snapshot may find one later.
+	if slices.ContainsFunc(t.ListCalls(), func(call *sql.Call) bool {
+		return call.Prepared.WritesGlobal && call.Prepared.Statement.Kind != parser.DDL
+	}) {
+		return sql.NewStagedGlobalWriteError()
 	}
 	return err
 }

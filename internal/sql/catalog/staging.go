@@ -1,6 +1,7 @@
 package catalog
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -15,6 +16,11 @@ import (
 // There is at most one, and no other change of the catalog commits meanwhile.
 type Stage struct {
 	ID int64
+	// IsSinceVersion3 is false for a change that a program before version 3 has staged. Logged programs depend on the
+	// versions of its locked tables.
+	IsSinceVersion3 bool `json:",omitempty"`
+	// StartedAt is now() of the change's transaction, or 0 before version 3.
+	StartedAt txn.Time `json:",omitempty"`
 	// Home is the region of the gateway that coordinates the change.
 	Home txn.Home
 	// Expiry is when the change may be discarded, unless its gateway has renewed it in Home.
@@ -24,7 +30,7 @@ type Stage struct {
 	// BaseVersion is the version of the catalog that Writes apply to.
 	BaseVersion Version
 	Writes      []workspace.Write
-	// LockedTables lists the tables that the homed record uses.
+	// LockedTables lists the tables that the homed record uses. It only reads the global ones.
 	LockedTables []txn.RelationID
 
 	// Base is the catalog without the change, and Next is Base with Writes.
@@ -64,6 +70,14 @@ func (t *Table) NewLockedError() error { return NewLockedError(`table "` + t.Nam
 // CheckUnlocked fails if a staged change has locked t.
 func (t *Table) CheckUnlocked() error {
 	if t.IsLocked {
+		return t.NewLockedError()
+	}
+	return nil
+}
+
+// CheckWritable fails if a staged change excludes writes to t.
+func (t *Table) CheckWritable() error {
+	if t.IsWriteLocked {
 		return t.NewLockedError()
 	}
 	return nil
@@ -148,11 +162,18 @@ func loadStage(store kv.Store, base *Catalog, stage *Stage) (*Catalog, error) {
 		locked = slices.Concat(locked, []txn.RelationID{next.ID, next.CopiedFrom}, next.ListValidatingParents())
 	}
 	for _, id := range locked {
-		if t := base.tables[id]; t != nil {
-			t = t.Clone()
-			t.IsLocked = true
-			change.PutTable(t)
+		t := base.tables[id]
+		if t == nil {
+			continue
 		}
+		if stage.IsSinceVersion3 {
+			// The staged foreign keys stay, so that a write to a table that they reference meets the lock.
+			t = cmp.Or(change.tables[id], t)
+		}
+		t = t.Clone()
+		t.IsWriteLocked = stage.IsSinceVersion3 && t.Kind == Global
+		t.IsLocked = !t.IsWriteLocked
+		change.PutTable(t)
 	}
 	visible := change.Preview()
 	visible.Version, visible.Stage = base.Version, stage

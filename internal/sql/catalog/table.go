@@ -60,6 +60,8 @@ type Table struct {
 	CopiedFrom txn.RelationID `json:",omitempty"`
 	// IsLocked means that a staged change excludes all other use of the table.
 	IsLocked bool `json:",omitempty"`
+	// IsWriteLocked means that a staged change depends on the rows of the table, which is global.
+	IsWriteLocked bool `json:",omitempty"`
 }
 
 // Column defines a column.

@@ -1,0 +1,64 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestStagedMigrationIsOneTransaction(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us", "br"}, RTT: devcluster.RTTNone}})
+	for _, step := range []struct {
+		name string
+		run  func(*testing.T, *devtest.Cluster)
+	}{
+		{"concurrent global rows are indexed and validated", testConcurrentGlobalRows},
+		{"deferred calls follow the DDL", testDeferredCallsOfAMigration},
+	} {
+		t.Run(step.name, func(t *testing.T) { step.run(t, cluster) })
+	}
+}
+
+func testConcurrentGlobalRows(t *testing.T, cluster *devtest.Cluster) {
+	migrator, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+	migrator.query("CREATE TABLE trips (id int PRIMARY KEY, state text)")
+	for i, c := range []struct{ statements, expectedCode string }{
+		{"ALTER TABLE %s ADD PRIMARY KEY (id)", "40001"},
+		{"CREATE INDEX ON %s (fare)", "40001"},
+		{"ALTER TABLE %s ADD CHECK (fare > 5)", "40001"},
+		{"ALTER TABLE %s ADD CHECK (fare = 5)", "<nil>"},
+		{"SELECT count(*) FROM %s", "40001"},
+		{"DROP TABLE %s", "40001"},
+	} {
+		table := fmt.Sprintf("global.fares_%d", i)
+		migrator.query("CREATE TABLE " + table + " (id int, fare int)")
+		migrator.query("BEGIN; CREATE INDEX ON trips (state); " + fmt.Sprintf(c.statements, table))
+		other.query("INSERT INTO " + table + " VALUES (1, 5)")
+		migrator.requireCode(c.expectedCode, "COMMIT")
+		migrator.requireRows("1", "SELECT id FROM "+table+" WHERE fare = 5")
+	}
+	migrator.requireCode("0A000", "CREATE INDEX ON trips (state); UPDATE global.fares_0 SET fare = 6 WHERE id = 2")
+}
+
+func testDeferredCallsOfAMigration(t *testing.T, cluster *devtest.Cluster) {
+	const definition = "CREATE OR REPLACE PROCEDURE record_version() LANGUAGE sql AS $$ INSERT INTO recorded_versions VALUES (%d) $$"
+	migrator := connect(t, cluster, "eu-a")
+	migrator.query("CREATE TABLE recorded_versions (version int)")
+	// With these delays the queue is polled between the commit of the call and the publication.
+	require.NoError(t, cluster.Delay(t.Context(), "us", 100*time.Millisecond))
+	require.NoError(t, cluster.Delay(t.Context(), "br", 100*time.Millisecond))
+	defer func() { require.NoError(t, cluster.Heal(t.Context())) }()
+	for version := range 3 {
+		migrator.query(fmt.Sprintf(definition, version) + "; CALL domicile.defer('record_version')")
+		waitUntil(t, "the call has run", func() bool {
+			return migrator.query("SELECT count(*) FROM domicile.deferred_calls WHERE state = 'pending'") == "0"
+		})
+	}
+	migrator.requireRows("0;1;2", "SELECT version FROM recorded_versions ORDER BY version")
+}
