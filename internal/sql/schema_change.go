@@ -19,8 +19,8 @@ import (
 // home completes its rows, a homed record runs the transaction's other statements, and the change is
 // published. Two rows hold its state, and the next change overwrites them:
 //
-//	in its Home, decisionRelation    (ID, StageState, expiry)
-//	in each home, progressRelation   (ID, StageState, table ID, cursor, error)
+//	in its decision home, decisionRelation   (ID, StageState, expiry)
+//	in each home, progressRelation           (ID, StageState, table ID, cursor, error)
 
 // StageState is the state of a staged change, or of one home's work on it.
 type StageState int64
@@ -131,7 +131,7 @@ func finishChange(c *eval.Context, arguments []value.Value) (value.Value, error)
 	return value.Null, c.Catalog.FinishStage(c.Store, StageState(arguments[1].GetInt()) == StageDone)
 }
 
-// NewStageRenewal returns the query for the StageState of the change id, which must run in its Home. A
+// NewStageRenewal returns the query for the StageState of the change id. A
 // running change fails if it has expired at now, and otherwise lasts at least until expiry.
 func NewStageRenewal(id int64, now, expiry txn.Time) InternalCall {
 	return newIntegerCall("SELECT domicile.renew_change($1, $2, $3)", id, int64(now), int64(expiry))
@@ -147,23 +147,34 @@ func decodeIntegers(stored row.Row, targets ...*int64) row.Row {
 	return stored
 }
 
+// BuildDecisionKey returns the key of the row that DecodeDecision reads.
+func BuildDecisionKey(stage *catalog.Stage, world txn.Home) txn.Key {
+	return txn.NewKey(stage.GetDecisionHome(world), decisionRelation).AppendInt(0)
+}
+
+// DecodeDecision returns the state and the expiry of stage. stored may be absent or of an earlier change.
+func DecodeDecision(stored row.Row, stage *catalog.Stage) (StageState, txn.Time) {
+	var id, state, expiry int64
+	if decodeIntegers(stored, &id, &state, &expiry); id != stage.ID {
+		return StageRunning, stage.Expiry
+	}
+	return StageState(state), txn.Time(expiry)
+}
+
 // updateDecision replaces the state and the expiry of a change that is running, and returns its state.
 func updateDecision(c *eval.Context, id value.Value, update func(expiry int64) (StageState, int64)) (StageState, error) {
 	stage, err := findStage(c, id)
 	if err != nil {
 		return 0, err
 	}
-	key := txn.NewKey(stage.Home, decisionRelation).AppendInt(0)
+	key := BuildDecisionKey(stage, c.GetWorld())
 	stored, err := c.Store.Get(key, kv.ForWrite)
-	var storedID, state, expiry int64
-	if decodeIntegers(stored, &storedID, &state, &expiry); storedID != stage.ID {
-		state, expiry = int64(StageRunning), int64(stage.Expiry)
+	state, expiry := DecodeDecision(stored, stage)
+	if err != nil || state != StageRunning {
+		return state, err
 	}
-	if err != nil || StageState(state) != StageRunning {
-		return StageState(state), err
-	}
-	next, expiry := update(expiry)
-	return next, putSystemRow(c, key, row.Row{}.AppendInt(stage.ID).AppendInt(int64(next)).AppendInt(expiry))
+	next, nextExpiry := update(int64(expiry))
+	return next, putSystemRow(c, key, row.Row{}.AppendInt(stage.ID).AppendInt(int64(next)).AppendInt(nextExpiry))
 }
 
 func renewChange(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -34,7 +34,9 @@ func (g schemaGateway) CheckReachable(home txn.Home) error { return g.checkReach
 
 func (g schemaGateway) NewUnavailableError(home txn.Home) error { return g.newUnavailableError(home) }
 
-func (g schemaGateway) GetNewestEra() txn.Era { return g.getNewestEra() }
+func (g schemaGateway) IsInView(region txn.Home) bool {
+	return g.Executor.GetViewMembers().Contains(region)
+}
 
 func (g schemaGateway) LoadHomeCatalog() (txn.Era, *catalog.Catalog, error) {
 	number := g.Executor.GetHomeEra()
@@ -81,6 +83,20 @@ func (s schemaSession) LoadNewestCatalog() (txn.Era, *catalog.Catalog, error) {
 		return 0, nil, err
 	}
 	return era.number, era.catalog, nil
+}
+
+// FindStageEnd skips the eras that the node has dropped, so after a long outage its result may be that of later DDL.
+func (s schemaSession) FindStageEnd(id int64, stagedEra txn.Era) (txn.Position, bool) {
+	for number := stagedEra + 1; number <= s.gateway.getNewestEra(); number++ {
+		if era, err := s.gateway.loadDeliveredEra(number); err == nil && (era.catalog.Stage == nil || era.catalog.Stage.ID != id) {
+			return era.global.GetModifiedAt(catalog.RelationID), true
+		}
+	}
+	return txn.Position{}, false
+}
+
+func (s schemaSession) AwaitPosition(position txn.Position) error {
+	return s.awaitOwnFrontier(position)
 }
 
 func (s schemaSession) WriteInternal(call sql.InternalCall) error {

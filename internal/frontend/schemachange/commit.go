@@ -70,7 +70,7 @@ func (c *Coordinator) finishStage(t Transaction, stage *catalog.Stage) ([]*sql.R
 		if results, err = writeHomedRecord(t, stage.ID); err == nil {
 			return results, c.publishCommittedStage(t, stage.ID)
 		} else if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
-			return nil, err // the background work of the region finishes the change either way
+			return nil, err // SettleAbandonedStages finishes the change either way
 		}
 	}
 	// If this fails, the change expires.
@@ -115,11 +115,11 @@ func (c *Coordinator) listWorkingHomes(stage *catalog.Stage) (homes txn.HomeSet)
 
 // stageChange locks nothing unless all homes that the change needs are reachable.
 func (c *Coordinator) stageChange(s Session, stage *catalog.Stage, usedHomes txn.HomeSet) error {
-	if err := s.AwaitHomes((usedHomes | c.listWorkingHomes(stage)).With(c.Region)); err != nil {
+	if err := s.AwaitHomes((usedHomes | c.listWorkingHomes(stage)).With(c.Region).With(c.Topology.GetWorld())); err != nil {
 		return err
 	}
 	// The first renewal follows the start of the era.
-	stage.Expiry = c.Gateway.ReadClock().Add(2 * stageLifetime)
+	stage.Expiry = c.Gateway.ReadClock().Add(stageLifetime + 2*stageRenewalInterval)
 	call, err := sql.NewStaging(stage)
 	if err == nil {
 		err = s.WriteInternal(call)
@@ -203,11 +203,10 @@ func writeHomedRecord(t Transaction, id int64) ([]*sql.Result, error) {
 func (c *Coordinator) publishCommittedStage(s Session, id int64) error {
 	committedAt := s.GetToken()
 	for {
-		err := s.WriteInternal(sql.NewStageFinish(id, sql.StageDone))
-		if err == nil {
-			return nil
-		} else if sql.IsCatalogConflict(err) { // another node has published it
-			s.ObservePosition(txn.Position{Era: c.Gateway.GetNewestEra()})
+		// Another node may publish the change first, so the catalog has the outcome, and a lost record is not awaited.
+		_, _, _ = c.Gateway.QueryInternal(committedAt, stageLifetime/2, sql.NewStageFinish(id, sql.StageDone))
+		if publishedAt, isPublished := s.FindStageEnd(id, committedAt.Era); isPublished && s.AwaitPosition(publishedAt) == nil {
+			s.ObservePosition(publishedAt)
 			return nil
 		}
 		if s.PausePolling() != nil {

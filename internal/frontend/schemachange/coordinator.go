@@ -21,7 +21,8 @@ type Gateway interface {
 	// CheckReachable returns NewUnavailableError if waiting for home is pointless.
 	CheckReachable(home txn.Home) error
 	NewUnavailableError(home txn.Home) error
-	GetNewestEra() txn.Era
+	// IsInView reports whether region is a member of the newest view that this node knows.
+	IsInView(region txn.Home) bool
 	// LoadHomeCatalog returns the era of the region's home and its catalog.
 	LoadHomeCatalog() (txn.Era, *catalog.Catalog, error)
 	ReadClock() txn.Time
@@ -47,6 +48,11 @@ type Session interface {
 	AwaitHomes(homes txn.HomeSet) error
 	// LoadNewestCatalog returns the newest era that the node or the session knows, and its catalog.
 	LoadNewestCatalog() (txn.Era, *catalog.Catalog, error)
+	// FindStageEnd returns the position at which the change id, which is staged in era, was published or discarded.
+	// It returns false if this node does not know of that yet.
+	FindStageEnd(id int64, era txn.Era) (txn.Position, bool)
+	// AwaitPosition returns once the fresh reads of the region include position.
+	AwaitPosition(position txn.Position) error
 	// WriteInternal sequences call in the session.
 	WriteInternal(call sql.InternalCall) error
 }

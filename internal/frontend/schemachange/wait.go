@@ -22,7 +22,7 @@ func (c *Coordinator) AwaitStageEnd(s Session) error {
 			s.ObservePosition(txn.Position{Era: era})
 			return nil
 		}
-		isHidden := !c.Gateway.IsHomeCurrent(txn.Global) || stage.HasHomedRecord && c.Gateway.CheckReachable(stage.Home) != nil
+		isHidden := !c.Gateway.IsHomeCurrent(txn.Global) || stage.HasHomedRecord && c.Gateway.CheckReachable(stage.GetDecisionHome(c.Topology.GetWorld())) != nil
 		if isHidden && time.Since(start) >= c.UnavailableAfter {
 			return sqlerr.New(sqlerr.LockNotAvailable, "the statement awaits a schema change of region %q whose outcome a cut has hidden", c.Topology.GetHomeName(stage.Home))
 		}

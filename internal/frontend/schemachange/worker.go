@@ -3,7 +3,6 @@ package schemachange
 import (
 	"bytes"
 	"context"
-	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -101,32 +100,4 @@ func (w *worker) advancePass(ctx context.Context, token txn.Position, key txn.Ke
 		w.observed[string(key)] = last
 	}
 	return nil
-}
-
-// SettleAbandonedStages publishes or discards a staged change whose gateway does not.
-func (c *Coordinator) SettleAbandonedStages(ctx context.Context) {
-	var seenID int64
-	c.forEachEra(ctx, stageRenewalInterval+rand.N(stageRenewalInterval), func(token txn.Position, current *catalog.Catalog) {
-		stage := current.Stage
-		if stage == nil {
-			return
-		}
-		if stage.ID != seenID {
-			seenID = stage.ID
-			return
-		}
-		state := sql.StageRunning
-		if stage.Home == c.Region {
-			now := c.Gateway.ReadExpiryClock()
-			if values, _, err := c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewStageRenewal(stage.ID, now, 0)); err == nil {
-				state = sql.StageState(values[0].GetInt())
-			}
-		} else if !stage.HasHomedRecord && c.Gateway.CheckReachable(stage.Home) != nil {
-			// Only the global log decides such a change, so a cut-off gateway need not block other DDL.
-			state = sql.StageFailed
-		}
-		if state != sql.StageRunning {
-			_, _, _ = c.Gateway.QueryInternal(token, c.StepTimeout, sql.NewStageFinish(stage.ID, state)) // the next poll tries again
-		}
-	})
 }

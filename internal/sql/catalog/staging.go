@@ -23,9 +23,9 @@ type Stage struct {
 	StartedAt txn.Time `json:",omitempty"`
 	// Home is the region of the gateway that coordinates the change.
 	Home txn.Home
-	// Expiry is when the change may be discarded, unless its gateway has renewed it in Home.
+	// Expiry is when the change may be discarded, unless its gateway has renewed it.
 	Expiry txn.Time
-	// HasHomedRecord means that a record of Home, and not the publication, decides the outcome.
+	// HasHomedRecord means that a record of homed rows, and not the publication, decides the outcome.
 	HasHomedRecord bool
 	// BaseVersion is the version of the catalog that Writes apply to.
 	BaseVersion Version
@@ -35,6 +35,15 @@ type Stage struct {
 
 	// Base is the catalog without the change, and Next is Base with Writes.
 	Base, Next *Catalog `json:"-"`
+}
+
+// GetDecisionHome returns the home of the row that says whether s is running, committed or failed. In world, the majority
+// side of any cut can read it.
+func (s *Stage) GetDecisionHome(world txn.Home) txn.Home {
+	if s.IsSinceVersion3 {
+		return world
+	}
+	return s.Home
 }
 
 const stageConstraint = "domicile.schema_change"

@@ -20,6 +20,7 @@ func TestStagedMigrationIsOneTransaction(t *testing.T) {
 	}{
 		{"concurrent global rows are indexed and validated", testConcurrentGlobalRows},
 		{"deferred calls follow the DDL", testDeferredCallsOfAMigration},
+		{"the majority settles the migration of a cut-off region", testCutOffMigration},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(t, cluster) })
 	}
@@ -61,4 +62,29 @@ func testDeferredCallsOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 		})
 	}
 	migrator.requireRows("0;1;2", "SELECT version FROM recorded_versions ORDER BY version")
+}
+
+func testCutOffMigration(t *testing.T, cluster *devtest.Cluster) {
+	migrator, other := connect(t, cluster, "eu-a"), connect(t, cluster, "us-a")
+	other.query("CREATE TABLE settings (id int PRIMARY KEY); INSERT INTO settings VALUES (1)")
+	migrator.continueSession(other)
+	migrator.query("CREATE TABLE events (id int PRIMARY KEY, kind int); INSERT INTO events SELECT n, n FROM generate_series(1, 30000) n")
+	other.continueSession(migrator)
+	other.query("SET lock_timeout = 1")
+	outcomes := make(chan error, 1)
+	go func() {
+		_, err := migrator.queryAvailable("ALTER TABLE settings ADD COLUMN level int; UPDATE settings SET level = 2; CREATE INDEX ON events (kind)")
+		outcomes <- err
+	}()
+	waitUntil(t, "the migration has locked its table, or has ended", func() bool {
+		_, err := other.tryQuery("SELECT id FROM settings")
+		return getCode(err) == "55P03" || len(outcomes) > 0
+	})
+	require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
+	waitUntil(t, "the majority runs DDL", func() bool {
+		_, err := other.tryQuery("CREATE TABLE IF NOT EXISTS unrelated (id int)")
+		return err == nil
+	})
+	require.Contains(t, []string{"1", "1|2"}, other.query("UPDATE settings SET id = 1 RETURNING *"))
+	require.NoError(t, cluster.Heal(t.Context()))
 }
