@@ -39,6 +39,7 @@ func (x *Executor) queueDroppedRelations() {
 		return
 	}
 	d := &x.dropped
+	var added []txn.Span
 	for index, era := range x.shards.ListOldestReadEras() {
 		home, global := txn.Home(index), x.history.GetSnapshot(era)
 		if era <= d.listedEras[home] || global == nil {
@@ -53,11 +54,23 @@ func (x *Executor) queueDroppedRelations() {
 		for _, relation := range relations {
 			if !d.known[homedRelation{home, relation}] {
 				d.known[homedRelation{home, relation}] = true
-				d.spans = append(d.spans, txn.NewPrefixSpan(txn.NewKey(home, relation)))
+				added = append(added, txn.NewPrefixSpan(txn.NewKey(home, relation)))
 				x.shards.DiscardRelation(home, relation, era)
 			}
 		}
 	}
+	d.addSpans(added)
+}
+
+// addSpans adds the spans of whole relations. After a copy between regions they may be queued already, and then replace
+// what remains of them, because a checkpoint must not delete a key twice.
+func (d *droppedRelations) addSpans(added []txn.Span) {
+	isAdded := map[homedRelation]bool{}
+	for _, span := range added {
+		isAdded[getHomedRelation(span.Start)] = true
+	}
+	remaining := slices.DeleteFunc(slices.Clone(d.spans), func(span txn.Span) bool { return isAdded[getHomedRelation(span.Start)] })
+	d.spans = slices.Concat(remaining, added)
 }
 
 // deleteDroppedRows returns the changed rows of a checkpoint with deletions of the rows in spans, and
