@@ -61,6 +61,10 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 			return err
 		}
 		routine.Grants = existing.Grants
+		if routine.IsSecurityDefiner && !existing.IsSecurityDefiner && existing.Grants != nil && !e.ctx.IsBeforeVersion3 {
+			// The first GRANT has also stored the default one to PUBLIC.
+			routine.Grants = existing.Grants.Apply([]string{catalog.PublicGrantee}, catalog.Execute, false)
+		}
 	}
 	e.change.PutRoutine(routine)
 	preview := e.change.Preview()
