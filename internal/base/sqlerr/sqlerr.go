@@ -21,6 +21,8 @@ type Error struct {
 	Table      string
 	Column     string
 	Constraint string
+	// Routine is the name of the PostgreSQL function by which drivers recognize the error. It is not encoded.
+	Routine string
 	// Position is the 1-based character offset in the client's statement, or 0.
 	Position int32
 	// IsRaised marks an error of RAISE or ASSERT. Its Code is the routine's choice, and so says

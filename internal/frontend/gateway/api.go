@@ -38,7 +38,7 @@ type Settings struct {
 	// IdempotencyKey is the key of the next write transaction, or "".
 	IdempotencyKey string
 	// ArrivalMark, unless it is 0, is a readclient.Client.TakeMark from after the next call had arrived and
-	// the previous one had ended. That call resets it.
+	// the previous one had ended. For Describe only the former matters. That call resets it.
 	ArrivalMark uint64
 	// Access is nil in a session without a client.
 	Access SettingAccess
@@ -53,9 +53,12 @@ type Statement struct {
 	// ParameterOIDs holds the types that the client declared; 0 means inferred.
 	ParameterOIDs []uint32
 	// Prepared is nil until the Session first describes or executes the statement. The Session
-	// replaces it when the catalog changes, and fails with 0A000 if the result types would change.
-	Prepared *sql.Prepared
+	// replaces it when the catalog changes. After Describe, the parameters keep their types, and an
+	// execution fails with 0A000 if the result types would change, unless AllowsNewColumns is set.
+	Prepared         *sql.Prepared
+	AllowsNewColumns bool
 
+	isDescribed bool
 	// forwardingSkipCount is the number of executions that still fetch rows after an owner has declined one.
 	forwardingSkipCount int
 }

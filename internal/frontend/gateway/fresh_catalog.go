@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
@@ -11,7 +10,7 @@ import (
 func (g *Gateway) LoadFreshCatalog() (*catalog.Catalog, error) {
 	s := newSession(g, &Settings{StatementTimeout: internalTimeout})
 	s.startCall()
-	s.observeAcknowledgedEra()
+	_ = s.confirmEra()
 	era, err := s.loadCurrentEra()
 	if err != nil {
 		return nil, err
@@ -19,19 +18,50 @@ func (g *Gateway) LoadFreshCatalog() (*catalog.Catalog, error) {
 	return era.catalog, nil
 }
 
-// observeAcknowledgedEra raises the token to the era of the region's read index, if there is one.
-func (s *session) observeAcknowledgedEra() {
-	if index, err := s.fetchReadIndex(txn.NewHomeSet(s.gateway.region)); err == nil {
-		s.observe(txn.Position{Era: index[s.gateway.region].Era})
+// confirmEra raises s.minimumEra to the era of all DDL and global writes that any gateway of the region had acknowledged
+// when the call in progress began. This node may lag behind them by any amount.
+func (s *session) confirmEra() (err error) {
+	if !s.isEraConfirmed {
+		_, err = s.fetchReadIndex(txn.NewHomeSet(s.gateway.region))
 	}
+	return err
 }
 
-// isRefusalOutdated reports whether failure, from a dry run in era, may be due to a privilege that
-// another gateway of this region has just granted. The next dry run then uses the newer era.
-func (s *session) isRefusalOutdated(failure error, era *eraState) bool {
-	if failure == nil || s.settings.ReadMode != ReadFresh || !sqlerr.HasCode(failure, sqlerr.InsufficientPrivilege) {
-		return false
+// loadWriteEra returns the era for a dry run of t. In every read mode a client's arguments must be classified by
+// acknowledged definitions: replay would abort the record, but only after other regions have its shared arguments.
+func (s *session) loadWriteEra(t *transaction) (*eraState, error) {
+	if s.isClient || t.isGlobal {
+		if err := s.confirmEra(); err != nil {
+			return nil, err
+		}
 	}
-	s.observeAcknowledgedEra()
-	return s.token.Era > era.number
+	number := max(s.gateway.Executor.GetHomeEra(), s.token.Era, s.minimumEra)
+	if t.isGlobal {
+		// A global record follows every era that has been opened, started or not.
+		number = max(number, s.gateway.getNewestEra())
+	}
+	return s.loadEra(number)
+}
+
+// checkClassification returns errRestart if a call of t, which was bound in era, may have other personal arguments in the
+// newest era. That may start before the record is sequenced, and another region may already have acknowledged it.
+func (s *session) checkClassification(t *transaction, era *eraState) error {
+	number := s.gateway.getNewestEra()
+	if !s.isClient || t.isGlobal || t.isStaged || number <= era.number {
+		return nil
+	}
+	newest, err := s.loadEra(number)
+	if err != nil {
+		return err
+	}
+	for i, bound := range t.bound {
+		if bound.Prepared.IsCurrent(newest.catalog) {
+			continue
+		}
+		if prepared, err := s.compile(newest.catalog, t.calls[i].Statement); err != nil || prepared.UsesPersonal {
+			s.minimumEra = number
+			return errRestart
+		}
+	}
+	return nil
 }

@@ -179,6 +179,9 @@ func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error
 		g.Reads.RequestIndexSince(g.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.readIndexes.put)
 		s.arrivalMark = 0
 		index, err := s.readIndexes.receive(s)
+		if index != nil && homes.Contains(g.region) {
+			s.minimumEra, s.isEraConfirmed = max(s.minimumEra, index[g.region].Era), true
+		}
 		if index != nil || err != nil {
 			return index, err
 		}

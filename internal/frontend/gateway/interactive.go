@@ -123,6 +123,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	defer func() {
 		t.pipeline = nil
 		s.observe(t.source.newest)
+		s.observeDefinitions(t.source.era, t.source.snapshot)
 		t.source.finishCalls()
 	}()
 	results := make([]*sql.Result, 0, len(calls))

@@ -18,6 +18,11 @@ type eraState struct {
 	catalog *catalog.Catalog
 }
 
+// getCatalogPosition returns the position of the last change of e.catalog.
+func (e *eraState) getCatalogPosition() txn.Position {
+	return e.global.GetModifiedAt(catalog.RelationID)
+}
+
 func newSnapshotTooOldError() error {
 	return sqlerr.New(sqlerr.SnapshotTooOld, "snapshot too old")
 }
@@ -51,30 +56,36 @@ func (g *Gateway) loadDeliveredEra(number txn.Era) (*eraState, error) {
 
 // loadCurrentEra returns the era in which this session's next transaction is expected to run.
 func (s *session) loadCurrentEra() (*eraState, error) {
-	number := s.gateway.Executor.GetHomeEra()
+	number := max(s.gateway.Executor.GetHomeEra(), s.minimumEra)
 	if s.settings.ReadMode != ReadStale {
 		number = max(number, s.token.Era)
 	}
 	return s.loadEra(number)
 }
 
-// prepareCurrent compiles statement for the current era.
-func (s *session) prepareCurrent(statement *Statement) (*sql.Prepared, error) {
+// prepareCurrent compiles statement for the current era. It confirms that era for a statement whose arguments may be
+// logged. For any other it does so only if confirmsReads is set, since the snapshot of a read covers its definitions.
+func (s *session) prepareCurrent(statement *Statement, confirmsReads bool) (*sql.Prepared, error) {
 	era, err := s.loadCurrentEra()
 	if err != nil {
 		return nil, err
 	}
-	prepared, err := s.prepare(era.catalog, statement)
-	if err == nil || s.settings.ReadMode != ReadFresh {
-		return prepared, err
+	prepared, failure := s.prepare(era.catalog, statement)
+	needsConfirmation := s.settings.ReadMode == ReadFresh
+	if failure == nil {
+		needsConfirmation = mayWrite(prepared) || prepared.TakesAdvisoryLock || confirmsReads && prepared.HasDependencies()
 	}
-	// Another gateway of this region may just have acknowledged the DDL that the statement needs.
-	index, indexErr := s.fetchReadIndex(txn.NewHomeSet(s.gateway.region))
-	if indexErr != nil || index[s.gateway.region].Era <= era.number {
-		return nil, err
+	if needsConfirmation {
+		if err := s.confirmEra(); err != nil {
+			return nil, err
+		} else if s.minimumEra > era.number {
+			return s.prepareCurrent(statement, confirmsReads)
+		}
 	}
-	s.observe(txn.Position{Era: index[s.gateway.region].Era})
-	return s.prepareCurrent(statement)
+	if failure != nil {
+		s.observe(era.getCatalogPosition())
+	}
+	return prepared, failure
 }
 
 // prepare returns the plan of statement for a committed catalog, and keeps it in statement.
@@ -94,7 +105,7 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 		return previous, nil
 	}
 	prepared, err := s.gateway.Engine.Prepare(c, statement.Parsed, statement.ParameterOIDs)
-	if err != nil || previous == nil {
+	if err != nil || !statement.isDescribed {
 		return prepared, err
 	}
 	if oids := listParameterOIDs(previous); !slices.Equal(listParameterOIDs(prepared), oids) {
@@ -103,15 +114,17 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 			return nil, newChangedPlanError()
 		}
 	}
-	if !slices.Equal(prepared.Columns, previous.Columns) {
+	if !statement.AllowsNewColumns && !slices.Equal(prepared.Columns, previous.Columns) {
 		return nil, newChangedPlanError()
 	}
 	return prepared, nil
 }
 
-// newChangedPlanError has the message on which drivers prepare a statement again.
+// newChangedPlanError has the message and the routine on which drivers prepare a statement again.
 func newChangedPlanError() error {
-	return sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+	failure := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
+	failure.Routine = "RevalidateCachedQuery"
+	return failure
 }
 
 func listParameterOIDs(prepared *sql.Prepared) []uint32 {

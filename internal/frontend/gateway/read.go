@@ -41,6 +41,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		for _, call := range calls {
 			prepared, err := s.prepare(era.catalog, call.Statement)
 			if err != nil {
+				s.observe(era.getCatalogPosition())
 				return nil, err
 			}
 			p.plans = append(p.plans, prepared)
@@ -64,12 +65,26 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			*p = snapshot{}
 		default:
 			s.observe(newest)
+			s.observeDefinitions(era, p)
 			return results, err
 		}
 		if err := s.checkDeadline(); err != nil {
 			return nil, err
 		}
 	}
+}
+
+// observeDefinitions raises the token to the DDL that an execution in era has used on p.
+func (s *session) observeDefinitions(era *eraState, p *snapshot) {
+	if p.covered == 0 {
+		return // it has used no definition
+	}
+	position := era.getCatalogPosition()
+	if position.Era > p.position.Era {
+		// The plans are the same at p. A token above it would make the next read wait for the home that holds p back.
+		position = p.position
+	}
+	s.observe(position)
 }
 
 // awaitReadIndex does the waits that nearly every fresh read has before it begins to execute. The execution then runs

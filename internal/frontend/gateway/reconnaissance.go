@@ -70,20 +70,7 @@ func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 // dryRun returns errRestart if it should be repeated.
 func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
 	g := s.gateway
-	number := max(g.Executor.GetHomeEra(), s.token.Era)
-	if t.isGlobal {
-		// A global record follows every era that has been opened, started or not.
-		number = max(number, g.getNewestEra())
-		if s.settings.ReadMode == ReadFresh {
-			// The error of this run is final, so it must see what other gateways have acknowledged.
-			index, err := s.fetchReadIndex(txn.NewHomeSet(g.region))
-			if err != nil {
-				return guess{}, err
-			}
-			number = max(number, index[g.region].Era)
-		}
-	}
-	era, err := s.loadEra(number)
+	era, err := s.loadWriteEra(t)
 	if err != nil {
 		return guess{}, err
 	}
@@ -106,6 +93,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 			continue // the catalog lacks the DDL that has not run
 		}
 		if err := s.bindCall(t, era, i); err != nil {
+			s.observe(era.getCatalogPosition())
 			return guess{}, err
 		}
 		prepared := t.bound[i].Prepared
@@ -133,11 +121,8 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i)) {
 			return guess{}, t.refuseGlobalRecord()
 		}
-		if s.isRefusalOutdated(failure, era) {
-			return guess{}, errRestart
-		}
 		if err := s.classifyFailure(t, failure); err != nil {
-			if t.isGlobal {
+			if s.observe(era.getCatalogPosition()); t.isGlobal {
 				s.observe(src.newest)
 			}
 			return guess{}, err

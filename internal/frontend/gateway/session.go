@@ -42,6 +42,10 @@ type session struct {
 
 	// arrivalMark is Settings.ArrivalMark until the call in progress has used it.
 	arrivalMark uint64
+	// minimumEra is the oldest era whose definitions the call in progress may use. Once isEraConfirmed is set, it
+	// covers all that the region had acknowledged when the call began.
+	minimumEra     txn.Era
+	isEraConfirmed bool
 
 	// deadline bounds the call in progress. It is zero if the call has no timeout.
 	deadline   time.Time
@@ -96,7 +100,7 @@ func (s *session) limitTimeout(timeout time.Duration) time.Duration {
 // startCall starts the timeout of one call from the protocol layer.
 func (s *session) startCall() {
 	s.arrivalMark, s.settings.ArrivalMark = s.settings.ArrivalMark, 0
-	s.pollCount = 0
+	s.pollCount, s.minimumEra, s.isEraConfirmed = 0, 0, false
 	s.isCanceled.Store(false)
 	if s.deadline = (time.Time{}); s.settings.StatementTimeout > 0 {
 		s.deadline = s.gateway.Now().Add(s.settings.StatementTimeout)
@@ -160,11 +164,13 @@ func (s *session) describeStatement(statement *Statement) error {
 	if err := s.gateway.CheckCaughtUp(); err != nil {
 		return err
 	}
+	var err error
 	if s.interactive != nil && s.interactive.recorder != nil {
-		_, err := s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
-		return err
+		_, err = s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
+	} else {
+		_, err = s.prepareCurrent(statement, s.settings.ReadMode == ReadFresh)
 	}
-	_, err := s.prepareCurrent(statement)
+	statement.isDescribed = statement.isDescribed || err == nil
 	return err
 }
 
@@ -194,7 +200,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 			writes, isGlobal = true, true
 			break
 		}
-		prepared, err := s.prepareCurrent(call.Statement)
+		prepared, err := s.prepareCurrent(call.Statement, false)
 		if err != nil {
 			if i == 0 {
 				return nil, err

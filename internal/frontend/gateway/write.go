@@ -33,7 +33,8 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else if isChanged {
 			continue
 		}
-		request := &executor.Submission{Token: s.token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
+		token := txn.MaxPosition(s.token, txn.Position{Era: s.minimumEra})
+		request := &executor.Submission{Token: token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
 		request.SetPersonalValues(guess.recorder.IterateStoredValues)
 		request.Section = append(request.Section, t.restoredValues...)
@@ -65,6 +66,14 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			return nil, err
 		}
 		if err := s.attachSpeculation(t, request, &guess, homes); err != nil {
+			return nil, err
+		}
+		if err := s.awaitHomes(homes); err != nil {
+			return nil, err
+		}
+		if err := s.checkClassification(t, guess.era); errors.Is(err, errRestart) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		outcome, err := s.submit(request, homes)
@@ -103,9 +112,6 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 // submit sends one attempt and waits for its outcome.
 func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
 	g := s.gateway
-	if err := s.awaitHomes(homes); err != nil {
-		return shard.Outcome{}, err
-	}
 	request.Done = s.outcomes.put
 	g.Submitter.Submit(request)
 	if !s.awaitOutcome() {

@@ -53,6 +53,9 @@ type connection struct {
 	// marks is the socket below any encryption, if a poller has adopted it. task then runs the connection.
 	marks netbatch.Socket
 	task  *eventloop.Task
+	// arrivalMark is the mark of the latest input. isArrivalMarkUsed is set once a statement has run since then.
+	arrivalMark       uint64
+	isArrivalMarkUsed bool
 
 	session   gateway.Session
 	settings  settingStore
@@ -90,10 +93,23 @@ func newConnection(server *Server, socket net.Conn) *connection {
 // consumeArrivalMark returns gateway.Settings.ArrivalMark for the first statement that runs after input has
 // arrived. A later one gets 0, because it must see what was acknowledged until the first one ended.
 func (c *connection) consumeArrivalMark() uint64 {
+	mark := c.getArrivalMark()
+	if c.isArrivalMarkUsed {
+		return 0
+	}
+	c.isArrivalMarkUsed = true
+	return mark
+}
+
+// getArrivalMark returns a mark from after all input so far had arrived, or 0.
+func (c *connection) getArrivalMark() uint64 {
 	if c.marks == nil {
 		return 0
 	}
-	return c.marks.ConsumeMark()
+	if mark := c.marks.ConsumeMark(); mark != 0 {
+		c.arrivalMark, c.isArrivalMarkUsed = mark, false
+	}
+	return c.arrivalMark
 }
 
 func (c *connection) serveClient() {

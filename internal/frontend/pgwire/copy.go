@@ -48,6 +48,8 @@ func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
 	if !query.Prepared.ReturnsRows || len(query.Prepared.ParameterTypes) > 0 {
 		return nil, sqlerr.NewUnsupported("COPY of a query that has parameters or returns no rows")
 	}
+	// The client learns the columns with the rows. Only FORCE_QUOTE depends on their indexes.
+	query.AllowsNewColumns = !slices.Contains(format.columnOptions, forceQuote)
 	c.enqueueCall(gateway.Call{Statement: &query.Statement}, &portal{statement: query, copyFormat: format}, 0)
 	return nil, nil
 }

@@ -66,6 +66,7 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 	if err := c.checkNewPortal(name); err != nil {
 		return nil, err
 	}
+	query.AllowsNewColumns = true // the client learns them from the open cursor
 	cursor := &portal{statement: query, arguments: p.arguments, savepointSerial: c.transaction.savepointSerial}
 	if err := c.startCursor(cursor); err != nil {
 		return nil, err

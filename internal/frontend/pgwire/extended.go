@@ -66,6 +66,7 @@ func (c *connection) describeStatement(s *statement) error {
 			return err
 		}
 	}
+	c.settings.effective.ArrivalMark = c.getArrivalMark()
 	return c.session.Describe(&s.Statement)
 }
 

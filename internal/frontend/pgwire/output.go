@@ -161,6 +161,6 @@ func newErrorResponse(severity string, err *sqlerr.Error) *pgproto3.ErrorRespons
 	return &pgproto3.ErrorResponse{
 		Severity: severity, SeverityUnlocalized: severity, Code: string(err.Code),
 		Message: escapeText(err.Message), Detail: escapeText(err.Detail), Hint: err.Hint, Position: err.Position,
-		TableName: err.Table, ColumnName: err.Column, ConstraintName: err.Constraint,
+		TableName: err.Table, ColumnName: err.Column, ConstraintName: err.Constraint, Routine: err.Routine,
 	}
 }
