@@ -82,9 +82,10 @@ func scanDisclosures(c *eval.Context, emit func(...value.Value) error) error {
 		// A routine that does not compile cannot run, and so discloses nothing.
 		effects, err := plpgsql.InferEffects(c.Catalog, systemRoutines, routine, c.ProgramVersion)
 		discloses := effects.Discloses || !c.IsVersion1 && effects.MayCompareWithShared()
-		if err == nil && (discloses || effects.Branches) {
+		branches := effects.Branches || !c.IsBeforeVersion3 && effects.TestsPersonal
+		if err == nil && (discloses || branches) {
 			name := value.NewText(formatRoutineName(routine.Schema, routine.Name))
-			if err := emit(name, value.NewBool(discloses), value.NewBool(effects.Branches)); err != nil {
+			if err := emit(name, value.NewBool(discloses), value.NewBool(branches)); err != nil {
 				return err
 			}
 		}

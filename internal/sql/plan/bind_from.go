@@ -290,6 +290,7 @@ func (b *compiler) mergeColumns(item *fromItem, kind pg_query.JoinType, merged [
 			abort(sqlerr.UndefinedColumn, `column "%s" specified in USING clause does not exist in right table`, name)
 		}
 		either := b.newCoalesce("JOIN/USING", left, right)
+		b.summary.Merge(Effects{Branches: either.isPersonal() && !b.scope.IsBeforeVersion3})
 		item.conditions = append(item.conditions, b.newOperator("=", b.recordUse(left), b.recordUse(right)))
 		switch kind {
 		case pg_query.JoinType_JOIN_FULL:
