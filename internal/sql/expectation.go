@@ -6,6 +6,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plan"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // expectation is the outcome of a call that the client has seen, and that a replay must reproduce.
@@ -38,16 +40,26 @@ func (t *Transaction) newResultExpectation(call *Call, result *Result) expectati
 	}
 	rows = rows[:0]
 	for _, row := range result.Rows {
-		for _, v := range row {
+		for i, v := range row {
 			if v.IsReference() && v.GetReference().Owner == t.environment.ReferenceOwner {
 				encoded, _ := t.attempt.store.Resolve(v.GetReference().Reference) // Run has defined it
-				rows = append(rows, encoded...)
-			} else {
-				v.Encode(&rows)
+				if plain, err := decodeResultValue(encoded, result.Columns[i]); err == nil {
+					v = plain
+				}
 			}
+			v.Encode(&rows)
 		}
 	}
 	return expectation{hasDigest: true, digest: digest, plainDigest: computeDigest(result.Tag, rows, result.Notices)}
+}
+
+// decodeResultValue returns the personal value in encoded as the client sees it in column.
+func decodeResultValue(encoded []byte, column Column) (value.Value, error) {
+	plain, err := eval.DecodePersonal(encoded)
+	if kind := column.Type.Kind; kind.IsInteger() && plain.GetKind() == value.Numeric {
+		return plan.CastValue(plain, value.Numeric, kind) // the public form computes with numerics
+	}
+	return plain, err
 }
 
 func newFailureExpectation(failure *sqlerr.Error) expectation {

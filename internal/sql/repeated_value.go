@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/equality"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -89,7 +90,7 @@ func (e *Engine) needsConcealment(call *Call, match equality.Match) bool {
 	switch {
 	case source.keepsLiterals():
 		return !match.IsCoincidence
-	case source.parameterTypes[index].Kind == value.Region, isReferenceText(call.arguments[index]):
+	case source.parameterTypes[index].Kind == value.Region, e.isReferenceText(call.arguments[index]):
 		return false
 	case !match.IsCoincidence:
 		return true
@@ -104,14 +105,18 @@ func (e *Engine) needsConcealment(call *Call, match equality.Match) bool {
 	if isFree {
 		effects := concealed.source.effects
 		effects.UsesPersonal = source.effects.UsesPersonal
-		isFree = effects == source.effects && !effects.MixesShared
+		isFree = effects == source.effects && !effects.MixesShared && !e.revealsInteger(concealed)
 	}
 	source.isConcealmentFree.Store(index, isFree)
 	return isFree
 }
 
-func isReferenceText(v value.Value) bool {
-	return v.GetKind().IsText() && strings.HasPrefix(v.GetText(), "ref:")
+func (e *Engine) isReferenceText(v value.Value) bool {
+	if !v.GetKind().IsText() {
+		return false
+	}
+	_, err := (&eval.Context{RegionNames: e.regionNames}).ParseReference(v.GetText())
+	return err == nil
 }
 
 // concealParameters returns p with the parameters at indexes declared personal.
@@ -144,6 +149,17 @@ func (t *Transaction) concealArguments(call *Call, indexes []int) error {
 			plain[i], personal = personal[0], personal[1:]
 		}
 	}
+	previous, previousArguments := call.Prepared, call.arguments
 	call.Prepared = concealed
-	return t.bindArguments(call, plain)
+	if err := t.bindArguments(call, plain); err != nil {
+		return err
+	}
+	// The client may have seen a reference, so each argument whose value is unchanged keeps its own.
+	for i, publicType := range previous.compiled.parameterTypes[:min(len(previousArguments), len(call.arguments))] {
+		isOperationKinds := i == len(source.parameterTypes)
+		if publicType == concealed.compiled.parameterTypes[i] && (!isOperationKinds || source.listOperationKinds() == concealed.source.listOperationKinds()) {
+			call.arguments[i] = previousArguments[i]
+		}
+	}
+	return nil
 }

@@ -249,10 +249,7 @@ func (t *Transaction) Reveal(result *Result, resolve func(txn.Reference) ([]byte
 			if !isFound {
 				return t.explainMissingValue(reference)
 			}
-			plain, err := eval.DecodePersonal(data)
-			if kind := result.Columns[i].Type.Kind; kind.IsInteger() && plain.GetKind() == value.Numeric {
-				plain, err = plan.CastValue(plain, value.Numeric, kind) // the public form computes with numerics
-			}
+			plain, err := decodeResultValue(data, result.Columns[i])
 			if err != nil {
 				return err
 			}

@@ -15,10 +15,12 @@ const (
 	minEntropy = 5
 	// maxChance bounds the expected number of coincidences among the pairs of values that were compared.
 	maxChance = 1e-3
-	// A personal value is also searched inside longer texts if it has minEmbeddedEntropy, and at most
-	// maxEmbeddedLength letters and digits.
+	// A personal value is also searched inside longer texts if it has minEmbeddedEntropy. One with more than
+	// maxEmbeddedLength bytes of letters and digits is long, and is found by that many at each of its ends.
 	minEmbeddedEntropy = 8
 	maxEmbeddedLength  = 128
+	// maxNearMatchCount bounds the comparisons of one text with long values whose ends match. The next one counts as equal.
+	maxNearMatchCount = 256
 )
 
 // Statement holds the plain arguments of one statement. References and NULLs are ignored.
@@ -38,6 +40,19 @@ type personalSet struct {
 	// embeddedKeys maps the folded text of each value that is searched inside others to its key.
 	embeddedKeys      map[string]string
 	hasEmbeddedLength [maxEmbeddedLength + 1]bool
+	// longLengths lists the lengths of the long values by their prefix. longKeys has the key of one value for each outline.
+	longLengths map[string][]int
+	longKeys    map[outline]string
+}
+
+// outline is the ends and the length of the folded text of a long value.
+type outline struct {
+	prefix, suffix string
+	length         int
+}
+
+func getOutline(folded string) outline {
+	return outline{folded[:maxEmbeddedLength], folded[len(folded)-maxEmbeddedLength:], len(folded)}
 }
 
 func (p *personalSet) addSpelling(s spelling) {
@@ -46,9 +61,41 @@ func (p *personalSet) addSpelling(s spelling) {
 		return
 	}
 	p.entropies[key] = max(p.entropies[key], entropy)
-	if folded := strings.TrimLeft(foldText(key), "0"); entropy >= minEmbeddedEntropy && len(folded) <= maxEmbeddedLength {
-		p.embeddedKeys[folded], p.hasEmbeddedLength[len(folded)] = key, true
+	if entropy < minEmbeddedEntropy {
+		return
 	}
+	folded := strings.TrimLeft(foldText(key), "0")
+	if p.embeddedKeys[folded] = key; len(folded) <= maxEmbeddedLength {
+		p.hasEmbeddedLength[len(folded)] = true
+		return
+	}
+	if p.longKeys == nil {
+		p.longLengths, p.longKeys = map[string][]int{}, map[outline]string{}
+	}
+	o := getOutline(folded)
+	if p.longKeys[o] = key; !slices.Contains(p.longLengths[o.prefix], o.length) {
+		p.longLengths[o.prefix] = append(p.longLengths[o.prefix], o.length)
+	}
+}
+
+// findLongKey returns the key of a long value whose folded text is a part of folded, or "".
+func (p *personalSet) findLongKey(folded string) string {
+	for nearMatchCount := 0; len(folded) > maxEmbeddedLength; folded = folded[1:] {
+		for _, length := range p.longLengths[folded[:maxEmbeddedLength]] {
+			candidate := folded[:min(length, len(folded))]
+			nearKey, isNearMatch := p.longKeys[getOutline(candidate)]
+			if !isNearMatch {
+				continue
+			}
+			if key, isFound := p.embeddedKeys[candidate]; isFound {
+				return key
+			}
+			if nearMatchCount++; nearMatchCount > maxNearMatchCount {
+				return nearKey
+			}
+		}
+	}
+	return ""
 }
 
 // findEmbeddedKey returns the key of the least likely personal value among the runs of whole words of text, or "".
@@ -56,9 +103,12 @@ func (p *personalSet) findEmbeddedKey(text string) (found string) {
 	if len(p.embeddedKeys) == 0 || len(text) <= minEmbeddedEntropy || isDigits(text) {
 		return ""
 	}
+	if p.longKeys != nil {
+		found = p.findLongKey(foldText(text))
+	}
 	var folded []byte
 	var starts []int
-	for word := range strings.FieldsFuncSeq(text, func(character rune) bool { return !isAlphanumeric(character) }) {
+	for word := range iterateWords(text) {
 		starts = append(starts, len(folded)+len(word)-len(strings.TrimLeft(word, "0")))
 		folded = append(folded, foldText(word)...)
 		for len(starts) > 0 && len(folded)-starts[0] > maxEmbeddedLength {

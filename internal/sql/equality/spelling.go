@@ -1,10 +1,14 @@
 package equality
 
 import (
+	"cmp"
 	"encoding/hex"
+	"iter"
+	"regexp"
 	"strconv"
 	"strings"
 	"unicode"
+	"unicode/utf16"
 	"unicode/utf8"
 
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -33,16 +37,56 @@ func appendSpellings(list []spelling, v value.Value) []spelling {
 		}
 		return list
 	case kind == value.Bytea:
-		if utf8.Valid(v.GetBytes()) {
-			list = append(list, spelling{text: string(v.GetBytes())})
-		}
-		return append(list, spelling{text: hex.EncodeToString(v.GetBytes())})
+		return append(appendTextSpellings(list, string(v.GetBytes())), spelling{text: hex.EncodeToString(v.GetBytes())})
 	case kind == value.Float8:
 		return append(list, spelling{text: strconv.FormatFloat(v.GetFloat(), 'f', -1, 64)})
 	case kind == value.Date || kind == value.Timestamp || kind == value.Timestamptz:
 		return append(list, spelling{text: strings.TrimSuffix(strings.TrimSuffix(v.FormatText(nil), "+00"), " 00:00:00"), isDate: true})
 	}
-	return append(list, spelling{text: v.FormatText(nil)})
+	return appendTextSpellings(list, v.FormatText(nil))
+}
+
+// escapePattern matches the JSON escape of a control character, or a run of those of code units. A document inside
+// a string of another has more backslashes.
+var escapePattern = regexp.MustCompile(`\\+(?:[bfnrt]|u[[:xdigit:]]{4}(?:\\+u[[:xdigit:]]{4})*)`)
+
+// appendTextSpellings appends text, and also text with its JSON escapes decoded if it has any.
+func appendTextSpellings(list []spelling, text string) []spelling {
+	if list = append(list, spelling{text: text}); !strings.Contains(text, `\`) {
+		return list
+	}
+	return append(list, spelling{text: escapePattern.ReplaceAllStringFunc(text, decodeEscapes)})
+}
+
+// decodeEscapes returns the characters of a match of escapePattern, with a space for a control character.
+func decodeEscapes(escapes string) string {
+	var units []uint16
+	for _, digits := range strings.Split(escapes, "u")[1:] {
+		unit, _ := strconv.ParseUint(digits[:4], 16, 16) // the pattern admits only valid numbers
+		units = append(units, uint16(unit))
+	}
+	return cmp.Or(string(utf16.Decode(units)), " ")
+}
+
+// isSyllable reports whether character, a letter, is a syllable or an ideograph.
+func isSyllable(character rune) bool { return utf8.RuneLen(character) > 2 }
+
+// iterateWords yields the runs of letters and digits of text. A syllable is a word, since its script has no spaces.
+func iterateWords(text string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for run := range strings.FieldsFuncSeq(text, func(character rune) bool { return !isAlphanumeric(character) }) {
+			for length := 0; run != ""; run = run[length:] {
+				if length = strings.IndexFunc(run, isSyllable); length < 0 {
+					length = len(run)
+				} else if length == 0 {
+					_, length = utf8.DecodeRuneInString(run)
+				}
+				if !yield(run[:length]) {
+					return
+				}
+			}
+		}
+	}
 }
 
 func isASCIIAlphanumeric(character byte) bool {
@@ -113,8 +157,8 @@ func (s spelling) estimateEntropy() int {
 		switch {
 		case character == '0' && previous == '0':
 			halfDigitCount++
-		case utf8.RuneLen(character) > 2 && wordLength > 0:
-			halfDigitCount += 4 // a syllable or an ideograph
+		case isSyllable(character) && wordLength > 0:
+			halfDigitCount += 4
 		case isAlphanumeric(character) && (wordLength <= commonWordDigits || wordLength > longWordLength):
 			halfDigitCount += 2
 		}

@@ -1,0 +1,18 @@
+# A repeated personal value went abroad inside JSON, after "ref:", or if it was long
+
+**Found by.** The `privacy` tester.
+
+**Symptom.** A transaction stored an e-mail address as personal, and in a shared outbox row after `\n` or with `\u` escapes. It
+committed.
+
+**Cause.** The search saw serialized JSON, in which an escape joins the next word. It exempted every text that starts with `ref:`,
+and skipped values of over 128 letters and digits.
+
+**Fix.** Each text is also searched with its JSON escapes decoded. Only a valid reference is exempt. Long values are found by
+their ends and then compared whole: matching only a prefix would refuse texts that share a template. Values are also found in
+scripts without spaces, and in `bytea` that is not UTF-8. The results of `current_setting` are still not searched.
+
+**Test.** `TestEmbeddedPersonalValueIsNotStoredAsShared` in `sql`.
+
+**Cost.** A text with a backslash is searched twice. With a long personal value, each letter of the shared texts costs a map
+lookup.
