@@ -16,6 +16,10 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 		{"SELECT generate_series(1, n) FROM items ORDER BY n LIMIT 1", "", "SELECT 0", "SELECT 1"},
 		{"SELECT count(*) FROM (SELECT generate_series(1, n) FROM items ORDER BY n) s", "", "> 6", "> 3"},
 		{"SELECT id FROM items WHERE '2024-06-01 12:00' BETWEEN first_day AND expires_at", "", "SELECT 1", "SELECT 0"},
+		{"SELECT array_agg(DISTINCT n) FROM items", "", "{1,0,2}", "{0,1,2}"},
+		{"SELECT count(*) FROM (SELECT items FROM items) s WHERE items IS NOT NULL", "", "> 3", "> 1"},
+		{"SELECT nullif(first_day, expires_at) FROM items", "", "nullif:timestamp", "nullif:date"},
+		{"ALTER TABLE items ALTER n SET DEFAULT 7, ALTER n DROP DEFAULT", "INSERT INTO items VALUES (4) RETURNING n", "> NULL", "> 7"},
 		{"UPDATE items SET n = n + (SELECT clear_item()) WHERE id = 9", "SELECT sum(n) FROM items", "> 1", "> 3"},
 	} {
 		for expected, run := range map[string]func(*testDatabase, string) string{

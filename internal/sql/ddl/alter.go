@@ -21,7 +21,7 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 		return err
 	}
 	starts := listCommandStarts(tokens)
-	for i, command := range statement.Cmds {
+	for _, i := range e.orderCommands(statement.Cmds) {
 		t, err := e.resolveTable(statement.Relation)
 		if err != nil {
 			// A skipped statement is logged, and no type check would have seen its literals.
@@ -31,7 +31,7 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 			return e.reportMissing(statement.MissingOk, sqlerr.Convert(err))
 		}
 		b := &tableBuilder{execution: e, table: t.Clone(), tokens: tokens, constraints: map[pg_query.ConstrType][]constraint{}}
-		if err := b.applyCommand(command.GetAlterTableCmd(), starts[i]); err != nil {
+		if err := b.applyCommand(statement.Cmds[i].GetAlterTableCmd(), starts[i]); err != nil {
 			return err
 		}
 		e.change.PutTable(b.table)
@@ -40,6 +40,26 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 		}
 	}
 	return e.checkSubjects()
+}
+
+// orderCommands returns the indexes of commands in PostgreSQL's order: drops, changes of type, new columns, and the rest.
+func (e *execution) orderCommands(commands []*pg_query.Node) []int {
+	var drops, typeChanges, newColumns, rest []int
+	for i, node := range commands {
+		switch command := node.GetAlterTableCmd(); {
+		case e.ctx.IsBeforeVersion3:
+			rest = append(rest, i)
+		case strings.HasPrefix(command.Subtype.String(), "AT_Drop"), command.Subtype == pg_query.AlterTableType_AT_ColumnDefault && command.Def == nil:
+			drops = append(drops, i)
+		case command.Subtype == pg_query.AlterTableType_AT_AlterColumnType:
+			typeChanges = append(typeChanges, i)
+		case command.Subtype == pg_query.AlterTableType_AT_AddColumn:
+			newColumns = append(newColumns, i)
+		default:
+			rest = append(rest, i)
+		}
+	}
+	return slices.Concat(drops, typeChanges, newColumns, rest)
 }
 
 func isStringLiteral(token parser.Token) bool {

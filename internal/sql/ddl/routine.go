@@ -7,6 +7,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -56,6 +57,9 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 	if err := e.setReturnType(routine, statement.ReturnType); err != nil {
 		return err
 	}
+	if !e.ctx.IsBeforeVersion3 && overloadsBuiltin(routine) {
+		return sqlerr.NewUnsupported("overloading the built-in function %s", routine.Name).WithHint("Give the function another name.")
+	}
 	if existing := e.Catalog.FindRoutine(routine.Schema, routine.Name); existing != nil {
 		if err := checkReplacement(existing, routine, statement.Replace); err != nil {
 			return err
@@ -69,6 +73,24 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 	e.change.PutRoutine(routine)
 	preview := e.change.Preview()
 	return e.ValidateRoutine(preview, preview.FindRoutine(routine.Schema, routine.Name))
+}
+
+// overloadsBuiltin reports whether a built-in function would get the calls that PostgreSQL gives to routine, as the better match.
+func overloadsBuiltin(routine *catalog.Routine) bool {
+	var types []value.Type
+	for _, input := range routine.ListInputs() {
+		types = append(types, input.Type.GetBase())
+	}
+	function, err := builtin.ResolveFunction(routine.Name, types)
+	if err != nil || routine.IsProcedure || routine.Schema != catalog.PublicSchema || !builtin.IsFunction(routine.Name) {
+		return false
+	}
+	for i, t := range types {
+		if t.Kind != function.Parameters[i].Kind || t.Kind.IsArray() || function.AcceptsAnyType(i) {
+			return true
+		}
+	}
+	return false
 }
 
 func applyRoutineOptions(routine *catalog.Routine, options []*pg_query.Node) error {

@@ -182,7 +182,7 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 			l.shareParameters(slices.Clone(node.Args), node.AggOrder)
 		}
 	case *pg_query.SelectStmt:
-		for _, item := range slices.Concat(node.GroupClause, node.DistinctClause, node.SortClause) {
+		for _, item := range slices.Concat(flattenRows(node.GroupClause), node.DistinctClause, node.SortClause) {
 			if sortBy := item.GetSortBy(); sortBy != nil {
 				item = sortBy.Node
 			}
@@ -234,9 +234,21 @@ func (l *lifter) shareParameters(keys, clauses []*pg_query.Node) {
 	}
 }
 
+// flattenRows returns the items of GROUP BY, with each (a, b) replaced by its fields.
+func flattenRows(items []*pg_query.Node) (flat []*pg_query.Node) {
+	for _, item := range items {
+		if row := item.GetRowExpr(); row.GetRowFormat() == pg_query.CoercionForm_COERCE_IMPLICIT_CAST {
+			flat = append(flat, flattenRows(row.Args)...)
+		} else {
+			flat = append(flat, item)
+		}
+	}
+	return flat
+}
+
 // collectKeyExpressions returns the expressions that query groups or deduplicates by.
 func collectKeyExpressions(query *pg_query.SelectStmt) []*pg_query.Node {
-	keys := slices.Concat(query.GroupClause, query.DistinctClause)
+	keys := slices.Concat(flattenRows(query.GroupClause), query.DistinctClause)
 	for _, item := range keys {
 		// Plain DISTINCT is a list of one empty node, and matters only together with ORDER BY.
 		isEveryTarget := item.Node == nil && len(query.SortClause) > 0

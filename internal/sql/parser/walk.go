@@ -36,7 +36,7 @@ func Walk(root proto.Message, visit func(proto.Message) bool) {
 type constantPair [2]int32
 
 // matchTrees reports whether a and b are the same expression, ignoring locations and the qualifiers
-// of column names, and appends their constants to pairs.
+// of column and type names, and appends their constants to pairs.
 func matchTrees(a, b protoreflect.Message, pairs *[]constantPair) bool {
 	switch left := a.Interface().(type) {
 	case *pg_query.ColumnRef:
@@ -68,6 +68,10 @@ func matchTrees(a, b protoreflect.Message, pairs *[]constantPair) bool {
 func matchFields(field protoreflect.FieldDescriptor, a, b protoreflect.Value, pairs *[]constantPair) bool {
 	if field.Kind() != protoreflect.MessageKind {
 		return a.Equal(b)
+	}
+	if field.FullName() == "pg_query.TypeName.names" {
+		// The grammar qualifies bigint, but not int8.
+		return matchTrees(a.List().Get(a.List().Len()-1).Message(), b.List().Get(b.List().Len()-1).Message(), pairs)
 	}
 	if !field.IsList() {
 		return matchTrees(a.Message(), b.Message(), pairs)

@@ -103,15 +103,14 @@ func loadSnapshot(c *eval.Context) (*snapshot, error) {
 	key := fmt.Sprintf("%p %v", c.Catalog, c.ProgramVersion)
 	s, isCached := snapshots.Get(key)
 	if !isCached {
-		s = newSnapshot(c.Catalog)
-		s.version = c.ProgramVersion
+		s = newSnapshot(c.Catalog, c.ProgramVersion)
 		snapshots.Put(key, s, 1)
 	}
 	return s, nil
 }
 
-func newSnapshot(c *catalog.Catalog) *snapshot {
-	s := &snapshot{catalog: c, roleOIDs: map[string]uint32{}, objects: map[uint32]any{}, rows: map[*Relation]func() [][]value.Value{}}
+func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
+	s := &snapshot{catalog: c, version: version, roleOIDs: map[string]uint32{}, objects: map[uint32]any{}, rows: map[*Relation]func() [][]value.Value{}}
 	for i, r := range relations {
 		s.rows[r] = sync.OnceValue(func() [][]value.Value { return r.buildRows(s) })
 		system := &class{oid: cmp.Or(r.oid, firstSystemViewOID+uint32(i)), schema: r.Schema, name: r.name, kind: tableKind, columns: r.Columns}
@@ -119,10 +118,15 @@ func newSnapshot(c *catalog.Catalog) *snapshot {
 			system.kind = viewKind
 		}
 	}
+	var tables []*catalog.Table
 	for _, table := range c.ListTables() {
+		if c.Stage == nil && table.HasPendingWork() && !version.IsBeforeVersion3 {
+			table = table.Publish() // without a staged change, that work is the transaction's own
+		}
 		s.addTable(table)
+		tables = append(tables, table)
 	}
-	for _, table := range c.ListTables() {
+	for _, table := range tables {
 		s.addForeignKeys(table)
 	}
 	for _, sequence := range c.ListSequences() {

@@ -53,6 +53,12 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 		key.target = len(a.inputs)
 		a.inputs, a.order = append(a.inputs, input), append(a.order, key)
 	}
+	if a.isDistinct && (name == "array_agg" || name == "string_agg") && !b.scope.IsBeforeVersion3 {
+		// PostgreSQL finds duplicates by sorting, and these results show the order.
+		for i := range arguments {
+			a.order = append(a.order, sortKey{target: i})
+		}
+	}
 	a.filter = b.bindCondition("FILTER", node.AggFilter)
 	q := b.findAggregatingQuery(a)
 

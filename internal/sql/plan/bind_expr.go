@@ -134,11 +134,28 @@ func (b *compiler) bindNullTest(node *pg_query.Node, isNegated bool) *expr {
 	fields := []*expr{b.bindExpr(node)}
 	if fields[0].isCall(recordName) && (len(fields[0].args) > 0 || !b.scope.IsVersion1) {
 		fields = slices.Clone(fields[0].args)
+	} else if fields[0].typ.Kind == value.Record && !b.scope.IsBeforeVersion3 {
+		return b.newRecordNullTest(fields[0], isNegated)
 	}
 	for i, field := range fields {
 		fields[i] = newNullTest(field, isNegated)
 	}
 	return newLogical(opAnd, fields...)
+}
+
+// newRecordNullTest is bindNullTest for a record whose fields are known only at run time.
+func (b *compiler) newRecordNullTest(record *expr, isNegated bool) *expr {
+	testFields := func(_ *builtin.Environment, v value.Value) (value.Value, error) {
+		if v.IsNull() {
+			return value.NewBool(!isNegated), nil
+		}
+		return value.NewBool(!slices.ContainsFunc(v.GetFields(), func(field value.Value) bool { return field.IsNull() == isNegated })), nil
+	}
+	name := "IS NULL"
+	if isNegated {
+		name = "IS NOT NULL"
+	}
+	return b.newCall(name, &builtin.Function{Result: boolType, Unary: testFields}, record)
 }
 
 func newNullTest(operand *expr, isNegated bool) *expr {

@@ -198,6 +198,11 @@ func (b *compiler) bindDistinct(leftNode, rightNode *pg_query.Node) *expr {
 func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
 	tested := b.bindExpr(node.Lexpr)
 	equality, args := b.resolveOperator("=", tested, b.bindExpr(node.Rexpr))
+	var widening builtin.Cast
+	if kind := tested.typ.Kind; (kind == value.Date || kind == value.Timestamp) && !b.scope.IsBeforeVersion3 {
+		// PostgreSQL compares these with later types directly, so the result keeps the type of tested.
+		widening, args[0] = abortOnError(builtin.ResolveCast(tested.typ.GetBase(), args[0].typ.GetBase(), builtin.Implicit)), tested
+	}
 	isEqual, typ := getBinary(equality), args[0].typ.GetBase()
 	if typ.Kind == tested.typ.Kind {
 		typ.Modifier = tested.typ.Modifier
@@ -206,13 +211,17 @@ func (b *compiler) bindNullIf(node *pg_query.A_Expr) *expr {
 		if x.IsNull() || y.IsNull() {
 			return x, nil
 		}
-		result, err := isEqual(env, x, y)
+		widened, err := widening.Apply(env, x)
+		if err != nil {
+			return value.Null, err
+		}
+		result, err := isEqual(env, widened, y)
 		if result.GetBool() {
 			return value.Null, err
 		}
 		return x, err
 	}
-	return b.newCall("NULLIF", &builtin.Function{Result: typ, Volatility: equality.Volatility, Binary: nullIf}, args...)
+	return b.newCall("NULLIF", &builtin.Function{Result: typ, Volatility: max(equality.Volatility, widening.Volatility), Binary: nullIf}, args...)
 }
 
 // getBinary returns the implementation of a binary operator, for operands that are not NULL.

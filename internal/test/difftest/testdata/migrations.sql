@@ -193,3 +193,19 @@ SELECT pg_advisory_unlock(1), pg_advisory_unlock(1), pg_advisory_unlock(1), pg_a
 SELECT pg_advisory_xact_lock(3), pg_advisory_unlock_all(), pg_advisory_unlock_shared(1, 2)
 DROP TABLE m_log, m_people CASCADE
 ! SELECT nextval('m_log_id_seq')
+
+-- The catalogs show a transaction its own indexes and constraints.
+CREATE TABLE m_items (id int PRIMARY KEY, a int, b int); INSERT INTO m_items VALUES (1, 1, 1)
+BEGIN; CREATE INDEX m_items_a ON m_items (a); ALTER TABLE m_items ADD UNIQUE (b), ALTER a SET NOT NULL
+SELECT indexname, indexdef FROM pg_indexes WHERE tablename = 'm_items'; SELECT 'm_items_a'::regclass::text
+SELECT attname, attnotnull FROM pg_attribute WHERE attrelid = 'm_items'::regclass AND attnum > 0
+COMMIT
+BEGIN; INSERT INTO m_items VALUES (2, 1, 2); ALTER TABLE m_items ADD CHECK (a > 0), ADD FOREIGN KEY (a) REFERENCES m_items
+SELECT conname, convalidated FROM pg_constraint WHERE conrelid = 'm_items'::regclass
+COMMIT
+
+-- ALTER TABLE drops first, and adds columns before constraints.
+ALTER TABLE m_items ADD CONSTRAINT m_positive CHECK (id > 0), DROP CONSTRAINT IF EXISTS m_positive
+! INSERT INTO m_items VALUES (-1, 1)
+ALTER TABLE m_items ADD CHECK (c > 1), ALTER b SET DEFAULT 7, ADD c int DEFAULT 2, ALTER b DROP DEFAULT
+INSERT INTO m_items VALUES (3, 1) RETURNING *

@@ -19,3 +19,16 @@ UPDATE purses SET balance = balance + (SELECT withdraw_amount(1, 10)) WHERE id =
 ! SELECT - -E'5' + 1
 SELECT -'5'::int, 7 -'5', - -5, -(5), -(-(5.0)), -'5'::numeric n
 SELECT N'abc', n'a ' = 'a', length(N'a  ')
+
+-- Lifting literals keeps equal expressions equal.
+SELECT id, balance FROM purses GROUP BY (1, 2)
+SELECT id + 1, balance FROM purses GROUP BY (id + 1, (balance, id * 2))
+SELECT (id + 1)::int8, (id + 2)::decimal(5, 1) FROM purses GROUP BY (id + 1)::bigint, (id + 2)::numeric(5, 1)
+
+SELECT array_agg(DISTINCT x), string_agg(DISTINCT x::text, ','), array_agg(DISTINCT x ORDER BY x DESC) FROM unnest(ARRAY[3, NULL, 1, 3, 2]) x
+SELECT r::text, r IS NULL, r IS NOT NULL FROM (SELECT v r FROM (VALUES (1, 2), (1, NULL), (NULL, NULL)) v) s RIGHT JOIN generate_series(1, 2) n ON n = 1
+SELECT nullif(date '2024-03-10', timestamp '2024-01-01'), nullif(date '2024-03-10', timestamp '2024-03-10'), nullif(timestamp '2024-03-10', now())
+? CREATE FUNCTION concat(a text, b text) RETURNS text LANGUAGE sql AS 'SELECT b || a'
+? CREATE FUNCTION sqrt(a int) RETURNS int LANGUAGE sql AS 'SELECT a'
+CREATE FUNCTION lower(a text) RETURNS text LANGUAGE sql AS 'SELECT a'; CREATE FUNCTION round(a float8, b int) RETURNS float8 LANGUAGE sql AS 'SELECT a'
+SELECT lower('A'), round(1.25::float8, 1)
