@@ -52,6 +52,9 @@ func OpenReplaceable(options Options) (*ReplaceableStore, error) {
 			return nil, fmt.Errorf("storage: finish an interrupted reset: %w", err)
 		}
 	}
+	if err := s.claimSubdirectories(); err != nil {
+		return nil, err
+	}
 	store, err := Open(options)
 	if err == nil {
 		s.store.Store(store)
@@ -63,6 +66,17 @@ func OpenReplaceable(options Options) (*ReplaceableStore, error) {
 	}
 	_ = s.recordCorruption(err)
 	return s, nil
+}
+
+func (s *ReplaceableStore) claimSubdirectories() error {
+	if s.options.ClaimSubdirectory != nil {
+		for _, name := range [...]string{RowsDirectory, personalDirectory} {
+			if err := s.options.ClaimSubdirectory(s.getPath(name)); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (s *ReplaceableStore) getPath(name string) string {
@@ -139,6 +153,9 @@ func (s *ReplaceableStore) Reset() error {
 	}
 	if err == nil {
 		err = s.removeSubdirectories()
+	}
+	if err == nil {
+		err = s.claimSubdirectories()
 	}
 	if err != nil {
 		return fmt.Errorf("storage: reset: %w", err)

@@ -45,6 +45,8 @@ type Options struct {
 	CacheBytes int64
 	// Logger defaults to discarding.
 	Logger *slog.Logger
+	// ClaimSubdirectory, unless nil, must accept the path of each subdirectory before a ReplaceableStore reads or creates it.
+	ClaimSubdirectory func(path string) error
 }
 
 func (o *Options) validate() error {

@@ -17,7 +17,7 @@ const setAsideInfix = ".corrupt-"
 // one, whose groups then rejoin. The public files stay for the operator. The personal files are
 // deleted once the groups that wrote them have caught up, since no erasure would reach them.
 func OpenOrSetAside(now txn.Time, config Config) (*Store, error) {
-	store, cause := Open(now, config)
+	store, cause := claimAndOpen(now, config)
 	if !errors.Is(cause, ErrCorrupt) {
 		return store, cause
 	}
@@ -31,6 +31,17 @@ func OpenOrSetAside(now txn.Time, config Config) (*Store, error) {
 	}
 	config.getLogger().Error("set the corrupt log files aside; the node takes the logs from its peers",
 		"error", cause, "directory", config.FS.PathJoin(config.Directory, PublicDirectory+suffix))
+	return claimAndOpen(now, config)
+}
+
+func claimAndOpen(now txn.Time, config Config) (*Store, error) {
+	if config.ClaimSubdirectory != nil {
+		for _, name := range []string{PublicDirectory, PersonalDirectory} {
+			if err := config.ClaimSubdirectory(config.FS.PathJoin(config.Directory, name)); err != nil {
+				return nil, err
+			}
+		}
+	}
 	return Open(now, config)
 }
 

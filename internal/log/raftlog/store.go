@@ -41,6 +41,8 @@ type Options struct {
 	MarkFS   vfs.FS
 	// ExclusionDelay is how long a peer must be silent before a replica excludes it. The default is 30 s.
 	ExclusionDelay time.Duration
+	// ClaimSubdirectory, unless nil, must accept the path of each subdirectory before OpenOrSetAside reads or creates it.
+	ClaimSubdirectory func(path string) error
 }
 
 // Config configures a Store.

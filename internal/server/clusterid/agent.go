@@ -30,7 +30,8 @@ const (
 	problemLogInterval = 10 * time.Second
 )
 
-// ErrForeignDisk reports that a majority of the nodes has another ID than this one's data directory.
+// ErrForeignDisk reports that a majority of the nodes has another ID than this one's data directory, or that
+// one of its subdirectories has.
 var ErrForeignDisk = errors.New("the data directory belongs to another cluster")
 
 // Config holds the parameters of an Agent.
@@ -38,6 +39,8 @@ type Config struct {
 	Self          membership.Member
 	Peers         []Peer
 	DataDirectory string
+	// Subdirectories lists the existing directories of logs and rows in DataDirectory.
+	Subdirectories []string
 	// Layout describes the settings of the cluster file that assign numbers to homes, partitions and nodes.
 	Layout string
 	// ReadFingerprints returns hashes of the data in DataDirectory that no other cluster has, or none if it
@@ -63,6 +66,8 @@ type Agent struct {
 
 	mutex  sync.Mutex
 	survey survey
+	// stampIDs is storedRecord.StampIDs. The slice is replaced, never modified.
+	stampIDs []transport.ClusterID
 }
 
 // Open reads or creates the ID in config.DataDirectory.
@@ -72,13 +77,19 @@ func Open(config Config) (*Agent, error) {
 		// This also repairs a corrupt copy, and syncs a rename that the previous process did not.
 		err = saveRecord(config.DataDirectory, own)
 	}
+	if err == nil && own.StampIDs == nil {
+		own.StampIDs = []transport.ClusterID{own.ID}
+		if err = stampEarlierSubdirectories(config.Subdirectories, own.ID); err == nil {
+			err = saveRecord(config.DataDirectory, own)
+		}
+	}
 	if err != nil {
 		return nil, err
 	}
 	config.SetID(deriveConnectionID(own.ID, config.Layout))
 	a := &Agent{
 		config: config, wakeups: map[txn.NodeID]chan struct{}{}, Shared: make(chan struct{}),
-		survey: newSurvey(config.Self, config.Peers, own, config.Layout),
+		survey: newSurvey(config.Self, config.Peers, own.record, config.Layout), stampIDs: own.StampIDs,
 	}
 	a.closeShared = sync.OnceFunc(func() { close(a.Shared) })
 	for _, peer := range config.Peers {
@@ -183,10 +194,12 @@ func (a *Agent) updateSurvey(change func(*survey)) error {
 	change(s)
 	s.updateRecord()
 	if s.own.ID != previous.ID || len(s.own.Fingerprints) != len(previous.Fingerprints) {
-		if err := saveRecord(a.config.DataDirectory, s.own); err != nil {
+		stored := storedRecord{record: s.own, StampIDs: slices.Compact(append(slices.Clone(a.stampIDs), s.own.ID))}
+		if err := saveRecord(a.config.DataDirectory, stored); err != nil {
 			s.own = previous
 			return err
 		}
+		a.stampIDs = stored.StampIDs
 	}
 	if s.own.ID != previous.ID {
 		a.config.Logger.Info("adopted a cluster ID", "cluster_id", s.own.ID)

@@ -38,6 +38,13 @@ type record struct {
 	Fingerprints []uint64 `json:"fingerprints,omitempty"`
 }
 
+// storedRecord is the content of the files.
+type storedRecord struct {
+	record
+	// StampIDs lists every ID that the data directory has had since its subdirectories were stamped.
+	StampIDs []transport.ClusterID `json:"stamp_ids,omitempty"`
+}
+
 // newRecord returns the record of a disk that has none. Its ID starts with the time, so that a node that is
 // upgraded late does not change the ID of the others.
 func newRecord(fingerprints []uint64) record {
@@ -61,7 +68,7 @@ func (r record) sharesHistory(other record) bool {
 }
 
 // loadRecord returns the first intact copy in directory, or else a new record.
-func loadRecord(directory string, readFingerprints func() ([]uint64, error)) (r record, err error) {
+func loadRecord(directory string, readFingerprints func() ([]uint64, error)) (r storedRecord, err error) {
 	for _, name := range fileNames {
 		path := filepath.Join(directory, name)
 		content, err := filesync.ReadChecksummedFile(path)
@@ -72,18 +79,18 @@ func loadRecord(directory string, readFingerprints func() ([]uint64, error)) (r 
 			err = json.Unmarshal(content, &r)
 		}
 		if err != nil {
-			return record{}, fmt.Errorf("read %s: %w", path, err)
+			return storedRecord{}, fmt.Errorf("read %s: %w", path, err)
 		}
 		if r.Format != formatVersion {
-			return record{}, fmt.Errorf("%s has format version %d, and this release reads version %d", path, r.Format, formatVersion)
+			return storedRecord{}, fmt.Errorf("%s has format version %d, and this release reads version %d", path, r.Format, formatVersion)
 		}
 		return r, nil
 	}
 	fingerprints, err := readFingerprints()
-	return newRecord(fingerprints), err
+	return storedRecord{record: newRecord(fingerprints)}, err
 }
 
-func saveRecord(directory string, r record) error {
+func saveRecord(directory string, r storedRecord) error {
 	content, err := json.Marshal(r)
 	for _, name := range fileNames {
 		if err == nil {

@@ -36,6 +36,25 @@ func (a Assignment) CreateDirectory(dataDirectory string) error {
 	return filesync.SyncDirectory(vfs.Default, dataDirectory)
 }
 
+// ListStorageDirectories returns the directories of logs and rows of every virtual node in dataDirectory.
+func ListStorageDirectories(dataDirectory string) (directories []string, err error) {
+	entries, err := os.ReadDir(dataDirectory)
+	for _, entry := range entries {
+		switch path := filepath.Join(dataDirectory, entry.Name()); {
+		case entry.Type().IsRegular():
+		case rootEntryPattern.MatchString(entry.Name()):
+			directories = append(directories, path)
+		case subdirectoryPattern.MatchString(entry.Name()):
+			nested, err := ListStorageDirectories(path)
+			if err != nil {
+				return nil, err
+			}
+			directories = append(directories, nested...)
+		}
+	}
+	return directories, err
+}
+
 // DeleteRetiredFiles durably deletes the files of every virtual node in dataDirectory but those of kept,
 // which are the assignments of a placement version. It keeps the files of later versions too.
 func DeleteRetiredFiles(dataDirectory string, kept []Assignment, version uint32) error {

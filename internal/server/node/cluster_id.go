@@ -13,9 +13,13 @@ import (
 const sharedIDTimeout = time.Second
 
 func (h *host) openClusterID() (*clusterid.Agent, error) {
+	subdirectories, err := membership.ListStorageDirectories(h.own.DataDirectory)
+	if err != nil {
+		return nil, err
+	}
 	config := clusterid.Config{
 		Self: h.coordinator.Self, DataDirectory: h.own.DataDirectory, ReadFingerprints: h.readFingerprints, SetID: h.directory.SetClusterID,
-		Layout: h.directory.DescribeLayout(), NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
+		Subdirectories: subdirectories, Layout: h.directory.DescribeLayout(), NewTLSConfig: h.getMemberTLS(), Logger: h.logger,
 	}
 	if h.credentials != nil {
 		config.AnswerTLSConfig = h.credentials.NewAnyPeerConfig()

@@ -113,7 +113,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
 		Directory: n.directory, DisableCompression: n.cluster.DisableCompression,
-		CacheBytes: n.memory.getShare(storageCachePercent), Logger: n.logger,
+		CacheBytes: n.memory.getShare(storageCachePercent), Logger: n.logger, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
 	})
 	if err != nil {
 		return err
@@ -295,7 +295,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		},
 		Storage: raftlog.Options{
 			SegmentAge: n.chooseSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations,
-			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default,
+			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
 		},
 		IsClockUsable: n.clock.Load().IsUsable,
 	}, n.logger)

@@ -25,7 +25,7 @@ func changeAllDisks(t *testing.T, cluster *devtest.Cluster, change func(director
 
 // removeClusterID leaves directory as the releases without cluster IDs wrote it.
 func removeClusterID(t *testing.T, directory string) {
-	for _, name := range []string{"cluster-id", "cluster-id.copy"} {
+	for _, name := range []string{"cluster-id", "cluster-id.copy", "log/CLUSTER-ID", "personal-log/CLUSTER-ID", "rows/CLUSTER-ID", "personal/CLUSTER-ID"} {
 		require.NoError(t, os.RemoveAll(filepath.Join(directory, name)))
 	}
 }
