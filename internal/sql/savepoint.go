@@ -44,6 +44,9 @@ func NewSavepointRollback(index int) InternalCall {
 // HasSavepoint reports whether the calls so far have left a savepoint.
 func (t *Transaction) HasSavepoint() bool { return t.attempt.savepoints.GetDepth() > 0 }
 
+// CountSavepoints returns the number of those savepoints.
+func (t *Transaction) CountSavepoints() int { return t.attempt.savepoints.GetDepth() }
+
 // SaveAttempt returns a function that makes t forget the later calls, other than their writes. It is
 // for a failed call that stays out of the program, and whose writes ROLLBACK TO reverts.
 func (t *Transaction) SaveAttempt() func() {

@@ -255,5 +255,8 @@ func completeTable(c *eval.Context, arguments []value.Value) (value.Value, error
 // GetStartTime returns now() of t.
 func (t *Transaction) GetStartTime() txn.Time { return t.environment.Now }
 
+// CallsSessionFunction reports whether p may call nextval or a similar function.
+func (p *Prepared) CallsSessionFunction() bool { return p.compiled.effects.CallsSessionFunction }
+
 // ListTables returns the tables that p depends on.
 func (p *Prepared) ListTables() []*catalog.Table { return p.compiled.dependencies.tables }

@@ -125,6 +125,8 @@ func (t schemaTransaction) HasIdempotencyKey() bool { return t.open.idempotencyK
 
 func (t schemaTransaction) GetStartTime() txn.Time { return t.open.sql.GetStartTime() }
 
+func (t schemaTransaction) CountSavepoints() int { return t.open.sql.CountSavepoints() }
+
 func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
 	call, err := parseInternalCall(internal)
 	if err == nil {
@@ -163,14 +165,15 @@ func (t schemaTransaction) runCall(call Call) (*sql.Result, error) {
 		t.deadline = time.Time{}
 		return t.open.schema.RunDefinition(run)
 	}
-	if !t.open.schema.HasExamined(call.Statement.Prepared) {
-		prepared, err := t.prepare(t.GetCatalog(), call.Statement)
-		if err == nil {
+	prepared := call.Statement.Prepared
+	if !t.open.schema.HasExamined(prepared) {
+		var err error
+		if prepared, err = t.prepare(t.GetCatalog(), call.Statement); err == nil {
 			err = t.open.schema.ExamineStatement(prepared)
 		}
 		if err != nil {
 			return nil, err
 		}
 	}
-	return run()
+	return t.open.schema.RunStatement(prepared, run)
 }

@@ -21,6 +21,7 @@ type Transaction interface {
 	ListCalls() []*sql.Call
 	HasIdempotencyKey() bool
 	GetStartTime() txn.Time
+	CountSavepoints() int
 	// RunInternalCall runs call as the next of the transaction.
 	RunInternalCall(call sql.InternalCall) error
 	// WriteGlobalRecord sequences the calls in the global log.
@@ -53,13 +54,15 @@ func (c *Coordinator) BeginChange(t Transaction) *Change {
 // RunDefinition returns the result of run, which runs a DDL statement in the transaction.
 func (c *Change) RunDefinition(run func() (*sql.Result, error)) (*sql.Result, error) {
 	c.examined = nil
-	if !c.hasNotedHomedWrites && c.collectHomes() != 0 {
-		if err := c.transaction.RunInternalCall(sql.NewHomedWriteNote()); err != nil {
-			return nil, err
+	result, err := c.runAfterPendingDraws(func() (*sql.Result, error) {
+		if !c.hasNotedHomedWrites && c.collectHomes() != 0 {
+			if err := c.transaction.RunInternalCall(sql.NewHomedWriteNote()); err != nil {
+				return nil, err
+			}
+			c.hasNotedHomedWrites = true
 		}
-		c.hasNotedHomedWrites = true
-	}
-	result, err := run()
+		return run()
+	})
 	if err != nil {
 		return nil, err
 	}
@@ -81,6 +84,44 @@ func (c *Change) ExamineStatement(prepared *sql.Prepared) error {
 	c.examined = prepared
 	c.addUsedTables(prepared.ListTables())
 	return c.completeUsedTables()
+}
+
+// RunStatement returns the result of run, which runs prepared, a statement other than DDL, in the transaction.
+func (c *Change) RunStatement(prepared *sql.Prepared, run func() (*sql.Result, error)) (*sql.Result, error) {
+	if !prepared.CallsSessionFunction() {
+		return run()
+	}
+	return c.runAfterPendingDraws(run)
+}
+
+// runAfterPendingDraws returns the result of run. If that uses or changes a sequence from which the existing rows of a
+// table have yet to draw, it is undone, and repeated after the pending work of that table.
+func (c *Change) runAfterPendingDraws(run func() (*sql.Result, error)) (*sql.Result, error) {
+	t := c.transaction
+	for t.GetCatalog().HasPendingDraws() {
+		index := t.CountSavepoints()
+		if err := t.RunInternalCall(sql.NewSavepoint()); err != nil {
+			return nil, err
+		}
+		result, err := run()
+		if err == nil {
+			return result, t.RunInternalCall(sql.NewSavepointRelease(index))
+		}
+		table := t.GetCatalog().FindTable(catalog.PublicSchema, catalog.FindUnfilledTable(err))
+		if table == nil || !table.HasPendingWork() {
+			return nil, err // ROLLBACK TO releases the savepoint
+		}
+		for _, call := range []sql.InternalCall{sql.NewSavepointRollback(index), sql.NewSavepointRelease(index)} {
+			if err := t.RunInternalCall(call); err != nil {
+				return nil, err
+			}
+		}
+		c.usedTables[table.ID] = true
+		if err := c.completeUsedTables(); err != nil {
+			return nil, err
+		}
+	}
+	return run()
 }
 
 func (c *Change) collectHomes() txn.HomeSet {
@@ -115,7 +156,7 @@ func (c *Change) addChangedGlobalTables() (usesGlobalRows bool) {
 	return usesGlobalRows
 }
 
-// completeUsedTables does the pending work that involves a used table.
+// completeUsedTables does the pending work that involves a used table, or needs the state of the session.
 func (c *Change) completeUsedTables() error {
 	used := c.usedTables
 	listInvolved := func(table *catalog.Table) []txn.RelationID {
@@ -124,7 +165,8 @@ func (c *Change) completeUsedTables() error {
 	for {
 		pending := c.transaction.GetCatalog().ListPendingTables()
 		index := slices.IndexFunc(pending, func(table *catalog.Table) bool {
-			return slices.ContainsFunc(listInvolved(table), func(id txn.RelationID) bool { return used[id] })
+			return slices.ContainsFunc(listInvolved(table), func(id txn.RelationID) bool { return used[id] }) ||
+				slices.ContainsFunc(table.ListPendingEnvironments(), func(e *catalog.PendingEnvironment) bool { return e.NeedsSession })
 		})
 		if index < 0 {
 			return nil

@@ -24,13 +24,14 @@ func (t *Table) Publish() *Table {
 	for i := range t.Columns {
 		column := &t.Columns[i]
 		column.IsNotNull, column.IsValidatingNotNull, column.FillExpression = column.IsNotNull || column.IsValidatingNotNull, false, ""
+		column.FillEnvironment = nil
 	}
 	for i, index := range t.Indexes {
 		published := *index
 		published.IsBuilding, t.Indexes[i] = false, &published
 	}
 	for i := range t.Checks {
-		t.Checks[i].IsValidating = false
+		t.Checks[i].IsValidating, t.Checks[i].ValidationEnvironment = false, nil
 	}
 	for i := range t.ForeignKeys {
 		t.ForeignKeys[i].IsValidating = false

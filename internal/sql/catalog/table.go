@@ -80,7 +80,8 @@ type Column struct {
 	// MissingField is the encoded field of the rows that end before Field, or nil for NULL.
 	MissingField []byte `json:",omitempty"`
 	// FillExpression is the volatile default that existing rows have yet to receive, or "".
-	FillExpression string `json:",omitempty"`
+	FillExpression  string              `json:",omitempty"`
+	FillEnvironment *PendingEnvironment `json:",omitempty"`
 	// IsValidatingNotNull means that writers enforce NOT NULL, but that older rows may violate it.
 	IsValidatingNotNull bool `json:",omitempty"`
 }
@@ -108,6 +109,7 @@ type Check struct {
 	// TimeZone is the time zone of the literals in Expression, or "" for UTC.
 	TimeZone string `json:",omitempty"`
 	Validity
+	ValidationEnvironment *PendingEnvironment `json:",omitempty"`
 }
 
 // Index defines a secondary index.

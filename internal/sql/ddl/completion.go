@@ -19,10 +19,17 @@ import (
 // that of table.Completion.RunStep.
 func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []byte) ([]byte, error) {
 	conditions, fills := make([]eval.Expr, len(t.Checks)), make([]eval.Expr, len(t.Columns))
+	compile := func(text, timeZone string, result value.Type, environment *catalog.PendingEnvironment) (eval.Expr, error) {
+		expression, err := compileRowExpression(ctx, t, text, timeZone, result)
+		if err != nil {
+			return nil, err
+		}
+		return bindEnvironment(expression, environment)
+	}
 	var err error
 	for i, check := range t.Checks {
 		if check.IsValidating && err == nil {
-			conditions[i], err = compileRowExpression(ctx, t, check.Expression, check.TimeZone, value.NewType(value.Bool))
+			conditions[i], err = compile(check.Expression, check.TimeZone, value.NewType(value.Bool), check.ValidationEnvironment)
 		}
 	}
 	completion := table.Completion{Table: table.Open(ctx.Catalog, t), Check: func(index int, values []value.Value) (bool, error) {
@@ -43,12 +50,17 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 	for ordinal, column := range t.Columns {
 		if column.FillExpression != "" && err == nil {
 			completion.Fill = fill
-			fills[ordinal], err = compileRowExpression(ctx, t, column.FillExpression, column.DefaultTimeZone, column.Type)
+			if column.FillEnvironment != nil {
+				column.DefaultTimeZone = column.FillEnvironment.TimeZone // SET DEFAULT may have replaced it
+			}
+			fills[ordinal], err = compile(column.FillExpression, column.DefaultTimeZone, column.Type, column.FillEnvironment)
 		}
 	}
 	if err != nil {
 		return nil, err
 	}
+	ctx.CompletedTable = t.ID
+	defer func() { ctx.CompletedTable = 0 }()
 	return completion.RunStep(ctx, home, after)
 }
 
@@ -118,6 +130,9 @@ func (e *execution) isEmpty(t *catalog.Table) bool {
 
 // completeLocalTables ends a statement. It publishes the tables whose pending work needs no homed row.
 func (e *execution) completeLocalTables() error {
+	if err := e.checkDrawnSequences(); err != nil {
+		return err
+	}
 	for _, t := range e.Catalog.ListPendingTables() {
 		var err error
 		switch {
@@ -127,7 +142,7 @@ func (e *execution) completeLocalTables() error {
 		case t.Kind == catalog.Global:
 			err = e.completeGlobalTable(t)
 		default:
-			err = e.checkParentsComplete(t)
+			err = cmp.Or(e.checkParentsComplete(t), e.recordEnvironments(t))
 		}
 		if err != nil {
 			return err

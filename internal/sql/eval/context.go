@@ -84,6 +84,8 @@ type Context struct {
 	ListPendingNodes func(startedAt txn.Time) []string
 	// IsStaged means that the DDL of the transaction takes effect through a staged change.
 	IsStaged bool
+	// CompletedTable is the table whose pending work is running, or 0.
+	CompletedTable txn.RelationID
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.

@@ -20,6 +20,8 @@ func TestStagedMigrationIsOneTransaction(t *testing.T) {
 	}{
 		{"concurrent global rows are indexed and validated", testConcurrentGlobalRows},
 		{"deferred calls follow the DDL", testDeferredCallsOfAMigration},
+		{"existing rows are evaluated in the statement's session", testSessionOfExistingRows},
+		{"existing rows draw before later statements", testOrderOfDraws},
 		{"the majority settles the migration of a cut-off region", testCutOffMigration},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(t, cluster) })
@@ -62,6 +64,39 @@ func testDeferredCallsOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 		})
 	}
 	migrator.requireRows("0;1;2", "SELECT version FROM recorded_versions ORDER BY version")
+}
+
+func testSessionOfExistingRows(t *testing.T, cluster *devtest.Cluster) {
+	c := connect(t, cluster, "eu-a")
+	c.query("SET TimeZone = 'Asia/Tokyo'; SET application_name = 'billing'")
+	c.query(`CREATE TABLE invoices (home region, id int, created_at timestamptz, PRIMARY KEY (home, id));
+		INSERT INTO invoices VALUES ('eu', 1, '2024-01-02 03:00'), ('us', 1, '2024-01-02 03:00')`)
+	c.requireCode("23514", "ALTER TABLE invoices ADD CHECK (created_at::date = '2024-01-01')")
+	c.query(`ALTER TABLE invoices ADD CHECK (created_at::date = '2024-01-02'),
+		ADD COLUMN author text DEFAULT current_user || ' ' || to_timestamp(0)::timestamp || left(random()::text, 0),
+		ADD COLUMN migrated_at timestamptz DEFAULT now() + random() * interval '0'`)
+	c.requireRows("t|1", "SELECT bool_and(author = current_user || ' 1970-01-01 09:00:00'), count(DISTINCT migrated_at) FROM invoices")
+	c.query("ALTER TABLE invoices ADD COLUMN application text DEFAULT current_setting('application_name', true)")
+	c.requireRows("billing;billing", "SELECT application FROM invoices")
+}
+
+func testOrderOfDraws(t *testing.T, cluster *devtest.Cluster) {
+	c := connect(t, cluster, "eu-a")
+	for _, step := range []struct{ statement, expected string }{
+		{"ALTER SEQUENCE orders_number_seq RESTART 1000", "1;2;1000"},
+		{"SELECT setval('orders_number_seq', 999)", "1;2;1000"},
+		{"INSERT INTO refunds VALUES (nextval('orders_number_seq'))", "1;2;4"},
+		{"ALTER TABLE refunds ADD COLUMN number int DEFAULT nextval('orders_number_seq')", "1;2;4"},
+		{"DROP SEQUENCE orders_number_seq CASCADE; ALTER TABLE orders ALTER number SET DEFAULT 9", "1;2;9"},
+	} {
+		for _, format := range []string{"%s; %s", "BEGIN; SAVEPOINT s; %s; %s; RELEASE s; COMMIT"} {
+			c.query(`DROP TABLE IF EXISTS refunds, orders; CREATE TABLE refunds (id int); CREATE TABLE orders (id int PRIMARY KEY);
+				INSERT INTO refunds VALUES (0); INSERT INTO orders VALUES (1), (2)`)
+			migration := fmt.Sprintf(format, "ALTER TABLE orders ADD COLUMN number serial", step.statement)
+			c.query(migration)
+			require.Equal(t, step.expected, c.query("INSERT INTO orders VALUES (3); SELECT number FROM orders ORDER BY id"), migration)
+		}
+	}
 }
 
 func testCutOffMigration(t *testing.T, cluster *devtest.Cluster) {

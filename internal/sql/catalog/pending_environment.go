@@ -1,0 +1,64 @@
+package catalog
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// PendingEnvironment is the state of the statement that has left an expression to be evaluated on existing rows. That
+// happens later, and perhaps in other transactions.
+type PendingEnvironment struct {
+	Now txn.Time
+	// TimeZone is "" for UTC. Role is an encoded principal.Principal.
+	TimeZone, Role string
+	// NeedsSession means that the expression uses more of the session, so only its own transaction can evaluate it.
+	NeedsSession bool
+	// Sequences holds the definitions of the sequences that the expression draws from.
+	Sequences []Sequence
+}
+
+// ListPendingEnvironments returns the environments of the pending work of t.
+func (t *Table) ListPendingEnvironments() (environments []*PendingEnvironment) {
+	for _, column := range t.Columns {
+		environments = append(environments, column.FillEnvironment)
+	}
+	for _, check := range t.Checks {
+		environments = append(environments, check.ValidationEnvironment)
+	}
+	return slices.DeleteFunc(environments, func(environment *PendingEnvironment) bool { return environment == nil })
+}
+
+const pendingFillConstraint = "domicile.pending_fill"
+
+// CheckPendingDraws fails if existing rows have yet to draw from a sequence for which isAffected is true. They must do so
+// before any other use or change of it. The rows of table exempt, which may be 0, do not count.
+func (c *Catalog) CheckPendingDraws(exempt txn.RelationID, isAffected func(drawn *Sequence) bool) error {
+	for _, t := range c.ListPendingTables() {
+		for _, environment := range t.ListPendingEnvironments() {
+			for _, drawn := range environment.Sequences {
+				if t.ID != exempt && isAffected(&drawn) {
+					err := sqlerr.NewUnsupported(`using sequence "%s" before the new column of table "%s" is filled`, drawn.Name, t.Name)
+					err.Table, err.Constraint = t.Name, pendingFillConstraint
+					return err
+				}
+			}
+		}
+	}
+	return nil
+}
+
+// HasPendingDraws reports whether existing rows have yet to draw from any sequence.
+func (c *Catalog) HasPendingDraws() bool {
+	return c.CheckPendingDraws(0, func(*Sequence) bool { return true }) != nil
+}
+
+// FindUnfilledTable returns the name of the table in PublicSchema for which CheckPendingDraws has returned err, or "".
+func FindUnfilledTable(err error) string {
+	if failure, isSQL := errors.AsType[*sqlerr.Error](err); isSQL && !failure.IsRaised && failure.Constraint == pendingFillConstraint {
+		return failure.Table
+	}
+	return ""
+}
