@@ -92,8 +92,15 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 	return e.newPrepared(c, s, declaredTypes, compiled), nil
 }
 
+// emptyCatalog is the catalog of prepared DDL, whose compilation reads none. A transaction would otherwise retain
+// one catalog for each of its statements.
+var emptyCatalog = catalog.NewEmpty()
+
 func (e *Engine) newPrepared(c *catalog.Catalog, s *parser.Statement, declaredTypes []value.Type, compiled *compiledStatement) *Prepared {
 	effects := compiled.effects
+	if compiled.isDefinition() {
+		c = emptyCatalog
+	}
 	return &Prepared{
 		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
 		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases, LocksRows: effects.LocksRows,

@@ -51,7 +51,7 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		return nil, err
 	}
 	e := &execution{Request: request, ctx: ctx, change: request.Catalog.NewChange()}
-	if err := cmp.Or(e.authorizeStatement(node), e.Catalog.CheckUnstaged()); err != nil {
+	if err := cmp.Or(e.authorizeStatement(node), e.Catalog.CheckUnstaged(), e.chargeCatalogPass()); err != nil {
 		return nil, err
 	}
 	switch statement := node.Node.(type) {
@@ -104,8 +104,21 @@ func (e *execution) saveChange() error {
 	if err != nil {
 		return err
 	}
-	e.Catalog, e.change = next, next.NewChange()
+	isChanged := next != e.Catalog
+	if e.Catalog, e.change = next, next.NewChange(); isChanged {
+		return e.chargeCatalogPass()
+	}
 	return nil
+}
+
+// chargeCatalogPass charges one visit of every table to the transaction.
+func (e *execution) chargeCatalogPass() error {
+	tableCount := len(e.Catalog.ListTables())
+	if e.ctx.DefinitionCount += 1 + tableCount; e.ctx.DefinitionCount <= eval.MaxDefinitionCount || e.ctx.IsBeforeVersion3 {
+		return nil
+	}
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction has too much DDL for a schema of %d tables", tableCount).
+		WithHint("Divide the DDL among several transactions.")
 }
 
 func (e *execution) addNotice(format string, arguments ...any) {

@@ -18,6 +18,9 @@ const (
 	MaxWrittenBytes = 64 << 20
 	// MaxMemoryBytes bounds the rows that sorts, hash tables and results hold at one time.
 	MaxMemoryBytes = 512 << 20
+	// MaxDefinitionCount bounds the tables that the DDL of a transaction visits. Each statement, and each of its edits
+	// of the catalog, visits all. Every node repeats that work while its other transactions wait.
+	MaxDefinitionCount = 3_000_000
 )
 
 // memoryReportBytes is the growth of Budget.MemoryBytes between two calls of kv.Store.ReportMemory.
@@ -33,6 +36,8 @@ type Budget struct {
 	RowCount     int
 	WrittenBytes int
 	MemoryBytes  int
+	// DefinitionCount is positive once the transaction has run DDL.
+	DefinitionCount int
 	// These are not limits, but like the counts they carry over from each statement to the next.
 	RowIDCount, GatewayCallCount, PersonalDrawCount int
 	// ErasureCount counts the calls of domicile.erase.

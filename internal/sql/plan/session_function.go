@@ -116,8 +116,10 @@ func callOnSequence(c *eval.Context, name string, arguments []value.Value) (valu
 	if err != nil {
 		return value.Null, err
 	}
-	if err := c.Catalog.CheckPendingDraws(c.CompletedTable, func(drawn *catalog.Sequence) bool { return drawn.ID == sequence.ID }); err != nil {
-		return value.Null, err
+	if c.DefinitionCount > 0 {
+		if err := c.Catalog.CheckPendingDraws(c.CompletedTable, func(drawn *catalog.Sequence) bool { return drawn.ID == sequence.ID }); err != nil {
+			return value.Null, err
+		}
 	}
 	return c.CallGateway(eval.GatewayCall{Function: name, Sequence: sequence, Arguments: arguments[1:]})
 }
