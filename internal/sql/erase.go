@@ -5,7 +5,9 @@ import (
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -15,36 +17,63 @@ import (
 
 // eraseSubject implements domicile.erase.
 func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return value.Null, eraseKeyHolder(c, arguments, "")
+}
+
+func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) error {
 	if arguments[0].IsNull() {
-		return value.Null, sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
+		return sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
 	}
 	schema, name := parser.SplitQualifiedName(arguments[0].GetText())
-	home, id := arguments[1], arguments[2]
+	homeName, id := arguments[1], arguments[2]
 	if c.IsBeforeVersion3 {
-		return value.Null, eraseBeforeVersion3(c, schema, name, home, id)
+		return eraseBeforeVersion3(c, schema, name, homeName, id)
 	}
 	erasure := Erasure{SubjectTable: catalog.FormatName(schema, name)}
 	var named []catalog.TableSummary
-	var ownedRows []table.Partition
 	subject, err := c.Catalog.ResolveTable(schema, name)
 	if err == nil {
 		named = append(named, subject.GetSummary())
-		ownedRows, err = table.Erase(c, c.Catalog, subject, home, id)
-	} else {
-		named, err = resolveDroppedTables(c, erasure.SubjectTable, err)
+	} else if named, err = resolveDroppedTables(c, erasure.SubjectTable, err); err != nil {
+		return err
 	}
+	home, key, err := resolveAnySubject(c, named, homeName, id)
 	if err != nil {
-		return value.Null, err
+		return err
 	}
-	// Dropped tables of one name may differ in their key types and homes. The arguments must suit one of them.
-	var key value.Value
-	for _, t := range named {
-		if _, key, err = table.ResolveSubject(c, t, home, id); err == nil {
-			erasure.reach = newErasureReach(c.Catalog, erasure.SubjectTable, named, key, ownedRows).encode()
-			return value.Null, erasure.putPendingRow(c, home, id)
+	reach := newErasureReach(c.Catalog, erasure.SubjectTable, named, key)
+	if reach.formerBackupTimes, err = resolveLostKeys(c, named, home, key, holder); err != nil {
+		return err
+	}
+	if reach.holder = holder; holder == formerHolder && reach.formerBackupTimes == nil {
+		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "no backup has a former holder of subject_id that is not erased")
+	} else if holder != formerHolder && subject != nil {
+		if reach.OwnedRows, err = table.Erase(c, c.Catalog, subject, homeName, id); err != nil {
+			return err
 		}
 	}
-	return value.Null, err
+	if holder != "" {
+		// The row replaces that of an earlier call with the same arguments in this transaction.
+		erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
+		if earlier, err := c.Store.Get(erasure.buildKey(home, pendingErasureRelation), kv.ForWrite); err != nil {
+			return err
+		} else if earlier != nil && DecodeErasure(earlier).DecodeReach().holder != holder {
+			reach.holder, reach.OwnedRows = bothHolders, append(reach.OwnedRows, DecodeErasure(earlier).DecodeReach().OwnedRows...)
+		}
+	}
+	erasure.reach = reach.encode()
+	return erasure.putPendingRow(c, homeName, id)
+}
+
+// resolveAnySubject is table.ResolveSubject for the first of tables that the arguments suit. Dropped tables of one name may
+// differ in their key types and homes.
+func resolveAnySubject(c *eval.Context, tables []catalog.TableSummary, homeName, id value.Value) (home txn.Home, key value.Value, err error) {
+	for _, t := range tables {
+		if home, key, err = table.ResolveSubject(c, t, homeName, id); err == nil {
+			break
+		}
+	}
+	return home, key, err
 }
 
 // resolveDroppedTables returns the dropped tables that had name at their end, or have it in a backup. It returns

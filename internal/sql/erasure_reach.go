@@ -29,6 +29,9 @@ type ErasureReach struct {
 	renamedTables []catalog.TableIdentity
 	// links holds the links that lead to roots.
 	links []reachedLink
+	// holder selects the backups at formerBackupTimes, the others, or all.
+	holder            keyHolder
+	formerBackupTimes []txn.Time
 	// isBeforeVersion3 means that renamedTables is unknown, so that name counts only if the backup lacks the root.
 	isBeforeVersion3 bool
 }
@@ -43,8 +46,8 @@ type reachedLink struct {
 const reachMarker = 0
 
 // newErasureReach returns the reach of an erasure of id in named, the tables that name stands for.
-func newErasureReach(c *catalog.Catalog, name string, named []catalog.TableSummary, id value.Value, ownedRows []table.Partition) ErasureReach {
-	reach := ErasureReach{OwnedRows: ownedRows, name: name, id: id, renamedTables: c.ListRenamedTables(name)}
+func newErasureReach(c *catalog.Catalog, name string, named []catalog.TableSummary, id value.Value) ErasureReach {
+	reach := ErasureReach{name: name, id: id, renamedTables: c.ListRenamedTables(name)}
 	var parents []catalog.TableIdentity
 	for _, t := range c.AppendPredecessors(slices.Concat(named, c.ListDroppedTables(name))) {
 		if root, exists := reach.findSubject(t); exists && !slices.Contains(reach.roots, root) {
@@ -97,6 +100,14 @@ func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool
 	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, err == nil
 }
 
+// AppliesTo reports whether the erasure's key names its subject in the backup whose position is at backupTime.
+func (e ErasureReach) AppliesTo(backupTime txn.Time) bool {
+	if slices.Contains(e.formerBackupTimes, backupTime) {
+		return e.holder != currentHolder
+	}
+	return e.holder != formerHolder
+}
+
 // ListRoots returns the subject's own rows in a backup with the catalog c. c may lack their tables.
 func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
 	roots, named := slices.Clone(e.roots), c.FindTable("", e.name)
@@ -137,6 +148,8 @@ func (e ErasureReach) encode() string {
 	})
 	encodePartitions(e.roots, &w)
 	encodePartitions(e.OwnedRows, &w)
+	w.PutString(string(e.holder))
+	codec.PutList(&w, e.formerBackupTimes, func(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) })
 	return string(w)
 }
 
@@ -154,6 +167,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 		return reachedLink{catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}, txn.Time(r.GetInt())}
 	})
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
+	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) })
 	return reach
 }
 
@@ -168,7 +182,7 @@ func AddVersion1Reach(c *catalog.Catalog, stored row.Row) row.Row {
 	if t == nil || t.CreatedAt != 0 {
 		return stored
 	}
-	reach := newErasureReach(c, erasure.SubjectTable, []catalog.TableSummary{t.GetSummary()}, value.NewText(erasure.SubjectID), nil)
+	reach := newErasureReach(c, erasure.SubjectTable, []catalog.TableSummary{t.GetSummary()}, value.NewText(erasure.SubjectID))
 	return slices.Clip(stored).AppendString(reach.encode())
 }
 

@@ -54,15 +54,18 @@ func DecodeErasure(stored row.Row) Erasure {
 	}
 }
 
+func (e Erasure) buildKey(home txn.Home, relation txn.RelationID) txn.Key {
+	return txn.NewKey(home, relation).AppendInt(int64(e.AcknowledgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
+}
+
 // putRow writes e. The row starts with the expiry, which matters only in the purged relation.
 func (e Erasure) putRow(c *eval.Context, home txn.Home, relation txn.RelationID) error {
-	key := txn.NewKey(home, relation).AppendInt(int64(e.AcknowledgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
 	stored := row.Row{}.AppendInt(int64(e.PurgedAt.Add(PurgedErasureRetention))).
 		AppendInt(int64(e.AcknowledgedAt)).AppendInt(int64(e.PurgedAt)).AppendString(e.SubjectTable).AppendString(e.SubjectID)
 	if relation == pendingErasureRelation && !c.IsVersion1 {
 		stored = stored.AppendString(e.reach)
 	}
-	return putSystemRow(c, key, stored)
+	return putSystemRow(c, e.buildKey(home, relation), stored)
 }
 
 // NewPurgeReport returns the call that marks the pending erasures at keys as purged.

@@ -23,6 +23,7 @@ func init() {
 // reconnaissance, the replay leaves its footprint and the gateway retries.
 var tableRoutines = []plpgsql.SystemRoutine{
 	{Definition: eraseDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseSubject, Group: catalog.EraseRole},
+	{Definition: eraseReusedKeyDefinition, Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: eraseReusedKey, Group: catalog.EraseRole},
 }
 
 var eraseDefinition = defineSystemRoutine("erase", value.Void,

@@ -192,9 +192,9 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 		return err
 	}
 	m, ctx := a.newImporter(ctx, j)
-	restorer, counters := table.NewRestorer(c), map[string]row.Row{}
+	restorer, counters, lostKeys := table.NewRestorer(c), map[string]row.Row{}, a.newLostKeyFinder(j.request, c)
 	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
-		if sql.IsCounterRow(found.Key) {
+		if lostKeys.observeRestoredRow(found.Key); sql.IsCounterRow(found.Key) {
 			counters[string(found.Key)] = slices.Clone(found.Row)
 			return nil
 		}
@@ -214,19 +214,26 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	if err == nil {
 		err = m.importCounters(ctx, b, counters)
 	}
+	if err == nil {
+		err = m.importLostKeys(ctx, lostKeys)
+	}
 	return m.finishBatches(ctx, err)
 }
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.
 func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup) error {
+	c, _, err := loadCatalog(b)
+	if err != nil {
+		return err
+	}
 	identity := clusterIdentity{id: j.request.JobID, restoredAt: j.request.Token.GetSeal()}
-	finalWrites := []workspace.Write{{Key: identityKey, Row: identity.encode()}}
+	finalWrites := append(a.buildKeyLossRows(j.request, c), workspace.Write{Key: identityKey, Row: identity.encode()})
 	for _, name := range slices.Sorted(maps.Keys(j.request.Inherited)) {
 		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: identity.restoredAt, isReadOnly: !j.request.TakesOver}
 		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})
 	}
 	m, batchCtx := a.newImporter(ctx, j)
-	err := m.finishBatches(batchCtx, visitRows(batchCtx, b, isGlobal, func(found *archive.Row) error {
+	err = m.finishBatches(batchCtx, visitRows(batchCtx, b, isGlobal, func(found *archive.Row) error {
 		err := m.prepareBatch(batchCtx, txn.Global)
 		if found.Key.GetRelation() == catalog.RelationID {
 			finalWrites = append(finalWrites, workspace.Write{Key: found.Key, Row: found.Row})

@@ -46,6 +46,9 @@ func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNu
 func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (keys []txn.Key, links []catalog.Link) {
 	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
 	reach := erasure.DecodeReach()
+	if !reach.AppliesTo(g.seal.Time) {
+		return nil, nil
+	}
 	var roots []txn.RelationID
 	for _, root := range reach.ListRoots(g.catalog) {
 		keys, roots = append(keys, buildKey(root)), append(roots, g.getRelation(root.Table))

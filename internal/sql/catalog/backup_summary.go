@@ -2,6 +2,7 @@ package catalog
 
 import (
 	"encoding/json"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -18,7 +19,7 @@ const BackupSummaryField = 5
 // BackupSummary is what transactions know of a backup.
 type BackupSummary struct {
 	Name string
-	// StartedAt is no later than the backup's position. It is 0 if the row predates program version 3.
+	// StartedAt is no later than the backup's position, and equals its time if the backup is inherited. It is 0 if the row predates program version 3.
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
 	tables row.Row
@@ -51,6 +52,16 @@ func ListBackups(store kv.Store) (backups []BackupSummary, err error) {
 		return true, nil
 	})
 	return backups, err
+}
+
+// SelectBackupNames returns the names of the inherited backups whose positions are at times.
+func SelectBackupNames(backups []BackupSummary, times []txn.Time) (names []string) {
+	for _, backup := range backups {
+		if slices.Contains(times, backup.StartedAt) {
+			names = append(names, backup.Name)
+		}
+	}
+	return names
 }
 
 // DecodeBackupSummary decodes a row of BackupRelation.

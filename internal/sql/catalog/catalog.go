@@ -53,7 +53,8 @@ type Catalog struct {
 	roles     map[string]*Role
 	history   []HistoryEvent
 
-	// The remaining members derive from tables.
+	// The remaining members derive from tables and history.
+	keyLosses    []HistoryEvent
 	sortedTables []*Table
 	// relations maps the name of a table, an index or a primary key to its table, since all three
 	// share one namespace.
@@ -69,6 +70,12 @@ func NewEmpty() *Catalog {
 }
 
 func (c *Catalog) buildLookupMaps() {
+	c.keyLosses = nil
+	for _, event := range c.history {
+		if event.Kind == KeysLost {
+			c.keyLosses = append(c.keyLosses, event)
+		}
+	}
 	c.sortedTables = slices.SortedFunc(maps.Values(c.tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
 	c.relations = map[qualifiedName]*Table{}
 	c.indexOwners = map[txn.RelationID]*Table{}

@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -53,20 +54,41 @@ const (
 	LinkAdded EventKind = "link_added"
 	// LinkRemoved means that Link was dropped, with a table or alone. A declaration that replaces it is no such event.
 	LinkRemoved EventKind = "link_removed"
+	// KeysLost means that the backups at BackupTimes followed the restored one, and may have subjects in Table that it lacks.
+	KeysLost EventKind = "keys_lost"
 )
 
 // HistoryEvent is one change of a table or a link. Time is the start of its transaction.
 type HistoryEvent struct {
-	Kind  EventKind
-	Time  txn.Time
-	Table TableSummary `json:",omitzero"`
-	Link  DroppedLink  `json:",omitzero"`
+	Kind        EventKind
+	Time        txn.Time
+	Table       TableSummary `json:",omitzero"`
+	Link        DroppedLink  `json:",omitzero"`
+	BackupTimes []txn.Time   `json:",omitempty"`
 }
 
 func newHistoryKey(index int) txn.Key { return newKey(historyElement).AppendInt(int64(index)) }
 
 // GetHistory returns the events of c, oldest first. The caller must not modify the list.
 func (c *Catalog) GetHistory() []HistoryEvent { return c.history }
+
+// EncodeRestoreEvent returns the row that a restore of c adds for its event number, counted from 0.
+func (c *Catalog) EncodeRestoreEvent(number int, event HistoryEvent) (txn.Key, row.Row) {
+	return newHistoryKey(len(c.history) + number), encodeRow(c.Version, encodeDefinition(event))
+}
+
+// ListKeyLosses returns the events KeysLost of the backed-up tables that an erasure in t reaches.
+func (c *Catalog) ListKeyLosses(t TableSummary) (events []HistoryEvent) {
+	for _, event := range c.keyLosses {
+		if lost := event.Table; lost.TableIdentity == t.TableIdentity || lost.Name == t.Name && c.identities[lost.TableIdentity] == nil {
+			events = append(events, event)
+		}
+	}
+	return events
+}
+
+// HasKeyLosses reports whether the history has an event KeysLost.
+func (c *Catalog) HasKeyLosses() bool { return c.keyLosses != nil }
 
 // FindTableByIdentity returns nil if c has no such table.
 func (c *Catalog) FindTableByIdentity(identity TableIdentity) *Table { return c.identities[identity] }

@@ -194,10 +194,12 @@ func (w *Writer) checkUnmodified(old Stored, verb string) error {
 // claimKey fails if a row exists at key.
 func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) error {
 	existing, err := ctx.Store.Get(key, kv.ForWrite|kv.ExpectAbsent)
-	if existing != nil && err == nil {
+	if err != nil {
+		return err
+	} else if existing != nil {
 		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
 	}
-	return err
+	return t.markKeyReused(ctx, key)
 }
 
 // applyChange writes a validated change to a row of t, with its index entries, and queues its foreign

@@ -166,6 +166,7 @@ func TestErasureAfterAnOlderRestoreReachesItsSubjectInANewerBackup(t *testing.T)
 	c.writer.query("UPDATE people SET name = 'renamed' WHERE home = 'eu' AND id = 4")
 	guestID := c.writer.query("INSERT INTO guests (name) VALUES ('other') RETURNING id")
 	c.writer.query("CALL domicile.erase('guests', 'eu', " + guestID + ")")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'both')")
 	for _, id := range []int{1, 4, 5} {
 		c.erase(id)
 	}

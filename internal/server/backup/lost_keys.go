@@ -1,0 +1,126 @@
+package backup
+
+import (
+	"context"
+	"maps"
+	"slices"
+
+	"github.com/cespare/xxhash/v2"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// A restore lists the subjects that only newer backups have, if the application chooses their keys. See table.LostKey.
+
+// newerBackup is a backup in Request.Newer.
+type newerBackup struct {
+	request *Request
+	time    txn.Time
+	// tables holds the tables whose keys the restored cluster may reuse, by their IDs in the backup.
+	tables map[txn.RelationID]catalog.TableSummary
+}
+
+// listNewerBackups skips the backups without such tables, and those that cannot be read, which must not prevent a restore.
+func (a *Agent) listNewerBackups(request *Request, restored *catalog.Catalog) (backups []newerBackup) {
+	for _, name := range slices.Sorted(maps.Keys(request.Newer)) {
+		newer := newerBackup{request: &Request{Name: name, ID: request.Newer[name]}, tables: map[txn.RelationID]catalog.TableSummary{}}
+		err := a.useBackup(newer.request, func(b *archive.Backup) error {
+			c, seal, err := loadCatalog(b)
+			if err != nil {
+				return err
+			}
+			for _, t := range c.ListTables() {
+				if t.Subject == t.ID && c.ErasesPersonalColumn(t) && mayReuseKeys(restored, t.GetSummary()) {
+					newer.time, newer.tables[t.ID] = seal.Time, t.GetSummary()
+				}
+			}
+			return nil
+		})
+		if err == nil && len(newer.tables) > 0 {
+			backups = append(backups, newer)
+		}
+	}
+	return backups
+}
+
+// mayReuseKeys is false for UUIDs, and for a key with a sequence, which the restore advances.
+func mayReuseKeys(restored *catalog.Catalog, summary catalog.TableSummary) bool {
+	if summary.KeyKind == value.UUID || summary.KeyKind == value.Unknown {
+		return false
+	}
+	t := restored.FindTableByIdentity(summary.TableIdentity)
+	return t == nil || restored.FindOwnedSequence(t, t.GetKeyColumns()[0]) == nil
+}
+
+// lostKeyFinder holds a hash of each restored subject of the tables of backups.
+type lostKeyFinder struct {
+	backups []newerBackup
+	// identities is keyed by the IDs of the restored catalog.
+	identities     map[txn.RelationID]catalog.TableIdentity
+	restoredHashes []uint64
+}
+
+func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog) *lostKeyFinder {
+	f := &lostKeyFinder{backups: a.listNewerBackups(request, restored), identities: map[txn.RelationID]catalog.TableIdentity{}}
+	for _, newer := range f.backups {
+		for _, summary := range newer.tables {
+			if t := restored.FindTableByIdentity(summary.TableIdentity); t != nil {
+				f.identities[t.ID] = summary.TableIdentity
+			}
+		}
+	}
+	return f
+}
+
+func (f *lostKeyFinder) observeRestoredRow(key txn.Key) {
+	if identity, exists := f.identities[key.GetRelation()]; exists {
+		f.restoredHashes = append(f.restoredHashes, xxhash.Sum64(table.BuildLostKey(identity, key)))
+	}
+}
+
+// importLostKeys follows observeRestoredRow of every homed row.
+func (m *importer) importLostKeys(ctx context.Context, f *lostKeyFinder) error {
+	slices.Sort(f.restoredHashes)
+	backupTimes := map[string][]txn.Time{}
+	for _, newer := range f.backups {
+		// findSequenceBounds has logged any error.
+		_ = m.useBackup(newer.request, func(b *archive.Backup) error {
+			return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
+				if summary, exists := newer.tables[found.Key.GetRelation()]; exists {
+					key := table.BuildLostKey(summary.TableIdentity, found.Key)
+					if _, isRestored := slices.BinarySearch(f.restoredHashes, xxhash.Sum64(key)); !isRestored && !slices.Contains(backupTimes[string(key)], newer.time) {
+						backupTimes[string(key)] = append(backupTimes[string(key)], newer.time)
+					}
+				}
+				return nil
+			})
+		})
+	}
+	for _, key := range slices.Sorted(maps.Keys(backupTimes)) {
+		if err := m.prepareBatch(ctx, m.region); err != nil {
+			return err
+		}
+		m.Put(txn.Key(key), table.LostKey{BackupTimes: backupTimes[key]}.Encode())
+	}
+	return context.Cause(ctx)
+}
+
+// buildKeyLossRows returns the catalog rows that make the cluster look up the lost keys.
+func (a *Agent) buildKeyLossRows(request *Request, restored *catalog.Catalog) (writes []workspace.Write) {
+	backupTimes := map[catalog.TableSummary][]txn.Time{}
+	for _, newer := range a.listNewerBackups(request, restored) {
+		for _, summary := range newer.tables {
+			backupTimes[summary] = append(backupTimes[summary], newer.time)
+		}
+	}
+	for summary, times := range backupTimes {
+		key, stored := restored.EncodeRestoreEvent(len(writes), catalog.HistoryEvent{Kind: catalog.KeysLost, Time: request.Token.Time, Table: summary, BackupTimes: times})
+		writes = append(writes, workspace.Write{Key: key, Row: stored})
+	}
+	return writes
+}

@@ -1,0 +1,69 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// keyHolder says which subject an erasure of a reused table.LostKey means. It is "" for domicile.erase.
+type keyHolder string
+
+const (
+	currentHolder keyHolder = "current"
+	formerHolder  keyHolder = "former"
+	bothHolders   keyHolder = "both"
+)
+
+var eraseReusedKeyDefinition = defineSystemRoutine("erase_reused_key", value.Void, append(slices.Clip(eraseDefinition.Parameters), defineInput("holder", value.Text))...)
+
+// eraseReusedKey implements domicile.erase_reused_key.
+func eraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	holder := keyHolder(arguments[3].GetText())
+	if holder != currentHolder && holder != formerHolder && holder != bothHolders {
+		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "holder must be '%s', '%s' or '%s'", currentHolder, formerHolder, bothHolders)
+	}
+	return value.Null, eraseKeyHolder(c, arguments, holder)
+}
+
+// resolveLostKeys returns the times of the backups that have a lost subject with id in one of tables. It fails if holder
+// is "" and the cluster has reused that key. A key ceases to be lost once its former holder is erased.
+func resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home, id value.Value, holder keyHolder) (times []txn.Time, err error) {
+	if !c.Catalog.HasKeyLosses() {
+		return nil, nil
+	}
+	tables = c.Catalog.AppendPredecessors(slices.Clip(tables))
+	erasedCount := len(tables)
+	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil && t.Subject != t.ID {
+		tables = append(tables, c.Catalog.GetTable(t.Subject).GetSummary())
+	}
+	for index, t := range tables {
+		keys, err := table.FindLostKeys(c, t, id.AppendKey(txn.NewKey(home, t.OriginalID)))
+		for i := 0; i < len(keys) && err == nil; i++ {
+			if times = append(times, keys[i].BackupTimes...); keys[i].IsReused && holder == "" {
+				err = newReusedKeyError(c, t, times)
+			} else if holder != currentHolder && index < erasedCount {
+				err = putSystemRow(c, keys[i].Key, nil)
+			}
+		}
+		if err != nil {
+			return nil, err
+		}
+	}
+	return times, nil
+}
+
+func newReusedKeyError(c *eval.Context, t catalog.TableSummary, backupTimes []txn.Time) error {
+	backups, err := catalog.ListBackups(c.Store)
+	if err != nil {
+		return err
+	}
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id may name two data subjects of table "%s"`, t.Name).
+		WithDetail("The backups %q have a subject with this key, which a restore lost. The key has been inserted again.", catalog.SelectBackupNames(backups, backupTimes)).
+		WithHint("Call domicile.erase_reused_key with the same arguments and '%s', '%s' or '%s'.", currentHolder, formerHolder, bothHolders)
+}

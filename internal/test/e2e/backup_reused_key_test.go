@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+)
+
+func TestErasureOfAReusedKeyNamesItsHolder(t *testing.T) {
+	t.Parallel()
+	const createGuests = "CREATE TABLE guests (id serial PRIMARY KEY, name personal.text)"
+	c, settings := startBackupClusterWithPeople(t)
+	c.runCommand("backup", "--name", "older")
+	for id := 3; id <= 7; id++ {
+		c.insertPerson(id)
+	}
+	c.writer.query(createGuests)
+	c.writer.query("INSERT INTO guests (name) VALUES ('canary-guest')")
+	c.runCommand("backup", "--name", "newer")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'canary-new-3'), ('eu', 4, 'canary-new-4'), ('eu', 5, 'canary-new-5'), ('eu', 6, 'a'), ('eu', 8, 'b')")
+	c.writer.query("DELETE FROM people WHERE home = 'eu' AND id = 6")
+	c.writer.query(createGuests)
+	c.writer.query("INSERT INTO guests (name) VALUES ('other')")
+	c.runCommand("backup", "--name", "successor")
+	for _, arguments := range []string{"'people', 'eu', 3", "'notes', 'eu', 3", "'people', 'eu', 6", "'guests', 'eu', 1"} {
+		c.writer.requireCode("55000", "CALL domicile.erase("+arguments+")")
+	}
+	c.writer.requireCode("22023", "CALL domicile.erase_reused_key('people', 'eu', 3, NULL)")
+	c.writer.requireCode("55000", "CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'former')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 5, 'current'); CALL domicile.erase_reused_key('people', 'eu', 5, 'former')")
+	for _, id := range []int{1, 7, 8} {
+		c.erase(id)
+	}
+	c.writer.requireRows("NULL;canary-new-4;NULL;NULL", "SELECT name FROM people WHERE id >= 3 ORDER BY id")
+	c.waitForErasure(8, "t|")
+	c.requireBackupsPurged("canary-1-", "canary-new-3", "canary-4-", "canary-5-", "canary-new-5", "canary-7-")
+	for _, canary := range []string{"canary-3-name", "canary-3-note", "canary-new-4", "canary-6-name", "canary-guest"} {
+		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
+	}
+}
