@@ -20,6 +20,8 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 		{"SELECT count(*) FROM (SELECT items FROM items) s WHERE items IS NOT NULL", "", "> 3", "> 1"},
 		{"SELECT nullif(first_day, expires_at) FROM items", "", "nullif:timestamp", "nullif:date"},
 		{"ALTER TABLE items ALTER n SET DEFAULT 7, ALTER n DROP DEFAULT", "INSERT INTO items VALUES (4) RETURNING n", "> NULL", "> 7"},
+		{"SELECT sum(n), sum(n::bigint) / 2 FROM items", "", "3 | 1\n", "3 | 1.5"},
+		{"DO 'DECLARE i int; BEGIN SELECT id INTO STRICT i FROM items; EXCEPTION WHEN others THEN RAISE ''%'', FOUND; END'", "", ": f", ": t"},
 		{"UPDATE items SET n = n + (SELECT clear_item()) WHERE id = 9", "SELECT sum(n) FROM items", "> 1", "> 3"},
 	} {
 		for expected, run := range map[string]func(*testDatabase, string) string{

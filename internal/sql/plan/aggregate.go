@@ -75,7 +75,10 @@ func (b *compiler) bindAggregate(name string, node *pg_query.FuncCall) *expr {
 			b.markPersonal(argument)
 		}
 	}
-	if index := slices.IndexFunc(q.aggregates, a.isEqual); index >= 0 && (b.volatileCount == volatileCount || b.scope.IsVersion1) {
+	isEqual := func(other *aggregate) bool {
+		return a.isEqual(other) && (b.scope.IsBeforeVersion3 || haveSameKinds(listTypes(a.inputs), listTypes(other.inputs)))
+	}
+	if index := slices.IndexFunc(q.aggregates, isEqual); index >= 0 && (b.volatileCount == volatileCount || b.scope.IsVersion1) {
 		return b.recordUse(q.aggregates[index].result.newRead())
 	}
 	a.result = b.newTemporary(typ, arguments...)

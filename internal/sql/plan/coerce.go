@@ -134,6 +134,9 @@ func (b *compiler) newCall(name string, function *builtin.Function, args ...*exp
 	if function.Volatility == builtin.Volatile {
 		b.volatileCount++
 	}
+	if !b.scope.IsBeforeVersion3 {
+		e.argumentTypes = listTypes(args)
+	}
 	b.recordWidenings(name, function, args)
 	e = b.recordNumberCall(e)
 	if !hasPersonal(args) {

@@ -67,6 +67,8 @@ type expr struct {
 	function  *builtin.Function
 	routine   *Routine
 	subquery  *subquery
+	// argumentTypes tells the overloads of function apart, since a widened integer is otherwise equal to its operand.
+	argumentTypes []value.Type
 	// fieldNames is parallel to the args of a row constructor, if its fields have names.
 	fieldNames []string
 	// drawNumber identifies a shared draw among the draws of its statement. It is 0 for any other node.
@@ -182,7 +184,11 @@ func areEqual(a, b *expr) bool {
 	if a.op == opFunction && a.function.Result != b.function.Result || a.op == opConstant && a.typ != b.typ {
 		return false
 	}
-	return slices.EqualFunc(a.args, b.args, areEqual)
+	return haveSameKinds(a.argumentTypes, b.argumentTypes) && slices.EqualFunc(a.args, b.args, areEqual)
+}
+
+func haveSameKinds(a, b []value.Type) bool {
+	return slices.EqualFunc(a, b, func(x, y value.Type) bool { return x.Kind == y.Kind })
 }
 
 // splitConjuncts appends the operands of the top-level ANDs of e, which may be nil, to list.

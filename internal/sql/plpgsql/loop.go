@@ -102,7 +102,9 @@ func (b *bodyCompiler) compileIntegerLoop(syntax *loopSyntax) statement {
 			c.Slots[counter.Slot] = value.NewInt(current)
 			isOver, next, err = body.runIteration(c)
 		}
-		c.Slots[foundSlot] = value.NewBool(first*direction <= last*direction)
+		if updatesStatus(c, err) {
+			c.Slots[foundSlot] = value.NewBool(first*direction <= last*direction)
+		}
 		return next, err
 	}
 }
@@ -140,7 +142,9 @@ func (b *bodyCompiler) compileQueryLoop(syntax *loopSyntax) statement {
 		if err == nil && !hasRow {
 			err = destination.assignRow(c, nil)
 		}
-		c.Slots[foundSlot] = value.NewBool(hasRow)
+		if updatesStatus(c, err) {
+			c.Slots[foundSlot] = value.NewBool(hasRow)
+		}
 		return next, err
 	}
 }

@@ -55,6 +55,9 @@ func (s statusSlots) setRowCount(c *eval.Context, rowCount int64) {
 	c.Slots[s.found], c.Slots[s.rowCount] = value.NewBool(rowCount > 0), value.NewInt(rowCount)
 }
 
+// updatesStatus reports whether a statement that has ended with err sets FOUND and ROW_COUNT.
+func updatesStatus(c *eval.Context, err error) bool { return err == nil || c.IsBeforeVersion3 }
+
 func (b *bodyCompiler) compileSQL(syntax *sqlSyntax) statement {
 	if call := syntax.statement.GetCallStmt(); call != nil && syntax.targets == nil {
 		b.checkVolatility(syntax.statement)
@@ -84,7 +87,9 @@ func (b *bodyCompiler) compileSQL(syntax *sqlSyntax) statement {
 			return flowNext, err
 		}
 		rowCount, err := source.Run(c, nil)
-		status.setRowCount(c, rowCount)
+		if updatesStatus(c, err) {
+			status.setRowCount(c, rowCount)
+		}
 		return flowNext, err
 	}
 }
@@ -102,6 +107,9 @@ func newInto(source *query, destination *rowTarget, needsRow, refusesSecondRow b
 		// The statement may still read its targets after the first row, so they are assigned last.
 		row := c.PushValues(len(destination.fields))
 		rowCount, err := fetchFirstRow(c, source.Plan, rowLimit, row)
+		if err == nil && !c.IsBeforeVersion3 {
+			status.setRowCount(c, min(rowCount, int64(rowLimit))) // a handler of the next two errors sees it
+		}
 		switch {
 		case err != nil:
 		case rowCount == 0 && needsRow:

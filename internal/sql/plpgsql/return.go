@@ -86,7 +86,9 @@ func (b *bodyCompiler) compileReturnQuery(node *pg_query.Node) statement {
 		rows, err := source.collectRows(c)
 		state := GetState(c)
 		state.returnedRows = append(state.returnedRows, rows...)
-		status.setRowCount(c, int64(len(rows)))
+		if updatesStatus(c, err) {
+			status.setRowCount(c, int64(len(rows)))
+		}
 		return flowNext, err
 	}
 }

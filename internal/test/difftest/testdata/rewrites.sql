@@ -32,3 +32,16 @@ SELECT nullif(date '2024-03-10', timestamp '2024-01-01'), nullif(date '2024-03-1
 ? CREATE FUNCTION sqrt(a int) RETURNS int LANGUAGE sql AS 'SELECT a'
 CREATE FUNCTION lower(a text) RETURNS text LANGUAGE sql AS 'SELECT a'; CREATE FUNCTION round(a float8, b int) RETURNS float8 LANGUAGE sql AS 'SELECT a'
 SELECT lower('A'), round(1.25::float8, 1)
+
+-- Aggregates of different types are not merged.
+SELECT sum(id), sum(id::bigint) / count(*), max(id::smallint), max(id), max(id::bigint), array_agg(id ORDER BY id), array_agg(id::bigint ORDER BY id) FROM purses
+SELECT sum(f), sum(f::float8), avg(f), sum(sum(f)) OVER (), sum(sum(f)::float8) OVER () FROM (VALUES (16777216::real), (1)) v (f)
+SELECT max(to_hex(-id)), max(to_hex((-id)::bigint)), min(id::real::text), min((id / 3.0)::real::text), min((id / 3.0)::real::float8::text) FROM purses
+
+-- INTO STRICT sets FOUND and ROW_COUNT before it fails.
+CREATE FUNCTION select_strictly(k int, OUT was_found bool, OUT n int) LANGUAGE plpgsql AS 'BEGIN PERFORM FROM purses WHERE k = 0; BEGIN SELECT g INTO STRICT n FROM generate_series(1, k) g; EXCEPTION WHEN others THEN END; was_found := FOUND; GET DIAGNOSTICS n = ROW_COUNT; END'
+CREATE FUNCTION insert_strictly(k int, OUT was_found bool, OUT n int) LANGUAGE plpgsql AS 'BEGIN PERFORM FROM purses WHERE k = 0; BEGIN INSERT INTO empty_purses SELECT generate_series(k + 1, 2 * k) RETURNING id INTO STRICT n; EXCEPTION WHEN others THEN END; was_found := FOUND; GET DIAGNOSTICS n = ROW_COUNT; END'
+SELECT * FROM unnest(ARRAY[0, 1, 3]) k, select_strictly(k) s, insert_strictly(k) i
+-- Any other failed statement leaves them unchanged.
+CREATE FUNCTION fail_statement(k int, OUT was_found bool, OUT n int) RETURNS SETOF record LANGUAGE plpgsql AS 'BEGIN PERFORM FROM purses WHERE k > 0; BEGIN CASE abs(k) WHEN 1 THEN PERFORM 1 / (k - k); WHEN 2 THEN INSERT INTO purses VALUES (7), (1); WHEN 3 THEN RETURN QUERY SELECT true, 1 / (k - k); WHEN 4 THEN SELECT 1 / (k - k) INTO n; WHEN 5 THEN FOR n IN SELECT 1 LOOP n := 1 / (k - k); END LOOP; ELSE FOR i IN 1..2 LOOP n := 1 / (k - k); END LOOP; END CASE; EXCEPTION WHEN others THEN END; was_found := FOUND; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT; END'
+SELECT * FROM generate_series(-6, 6) k, fail_statement(k)
