@@ -284,7 +284,7 @@ func (c *connection) finishExchange(err error) error {
 		return err
 	case err != nil:
 	case c.transaction.status == statusIdle:
-		err = c.commitTransaction()
+		err = c.commitTransaction(true)
 	default:
 		err = c.drainPipeline()
 	}
@@ -329,8 +329,7 @@ func (c *connection) sendNotice(notice *sqlerr.Error) {
 	}
 }
 
-// handleQuery runs the statements of a simple query, and commits them unless they leave a transaction
-// block open.
+// handleQuery runs or queues the statements of a simple query.
 func (c *connection) handleQuery(text string) error {
 	c.setStatement("", nil)
 	delete(c.portals, "")
@@ -349,25 +348,16 @@ func (c *connection) handleQuery(text string) error {
 			return err
 		}
 	}
-	if c.transaction.status != statusIdle || !c.transaction.isInteractive {
-		return nil
-	}
-	// As in PostgreSQL, the last statement of a simple query completes only if the commit succeeds.
-	if err = c.drainPipeline(); err != nil {
-		return err
-	}
-	if err = c.commitTransaction(); err != nil {
-		c.output.retractCommandComplete()
-	}
-	return err
+	return nil
 }
 
 func (c *connection) runSimpleStatement(parsed *parser.Statement) error {
 	if parsed.ParameterCount > 0 && parsed.Kind != parser.DDL {
 		return sqlerr.New(sqlerr.UndefinedParameter, "there is no parameter $%d", parsed.ParameterCount)
 	}
-	if err := c.executePortal(&portal{statement: newStatement(parsed, nil), isSimpleQuery: true}, 0); err != nil {
+	// This may flush, so it does not follow the last statement, whose completion awaits the commit.
+	if err := c.enforcePipelineBounds(); err != nil {
 		return err
 	}
-	return c.enforcePipelineBounds()
+	return c.executePortal(&portal{statement: newStatement(parsed, nil), isSimpleQuery: true}, 0)
 }

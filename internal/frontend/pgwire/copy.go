@@ -20,7 +20,8 @@ import (
 )
 
 // runCopy translates COPY TO into a query, and COPY FROM into one INSERT per row.
-func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
+func (c *connection) runCopy(parsed *parser.Statement) (*sql.Result, error) {
+	node := parsed.Node.GetCopyStmt()
 	switch {
 	case node.Filename != "":
 		return nil, sqlerr.NewUnsupported("COPY with a file or a program").WithHint(`Use STDIN, STDOUT or psql's \copy.`)
@@ -31,7 +32,7 @@ func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	queryText, err := formatCopyQuery(node)
+	queryText, err := formatCopyQuery(parsed)
 	if err != nil {
 		return nil, err
 	}
@@ -54,29 +55,25 @@ func (c *connection) runCopy(node *pg_query.CopyStmt) (*sql.Result, error) {
 	return nil, nil
 }
 
-func deparseStatement(node *pg_query.Node) (string, error) {
-	// Deparse requires the parser's version number, which only a parse result provides.
-	tree, err := pg_query.Parse("")
-	if err != nil {
-		return "", err
+// formatCopyQuery returns a query whose columns are those that parsed copies.
+func formatCopyQuery(parsed *parser.Statement) (string, error) {
+	node := parsed.Node.GetCopyStmt()
+	if node.Query != nil {
+		return parsed.ExtractQuery()
 	}
-	tree.Stmts = []*pg_query.RawStmt{{Stmt: node}}
-	return pg_query.Deparse(tree)
+	return formatColumnQuery(node.Relation, node.Attlist), nil
 }
 
-// formatCopyQuery returns a query whose columns are those that node copies.
-func formatCopyQuery(node *pg_query.CopyStmt) (string, error) {
-	if node.Query != nil {
-		return deparseStatement(node.Query)
-	}
+// formatColumnQuery returns a query of the named columns of relation, or of all if there are none.
+func formatColumnQuery(relation *pg_query.RangeVar, columns []*pg_query.Node) string {
 	var names []string
-	for _, column := range node.Attlist {
+	for _, column := range columns {
 		names = append(names, parser.QuoteIdentifier(column.GetString_().GetSval()))
 	}
 	if names == nil {
 		names = []string{"*"}
 	}
-	return "SELECT " + strings.Join(names, ", ") + " FROM " + formatTableName(node.Relation), nil
+	return "SELECT " + strings.Join(names, ", ") + " FROM " + formatTableName(relation)
 }
 
 func formatTableName(relation *pg_query.RangeVar) string {
@@ -123,8 +120,10 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	if err := decoder.readHeader(columns); err != nil {
 		return nil, err
 	}
+	types := listInputTypes(insert, columns)
+	var size copySize
 	for rowCount := 0; ; rowCount++ {
-		arguments, err := c.readCopyArguments(&decoder, columns, insert.getParameterTypes())
+		arguments, err := c.readCopyArguments(&decoder, columns, types)
 		switch {
 		case errors.Is(err, io.EOF):
 			// The data may have an end marker before the CopyDone.
@@ -135,12 +134,23 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 		case err != nil:
 			return nil, addCopyRowDetail(err, rowCount+1)
 		}
-		c.enqueueCall(gateway.Call{Statement: &insert.Statement, Arguments: arguments}, nil, 0)
-		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber = rowCount + 1
-		if err := c.enforcePipelineBounds(); err != nil {
+		if err := c.admitCopyRow(&size, arguments); err != nil {
 			return nil, err
 		}
+		c.enqueueCall(gateway.Call{Statement: &insert.Statement, Arguments: arguments}, nil, 0)
+		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber = rowCount + 1
 	}
+}
+
+// listInputTypes returns the parameter types of insert, with the modifiers that give the intervals in columns their unit.
+func listInputTypes(insert *statement, columns []sql.Column) []value.Type {
+	types := slices.Clone(insert.getParameterTypes())
+	for index, column := range columns {
+		if kind := types[index].Kind; kind == column.Type.Kind && (kind == value.Interval || kind.IsArray() && kind.GetElement() == value.Interval) {
+			types[index].Modifier = column.Type.Modifier
+		}
+	}
+	return types
 }
 
 // addCopyRowDetail names the row in the error of a COPY FROM. 'domicile import' parses the sentence.

@@ -113,7 +113,11 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 			}
 			fields = append(fields, field)
 		default:
-			fields = append(fields, unescapeTextField(raw))
+			field, err := unescapeTextField(raw)
+			if err != nil {
+				return nil, err
+			}
+			fields = append(fields, field)
 		}
 		if isLast {
 			d.fields = fields
@@ -176,17 +180,20 @@ func (f *copyFormat) unquoteCSVField(raw []byte) []byte {
 }
 
 // unescapeTextField decodes raw in place. readRawField guarantees a character after each backslash.
-func unescapeTextField(raw []byte) []byte {
+func unescapeTextField(raw []byte) ([]byte, error) {
 	field := raw[:0]
 	for len(raw) > 0 {
 		character, length := raw[0], 1
 		if character == '\\' {
+			if raw[1] == '.' {
+				return nil, newCopyFormatError("end-of-copy marker is not alone on its line")
+			}
 			character, length = decodeEscape(raw[1:])
 			length++
 		}
 		field, raw = append(field, character), raw[length:]
 	}
-	return field
+	return field, nil
 }
 
 // decodeEscape decodes the escape sequence that follows a backslash, and returns its length.

@@ -39,7 +39,7 @@ func (c *connection) prepareCursorStatement(s *statement) error {
 	if declaration.Options&(cursorOptionBinary|cursorOptionScroll|cursorOptionHold) != 0 {
 		return sqlerr.NewUnsupported("a cursor with BINARY, SCROLL or WITH HOLD")
 	}
-	text, err := deparseStatement(declaration.Query)
+	text, err := s.Parsed.ExtractQuery()
 	if err == nil {
 		s.cursorQuery, err = c.prepareGeneratedStatement(text, s.ParameterOIDs)
 	}

@@ -200,7 +200,7 @@ func decodeArgument(data []byte, format int16, t value.Type, zone *time.Location
 	case format == pgproto3.BinaryFormat:
 		argument, err = value.ParseBinary(t, data)
 	default:
-		argument, err = value.ParseText(t, string(data), zone)
+		argument, err = value.ParseColumnText(t, string(data), zone)
 	}
 	if err != nil && t.IsPersonal {
 		err = sqlerr.New(sqlerr.Convert(err).Code, "invalid input for type %s", t)

@@ -64,7 +64,7 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
 	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL
 	if target == nil || target.copyFormat != nil {
-		p.hasCopy, c.transaction.hasCopy = true, true
+		p.hasCopy, c.transaction.hasCopy = true, c.transaction.hasCopy || target == nil
 	}
 	p.argumentBytes += len(call.Statement.Parsed.Text)
 	for _, literal := range call.Statement.Parsed.Literals {
@@ -130,6 +130,7 @@ func (c *connection) runPipeline() error {
 	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
 	c.settings.setTimeoutExemption(false)
 	calls, entries, changes, staged := p.calls, p.entries, p.statementChanges, c.output.buffer
+	completionStart, completionEnd := c.output.completionStart, c.output.completionEnd
 	c.output.buffer, c.output.completionStart, c.output.completionEnd = p.spareBuffer, 0, 0
 	*p = pipeline{spareBuffer: recycleBuffer(staged)}
 
@@ -155,6 +156,9 @@ func (c *connection) runPipeline() error {
 		c.sendResult(entry, results[index])
 	}
 	c.output.buffer = append(c.output.buffer, staged[copied:stagedEnd]...)
+	if shift := len(c.output.buffer) - stagedEnd; completionEnd > copied && completionEnd <= stagedEnd {
+		c.output.completionStart, c.output.completionEnd = completionStart+shift, completionEnd+shift
+	}
 	if err != nil {
 		for _, notice := range sqlerr.Convert(err).Notices {
 			c.sendNotice(notice)

@@ -36,8 +36,9 @@ type transaction struct {
 func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }
 
 // commitTransaction runs the queued calls and commits. If a call fails the transaction stays open, for
-// the caller to abort, because the error precedes the COMMIT.
-func (c *connection) commitTransaction() error {
+// the caller to abort, because the error precedes the COMMIT. If the commit isImplicit, the last statement
+// completes only if it succeeds.
+func (c *connection) commitTransaction(isImplicit bool) error {
 	c.hasRunCommit = true
 	err := c.runPipeline()
 	if err != nil {
@@ -53,6 +54,9 @@ func (c *connection) commitTransaction() error {
 		err = c.session.Commit()
 		c.recordRequest(requeststats.Commit, 1, start, err)
 		c.settings.setTimeoutExemption(false)
+		if err != nil && isImplicit {
+			c.output.retractCommandComplete()
+		}
 	}
 	if err == nil {
 		c.settings.commitChanges()
@@ -124,7 +128,7 @@ func (c *connection) runTransactionControl(node *pg_query.TransactionStmt) (stri
 			c.sendNotice(sqlerr.New(sqlerr.NoActiveSQLTransaction, "there is no transaction in progress"))
 		}
 		if node.Kind == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && c.transaction.status != statusFailed {
-			return "COMMIT", c.commitTransaction()
+			return "COMMIT", c.commitTransaction(false)
 		}
 		c.rollBackTransaction()
 		return "ROLLBACK", nil

@@ -42,7 +42,7 @@ func (c *connection) runUtility(p *portal) (*sql.Result, error) {
 	case parser.Show:
 		return c.runShow(node.GetVariableShowStmt().Name)
 	case parser.Copy:
-		return c.runCopy(node.GetCopyStmt())
+		return c.runCopy(parsed)
 	default:
 		return c.runOtherStatement(p)
 	}

@@ -13,11 +13,8 @@ func (c *connection) runVacuum(node *pg_query.VacuumStmt) (string, error) {
 		return "", sqlerr.New(sqlerr.ActiveSQLTransaction, "VACUUM cannot run inside a transaction block")
 	}
 	for _, relation := range node.Rels {
-		query, err := formatCopyQuery(&pg_query.CopyStmt{Relation: relation.GetVacuumRelation().Relation, Attlist: relation.GetVacuumRelation().VaCols})
-		if err == nil {
-			_, err = c.prepareGeneratedStatement(query, nil)
-		}
-		if err != nil {
+		query := formatColumnQuery(relation.GetVacuumRelation().Relation, relation.GetVacuumRelation().VaCols)
+		if _, err := c.prepareGeneratedStatement(query, nil); err != nil {
 			return "", err
 		}
 	}

@@ -29,6 +29,14 @@ func ParseText(t Type, text string, zone *time.Location) (Value, error) {
 	return parseText(t, text, zone, parseScalar)
 }
 
+// ParseColumnText is ParseText as COPY applies it: the modifier of t also gives the intervals in an array their unit.
+func ParseColumnText(t Type, text string, zone *time.Location) (Value, error) {
+	return parseText(t, text, zone, func(scalar Type, text string, zone *time.Location) (Value, error) {
+		scalar.Modifier = t.Modifier
+		return parseScalar(scalar, text, zone)
+	})
+}
+
 // ParseVersion1Text is ParseText for the replay of a program of version 1.
 func ParseVersion1Text(t Type, text string, zone *time.Location) (Value, error) {
 	return parseText(t, text, zone, parseUnmodified)

@@ -26,6 +26,7 @@ var suites = map[string]func(*comparison){
 	"evaluation":     compareEvaluation,
 	"unfetched rows": compareUnfetchedRows,
 	"set functions":  compareSetFunctions,
+	"cursors":        compareCursors,
 	"literals":       compareRepeatedLiterals,
 	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,

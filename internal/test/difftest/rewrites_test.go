@@ -5,6 +5,16 @@ import (
 	"strings"
 )
 
+// compareCursors checks that a cursor runs its query as it is written, with all parentheses.
+func compareCursors(c *comparison) {
+	b := newBuilder(22)
+	for range 100 * *scale {
+		template := selectOne(b, "{bool} IS NULL", "{bool} IS NOT TRUE", "{bool} IN (false)", "{bool} = ANY (ARRAY[false])",
+			"{bool} BETWEEN false AND {bool}", "{bool} IS NOT DISTINCT FROM {bool}", "{timestamp} AT TIME ZONE ('Asia/' || 'Tokyo')")
+		c.compare(newSimpleRequest("BEGIN; DECLARE results NO SCROLL CURSOR FOR SELECT " + b.expandTemplate(template, 1) + "; FETCH ALL results; COMMIT"))
+	}
+}
+
 // compareRepeatedLiterals checks that a string literal gets a type for each comparison that it is a part of.
 func compareRepeatedLiterals(c *comparison) {
 	b := newBuilder(23)

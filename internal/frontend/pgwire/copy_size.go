@@ -1,0 +1,41 @@
+package pgwire
+
+import (
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// copySize measures the rows of a COPY FROM.
+type copySize struct {
+	rowCount int
+	// valueBytes is at most what the rows write.
+	valueBytes int
+	// chargedBytes is pipeline.argumentBytes when it was last charged to the session.
+	chargedBytes int
+}
+
+// admitCopyRow precedes the queueing of each row. A COPY that is sent with its whole transaction stays queued however
+// long it is, so that the gateway can retry it. The limits of a transaction and the session's memory bound it instead.
+func (c *connection) admitCopyRow(size *copySize, arguments []value.Value) (err error) {
+	const chargeIntervalBytes = 1 << 20
+	if t := &c.transaction; t.isInteractive || t.status != statusIdle && !t.isMultiStatementQuery {
+		return c.enforcePipelineBounds()
+	}
+	size.rowCount++
+	for _, argument := range arguments {
+		if kind := argument.GetKind(); kind.IsText() || kind == value.Bytea || kind == value.JSONB {
+			size.valueBytes += argument.GetSize() - value.Null.GetSize()
+		}
+	}
+	if size.rowCount > eval.MaxRowCount || size.valueBytes > eval.MaxWrittenBytes {
+		err = sqlerr.New(sqlerr.ProgramLimitExceeded, "COPY writes more than %d rows or %d MiB", eval.MaxRowCount, eval.MaxWrittenBytes>>20).
+			WithHint("Divide the rows among several transactions.")
+	} else if c.pipeline.argumentBytes-size.chargedBytes >= chargeIntervalBytes {
+		size.chargedBytes, err = c.pipeline.argumentBytes, c.reportHeldMemory()
+	}
+	if err != nil {
+		c.pipeline = pipeline{} // it holds only these rows, and running them would take more memory
+	}
+	return err
+}

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"fmt"
+	"io"
+	"strings"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func (c client) copyRows(table string, data io.Reader) error {
+	_, err := c.PgConn().CopyFrom(c.t.Context(), data, "COPY "+table+" FROM STDIN (FORMAT csv)")
+	return err
+}
+
+// longCopyRowCount exceeds the length at which a pipeline becomes an interactive transaction.
+const longCopyRowCount = 17000
+
+func formatCopyRows(format func(id int) string) io.Reader {
+	var rows strings.Builder
+	for id := 1; id <= longCopyRowCount; id++ {
+		rows.WriteString(format(id) + "\n")
+	}
+	return strings.NewReader(rows.String())
+}
+
+func TestCopyMatchesItsStatement(t *testing.T) {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+
+	t.Run("a query keeps its parentheses", func(t *testing.T) {
+		var output strings.Builder
+		_, err := connect(t, cluster, "eu").PgConn().CopyTo(t.Context(), &output,
+			`COPY ((SELECT (NOT true) IS NULL, ')' /* ) */, U&'\0061') UNION ALL (SELECT (true OR NULL) IS NULL, $$($$, 'b')) TO STDOUT (FORMAT csv)`)
+		require.NoError(t, err)
+		require.Equal(t, "f,),a\nf,(,b\n", output.String())
+	})
+
+	t.Run("an interval gets the unit of its column", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query("CREATE TABLE calls (duration interval minute, pauses interval minute[])")
+		require.NoError(t, c.copyRows("calls", strings.NewReader("90,{2}\n")))
+		c.requireRows("01:30:00|{00:02:00}", "SELECT * FROM calls")
+	})
+
+	t.Run("a long one draws each value once and names a failing row", func(t *testing.T) {
+		c := connect(t, cluster, "eu")
+		c.query("CREATE TABLE events (id serial PRIMARY KEY, code int UNIQUE)")
+		require.NoError(t, c.copyRows("events (code)", formatCopyRows(func(id int) string { return fmt.Sprint(id) })))
+		c.requireRows(fmt.Sprint(longCopyRowCount), "SELECT count(*) FROM events WHERE id = code")
+		requireCopyError(t, "23505", 16999, c.copyRows("events (code)", formatCopyRows(func(id int) string { return fmt.Sprint(id - 16998) })))
+	})
+}
+
+func requireCopyError(t *testing.T, expectedCode string, expectedRowNumber int, err error) {
+	t.Helper()
+	var failure *pgconn.PgError
+	require.ErrorAs(t, err, &failure)
+	require.Equal(t, expectedCode, failure.Code)
+	require.Regexp(t, fmt.Sprintf(`^COPY failed at row %d\. Key`, expectedRowNumber), failure.Detail)
+}
