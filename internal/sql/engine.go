@@ -33,6 +33,8 @@ const (
 type Engine struct {
 	// ListPendingNodes is eval.Context.ListPendingNodes. It may be set only before the first use.
 	ListPendingNodes func(startedAt txn.Time) []string
+	// FindUnrecordedErasures is eval.Context.FindUnrecordedErasures.
+	FindUnrecordedErasures func() (map[string]bool, error)
 
 	regionNames []string
 	catalogs    *cache.Cache[*catalog.Catalog]

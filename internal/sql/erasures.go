@@ -2,6 +2,7 @@ package sql
 
 import (
 	"strings"
+	"sync"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -84,12 +85,20 @@ var erasureRoutines = []plpgsql.SystemRoutine{
 		Definition: defineSystemRoutine("mark_purged", value.Void, defineInput("keys", value.Bytea)),
 		Effects:    plan.Effects{WritesHomed: true}, Run: markPurged, IsInternal: true,
 	},
+	{Definition: defineSystemRoutine("check_erasures", value.Void), Effects: plan.Effects{WritesHomed: true, Erases: true}, Run: checkErasures, IsInternal: true},
 	{
 		Definition: defineSystemRoutine("erasures", value.Record,
 			defineColumn("subject_table", value.Text), defineColumn("home", value.Text), defineColumn("subject_id", value.Text),
 			defineColumn("acknowledged_at", value.Timestamptz), defineColumn("purged_at", value.Timestamptz), defineColumn("pending_nodes", value.Text)),
 		ScanView: scanErasures, Group: catalog.EraseRole,
 	},
+}
+
+// NewErasureCheck returns a call that deletes an absent row of the pending relation, beside those of its transaction.
+func NewErasureCheck() InternalCall { return InternalCall{Text: "CALL domicile.check_erasures()"} }
+
+func checkErasures(c *eval.Context, _ []value.Value) (value.Value, error) {
+	return value.Null, putSystemRow(c, Erasure{AcknowledgedAt: c.Now}.buildKey(c.Home, pendingErasureRelation), nil)
 }
 
 // markPurged skips the rows that another gateway has moved already.
@@ -118,16 +127,22 @@ func scanErasures(c *eval.Context, emit func(...value.Value) error) error {
 		return sqlerr.NewUnsupported("domicile.erasures in a transaction that writes")
 	}
 	home := value.NewText(c.GetHomeName(c.Home))
+	findUnrecorded := sync.OnceValues(c.FindUnrecordedErasures)
 	for _, relation := range [...]txn.RelationID{purgedErasureRelation, pendingErasureRelation} {
-		err := c.Store.Scan(txn.NewPrefixSpan(txn.NewKey(c.Home, relation)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		err := c.Store.Scan(txn.NewPrefixSpan(txn.NewKey(c.Home, relation)), 0, func(key txn.Key, stored row.Row) (bool, error) {
 			erasure, purgedAt, pendingNodes := DecodeErasure(stored), value.Null, ""
+			acknowledgedAt := value.NewTimestamptzFromTime(erasure.AcknowledgedAt)
 			if erasure.PurgedAt != 0 {
 				purgedAt = value.NewTimestamptzFromTime(erasure.PurgedAt)
 			} else {
+				if isUnrecorded, err := findUnrecorded(); err != nil {
+					return false, err
+				} else if isUnrecorded[string(key)] {
+					acknowledgedAt = value.Null
+				}
 				pendingNodes = strings.Join(c.ListPendingNodes(erasure.AcknowledgedAt), ",")
 			}
-			return true, emit(value.NewText(erasure.SubjectTable), home, value.NewText(erasure.SubjectID),
-				value.NewTimestamptzFromTime(erasure.AcknowledgedAt), purgedAt, value.NewText(pendingNodes))
+			return true, emit(value.NewText(erasure.SubjectTable), home, value.NewText(erasure.SubjectID), acknowledgedAt, purgedAt, value.NewText(pendingNodes))
 		})
 		if err != nil {
 			return err

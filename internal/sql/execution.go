@@ -71,7 +71,7 @@ func newExecution() *execution {
 func (e *Engine) acquireExecution(c *catalog.Catalog, store kv.Store, mode eval.Mode) *execution {
 	x := e.executions.Get().(*execution)
 	x.Store, x.Mode, x.RegionNames, x.Host, x.Catalog = store, mode, e.regionNames, &x.interpreter, c
-	x.ListPendingNodes = e.ListPendingNodes
+	x.ListPendingNodes, x.FindUnrecordedErasures = e.ListPendingNodes, e.FindUnrecordedErasures
 	x.committedCatalog = c
 	return x
 }

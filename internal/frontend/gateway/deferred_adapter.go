@@ -96,6 +96,9 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 		// The second run of a routine that writes global rows gives the error that refuses it.
 		guess, err = s.reconnoiter(s.prepared, false)
 	}
+	if err == nil && guess.erases {
+		err = s.prepared.appendErasureCheck()
+	}
 	if err != nil {
 		return 0, err
 	}
@@ -104,7 +107,7 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 
 func (s *deferredSession) CommitTransaction() error {
 	_, err := s.write(s.prepared)
-	return err
+	return s.cancelErasures(s.prepared, err)
 }
 
 func (s *deferredSession) AwaitHomes(homes txn.HomeSet) error { return s.awaitHomes(homes) }

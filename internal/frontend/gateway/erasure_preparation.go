@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"bytes"
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -11,6 +12,28 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
+// TentativeErasures is the erasures of one attempt of a deferred call. It cancels those of the earlier attempts.
+type TentativeErasures struct {
+	Transaction txn.ID
+	// AttemptNumber counts from 1.
+	AttemptNumber int
+	Home          txn.Home
+	// Rows holds the pending erasures that the attempt may commit until CommitDeadline.
+	Rows           []row.Row
+	CommitDeadline txn.Time
+}
+
+// deferredCallCount is the number of calls of a deferred transaction without appendErasureCheck.
+const deferredCallCount = 2
+
+// appendErasureCheck ends t with a write that only a successful dry run declares. So an attempt whose dry run has failed
+// cannot commit, and the backups need not know of its erasures.
+func (t *transaction) appendErasureCheck() error {
+	call, err := parseInternalCall(sql.NewErasureCheck())
+	t.calls, t.bound = append(t.calls, call), append(t.bound, nil)
+	return err
+}
+
 // prepareErasures precedes the submission of an attempt of t that may erase. recorder has its dry run.
 //
 // No client waits for the acknowledgement of a deferred call, so its effects are the only sign that it is done. Its
@@ -19,30 +42,56 @@ func (s *session) prepareErasures(t *transaction, recorder *workspace.Recorder, 
 	if !t.isDeferred {
 		return nil
 	}
-	var rows []row.Row
+	next := TentativeErasures{Transaction: t.referenceOwner, AttemptNumber: 1}
 	var keys []txn.KeyAccess
+	mayCommit := len(t.calls) == deferredCallCount
 	recorder.VisitWrites(func(write workspace.Write) {
-		if isPendingErasure(write.Key) {
-			rows, keys = append(rows, write.Row), append(keys, txn.KeyAccess{Key: write.Key, Mode: txn.Write})
+		if !isPendingErasure(write.Key) {
+			return
+		}
+		if keys = append(keys, txn.KeyAccess{Key: write.Key, Mode: txn.Write}); write.Row == nil {
+			mayCommit = true
+		} else {
+			next.Home, next.Rows = write.Key.GetHome(), append(next.Rows, write.Row)
 		}
 	})
-	commitDeadline := s.gateway.ReadClock().Add(internalTimeout + txn.MaxRecordLifetime)
 	restrictErasures(footprint, keys)
-	if rows == nil {
+	if !mayCommit {
+		next.Rows = nil
+	}
+	if previous := t.tentativeErasures; previous != nil {
+		if next.AttemptNumber = previous.AttemptNumber + 1; next.Rows == nil {
+			next.Home = previous.Home
+		}
+	} else if next.Rows == nil {
 		return nil
 	}
-	home := keys[0].Key.GetHome()
-	if err := s.awaitHomes(txn.NewHomeSet(home)); err != nil {
+	if err := s.awaitHomes(txn.NewHomeSet(next.Home)); err != nil {
 		return err
 	}
+	t.tentativeErasures = &next
+	return cmp.Or(s.storeTentativeErasures(next), s.checkDeadline())
+}
+
+func (s *session) storeTentativeErasures(erasures TentativeErasures) error {
 	ctx, cancel := s.newBackupContext()
 	defer cancel()
-	err := s.gateway.PrepareErasures(ctx, home, rows, commitDeadline)
-	if err != nil {
-		return sqlerr.New(sqlerr.HomeUnavailable, "the erasure needs the backups of home %q, and cannot reach them all", s.gateway.Topology.GetHomeName(home)).
-			WithHint("Run 'domicile backup list'. Mount the backup again, or delete it.")
+	erasures.CommitDeadline = s.gateway.ReadClock().Add(internalTimeout + txn.MaxRecordLifetime)
+	if s.gateway.PrepareErasures(ctx, erasures) == nil {
+		return nil
 	}
-	return s.checkDeadline()
+	return sqlerr.New(sqlerr.HomeUnavailable, "the erasure needs the backups of home %q, and cannot reach them all", s.gateway.Topology.GetHomeName(erasures.Home)).
+		WithHint("Run 'domicile backup list'. Mount the backup again, or delete it.")
+}
+
+// cancelErasures returns failure, the result of the deferred call t, once the backups know that it has erased nothing.
+func (s *session) cancelErasures(t *transaction, failure error) error {
+	last := t.tentativeErasures
+	if failure == nil || last == nil || sqlerr.HasCode(failure, sqlerr.StatementCompletionUnknown) && !sqlerr.Convert(failure).IsRaised {
+		return failure
+	}
+	s.startCall()
+	return cmp.Or(s.storeTentativeErasures(TentativeErasures{Transaction: last.Transaction, AttemptNumber: last.AttemptNumber + 1, Home: last.Home}), failure)
 }
 
 // restrictErasures makes keys the only pending erasures in footprint. A replay that erases another subject is then retried.

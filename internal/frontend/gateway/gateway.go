@@ -14,7 +14,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/prefetch"
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -51,10 +50,8 @@ type Config struct {
 	Purge *purge.Tracker
 	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
 	RunBackupCommand func(request string) (string, error)
-	// PrepareErasures precedes the submission of a transaction that writes rows, which are pending erasures of home.
-	// It stores them in the backups as erasures that may commit until commitDeadline. It must be set
-	// before the Gateway is used.
-	PrepareErasures func(ctx context.Context, home txn.Home, rows []row.Row, commitDeadline txn.Time) error
+	// PrepareErasures stores erasures in the backups of their home. It must be set before the Gateway is used.
+	PrepareErasures func(ctx context.Context, erasures TentativeErasures) error
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must
 	// be set before the Gateway is used.
 	RecordErasures func(ctx context.Context, span txn.Span, position txn.Position) error

@@ -252,6 +252,8 @@ type transaction struct {
 	hasKeptWrite bool
 	// isDeferred marks the run of a deferred call.
 	isDeferred bool
+	// tentativeErasures is what the backups have last received for a deferred call.
+	tentativeErasures *TentativeErasures
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.
 	restoredValues shard.PersonalValues
 }

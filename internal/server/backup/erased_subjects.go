@@ -61,7 +61,9 @@ func newErasedSubjects(b *archive.Backup) (*erasedSubjects, error) {
 // may have been visible in its cluster, and so counts as committed unless it is settled.
 func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (added []txn.Key, err error) {
 	entries, err := b.ReadLedger(s.offsets)
+	lastAttempts := map[txn.ID]int{}
 	for _, entry := range entries {
+		lastAttempts[entry.Transaction] = max(lastAttempts[entry.Transaction], entry.AttemptNumber)
 		if entry.Kind == archive.Settlement {
 			s.settledThrough[entry.WriterRestoredAt] = max(s.settledThrough[entry.WriterRestoredAt], entry.Position.Time)
 		}
@@ -70,6 +72,7 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 	for _, entry := range entries {
 		switch isTentative := entry.Kind == archive.Tentative; {
 		case entry.Kind == archive.Settlement, isTentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt]:
+		case entry.Kind == archive.Cancellation, entry.AttemptNumber < lastAttempts[entry.Transaction]:
 		case isTentative && owner != nil && owner.restoredAt.Time == entry.WriterRestoredAt:
 			s.unsettled = append(s.unsettled, entry)
 		case !isTentative && s.precedesBackup(entry):

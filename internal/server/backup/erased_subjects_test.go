@@ -102,3 +102,14 @@ func TestTentativeErasureAppliesUnlessItsClusterSettlesIt(t *testing.T) {
 	require.Empty(t, listErasedKeys(nil))
 	require.Empty(t, listErasedKeys(successor))
 }
+
+func TestLaterAttemptCancelsATentativeErasure(t *testing.T) {
+	newEntry := func(kind archive.EntryKind, serial uint64, attemptNumber int, stored row.Row) archive.Erasure {
+		return archive.Erasure{Kind: kind, Position: txn.Position{Time: 100}, Transaction: txn.ID{Origin: 1, Serial: serial}, AttemptNumber: attemptNumber, Row: stored}
+	}
+	keys := listRestoreErasures(t, createTestBackup(t),
+		newEntry(archive.Cancellation, 1, 2, nil), newEntry(archive.Tentative, 1, 1, encodeErasureRow(20, "1")),
+		newEntry(archive.Tentative, 2, 1, encodeErasureRow(20, "2")), newEntry(archive.Tentative, 2, 2, encodeErasureRow(20, "3")),
+		newEntry(archive.Tentative, 3, 1, encodeErasureRow(20, "4")))
+	require.Equal(t, []txn.Key{txn.NewKey(0, tableID).AppendInt(3), txn.NewKey(0, tableID).AppendInt(4)}, keys)
+}

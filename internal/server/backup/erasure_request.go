@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -24,18 +25,20 @@ const (
 )
 
 // PrepareErasures implements gateway.Config.PrepareErasures.
-func (a *Agent) PrepareErasures(ctx context.Context, home txn.Home, rows []row.Row, commitDeadline txn.Time) error {
+func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeErasures) error {
 	backups, err := a.listOwnBackups(0)
 	if len(backups) == 0 {
 		return err
 	}
-	if home == a.region {
-		return a.prepareOwnErasures(rows, commitDeadline)
+	if erasures.Home == a.region {
+		return a.prepareOwnErasures(erasures)
 	}
 	var request codec.Writer
-	request.PutInt(int64(commitDeadline))
-	codec.PutList(&request, rows, func(stored row.Row, w *codec.Writer) { w.PutBytes(stored) })
-	return a.askHome(ctx, home, message.ErasurePrepareRequest, request)
+	erasures.Transaction.Encode(&request)
+	request.PutInt(int64(erasures.AttemptNumber))
+	request.PutInt(int64(erasures.CommitDeadline))
+	codec.PutList(&request, erasures.Rows, func(stored row.Row, w *codec.Writer) { w.PutBytes(stored) })
+	return a.askHome(ctx, erasures.Home, message.ErasurePrepareRequest, request)
 }
 
 // RecordErasures implements gateway.Config.RecordErasures.
@@ -88,8 +91,9 @@ func (a *Agent) Receive(m message.Message) error {
 		}
 		return r.Finish()
 	case message.ErasurePrepareRequest:
-		commitDeadline, rows := txn.Time(r.GetInt()), codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
-		serve = func() error { return a.prepareOwnErasures(rows, commitDeadline) }
+		erasures := gateway.TentativeErasures{Transaction: txn.DecodeID(&r), AttemptNumber: int(r.GetInt()), CommitDeadline: txn.Time(r.GetInt())}
+		erasures.Rows = codec.GetList(&r, func(r *codec.Reader) row.Row { return r.GetBytes() })
+		serve = func() error { return a.prepareOwnErasures(erasures) }
 	default:
 		span, position := txn.DecodeSpan(&r), txn.DecodePosition(&r)
 		if pending := sql.NewPendingErasureSpan(a.region); !pending.Contains(span.Start) || bytes.Compare(span.End, pending.End) > 0 {

@@ -7,8 +7,8 @@ import (
 	"slices"
 	"sync"
 
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/storage"
@@ -54,26 +54,51 @@ func (a *Agent) recordOwnErasures(span txn.Span, position txn.Position) error {
 		return err
 	}
 	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return erasure.Position.Less(position) })
-	return a.writeLedgers(archive.Committed, erasures, position.Era)
+	return a.writeLedgers(erasures, position.Era)
 }
 
 // prepareOwnErasures is PrepareErasures for this node's home.
-func (a *Agent) prepareOwnErasures(rows []row.Row, commitDeadline txn.Time) error {
+func (a *Agent) prepareOwnErasures(tentative gateway.TentativeErasures) error {
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
 	if err != nil {
 		return err
 	}
-	var tentative []storage.KeyVersion
-	for _, stored := range rows {
-		tentative = append(tentative, storage.KeyVersion{Version: storage.Version{Position: txn.Position{Time: commitDeadline}, Row: stored}})
+	backups, err := a.listOwnBackups(index[a.region].Era)
+	// The call cannot commit while one backup is unreachable, so the others must not get its erasures.
+	for i := 0; i < len(backups) && err == nil && len(tentative.Rows) > 0; i++ {
+		err = a.writeLedger(backups[i], nil)
 	}
-	return a.writeLedgers(archive.Tentative, tentative, index[a.region].Era)
+	if err != nil {
+		return err
+	}
+	return a.writeEachLedger(backups, func(backup registration) (entries []archive.Erasure) {
+		entry := archive.Erasure{
+			Kind: archive.Tentative, Position: txn.Position{Time: tentative.CommitDeadline}, Transaction: tentative.Transaction, AttemptNumber: tentative.AttemptNumber,
+			IsFromSuccessor: backup.isInherited(), WriterRestoredAt: backup.restoredAt.Time,
+		}
+		if len(tentative.Rows) == 0 {
+			entry.Kind = archive.Cancellation
+			return []archive.Erasure{entry}
+		}
+		for _, entry.Row = range tentative.Rows {
+			entries = append(entries, entry)
+		}
+		return entries
+	})
 }
 
-func (a *Agent) writeLedgers(kind archive.EntryKind, erasures []storage.KeyVersion, era txn.Era) (failure error) {
-	backups, failure := a.listOwnBackups(era)
+// writeLedgers records erasures that have committed in era or before.
+func (a *Agent) writeLedgers(erasures []storage.KeyVersion, era txn.Era) error {
+	backups, err := a.listOwnBackups(era)
+	if err != nil {
+		return err
+	}
+	return a.writeEachLedger(backups, func(entry registration) []archive.Erasure { return buildLedgerEntries(entry, erasures) })
+}
+
+func (a *Agent) writeEachLedger(backups []registration, buildEntries func(registration) []archive.Erasure) (failure error) {
 	for _, entry := range backups {
-		if err := a.writeLedger(entry, buildLedgerEntries(entry, kind, erasures)); err != nil {
+		if err := a.writeLedger(entry, buildEntries(entry)); err != nil {
 			failure = errors.Join(failure, fmt.Errorf("backup %q: %w", entry.name, err))
 		}
 	}
@@ -88,12 +113,12 @@ func (a *Agent) writeLedger(entry registration, entries []archive.Erasure) error
 	return a.useBackup(&Request{Name: entry.name, ID: entry.id}, func(b *archive.Backup) error { return a.ledgers.appendEntries(b, entry, entries) })
 }
 
-// buildLedgerEntries converts the rows of erasures for the backup of entry.
-func buildLedgerEntries(entry registration, kind archive.EntryKind, erasures []storage.KeyVersion) []archive.Erasure {
+// buildLedgerEntries converts the rows of committed erasures for the backup of entry.
+func buildLedgerEntries(entry registration, erasures []storage.KeyVersion) []archive.Erasure {
 	entries := make([]archive.Erasure, len(erasures))
 	for i, erasure := range erasures {
 		entries[i] = archive.Erasure{
-			Kind: kind, Position: erasure.Position, Row: erasure.Row,
+			Position: erasure.Position, Row: erasure.Row,
 			IsFromSuccessor: entry.isInherited(), WriterRestoredAt: entry.restoredAt.Time,
 		}
 	}

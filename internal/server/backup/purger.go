@@ -41,6 +41,8 @@ type purger struct {
 	// listedPoint covers only erasures whose values can be in no backup but those of points.
 	listedPoint purge.Point
 	points      map[string]purge.Point
+	// recordedThrough covers erasures that are in the ledgers of all backups of this cluster.
+	recordedThrough txn.Position
 }
 
 // backupState is what a purger knows of one backup. Discarding it only causes a full test.
@@ -129,12 +131,14 @@ func (p *purger) runPass(ctx context.Context) {
 	if readErr == nil {
 		pending.frontier = frontier.GetLastPosition()
 	}
+	isRecorded := true
 	for name, entry := range registrations {
 		if p.backups[entry] == nil {
 			p.backups[entry] = &backupState{}
 		}
 		state := p.backups[entry]
 		err := errors.Join(readErr, p.visitBackup(ctx, entry, state, pending))
+		isRecorded = isRecorded && (entry.isReadOnly || err == nil && (entry.isDeleted || state.isAbandoned || state.subjects != nil))
 		if err == nil {
 			p.mutex.Lock()
 			p.points[name], state.loggedError = point, ""
@@ -143,6 +147,9 @@ func (p *purger) runPass(ctx context.Context) {
 			state.loggedError = err.Error()
 			a.Logger.Warn("cannot purge a backup, so no later erasure is reported as purged", "backup", name, "error", err)
 		}
+	}
+	if isRecorded {
+		p.advanceRecordedPosition(pending.frontier)
 	}
 }
 
@@ -296,7 +303,7 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 // pending.frontier, which settles the tentative entries that cannot commit later.
 func (p *purger) completeLedger(b *archive.Backup, entry registration, s *erasedSubjects, pending pendingErasures) error {
 	a := p.agent
-	entries := slices.DeleteFunc(buildLedgerEntries(entry, archive.Committed, pending.rows), func(erasure archive.Erasure) bool {
+	entries := slices.DeleteFunc(buildLedgerEntries(entry, pending.rows), func(erasure archive.Erasure) bool {
 		keys, links := s.listUnrecorded(erasure, a.region)
 		return s.precedesBackup(erasure) || len(keys)+len(links) == 0
 	})

@@ -305,6 +305,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.purge = n.newPurgeTracker(metrics.registry)
 	n.gateway.Purge = n.purge
 	n.backups, engine.ListPendingNodes = n.newBackupAgent(), n.listPendingHolders
+	engine.FindUnrecordedErasures = n.backups.FindUnrecordedErasures
 	n.statuses = status.NewCollector(n.transport.Send)
 	n.isAssembled.Store(true)
 	return nil

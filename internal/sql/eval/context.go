@@ -82,6 +82,8 @@ type Context struct {
 	DetachedPartitions PartitionSet
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
+	// FindUnrecordedErasures returns the keys of the pending erasures that a backup may lack. It is set with ListPendingNodes.
+	FindUnrecordedErasures func() (map[string]bool, error)
 	// IsStaged means that the DDL of the transaction takes effect through a staged change.
 	IsStaged bool
 	// CompletedTable is the table whose pending work is running, or 0.

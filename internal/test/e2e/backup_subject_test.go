@@ -8,7 +8,6 @@ import (
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
-	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
@@ -138,10 +137,11 @@ func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
 	})
 	c.writer.requireRows("canary-2-name", "SELECT name FROM people WHERE id = 2")
 	c.writer.requireRows("pending", "SELECT state FROM domicile.deferred_calls")
-	c.writer.requireRows("1|0", "SELECT count(*), count(purged_at) FROM domicile.erasures")
+	c.writer.requireRows("1|0|0", "SELECT count(*), count(acknowledged_at), count(purged_at) FROM domicile.erasures")
 
 	require.NoError(t, os.Rename(c.getBackupPath("unmounted"), c.getBackupPath("eu")))
 	waitUntil(t, "the erasure is acknowledged", func() bool { return sendWithKey("erasure", erasure) == "23505" })
+	c.writer.requireRows("1", "SELECT count(acknowledged_at) FROM domicile.erasures WHERE subject_id = '1'")
 	c.waitForErasure(2, "t|")
 	c.requireBackupsPurged("canary-1-", "canary-2-")
 }
@@ -188,7 +188,7 @@ func TestDeferredErasureSurvivesARestoreUnlessItFailed(t *testing.T) {
 		BEGIN CALL domicile.erase('people', 'eu', p_id); IF p_id = 1 THEN RAISE EXCEPTION 'refused'; END IF; END $$`)
 	c.runCommand("backup", "--name", "nightly")
 	c.writer.query("CALL domicile.defer('forget', 1)")
-	waitUntil(t, "the ledger has settled the failed call", func() bool { return len(scanForCanaries(t, c.getBackupPath(), string(archive.Settlement))) > 0 })
+	waitUntil(t, "the call has failed", func() bool { return c.writer.query("SELECT state FROM domicile.deferred_calls") == "failed" })
 	c.writer.query("CALL domicile.defer('forget', 2)")
 	waitUntil(t, "the deferred erasure is visible", func() bool { return c.writer.query("SELECT name FROM people WHERE id = 2") == "NULL" })
 	c.destroy()

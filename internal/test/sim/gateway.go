@@ -9,7 +9,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
@@ -48,7 +47,7 @@ func (n *node) startGateway(now txn.Time, random *rand.Rand) {
 		Send: n.send, Stopped: h.stopped, IdempotencyKeyLifetime: gateway.DefaultIdempotencyKeyLifetime, Logger: slog.New(slog.DiscardHandler),
 		Attempts: prometheus.NewCounterVec(prometheus.CounterOpts{Name: "attempts_total"}, []string{"path", "outcome"}),
 		// The simulation has neither backups nor a purge of files.
-		PrepareErasures: func(context.Context, txn.Home, []row.Row, txn.Time) error { return nil },
+		PrepareErasures: func(context.Context, gateway.TentativeErasures) error { return nil },
 		RecordErasures:  func(context.Context, txn.Span, txn.Position) error { return nil },
 		Purge: purge.NewTracker(now, purge.Config{
 			Self: n.id, Topology: s.topology, Deadline: purge.DefaultDeadline,

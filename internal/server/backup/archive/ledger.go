@@ -29,6 +29,9 @@ type Erasure struct {
 	Kind EntryKind `json:",omitempty"`
 	// WriterRestoredAt identifies the cluster that wrote the entry, by the time of its restore or 0.
 	WriterRestoredAt txn.Time `json:",omitempty"`
+	// Transaction and AttemptNumber identify the attempt of a Tentative entry. Any entry of a later attempt cancels it.
+	Transaction   txn.ID `json:",omitzero"`
+	AttemptNumber int    `json:",omitempty"`
 }
 
 // EntryKind says what an entry of the ledger states.
@@ -39,6 +42,8 @@ const (
 	Committed EntryKind = ""
 	// Tentative is an erasure that may commit until Position.Time.
 	Tentative EntryKind = "tentative"
+	// Cancellation is an attempt that erases nothing. It has no Row.
+	Cancellation EntryKind = "cancellation"
 	// Settlement states that the ledger has every erasure that its writer has committed until Position.Time. It has no Row.
 	Settlement EntryKind = "settlement"
 )

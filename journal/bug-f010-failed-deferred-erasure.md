@@ -1,0 +1,8 @@
+# A restore applied a deferred erasure that had failed
+
+- **Found by** the `known` tester, from the manual's limits.
+- **Symptom:** a deferred call erased and then raised an error. A restore within 30 s returned NULL.
+- **Cause:** its tentative ledger entry was written even if the dry run failed, and only time settled it.
+- **Fix:** the transaction ends with a write that only a successful dry run declares. After a failed one it cannot commit, and gets no entry. If it fails only in replay, a later entry cancels the first before the call is listed as failed. An entry whose gateway stops before the outcome still applies until it is settled, since the erasure may have been visible.
+- **Test:** `TestDeferredErasureSurvivesARestoreUnlessItFailed`, which no longer waits for the settlement, and `TestLaterAttemptCancelsATentativeErasure`.
+- **Cost:** one more key in each deferred erasure, and a second sync if an attempt fails.
