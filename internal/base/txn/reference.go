@@ -20,20 +20,28 @@ func DecodeReference(r *codec.Reader) Reference {
 	return Reference{Owner: DecodeID(r), Slot: uint32(r.GetUint())}
 }
 
-// ValueCopy asks Home to give the value of Source the new reference Target.
+// ValueCopy asks the home of Key to give the value of Source the new reference Target, or only to count it toward the
+// limit of a record.
 type ValueCopy struct {
-	Home           Home
+	// Key is the row that is likeliest to hold Source.
+	Key            Key
 	Source, Target Reference
+	// HolderCount is the number of times that the record's rows store Source.
+	HolderCount int
 }
+
+// HasTarget reports whether c creates a reference.
+func (c ValueCopy) HasTarget() bool { return c.Target != Reference{} }
 
 // Encode appends c.
 func (c ValueCopy) Encode(w *codec.Writer) {
-	w.PutByte(byte(c.Home))
+	w.PutBytes(c.Key)
 	c.Source.Encode(w)
 	c.Target.Encode(w)
+	w.PutUint(uint64(c.HolderCount))
 }
 
 // DecodeValueCopy consumes a ValueCopy.
 func DecodeValueCopy(r *codec.Reader) ValueCopy {
-	return ValueCopy{Home: Home(r.GetByte()), Source: DecodeReference(r), Target: DecodeReference(r)}
+	return ValueCopy{Key: DecodeKey(r), Source: DecodeReference(r), Target: DecodeReference(r), HolderCount: int(r.GetUint())}
 }

@@ -94,6 +94,9 @@ type Recorder struct {
 	// chargedAccessCount is the number of keys and spans in accesses that Memory has been charged for.
 	chargedAccessCount int
 	longScans          []longScan
+	held               HeldValues
+	// unchargedValueBytes is the size of the values that have been defined since the last ReportMemory.
+	unchargedValueBytes int
 }
 
 // NewRecorder returns the store of a transaction at a gateway of home, whose new references have
@@ -179,7 +182,8 @@ func (r *Recorder) Put(key txn.Key, value row.Row) error {
 		role = roleDelete
 	}
 	r.accesses.mergeKey(txn.KeyAccess{Key: key, Mode: txn.Write}, role, nil)
-	if err := r.chargeMemory(key, len(value)); err != nil {
+	previous, _ := r.findWrite(key)
+	if err := cmp.Or(r.chargeMemory(key, len(value)), r.countHeldValues(key, previous.Row, value)); err != nil {
 		return err
 	}
 	return r.Buffer.Put(key, value)
@@ -192,7 +196,32 @@ func (r *Recorder) Add(key txn.Key, deltas []row.Delta, decide func(low, high ro
 	if err := r.chargeMemory(key, 0); err != nil {
 		return err
 	}
-	return r.Buffer.Add(key, deltas, decide)
+	previous, _ := r.findWrite(key)
+	if err := r.Buffer.Add(key, deltas, decide); err != nil {
+		return err
+	}
+	next, _ := r.findWrite(key)
+	return r.countHeldValues(key, previous.Row, next.Row)
+}
+
+// Define implements kv.Store.
+func (r *Recorder) Define(reference txn.Reference, value []byte) {
+	if _, isDefined := r.defined[reference]; !isDefined {
+		r.unchargedValueBytes += len(value)
+	}
+	r.Resolver.Define(reference, value)
+}
+
+// ReportMemory implements kv.Store. It also charges the values that have been defined, which outlast their statement.
+func (r *Recorder) ReportMemory(byteCount int) error {
+	if err := r.Resolver.ReportMemory(byteCount); err != nil {
+		return err
+	}
+	err := r.Memory.Grow(r.unchargedValueBytes)
+	if err == nil {
+		r.unchargedValueBytes = 0
+	}
+	return err
 }
 
 // Erase implements kv.Store.

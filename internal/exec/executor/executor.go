@@ -183,6 +183,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		err = x.receiveCertificate(m)
 	case message.ClockReply:
 		err = x.receiveClockReply(now, m)
+	case message.ValuesTooLarge:
+		err = x.submitter.receiveValuesTooLarge(m)
 	case message.Quarantine:
 		err = x.quarantines.receiveQuarantine(now, m)
 	case message.HomeSurveyRequest, message.HomeSurveyReply, message.HomePageRequest, message.HomePageReply:

@@ -46,7 +46,7 @@ type Submission struct {
 	Record txn.Record
 	// Section is the personal section. It goes only to the log of this node's region.
 	Section personal.Values
-	// Copies lists the values that other homes add to the record as their own personal sections.
+	// Copies lists the values that other homes measure, or add to the record as their own personal sections.
 	Copies []txn.ValueCopy
 	// Speculation, if set, lets the leader log the write set of a record of this region's home.
 	Speculation *workspace.Speculation
@@ -70,6 +70,8 @@ type submission struct {
 	encoded []byte
 	section personal.Values
 	copies  []txn.ValueCopy
+	// areValuesTooLarge is set once a home has answered with message.ValuesTooLarge.
+	areValuesTooLarge bool
 	// resolution and results are from Submission.Speculation.
 	resolution txn.Resolution
 	results    []byte
@@ -172,7 +174,7 @@ func (u *submitter) completeHeader(now txn.Time, request *Submission) bool {
 	}
 	record.Homes, record.Buckets = record.Footprint.CollectHomes(), record.Footprint.CollectBuckets()
 	transferTime := transferTimePerMiB * time.Duration(len(record.Program)+len(request.Section)) >> 20
-	arrival := status.estimateArrival(now, record.Homes).Add(transferTime)
+	arrival := status.estimateArrival(now, record.Homes).Add(transferTime + request.estimateCopyTime())
 	record.Expiry = arrival.Add(localLifetime)
 	if request.IsHomeSequenced || record.Homes == txn.NewHomeSet(u.region) {
 		return true
@@ -287,6 +289,7 @@ func (u *submitter) completeLocked(outcome shard.Outcome) {
 		if delete(u.byID, outcome.ID); outcome.Status == StatusUnknown {
 			u.unknownSerials[outcome.ID.Serial] = struct{}{}
 		}
+		outcome.AreValuesTooLarge = s.areValuesTooLarge
 		s.done(outcome)
 		s.done = nil
 	}

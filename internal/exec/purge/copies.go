@@ -3,7 +3,9 @@ package purge
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // maxCopyCount bounds the copies that a Tracker tells apart while a node does not purge.
@@ -15,6 +17,44 @@ type Copy struct{ From, To txn.Seal }
 
 func (c Copy) merge(other Copy) Copy {
 	return Copy{From: txn.MinSeal(c.From, other.From), To: txn.MaxSeal(c.To, other.To)}
+}
+
+// Contains reports whether the transactions of c may hold the values of an erasure at position.
+func (c Copy) Contains(position txn.Position) bool {
+	return !c.From.Covers(position) && c.To.Covers(position)
+}
+
+// mergeCopies returns at most maxCopyCount disjoint copies that contain all of copies, which it reorders.
+func mergeCopies(copies []Copy) (merged []Copy) {
+	slices.SortFunc(copies, func(a, b Copy) int { return a.From.GetLastPosition().Compare(b.From.GetLastPosition()) })
+	for _, c := range copies {
+		if last := len(merged) - 1; last >= 0 && (!merged[last].To.Less(c.From) || len(merged) == maxCopyCount) {
+			merged[last] = merged[last].merge(c)
+		} else {
+			merged = append(merged, c)
+		}
+	}
+	return merged
+}
+
+// copyFloorReference names the element of a personal section that holds its Copy.From. No row has this reference.
+var copyFloorReference = txn.Reference{}
+
+// AppendCopyFloor marks section, unless it is empty, as one that may derive from values that were read at or after floor.
+func AppendCopyFloor(section personal.Values, floor txn.Seal) personal.Values {
+	if len(section) == 0 {
+		return section
+	}
+	var w codec.Writer
+	floor.Encode(&w)
+	return section.Append(copyFloorReference, w)
+}
+
+// FindCopy returns the Copy of the record at position, if AppendCopyFloor has marked its section.
+func FindCopy(section personal.Values, position txn.Position) (Copy, bool) {
+	encoded, isFound := section.Find(copyFloorReference)
+	r := codec.NewReader(encoded)
+	return Copy{From: txn.DecodeSeal(&r), To: position.GetSeal()}, isFound
 }
 
 // copyQueue holds the copies that some node may still store.

@@ -43,6 +43,8 @@ type Point struct {
 	Through txn.Seal
 	// Pending is in ascending order.
 	Pending []txn.Position
+	// Copies stands for the pending records that may hold the values of earlier erasures.
+	Copies []Copy
 }
 
 // NewPoint returns a Point that covers no position above through or in pending, which it sorts.
@@ -58,14 +60,20 @@ func NewPoint(through txn.Seal, pending []txn.Position) Point {
 // Covers reports whether p includes the erasure at position.
 func (p Point) Covers(position txn.Position) bool {
 	_, isPending := slices.BinarySearchFunc(p.Pending, position, txn.Position.Compare)
-	return p.Through.Covers(position) && !isPending
+	return p.Through.Covers(position) && !isPending && !slices.ContainsFunc(p.Copies, func(c Copy) bool { return c.Contains(position) })
+}
+
+// ExcludeCopies returns p without the erasures whose values copies may hold.
+func (p Point) ExcludeCopies(copies []Copy) Point {
+	p.Copies = mergeCopies(slices.Concat(p.Copies, copies))
+	return p
 }
 
 // Intersect returns the Point that covers what both p and other cover.
 func (p Point) Intersect(other Point) Point {
 	pending := slices.Concat(p.Pending, other.Pending)
 	slices.SortFunc(pending, txn.Position.Compare)
-	return NewPoint(txn.MinSeal(p.Through, other.Through), slices.Compact(pending))
+	return NewPoint(txn.MinSeal(p.Through, other.Through), slices.Compact(pending)).ExcludeCopies(slices.Concat(p.Copies, other.Copies))
 }
 
 func encodeReport(p Point, copyFloor txn.Seal) []byte {
@@ -73,11 +81,16 @@ func encodeReport(p Point, copyFloor txn.Seal) []byte {
 	p.Through.Encode(&w)
 	codec.PutList(&w, p.Pending, txn.Position.Encode)
 	copyFloor.Encode(&w)
+	codec.PutList(&w, p.Copies, func(c Copy, w *codec.Writer) {
+		c.From.Encode(w)
+		c.To.Encode(w)
+	})
 	return w
 }
 
 func decodeReport(encoded []byte) (point Point, copyFloor txn.Seal, err error) {
 	r := codec.NewReader(encoded)
 	point, copyFloor = NewPoint(txn.DecodeSeal(&r), codec.GetList(&r, txn.DecodePosition)), txn.DecodeSeal(&r)
-	return point, copyFloor, r.Finish()
+	copies := codec.GetList(&r, func(r *codec.Reader) Copy { return Copy{From: txn.DecodeSeal(r), To: txn.DecodeSeal(r)} })
+	return point.ExcludeCopies(copies), copyFloor, r.Finish()
 }

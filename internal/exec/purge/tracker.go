@@ -183,6 +183,8 @@ func (t *Tracker) ListPendingNodes(now, startedAt txn.Time) []string {
 	for _, status := range t.ListNodeStatuses() {
 		mayBePending := slices.ContainsFunc(status.Point.Pending, func(position txn.Position) bool {
 			return startedAt <= position.Time && position.Time.Sub(startedAt) < maxSequencingDelay
+		}) || slices.ContainsFunc(status.Point.Copies, func(c Copy) bool {
+			return startedAt <= c.To.Time && c.From.Time.Sub(startedAt) < maxSequencingDelay
 		})
 		isPending := mayBePending || status.Point.Through.Time <= startedAt || now.HasElapsed(status.ReportedAt, silenceTimeout)
 		if isPending && !slices.Contains(names, status.Name) {

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -20,6 +21,7 @@ type Snapshot struct {
 	changes         []versionlog.Changes // by home
 	public, private codec.Writer
 	pending         []pendingRecord
+	copies          []purge.Copy
 	encodeOutbox    func(*codec.Writer)
 	epoch           uint64
 	notice          checkpointNotice
@@ -42,6 +44,9 @@ func (r pendingRecord) encode(w *codec.Writer) {
 func (s *Snapshot) addPending(record pendingRecord, section personal.Values) {
 	s.pending = append(s.pending, record)
 	s.private.PutBytes(section)
+	if found, isCopy := purge.FindCopy(section, record.position); isCopy {
+		s.copies = append(s.copies, found)
+	}
 }
 
 func (s *Snapshot) addArrival(home txn.Home, next *arrival) {
@@ -131,6 +136,7 @@ func (e *Engine) capturePending(snapshot *Snapshot) {
 	for _, home := range e.homes {
 		home.capturePending(snapshot)
 	}
+	snapshot.notice.purgePoint = snapshot.notice.purgePoint.ExcludeCopies(snapshot.copies)
 }
 
 // capturePending leaves out the parts of distributed transactions.
@@ -265,7 +271,9 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 	if err := errors.Join(r.Err(), private.Finish()); err != nil {
 		return fmt.Errorf("shard checkpoint: %w", err)
 	}
-	e.getPeer(e.Self).notice = e.buildNotice()
+	restored := Snapshot{notice: e.buildNotice()}
+	e.capturePending(&restored)
+	e.getPeer(e.Self).notice = restored.notice
 	for t := range e.iteratePending {
 		e.decide(t)
 	}

@@ -35,6 +35,8 @@ type Outcome struct {
 	Values personal.Values
 	// IsResolved is set if the log holds the record as a write set.
 	IsResolved bool
+	// AreValuesTooLarge is set by the submitter if a home has answered with message.ValuesTooLarge.
+	AreValuesTooLarge bool
 }
 
 // isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone

@@ -55,7 +55,7 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 			}
 		}
 		needsFlush = s.gateway.Reads.QueueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
-			if read.maxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row) > read.maxRowBytes {
+			if read.maxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row)+len(page.Rows[0].Personal) > read.maxRowBytes {
 				page = shard.ReadResult{Status: shard.ReadFailed}
 			}
 			read.page = page

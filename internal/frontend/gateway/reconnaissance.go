@@ -159,7 +159,7 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 			// A value was erased between two reads.
 			return errRestart
 		case sqlerr.InsufficientPrivilege, sqlerr.FeatureNotSupported, sqlerr.ProgramLimitExceeded,
-			sqlerr.OutOfMemory, sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown:
+			sqlerr.OutOfMemory, sqlerr.QueryCanceled, sqlerr.HomeUnavailable, sqlerr.AdminShutdown, sqlerr.DataCorrupted:
 			return failure
 		}
 	}

@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -25,6 +26,18 @@ func (s *session) beginCopy() {
 
 func (g *Gateway) getCopyFloor() txn.Seal {
 	return txn.Seal{Era: g.Executor.GetHomeEra(), Time: g.ReadClock().Add(-maxGuessLag)}
+}
+
+// markCopiedValues lets the nodes that checkpoint request, while it is pending, delay the erasures whose values it may hold.
+func (s *session) markCopiedValues(request *executor.Submission, latest *guess) {
+	floor := s.copyFloor.Load()
+	if !s.isClient {
+		// It has no personal arguments, so its values may all derive from stored ones.
+		floor = &txn.Seal{Era: min(latest.era.number, s.gateway.Executor.GetHomeEra()), Time: s.gateway.getCopyFloor().Time.Add(-latest.duration)}
+	}
+	if floor != nil {
+		request.Section = purge.AppendCopyFloor(request.Section, *floor)
+	}
 }
 
 // finishCopy is called when the client's call has ended with err.

@@ -37,6 +37,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		request := &executor.Submission{Token: token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
 		request.SetPersonalValues(guess.recorder.IterateStoredValues)
+		s.markCopiedValues(request, &guess)
 		request.Section = append(request.Section, t.restoredValues...)
 		homes := txn.NewHomeSet(txn.Global)
 		if t.isGlobal {
@@ -44,6 +45,9 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		} else {
 			request.Record.Footprint = s.declareFootprint(t, &footprint, &guess)
 			homes = request.Record.Footprint.CollectHomes()
+		}
+		if err := s.limitHeldValues(t, request, guess.recorder.GetHeldValues()); err != nil {
+			return nil, err
 		}
 		if guess.erases && homes.Count() > 1 {
 			return nil, newErasureScopeError(t)
@@ -85,6 +89,9 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 		switch outcome.Status {
 		case shard.StatusNotSequenced:
+			if outcome.AreValuesTooLarge {
+				return nil, newValueLimitError()
+			}
 			lateCount++
 		case shard.StatusStaleGuess:
 			footprint.stale = guess.recorder.GetAccesses()

@@ -175,6 +175,10 @@ func (c *Context) Compute(site Site, inputs []value.Value, run func() (Outcome, 
 	reference := entry.result.GetReference().Reference
 	if entry.personal != nil {
 		c.Store.Define(reference, entry.personal)
+		// A replay does not know the size, so only the gateway's store counts it.
+		if err := c.Store.ReportMemory(c.MemoryBytes); err != nil {
+			return value.Null, err
+		}
 	}
 	return DeriveReference(reference, inputs), nil
 }

@@ -1,6 +1,8 @@
 package eval
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -27,7 +29,7 @@ func (c *Context) CopyValue(source value.Value, target txn.Key) (value.Value, er
 	}
 	var added *txn.ValueCopy
 	entry, err := c.findOutcome(copySite, inputs, func() (Outcome, error) {
-		added = &txn.ValueCopy{Home: source.GetReference().Key.GetHome(), Source: source.GetReference().Reference, Target: c.Oracle.allocateReference(nil)}
+		added = &txn.ValueCopy{Key: slices.Clone(source.GetReference().Key), Source: source.GetReference().Reference, Target: c.Oracle.allocateReference(nil)}
 		added.Target.Owner.Serial ^= foreignCopySerialBit
 		return Outcome{Disclosed: value.NewReference(value.Reference{Reference: added.Target})}, nil
 	})

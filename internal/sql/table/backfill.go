@@ -99,8 +99,12 @@ func chooseLastKey(ctx *eval.Context, span txn.Span, rowCount int) (txn.Key, err
 	lastKey, err := ctx.Compute(lastKeySite, []value.Value{value.NewBytea(span.Start)}, func() (eval.Outcome, error) {
 		var outcome eval.Outcome
 		var visitedCount, byteCount int
-		err := ctx.Store.Scan(span, kv.Untracked, func(key txn.Key, encoded row.Row) (bool, error) {
+		err := ctx.Store.Scan(span, kv.Untracked|kv.WithPersonal, func(key txn.Key, encoded row.Row) (bool, error) {
 			visitedCount, byteCount = visitedCount+1, byteCount+len(encoded)
+			for reference := range encoded.IterateReferences() {
+				data, _ := ctx.Store.Resolve(reference)
+				byteCount += len(data)
+			}
 			isLast := visitedCount >= rowCount || byteCount >= maxStepBytes
 			if isLast {
 				outcome.Disclosed = value.NewBytea(bytes.Clone(key))

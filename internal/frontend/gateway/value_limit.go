@@ -1,0 +1,64 @@
+package gateway
+
+import (
+	"errors"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// A home stores a personal value once for each row that holds it, so a short record can make it write any amount. A replay
+// cannot limit that, since other regions do not know the sizes. A node of the home does, before its log gets the record.
+
+const (
+	// maxHeldValueBytes bounds the personal values of the rows that one transaction writes in one home.
+	maxHeldValueBytes = 64 << 20
+	// A write of at most maxUnmeasuredRowCount rows with stored values is not measured, unless it stores one of them
+	// more than maxUnmeasuredHolderCount times.
+	maxUnmeasuredRowCount, maxUnmeasuredHolderCount = 4, 2
+	// maxForeignValueCount bounds the values that another home must find before the position of a record.
+	maxForeignValueCount = 200_000
+)
+
+// ErrValuesTooLarge means that the rows which a record may write hold more than maxHeldValueBytes of personal values.
+var ErrValuesTooLarge = errors.New("the personal values of the written rows exceed the limit")
+
+func newValueLimitError() error {
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows that the transaction writes hold more than %d MiB of personal values", maxHeldValueBytes>>20).
+		WithHint("Divide the rows among several transactions.")
+}
+
+// limitHeldValues returns 54000 if held exceeds the limit in this region's home. It adds the values of other homes to
+// request.Copies, so that those measure them.
+func (s *session) limitHeldValues(t *transaction, request *executor.Submission, held *workspace.HeldValues) error {
+	if t.restoredValues != nil || sql.IsPassStep(t.getHintKey()) {
+		return nil // these choose their rows by size, and must accept a single row of any size
+	}
+	if held.NewBytes > maxHeldValueBytes {
+		return newValueLimitError()
+	}
+	if held.RowCount <= maxUnmeasuredRowCount && !slices.ContainsFunc(held.Stored, func(c txn.ValueCopy) bool { return c.HolderCount > maxUnmeasuredHolderCount }) {
+		return nil
+	}
+	var local []txn.ValueCopy
+	for _, stored := range held.Stored {
+		if stored.Key.GetHome() == s.gateway.region {
+			local = append(local, stored)
+		} else {
+			request.Copies = append(request.Copies, stored)
+		}
+	}
+	if len(held.Stored)-len(local) > maxForeignValueCount {
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows that the transaction writes in other homes hold more than %d personal values", maxForeignValueCount).
+			WithHint("Run it at a gateway of their home, or divide the rows among several transactions.")
+	}
+	_, err := s.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes)
+	if errors.Is(err, ErrValuesTooLarge) {
+		return newValueLimitError()
+	}
+	return err
+}

@@ -1,0 +1,159 @@
+package gateway
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// One round trip of a valueSearch reads maxSearchBatchKeyCount rows. It reads those above maxSearchBatchRowBytes again, one by one.
+const maxSearchBatchKeyCount, maxSearchBatchRowBytes = 512, 64 << 10
+
+// valueSearch finds stored personal values of this region's home by their references.
+type valueSearch struct {
+	source source
+	values map[txn.Reference]*searchedValue
+	// missingCount is the number of distinct values that have not been found.
+	missingCount   int
+	remainingBytes int
+}
+
+type searchedValue struct {
+	holderCount       int
+	isCopied, isFound bool
+	// data is retained only if isCopied is set.
+	data []byte
+}
+
+// loadValues returns the values of the targets of copies, which it takes from the newest rows of footprint. It returns
+// kv.ErrStaleGuess if the source of a target is gone, and ErrValuesTooLarge if all holders take more than maxBytes.
+func (s *session) loadValues(footprint *txn.Footprint, copies []txn.ValueCopy, maxBytes int) (section shard.PersonalValues, err error) {
+	search := valueSearch{source: source{session: s}, values: make(map[txn.Reference]*searchedValue, len(copies)), remainingBytes: maxBytes}
+	var keys []txn.Key
+	for _, c := range copies {
+		searched := search.values[c.Source]
+		if searched == nil {
+			searched = &searchedValue{}
+			search.values[c.Source], keys = searched, append(keys, c.Key)
+			search.missingCount++
+		}
+		searched.holderCount += c.HolderCount
+		if c.HasTarget() {
+			search.values[c.Target], searched.isCopied = searched, true
+		}
+	}
+	if err := search.readKeys(slices.CompactFunc(keys, func(a, b txn.Key) bool { return bytes.Equal(a, b) })); err != nil {
+		return nil, err
+	}
+	if err := search.readFootprint(footprint); err != nil {
+		return nil, err
+	}
+	for _, c := range copies {
+		switch searched := search.values[c.Source]; {
+		case !c.HasTarget():
+		case !searched.isFound:
+			return nil, kv.ErrStaleGuess
+		case len(section) > maxBytes:
+			return nil, ErrValuesTooLarge
+		default:
+			section = section.Append(c.Target, searched.data)
+		}
+	}
+	return section, nil
+}
+
+// readFootprint reads the rows of footprint until no value is missing.
+func (v *valueSearch) readFootprint(footprint *txn.Footprint) error {
+	if v.missingCount == 0 {
+		return nil
+	}
+	g := v.source.session.gateway
+	var keys []txn.Key
+	for _, access := range footprint.Keys {
+		if access.Key.GetHome() == g.region {
+			keys = append(keys, access.Key)
+		}
+	}
+	err := v.readKeys(keys)
+	for _, access := range footprint.Spans {
+		for _, owner := range g.Topology.ListSpanOwners(g.Self, access.Span) {
+			if err == nil && access.Start.GetHome() == g.region {
+				err = v.readSpan(owner, access.Span)
+			}
+		}
+	}
+	return err
+}
+
+func (v *valueSearch) newRequest(span txn.Span) shard.ReadRequest {
+	return shard.ReadRequest{Span: span, Position: v.source.session.token, Mode: shard.ReadGuessing, WithPersonal: true, Limit: maxPageRowCount}
+}
+
+func (v *valueSearch) readKeys(keys []txn.Key) error {
+	s := v.source.session
+	for batch := range slices.Chunk(keys, maxSearchBatchKeyCount) {
+		var remoteReads []speculativeRead
+		for _, key := range batch {
+			if owner := s.gateway.getOwner(key); owner != s.gateway.Self {
+				remoteReads = append(remoteReads, speculativeRead{owner: owner, request: v.newRequest(txn.Span{Start: key}), maxRowBytes: maxSearchBatchRowBytes})
+			} else if err := v.readSpan(owner, txn.Span{Start: key}); err != nil {
+				return err
+			}
+		}
+		if v.missingCount == 0 {
+			break
+		}
+		err := s.sendSpeculativeReads(remoteReads)
+		for i := 0; i < len(remoteReads) && err == nil; i++ {
+			if read := &remoteReads[i]; read.page.Status == shard.ReadServed {
+				err = v.addRows(read.page.Rows)
+			} else {
+				err = v.readSpan(read.owner, read.request.Span)
+			}
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// readSpan reads owner's rows in span until no value is missing. If span.End is nil, span is the single key span.Start.
+func (v *valueSearch) readSpan(owner txn.NodeID, span txn.Span) error {
+	for request := v.newRequest(span); request.Span.Start != nil && v.missingCount > 0; {
+		page, err := v.source.awaitPage(owner, &request)
+		if err == nil {
+			err = v.addRows(page.Rows)
+		}
+		if err == nil {
+			err = v.source.session.checkDeadline()
+		}
+		if err != nil {
+			return err
+		}
+		request.Span.Start = page.Resume
+	}
+	return nil
+}
+
+func (v *valueSearch) addRows(rows []shard.KeyVersion) error {
+	for i := range rows {
+		for reference, data := range rows[i].Personal.All() {
+			searched := v.values[reference]
+			if searched == nil || searched.isFound {
+				continue
+			}
+			if searched.isCopied {
+				searched.data = slices.Clone(data)
+			}
+			searched.isFound, v.missingCount, v.remainingBytes = true, v.missingCount-1, v.remainingBytes-searched.holderCount*len(data)
+		}
+	}
+	if v.remainingBytes < 0 {
+		return ErrValuesTooLarge
+	}
+	return nil
+}
