@@ -7,14 +7,15 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // An advisory lock is one row of home world, which lists its holders. A majority of the regions orders
 // the writes to it, so the two sides of a cut cannot both take it.
 
-// LockName is the key of an advisory lock. The forms with one and with two integers never conflict.
-type LockName struct{ ArgumentCount, Key int64 }
+// LockName identifies an advisory lock.
+type LockName struct{ High, Low int64 }
 
 // LockHolder is one session's hold of a lock in one mode.
 type LockHolder struct {
@@ -22,7 +23,8 @@ type LockHolder struct {
 	// release that is sequenced late cannot end the next one.
 	Session, Ticket int64
 	IsExclusive     bool
-	Expiry          txn.Time
+	// RenewalID is new for each renewal, and not negative. In the records of earlier releases it is a time of expiry.
+	RenewalID int64
 }
 
 // LockAction is what a call of NewLockUpdate does.
@@ -37,53 +39,66 @@ const (
 
 var advisoryLockRoutine = defineInternalRoutine("update_lock", value.Bool, homedEffects, updateLock, "argument_count", "key", "action", "now", "data")
 
+var lockExpiryRoutine = plpgsql.SystemRoutine{
+	Definition: defineSystemRoutine("expire_lock", value.Void, keyParameters...), Effects: homedEffects, Run: expireLock, IsInternal: true,
+}
+
+// NewLockSpan returns the span of the rows of all locks.
+func NewLockSpan(world txn.Home) txn.Span {
+	return txn.NewPrefixSpan(txn.NewKey(world, advisoryLockRelation))
+}
+
 // BuildKey returns the key of the lock's row.
 func (name LockName) BuildKey(world txn.Home) txn.Key {
-	return txn.NewKey(world, advisoryLockRelation).AppendInt(name.Key).AppendInt(name.ArgumentCount)
+	return txn.NewKey(world, advisoryLockRelation).AppendInt(name.Low).AppendInt(name.High)
 }
 
 func (h LockHolder) appendTo(stored row.Row) row.Row {
-	return stored.AppendInt(h.Session).AppendInt(h.Ticket).AppendInt(value.NewBool(h.IsExclusive).GetInt()).AppendInt(int64(h.Expiry))
+	return stored.AppendInt(h.Session).AppendInt(h.Ticket).AppendInt(value.NewBool(h.IsExclusive).GetInt()).AppendInt(h.RenewalID)
 }
 
-func decodeHolders(stored row.Row) (holders []LockHolder) {
+// DecodeLockHolders decodes the row of a lock.
+func DecodeLockHolders(stored row.Row) (holders []LockHolder) {
 	for len(stored) > 0 {
 		var holder LockHolder
 		var isExclusive int64
-		stored = decodeIntegers(stored, &holder.Session, &holder.Ticket, &isExclusive, (*int64)(&holder.Expiry))
+		stored = decodeIntegers(stored, &holder.Session, &holder.Ticket, &isExclusive, &holder.RenewalID)
 		holder.IsExclusive = isExclusive != 0
 		holders = append(holders, holder)
 	}
 	return holders
 }
 
-// HasConflict reports whether the row of a lock has a hold that excludes h at now.
-func (h LockHolder) HasConflict(stored row.Row, now txn.Time) bool {
-	return slices.ContainsFunc(decodeHolders(stored), func(other LockHolder) bool {
-		return other.Expiry >= now && other.Session != h.Session && (other.IsExclusive || h.IsExclusive)
+// HasConflict reports whether the row of a lock has a hold that excludes h.
+func (h LockHolder) HasConflict(stored row.Row) bool { return h.hasConflictAt(stored, 0) }
+
+func (h LockHolder) hasConflictAt(stored row.Row, now int64) bool {
+	return slices.ContainsFunc(DecodeLockHolders(stored), func(other LockHolder) bool {
+		return other.RenewalID >= now && other.Session != h.Session && (other.IsExclusive || h.IsExclusive)
 	})
 }
 
 // NewLockUpdate returns the query that reports whether action has succeeded for holder.
-func NewLockUpdate(name LockName, action LockAction, holder LockHolder, now txn.Time) InternalCall {
-	call := newIntegerCall("SELECT domicile.update_lock($1, $2, $3, $4, $5)", name.ArgumentCount, name.Key, int64(action), int64(now))
+func NewLockUpdate(name LockName, action LockAction, holder LockHolder) InternalCall {
+	// No hold has expired at time 0. Only the records of earlier releases pass another.
+	call := newIntegerCall("SELECT domicile.update_lock($1, $2, $3, $4, $5)", name.High, name.Low, int64(action), 0)
 	call.Arguments = append(call.Arguments, value.NewBytea(holder.appendTo(nil)))
 	return call
 }
 
 func updateLock(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	key := LockName{arguments[0].GetInt(), arguments[1].GetInt()}.BuildKey(c.GetWorld())
-	action, now, holder := LockAction(arguments[2].GetInt()), txn.Time(arguments[3].GetInt()), decodeHolders(arguments[4].GetBytes())[0]
+	action, now, holder := LockAction(arguments[2].GetInt()), arguments[3].GetInt(), DecodeLockHolders(arguments[4].GetBytes())[0]
 	stored, err := c.Store.Get(key, kv.ForWrite)
-	if err != nil || action == AcquireLock && holder.HasConflict(stored, now) {
+	if err != nil || action == AcquireLock && holder.hasConflictAt(stored, now) {
 		return value.NewBool(false), err
 	}
 	var next row.Row
 	succeeds := action == AcquireLock
-	for _, other := range decodeHolders(stored) {
+	for _, other := range DecodeLockHolders(stored) {
 		if other.Ticket == holder.Ticket {
 			succeeds = true
-		} else if action != AcquireLock || other.Expiry >= now {
+		} else if action != AcquireLock || other.RenewalID >= now {
 			next = other.appendTo(next)
 		}
 	}
@@ -91,4 +106,24 @@ func updateLock(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		next = holder.appendTo(next)
 	}
 	return value.NewBool(succeeds), putSystemRow(c, key, next)
+}
+
+// NewLockExpiry returns the call that removes holder from the row at key, unless it has been renewed.
+func NewLockExpiry(key txn.Key, holder LockHolder) InternalCall {
+	return InternalCall{Text: "CALL domicile.expire_lock($1, $2)", Arguments: []value.Value{value.NewBytea(key), value.NewBytea(holder.appendTo(nil))}}
+}
+
+func expireLock(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	key, expired := txn.Key(slices.Clone(arguments[0].GetBytes())), DecodeLockHolders(arguments[1].GetBytes())[0]
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	if err != nil {
+		return value.Null, err
+	}
+	var next row.Row
+	for _, holder := range DecodeLockHolders(stored) {
+		if holder != expired {
+			next = holder.appendTo(next)
+		}
+	}
+	return value.Null, putSystemRow(c, key, next)
 }

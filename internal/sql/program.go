@@ -147,7 +147,7 @@ func (e *Engine) ReplayWithInterrupt(c *catalog.Catalog, store kv.Store, program
 		codec.PutList(&x.encodedResults, failure.Notices, (*sqlerr.Error).Encode)
 	}
 	if encodeResults {
-		results = slices.Clone(x.encodedResults)
+		results = insertGatewayCallCount(slices.Clone(x.encodedResults), x.GatewayCallCount)
 	}
 	return results, err == nil, nil
 }

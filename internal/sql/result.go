@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"strconv"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -75,12 +76,34 @@ func (p *Prepared) newResult(tagCount int64, definition *definitionResult, rows 
 //
 //	entryResult, tag count, notices, [DDL: tag], row count, values
 //	entryError, the error that ended the transaction, the notices of its statement
+//
+// Before them, entryGatewayCallCount has the number of uses of eval.Context.CallGateway, unless that is 0.
 const (
 	resultsVersion = 1
 
-	entryResult = 0
-	entryError  = 1
+	entryResult           = 0
+	entryError            = 1
+	entryGatewayCallCount = 2
 )
+
+// insertGatewayCallCount adds count to encoded results that lack it.
+func insertGatewayCallCount(results []byte, count int) []byte {
+	if count == 0 {
+		return results
+	}
+	entry := codec.Writer{entryGatewayCallCount}
+	entry.PutUint(uint64(count))
+	return slices.Insert(results, 1, entry...)
+}
+
+// CountGatewayCalls returns how many calls of session functions the replay that returned results has reached.
+func CountGatewayCalls(results []byte) int {
+	r := codec.NewReader(results)
+	if r.GetByte() != resultsVersion || r.GetByte() != entryGatewayCallCount {
+		return 0
+	}
+	return int(r.GetUint())
+}
 
 // encodeResult appends the result of the statement that just ran, and its rows if includesRows.
 func (x *execution) encodeResult(tagCount int64, includesRows bool) {
@@ -120,7 +143,7 @@ func (t *Transaction) EncodeResults(calls []*Call, results []*Result) []byte {
 			encodeRow(&w, row)
 		}
 	}
-	return w
+	return insertGatewayCallCount(w, t.attempt.budget.GatewayCallCount)
 }
 
 func decodeResult(r *codec.Reader, p *Prepared) *Result {
@@ -162,6 +185,8 @@ func (t *Transaction) DecodeResults(calls []*Call, data []byte) ([]*Result, erro
 	var failure error
 	for failure == nil && len(r.GetRemaining()) > 0 {
 		switch entry := r.GetByte(); {
+		case entry == entryGatewayCallCount:
+			r.GetUint()
 		case entry == entryError:
 			decoded := sqlerr.DecodeError(&r)
 			decoded.Notices = codec.GetList(&r, sqlerr.DecodeError)

@@ -70,6 +70,8 @@ type Call struct {
 	Portal    eval.Portal
 
 	areLockKeysChecked bool
+	// functionCalls is set once the call has run on the snapshot of an interactive or staged transaction.
+	functionCalls []functionCall
 }
 
 // Session runs the transactions of one connection. Only Cancel may be called concurrently. Every

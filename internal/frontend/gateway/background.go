@@ -23,6 +23,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	var workers sync.WaitGroup
 	workers.Go(func() { g.controlAdmission(ctx) })
 	workers.Go(func() { g.collectExpiredRows(ctx) })
+	workers.Go(func() { g.expireAdvisoryLocks(ctx) })
 	workers.Go(func() { g.reportPurges(ctx) })
 	workers.Go(func() { g.schemaChanges.RunPendingWork(ctx) })
 	workers.Go(func() { g.schemaChanges.SettleAbandonedStages(ctx) })
@@ -56,6 +57,7 @@ func parseInternalCall(call sql.InternalCall) (Call, error) {
 // newInternalTransaction returns a transaction of the gateway's own.
 func (s *session) newInternalTransaction(calls ...sql.InternalCall) (*transaction, error) {
 	t := s.newTransaction()
+	t.isInternal = true
 	t.calls, t.bound = make([]Call, len(calls)), make([]*sql.Call, len(calls))
 	for i, call := range calls {
 		var err error

@@ -29,25 +29,27 @@ func (c clientSession) Describe(statement *Statement) error {
 // Execute implements Session.
 func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 	if c.functions != nil {
-		if err := c.functions.startCall(); err != nil {
+		if err := c.functions.locks.CheckLease(); err != nil {
 			return nil, err
 		}
 	}
 	results, err := c.session.Execute(calls)
-	if c.interactive != nil {
-		return results, err
+	if c.interactive == nil {
+		if err != nil {
+			results, err = c.retryForSchemaChange(calls, results, err)
+		}
+		c.finishCopy(err)
 	}
-	if err != nil {
-		results, err = c.retryForSchemaChange(calls, results, err)
+	if failure := c.settleFunctions(err); err == nil && failure != nil {
+		results, err = nil, failure
 	}
-	c.finishCopy(err)
-	c.releaseTransactionLocks()
+	c.releaseLocks()
 	return results, err
 }
 
 // Commit implements Session.
 func (c clientSession) Commit() error {
-	defer c.releaseTransactionLocks()
+	defer c.releaseLocks()
 	c.startCall()
 	err := c.checkResentValues()
 	if err == nil {
@@ -56,19 +58,21 @@ func (c clientSession) Commit() error {
 		c.session.Rollback()
 	}
 	c.finishCopy(err)
-	return err
+	return c.settleFunctions(err)
 }
 
 // Rollback implements Session.
 func (c clientSession) Rollback() {
 	c.session.Rollback()
 	c.finishCopy(nil)
-	c.releaseTransactionLocks()
+	c.startCall()
+	c.releaseLocks()
 }
 
 // Discard implements Session.
 func (c clientSession) Discard() {
 	if c.functions != nil {
+		c.startCall()
 		c.functions.locks.ReleaseAllLocks()
 		c.functions = nil
 	}
@@ -87,8 +91,11 @@ func (c clientSession) Close() {
 	c.session.Close()
 }
 
-func (c clientSession) releaseTransactionLocks() {
-	if c.functions != nil {
+// releaseLocks releases the advisory locks that have ended with the call or with its transaction.
+func (c clientSession) releaseLocks() {
+	if c.functions != nil && c.interactive != nil {
+		c.functions.locks.ReleaseUnusedLocks()
+	} else if c.functions != nil {
 		c.functions.locks.ReleaseTransactionLocks()
 	}
 }

@@ -9,9 +9,36 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
+// runUntilCompileError runs the calls before the one at index, which failed to compile with failure. writes says whether
+// any of them may write.
+func (s *session) runUntilCompileError(calls []Call, index int, writes bool, failure error) (results []*sql.Result, err error) {
+	if index == 0 {
+		return nil, failure
+	} else if writes {
+		results, err = s.runBeforeError(calls[:index], nil)
+	} else {
+		results, err = s.read(calls[:index])
+	}
+	if err == nil && MayTakeAdvisoryLock(calls[:index]) {
+		// The previous holder may have created what the call lacked.
+		if _, failure = s.prepareCurrent(calls[index].Statement, false); failure == nil {
+			return s.executeCalls(calls)
+		}
+	}
+	return results, cmp.Or(err, failure)
+}
+
+// MayTakeAdvisoryLock reports whether any of calls that has been compiled may take an advisory lock.
+func MayTakeAdvisoryLock(calls []Call) bool {
+	return slices.ContainsFunc(calls, func(call Call) bool {
+		return call.Statement.Prepared != nil && call.Statement.Prepared.TakesAdvisoryLock
+	})
+}
+
 // runBeforeError returns the results of calls, which precede a call that failed to compile with
 // failure, and then rolls them back, as PostgreSQL does. An error of theirs replaces failure.
 func (s *session) runBeforeError(calls []Call, failure error) ([]*sql.Result, error) {
+	s.rewindFunctions(0)
 	s.Begin()
 	defer s.Rollback()
 	results, err := s.executeInteractive(calls)
@@ -25,8 +52,7 @@ func (s *session) addEarlierResults(t *transaction, calls []Call, failure error)
 	if index < 0 && (t.isGlobal || sqlerr.HasCode(failure, sqlerr.InsufficientPrivilege)) {
 		index = len(calls) - 1 // these failures come from the dry run
 	}
-	// The second run takes the results of functions such as pg_advisory_lock from functionState.results.
-	if index <= 0 || s.functions != nil && s.functions.hasFailed || !slices.Contains(statementErrorClasses, string(sqlerr.Convert(failure).Code[:2])) {
+	if index <= 0 || !slices.Contains(statementErrorClasses, string(sqlerr.Convert(failure).Code[:2])) {
 		return nil, failure
 	}
 	return s.runBeforeError(calls[:index], failure)

@@ -27,16 +27,16 @@ func (s *session) confirmEra() (err error) {
 	return err
 }
 
-// loadWriteEra returns the era for a dry run of t. In every read mode a client's arguments must be classified by
+// loadWriteEra returns the era for a dry run. In every read mode a client's arguments must be classified by
 // acknowledged definitions: replay would abort the record, but only after other regions have its shared arguments.
-func (s *session) loadWriteEra(t *transaction) (*eraState, error) {
-	if s.isClient || t.isGlobal {
+func (s *session) loadWriteEra(isGlobal bool) (*eraState, error) {
+	if s.isClient || isGlobal {
 		if err := s.confirmEra(); err != nil {
 			return nil, err
 		}
 	}
 	number := max(s.gateway.Executor.GetHomeEra(), s.token.Era, s.minimumEra)
-	if t.isGlobal {
+	if isGlobal {
 		// A global record follows every era that has been opened, started or not.
 		number = max(number, s.gateway.getNewestEra())
 	}

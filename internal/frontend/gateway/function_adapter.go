@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -23,7 +24,8 @@ func (s functionSession) CheckWritable() error {
 func (s functionSession) CheckDeadline() error { return s.checkDeadline() }
 
 func (s functionSession) ReadGlobalRow(key txn.Key) (row.Row, error) {
-	era, err := s.loadCurrentEra()
+	// A draw is a write, so in every read mode it follows an acknowledged setval.
+	era, err := s.loadWriteEra(false)
 	if err != nil {
 		return nil, err
 	}
@@ -45,4 +47,12 @@ func (s functionSession) PauseLockWait(duration time.Duration, start time.Time) 
 	return cmp.Or(s.pause(duration), s.checkLockTimeout(start))
 }
 
-func (s functionSession) ReleaseSlot() { s.releaseSlot() }
+func (s functionSession) AwaitDetached(work func()) { s.awaitDetached(work) }
+
+func (s functionSession) GetPendingWrites() *advisorylock.PendingWrites {
+	return s.functions.pendingWrites
+}
+
+func (s functionSession) IsAttemptCertain() bool {
+	return !s.source.hasReadRows || s.interactive != nil && s.interactive.isInteractive && s.interactive.source == s.source
+}

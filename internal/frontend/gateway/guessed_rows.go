@@ -25,6 +25,7 @@ type guessedRows struct {
 	pendingKey txn.Key
 	// observations is nil if the attempt cannot be resolved. An assumed absence is no observation.
 	observations *workspace.Observations
+	bounds       guessBounds
 }
 
 // maxGuessedBytes bounds guessedRows.rows.
@@ -43,7 +44,11 @@ func (g *guessedRows) find(request *shard.ReadRequest, flags kv.Flags) (shard.Ke
 	if guessed, exists := g.rows[string(request.Span.Start)]; exists {
 		return guessed.KeyVersion, guessed.withPersonal || !request.WithPersonal
 	}
-	return shard.KeyVersion{}, g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+	isAssumed := g.mayAssumeAbsence && flags&kv.ExpectAbsent != 0
+	if isAssumed {
+		g.bounds.assumedAbsenceCount++
+	}
+	return shard.KeyVersion{}, isAssumed
 }
 
 // scanFromGuessedRow runs scan, which is ascending, and returns kv.ErrStaleGuess unless it meets the row that a point read
@@ -74,8 +79,11 @@ func (g *guessedRows) stopObserving() {
 	}
 }
 
-func (g *guessedRows) notePendingWrite(key txn.Key, page *shard.ReadResult) {
-	if g != nil && page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
+func (g *guessedRows) notePage(key txn.Key, page *shard.ReadResult) {
+	if g == nil {
+		return
+	}
+	if g.bounds.addPage(page); page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil {
 		g.hasPendingWrite = true
 		if g.pendingKey == nil {
 			g.pendingKey = key
@@ -85,7 +93,7 @@ func (g *guessedRows) notePendingWrite(key txn.Key, page *shard.ReadResult) {
 
 // observePoint takes an owner's answer to a point read.
 func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
-	g.notePendingWrite(key, page)
+	g.notePage(key, page)
 	if !g.isObserving() || page.Status != shard.ReadServed {
 		return
 	}
@@ -98,7 +106,7 @@ func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
 
 // observeScanPage must get every page whose rows, or lack of rows, a scan uses.
 func (g *guessedRows) observeScanPage(page *shard.ReadResult) {
-	g.notePendingWrite(nil, page)
+	g.notePage(nil, page)
 	if g.isObserving() {
 		g.observations.AddScanPage(&page.Provenance)
 	}

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -36,7 +37,7 @@ type interactiveTransaction struct {
 // Begin implements Session.
 func (s *session) Begin() {
 	s.interactive = &interactiveTransaction{transaction: s.newTransaction()}
-	s.interactive.isInteractive = true
+	s.interactive.isInteractive, s.interactive.hasSettledCalls = true, true
 }
 
 // Rollback implements Session.
@@ -85,9 +86,10 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	} else {
 		// A trial run finds the position at which the first calls wait for nothing. The real run reports errors.
 		var trial snapshot
-		token := s.token
+		token, earlierCallCount := s.token, len(s.listFunctionCalls())
 		_, err := s.chooseSnapshotAndRead(&trial, calls)
 		s.token = token // the client sees nothing of the trial
+		s.rewindFunctions(earlierCallCount)
 		if err == nil && trial.covered != 0 {
 			p.position = trial.position
 		} else if err := s.checkDeadline(); err != nil {
@@ -129,7 +131,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	results := make([]*sql.Result, 0, len(calls))
 	for i, call := range calls {
 		t.source.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(t.source.era), calls: calls[i:]}
-		result, err := s.runClientCall(t, call)
+		result, err := s.runRestartableCall(t, call)
 		if err == nil {
 			// A value that an earlier statement computed is in no row that this one has read.
 			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
@@ -160,7 +162,8 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	if err != nil {
 		return nil, err
 	}
-	writes := mayWrite(prepared)
+	writes, earlierCallCount := mayWrite(prepared), len(s.listFunctionCalls())
+	s.source = t.source
 	if s.settings.IsReadOnly && (writes || prepared.LocksRows) {
 		return s.runWithoutWrites(t, c, prepared, call)
 	}
@@ -192,6 +195,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	case t.writeRefusal != nil && t.writes:
 		return nil, t.writeRefusal
 	case t.writeRefusal != nil:
+		s.rewindFunctions(earlierCallCount)
 		return t.sql.Run(c, t.recorder, bound, sql.ReadOnly)
 	case t.writesGlobalRows && t.recorder.GetAccesses().CollectHomes() != 0:
 		return nil, globallog.NewHomedAccessError()
@@ -203,6 +207,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	if t.isInteractive {
 		call.Arguments = nil // it is never bound again
 	}
+	call.functionCalls = slices.Clone(s.listFunctionCalls()[earlierCallCount:])
 	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)
 	return result, err
 }

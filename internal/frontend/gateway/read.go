@@ -32,7 +32,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 	if s.settings.ReadMode == ReadStale {
 		p.mode = shard.ReadWithoutWaiting
 	}
-	for {
+	for earlierCallCount := len(s.listFunctionCalls()); ; {
 		era, err := s.loadSnapshotEra(p)
 		if err != nil {
 			return nil, err
@@ -68,6 +68,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			s.observeDefinitions(era, p)
 			return results, err
 		}
+		s.rewindFunctions(earlierCallCount)
 		if err := s.checkDeadline(); err != nil {
 			return nil, err
 		}
@@ -123,7 +124,7 @@ var readExecutions = sync.Pool{New: func() any { return &readExecution{} }}
 func (s *session) readOnSnapshot(era *eraState, p *snapshot, calls []Call) (results []*sql.Result, newest txn.Position, err error) {
 	x := readExecutions.Get().(*readExecution)
 	src := &x.source
-	src.session, src.era, src.snapshot = s, era, p
+	src.session, src.era, src.snapshot, s.source = s, era, p, src
 	results, err = s.runReads(x, calls)
 	if p.covered == 0 && !sqlerr.HasCode(err, sqlerr.HomeUnavailable) && slices.ContainsFunc(p.plans, (*sql.Prepared).HasDependencies) {
 		// No row was read, but the definitions that were used must be current too.

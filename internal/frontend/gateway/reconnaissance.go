@@ -53,28 +53,35 @@ func (s *session) reconnoiterUntilConsistent(t *transaction, isRetry bool) (gues
 // computations. A first local attempt declares only the branches that it took, which keeps the cost
 // of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
 func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
-	rows := &guessedRows{mayAssumeAbsence: !isRetry}
+	rows := &guessedRows{mayAssumeAbsence: !isRetry && !t.readsInsertedKeys}
 	if s.gateway.mayResolve(t) {
 		rows.observations = &workspace.Observations{Memory: &s.callMemory}
 	}
 	if !isRetry {
-		first, err := s.dryRun(t, sql.Reconnaissance, rows)
+		first, err := s.runConfirmedDryRun(t, sql.Reconnaissance, rows)
 		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
 			return first, err
 		}
 		rows.stopObserving()
 	}
-	return s.dryRun(t, sql.ReconnaissanceAllBranches, rows)
+	return s.runConfirmedDryRun(t, sql.ReconnaissanceAllBranches, rows)
 }
 
-// dryRun returns errRestart if it should be repeated.
-func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
-	g := s.gateway
-	era, err := s.loadWriteEra(t)
+// dryRun runs t on src, which has only its guesses or its snapshot set. It returns errRestart if it should be repeated.
+func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, error) {
+	g, rows := s.gateway, src.guesses
+	if s.ownsFunctionLog(t) {
+		s.rewindFunctions(0)
+	}
+	if t.hasSettledCalls {
+		s.startVerification(t)
+	}
+	era, err := s.loadWriteEra(t.isGlobal)
 	if err != nil {
 		return guess{}, err
 	}
-	src, startedAt := &source{session: s, era: era, guesses: rows}, g.Now()
+	src.session, src.era, src.isDryRun, s.source = s, era, true, src
+	startedAt := g.Now()
 	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
 	s.restartExecution(&result.recorder.Resolver)
 	if rows.isObserving() && !t.isInteractive {
@@ -108,6 +115,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		}
 		src.recordOrigins = prepared.WritesHomed && (prepared.UsesPersonal || i+1 < len(t.calls))
 		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(era), calls: t.calls[i:], bound: t.bound[i:]}
+		s.verification.expected = t.calls[i].functionCalls
 		var guessedResult *sql.Result
 		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
 		if failure == nil && !t.isInteractive {
@@ -117,6 +125,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (g
 		}
 		if failure != nil && t.bound[i].IsExpectedFailure(failure) {
 			failure = nil
+		}
+		if failure == nil && t.hasSettledCalls {
+			failure = s.verification.finishStatement()
 		}
 		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i)) {
 			return guess{}, t.refuseGlobalRecord()

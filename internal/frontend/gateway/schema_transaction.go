@@ -41,6 +41,7 @@ func (s *session) retryForSchemaChange(calls []Call, results []*sql.Result, err 
 		case errors.Is(err, errNeedsStaging):
 			results, err = s.executeStaged(calls)
 		case catalog.IsLockedError(err) || sql.IsCatalogConflict(err):
+			s.rewindFunctions(0)
 			if err = s.gateway.schemaChanges.AwaitStageEnd(schemaSession{s}); err != nil {
 				return nil, err
 			}
@@ -56,6 +57,7 @@ func (s *session) retryForSchemaChange(calls []Call, results []*sql.Result, err 
 func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	t := &interactiveTransaction{transaction: s.newTransaction()}
 	s.interactive = t
+	s.rewindFunctions(0)
 	results, err := s.executeInteractive(calls)
 	s.Rollback()
 	if sqlerr.HasCode(err, sqlerr.SerializationFailure) {
@@ -63,12 +65,22 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	} else if err != nil {
 		return results, err
 	}
+	if t.sql.GetCatalog().HasPendingDraws() {
+		// The values for a new column follow the transaction's calls of setval.
+		t.hasSettledCalls = true
+		if err := s.settleFunctions(nil); err != nil {
+			return nil, err
+		}
+	}
 	bound := slices.Clone(t.bound)
 	s.deadline = time.Time{}
 	sequenced, err := t.schema.Commit()
 	if sequenced == nil {
 		if err != nil {
 			results = nil
+		}
+		if err != nil && findTicket(err) == nil {
+			s.rewindFunctions(0)
 		}
 		return results, err
 	}
@@ -97,17 +109,9 @@ func (s *session) reopenAfterStage(t *interactiveTransaction) error {
 	return s.openSnapshot(t, nil)
 }
 
-// runClientCall is runInteractiveCall with what a schema change, a lock or a savepoint adds to it.
+// runClientCall is runInteractiveCall with what a schema change or a savepoint adds to it.
 func (s *session) runClientCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
-	if f := s.functions; f != nil && f.locks.TakeAcquiredFlag() {
-		// The transaction reads what the previous holder of its lock wrote.
-		if len(t.calls) > 0 && t.canReopen() {
-			if err := s.openSnapshot(t, nil); err != nil {
-				return nil, err
-			}
-		}
-	}
-	for {
+	for earlierCallCount := len(s.listFunctionCalls()); ; {
 		var result *sql.Result
 		var err error
 		if t.schema != nil || call.Statement.Parsed.Kind == parser.DDL {
@@ -118,6 +122,7 @@ func (s *session) runClientCall(t *interactiveTransaction, call Call) (*sql.Resu
 		if !catalog.IsLockedError(err) {
 			return result, err
 		}
+		s.rewindFunctions(earlierCallCount)
 		if err := s.reopenAfterStage(t); err != nil {
 			return nil, err
 		}

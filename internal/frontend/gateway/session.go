@@ -35,6 +35,11 @@ type session struct {
 	// functions is nil until the first call of onFunctionCall, which is runFunction, bound once.
 	functions      *functionState
 	onFunctionCall func(*eval.GatewayCall) (value.Value, error)
+	// source is that of the running execution, for its functions.
+	source       *source
+	verification callVerification
+	// sideEffectSession is set during runSideEffect.
+	sideEffectSession atomic.Pointer[session]
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
 	isClient, hasSlot bool
 	// backoffEnd is zero unless the last call was refused with 53000.
@@ -127,6 +132,9 @@ func (s *session) checkDeadline() error {
 // Cancel implements Session.
 func (s *session) Cancel() {
 	s.isCanceled.Store(true)
+	if writer := s.sideEffectSession.Load(); writer != nil {
+		writer.Cancel()
+	}
 	s.wake()
 }
 
@@ -192,6 +200,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	if s.interactive != nil {
 		return s.executeInteractive(calls)
 	}
+	s.rewindFunctions(0)
 	writes, isGlobal := false, false
 	for i, call := range calls {
 		if call.Statement.Parsed.Kind == parser.DDL {
@@ -202,16 +211,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 		}
 		prepared, err := s.prepareCurrent(call.Statement, false)
 		if err != nil {
-			if i == 0 {
-				return nil, err
-			} else if writes {
-				return s.runBeforeError(calls[:i], err)
-			}
-			results, readErr := s.read(calls[:i])
-			if readErr != nil {
-				err = readErr
-			}
-			return results, err
+			return s.runUntilCompileError(calls, i, writes, err)
 		}
 		writes, isGlobal = writes || mayWrite(prepared), isGlobal || prepared.WritesGlobal
 	}
@@ -252,6 +252,16 @@ type transaction struct {
 	hasKeptWrite bool
 	// isDeferred marks the run of a deferred call.
 	isDeferred bool
+	// isInternal marks a transaction that no client has sent.
+	isInternal bool
+	// readsInsertedKeys keeps the dry runs from assuming that such keys are absent.
+	readsInsertedKeys bool
+	// hasSettledCalls means that the function calls have had their effects before the dry run, which only verifies them.
+	hasSettledCalls bool
+	// reachedCallCount is how many function calls of the last dry run are known to count.
+	reachedCallCount int
+	// restoreSequences returns currval to the start of an interactive transaction. It is nil until its first function call.
+	restoreSequences func()
 	// tentativeErasures is what the backups have last received for a deferred call.
 	tentativeErasures *TentativeErasures
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.

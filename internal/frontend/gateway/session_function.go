@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -15,20 +16,42 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
+// maxLoggedDrawCount bounds the calls on sequences that a read logs, since it has no row budget. Past it, one that
+// starts again skips values.
+const maxLoggedDrawCount = 1 << 16
+
+// maxOtherCallCount bounds the calls of all other functions in one call of a client.
+const maxOtherCallCount = 1 << 17
+
 // functionState is what a session keeps for the functions of eval.GatewayCall. Most sessions have none.
 type functionState struct {
-	// results holds the results within the client's current call. Its attempts start again for many
-	// reasons, and must not repeat an effect.
-	results map[string]value.Value
-	// hasFailed means that a function has failed during the client's current call.
-	hasFailed bool
+	functionLog
 	sequences *sequence.State
 	locks     *advisorylock.Locks
+	// commit is the outcome of the call in progress, if that has committed.
+	commit *shard.Outcome
+	// pendingWrites is nil until a call ends before its writes.
+	pendingWrites *advisorylock.PendingWrites
 }
 
-func (f *functionState) startCall() error {
-	f.results, f.hasFailed = nil, false
-	return f.locks.CheckLease()
+// newFunctionCall returns the log entry of call, without its result.
+func newFunctionCall(call *eval.GatewayCall) functionCall {
+	key := codec.Writer(call.Function)
+	for _, input := range call.ListInputs()[1:] {
+		input.Encode(&key)
+	}
+	logged := functionCall{key: string(key), kind: effectFunction}
+	switch call.Function {
+	case "nextval":
+		logged.kind = drawFunction
+	case "currval", "lastval":
+		logged.kind = drawQueryFunction
+	case "current_setting":
+		logged.kind = settingQueryFunction
+	case "pg_sleep", sql.BackupFunction:
+		logged.kind = unrepeatedFunction
+	}
+	return logged
 }
 
 // runFunction implements sql.Environment.RunAtGateway.
@@ -39,60 +62,95 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 			locks:     advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
 		}
 	}
-	f, key := s.functions, codec.Writer(call.Function)
-	for _, input := range call.ListInputs() {
-		input.Encode(&key)
+	f, logged := s.functions, newFunctionCall(call)
+	if f.restoreSequences == nil {
+		f.restoreSequences = f.sequences.SaveValues()
 	}
-	if result, isKnown := f.results[string(key)]; isKnown {
-		return result, nil
+	if t := s.interactive; t != nil && t.restoreSequences == nil {
+		t.restoreSequences = f.restoreSequences
 	}
-	if len(f.results) >= 2*maxRememberedDrawCount {
-		f.hasFailed = true
-		return value.Null, sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxRememberedDrawCount)
+	isOnSequence := logged.kind == drawFunction || logged.kind == drawQueryFunction
+	if len(f.calls) > 0 {
+		logged.otherCallCount = f.calls[len(f.calls)-1].otherCallCount
 	}
-	result, err := s.dispatchFunction(call)
-	if err != nil {
-		f.hasFailed = true
-		return value.Null, err
+	if !isOnSequence {
+		logged.otherCallCount++
 	}
-	if f.results == nil {
-		f.results = map[string]value.Value{}
+	switch {
+	case logged.otherCallCount > maxOtherCallCount:
+		logged.failure = sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxOtherCallCount)
+	case s.verification.isActive:
+		logged.result, logged.failure = s.verifyFunction(call, &logged)
+	default:
+		logged.result, logged.failure = s.dispatchFunction(call, &logged)
 	}
-	// A read has no row budget. Past this bound, one that starts again skips values of a sequence.
-	if call.Function != "nextval" && call.Function != "currval" && call.Function != "lastval" || len(f.results) < maxRememberedDrawCount {
-		f.results[string(key)] = result
+	if logged.failure != nil {
+		f.hasFailed, logged.isReusable, logged.apply = true, false, nil
+	} else if logged.kind == drawFunction {
+		definition, drawn := call.Sequence, logged.result.GetInt()
+		logged.apply = func() { f.sequences.NoteDraw(definition, drawn) }
 	}
-	return result, nil
+	if logged.apply != nil {
+		logged.apply()
+	}
+	if !isOnSequence || call.MayBeReplayed || len(f.calls) < maxLoggedDrawCount {
+		f.calls = append(f.calls, logged)
+	}
+	return logged.result, logged.failure
 }
 
-const maxRememberedDrawCount = 1 << 16
+// countsAsDrawn returns the argument is_called of a call of setval.
+func countsAsDrawn(call *eval.GatewayCall) bool {
+	return len(call.Arguments) == 1 || call.Arguments[1].GetBool()
+}
 
-func (s *session) dispatchFunction(call *eval.GatewayCall) (value.Value, error) {
-	switch f := s.functions; call.Function {
+// dispatchFunction returns the result of call, and sets logged.isReusable and logged.apply.
+func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
+	f := s.functions
+	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !f.sequences.HasReset(call.Sequence); logged.isReusable {
+		if result, exists := f.takeSpareResult(logged.key); exists {
+			return result, nil
+		}
+	}
+	switch call.Function {
 	case "nextval":
 		return f.sequences.DrawValue(call.Sequence)
 	case "setval":
-		return f.sequences.SetValue(call.Sequence, call.Arguments[0].GetInt(), len(call.Arguments) == 1 || call.Arguments[1].GetBool())
+		definition, base, isDrawn := call.Sequence, call.Arguments[0].GetInt(), countsAsDrawn(call)
+		if err := f.sequences.CheckReset(definition, base); err != nil {
+			return value.Null, err
+		}
+		logged.apply = func() { f.sequences.NoteReset(definition, base, isDrawn) }
+		// A cut must fail the transaction before it commits.
+		return value.NewInt(base), s.awaitHomes(txn.NewHomeSet(txn.Global))
 	case "currval":
 		return f.sequences.GetCurrentValue(call.Sequence)
 	case "lastval":
 		return f.sequences.GetLastValue(call.Catalog)
 	case "current_setting", "set_config":
-		return s.runSettingFunction(call)
+		return s.runSettingFunction(call, logged)
 	case sql.BackupFunction:
 		return s.runBackupCommand(call.Arguments[0])
-	case "pg_sleep":
+	}
+	if rows := s.source.guesses; rows != nil && rows.bounds.assumedAbsenceCount > 0 {
+		return value.Null, errAssumedAbsence
+	}
+	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
-			return value.NewVoid(), s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
+			f.locks.ReleaseBeforeWait()
+			err = s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
 		}
-		return value.NewVoid(), nil
-	default:
-		if !s.isClient {
-			return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
-		}
-		return f.locks.RunFunction(call.Function, call.Arguments)
+		return value.NewVoid(), err
 	}
+	if !s.isClient {
+		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
+	}
+	if result, logged.apply, err = f.locks.RunFunction(call.Function, call.Arguments); f.locks.TakeAcquiredFlag() {
+		// The session reads what the previous holder wrote.
+		err = s.advanceSnapshot(s.token, false)
+	}
+	return result, err
 }
 
 // pause waits for duration without a slot, unless the call in progress is canceled or times out.
@@ -118,9 +176,14 @@ func (g *Gateway) queryInternal(token txn.Position, timeout time.Duration, calls
 func (s *session) queryInternal(token txn.Position, calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
 	s.token = token
 	s.startCall()
+	return s.writeInternalCalls(calls...)
+}
+
+// writeInternalCalls is queryInternal within the call in progress.
+func (s *session) writeInternalCalls(calls ...sql.InternalCall) ([]value.Value, txn.Position, error) {
 	t, err := s.newInternalTransaction(calls...)
 	if err != nil {
-		return nil, token, err
+		return nil, s.token, err
 	}
 	results, err := s.write(t)
 	var values []value.Value
@@ -137,7 +200,15 @@ func (s *session) runSideEffect(home txn.Home, call sql.InternalCall) ([]value.V
 	if home != s.gateway.region {
 		s.releaseSlot()
 	}
-	values, token, err := s.gateway.queryInternal(s.token, s.limitTimeout(internalTimeout), call)
+	writer := newSession(s.gateway, &Settings{StatementTimeout: s.limitTimeout(internalTimeout)})
+	writer.token = txn.MaxPosition(s.token, txn.Position{Era: s.minimumEra})
+	writer.startCall()
+	s.sideEffectSession.Store(writer)
+	defer s.sideEffectSession.Store(nil)
+	if err := s.checkDeadline(); err != nil {
+		return nil, err
+	}
+	values, token, err := writer.writeInternalCalls(call)
 	if s.observe(token); sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
 		// The ID in that error is not of the client's transaction, which has certainly not committed.
 		err = cmp.Or(s.checkDeadline(), s.gateway.newUnavailableError(home))

@@ -10,18 +10,24 @@ import (
 type SettingAccess interface {
 	GetSetting(name string) (string, error)
 	ChangeSetting(name, text string, isLocal bool) error
+	// SaveSettings returns a function that restores the current settings.
+	SaveSettings() (restore func())
 }
 
 // runSettingFunction runs current_setting or set_config.
-func (s *session) runSettingFunction(call *eval.GatewayCall) (value.Value, error) {
+func (s *session) runSettingFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
 	access, name := s.settings.Access, call.Arguments[0].GetText()
 	if access == nil {
 		return value.Null, sqlerr.NewUnsupported("%s of %q outside a client's session", call.Function, name)
 	}
 	if call.Function == "set_config" {
+		if f := s.functions; f.restoreSettings == nil {
+			f.restoreSettings = access.SaveSettings()
+		}
 		if err := access.ChangeSetting(name, call.Arguments[1].GetText(), call.Arguments[2].GetBool()); err != nil {
 			return value.Null, err
 		}
+		logged.apply = access.SaveSettings()
 	}
 	text, err := access.GetSetting(name)
 	if isOptional := len(call.Arguments) == 2 && call.Arguments[1].GetBool(); isOptional && sqlerr.HasCode(err, sqlerr.UndefinedObject) {

@@ -27,7 +27,10 @@ type source struct {
 	// guesses is nil unless snapshot is.
 	guesses *guessedRows
 	// newest is the newest version examined.
-	newest txn.Position
+	newest   txn.Position
+	isDryRun bool
+	// hasReadRows excludes the catalog. isOutdated fails further reads, since the session knows of a commit above the snapshot.
+	hasReadRows, isOutdated bool
 	// values holds the personal values of the rows read by the current statement.
 	values shard.PersonalIndex
 	// missingValues holds the error for each reference whose value one of those rows lacks. Another row may have the
@@ -93,6 +96,9 @@ func (src *source) examineGlobal(key txn.Key) error {
 
 // Get implements workspace.Source.
 func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
+	if err := src.noteRowRead(key); err != nil {
+		return nil, err
+	}
 	if flags&kv.DeclareOnly != 0 {
 		return nil, nil
 	}
@@ -154,6 +160,9 @@ func (cursor *scanCursor) acceptPage(page *shard.ReadResult, guesses *guessedRow
 
 // Scan implements workspace.Source.
 func (src *source) Scan(span txn.Span, flags kv.Flags, visit workspace.Visitor) error {
+	if err := src.noteRowRead(span.Start); err != nil {
+		return err
+	}
 	if src.guesses.isObserving() && flags&kv.Untracked == 0 && span.Start.GetHome() == src.session.gateway.region {
 		return src.guesses.observations.ObserveScan(src.scanOwners, span, flags, visit)
 	}

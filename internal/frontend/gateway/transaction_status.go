@@ -25,7 +25,7 @@ func newLostResultsError(outcome shard.Outcome, message string) error {
 }
 
 // fetchTransactionStatus implements domicile.transaction_status. After 'committed', the session's
-// reads include the transaction.
+// reads and the fresh reads of its region include the transaction.
 func (s *session) fetchTransactionStatus(id string) (string, error) {
 	topology := s.gateway.Topology
 	ticket, isValid := txnstatus.ParseTicket(id)
@@ -37,7 +37,7 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 		if err := s.raiseToken(ticket.Position); err != nil {
 			return "", err
 		}
-		return s.confirmCommit(&ticket, ticket.Position), nil
+		return s.acknowledgeCommit(&ticket, ticket.Position)
 	}
 	answer, err := s.fetchAnswer(&ticket)
 	if err != nil {
@@ -45,8 +45,7 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 	}
 	switch answer.State {
 	case txnstatus.Committed:
-		s.observe(answer.Position)
-		return s.confirmCommit(&ticket, answer.Position), nil
+		return s.acknowledgeCommit(&ticket, answer.Position)
 	case txnstatus.Aborted:
 		return "aborted", nil
 	case txnstatus.Pending:
@@ -55,6 +54,18 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 	}
 	return "", sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "the outcome of this transaction is no longer kept").
 		WithHint("Outcomes are kept for %v, or less if a node holds more than %d.", txnstatus.Retention, txnstatus.MaxEntryCount)
+}
+
+// acknowledgeCommit returns the status of a transaction that has committed at position. That is 'pending' until its own
+// gateway could have acknowledged it.
+func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Position) (string, error) {
+	s.releaseSlot()
+	waiter := s.newNestedSession(statusRoundTimeout)
+	if waiter.startCall(); waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
+		return "pending", nil
+	}
+	s.observe(position)
+	return "committed", s.advanceSnapshot(position, true)
 }
 
 // fetchAnswer asks the region of ticket's origin, and the other regions that keep its outcome if that one has none.

@@ -16,15 +16,18 @@ import (
 // cancelGrace is how long a canceled statement still waits for the outcome of a submitted record.
 const cancelGrace = time.Second
 
-// write sequences t, retrying until one attempt has a final outcome. At most one attempt takes effect,
+// runAttempts sequences t, retrying until one attempt has a final outcome. At most one attempt takes effect,
 // because the next starts only once the previous is known to have changed nothing.
-func (s *session) write(t *transaction) ([]*sql.Result, error) {
+func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
 	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
 	defer s.finishRetries(&retries)
 	for {
 		guess, err := s.reconnoiterUntilConsistent(t, footprint.staleCount > 0)
 		if err != nil {
+			if t.isGlobal {
+				t.reachedCallCount = allFunctionCalls // the dry run saw one whole era
+			}
 			return nil, err
 		}
 		isChanged, err := t.sql.ConcealRepeatedValues(t.bound)
@@ -82,6 +85,7 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 		}
 		outcome, err := s.submit(request, homes)
 		if err != nil {
+			t.reachedCallCount = allFunctionCalls
 			return nil, err
 		}
 		if outcome.Status == shard.StatusCommitted {
@@ -108,6 +112,10 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 			footprint = footprintState{wasTooLarge: true}
 		default:
 			s.observe(outcome.Position)
+			t.reachedCallCount = sql.CountGatewayCalls(outcome.Results)
+			if s.functions != nil && outcome.Status == shard.StatusCommitted {
+				s.functions.commit = &shard.Outcome{ID: outcome.ID, Position: outcome.Position}
+			}
 			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
 				return nil, err
 			}

@@ -67,7 +67,14 @@ func (c *connection) describeStatement(s *statement) error {
 		}
 	}
 	c.settings.effective.ArrivalMark = c.getArrivalMark()
-	return c.session.Describe(&s.Statement)
+	err := c.session.Describe(&s.Statement)
+	if err != nil && gateway.MayTakeAdvisoryLock(c.pipeline.calls) {
+		// The previous holder of the lock may create what s lacks.
+		if err = c.drainPipeline(); err == nil {
+			err = c.describeStatement(s)
+		}
+	}
+	return err
 }
 
 func (c *connection) findStatement(name string) (*statement, error) {

@@ -24,3 +24,13 @@ func (c *connection) ChangeSetting(name, text string, isLocal bool) error {
 	}
 	return c.assignSetting(assignment{name, text}, isLocal)
 }
+
+// SaveSettings implements gateway.SettingAccess.
+func (c *connection) SaveSettings() (restore func()) {
+	s := &c.settings
+	current, onCommit := s.current, s.onCommit
+	return func() {
+		s.current, s.onCommit = current, onCommit
+		s.deriveEffectiveSettings()
+	}
+}

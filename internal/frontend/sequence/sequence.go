@@ -2,6 +2,7 @@
 package sequence
 
 import (
+	"maps"
 	"math/bits"
 	"slices"
 	"time"
@@ -71,18 +72,37 @@ type State struct {
 	// currentValues holds currval by CounterID. lastSequence is that of the last nextval, or nil.
 	currentValues map[int64]int64
 	lastSequence  *catalog.Sequence
+	// resets holds by CounterID the calls of setval that TakeResets has not returned yet.
+	resets map[int64]pendingReset
+}
+
+// pendingReset is the arguments of a setval. A draw that follows it advances it, so one write performs both.
+type pendingReset struct {
+	base    int64
+	isDrawn bool
 }
 
 // NewState returns the State of a session that has drawn no value.
 func NewState(allocator *Allocator, session Session) *State {
-	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}}
+	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}, resets: map[int64]pendingReset{}}
 }
 
-// DrawValue implements nextval.
+// SaveValues returns a function that undoes the later calls of NoteDraw, NoteReset and SetCurrentValue.
+func (s *State) SaveValues() (restore func()) {
+	currentValues, lastSequence, resets := maps.Clone(s.currentValues), s.lastSequence, maps.Clone(s.resets)
+	return func() {
+		s.currentValues, s.lastSequence, s.resets = maps.Clone(currentValues), lastSequence, maps.Clone(resets)
+	}
+}
+
+// DrawValue returns the result of nextval, which NoteDraw must then get.
 func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 	a := s.allocator
 	if err := s.session.CheckWritable(); err != nil {
 		return value.Null, err
+	}
+	if reset, isPending := s.resets[sequence.CounterID]; isPending {
+		return a.findValue(sequence, sql.Reservation{Base: reset.base, SkippedCount: value.NewBool(reset.isDrawn).GetInt()})
 	}
 	key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
 	reset, err := s.session.ReadGlobalRow(key)
@@ -103,13 +123,26 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 			return value.Null, err
 		}
 	}
+	drawn, err := a.findValue(sequence, r.Reservation)
+	if err == nil {
+		r.Index, r.remainingCount = r.Index+1, r.remainingCount-1
+	}
+	return drawn, err
+}
+
+func (a *Allocator) findValue(sequence *catalog.Sequence, r sql.Reservation) (value.Value, error) {
 	drawn, exists := sequence.FindValue(a.region, a.topology.GetRegions().Count(), r.Base, r.SkippedCount, r.Index)
 	if !exists {
 		return value.Null, sqlerr.New(sequenceLimitExceeded, `nextval: region %q has drawn all its values of sequence "%s"`, a.topology.GetHomeName(a.region), sequence.Name)
 	}
-	r.Index, r.remainingCount = r.Index+1, r.remainingCount-1
-	s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence
 	return value.NewInt(drawn), nil
+}
+
+// NoteDraw makes drawn the result of currval and lastval.
+func (s *State) NoteDraw(sequence *catalog.Sequence, drawn int64) {
+	if s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence; s.HasReset(sequence) {
+		s.resets[sequence.CounterID] = pendingReset{base: drawn, isDrawn: true}
+	}
 }
 
 func (s *State) lockReservedValues(r *reservedValues) error {
@@ -144,19 +177,42 @@ func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) err
 	return nil
 }
 
-// SetValue implements setval.
-func (s *State) SetValue(sequence *catalog.Sequence, base int64, isDrawn bool) (value.Value, error) {
+// CheckReset returns the error of a setval to base, if it has one.
+func (s *State) CheckReset(sequence *catalog.Sequence, base int64) error {
 	if err := s.session.CheckWritable(); err != nil {
-		return value.Null, err
+		return err
 	}
 	if base < sequence.Min || base > sequence.Max {
-		return value.Null, sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, base, sequence.Name, sequence.Min, sequence.Max)
+		return sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, base, sequence.Name, sequence.Min, sequence.Max)
 	}
-	_, err := s.session.RunSideEffect(txn.Global, sql.NewCounterReset(sequence.CounterID, base, isDrawn))
-	if err == nil && isDrawn {
-		s.currentValues[sequence.CounterID] = base
+	return nil
+}
+
+// NoteReset performs setval for this session only. The calls of TakeResets perform it for all others.
+func (s *State) NoteReset(sequence *catalog.Sequence, base int64, isDrawn bool) {
+	if s.resets[sequence.CounterID] = (pendingReset{base, isDrawn}); isDrawn {
+		s.SetCurrentValue(sequence, base)
 	}
-	return value.NewInt(base), err
+}
+
+// HasReset reports whether the draws from sequence continue from a setval that other sessions do not see yet.
+func (s *State) HasReset(sequence *catalog.Sequence) bool {
+	_, isPending := s.resets[sequence.CounterID]
+	return isPending
+}
+
+// TakeResets returns the calls that publish the uses of NoteReset since its last call.
+func (s *State) TakeResets() (calls []sql.InternalCall) {
+	for counterID, reset := range s.resets {
+		calls = append(calls, sql.NewCounterReset(counterID, reset.base, reset.isDrawn))
+	}
+	clear(s.resets)
+	return calls
+}
+
+// SetCurrentValue makes current the result of currval.
+func (s *State) SetCurrentValue(sequence *catalog.Sequence, current int64) {
+	s.currentValues[sequence.CounterID] = current
 }
 
 // GetCurrentValue implements currval.

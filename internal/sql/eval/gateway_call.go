@@ -12,13 +12,14 @@ import (
 // as nextval or pg_sleep.
 type GatewayCall struct {
 	Function string
-	// Number counts the transaction's calls, so that another attempt can repeat one without its effect.
+	// Number counts the transaction's calls. A replay thus makes the same calls as its dry run, or only the first ones.
 	Number int
 	// Sequence is set for a function on a sequence.
 	Sequence  *catalog.Sequence
 	Arguments []value.Value
-	// Catalog is set by CallGateway.
-	Catalog *catalog.Catalog
+	// Catalog and MayBeReplayed are set by CallGateway.
+	Catalog       *catalog.Catalog
+	MayBeReplayed bool
 }
 
 // ListInputs returns the values that identify call among those of its function.
@@ -39,8 +40,13 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 		return value.Null, newUnfetchedRowError("calling " + call.Function)
 	}
 	c.GatewayCallCount++
-	call.Number, call.Catalog = c.GatewayCallCount, c.Catalog
-	return c.Compute(NewSite(call.Function), call.ListInputs(), func() (Outcome, error) {
+	call.Number, call.Catalog, call.MayBeReplayed = c.GatewayCallCount, c.Catalog, c.Mode == Reconnaissance
+	site, inputs := NewSite(call.Function), call.ListInputs()
+	if call.MayBeReplayed {
+		// The result also depends on the earlier calls of this attempt, so that of another attempt is not valid.
+		delete(c.Oracle.memo, string(c.appendMemoKey(nil, site, inputs)))
+	}
+	return c.Compute(site, inputs, func() (Outcome, error) {
 		if c.RunAtGateway == nil {
 			return Outcome{}, sqlerr.NewUnsupported("%s outside a session", call.Function)
 		}

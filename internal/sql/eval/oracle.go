@@ -183,15 +183,19 @@ func (c *Context) Compute(site Site, inputs []value.Value, run func() (Outcome, 
 	return DeriveReference(reference, inputs), nil
 }
 
-func (c *Context) findOutcome(site Site, inputs []value.Value, run func() (Outcome, error)) (*memoEntry, error) {
-	if c.Mode == ReadOnly {
-		return c.runComputation(run)
-	}
-	key := make(codec.Writer, 0, 128)
+func (c *Context) appendMemoKey(key codec.Writer, site Site, inputs []value.Value) codec.Writer {
 	key.PutFixed64(uint64(c.addTimeZone(site)))
 	for _, input := range inputs {
 		input.Encode(&key)
 	}
+	return key
+}
+
+func (c *Context) findOutcome(site Site, inputs []value.Value, run func() (Outcome, error)) (*memoEntry, error) {
+	if c.Mode == ReadOnly {
+		return c.runComputation(run)
+	}
+	key := c.appendMemoKey(make(codec.Writer, 0, 128), site, inputs)
 	// The memo travels in the log, so it counts as written data.
 	if err := c.ChargeWrite(len(key)); err != nil {
 		return nil, err

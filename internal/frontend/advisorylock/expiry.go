@@ -1,0 +1,47 @@
+package advisorylock
+
+import (
+	"maps"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// ExpiryWatcher finds the holds that have not been renewed for lockLifetime. It measures that from its own first sight of a
+// renewal, which follows the start of the holder's lockValidity, so it compares no clocks of different machines. The zero
+// value has seen nothing.
+type ExpiryWatcher struct {
+	sightings   map[sql.LockHolder]sighting
+	sweepNumber int
+}
+
+type sighting struct {
+	firstTime       time.Time
+	lastSweepNumber int
+}
+
+// ObserveLock takes the row of a lock and a monotonic time from after it was read. It returns the calls that end its
+// expired holds.
+func (w *ExpiryWatcher) ObserveLock(key txn.Key, stored row.Row, now time.Time) (removals []sql.InternalCall) {
+	if w.sightings == nil {
+		w.sightings = map[sql.LockHolder]sighting{}
+	}
+	for _, holder := range sql.DecodeLockHolders(stored) {
+		firstTime := now
+		if earlier, isSeen := w.sightings[holder]; isSeen {
+			firstTime = earlier.firstTime
+		}
+		if w.sightings[holder] = (sighting{firstTime, w.sweepNumber}); now.Sub(firstTime) >= lockLifetime {
+			removals = append(removals, sql.NewLockExpiry(key, holder))
+		}
+	}
+	return removals
+}
+
+// FinishSweep forgets the holds that have not been observed since its last call.
+func (w *ExpiryWatcher) FinishSweep() {
+	maps.DeleteFunc(w.sightings, func(_ sql.LockHolder, s sighting) bool { return s.lastSweepNumber != w.sweepNumber })
+	w.sweepNumber++
+}

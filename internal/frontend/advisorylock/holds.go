@@ -1,0 +1,183 @@
+package advisorylock
+
+import (
+	"context"
+	"maps"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+const (
+	// lockLifetime is how long a hold outlasts its last renewal, and so its gateway.
+	lockLifetime = 15 * time.Second
+	// lockValidity is how long after a renewal began the session may rely on it. The rest of
+	// lockLifetime covers the records in flight.
+	lockValidity        = 9 * time.Second
+	lockRenewalInterval = 2 * time.Second
+	lockPollInterval    = 20 * time.Millisecond
+	releaseTimeout      = 10 * time.Second
+)
+
+// hold is the session's entry in the row of a lock.
+type hold struct {
+	id     lockID
+	ticket int64
+	// validUntil is guarded by Locks.mutex.
+	validUntil time.Time
+}
+
+// PendingWrites stands for writes of a session whose outcomes were unknown when their calls ended.
+type PendingWrites struct {
+	// Done is closed once Position covers those that have committed, and no other can commit.
+	Done     chan struct{}
+	Position txn.Position
+}
+
+// Finish completes w at position, once previous, which may be nil, is complete too.
+func (w *PendingWrites) Finish(position txn.Position, previous *PendingWrites) {
+	if w.Position = position; previous != nil {
+		<-previous.Done
+		w.Position = txn.MaxPosition(position, previous.Position)
+	}
+	close(w.Done)
+}
+
+// HasHolds reports whether the session holds any lock.
+func (l *Locks) HasHolds() bool { return len(l.holds) > 0 }
+
+// CheckLease fails once another session could take one of the locks before this one's work commits.
+func (l *Locks) CheckLease() error {
+	if until := l.validUntil.Load(); until != nil && time.Until(*until) < 0 {
+		return sqlerr.New(sqlerr.HomeUnavailable, "the advisory locks of this session could not be renewed in home %q, and may be lost", txn.WorldName).
+			WithHint("Close the connection.")
+	}
+	return nil
+}
+
+func (l *Locks) listUpdates(action sql.LockAction, holds ...*hold) []sql.InternalCall {
+	calls := make([]sql.InternalCall, len(holds))
+	for i, h := range holds {
+		calls[i] = sql.NewLockUpdate(h.id.LockName, action, sql.LockHolder{Session: l.id, Ticket: h.ticket, IsExclusive: h.id.isExclusive, RenewalID: rand.Int64()})
+	}
+	return calls
+}
+
+// tryAcquire reports whether it has added a hold. It raises the session's token above the last release, so the
+// session reads what the previous holder wrote.
+func (l *Locks) tryAcquire(id lockID) (bool, error) {
+	h := &hold{id: id, ticket: rand.Int64(), validUntil: time.Now().Add(lockValidity)}
+	values, err := l.session.RunSideEffect(l.world, l.listUpdates(sql.AcquireLock, h)[0])
+	if err != nil {
+		// The hold may exist. If this release fails too, it expires.
+		go l.releaseAfter(txn.Position{}, nil, h)
+		return false, err
+	}
+	if values[0].GetBool() {
+		l.addHold(h)
+	}
+	return values[0].GetBool(), nil
+}
+
+// awaitLockRelease watches this zone's copy of the lock, so that waiting writes nothing.
+func (l *Locks) awaitLockRelease(id lockID, start time.Time) error {
+	holder := sql.LockHolder{Session: l.id, IsExclusive: id.isExclusive}
+	for {
+		if err := l.session.PauseLockWait(lockPollInterval, start); err != nil {
+			return err
+		}
+		if stored, err := l.session.GuessRow(id.BuildKey(l.world)); err != nil || !holder.HasConflict(stored) {
+			return err
+		}
+	}
+}
+
+func (l *Locks) addHold(h *hold) {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	l.holds[h.id] = h
+	if l.publishValidityLocked(); len(l.holds) == 1 {
+		var ctx context.Context
+		ctx, l.stopRenewal = context.WithCancel(context.Background())
+		go func() {
+			for interval := lockRenewalInterval; clock.SleepUnlessDone(ctx, interval); {
+				if interval = lockRenewalInterval; !l.renewHolds(l.listHolds()) {
+					interval /= 8
+				}
+			}
+		}()
+	}
+}
+
+func (l *Locks) listHolds() []*hold {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return slices.Collect(maps.Values(l.holds))
+}
+
+func (l *Locks) publishValidityLocked() {
+	var earliest *time.Time
+	for _, h := range l.holds {
+		if until := h.validUntil; earliest == nil || until.Before(*earliest) {
+			earliest = &until
+		}
+	}
+	l.validUntil.Store(earliest)
+}
+
+// renewHolds reports whether it has extended all of holds.
+func (l *Locks) renewHolds(holds []*hold) bool {
+	validUntil := time.Now().Add(lockValidity)
+	values, err := l.session.QueryInternal(txn.Position{}, lockValidity/2, l.listUpdates(sql.RenewLock, holds...)...)
+	if err != nil {
+		return false
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	renewedCount := 0
+	for i, h := range holds {
+		if values[i].GetBool() {
+			h.validUntil = validUntil
+			renewedCount++
+		}
+	}
+	l.publishValidityLocked()
+	return renewedCount == len(holds)
+}
+
+// releaseHolds releases the holds that isUnused accepts. The release continues if the call in progress ends first.
+func (l *Locks) releaseHolds(isUnused func(lockID) bool) {
+	released := slices.DeleteFunc(l.listHolds(), func(h *hold) bool { return !isUnused(h.id) })
+	if len(released) == 0 {
+		return
+	}
+	l.mutex.Lock()
+	for _, h := range released {
+		delete(l.holds, h.id)
+	}
+	if l.publishValidityLocked(); len(l.holds) == 0 {
+		l.stopRenewal()
+	}
+	l.mutex.Unlock()
+	token, pending := l.session.GetToken(), l.session.GetPendingWrites()
+	l.session.AwaitDetached(func() { l.releaseAfter(token, pending, released...) })
+}
+
+// releaseAfter sequences the release of holds after token and pending, which may be nil, and renews them until then. A
+// release that fails is not an error, since the holds expire.
+func (l *Locks) releaseAfter(token txn.Position, pending *PendingWrites, holds ...*hold) {
+	for pending != nil {
+		select {
+		case <-pending.Done:
+			token, pending = txn.MaxPosition(token, pending.Position), nil
+		case <-time.After(lockRenewalInterval):
+			l.renewHolds(holds)
+		}
+	}
+	_, _ = l.session.QueryInternal(token, releaseTimeout, l.listUpdates(sql.ReleaseLock, holds...)...)
+}

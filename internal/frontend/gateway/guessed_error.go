@@ -1,0 +1,71 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// maxRecheckedAbsenceCount bounds the keys that are read again before a transaction is refused for its size.
+const maxRecheckedAbsenceCount = 4096
+
+// errAssumedAbsence ends a dry run that would wait, for a lock or in pg_sleep, although an earlier insert may have failed.
+var errAssumedAbsence = errors.New("a wait depends on keys that were assumed to be absent")
+
+// guessBounds tells whether the reads of a dry run, which go to several nodes at different times, are one state.
+type guessBounds struct {
+	pageCount, assumedAbsenceCount int
+	newestVersion                  txn.Position
+	lowestFrontier                 txn.Seal
+}
+
+func (b *guessBounds) addPage(page *shard.ReadResult) {
+	if b.pageCount++; b.pageCount == 1 || page.Provenance.Frontier.Less(b.lowestFrontier) {
+		b.lowestFrontier = page.Provenance.Frontier
+	}
+	b.newestVersion = txn.MaxPosition(b.newestVersion, page.Position)
+}
+
+// mayHaveCaused reports whether failure, which ended a dry run on g, might not occur on a snapshot.
+func (g *guessedRows) mayHaveCaused(failure error) bool {
+	b := &g.bounds
+	switch {
+	case b.pageCount+b.assumedAbsenceCount == 0:
+		return false
+	case sqlerr.HasCode(failure, sqlerr.ProgramLimitExceeded), sqlerr.HasCode(failure, sqlerr.OutOfMemory):
+		// A second run would take as long, so it needs a reason.
+		return g.hasPendingWrite || !b.lowestFrontier.Covers(b.newestVersion) ||
+			b.assumedAbsenceCount > 0 && b.assumedAbsenceCount <= maxRecheckedAbsenceCount
+	}
+	return errors.Is(failure, errChangedEffects) || sqlerr.HasCode(failure, sqlerr.InsufficientPrivilege) ||
+		sqlerr.HasCode(failure, sqlerr.FeatureNotSupported) || sqlerr.HasCode(failure, sqlerr.ObjectNotInPrerequisiteState)
+}
+
+// runConfirmedDryRun is dryRun. An error that it returns is never sequenced, so one that may be due to wrong guesses must
+// recur on a snapshot. Otherwise it returns errRestart.
+func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
+	result, err := s.dryRun(t, mode, &source{guesses: rows})
+	if err != nil && !t.isGlobal && rows.mayHaveCaused(err) {
+		g := s.gateway
+		index, indexErr := s.fetchReadIndex(txn.NewHomeSet(g.region))
+		if indexErr != nil {
+			return guess{}, indexErr
+		}
+		position := txn.MaxPosition(txn.MaxPosition(index[g.region].GetLastPosition(), s.token), rows.bounds.newestVersion)
+		s.snapshotTime.Store(int64(max(position.Time, 1)))
+		defer s.snapshotTime.Store(0)
+		_, err = s.dryRun(t, mode, &source{snapshot: &snapshot{position: position, covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}})
+		if err == nil {
+			t.readsInsertedKeys, err = true, errRestart
+		}
+	}
+	if errors.Is(err, errAssumedAbsence) {
+		t.readsInsertedKeys, err = true, errRestart
+	} else if errors.Is(err, errChangedEffects) {
+		err = newConflictError()
+	}
+	return result, err
+}

@@ -1,0 +1,8 @@
+# F066: a lock's key reached every region before its value was used as personal
+
+- **Found by:** the `known` tester.
+- **Symptom:** A phone number that was first used as a lock's key was found abroad.
+- **Cause:** The key was the row's key in home `world`.
+- **Fix:** Partial. The gateway logs 128 bits of the key's SHA-256 hash, so the bytes no longer leave. A key from a small set, such as a phone number, can still be found by trying all. That cannot be closed: every region must recognize equal keys, so every region can test a guess, and a shorter hash would make different keys exclude each other.
+- **Test:** `TestAcquisitionLogsNoPlainKey`.
+- **Cost:** None.
