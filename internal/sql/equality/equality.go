@@ -3,6 +3,7 @@
 package equality
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"strings"
@@ -155,7 +156,8 @@ func FindMatches(statements []Statement) (matches []Match) {
 					if pairs == nil {
 						pairs = countPairs(statements)
 					}
-					isCoincidence = isCoincidence && pairs.getCount(statementIndex, key, key != sharedKey) > maxChance*math.Pow10(entropy)
+					pairCount := pairs.getCount(statementIndex, key, key != sharedKey)
+					isCoincidence = isCoincidence && (pairCount > maxChance*math.Pow10(entropy) || isTimestamp(v) && pairs.timestamps.explainsMatches(pairCount))
 				}
 			}
 			if isFound {
@@ -188,9 +190,10 @@ type pairCounts struct {
 	personal, shared lengthCounts
 	// These count the pairs within one statement: those of equal length, and those with any shared value.
 	equalPairs, allPairs lengthCounts
+	timestamps           timestampRange
 }
 
-func sortDistinct(keys []string) []string {
+func sortDistinct[T cmp.Ordered](keys []T) []T {
 	slices.Sort(keys)
 	return slices.Compact(keys)
 }
@@ -205,7 +208,7 @@ func listKeys(values []value.Value) (keys []string) {
 }
 
 func countPairs(statements []Statement) *pairCounts {
-	p := &pairCounts{}
+	p := &pairCounts{timestamps: measureTimestamps(statements)}
 	var allSharedKeys []string
 	for _, statement := range statements {
 		personalKeys, sharedKeys := listKeys(statement.Personal), listKeys(statement.Shared)
