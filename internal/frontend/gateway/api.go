@@ -68,6 +68,9 @@ type Call struct {
 	Statement *Statement
 	Arguments []value.Value
 	Portal    eval.Portal
+	// Settings, if it is set, has the Role and the TimeZone of this call. All or none of the calls of an Execute have
+	// it, and only if they are a whole transaction that writes.
+	Settings *Settings
 
 	areLockKeysChecked bool
 	// functionCalls is set once the call has run on the snapshot of an interactive or staged transaction.
@@ -93,6 +96,8 @@ type Session interface {
 	// TakeIdempotencyKeyUse reports whether a write has used Settings.IdempotencyKey since the last call.
 	// The caller then clears the key when the transaction ends, whatever its outcome.
 	TakeIdempotencyKeyUse() bool
+	// CheckIdempotencyKey returns 23505 if a transaction with Settings.IdempotencyKey has committed.
+	CheckIdempotencyKey() error
 	// SaveIdempotencyKeyUse is called at a savepoint of the open transaction, and its result at each rollback to
 	// that savepoint. The writes between them then claim no key.
 	SaveIdempotencyKeyUse() (restore func())

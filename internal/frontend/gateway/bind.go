@@ -12,6 +12,10 @@ func (s *session) bindArguments(t *sql.Transaction, c *catalog.Catalog, prepared
 			return nil, err
 		}
 	}
+	if call.Settings != nil {
+		t.SetRole(call.Settings.Role)
+		t.SetTimeZone(call.Settings.TimeZone)
+	}
 	bound, err := t.Bind(prepared, call.Arguments)
 	if err == nil {
 		bound.Portal = call.Portal

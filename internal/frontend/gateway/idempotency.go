@@ -23,6 +23,12 @@ func (s *session) TakeIdempotencyKeyUse() bool {
 	return isUsed
 }
 
+// CheckIdempotencyKey implements Session.
+func (s *session) CheckIdempotencyKey() error {
+	s.startCall()
+	return s.checkUnclaimed(s.gateway.newClaim(s.settings.IdempotencyKey))
+}
+
 // SaveIdempotencyKeyUse implements Session.
 func (s *session) SaveIdempotencyKeyUse() (restore func()) {
 	t := s.interactive

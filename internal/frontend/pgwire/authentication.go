@@ -36,7 +36,7 @@ func (c *connection) startTLS() error {
 	if session.Handshake() != nil {
 		return errDisconnected
 	}
-	c.socket, c.output.writer, c.backend = session, session, pgproto3.NewBackend(session, nil)
+	c.socket, c.input.reader, c.output.writer, c.backend = session, session, session, pgproto3.NewBackend(&c.input, nil)
 	c.backend.SetMaxBodyLen(maxStartupMessageSize)
 	return nil
 }

@@ -49,6 +49,7 @@ type connection struct {
 	server  *Server
 	socket  net.Conn
 	backend *pgproto3.Backend // for input only
+	input   input
 	output  output
 	// marks is the socket below any encryption, if a poller has adopted it. task then runs the connection.
 	marks netbatch.Socket
@@ -60,8 +61,10 @@ type connection struct {
 	session   gateway.Session
 	settings  settingStore
 	cancelKey pgproto3.BackendKeyData
-	// isCancelRequested stops a COPY, which spends most of its time outside calls of session.
+	// isCancelRequested stops a request outside calls of session: while it is parsed, or receives the rows of a COPY.
 	isCancelRequested atomic.Bool
+	// isAwaitingRequest is set while all messages have been answered. A cancel then has no effect.
+	isAwaitingRequest bool
 
 	statements      map[string]*statement
 	statementMemory statementMemory
@@ -83,9 +86,10 @@ type connection struct {
 
 func newConnection(server *Server, socket net.Conn) *connection {
 	c := &connection{
-		server: server, socket: socket, backend: pgproto3.NewBackend(socket, nil), output: output{writer: socket},
+		server: server, socket: socket, input: input{reader: socket}, output: output{writer: socket},
 		statements: map[string]*statement{}, portals: map[string]*portal{}, statistics: server.Statistics.AssignStripe(),
 	}
+	c.backend = pgproto3.NewBackend(&c.input, nil)
 	c.marks, _ = socket.(netbatch.Socket)
 	return c
 }
@@ -153,7 +157,7 @@ func (c *connection) callRecovering(run func() error) (err error) {
 			description = runtimeError.Error()
 		}
 		c.server.logger.Error("panic in a client connection", "panic", description, "stack", listStackFrames())
-		c.output.buffer, c.pipeline = nil, pipeline{}
+		c.output.buffer, c.output.tokenOffsets, c.pipeline = nil, nil, pipeline{}
 		err = newFatalError(sqlerr.InternalError, "internal error; the outcome of a commit in progress is unknown")
 	}()
 	return run()
@@ -187,8 +191,15 @@ func (c *connection) handleMessages() error {
 		if !c.leaveBoundary() {
 			return errDrained
 		}
+		if c.isAwaitingRequest {
+			c.isAwaitingRequest = false
+			c.isCancelRequested.Store(false)
+		}
 		if err == nil {
 			err = c.handleMessage(message)
+		} else if errors.Is(err, errFlushDue) {
+			c.answerFlush()
+			continue
 		}
 		if err != nil {
 			return err
@@ -216,8 +227,8 @@ func (c *connection) convertReceiveError(err error) error {
 	if c.server.isClosed.Load() {
 		return newFatalError(sqlerr.AdminShutdown, "terminating connection because the node is shutting down")
 	}
-	if err == nil {
-		return nil
+	if err == nil || errors.Is(err, errFlushDue) {
+		return err
 	}
 	if _, isNetworkError := errors.AsType[net.Error](err); isNetworkError || errors.Is(err, io.ErrUnexpectedEOF) || errors.Is(err, io.EOF) {
 		return errDisconnected
@@ -233,6 +244,9 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 	if _, isSync := message.(*pgproto3.Sync); isSync {
 		c.isSkippingToSync = false
 		return c.finishExchange(nil)
+	}
+	if c.input.isFlushPending {
+		c.answerFlush()
 	}
 	if c.isSkippingToSync {
 		c.noteFailedMessage(message)
@@ -255,8 +269,8 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 	case *pgproto3.Close:
 		err = c.handleClose(m)
 	case *pgproto3.Flush:
-		if err = c.drainPipeline(); err == nil {
-			c.output.flushBuffer()
+		if c.input.isFlushPending = len(c.pipeline.calls) > 0 && !c.transaction.isInteractive; !c.input.isFlushPending {
+			c.answerFlush()
 		}
 	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
 		// These remain from a COPY that failed.
@@ -270,11 +284,24 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 		return err
 	}
 	c.noteFailedMessage(message)
+	c.skipToSync(err)
+	return nil
+}
+
+func (c *connection) answerFlush() {
+	if err := c.drainPipeline(); err != nil {
+		c.skipToSync(err)
+	}
+	c.output.flushBuffer()
+	c.isAwaitingRequest, c.input.isFlushPending = true, false
+}
+
+// skipToSync reports an error in the extended protocol.
+func (c *connection) skipToSync(err error) {
 	c.reportError(err)
 	c.isSkippingToSync = true
 	// A Flush that follows is skipped, and its sender waits for this error.
 	c.output.flushBuffer()
-	return nil
 }
 
 // finishExchange ends a Query, whose outcome is err, or the messages up to a Sync.
@@ -301,7 +328,7 @@ func (c *connection) sendReadyForQuery() {
 	c.releaseClosedStatements()
 	c.settings.reportChanges(&c.output)
 	c.output.appendReadyForQuery(c.transaction.status)
-	c.hasRunCommit = false
+	c.hasRunCommit, c.isAwaitingRequest, c.input.isFlushPending = false, true, false
 	if c.output.flushBuffer(); c.transaction.status == statusIdle {
 		c.firstPortal = portalSlot{}
 		c.enterBoundary()
@@ -314,6 +341,7 @@ func (c *connection) reportError(err error) {
 	if earlier := c.drainPipeline(); earlier != nil {
 		err = earlier
 	}
+	err = c.convertDuplicateError(err)
 	c.abortTransaction()
 	c.appendError("ERROR", sqlerr.Convert(err))
 }

@@ -112,7 +112,6 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	if err != nil {
 		return nil, err
 	}
-	c.isCancelRequested.Store(false)
 	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(columns))})
 	c.output.flushBuffer()
 
@@ -203,8 +202,8 @@ func (r *copyDataReader) receiveData() ([]byte, error) {
 	if err != nil {
 		return nil, err
 	}
-	if r.connection.isCancelRequested.Load() {
-		return nil, sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	if err := r.connection.checkCanceled(); err != nil {
+		return nil, err
 	}
 	switch m := message.(type) {
 	case *pgproto3.CopyData:

@@ -96,7 +96,7 @@ func (s *fakeSession) Describe(statement *gateway.Statement) error {
 	if err != nil {
 		return err
 	}
-	prepared := &sql.Prepared{Statement: statement.Parsed}
+	prepared := &sql.Prepared{Statement: statement.Parsed, WritesHomed: node.GetInsertStmt() != nil}
 	if query := node.GetSelectStmt(); query != nil {
 		if table := query.FromClause[0].GetRangeVar().Relname; table != "t" && (table != "u" || !s.hasTableU) {
 			return sqlerr.New(sqlerr.UndefinedTable, "relation %q does not exist", table)
@@ -215,6 +215,8 @@ func (s *fakeSession) Rollback() {
 func (s *fakeSession) TakeIdempotencyKeyUse() bool { return false }
 
 func (s *fakeSession) SaveIdempotencyKeyUse() func() { return func() {} }
+
+func (s *fakeSession) CheckIdempotencyKey() error { return nil }
 
 func (s *fakeSession) CheckErasures([]sql.PersonalOrigin) error { return nil }
 

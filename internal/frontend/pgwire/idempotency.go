@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"fmt"
 	"slices"
@@ -74,6 +75,17 @@ func (c *connection) noteFailedCalls(calls []gateway.Call, err error) {
 		c.resendableKey = &resendableKey{key, c.computeCallDigest(calls[0])}
 	}
 }
+
+// convertDuplicateError returns the error of a duplicate instead of err if that is about the names of a write whose key
+// is claimed. The original may have dropped or renamed what its resend uses.
+func (c *connection) convertDuplicateError(err error) error {
+	if !c.transaction.endsIdempotencyKey || c.settings.effective.IdempotencyKey == "" || !slices.Contains(undefinedNameCodes, sqlerr.Convert(err).Code) {
+		return err
+	}
+	return cmp.Or(c.session.CheckIdempotencyKey(), err)
+}
+
+var undefinedNameCodes = []sqlerr.Code{sqlerr.UndefinedTable, sqlerr.UndefinedColumn, sqlerr.UndefinedFunction}
 
 // restoreResentKey sets c.resendableKey for the current transaction if p, the first portal since the failure, is its resend.
 func (c *connection) restoreResentKey(p *portal) {

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"io"
 	"strings"
@@ -9,6 +10,7 @@ import (
 	"github.com/jackc/pgx/v5/pgproto3"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -55,6 +57,35 @@ type output struct {
 	hasFailed bool
 	// completionStart and completionEnd delimit the last CommandComplete in buffer.
 	completionStart, completionEnd int
+	// tokenOffsets locates the session tokens in buffer that SHOW has returned during the current transaction.
+	tokenOffsets []int
+}
+
+// markToken notes that the last row has token, unless that row has been sent.
+func (o *output) markToken(token txn.Position) {
+	if offset := bytes.LastIndex(o.buffer, []byte(token.String())); offset >= 0 {
+		o.tokenOffsets = append(o.tokenOffsets, offset)
+	}
+}
+
+// updateTokens overwrites the marked tokens, so that they cover the calls and the commit that have run since.
+// All tokens have one length.
+func (o *output) updateTokens(token txn.Position) {
+	for _, offset := range o.tokenOffsets {
+		copy(o.buffer[offset:], token.String())
+	}
+}
+
+// appendStaged appends staged.buffer[start:end], which holds whole messages, and moves its marks along.
+func (o *output) appendStaged(staged *output, start, end int) {
+	shift := len(o.buffer) - start
+	if staged.completionEnd > start && staged.completionEnd <= end {
+		o.completionStart, o.completionEnd = staged.completionStart+shift, staged.completionEnd+shift
+	}
+	for ; len(staged.tokenOffsets) > 0 && staged.tokenOffsets[0] < end; staged.tokenOffsets = staged.tokenOffsets[1:] {
+		o.tokenOffsets = append(o.tokenOffsets, staged.tokenOffsets[0]+shift)
+	}
+	o.buffer = append(o.buffer, staged.buffer[start:end]...)
 }
 
 func (o *output) flushBuffer() {
@@ -62,7 +93,7 @@ func (o *output) flushBuffer() {
 		_, err := o.writer.Write(o.buffer)
 		o.hasFailed = err != nil
 	}
-	o.buffer, o.completionStart, o.completionEnd = recycleBuffer(o.buffer), 0, 0
+	o.buffer, o.completionStart, o.completionEnd, o.tokenOffsets = recycleBuffer(o.buffer), 0, 0, nil
 }
 
 func (o *output) flushIfFull() {

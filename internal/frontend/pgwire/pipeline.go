@@ -24,6 +24,8 @@ const (
 type pipeline struct {
 	calls   []gateway.Call
 	entries []pipelineEntry // parallel to calls
+	// segments covers the calls that a utility statement has followed.
+	segments []segment
 	// statementChanges lists the Parse and Close messages that followed a queued call.
 	statementChanges []statementChange
 	argumentBytes    int
@@ -104,11 +106,29 @@ func (c *connection) enforcePipelineBounds() error {
 
 // drainPipeline runs the queued calls without committing them.
 func (c *connection) drainPipeline() error {
-	if len(c.pipeline.calls) > 0 && !c.transaction.isInteractive {
-		c.session.Begin()
-		c.transaction.isInteractive = true
+	if len(c.pipeline.calls) > 0 {
+		c.beginInteractive()
 	}
 	return c.runPipeline()
+}
+
+// checkCanceled returns 57014 if the client has canceled the request in progress.
+func (c *connection) checkCanceled() error {
+	if c.isCancelRequested.Load() {
+		return sqlerr.New(sqlerr.QueryCanceled, "canceling statement due to user request")
+	}
+	return nil
+}
+
+// executeCalls passes queued calls to the gateway, with the settings in effect.
+func (c *connection) executeCalls(calls []gateway.Call) ([]*sql.Result, error) {
+	if err := c.checkCanceled(); err != nil {
+		return nil, err
+	}
+	c.settings.setTimeoutExemption(c.pipeline.hasCopy)
+	defer c.settings.setTimeoutExemption(false)
+	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
+	return c.session.Execute(calls)
 }
 
 // runPipeline runs the queued calls, as a whole transaction unless an interactive one is open, and
@@ -119,26 +139,26 @@ func (c *connection) runPipeline() error {
 	if len(p.calls) == 0 {
 		return nil
 	}
-	c.settings.setTimeoutExemption(p.hasCopy)
-	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	start := requeststats.ReadClock()
 	var results []*sql.Result
 	err := c.reportHeldMemory()
 	if err == nil {
-		results, err = c.session.Execute(p.calls)
+		results, err = c.executeSegments()
 	}
 	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
-	c.settings.setTimeoutExemption(false)
-	calls, entries, changes, staged := p.calls, p.entries, p.statementChanges, c.output.buffer
-	completionStart, completionEnd := c.output.completionStart, c.output.completionEnd
-	c.output.buffer, c.output.completionStart, c.output.completionEnd = p.spareBuffer, 0, 0
-	*p = pipeline{spareBuffer: recycleBuffer(staged)}
+	c.output.updateTokens(c.session.GetToken())
+	calls, entries, segments, changes, staged := p.calls, p.entries, p.segments, p.statementChanges, c.output
+	c.output = output{writer: staged.writer, buffer: p.spareBuffer, hasFailed: staged.hasFailed}
+	*p = pipeline{spareBuffer: recycleBuffer(staged.buffer)}
 
-	succeededCount, stagedEnd := len(entries), len(staged)
+	succeededCount, stagedEnd := len(entries), len(staged.buffer)
 	if err != nil {
 		c.noteFailedCalls(calls, err)
 		succeededCount = min(len(results), len(entries)-1)
 		stagedEnd = entries[succeededCount].outputOffset
+		if index := slices.IndexFunc(segments, func(s segment) bool { return s.end > succeededCount }); index >= 0 {
+			c.transaction.status = segments[index].status
+		}
 		// Classes 22 and 23 are errors of one row. Others may concern the whole transaction.
 		if number, class := entries[succeededCount].copyRowNumber, sqlerr.Convert(err).Code[:2]; number > 0 && (class == "22" || class == "23") {
 			err = addCopyRowDetail(err, number)
@@ -150,15 +170,15 @@ func (c *connection) runPipeline() error {
 		}
 	}
 	copied := 0
-	for index, entry := range entries[:succeededCount] {
-		c.output.buffer = append(c.output.buffer, staged[copied:entry.outputOffset]...)
-		copied = entry.outputOffset
-		c.sendResult(entry, results[index])
-	}
-	c.output.buffer = append(c.output.buffer, staged[copied:stagedEnd]...)
-	if shift := len(c.output.buffer) - stagedEnd; completionEnd > copied && completionEnd <= stagedEnd {
-		c.output.completionStart, c.output.completionEnd = completionStart+shift, completionEnd+shift
-	}
+	_ = c.visitSegments(segments, succeededCount, func(start, end int) error {
+		for index, entry := range entries[start:end] {
+			c.output.appendStaged(&staged, copied, entry.outputOffset)
+			copied = entry.outputOffset
+			c.sendResult(entry, results[start+index])
+		}
+		return nil
+	})
+	c.output.appendStaged(&staged, copied, stagedEnd)
 	if err != nil {
 		for _, notice := range sqlerr.Convert(err).Notices {
 			c.sendNotice(notice)

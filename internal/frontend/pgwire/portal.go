@@ -78,11 +78,17 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 		c.transaction.endsIdempotencyKey = true // it may fail or end before its first row
 	}
 	result, err := c.runUtility(p)
-	c.consumeArrivalMark()
-	if err == nil && result != nil {
-		c.startPortalResult(p, result, rowLimit)
+	if len(c.pipeline.calls) == 0 {
+		c.consumeArrivalMark()
 	}
-	return err
+	if err != nil || result == nil {
+		return err
+	}
+	c.startPortalResult(p, result, rowLimit)
+	if show := s.Parsed.Node.GetVariableShowStmt(); show != nil && getSettingIndex(show.Name) == sessionTokenIndex && (c.transaction.isInteractive || len(c.pipeline.calls) > 0) {
+		c.output.markToken(c.session.GetToken())
+	}
+	return nil
 }
 
 // resumePortal handles a further Execute of p.
@@ -156,7 +162,9 @@ func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
 	}
 	for _, row := range rows {
 		c.output.appendRow(typeDataRow, row, p.result.Columns, p.formats, c.settings.effective.TimeZone)
-		c.output.flushIfFull()
+		if len(c.pipeline.calls) == 0 {
+			c.output.flushIfFull()
+		}
 	}
 	p.sentRowCount += len(rows)
 	if isSuspended {

@@ -74,10 +74,7 @@ func (c *connection) runInternalCall(call sql.InternalCall) error {
 	if err != nil {
 		return err
 	}
-	if !c.transaction.isInteractive {
-		c.session.Begin()
-		c.transaction.isInteractive = true
-	}
+	c.beginInteractive()
 	_, err = c.session.Execute([]gateway.Call{{Statement: &gateway.Statement{Parsed: parsed}, Arguments: call.Arguments}})
 	return err
 }

@@ -107,6 +107,17 @@ func (s *settingStore) clearIdempotencyKey() {
 	s.replaceAllValues(s.current.replaceValue(idempotencyKeyIndex, ""))
 }
 
+// substituteValues puts values in effect until its result is called. No setting may change meanwhile.
+func (s *settingStore) substituteValues(values settingValues) (restore func()) {
+	current := s.current
+	s.current = values
+	s.deriveEffectiveSettings()
+	return func() {
+		s.current = current
+		s.deriveEffectiveSettings()
+	}
+}
+
 func (s *settingStore) replaceAllValues(values settingValues) {
 	s.current, s.onCommit, s.onRollback = values, values, values
 	s.isChangedInTransaction = false

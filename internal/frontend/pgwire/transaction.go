@@ -35,6 +35,13 @@ type transaction struct {
 
 func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }
 
+func (c *connection) beginInteractive() {
+	if !c.transaction.isInteractive {
+		c.session.Begin()
+		c.transaction.isInteractive = true
+	}
+}
+
 // commitTransaction runs the queued calls and commits. If a call fails the transaction stays open, for
 // the caller to abort, because the error precedes the COMMIT. If the commit isImplicit, the last statement
 // completes only if it succeeds.
@@ -79,7 +86,8 @@ func (c *connection) resetTransaction() {
 	if t := &c.transaction; c.session.TakeIdempotencyKeyUse() || (t.endsIdempotencyKey || t.hasFailedAsWritable) && c.settings.hasIdempotencyKey() {
 		c.settings.clearIdempotencyKey()
 	}
-	c.transaction = transaction{}
+	c.output.updateTokens(c.session.GetToken())
+	c.transaction, c.output.tokenOffsets = transaction{}, nil
 	clear(c.portals)
 	c.consumeArrivalMark()
 }

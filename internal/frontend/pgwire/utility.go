@@ -19,8 +19,8 @@ import (
 func (c *connection) runUtility(p *portal) (*sql.Result, error) {
 	parsed := p.statement.Parsed
 	node := parsed.Node
-	// The queued calls must run before the session changes. COMMIT runs them itself, in one shot.
-	if node.GetTransactionStmt().GetKind() != pg_query.TransactionStmtKind_TRANS_STMT_COMMIT {
+	// COMMIT runs the queued calls itself, in one shot.
+	if node.GetTransactionStmt().GetKind() != pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && (!mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
 		if err := c.drainPipeline(); err != nil {
 			return nil, err
 		}
@@ -192,7 +192,7 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 		}
 	case index == sessionTokenIndex:
 		return c.advanceToken(normalized)
-	case index == readOnlyIndex && normalized == "off" && c.settings.effective.IsReadOnly && c.transaction.isInteractive:
+	case index == readOnlyIndex && normalized == "off" && c.settings.effective.IsReadOnly && (c.transaction.isInteractive || len(c.pipeline.calls) > 0):
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "transaction read-write mode must be set before any query")
 	}
 	c.settings.setValue(index, normalized, isLocal)

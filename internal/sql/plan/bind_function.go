@@ -91,8 +91,12 @@ func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 	return call
 }
 
+// settingFunctions have Effects.UsesSettings.
+var settingFunctions = []string{"current_setting", "set_config", "pg_sleep", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared"}
+
 // resolveCall returns either a call of a built-in scalar function or a routine.
 func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
+	b.summary.Merge(Effects{UsesSettings: isBuiltinSchema(call.schema) && slices.Contains(settingFunctions, call.name)})
 	if e := b.bindSessionFunction(call); e != nil {
 		return e, nil
 	}

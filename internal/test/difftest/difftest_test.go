@@ -27,6 +27,7 @@ var suites = map[string]func(*comparison){
 	"unfetched rows": compareUnfetchedRows,
 	"set functions":  compareSetFunctions,
 	"cursors":        compareCursors,
+	"settings":       compareSettings,
 	"literals":       compareRepeatedLiterals,
 	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,

@@ -37,3 +37,9 @@ var rewritesSQL string
 
 // compareRewrites covers statements that Domicile runs in another form than the written one.
 func compareRewrites(c *comparison) { c.compareLines(rewritesSQL) }
+
+//go:embed testdata/settings.sql
+var settingsSQL string
+
+// compareSettings covers settings that change within a transaction that is sent whole.
+func compareSettings(c *comparison) { c.compareLines(settingsSQL) }

@@ -1,0 +1,16 @@
+# A transaction that was sent whole got 40001 after SET, SHOW or BEGIN
+
+**Found by.** The `histories`, `clients` and `concurrency` testers.
+
+**Symptom.** `UPDATE ... RETURNING; RESET statement_timeout` on a contended row failed in two of three attempts.
+
+**Cause.** Every utility statement first ran the queued calls, which made the transaction interactive.
+
+**Fix.** `SET`, `SHOW`, `BEGIN` and `DEALLOCATE` run ahead, and the queued calls keep their settings and status
+(`pgwire/segment.go`). At the commit they are one request, in which each call has its role and time zone. Rerunning the
+transaction after a conflict would starve on a hot row. It is still interactive after DDL, around a call that reads or changes a
+setting or waits, and if `READ ONLY` or the idempotency key changes between its statements.
+
+**Test.** The scripts of `pgwire`, the suite `settings` in `difftest`, and `TestSessionStatementsInAWholeTransaction` in `e2e`.
+
+**Cost.** The statements of such a transaction that writes share the longest of their timeouts.
