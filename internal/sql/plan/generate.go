@@ -244,13 +244,16 @@ type filter []eval.Expr
 
 // generateFilter tests shared conjuncts first, and those with subqueries last among them. The personal
 // conjuncts form one branch, so that only rows that pass the others need their values, and other
-// regions learn one bit.
+// regions learn one bit. Volatile conjuncts follow that branch, so that they have no effect for a row that it rejects.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
-	var simple, nested, personal []*expr
+	var simple, nested, personal, volatile []*expr
+	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
 	for _, conjunct := range conjuncts {
 		switch {
 		case conjunct.isPersonal():
 			personal = append(personal, conjunct)
+		case conjunct.isVolatile && defersVolatile:
+			volatile = append(volatile, conjunct)
 		case conjunct.hasSubquery():
 			nested = append(nested, conjunct)
 		default:
@@ -260,7 +263,7 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	if len(personal) > 0 {
 		nested = append(nested, b.newBranch(newLogical(opAnd, personal...)))
 	}
-	return b.generateAll(append(simple, nested...))
+	return b.generateAll(slices.Concat(simple, nested, volatile))
 }
 
 func (f filter) accepts(c *eval.Context) (bool, error) {

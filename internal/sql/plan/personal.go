@@ -112,9 +112,10 @@ func (b *compiler) recordResolution() {
 type computation struct {
 	inputs []*expr
 	// description names the function that the tree computes. It has operators and types, and no values.
-	description strings.Builder
-	check       comparisonCheck
-	version     builtin.ProgramVersion
+	description   strings.Builder
+	check         comparisonCheck
+	shortCircuits []shortCircuit
+	compiler      *compiler
 }
 
 // extractBody returns e as a shared expression that reads the plain value of inputs[i] from slot i.
@@ -130,15 +131,19 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 	p.description.WriteString(" " + strconv.Itoa(int(e.op)) + strconv.Quote(e.name))
 	if e.op == opFunction {
 		p.description.WriteString(e.function.Result.String())
-		if e.function.Result.Modifier != 0 && !p.version.IsBeforeVersion3 {
+		if e.function.Result.Modifier != 0 && !p.compiler.scope.IsBeforeVersion3 {
 			// The name of an interval type omits its fields and its precision.
 			p.description.WriteString(strconv.Itoa(int(e.function.Result.Modifier)))
 		}
 	}
 	p.description.WriteString("(")
-	args := make([]*expr, len(e.args))
-	for i, arg := range e.args {
-		args[i] = p.extractBody(arg, isTested || isPartialCall(e))
+	var args []*expr
+	if (e.op == opAnd || e.op == opOr) && !p.compiler.scope.IsBeforeVersion3 {
+		args = p.extractOperands(e, isTested)
+	} else {
+		for _, arg := range e.args {
+			args = append(args, p.extractBody(arg, isTested || isPartialCall(e)))
+		}
 	}
 	p.description.WriteString(")")
 	return e.withArguments(args...).withType(e.typ.GetBase())
@@ -148,7 +153,7 @@ func (p *computation) extractBody(e *expr, isTested bool) *expr {
 func (b *compiler) generateComputation(e *expr) eval.Expr {
 	b.locality.isUnknown = true
 	b.summary.UsesPersonal = true
-	p := computation{version: b.scope.ProgramVersion}
+	p := computation{compiler: b}
 	root, op := e, e.op
 	if !e.isComputation() {
 		root = e.args[0]
@@ -157,11 +162,11 @@ func (b *compiler) generateComputation(e *expr) eval.Expr {
 	body := b.generate(p.extractBody(root, root != e))
 	check := p.check
 	b.summary.Merge(Effects{MixesShared: check.hasSharedInput, TestsPersonal: root == e && len(check.testedIndexes) > 0})
-	site, inputs := eval.NewSite(p.description.String()), b.generateAll(p.inputs)
+	site, inputs := eval.NewSite(p.description.String()), computationInputs{b.generateAll(p.inputs), p.shortCircuits, check}
 	return func(c *eval.Context) (value.Value, error) {
-		arguments := c.PushValues(len(inputs))
+		arguments := c.PushValues(len(inputs.exprs))
 		defer c.PopValues(arguments)
-		if err := evaluateAll(c, inputs, arguments); err != nil {
+		if err := inputs.evaluateReached(c, arguments); err != nil {
 			return value.Null, err
 		}
 		outcome, err := c.Compute(site, arguments, func() (eval.Outcome, error) {
