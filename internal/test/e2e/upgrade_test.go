@@ -7,6 +7,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"testing"
@@ -18,15 +19,14 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
-var releasedExecutable = flag.String("released-executable", "", "build of commit e670546, with which TestUpgrade first rewrites its archive")
+var releasedExecutable = flag.String("released-executable", "", "build of the release whose upgrade test is selected, with which that test first rewrites its archive")
 
 const (
-	// releasedArchive holds the data directories and the backups of a cluster of commit e670546 that was killed under
-	// load, and what its clients had been told.
-	releasedArchive   = "testdata/e670546.tar.xz"
 	releasedStateFile = "acknowledged.json"
 	// Each worker of the load has one account in each region.
 	upgradeWorkerCount = 8
+	// logTailDuration exceeds the time that the statements of a release.logTail take.
+	logTailDuration = 25 * time.Second
 )
 
 var upgradeSettings = devcluster.Settings{
@@ -35,38 +35,38 @@ var upgradeSettings = devcluster.Settings{
 
 // releasedState is what the released cluster acknowledged.
 type releasedState struct {
-	// Results is parallel to upgradeQueries.
+	// Results is parallel to release.listQueries.
 	Results        []string
 	TransferCounts [upgradeWorkerCount]int64
 }
+
+// release describes the stored cluster of one released commit.
+type release struct {
+	// archive holds the data directories and the backups of a cluster that was killed under load, and what its clients had been told.
+	archive string
+	// setup runs before the backup.
+	setup []string
+	// logTail runs after the last checkpoint. The current evaluator gives other results for these statements, or refuses them.
+	logTail []string
+	// queries are compared in addition to upgradeQueries.
+	queries []string
+	// ranks is the released result of the first of upgradeQueries, and updatedRanks that of a further update of it.
+	ranks, updatedRanks string
+	// restoreOutput is a part of what a restore of the backup prints.
+	restoreOutput string
+}
+
+func (r release) listQueries() []string { return slices.Concat(upgradeQueries, r.queries) }
 
 const upgradeSchema = `
 	CREATE TABLE accounts (home region, id bigint, balance bigint NOT NULL, PRIMARY KEY (home, id));
 	CREATE TABLE ranks (id int PRIMARY KEY, v int, w int);
 	CREATE TABLE answers (name text PRIMARY KEY, answer text);
-	CREATE FUNCTION next_v() RETURNS int LANGUAGE sql AS 'SELECT max(v) + 1 FROM ranks';
-	CREATE FUNCTION clear_w(k int) RETURNS int STABLE LANGUAGE sql AS 'UPDATE ranks SET w = 0 WHERE id = k RETURNING id'`
-
-// upgradeLogTail runs after the last checkpoint. The current evaluator gives other results for these statements, or
-// refuses them.
-var upgradeLogTail = []string{
-	`UPDATE ranks SET v = next_v()`,
-	`WITH c AS (SELECT clear_w(id) FROM ranks) SELECT * FROM c LIMIT 1`,
-	`INSERT INTO answers VALUES ('char', ('a'::char(2) = ANY (ARRAY['a ']))::text), ('octal', '\102'::"char"::text)`,
-	`INSERT INTO answers SELECT 'distinct', count(*) FROM
-		(SELECT DISTINCT ON (k) k, unnest(ARRAY[7, 8]) FROM (VALUES (1), (2)) s (k) ORDER BY k) q`,
-	`INSERT INTO answers SELECT 'series', generate_series(1.0, 2.0, 'NaN')`,
-	`INSERT INTO answers SELECT 'steps', sum(round(g::numeric, -100000)) FROM generate_series(1, 700) g`,
-	`UPDATE people p SET score = (SELECT r.percent FROM global.rates r WHERE r.name = p.name) WHERE home = 'eu' AND id = 4`,
-	`UPDATE people SET phone = 'canary-new-phone' WHERE home = 'eu' AND id = 2`,
-	`CREATE TABLE cards (home region, id bigint, account_id bigint, token personal.text, PRIMARY KEY (home, id),
-		FOREIGN KEY (home, account_id) REFERENCES accounts (home, id))`,
-	`INSERT INTO cards VALUES ('eu', 1, 100, 'canary-token')`,
-}
+	CREATE FUNCTION next_v() RETURNS int LANGUAGE sql AS 'SELECT max(v) + 1 FROM ranks'`
 
 var upgradeQueries = []string{
 	`SELECT * FROM ranks ORDER BY id`, `SELECT * FROM answers ORDER BY name`, `SELECT * FROM people ORDER BY home, id`,
-	`SELECT * FROM notes ORDER BY home, person_id`, `SELECT * FROM cards`, `SELECT * FROM global.rates`, `SELECT * FROM tickets ORDER BY id`,
+	`SELECT * FROM notes ORDER BY home, person_id`, `SELECT * FROM cards ORDER BY id`, `SELECT * FROM global.rates`, `SELECT * FROM tickets ORDER BY id`,
 	`SELECT id FROM people WHERE home = 'eu' AND phone = 'canary-new-phone'`, `SELECT id FROM people WHERE home = 'eu' AND score = 5`,
 }
 
@@ -84,8 +84,10 @@ func formatTransfer(worker int) string {
 	return fmt.Sprintf("UPDATE accounts SET balance = balance - 1 WHERE home = 'eu' AND id = %d; UPDATE accounts SET balance = balance + 1 WHERE %s", worker, target)
 }
 
-func writeReleasedArchive(t *testing.T) {
-	cluster := devtest.Start(t, devtest.Options{Settings: upgradeSettings, Executable: *releasedExecutable})
+func (r release) writeArchive(t *testing.T) {
+	settings := upgradeSettings
+	settings.CheckpointInterval = logTailDuration
+	cluster := devtest.Start(t, devtest.Options{Settings: settings, Executable: *releasedExecutable})
 	eu := connect(t, cluster, "eu-a")
 	for _, statement := range []string{
 		backupSchema, upgradeSchema, `INSERT INTO global.rates VALUES ('tax', 19)`, `INSERT INTO tickets (note) VALUES ('first')`,
@@ -95,6 +97,9 @@ func writeReleasedArchive(t *testing.T) {
 		`INSERT INTO people VALUES ('eu', 1, 'canary-1', 'canary-phone-1', 5), ('eu', 2, 'canary-2', NULL, 0), ('eu', 3, 'canary-3', NULL, 0), ('eu', 4, 'tax', NULL, 0)`,
 		`INSERT INTO notes VALUES ('eu', 1, 1, 'canary-note')`,
 	} {
+		eu.query(statement)
+	}
+	for _, statement := range r.setup {
 		eu.query(statement)
 	}
 	output, err := exec.CommandContext(t.Context(), *releasedExecutable, "backup", "--name", "released", "--dir", cluster.GetDirectory()).CombinedOutput()
@@ -118,10 +123,10 @@ func writeReleasedArchive(t *testing.T) {
 		})
 	}
 	waitForCheckpoints(t, cluster, 1)
-	for _, statement := range upgradeLogTail {
+	for _, statement := range r.logTail {
 		eu.query(statement)
 	}
-	for _, query := range upgradeQueries {
+	for _, query := range r.listQueries() {
 		state.Results = append(state.Results, eu.query(query))
 	}
 	for _, region := range upgradeSettings.Regions {
@@ -133,33 +138,38 @@ func writeReleasedArchive(t *testing.T) {
 	encoded, err := json.Marshal(state)
 	require.NoError(t, err)
 	require.NoError(t, os.WriteFile(filepath.Join(cluster.GetDirectory(), releasedStateFile), encoded, 0o600))
-	runTar(t, "-cJf", releasedArchive, "--owner=0", "--group=0", "-C", cluster.GetDirectory(), "data", "backups", releasedStateFile)
+	runTar(t, "-cJf", r.archive, "--owner=0", "--group=0", "-C", cluster.GetDirectory(), "data", "backups", releasedStateFile)
 }
 
 func TestUpgrade(t *testing.T) {
 	t.Parallel()
-	if *releasedExecutable != "" {
-		require.True(t, t.Run("write the archive", writeReleasedArchive))
+	for commit, r := range releases {
+		t.Run(commit, func(t *testing.T) {
+			t.Parallel()
+			if *releasedExecutable != "" {
+				require.True(t, t.Run("write the archive", r.writeArchive))
+			}
+			t.Run("data directories", r.checkDataDirectories)
+			t.Run("backup", r.checkBackup)
+		})
 	}
-	t.Run("data directories", checkReleasedDataDirectories)
-	t.Run("backup", checkReleasedBackup)
 }
 
-func checkReleasedDataDirectories(t *testing.T) {
+func (r release) checkDataDirectories(t *testing.T) {
 	cluster := devtest.Create(t, devtest.Options{Settings: upgradeSettings})
-	runTar(t, "-xJf", releasedArchive, "-C", cluster.GetDirectory())
+	runTar(t, "-xJf", r.archive, "-C", cluster.GetDirectory())
 	var state releasedState
 	statePath := filepath.Join(cluster.GetDirectory(), releasedStateFile)
 	require.NoError(t, json.Unmarshal([]byte(readText(t, statePath)), &state))
 	require.NoError(t, os.Remove(statePath))
-	require.Equal(t, "1|3|0;2|3|0", state.Results[0], "the archive must hold results of the released evaluator")
+	require.Equal(t, r.ranks, state.Results[0], "the archive must hold results of the released evaluator")
 	require.NoError(t, cluster.Up(t.Context()))
 
 	checkState := func() client {
 		var eu client
 		for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {
 			eu = connect(t, cluster, zone)
-			for i, query := range upgradeQueries {
+			for i, query := range r.listQueries() {
 				eu.requireRows(state.Results[i], query)
 			}
 		}
@@ -185,7 +195,7 @@ func checkReleasedDataDirectories(t *testing.T) {
 	restartAllNodes(t, cluster)
 	eu := checkState()
 
-	eu.requireRows("4;5", `UPDATE ranks SET v = next_v() RETURNING v`)
+	eu.requireRows(r.updatedRanks, `UPDATE ranks SET v = next_v() RETURNING v`)
 	require.NotEmpty(t, scanForCanaries(t, filepath.Join(cluster.GetDirectory(), "backups"), "canary-note"))
 	eu.query(`CALL domicile.erase('people', 'eu', 1)`)
 	waitUntil(t, "the erasure is purged", func() bool { return eu.query(`SELECT count(purged_at) FROM domicile.erasures`) == "2" })
@@ -194,11 +204,11 @@ func checkReleasedDataDirectories(t *testing.T) {
 	eu.requireCode("23505", `DELETE FROM tickets`)
 }
 
-func checkReleasedBackup(t *testing.T) {
+func (r release) checkBackup(t *testing.T) {
 	directory := t.TempDir()
-	runTar(t, "-xJf", releasedArchive, "-C", directory, "backups")
+	runTar(t, "-xJf", r.archive, "-C", directory, "backups")
 	c := startBackupCluster(t, devcluster.Settings{Regions: upgradeSettings.Regions, BackupDirectory: filepath.Join(directory, "backups")})
-	require.Contains(t, c.runCommand("restore", "released", "--take-over"), "1 values of people.name in eu are restored as NULL")
+	require.Contains(t, c.runCommand("restore", "released", "--take-over"), r.restoreOutput)
 	c.writer.requireRows("canary-1|canary-phone-1|5;canary-2|NULL|0;NULL|NULL|0;tax|NULL|0;NULL|NULL|7", `SELECT name, phone, score FROM people ORDER BY home, id`)
 	c.writer.requireRows("canary-note|19|202", `SELECT body, (SELECT percent FROM global.rates), (SELECT count(*) FROM accounts) FROM notes`)
 	c.writer.requireRows("3;4", `UPDATE ranks SET v = next_v() RETURNING v`)
