@@ -9,4 +9,4 @@ values. `ROLLBACK TO` also forgets the detachment. A handler does not, since a v
 
 **Tests.** `TestDetachmentCanBeRolledBack`.
 
-**Cost.** An older snapshot that reads the row's values gets 40001, as if the deletion had committed.
+**Cost.** An older snapshot takes the row's values from its newest version, and gets 40001 if they have changed since.

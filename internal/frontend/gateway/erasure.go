@@ -51,18 +51,6 @@ func (v *valueSamples) addRow(found *shard.KeyVersion, isAfterBarrier bool) {
 	}
 }
 
-// recordMissingValues adds to src.missingValues the references of found that lack their values, and returns their number.
-func (src *source) recordMissingValues(found *shard.KeyVersion) int {
-	missing := found.Personal.ListMissing(found.Row)
-	for _, reference := range missing {
-		if src.missingValues == nil {
-			src.missingValues = map[txn.Reference]error{}
-		}
-		src.missingValues[reference] = eval.NewErasedError()
-	}
-	return len(missing)
-}
-
 // CheckValue implements workspace.ValueChecker.
 func (src *source) CheckValue(reference txn.Reference, origin txn.Key) error {
 	if err := src.missingValues[reference]; err != nil || src.samples == nil {

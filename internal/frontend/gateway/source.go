@@ -362,7 +362,10 @@ func (src *source) retainValues(found *shard.KeyVersion, flags kv.Flags) error {
 	}
 	byteCount, isResolvable := 0, flags&kv.WithPersonal != 0
 	if isResolvable {
-		byteCount += len(found.Personal) + entryOverheadBytes*src.recordMissingValues(found)
+		if err := src.completeValues(found); err != nil {
+			return err
+		}
+		byteCount += len(found.Personal)
 		src.values.Add(found.Personal)
 		if src.snapshot == nil && len(found.Personal) > 0 {
 			src.session.beginCopy()
