@@ -60,6 +60,8 @@ type Transaction struct {
 	// to the client if isInteractive is set.
 	personalValues []value.Value
 	isInteractive  bool
+	// hasRestarted is false while the calls run on a snapshot. Restart precedes each dry run on guessed rows.
+	hasRestarted   bool
 	idempotencyKey string
 }
 
@@ -199,7 +201,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	x := t.acquireExecution(c, store, call, evalMode)
 	defer t.engine.releaseExecution(x)
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches
-	x.RefusesWrites = mode == ReadOnlyTransaction
+	x.RefusesWrites, x.ReadsSnapshot = mode == ReadOnlyTransaction, !t.hasRestarted
 	t.oracle.DefineBound(store)
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
@@ -226,7 +228,7 @@ func (t *Transaction) GetCatalog() *catalog.Catalog { return t.attempt.catalog }
 // Restart prepares a new dry run of all calls. It resets the random state, the budgets and the set of
 // memo entries in use. The outcome of each personal computation stays fixed.
 func (t *Transaction) Restart() {
-	t.attempt = attempt{}
+	t.attempt, t.hasRestarted = attempt{}, true
 	t.oracle.Restart()
 }
 

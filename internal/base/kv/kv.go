@@ -31,8 +31,8 @@ const (
 	// ExpectAbsent says that the transaction fails if the row exists. Reconnaissance may then guess that
 	// it does not, without reading it. It applies to Get only.
 	ExpectAbsent
-	// DeclareOnly says that the caller has read the row before and ignores the result, which may then be nil. It
-	// applies to Get only.
+	// DeclareOnly says that the caller has read the row before. The result may be nil unless the transaction has
+	// written the key, and may be an empty row if it has deleted it. It applies to Get only.
 	DeclareOnly
 	// ForErasureCheck says that the caller only passes the row's references to CheckValue. The result may be nil if no
 	// erasure can have followed the read position. It applies to Get only.

@@ -27,7 +27,9 @@ func (r *Recorder) getTraced(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if write, isWritten := r.findWrite(key); isWritten {
 		if flags&kv.DeclareOnly != 0 {
 			// Only a replay checks whether the running statement has made that write.
-			r.trace = trace{}
+			if r.trace = (trace{}); write.Row == nil {
+				return row.Row{}, nil
+			}
 		}
 		return write.Row, nil
 	}

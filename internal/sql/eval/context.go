@@ -86,6 +86,8 @@ type Context struct {
 	FindUnrecordedErasures func() (map[string]bool, error)
 	// IsStaged means that the DDL of the transaction takes effect through a staged change.
 	IsStaged bool
+	// ReadsSnapshot means that a reconnaissance runs on one snapshot, and not on guessed rows.
+	ReadsSnapshot bool
 	// CompletedTable is the table whose pending work is running, or 0.
 	CompletedTable txn.RelationID
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.

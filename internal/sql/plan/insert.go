@@ -236,13 +236,14 @@ type upsert struct {
 	existing, updated *relation
 	where             filter
 	projection        projection
+	assignment        table.Assignment
 }
 
 func (b *compiler) generateUpsert(n *insertion) *upsert {
 	u := &upsert{checksPrimaryKey: n.conflict.checksPrimaryKey, indexes: n.conflict.indexes, proposed: n.proposed, xmaxRegister: n.xmax.register}
 	if update := n.conflict.update; update != nil {
 		u.reader, u.flags = n.target.table.NewReader(nil, n.target.table.ListAllColumns()), b.getReadFlags(n.target.row)
-		u.existing, u.updated = n.target.row, update.row
+		u.existing, u.updated, u.assignment = n.target.row, update.row, n.target.table.NewRowAssignment(update.ordinals)
 		u.where, u.projection = b.generateFilter(n.conflict.where), b.generateUpdate(update)
 	}
 	return u
@@ -285,5 +286,5 @@ func (u *upsert) updateRow(c *eval.Context, w *rowWriter, old table.Stored, writ
 	if err := computeUpdate(c, u.existing, u.updated, u.projection); err != nil {
 		return table.Stored{}, err
 	}
-	return w.Update(old, u.updated.getValues(c))
+	return w.UpdateColumns(old, u.updated.getValues(c), u.assignment)
 }

@@ -9,7 +9,18 @@ import (
 
 // Assignment is the columns that an UPDATE sets. The fields of the others are copied from the old
 // row without being decoded.
-type Assignment struct{ columns columnSet }
+type Assignment struct {
+	columns columnSet
+	// explicitOrdinals lists those that the statement names, or is nil for all. The rest of columns keep their values.
+	explicitOrdinals []int
+}
+
+func (a Assignment) isExplicit(ordinal int) bool {
+	return a.explicitOrdinals == nil || slices.Contains(a.explicitOrdinals, ordinal)
+}
+
+// NewRowAssignment is NewAssignment for a typed row that holds all columns. ordinals is nil for all.
+func (*Table) NewRowAssignment(ordinals []int) Assignment { return Assignment{allColumnsSet, ordinals} }
 
 // NewAssignment returns the Assignment of ordinals, and the ordinals that the typed row passed to
 // Writer.UpdateColumns must hold, besides those that the Writer's Check reads.
@@ -31,7 +42,7 @@ func (t *Table) NewAssignment(ordinals []int) (Assignment, []int) {
 	if regionSet != 0 {
 		required |= regionSet | personalSet
 	}
-	return Assignment{assigned}, t.listColumns(required)
+	return Assignment{assigned, ordinals}, t.listColumns(required)
 }
 
 // listColumns returns the ordinals in set.

@@ -159,7 +159,7 @@ func (c *Completion) completeRow(ctx *eval.Context, current image) (err error) {
 func (c *Completion) validateRow(ctx *eval.Context, values []value.Value) error {
 	definition := c.Table.Definition
 	for _, ordinal := range c.Table.notNullColumns {
-		if name := definition.Columns[ordinal].Name; values[ordinal].IsNull() {
+		if name := definition.Columns[ordinal].Name; values[ordinal].IsNull() && !c.Table.mayBeErased(ctx, ordinal) {
 			err := sqlerr.New(sqlerr.NotNullViolation, `column "%s" of relation "%s" contains null values`, name, definition.Name)
 			err.Table, err.Column = definition.Name, name
 			return err

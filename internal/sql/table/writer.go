@@ -56,16 +56,11 @@ func (w *Writer) Insert(values []value.Value) (Stored, error) {
 	return w.applyChange(w.table, image{}, image{Stored{key, encoded}, values}, allColumnsSet)
 }
 
-// Update replaces old, which was read with kv.ForWrite, by values, which hold all columns. It returns
-// the new row.
-func (w *Writer) Update(old Stored, values []value.Value) (Stored, error) {
-	return w.UpdateColumns(old, values, Assignment{allColumnsSet})
-}
-
-// UpdateColumns is Update for values that hold only the columns that NewAssignment requires.
+// UpdateColumns replaces old, which was read with kv.ForWrite, by values, which hold the columns that assignment
+// requires. It returns the new row.
 func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assignment) (Stored, error) {
 	t, assigned := w.table, assignment.columns
-	if err := w.checkColumns(old, values, assigned); err != nil {
+	if err := w.checkColumns(old, values, assignment); err != nil {
 		return Stored{}, err
 	}
 	if t.homeColumn >= 0 && assigned.contains(t.homeColumn) && values[t.homeColumn].GetText() != w.ctx.GetHomeName(old.Key.GetHome()) {
@@ -139,7 +134,7 @@ func (w *Writer) FindConflict(values []value.Value, checksPrimaryKey bool, index
 // validateRow checks the constraints that concern only a new row itself. It returns the row's key, and the
 // result of checkSubjects.
 func (w *Writer) validateRow(values []value.Value) (key txn.Key, copied []int, err error) {
-	if err := w.checkColumns(Stored{}, values, allColumnsSet); err != nil {
+	if err := w.checkColumns(Stored{}, values, w.table.NewRowAssignment(nil)); err != nil {
 		return nil, nil, err
 	}
 	key, err = w.table.buildRowKey(w.ctx, values)
@@ -150,18 +145,24 @@ func (w *Writer) validateRow(values []value.Value) (key txn.Key, copied []int, e
 }
 
 // checkNotNull checks the assigned columns of values. The others are those of old, which passed before.
-func (t *Table) checkNotNull(ctx *eval.Context, old Stored, values []value.Value, assigned columnSet) error {
+func (t *Table) checkNotNull(ctx *eval.Context, old Stored, values []value.Value, assignment Assignment) error {
 	for _, ordinal := range t.notNullColumns {
-		if assigned.contains(ordinal) && values[ordinal].IsNull() {
-			return t.newNotNullViolation(ctx, ordinal, t.completeRow(ctx, old, values, assigned))
+		if assignment.columns.contains(ordinal) && values[ordinal].IsNull() && (assignment.isExplicit(ordinal) || !t.mayBeErased(ctx, ordinal)) {
+			return t.newNotNullViolation(ctx, ordinal, t.completeRow(ctx, old, values, assignment.columns))
 		}
 	}
 	return nil
 }
 
-func (w *Writer) checkColumns(old Stored, values []value.Value, assigned columnSet) error {
-	t := w.table
-	if err := t.checkNotNull(w.ctx, old, values, assigned); err != nil {
+// mayBeErased reports whether existing rows may have NULL in a NOT NULL column, because an erasure ignores that constraint.
+func (t *Table) mayBeErased(ctx *eval.Context, ordinal int) bool {
+	column := &t.Definition.Columns[ordinal]
+	return column.Type.IsPersonal && column.IsNotNull && !ctx.IsBeforeVersion3
+}
+
+func (w *Writer) checkColumns(old Stored, values []value.Value, assignment Assignment) error {
+	t, assigned := w.table, assignment.columns
+	if err := t.checkNotNull(w.ctx, old, values, assignment); err != nil {
 		return err
 	}
 	for i := range t.Definition.Checks {
@@ -177,15 +178,16 @@ func (w *Writer) checkColumns(old Stored, values []value.Value, assigned columnS
 }
 
 // checkUnmodified fails if a function that the statement called has written old since it was read.
-// Writing over that change would lose it, and would leave its index entries behind. Reconnaissance
-// does not read a snapshot, so it leaves this error to the replay.
+// Writing over that change would lose it, and would leave its index entries behind. A reconnaissance
+// that does not read a snapshot leaves this error to the replay.
 func (w *Writer) checkUnmodified(old Stored, verb string) error {
+	flags := kv.ForWrite
 	if w.ctx.Mode == eval.Reconnaissance {
-		_, err := w.ctx.Store.Get(old.Key, kv.ForWrite|kv.DeclareOnly)
-		return err
+		flags |= kv.DeclareOnly
 	}
-	current, err := w.ctx.Store.Get(old.Key, kv.ForWrite)
-	if err != nil || bytes.Equal(current, old.Row) {
+	current, err := w.ctx.Store.Get(old.Key, flags)
+	isUnknown := w.ctx.Mode == eval.Reconnaissance && (current == nil || !w.ctx.ReadsSnapshot)
+	if err != nil || isUnknown || bytes.Equal(current, old.Row) {
 		return err
 	}
 	return sqlerr.New(sqlerr.TriggeredDataChangeViolation, "tuple to be %s was already modified by an operation triggered by the current command", verb)
