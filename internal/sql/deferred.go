@@ -93,11 +93,9 @@ func DecodeDeferredCall(stored row.Row) *DeferredCall {
 	return call
 }
 
-// AwaitsPublication reports whether call, which home has queued, may belong to the transaction of the staged change
-// of c. That transaction's position in the serial order is its publication, although its rows commit before.
+// AwaitsPublication reports whether call, which home has queued, may belong to the staged change of c.
 func (call *DeferredCall) AwaitsPublication(c *catalog.Catalog, home txn.Home) bool {
-	stage := c.Stage
-	return stage != nil && stage.HasHomedRecord && stage.Home == home && (!stage.IsSinceVersion3 || stage.StartedAt == call.queuedAt)
+	return c.MayStageTransaction(home, call.queuedAt)
 }
 
 // resolveRoutine returns the routine of call in c, and the arguments converted to its input types. They

@@ -111,13 +111,18 @@ func (claim IdempotencyClaim) BuildKey(home txn.Home) txn.Key {
 	return buildClaimKey(home, claim.listArguments()[0])
 }
 
-// NewClaimedErasureSpan returns the pending erasures of the transaction that wrote stored, a claim of home.
-func NewClaimedErasureSpan(home txn.Home, stored row.Row) txn.Span {
+// DecodeClaimStartTime returns now() of the transaction that wrote stored, or 0 for program version 1.
+func DecodeClaimStartTime(stored row.Row) txn.Time {
 	var expiry, startedAt row.Field
 	if rest := stored.DecodeNext(&expiry); len(rest) > 0 {
 		rest.DecodeNext(&startedAt)
 	}
-	return txn.NewPrefixSpan(txn.NewKey(home, pendingErasureRelation).AppendInt(startedAt.Int))
+	return txn.Time(startedAt.Int)
+}
+
+// NewClaimedErasureSpan returns the pending erasures of the transaction that wrote stored, a claim of home.
+func NewClaimedErasureSpan(home txn.Home, stored row.Row) txn.Span {
+	return txn.NewPrefixSpan(txn.NewKey(home, pendingErasureRelation).AppendInt(int64(DecodeClaimStartTime(stored))))
 }
 
 func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {

@@ -72,8 +72,8 @@ func (s *session) confirmCommit(ticket *txnstatus.Ticket, position txn.Position)
 	return "committed"
 }
 
-// confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the erasures of the transaction
-// that holds the claim, so it becomes 40003 until the backups have them.
+// confirmDuplicate returns failure, the result of a use of claim. 23505 acknowledges the transaction that holds
+// the claim, so it becomes 40003 until its DDL is published and the backups have its erasures.
 func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) error {
 	if !sql.IsDuplicateTransaction(failure) {
 		return failure
@@ -82,6 +82,9 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 	claims, err := reader.readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
 	if len(claims) == 0 {
 		return cmp.Or(err, failure)
+	}
+	if err := s.awaitClaimPublication(claims[0]); err != nil {
+		return err
 	}
 	span := sql.NewClaimedErasureSpan(g.region, claims[0].Row)
 	erasures, err := reader.readSystemRows(span, s.token)

@@ -29,6 +29,10 @@ const (
 // sequences the homed record and publishes the change. The results are those of the record that has the transaction's
 // calls, or nil if there is none.
 func (c *Change) Commit() ([]*sql.Result, error) {
+	// ROLLBACK TO may have restored pending work. The homed record repeats the undone part, and so must not follow steps.
+	if err := c.completeUsedTables(); err != nil {
+		return nil, err
+	}
 	t, homes := c.transaction, c.collectHomes()
 	base, next := t.GetBaseCatalog(), t.GetCatalog()
 	if homes == 0 && len(next.ListPendingTables()) == 0 {
@@ -210,8 +214,14 @@ func (c *Coordinator) publishCommittedStage(s Session, id int64) error {
 			return nil
 		}
 		if s.PausePolling() != nil {
-			ticket := txnstatus.Ticket{Header: txn.Header{ID: txn.ID{Origin: c.Self}, Position: committedAt}, IsCommitted: true}
-			return ticket.NewError("the transaction committed, but its schema change is not published yet")
+			return c.NewUnpublishedError(committedAt)
 		}
 	}
+}
+
+// NewUnpublishedError returns the 40003 of a change whose homed record has the position committedAt.
+func (c *Coordinator) NewUnpublishedError(committedAt txn.Position) error {
+	header := txn.Header{ID: txn.ID{Origin: c.Self}, Position: committedAt, Homes: txn.NewHomeSet(c.Topology.GetWorld())}
+	ticket := txnstatus.Ticket{Header: header, IsCommitted: true}
+	return ticket.NewError("the transaction committed, but its schema change is not published yet")
 }

@@ -46,6 +46,13 @@ func (s *Stage) GetDecisionHome(world txn.Home) txn.Home {
 	return s.Home
 }
 
+// MayStageTransaction reports whether a transaction that started at startedAt, at a gateway of home, may be that of the
+// staged change of c. Its position in the serial order is its publication, although its rows commit before.
+func (c *Catalog) MayStageTransaction(home txn.Home, startedAt txn.Time) bool {
+	stage := c.Stage
+	return stage != nil && stage.HasHomedRecord && stage.Home == home && (!stage.IsSinceVersion3 || stage.StartedAt == startedAt)
+}
+
 const stageConstraint = "domicile.schema_change"
 
 // NewLockedError returns the 55P03 of a statement that needs object while a staged change holds it.
