@@ -23,6 +23,9 @@ func (c clientSession) Describe(statement *Statement) error {
 			break
 		}
 	}
+	if t := c.interactive; t != nil && err != nil {
+		return c.expectCatalogError(t, statement, err)
+	}
 	return err
 }
 

@@ -160,7 +160,14 @@ func (t schemaTransaction) runCall(call Call) (*sql.Result, error) {
 	if t.open.schema == nil {
 		t.open.schema = t.gateway.schemaChanges.BeginChange(t)
 	}
-	run := func() (*sql.Result, error) { return t.runRecoverableCall(t.open, call) }
+	run := func() (*sql.Result, error) {
+		earlierCallCount := len(t.listFunctionCalls())
+		result, err := t.runRecoverableCall(t.open, call)
+		if catalog.FindUnfilledTable(err) != "" {
+			t.rewindFunctions(earlierCallCount) // the call runs again
+		}
+		return result, err
+	}
 	if call.Statement.Parsed.Kind == parser.DDL {
 		t.deadline = time.Time{}
 		return t.open.schema.RunDefinition(run)

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -95,7 +96,7 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 
 // canReopen reports whether t could move to a later snapshot unnoticed, because it has read nothing.
 func (t *interactiveTransaction) canReopen() bool {
-	return !t.writes && !t.sql.HasSavepoint() && t.recorder.GetAccesses().CollectHomes() == 0 && t.source.newest == txn.Position{}
+	return !t.writes && !t.sql.HasSavepoint() && t.recorder.GetAccesses().CollectHomes() == 0 && !t.source.hasReadRows && t.source.newest == txn.Position{}
 }
 
 // reopenAfterStage gives t a snapshot after the schema change that blocks it, or returns 40001.
@@ -139,6 +140,21 @@ func (s *session) runRecoverableCall(t *interactiveTransaction, call Call) (*sql
 	if err != nil && len(t.calls) == callCount {
 		restoreAttempt()
 		t.writeRefusal = writeRefusal
+		err = s.expectCatalogError(t, call.Statement, err)
 	}
 	return result, err
+}
+
+// expectCatalogError returns failure, the error of a statement that stays out of the record of t. If the catalog has
+// caused it and t may continue, t commits only with an unchanged catalog.
+func (s *session) expectCatalogError(t *interactiveTransaction, statement *Statement, failure error) error {
+	sqlError, isSQL := errors.AsType[*sqlerr.Error](failure)
+	if !isSQL || !t.sql.HasSavepoint() || sqlError.Code[:2] != "42" && statement.Parsed.Kind != parser.DDL {
+		return failure
+	}
+	check, err := parseInternalCall(sql.NewCatalogCheck(t.getCatalog(t.source.era).Version))
+	if err == nil {
+		_, err = s.runInteractiveCall(t, check)
+	}
+	return cmp.Or(err, failure)
 }

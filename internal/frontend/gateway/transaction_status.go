@@ -61,7 +61,9 @@ func (s *session) fetchTransactionStatus(id string) (string, error) {
 func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Position) (string, error) {
 	s.releaseSlot()
 	waiter := s.newNestedSession(statusRoundTimeout)
-	if waiter.startCall(); waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
+	waiter.startCall()
+	position, isEffective := waiter.findEffectivePosition(ticket, position)
+	if !isEffective || waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
 		return "pending", nil
 	}
 	s.observe(position)

@@ -1,7 +1,10 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
+
+	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
@@ -21,6 +24,38 @@ func TestInteractiveVerification(t *testing.T) {
 			c.requireCode("27000", "UPDATE trips SET fare = "+function+"()")
 			c.query("ROLLBACK")
 		}
+	})
+
+	t.Run("a rolled-back error of the schema is verified", func(t *testing.T) {
+		c, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+		c.query("CREATE TABLE probes (id int)")
+		for i, probe := range []func(){
+			func() { c.requireCode("42P01", "SELECT * FROM created_0") },
+			func() { c.requireCode("42P01", "DROP TABLE created_1") },
+			func() {
+				_, err := c.Prepare(t.Context(), "", "SELECT * FROM created_2")
+				require.Equal(t, "42P01", getCode(err))
+			},
+		} {
+			for _, expectedCode := range []string{"<nil>", "40001"} {
+				c.query("BEGIN; SAVEPOINT probe")
+				probe()
+				c.query("ROLLBACK TO probe; INSERT INTO probes VALUES (1)")
+				if expectedCode == "40001" {
+					other.query(fmt.Sprintf("CREATE TABLE created_%d (id int)", i))
+				}
+				c.requireCode(expectedCode, "COMMIT")
+			}
+		}
+	})
+
+	t.Run("a lock keeps the snapshot of an empty global table", func(t *testing.T) {
+		c, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+		c.query("CREATE TABLE global.flags (id int PRIMARY KEY)")
+		c.requireRows("0", "BEGIN; SELECT count(*) FROM global.flags")
+		other.query("INSERT INTO global.flags VALUES (1)")
+		c.query("SELECT pg_advisory_xact_lock(1)")
+		c.requireRows("0", "SELECT count(*) FROM global.flags")
 	})
 
 	t.Run("a primary key commits after ROLLBACK TO", func(t *testing.T) {

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"testing"
 	"time"
 
+	"github.com/jackc/pgx/v5/pgconn"
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -22,6 +24,8 @@ func TestStagedMigrationIsOneTransaction(t *testing.T) {
 		{"deferred calls follow the DDL", testDeferredCallsOfAMigration},
 		{"existing rows are evaluated in the statement's session", testSessionOfExistingRows},
 		{"existing rows draw before later statements", testOrderOfDraws},
+		{"a resend is acknowledged after the publication", testResendOfAMigration},
+		{"the status is committed after the publication", testStatusOfAMigration},
 		{"the majority settles the migration of a cut-off region", testCutOffMigration},
 	} {
 		t.Run(step.name, func(t *testing.T) { step.run(t, cluster) })
@@ -49,14 +53,18 @@ func testConcurrentGlobalRows(t *testing.T, cluster *devtest.Cluster) {
 	migrator.requireCode("0A000", "CREATE INDEX ON trips (state); UPDATE global.fares_0 SET fare = 6 WHERE id = 2")
 }
 
+// delayPublications makes the time between the commit of a migration's rows and its publication outlast a poll.
+func delayPublications(t *testing.T, cluster *devtest.Cluster) (heal func()) {
+	require.NoError(t, cluster.Delay(t.Context(), "us", 100*time.Millisecond))
+	require.NoError(t, cluster.Delay(t.Context(), "br", 100*time.Millisecond))
+	return func() { require.NoError(t, cluster.Heal(t.Context())) }
+}
+
 func testDeferredCallsOfAMigration(t *testing.T, cluster *devtest.Cluster) {
 	const definition = "CREATE OR REPLACE PROCEDURE record_version() LANGUAGE sql AS $$ INSERT INTO recorded_versions VALUES (%d) $$"
 	migrator := connect(t, cluster, "eu-a")
 	migrator.query("CREATE TABLE recorded_versions (version int)")
-	// With these delays the queue is polled between the commit of the call and the publication.
-	require.NoError(t, cluster.Delay(t.Context(), "us", 100*time.Millisecond))
-	require.NoError(t, cluster.Delay(t.Context(), "br", 100*time.Millisecond))
-	defer func() { require.NoError(t, cluster.Heal(t.Context())) }()
+	defer delayPublications(t, cluster)()
 	for version := range 3 {
 		migrator.query(fmt.Sprintf(definition, version) + "; CALL domicile.defer('record_version')")
 		waitUntil(t, "the call has run", func() bool {
@@ -97,6 +105,49 @@ func testOrderOfDraws(t *testing.T, cluster *devtest.Cluster) {
 			require.Equal(t, step.expected, c.query("INSERT INTO orders VALUES (3); SELECT number FROM orders ORDER BY id"), migration)
 		}
 	}
+}
+
+func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {
+	migrator, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+	migrator.query("CREATE TABLE keyed_versions (version int); CREATE TABLE key_probes (id int)")
+	defer delayPublications(t, cluster)()
+	codes := make(chan string, 1)
+	go func() {
+		codes <- migrator.tryWithKey("migration", "CREATE TABLE keyed (id int); INSERT INTO keyed_versions VALUES (1)")
+	}()
+	waitUntil(t, "the key is claimed", func() bool {
+		defer other.query("ROLLBACK")
+		other.query("BEGIN")
+		return other.tryWithKey("migration", "INSERT INTO key_probes VALUES (1)") == "23505"
+	})
+	other.query("SELECT * FROM keyed")
+	require.Equal(t, "<nil>", <-codes)
+}
+
+func testStatusOfAMigration(t *testing.T, cluster *devtest.Cluster) {
+	migrator, other := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+	migrator.query("CREATE PROCEDURE fail_call() LANGUAGE sql AS $$ SELECT 1 / 0 $$")
+	defer delayPublications(t, cluster)()
+	outcomes := make(chan error, 1)
+	go func() {
+		_, err := migrator.queryAvailable("CREATE TABLE canceled (id int); CALL domicile.defer('fail_call')")
+		outcomes <- err
+	}()
+	waitUntil(t, "the migration's call is queued", func() bool { return other.query("SELECT count(*) FROM domicile.deferred_calls") != "0" })
+	require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
+	require.NoError(t, migrator.PgConn().CancelRequest(t.Context()))
+	// On a slow machine the publication precedes the cut.
+	if failure, isUnknown := errors.AsType[*pgconn.PgError](<-outcomes); isUnknown {
+		require.Equal(t, "40003", failure.Code)
+		isCommitted := func() bool {
+			return other.query("SELECT domicile.transaction_status('"+failure.Detail+"')") == "committed"
+		}
+		if !isCommitted() {
+			require.NoError(t, cluster.Heal(t.Context()))
+			waitUntil(t, "the migration is committed", isCommitted)
+		}
+	}
+	other.query("SELECT * FROM canceled")
 }
 
 func testCutOffMigration(t *testing.T, cluster *devtest.Cluster) {
