@@ -76,6 +76,7 @@ func (q *callQueue) attemptCall(a *callAttempt, entry Entry) (callStep, error) {
 	}
 	a.session.JoinMemoryBudget()
 	step, err := q.runCall(a, call, entry.Key)
+	a.session.ReleaseLocks()
 	if a.session.ReleaseMemory(err) {
 		return step, errMemoryInUse
 	}

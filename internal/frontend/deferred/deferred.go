@@ -45,6 +45,8 @@ type Session interface {
 	FindHomes() (txn.HomeSet, error)
 	// CommitTransaction sequences the prepared transaction.
 	CommitTransaction() error
+	// ReleaseLocks releases the advisory locks that the routine has taken.
+	ReleaseLocks()
 	// AwaitHomes fails unless homes become reachable.
 	AwaitHomes(homes txn.HomeSet) error
 	// RestartTimeout gives the following calls a whole statement timeout.

@@ -3,13 +3,18 @@ package gateway
 import (
 	"context"
 	"errors"
+	"time"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/deferred"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
+
+// deferredLockTimeout ends an attempt that waits for an advisory lock with 55P03, which is retried without limit.
+const deferredLockTimeout = time.Second
 
 func (g *Gateway) runDeferredCalls(ctx context.Context) {
 	deferred.RunQueues(ctx, deferred.Config{
@@ -38,8 +43,8 @@ func (g deferredGateway) ScanOwnBuckets(ctx context.Context, span txn.Span, visi
 func (g deferredGateway) WriteInternal(call sql.InternalCall) error { return g.writeInternal(call) }
 
 func (g deferredGateway) OpenSession(role string, token txn.Position, checkInterrupt func() error) deferred.Session {
-	s := newSession(g.Gateway, &Settings{StatementTimeout: internalTimeout, Role: role})
-	s.checkInterrupt = checkInterrupt
+	s := newSession(g.Gateway, &Settings{StatementTimeout: internalTimeout, LockTimeout: deferredLockTimeout, Role: role})
+	s.checkInterrupt, s.runsDeferredCall = checkInterrupt, true
 	s.startCall()
 	s.observe(token)
 	return &deferredSession{session: s}
@@ -99,7 +104,11 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 	if err == nil && guess.erases {
 		err = s.prepared.appendErasureCheck()
 	}
-	if err != nil {
+	if call, world := s.prepared.bound[1], s.gateway.Topology.GetWorld(); sqlerr.HasCode(err, sqlerr.HomeUnavailable) &&
+		call != nil && call.Prepared.TakesAdvisoryLock && !s.gateway.IsHomeCurrent(world) {
+		// The call moves to the queue for the home of the locks, where it delays no local call.
+		return txn.NewHomeSet(world), nil
+	} else if err != nil {
 		return 0, err
 	}
 	return guess.recorder.GetAccesses().CollectHomes(), nil
@@ -108,6 +117,12 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 func (s *deferredSession) CommitTransaction() error {
 	_, err := s.write(s.prepared)
 	return s.cancelErasures(s.prepared, err)
+}
+
+func (s *deferredSession) ReleaseLocks() {
+	if s.functions != nil {
+		s.functions.locks.ReleaseAllLocks()
+	}
 }
 
 func (s *deferredSession) AwaitHomes(homes txn.HomeSet) error { return s.awaitHomes(homes) }

@@ -42,6 +42,8 @@ type session struct {
 	sideEffectSession atomic.Pointer[session]
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
 	isClient, hasSlot bool
+	// runsDeferredCall marks the one kind of the gateway's own sessions that may take advisory locks.
+	runsDeferredCall bool
 	// backoffEnd is zero unless the last call was refused with 53000.
 	backoffEnd time.Time
 

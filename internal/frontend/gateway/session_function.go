@@ -143,7 +143,7 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 		}
 		return value.NewVoid(), err
 	}
-	if !s.isClient {
+	if !s.isClient && !s.runsDeferredCall {
 		return value.Null, sqlerr.NewUnsupported("%s outside a client's session", call.Function)
 	}
 	if result, logged.apply, err = f.locks.RunFunction(call.Function, call.Arguments); f.locks.TakeAcquiredFlag() {
