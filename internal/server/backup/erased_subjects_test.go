@@ -113,3 +113,16 @@ func TestLaterAttemptCancelsATentativeErasure(t *testing.T) {
 		newEntry(archive.Tentative, 3, 1, encodeErasureRow(20, "4")))
 	require.Equal(t, []txn.Key{txn.NewKey(0, tableID).AppendInt(3), txn.NewKey(0, tableID).AppendInt(4)}, keys)
 }
+
+func TestPurgeSettlesATentativeErasureAtItsDeadline(t *testing.T) {
+	const commitDeadline = 100
+	b := createTestBackup(t)
+	p := &purger{agent: &Agent{ledgers: ledgerWriters{writers: map[registration]*archive.LedgerWriter{}}}}
+	listRestoreErasures(t, b, archive.Erasure{Kind: archive.Tentative, Position: txn.Position{Time: commitDeadline}, Row: encodeErasureRow(20, "1")})
+	for _, frontier := range []txn.Time{commitDeadline - 1, commitDeadline} {
+		_, erased, err := p.updateFilter(b, registration{}, &backupState{}, pendingErasures{frontier: txn.Position{Time: frontier}})
+		require.NoError(t, err)
+		require.Empty(t, erased)
+		require.Equal(t, frontier < commitDeadline, len(listRestoreErasures(t, b)) > 0)
+	}
+}

@@ -186,9 +186,15 @@ func TestDeferredErasureSurvivesARestoreUnlessItFailed(t *testing.T) {
 	c, settings := startBackupClusterWithPeople(t)
 	c.writer.query(`CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$
 		BEGIN CALL domicile.erase('people', 'eu', p_id); IF p_id = 1 THEN RAISE EXCEPTION 'refused'; END IF; END $$`)
+	c.writer.query(`CREATE TABLE guests (id int PRIMARY KEY, name personal.text, slot int UNIQUE);
+		CREATE PROCEDURE forget_guest(p_id int) LANGUAGE plpgsql AS $$
+		BEGIN CALL domicile.erase('guests', 'eu', p_id); UPDATE guests SET slot = 1 WHERE id = p_id; END $$`)
+	c.writer.query("INSERT INTO guests SELECT i, 'guest' FROM generate_series(1, 8) i")
 	c.runCommand("backup", "--name", "nightly")
+	// These run concurrently, so most of them fail only after a successful dry run.
+	c.writer.query("DO $$ BEGIN FOR i IN 1..8 LOOP CALL domicile.defer('forget_guest', i); END LOOP; END $$")
 	c.writer.query("CALL domicile.defer('forget', 1)")
-	waitUntil(t, "the call has failed", func() bool { return c.writer.query("SELECT state FROM domicile.deferred_calls") == "failed" })
+	waitUntil(t, "the calls have ended", func() bool { return c.writer.query("SELECT DISTINCT state FROM domicile.deferred_calls") == "failed" })
 	c.writer.query("CALL domicile.defer('forget', 2)")
 	waitUntil(t, "the deferred erasure is visible", func() bool { return c.writer.query("SELECT name FROM people WHERE id = 2") == "NULL" })
 	c.destroy()
@@ -196,4 +202,5 @@ func TestDeferredErasureSurvivesARestoreUnlessItFailed(t *testing.T) {
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
 	c.writer.requireRows("canary-1-name;NULL", "SELECT name FROM people WHERE id > 0 ORDER BY id")
+	c.writer.requireRows("7", "SELECT count(*) FROM guests WHERE name IS NOT NULL")
 }
