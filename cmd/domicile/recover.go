@@ -20,6 +20,7 @@ func newRecoverCommand() *cobra.Command {
 		Short: "Continue a region whose logs wait for data that cannot return",
 		Long: "Continue a region whose logs wait for data that cannot return.\n" +
 			"Each log continues from the longest copy on the running nodes, without the region's other nodes.\n" +
+			"It first takes back the later commits that another region has mirrored, without their personal values.\n" +
 			"The command states what may be lost, and changes nothing without --accept-data-loss.",
 		Args: requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -28,7 +29,7 @@ func newRecoverCommand() *cobra.Command {
 	}
 	command.Flags().String("config", "", "the cluster `FILE` (required)")
 	command.Flags().BoolVar(&options.acceptsDataLoss, "accept-data-loss", false, "continue, and lose the commits that no running node has")
-	command.Flags().BoolVar(&options.acceptsFork, "accept-fork", false, "continue even if another region has mirrored lost commits, or does not answer")
+	command.Flags().BoolVar(&options.acceptsFork, "accept-fork", false, "continue even if another region has mirrored lost commits that it cannot return, or does not answer")
 	return command
 }
 
@@ -47,20 +48,34 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 		return nil
 	}
 	printRecoveryPlan(output, plan)
-	switch {
-	case len(plan.Obstacles) > 0:
-		return errors.New("nothing was changed: take the steps above, and repeat the command")
-	case !o.acceptsDataLoss:
-		return errors.New("nothing was changed: pass --accept-data-loss to continue")
-	case len(plan.Forks) > 0 && !o.acceptsFork:
-		return errors.New("nothing was changed: restore a backup into a new cluster, or pass --accept-fork")
+	if err := o.checkPlan(plan); err != nil {
+		return fmt.Errorf("nothing was changed: %w", err)
 	}
 	client.OnProgress = newProgressPrinter(command)
-	err = client.ApplyRecovery(command.Context(), plan)
+	err = client.ApplyRecovery(command.Context(), plan, func(next *membership.RecoveryPlan) error {
+		if err := o.checkPlan(next); err != nil {
+			printRecoveryPlan(output, next)
+			return fmt.Errorf("the logs have not resumed: %w", err)
+		}
+		return nil
+	})
 	if err == nil {
 		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after the times above.\n", strings.Join(regions, ", "))
 	}
 	return err
+}
+
+// checkPlan returns what the operator must do before plan may be applied, or nil.
+func (o recoverOptions) checkPlan(plan *membership.RecoveryPlan) error {
+	switch {
+	case len(plan.Obstacles) > 0:
+		return errors.New("take the steps above, and repeat the command")
+	case !o.acceptsDataLoss:
+		return errors.New("pass --accept-data-loss to continue")
+	case len(plan.Forks) > 0 && !o.acceptsFork:
+		return errors.New("restore a backup into a new cluster, or pass --accept-fork")
+	}
+	return nil
 }
 
 func printRecoveryPlan(output io.Writer, plan *membership.RecoveryPlan) {

@@ -121,6 +121,10 @@ func (e *Endpoint) isCovered(stream txn.Stream, seal txn.Seal, record []byte) bo
 }
 
 func (e *Endpoint) applyCommand(now txn.Time, command []byte) error {
+	if string(command) == txn.LostSection {
+		// Its coordinator is lost too, and the next one starts a new round.
+		return nil
+	}
 	r := codec.NewReader(command)
 	if version := r.GetByte(); version != commandVersion && r.Err() == nil {
 		return fmt.Errorf("format version %d, expected %d", version, commandVersion)

@@ -231,6 +231,8 @@ func (e *homeEngine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash,
 		for reference := range value.IterateReferences() {
 			if data, isFound := values.Find(reference); isFound {
 				version.Personal = version.Personal.Append(reference, data)
+			} else if _, isSectionLost := values.Find(txn.Reference{}); isSectionLost {
+				version.Personal = version.Personal.Append(reference, []byte(txn.LostValue))
 			} else {
 				e.statistics.MissingValueCount++
 			}

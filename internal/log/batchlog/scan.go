@@ -8,23 +8,25 @@ import (
 // ScanTails calls visit with the Tail of each batch that store holds for a group, in order. It returns that
 // of the last truncated batch, or the zero Tail.
 func ScanTails(store *raftlog.Store, id raftlog.GroupID, visit func(Tail)) (Tail, error) {
-	snapshot, err := store.ScanLog(id, func(entry raftlog.Entry) error {
-		if len(entry.Public) == 0 || isFreezeEntry(entry) {
-			return nil
-		}
-		batches, err := decodeEntry(entry)
-		for _, encoded := range batches {
-			batch, err := txn.DecodeBatch(encoded.Public)
-			if err != nil {
-				return err
-			}
-			visit(NewTail(&batch, encoded.Public))
-		}
-		return err
-	})
+	snapshot, err := store.ScanLog(id, func(entry raftlog.Entry) error { return visitTails(entry, visit) })
 	if err != nil || snapshot.Index == 0 {
 		return Tail{}, err
 	}
 	truncated, _, err := decodeSnapshot(snapshot.Data)
 	return truncated, err
+}
+
+func visitTails(entry raftlog.Entry, visit func(Tail)) error {
+	if len(entry.Public) == 0 || isFreezeEntry(entry) {
+		return nil
+	}
+	batches, err := decodeEntry(entry)
+	for _, encoded := range batches {
+		batch, err := txn.DecodeBatch(encoded.Public)
+		if err != nil {
+			return err
+		}
+		visit(NewTail(&batch, encoded.Public))
+	}
+	return err
 }

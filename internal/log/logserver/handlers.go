@@ -130,6 +130,9 @@ func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
+	if r := s.findReplica(newGroupID(stream, false)); r != nil && r.repair != nil {
+		return r.receiveRepairBatches(now, m)
+	}
 	r, err := s.findMirror(stream)
 	if err != nil {
 		return err

@@ -1,6 +1,11 @@
 package logserver
 
-import "github.com/domicile-db/domicile/internal/base/txn"
+import (
+	"maps"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
+)
 
 // AcceptLoss calls raftlog.Group.AcceptLoss on the replicas of cross-region groups, and on all others if
 // includesRegional is set.
@@ -14,43 +19,46 @@ func (r *Runner) AcceptLoss(abandoned []txn.NodeID, includesRegional bool) {
 	}
 }
 
-// listCheckpointsBeyondLog returns the executors that have checkpointed a batch that this replica of their
-// region's own log lacks.
-func (r *replica) listCheckpointsBeyondLog() (executors []txn.NodeID) {
-	if r.checkpoints == nil || r.sequencer == nil {
-		return nil
-	}
-	// An entry of a region's own log holds at most one batch.
-	status := r.log.GetGroupStatus()
-	lastSequence := r.log.GetTail().Sequence + status.LastIndex - status.AppliedIndex
-	for executor, sequence := range r.checkpoints.sequences {
-		if sequence > lastSequence {
-			executors = append(executors, executor)
-		}
-	}
-	return executors
+// StartRepair is Server.StartRepair.
+func (r *Runner) StartRepair(stream txn.Stream, source txn.NodeID, sourceFirstSequence uint64) error {
+	r.serverMutex.Lock()
+	defer r.serverMutex.Unlock()
+	return r.server.StartRepair(stream, source, sourceFirstSequence)
 }
 
 // ReplicaExtent is what an operator must know of a replica before accepting a loss.
 type ReplicaExtent struct {
 	ReplicaStatus
 	Voters []txn.NodeID
-	// AppendedSeal is batchlog.Log.GetHighestAppendedSeal.
+	// AppendedSeal is batchlog.Log.GetHighestAppendedSeal, and LastBatches is batchlog.Log.ListLastBatches.
 	AppendedSeal txn.Seal
-	// CheckpointsBeyondLog lists executors, in any order.
-	CheckpointsBeyondLog []txn.NodeID
+	LastBatches  []batchlog.BatchID
+	// IsSynced is batchlog.Log.IsSynced.
+	IsSynced bool
+	// Checkpoints has the last batch in the checkpoint of each executor of the region. It is nil for a cross-region group.
+	Checkpoints map[txn.NodeID]uint64
+	// ForkedSources lists the sources with which StartRepair has failed.
+	ForkedSources []txn.NodeID
 }
 
 // ListExtents describes every replica.
-func (r *Runner) ListExtents() (extents []ReplicaExtent) {
+func (r *Runner) ListExtents() (extents []ReplicaExtent, _ error) {
 	r.serverMutex.Lock()
 	defer r.serverMutex.Unlock()
 	for i, status := range r.server.GetStatus().Replicas {
 		replica := r.server.replicas[i]
-		extents = append(extents, ReplicaExtent{
+		lastBatches, err := replica.log.ListLastBatches()
+		if err != nil {
+			return nil, err
+		}
+		extent := ReplicaExtent{
 			ReplicaStatus: status, Voters: replica.voters, AppendedSeal: replica.log.GetHighestAppendedSeal(),
-			CheckpointsBeyondLog: replica.listCheckpointsBeyondLog(),
-		})
+			LastBatches: lastBatches, IsSynced: replica.log.IsSynced(), ForkedSources: replica.forkedSources,
+		}
+		if replica.checkpoints != nil {
+			extent.Checkpoints = maps.Clone(replica.checkpoints.sequences)
+		}
+		extents = append(extents, extent)
 	}
-	return extents
+	return extents, nil
 }

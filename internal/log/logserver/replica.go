@@ -61,6 +61,9 @@ type replica struct {
 	// reportedPromise is in the last report to the witnesses. isPromiseIdle is set if it was in the one before too.
 	reportedPromise raftlog.Promise
 	isPromiseIdle   bool
+	// repair is nil unless one is in progress. forkedSources lists the sources whose batches have not continued the log.
+	repair        *repair
+	forkedSources []txn.NodeID
 }
 
 // listReplicas returns the replicas that the topology places on node self, not yet started.
@@ -144,7 +147,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 					config.Send(notice)
 				}
 			},
-			IsClockUsable: config.IsClockUsable,
+			IsClockUsable: config.IsClockUsable, GetReleasedSequence: r.getReleasedSequence,
 		})
 		return r.sequencer
 	}
@@ -165,6 +168,7 @@ func (r *replica) tick(now txn.Time, shouldTruncate bool) error {
 	if err := r.log.Tick(now); err != nil {
 		return err
 	}
+	r.tickRepair(now)
 	if err := r.publisher.Tick(now); err != nil || !shouldTruncate {
 		return err
 	}

@@ -48,6 +48,8 @@ type checkpointTracker struct {
 	samples []checkpointSample
 	// expiredSequence is the sequence of the last sample that exceeded a limit.
 	expiredSequence uint64
+	// unneededSequence is the last result of findUnneededSequence.
+	unneededSequence uint64
 }
 
 func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits Retention) *checkpointTracker {
@@ -73,7 +75,17 @@ func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64)
 		return isExpired || age < 0
 	})
 	// A node that has lost its checkpoint since the sample lowers recoverable again.
-	return max(lowest, min(t.expiredSequence, recoverable))
+	t.unneededSequence = max(lowest, min(t.expiredSequence, recoverable))
+	return t.unneededSequence
+}
+
+// getReleasedSequence is sequencer.Config.GetReleasedSequence. The mirrors keep what the home keeps for a zone that lags, so that
+// a repair can complete that zone's log if it is the only one to survive.
+func (r *replica) getReleasedSequence() uint64 {
+	if r.isCrossRegion {
+		return math.MaxUint64
+	}
+	return r.checkpoints.unneededSequence
 }
 
 // findCheckpointedSequences returns the batch that every executor has checkpointed, and the batch through

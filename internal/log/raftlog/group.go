@@ -458,6 +458,8 @@ type GroupStatus struct {
 	// HasAppliedCommits is set on a leader that has applied everything that it knows to be committed,
 	// which includes all earlier terms.
 	HasAppliedCommits bool
+	// LastTerm is the term of entry LastIndex.
+	LastTerm uint64
 	// Phase is PhaseActive if the log holds everything that the replica has ever acknowledged.
 	Phase Phase
 }
@@ -466,7 +468,7 @@ type GroupStatus struct {
 func (g *Group) GetStatus() GroupStatus {
 	return GroupStatus{
 		Leader: g.leader, IsLeader: g.role == raft.StateLeader, Term: g.log.state.term, FirstIndex: g.log.snapshot.Index + 1, LastIndex: g.log.getLastIndex(),
-		CommitIndex: g.log.state.commit, AppliedIndex: g.log.appliedIndex, Phase: g.rejoin.phase,
+		CommitIndex: g.log.state.commit, AppliedIndex: g.log.appliedIndex, Phase: g.rejoin.phase, LastTerm: g.log.getLastEntryID().term,
 		HasAppliedCommits: g.GetLeadershipTerm() != 0 && g.log.appliedIndex == g.log.state.commit,
 	}
 }

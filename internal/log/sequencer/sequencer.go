@@ -38,6 +38,8 @@ type Config struct {
 	GetEraLead func() time.Duration
 	// IsClockUsable may be nil. A leader seals its first batch only once it returns true.
 	IsClockUsable func() bool
+	// GetReleasedSequence, unless nil, returns the batch above which the mirrors must not truncate.
+	GetReleasedSequence func() uint64
 }
 
 // submission is a record that waits for a batch.
@@ -222,9 +224,12 @@ func (s *Sequencer) ReportMirrored(region txn.Home, sequence uint64) {
 }
 
 // GetMirroredSequence returns the highest committed batch that every region other than the home has
-// reported since this replica started.
+// reported since this replica started, and at most the result of Config.GetReleasedSequence.
 func (s *Sequencer) GetMirroredSequence() uint64 {
 	sequence := s.committedSequence
+	if s.config.GetReleasedSequence != nil {
+		sequence = min(sequence, s.config.GetReleasedSequence())
+	}
 	for region := range s.config.Topology.GetRegions().Without(s.config.Stream.Home).All() {
 		sequence = min(sequence, s.mirroredSequences[region])
 	}

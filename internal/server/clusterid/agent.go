@@ -228,6 +228,16 @@ func (a *Agent) AdoptSoleID() error {
 	})
 }
 
+// FormatID returns the ID of the process, or "" while its empty disk has not adopted one.
+func (a *Agent) FormatID() string {
+	a.mutex.Lock()
+	defer a.mutex.Unlock()
+	if a.survey.own.IsProvisional {
+		return ""
+	}
+	return a.survey.own.ID.String()
+}
+
 // CheckAccepted returns an error if the process has no ID yet, or if peers answer only with other IDs.
 func (a *Agent) CheckAccepted() error {
 	a.mutex.Lock()

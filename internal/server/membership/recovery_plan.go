@@ -1,25 +1,38 @@
 package membership
 
 import (
+	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
 // RecoveryPlan is an AcceptedLoss with its consequences, as sentences for the operator.
 type RecoveryPlan struct {
 	AcceptedLoss
-	// IsNeeded is set if a log has no leader, and a replica that waits.
+	// IsNeeded is set if a log has no leader and a replica that waits, or if there are Obstacles.
 	IsNeeded bool
-	// Losses says what may be lost, and Forks which regions have mirrored batches that are lost.
+	// Losses says what may be lost, and Forks which regions may have mirrored batches that are lost.
 	// Obstacles must be removed before the plan is applied.
 	Losses, Forks, Obstacles []string
 
-	// participants is the nodes that have reported a replica.
-	participants []config.Node
+	cluster *config.Cluster
+	// participants is the nodes that have answered.
+	participants []string
+	// Before the loss is accepted, nodesWithoutID must adopt the cluster ID, and repairs must be complete and durable.
+	nodesWithoutID  []string
+	repairs         []LogRepair
+	hasUnsyncedCopy bool
+}
+
+func (p *RecoveryPlan) isPrepared() bool {
+	return len(p.nodesWithoutID) == 0 && len(p.repairs) == 0 && !p.hasUnsyncedCopy
 }
 
 // isRegional reports whether replica belongs to a group within one of the plan's regions.
@@ -42,8 +55,24 @@ func (r ReplicaReport) formatEnd() string {
 	return time.UnixMicro(int64(r.End.Time)).UTC().Format("2006-01-02 15:04:05.000000 UTC")
 }
 
+func (r ReplicaReport) formatLogName() string {
+	return fmt.Sprintf("partition %d of %s", r.Partition, r.Home)
+}
+
+func (r ReplicaReport) describeCopy() string {
+	return fmt.Sprintf("The longest copy of %s is on %s, and ends at %s.", r.formatLogName(), r.Node, r.formatEnd())
+}
+
 func containsNode(replicas []ReplicaReport, name string) bool {
 	return slices.ContainsFunc(replicas, func(r ReplicaReport) bool { return r.Node == name })
+}
+
+func hasReport(reports []RecoveryReport, name string) bool {
+	return slices.ContainsFunc(reports, func(r RecoveryReport) bool { return r.Node == name })
+}
+
+func selectReplicas(replicas []ReplicaReport, isSelected func(ReplicaReport) bool) []ReplicaReport {
+	return slices.DeleteFunc(slices.Clone(replicas), func(r ReplicaReport) bool { return !isSelected(r) })
 }
 
 func appendOnce(list *[]string, format string, arguments ...any) {
@@ -53,33 +82,78 @@ func appendOnce(list *[]string, format string, arguments ...any) {
 	}
 }
 
-// buildRecoveryPlan takes the replicas of all nodes that have answered.
-func buildRecoveryPlan(cluster *config.Cluster, regions []string, replicas []ReplicaReport) *RecoveryPlan {
-	p := &RecoveryPlan{AcceptedLoss: AcceptedLoss{Regions: regions}}
-	for _, node := range cluster.Nodes {
+// listReplicas returns the replicas of the nodes that have answered. A node without a cluster ID knows only the initial
+// placement, so it gets an empty replica in each group in which another node names it as a voter.
+func listReplicas(reports []RecoveryReport) []ReplicaReport {
+	var known, initial []ReplicaReport
+	for _, report := range reports {
+		if report.ClusterID != "" {
+			known = append(known, report.Replicas...)
+		} else {
+			initial = append(initial, report.Replicas...)
+		}
+	}
+	replicas := slices.Concat(known, slices.DeleteFunc(initial, func(r ReplicaReport) bool { return slices.ContainsFunc(known, r.isInGroupOf) }))
+	for i, r := range known {
+		for _, report := range reports {
+			if report.ClusterID == "" && slices.Contains(r.Voters, report.Node) && slices.IndexFunc(known, r.isInGroupOf) == i {
+				replicas = append(replicas, ReplicaReport{
+					Node: report.Node, Region: report.Region, Home: r.Home, Partition: r.Partition, IsCrossRegion: r.IsCrossRegion, Voters: r.Voters,
+					IsRejoining: true, LastBatches: []batchlog.BatchID{{}},
+				})
+			}
+		}
+	}
+	return replicas
+}
+
+// buildRecoveryPlan takes the reports of all nodes that have answered.
+func buildRecoveryPlan(cluster *config.Cluster, regions []string, reports []RecoveryReport) *RecoveryPlan {
+	p := &RecoveryPlan{AcceptedLoss: AcceptedLoss{Regions: regions}, cluster: cluster}
+	if p.addParticipants(reports); len(p.Obstacles) == 0 {
+		p.addGroups(listReplicas(reports))
+		p.addLostCheckpoints(reports)
+	}
+	p.IsNeeded = p.IsNeeded || len(p.Obstacles) > 0
+	return p
+}
+
+// addParticipants adds an obstacle unless the reports have exactly one cluster ID. The logs of two clusters are not comparable.
+func (p *RecoveryPlan) addParticipants(reports []RecoveryReport) {
+	holders := map[string][]string{}
+	for _, report := range reports {
+		p.participants, holders[report.ClusterID] = append(p.participants, report.Node), append(holders[report.ClusterID], report.Node)
+	}
+	p.nodesWithoutID = holders[""]
+	delete(holders, "")
+	var groups []string
+	for _, id := range slices.Sorted(maps.Keys(holders)) {
+		groups = append(groups, id+" on "+strings.Join(holders[id], ", "))
+	}
+	if len(groups) == 0 {
+		appendOnce(&p.Obstacles, "Only nodes with empty disks answer. Start a node that has data.")
+	} else if len(groups) > 1 {
+		appendOnce(&p.Obstacles, "The nodes have different cluster IDs: %s. Stop those that run on the disk of another cluster.", strings.Join(groups, "; "))
+	}
+}
+
+func (p *RecoveryPlan) addGroups(replicas []ReplicaReport) {
+	for _, node := range p.cluster.Nodes {
 		isVoter := slices.ContainsFunc(replicas, func(r ReplicaReport) bool { return slices.Contains(r.Voters, node.Name) })
-		if containsNode(replicas, node.Name) {
-			p.participants = append(p.participants, node)
-		} else if isVoter && slices.Contains(regions, node.Region) {
+		if isVoter && slices.Contains(p.Regions, node.Region) && !slices.Contains(p.participants, node.Name) {
 			p.AbandonedNodes = append(p.AbandonedNodes, node.Name)
 		}
 	}
 	for i, replica := range replicas {
 		if (replica.IsCrossRegion || p.isRegional(replica)) && slices.IndexFunc(replicas, replica.isInGroupOf) == i {
-			p.addGroup(slices.DeleteFunc(slices.Clone(replicas), func(r ReplicaReport) bool { return !r.isInGroupOf(replica) }), replicas)
+			p.addGroup(selectReplicas(replicas, replica.isInGroupOf), replicas)
 		}
 	}
-	for _, region := range cluster.Regions {
-		switch {
-		case slices.ContainsFunc(replicas, func(r ReplicaReport) bool { return r.Region == region }):
-		case slices.Contains(regions, region):
-			p.IsNeeded = true
+	for _, region := range p.Regions {
+		if !slices.ContainsFunc(replicas, func(r ReplicaReport) bool { return r.Region == region }) {
 			appendOnce(&p.Obstacles, "No node of region %s answers. Start two of its zones.", region)
-		case len(p.Losses) > 0:
-			appendOnce(&p.Forks, "Region %s does not answer, and may have mirrored batches that are lost.", region)
 		}
 	}
-	return p
 }
 
 // addGroup adds the consequences for one Raft group, of which members have answered.
@@ -87,28 +161,57 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	if slices.ContainsFunc(members, func(r ReplicaReport) bool { return r.HasLeader }) {
 		return
 	}
-	longest := slices.MaxFunc(members, func(a, b ReplicaReport) int { return a.End.Compare(b.End) })
+	// This is the order in which Raft prefers logs.
+	longest := slices.MaxFunc(members, func(a, b ReplicaReport) int {
+		return cmp.Or(cmp.Compare(a.LastTerm, b.LastTerm), cmp.Compare(a.LastIndex, b.LastIndex))
+	})
 	if !longest.IsCrossRegion && 2*len(members) <= len(longest.Voters) {
 		silent := slices.DeleteFunc(slices.Clone(longest.Voters), func(name string) bool { return containsNode(members, name) })
-		p.IsNeeded = true
 		appendOnce(&p.Obstacles, "A log needs two zones. Start %s, on an empty disk if need be.", strings.Join(silent, " or "))
 	}
 	if !slices.ContainsFunc(members, func(r ReplicaReport) bool { return r.IsRejoining }) {
 		return
 	}
 	p.IsNeeded = true
-	if !longest.IsCrossRegion && longest.Home != longest.Region {
-		// A mirror takes the batches that it has lost from their home again.
+	// A mirror takes the batches that it has lost from their home again.
+	if isMirror := !longest.IsCrossRegion && longest.Home != longest.Region; isMirror || p.compareMirrors(longest, replicas) {
 		return
 	}
-	logName := fmt.Sprintf("partition %d of %s", longest.Partition, longest.Home)
-	appendOnce(&p.Losses, "The longest copy of %s is on %s, and ends at %s. Every later commit and erasure is lost.", logName, longest.Node, longest.formatEnd())
-	for _, name := range longest.CheckpointsBeyondEnd {
+	p.hasUnsyncedCopy = p.hasUnsyncedCopy || !longest.IsSynced
+	appendOnce(&p.Losses, "%s Every later commit and erasure is lost.", longest.describeCopy())
+	for _, name := range longest.listCheckpointsBeyond(longest) {
 		appendOnce(&p.Obstacles, "The checkpoint of %s has commits that no log has. Stop it, move its rows/ and personal/ away, and start it.", name)
 	}
-	for _, mirror := range replicas {
-		if mirror.hasStreamOf(longest) && longest.End.Less(mirror.End) {
-			appendOnce(&p.Forks, "Region %s has mirrored batches of %s that are lost.", mirror.Region, logName)
+}
+
+// addLostCheckpoints adds an obstacle for each set of replicas in p.Regions of which none can send a snapshot.
+func (p *RecoveryPlan) addLostCheckpoints(reports []RecoveryReport) {
+	isLost := map[txn.NodeID]bool{}
+	for _, report := range reports {
+		for _, lost := range report.LostCheckpoints {
+			isLost[lost.VirtualNode] = true
+		}
+	}
+	for _, report := range reports {
+		for _, lost := range report.LostCheckpoints {
+			waiting, silent := []string{report.Node}, []string(nil)
+			for id, name := range lost.Replicas {
+				if isLost[id] {
+					waiting = append(waiting, name)
+				} else if !hasReport(reports, name) {
+					silent = append(silent, name)
+				}
+			}
+			if len(waiting)+len(silent) <= len(lost.Replicas) || !slices.Contains(p.Regions, report.Region) {
+				continue
+			}
+			slices.Sort(waiting)
+			slices.Sort(silent)
+			advice := "Keep their data directories, and restore a backup into a new cluster."
+			if silent != nil {
+				advice = fmt.Sprintf("Start %s with its data, or restore a backup into a new cluster.", strings.Join(silent, " or "))
+			}
+			appendOnce(&p.Obstacles, "No running node has a usable checkpoint of the rows of %s. %s", strings.Join(waiting, ", "), advice)
 		}
 	}
 }

@@ -6,28 +6,33 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
 
-func TestRecoveryPlanStatesWhatIsLost(t *testing.T) {
+// newRecoveryReport returns a node whose replica of the log of eu ends at batch lastSequence. Batch n has a seal of n seconds.
+func newRecoveryReport(node string, lastSequence uint64) RecoveryReport {
+	region := node[:2]
+	return RecoveryReport{Node: node, Region: region, ClusterID: "own", Replicas: []ReplicaReport{{
+		Node: node, VirtualNode: 4, Region: region, Home: "eu", Voters: []string{region + "-a", region + "-b", region + "-c"},
+		IsRejoining: region == "eu", End: txn.Seal{Time: txn.Time(lastSequence * 1e6)}, LastIndex: lastSequence, IsSynced: true,
+		FirstSequence: lastSequence, CommittedSequence: lastSequence, LastBatches: []batchlog.BatchID{{Sequence: lastSequence}},
+	}}}
+}
+
+func buildPlanForEU(reports ...RecoveryReport) *RecoveryPlan {
 	cluster := &config.Cluster{Regions: []string{"eu", "us"}}
 	for _, name := range []string{"eu-a", "eu-b", "eu-c", "us-a", "us-b", "us-c"} {
 		cluster.Nodes = append(cluster.Nodes, config.Node{Name: name, Region: name[:2]})
 	}
-	newReplica := func(node string, end txn.Time) ReplicaReport {
-		region := node[:2]
-		return ReplicaReport{
-			Node: node, Region: region, Home: "eu", Voters: []string{region + "-a", region + "-b", region + "-c"},
-			IsRejoining: region == "eu", End: txn.Seal{Time: end},
-		}
-	}
-	buildPlan := func(replicas ...ReplicaReport) *RecoveryPlan {
-		return buildRecoveryPlan(cluster, []string{"eu"}, replicas)
-	}
-	shorter, longer := newReplica("eu-b", 1e6), newReplica("eu-c", 2e6)
+	return buildRecoveryPlan(cluster, []string{"eu"}, reports)
+}
 
-	plan := buildPlan(shorter, longer, newReplica("us-a", 2e6))
+func TestRecoveryPlanStatesWhatIsLost(t *testing.T) {
+	shorter, longer := newRecoveryReport("eu-b", 1), newRecoveryReport("eu-c", 2)
+	plan := buildPlanForEU(shorter, longer, newRecoveryReport("us-a", 2), newRecoveryReport("us-b", 2))
 	require.True(t, plan.IsNeeded)
+	require.True(t, plan.isPrepared())
 	require.Equal(t, []string{"eu-a"}, plan.AbandonedNodes)
 	require.Equal(t, []string{
 		"The longest copy of partition 0 of eu is on eu-c, and ends at 1970-01-01 00:00:02.000000 UTC. Every later commit and erasure is lost.",
@@ -35,11 +40,41 @@ func TestRecoveryPlanStatesWhatIsLost(t *testing.T) {
 	require.Empty(t, plan.Forks)
 	require.Empty(t, plan.Obstacles)
 
-	require.Equal(t, []string{"Region us has mirrored batches of partition 0 of eu that are lost."}, buildPlan(shorter, longer, newReplica("us-a", 3e6)).Forks)
-	require.Equal(t, []string{"Region us does not answer, and may have mirrored batches that are lost."}, buildPlan(shorter, longer).Forks)
-	require.Equal(t, []string{"No node of region eu answers. Start two of its zones."}, buildPlan(newReplica("us-a", 2e6)).Obstacles)
-	longer.CheckpointsBeyondEnd = []string{"eu-b"}
-	require.Contains(t, buildPlan(shorter, longer).Obstacles[0], "The checkpoint of eu-b")
-	longer.HasLeader = true
-	require.False(t, buildPlan(shorter, longer).IsNeeded)
+	require.Equal(t, []string{"No node of region eu answers. Start two of its zones."}, buildPlanForEU(newRecoveryReport("us-a", 2)).Obstacles)
+	longer.Replicas[0].Checkpoints = map[string]uint64{"eu-b": 3, "eu-c": 2}
+	require.Contains(t, buildPlanForEU(shorter, longer).Obstacles[0], "The checkpoint of eu-b")
+	shorter.Replicas[0].LastTerm = 1
+	require.Contains(t, buildPlanForEU(shorter, longer).Losses[0], "is on eu-b", "Raft prefers the higher term")
+	longer.Replicas[0].HasLeader = true
+	require.False(t, buildPlanForEU(shorter, longer).IsNeeded)
+}
+
+func TestRecoveryPlanRepairsOrReportsEveryFork(t *testing.T) {
+	buildPlan := func(mirrors ...RecoveryReport) *RecoveryPlan {
+		return buildPlanForEU(append(mirrors, newRecoveryReport("eu-b", 1), newRecoveryReport("eu-c", 2))...)
+	}
+	equal, replaced, rejoining, checkpointed := newRecoveryReport("us-a", 2), newRecoveryReport("us-b", 2), newRecoveryReport("us-b", 0), newRecoveryReport("us-b", 2)
+	replaced.Replicas[0].LastBatches[0].Hash, rejoining.Replicas[0].IsRejoining = 1, true
+	checkpointed.Replicas[0].Checkpoints = map[string]uint64{"us-c": 3}
+
+	for _, mirror := range []RecoveryReport{newRecoveryReport("us-b", 3), replaced} {
+		plan := buildPlan(equal, mirror)
+		require.Equal(t, []LogRepair{{Source: 4, FirstSequence: mirror.Replicas[0].FirstSequence, node: "eu-c"}}, plan.repairs)
+		require.Contains(t, plan.Losses[0], "their personal values are lost")
+		require.Empty(t, plan.Forks)
+	}
+	for _, mirror := range []RecoveryReport{newRecoveryReport("us-b", 4), checkpointed} {
+		require.Equal(t, []string{"Region us has mirrored batches of partition 0 of eu that are lost, and cannot return them."}, buildPlan(equal, mirror).Forks)
+	}
+	for _, mirrors := range [][]RecoveryReport{nil, {equal}, {equal, rejoining}} {
+		require.Equal(t, []string{"Region us does not answer with two intact zones, and may have mirrored batches that are lost."}, buildPlan(mirrors...).Forks)
+	}
+}
+
+func TestRecoveryPlanRefusesTheLogOfAnotherCluster(t *testing.T) {
+	foreign := newRecoveryReport("eu-a", 9)
+	foreign.ClusterID = "other"
+	plan := buildPlanForEU(foreign, newRecoveryReport("eu-c", 2))
+	require.Empty(t, plan.Losses)
+	require.Contains(t, plan.Obstacles[0], "other on eu-a; own on eu-c")
 }

@@ -3,7 +3,6 @@ package node
 import (
 	"cmp"
 	"context"
-	"crypto/tls"
 	"errors"
 	"fmt"
 	"log/slog"
@@ -264,10 +263,12 @@ func (h *host) openSpareServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
-	if h.credentials != nil {
-		listener = tls.NewListener(listener, h.credentials.NewServerConfig())
-	}
-	server := h.newHTTPServer(newProbeHandler(func() error { return membership.ErrSpare }))
+	mux := http.NewServeMux()
+	mux.Handle("/", newProbeHandler(h.addClusterIDReason(func() error { return membership.ErrSpare })))
+	// A replacement that has lost its disk counts as a spare until it has the cluster ID, which may take a recovery.
+	membership.RegisterRecoveryHandlers(mux, h)
+	server := h.newHTTPServer(mux)
+	listener = h.secureHTTPServer(server, listener)
 	h.spareServer, h.spareListener = server, listener
 	go func() { _ = server.Serve(listener) }()
 	return nil

@@ -1,44 +1,88 @@
 package node
 
 import (
+	"fmt"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/server/membership"
+	"github.com/domicile-db/domicile/internal/storage/snapshot"
 )
 
 // This file implements membership.RecoveryHost.
 
-func (h *host) listHostNames(virtualNodes []txn.NodeID) (names []string) {
-	for _, id := range virtualNodes {
-		names = append(names, h.directory.GetHost(id).Name)
+// BuildRecoveryReport describes the log replicas and the checkpoints of all virtual nodes.
+func (h *host) BuildRecoveryReport() (membership.RecoveryReport, error) {
+	report := membership.RecoveryReport{Node: h.own.Name, Region: h.own.Region, ClusterID: h.clusterID.FormatID()}
+	current, nodes := h.coordinator.GetPlacement(), h.listNodes()
+	assigned := current.ListAssignments(h.coordinator.Self.ID)
+	report.PlacementVersion, report.IsStarting = current.Version, len(nodes) != len(assigned)
+	for _, n := range nodes {
+		if !n.isAssembled.Load() || !slices.Contains(assigned, n.assignment) {
+			report.IsStarting = true
+			continue
+		}
+		extents, err := n.logs.ListExtents()
+		if err != nil {
+			return report, err
+		}
+		for i := range extents {
+			report.Replicas = append(report.Replicas, n.buildReplicaReport(&extents[i]))
+		}
+		n.executor.View(func(x *executor.Executor) {
+			if x.GetSnapshotRole() == snapshot.Receiver {
+				report.LostCheckpoints = append(report.LostCheckpoints, n.describeLostCheckpoint())
+			}
+		})
 	}
-	return names
+	return report, nil
 }
 
-// ListReplicas describes the log replicas of all virtual nodes.
-func (h *host) ListReplicas() (reports []membership.ReplicaReport, err error) {
-	for _, n := range h.listNodes() {
-		if !n.isAssembled.Load() {
-			return nil, errStarting
-		}
-		for _, extent := range n.logs.ListExtents() {
-			reports = append(reports, membership.ReplicaReport{
-				Node: h.own.Name, Region: h.own.Region, Home: h.topology.GetHomeName(extent.Stream.Home), Partition: int(extent.Stream.Partition),
-				IsCrossRegion: extent.IsCrossRegion, Voters: h.listHostNames(extent.Voters), IsRejoining: extent.IsRejoining(true),
-				HasLeader: extent.Leader != 0, End: extent.AppendedSeal, CheckpointsBeyondEnd: h.listHostNames(extent.CheckpointsBeyondLog),
-			})
+func (n *node) buildReplicaReport(extent *logserver.ReplicaExtent) membership.ReplicaReport {
+	report := membership.ReplicaReport{
+		Node: n.own.Name, VirtualNode: n.self, Region: n.own.Region, Home: n.topology.GetHomeName(extent.Stream.Home), Partition: int(extent.Stream.Partition),
+		IsCrossRegion: extent.IsCrossRegion, IsRejoining: extent.IsRejoining(true), HasLeader: extent.Leader != 0,
+		LastTerm: extent.LastTerm, LastIndex: extent.LastIndex, IsSynced: extent.IsSynced, FirstSequence: extent.FirstSequence, CommittedSequence: extent.LastSequence,
+		End: extent.AppendedSeal, LastBatches: extent.LastBatches, Checkpoints: map[string]uint64{}, ForkedSources: extent.ForkedSources,
+	}
+	for _, id := range extent.Voters {
+		report.Voters = append(report.Voters, n.host.directory.GetHost(id).Name)
+	}
+	for id, sequence := range extent.Checkpoints {
+		name := n.host.directory.GetHost(id).Name
+		report.Checkpoints[name] = max(report.Checkpoints[name], sequence)
+	}
+	return report
+}
+
+func (n *node) describeLostCheckpoint() membership.LostCheckpoint {
+	lost := membership.LostCheckpoint{VirtualNode: n.self, Replicas: map[txn.NodeID]string{}}
+	for _, id := range n.topology.ListBucketReplicas(n.self) {
+		lost.Replicas[id] = n.host.directory.GetHost(id).Name
+	}
+	return lost
+}
+
+// AdoptClusterID is clusterid.Agent.AdoptSoleID.
+func (h *host) AdoptClusterID() error { return h.clusterID.AdoptSoleID() }
+
+// StartRepair passes repair to the virtual node that stores its partition.
+func (h *host) StartRepair(repair membership.LogRepair) error {
+	for _, stream := range h.topology.ListStreams() {
+		for _, n := range h.listNodes() {
+			if stream.Home == h.coordinator.Region && int(stream.Partition) == repair.Partition && n.isAssembled.Load() &&
+				slices.Contains(h.topology.ListSequencers(stream), n.self) {
+				return n.logs.StartRepair(stream, repair.Source, repair.FirstSequence)
+			}
 		}
 	}
-	return reports, nil
+	return fmt.Errorf("node %s runs no replica of partition %d", h.own.Name, repair.Partition)
 }
 
 // AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.
 func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
-	err := h.clusterID.AdoptSoleID()
-	if err != nil {
-		h.logger.Error("cannot adopt the cluster ID of the remaining nodes", "error", err)
-	}
 	var abandoned []txn.NodeID
 	for index := range h.topology.GetNodeCount() {
 		if id := txn.NodeID(index + 1); slices.Contains(loss.AbandonedNodes, h.directory.GetHost(id).Name) {

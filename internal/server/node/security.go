@@ -60,11 +60,19 @@ func (n *node) secureServers(sqlServer *pgwire.Server, httpServer *http.Server, 
 		return httpListener
 	}
 	sqlServer.Credentials = n.credentials
-	// Load balancers probe these two without a secret. They reveal only whether the node is current.
-	httpServer.Handler = n.credentials.RequireToken(httpServer.Handler, "/healthz", "/readyz")
-	httpServer.ReadTimeout = httpServer.ReadHeaderTimeout
 	metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 		Name: "domicile_certificate_expiry_timestamp_seconds", Help: "When the first of this node's certificates expires.",
 	}, func() float64 { return float64(n.credentials.GetExpiry().Unix()) }))
-	return tls.NewListener(httpListener, n.credentials.NewServerConfig())
+	return n.host.secureHTTPServer(httpServer, httpListener)
+}
+
+// secureHTTPServer applies the credentials to server, and returns the listener for it.
+func (h *host) secureHTTPServer(server *http.Server, listener net.Listener) net.Listener {
+	if h.credentials == nil {
+		return listener
+	}
+	// Load balancers probe these two without a secret. They reveal only whether the node is current.
+	server.Handler = h.credentials.RequireToken(server.Handler, "/healthz", "/readyz")
+	server.ReadTimeout = server.ReadHeaderTimeout
+	return tls.NewListener(listener, h.credentials.NewServerConfig())
 }

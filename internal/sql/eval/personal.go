@@ -27,6 +27,10 @@ func DecodePersonal(data []byte) (value.Value, error) {
 	if len(data) == 0 {
 		return value.Null, NewErasedError()
 	}
+	if string(data) == txn.LostValue {
+		return value.Null, sqlerr.New(sqlerr.DataCorrupted, "a personal value was lost with the disks of its home").
+			WithHint("Overwrite it, or erase its subject. domicile.resolve(domicile.ref(column)) is NULL for such a value.")
+	}
 	r := codec.NewReader(data)
 	plain := value.Decode(&r)
 	if r.Finish() != nil {

@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -86,6 +87,9 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 	reference.Subject = definition.Subject
 	inputs := []value.Value{value.NewReference(reference)}
 	return c.Compute(resolveSite, inputs, func() (eval.Outcome, error) {
+		if data, _ := c.Store.Resolve(reference.Reference); string(data) == txn.LostValue {
+			return newPersonalOutcome(value.Null), nil
+		}
 		plain, err := c.Resolve(inputs[0])
 		if err != nil {
 			return eval.Outcome{}, err

@@ -133,6 +133,10 @@ func (s *personalSearch) resolveRow(stored row.Row) ([]byte, error) {
 	if !isFound || len(data) == 0 {
 		return nil, eval.NewErasedError()
 	}
+	if string(data) == txn.LostValue {
+		return nil, sqlerr.New(sqlerr.DataCorrupted, `a key of the personal index "%s" was lost with the disks of its home`, s.index.Name).
+			WithHint("Overwrite the lost values of its columns. If the error remains, drop the index and create it again.")
+	}
 	return data, nil
 }
 

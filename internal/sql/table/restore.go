@@ -72,7 +72,7 @@ func (r *Restorer) openTable(id txn.RelationID) *Table {
 	return r.tables[id]
 }
 
-// addEntry returns the bucket of the row's entry, or NULL if an indexed column is NULL.
+// addEntry returns the bucket of the row's entry, or NULL if an indexed column is NULL or its value is lost.
 func (r *Restorer) addEntry(x *index, key txn.Key, stored row.Row, resolve func(txn.Reference) ([]byte, bool), target RestoreTarget) (value.Value, error) {
 	plain := make([]value.Value, len(x.keyColumns))
 	for i, ordinal := range x.keyColumns {
@@ -81,6 +81,9 @@ func (r *Restorer) addEntry(x *index, key txn.Key, stored row.Row, resolve func(
 			plain[i] = value.ConvertField(column.Type, &field)
 		} else {
 			data, _ := resolve(field.Reference)
+			if string(data) == txn.LostValue {
+				return value.Null, nil
+			}
 			var err error
 			if plain[i], err = eval.DecodePersonal(data); err != nil {
 				return value.Null, err

@@ -1,0 +1,113 @@
+package batchlog
+
+import (
+	"fmt"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
+)
+
+// maxBatchIDCount exceeds the entries that a leader leaves uncommitted, which are the only ones that a later leader can
+// have replaced.
+const maxBatchIDCount = 64
+
+// BatchID identifies a batch, and through the hash chain all before it.
+type BatchID struct {
+	Sequence uint64 `json:"sequence"`
+	Hash     uint64 `json:"hash"`
+	// entryIndex is 0 for an applied batch.
+	entryIndex uint64
+}
+
+// ListLastBatches identifies the last batch of each of the newest entries in the local log, committed or not, in log order.
+// It goes back at most to the last applied batch, which in an empty log has Sequence 0.
+func (l *Log) ListLastBatches() ([]BatchID, error) {
+	var ids []BatchID
+	status := l.group.GetStatus()
+	for index := status.LastIndex; len(ids) < maxBatchIDCount; index-- {
+		if index <= status.AppliedIndex {
+			ids = append(ids, BatchID{Sequence: l.tail.Sequence, Hash: l.tail.Hash})
+			break
+		}
+		entry, err := l.group.ReadEntry(index)
+		if err != nil {
+			return nil, err
+		}
+		var last Tail
+		if err := visitTails(entry, func(tail Tail) { last = tail }); err != nil {
+			return nil, err
+		}
+		if last.Sequence != 0 {
+			ids = append(ids, BatchID{Sequence: last.Sequence, Hash: last.Hash, entryIndex: index})
+		}
+	}
+	slices.Reverse(ids)
+	return ids, nil
+}
+
+// Repair returns committed batches to a replica of a home's log after every replica that had them is lost.
+type Repair struct {
+	log *Log
+	// lastBatches has consecutive sequences. It is valid while the replica has term and lastIndex.
+	lastBatches     []BatchID
+	term, lastIndex uint64
+}
+
+// StartRepair must be called only on the replica with the longest log, after an operator has given up the lost ones.
+func (l *Log) StartRepair() (*Repair, error) {
+	lastBatches, err := l.ListLastBatches()
+	status := l.group.GetStatus()
+	return &Repair{log: l, lastBatches: lastBatches, term: status.Term, lastIndex: status.LastIndex}, err
+}
+
+// GetFirstSequence returns the first batch that the log may lack, or hold in a version that never committed.
+func (r *Repair) GetFirstSequence() uint64 { return r.lastBatches[0].Sequence + 1 }
+
+// IsObsolete reports whether Raft has changed the replica since StartRepair. AddBatches must then not be called.
+func (r *Repair) IsObsolete() bool {
+	status := r.log.group.GetStatus()
+	return status.Leader != 0 || status.Term != r.term || status.LastIndex != r.lastIndex
+}
+
+// AddBatches takes the next batches of a mirror. It appends those that the log lacks, in place of any that a later
+// leader had replaced. It returns ErrFork, and changes nothing, if they do not continue the log.
+func (r *Repair) AddBatches(deliveries []feed.Delivery) error {
+	ids, firstIndex := slices.Clone(r.lastBatches), r.lastIndex+1
+	var publicSections, personalSections [][]byte
+	for i := range deliveries {
+		batch, encoded := &deliveries[i].Batch, deliveries[i].Encoded
+		offset, hash := batch.Sequence-ids[0].Sequence, NewTail(batch, encoded).Hash
+		if offset == 0 || offset > uint64(len(ids)) || ids[offset-1].Hash != batch.PreviousHash {
+			return fmt.Errorf("the log lacks the batch before mirrored batch %d: %w", batch.Sequence, ErrFork)
+		}
+		if offset < uint64(len(ids)) {
+			if ids[offset].Hash == hash {
+				continue
+			}
+			firstIndex = ids[offset].entryIndex
+		}
+		sections := feed.EncodePersonal(slices.Repeat([][]byte{[]byte(txn.LostSection)}, len(batch.Entries)))
+		public, personal, err := encodeEntry([]feed.EncodedBatch{{Public: encoded, Personal: sections}}, 0)
+		if err != nil {
+			return err
+		}
+		ids = append(ids[:offset], BatchID{Sequence: batch.Sequence, Hash: hash, entryIndex: firstIndex + uint64(len(publicSections))})
+		publicSections, personalSections = append(publicSections, public), append(personalSections, personal)
+	}
+	if publicSections == nil {
+		return nil
+	}
+	if err := r.log.group.ReplaceSuffix(firstIndex, publicSections, personalSections); err != nil {
+		return err
+	}
+	status := r.log.group.GetStatus()
+	r.lastBatches, r.term, r.lastIndex = ids[len(ids)-1:], status.Term, status.LastIndex
+	return nil
+}
+
+// IsBacklogged is raftlog.Group.IsBacklogged.
+func (r *Repair) IsBacklogged() bool { return r.log.group.IsBacklogged() }
+
+// IsSynced is raftlog.Group.IsSynced.
+func (l *Log) IsSynced() bool { return l.group.IsSynced() }

@@ -1,0 +1,126 @@
+package membership
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"net/http"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/domicile-db/domicile/internal/server/config"
+)
+
+// startTimeout is how long a recovery waits for a node to start its virtual nodes.
+const startTimeout = time.Minute
+
+// callRecoveryPath calls the named nodes concurrently, with a POST unless body is nil. It returns the reports of those that
+// answer, and the errors of the others.
+func (c *Client) callRecoveryPath(ctx context.Context, names []string, path string, body any) ([]RecoveryReport, error) {
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
+	defer cancel()
+	method, encoded := http.MethodGet, []byte(nil)
+	if body != nil {
+		method, encoded = http.MethodPost, encodeJSON(body)
+	}
+	nodes := slices.DeleteFunc(slices.Clone(c.cluster.Nodes), func(node config.Node) bool { return !slices.Contains(names, node.Name) })
+	reports, errs := make([]RecoveryReport, len(nodes)), make([]error, len(nodes))
+	var calls sync.WaitGroup
+	for i, node := range nodes {
+		calls.Go(func() { errs[i] = c.callPath(ctx, node, method, path, encoded, &reports[i]) })
+	}
+	calls.Wait()
+	return slices.DeleteFunc(reports, func(r RecoveryReport) bool { return r.Node == "" }), errors.Join(errs...)
+}
+
+// PlanRecovery asks every node for its replicas, and changes nothing.
+func (c *Client) PlanRecovery(ctx context.Context, regions []string) (*RecoveryPlan, error) {
+	for _, region := range regions {
+		if !slices.Contains(c.cluster.Regions, region) {
+			return nil, fmt.Errorf("unknown region %q, expected one of %q", region, c.cluster.Regions)
+		}
+	}
+	return c.waitForPlan(ctx, regions, nil)
+}
+
+// waitForPlan returns a plan once no node is starting and all of requiredNodes answer, so that it gives up no running node.
+func (c *Client) waitForPlan(ctx context.Context, regions, requiredNodes []string) (*RecoveryPlan, error) {
+	var names []string
+	for _, node := range c.cluster.Nodes {
+		names = append(names, node.Name)
+	}
+	for deadline := time.Now().Add(startTimeout); ; time.Sleep(clientPollInterval) {
+		reports, err := c.callRecoveryPath(ctx, names, RecoveryPath, nil)
+		if len(reports) == 0 || errors.Is(err, errRefused) {
+			return nil, fmt.Errorf("list the log replicas: %w", err)
+		}
+		awaited := listAwaitedNodes(regions, requiredNodes, reports)
+		if len(awaited) == 0 {
+			return buildRecoveryPlan(c.cluster, regions, reports), nil
+		}
+		if time.Now().After(deadline) {
+			return nil, fmt.Errorf("%s did not start within %v; repeat the command to continue", strings.Join(awaited, ", "), startTimeout)
+		}
+		// A node closes its HTTP port while it replaces its first virtual node.
+		requiredNodes = append(slices.Clip(requiredNodes), awaited...)
+		c.reportProgress("waiting for " + strings.Join(awaited, ", ") + " to start")
+	}
+}
+
+// listAwaitedNodes returns those of requiredNodes without a report, and the nodes that do not run their current virtual nodes.
+func listAwaitedNodes(regions, requiredNodes []string, reports []RecoveryReport) []string {
+	awaited := slices.DeleteFunc(slices.Clone(requiredNodes), func(name string) bool { return hasReport(reports, name) })
+	for _, r := range reports {
+		hasOldPlacement := slices.Contains(regions, r.Region) && slices.ContainsFunc(reports, func(other RecoveryReport) bool {
+			return other.Region == r.Region && other.ClusterID == r.ClusterID && other.PlacementVersion > r.PlacementVersion
+		})
+		if r.IsStarting || hasOldPlacement {
+			awaited = append(awaited, r.Node)
+		}
+	}
+	slices.Sort(awaited)
+	return slices.Compact(awaited)
+}
+
+// ApplyRecovery carries out plan, and waits until the regional logs of its regions have resumed. Each preparatory step leads
+// to a new plan, which is applied only if checkPlan accepts it.
+func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPlan func(*RecoveryPlan) error) (err error) {
+	for !plan.isPrepared() {
+		if err := c.prepareRecovery(ctx, plan); errors.Is(err, errRefused) {
+			return err
+		}
+		time.Sleep(clientPollInterval)
+		if plan, err = c.waitForPlan(ctx, plan.Regions, plan.participants); err != nil {
+			return err
+		}
+		if err := checkPlan(plan); err != nil {
+			return err
+		}
+	}
+	reports, err := c.callRecoveryPath(ctx, plan.participants, RecoveryPath, plan.AcceptedLoss)
+	for err == nil {
+		if !slices.ContainsFunc(listReplicas(reports), func(r ReplicaReport) bool { return plan.isRegional(r) && (r.IsRejoining || !r.HasLeader) }) {
+			return nil
+		}
+		c.reportProgress("waiting for the log replicas to elect leaders and catch up")
+		time.Sleep(clientPollInterval)
+		reports, err = c.callRecoveryPath(ctx, plan.participants, RecoveryPath, nil)
+	}
+	return fmt.Errorf("%w; repeat the command to continue", err)
+}
+
+func (c *Client) prepareRecovery(ctx context.Context, plan *RecoveryPlan) (err error) {
+	if len(plan.nodesWithoutID) > 0 {
+		c.reportProgress("waiting for " + strings.Join(plan.nodesWithoutID, ", ") + " to adopt the cluster ID")
+		_, err = c.callRecoveryPath(ctx, plan.nodesWithoutID, adoptionPath, struct{}{})
+		return err
+	}
+	for _, repair := range plan.repairs {
+		c.reportProgress("waiting for the lost batches to arrive from their mirrors")
+		_, repairErr := c.callRecoveryPath(ctx, []string{repair.node}, repairPath, repair)
+		err = errors.Join(err, repairErr)
+	}
+	return err
+}

@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func runOperatorCommand(t *testing.T, cluster *devtest.Cluster, arguments ...string) (string, error) {
+	arguments = append(arguments, "--config", filepath.Join(cluster.GetDirectory(), "config.json"))
+	output, err := exec.CommandContext(newProgressContext(t), devtest.BuildExecutable(t), arguments...).CombinedOutput()
+	return string(output), err
+}
+
+// recoverOnceReady repeats the dry run for eu until it prints expectedPlan and no fork, and then accepts the loss.
+func recoverOnceReady(t *testing.T, cluster *devtest.Cluster, expectedPlan string) string {
+	t.Helper()
+	waitUntil(t, "recover says "+expectedPlan, func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
+		return strings.Contains(output, expectedPlan) && strings.Contains(output, "pass --accept-data-loss") &&
+			!strings.Contains(output, "not answer") && !strings.Contains(output, "may fork")
+	})
+	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss")
+	require.NoError(t, err, output)
+	require.NoError(t, cluster.Up(newProgressContext(t)))
+	return output
+}
+
+func TestRecoverTakesBackTheCommitsThatOnlyAMirrorHas(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, CheckpointInterval: time.Second}})
+	session := connect(t, cluster, "eu-a")
+	session.query("CREATE TABLE riders (home region, id bigint, balance bigint, name personal.text, PRIMARY KEY (home, id), UNIQUE (home, name))")
+	session.query("INSERT INTO riders VALUES ('eu', 1, 10, 'Ada'), ('eu', 2, 20, 'Bo')")
+	session.requireRows("2", "SELECT count(*) FROM riders WHERE home = 'eu'")
+	waitForCheckpoints(t, cluster, 1)
+
+	applyFault(t, cluster.Kill, "eu-a")
+	session = connect(t, cluster, "eu-b")
+	session.query("INSERT INTO riders VALUES ('eu', 3, 30, 'Cy')")
+	session.query("CALL domicile.erase('riders', 'eu', 2)")
+	session.query("INSERT INTO riders VALUES ('eu', 4, 40), ('us', 4, -40)")
+	// Checkpoints in us let its mirror truncate whatever eu has released.
+	checkpointCount := readMetric(t, cluster.GetNode("us-a"), "domicile_checkpoints_total")
+	waitUntil(t, "us has checkpointed", func() bool {
+		return readMetric(t, cluster.GetNode("us-a"), "domicile_checkpoints_total") >= checkpointCount+4
+	})
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Wipe, "eu-c")
+	applyFault(t, cluster.Start, "eu")
+	recoverOnceReady(t, cluster, "Region us returns the commits")
+
+	session = connect(t, cluster, "eu-b")
+	session.requireRows("100", "SELECT sum(balance) FROM riders WHERE home = 'eu'")
+	session.requireRows("Ada", "SELECT name FROM riders WHERE home = 'eu' AND id <= 2 AND name IS NOT NULL")
+	session.requireCode("XX001", "SELECT name FROM riders WHERE home = 'eu' AND id = 3")
+	session.requireRows("3", "SELECT id FROM riders WHERE home = 'eu' AND name IS NOT NULL AND domicile.resolve(domicile.ref(name)) IS NULL")
+	session.query("UPDATE riders SET balance = balance + 1")
+	session.query("UPDATE riders SET name = 'Di' WHERE home = 'eu' AND id = 3")
+	session.requireRows("Di", "SELECT name FROM riders WHERE home = 'eu' AND id = 3")
+	requireEqualDigests(t, cluster)
+}
+
+func TestRecoverRevivesReplacementsThatLostTheirDisks(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
+	for _, name := range []string{"eu-a-1", "eu-b-1"} {
+		_, err := cluster.ReplaceNode(newProgressContext(t), name)
+		require.NoError(t, err)
+	}
+	applyFault(t, cluster.Wipe, "eu-a")
+	connect(t, cluster, "eu-c").query("CREATE TABLE riders (id bigint PRIMARY KEY, name personal.text)")
+	connect(t, cluster, "eu-c").query("INSERT INTO riders VALUES (1, 'Ada')")
+	applyFault(t, cluster.Wipe, "eu-b")
+	applyFault(t, cluster.Start, "eu")
+	recoverOnceReady(t, cluster, "The longest copy of partition 0 of eu is on eu-c-1")
+	connect(t, cluster, "eu-a").requireRows("Ada", "SELECT name FROM riders")
+}
+
+func TestRecoverReportsARegionWithoutAUsableCheckpoint(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, CheckpointInterval: 300 * time.Millisecond}})
+	waitForCheckpoints(t, cluster, 1)
+	changeAllDisks(t, cluster, func(directory string) {
+		tables, err := filepath.Glob(filepath.Join(directory, "rows", "*.sst"))
+		require.NoError(t, err)
+		for _, path := range tables {
+			require.NoError(t, os.Remove(path))
+		}
+	})
+	applyFault(t, cluster.Start, "eu")
+	waitUntil(t, "recover names the lost checkpoints", func() bool {
+		output, err := runOperatorCommand(t, cluster, "recover", "eu")
+		return err != nil && strings.Contains(output, "No running node has a usable checkpoint of the rows of eu-a-1, eu-b-1, eu-c-1")
+	})
+}
