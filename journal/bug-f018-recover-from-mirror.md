@@ -19,6 +19,6 @@ stored, which gives XX001 at once, and for which `domicile.resolve` is NULL.
 
 **Tests.** `TestRecoverTakesBackTheCommitsThatOnlyAMirrorHas`, `TestRepairCompletesTheLogOfAZoneThatWasCutOff`, `TestRecoveryPlanRepairsOrReportsEveryFork`.
 
-**Cost.** A mirror keeps up to one checkpoint interval more of each log, and `log_retention_s` more while a node of that home is down.
+**Cost.** See [F142](bug-f142-recovered-mirror.md).
 
 **Remains.** `recover` still refuses if the copy is behind that retention, as when all three zones are lost, or if a mirror is ahead of a cross-region log.

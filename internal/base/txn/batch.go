@@ -51,8 +51,8 @@ type Batch struct {
 	// StartsTerm is set in the first batch of a leadership. Leader has dropped the records that it had not
 	// committed before, even if it also sealed the previous batch.
 	StartsTerm bool
-	// MirroredSequence is the highest batch that every region is known to store durably, and that the home keeps for none
-	// of its own zones.
+	// MirroredSequence is the highest batch that every region is known to store durably, and that none keeps for one of
+	// its zones.
 	MirroredSequence uint64
 	// MirroredTimes holds, by region, the seal time of the highest batch that it is known to store durably.
 	// It is empty in the global log.

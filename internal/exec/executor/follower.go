@@ -41,6 +41,8 @@ type follower struct {
 	subscriber *feed.Subscriber
 	// sequence is that of the newest batch.
 	sequence uint64
+	// emptyBatchCount is the number of consecutive batches without a record that end there, since the start.
+	emptyBatchCount uint64
 	// afterGap is the batch that follows a gap at which the stream has stopped, or nil.
 	afterGap    *feed.Delivery
 	excerptEnds batchlog.ExcerptEnds
@@ -131,6 +133,9 @@ func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Deli
 		f.excerptEnds.ObserveBatch(f.seal.Time, batch)
 	} else if !x.tryCrossGap(f, delivery) {
 		return nil
+	}
+	if f.emptyBatchCount++; len(batch.Entries) > 0 {
+		f.emptyBatchCount = 0
 	}
 	// A submission goes to the newest leader, and needs a position above the seal. The rest can wait for a tick.
 	affectsSubmissions := batch.Leader != f.leader || batch.Seal.Time > now

@@ -10,7 +10,7 @@ import (
 
 // maxBatchIDCount exceeds the entries that a leader leaves uncommitted, which are the only ones that a later leader can
 // have replaced.
-const maxBatchIDCount = 64
+const maxBatchIDCount = 128
 
 // BatchID identifies a batch, and through the hash chain all before it.
 type BatchID struct {
@@ -35,7 +35,7 @@ func (l *Log) ListLastBatches() ([]BatchID, error) {
 			return nil, err
 		}
 		var last Tail
-		if err := visitTails(entry, func(tail Tail) { last = tail }); err != nil {
+		if err := visitBatches(entry, func(batch *txn.Batch, encoded []byte) { last = NewTail(batch, encoded) }); err != nil {
 			return nil, err
 		}
 		if last.Sequence != 0 {
@@ -104,6 +104,50 @@ func (r *Repair) AddBatches(deliveries []feed.Delivery) error {
 	status := r.log.group.GetStatus()
 	r.lastBatches, r.term, r.lastIndex = ids[len(ids)-1:], status.Term, status.LastIndex
 	return nil
+}
+
+// maxPaddedBatchCount bounds one call of Pad.
+const maxPaddedBatchCount = 1 << 14
+
+// FindPaddableTail returns the last batch of the local log, and false if an uncommitted batch has a record. An
+// executor that has taken no record may have had another batch in its place.
+func (l *Log) FindPaddableTail() (last Tail, canPad bool, _ error) {
+	last, canPad = l.tail, true
+	status := l.group.GetStatus()
+	for index := status.AppliedIndex + 1; index <= status.LastIndex && canPad; index++ {
+		entry, err := l.group.ReadEntry(index)
+		if err == nil {
+			err = visitBatches(entry, func(batch *txn.Batch, encoded []byte) {
+				last, canPad = NewTail(batch, encoded), canPad && len(batch.Entries) == 0
+			})
+		}
+		if err != nil {
+			return Tail{}, false, err
+		}
+	}
+	return last, canPad, nil
+}
+
+// Pad appends empty batches with seals above minSeal, in place of lost ones. The caller repeats it until the log has
+// lastSequence. It has the preconditions of StartRepair.
+func (l *Log) Pad(lastSequence uint64, minSeal txn.Seal) error {
+	tail, canPad, err := l.FindPaddableTail()
+	if err != nil || !canPad {
+		return err
+	}
+	var deliveries []feed.Delivery
+	for tail.Sequence < lastSequence && len(deliveries) < maxPaddedBatchCount {
+		batch := tail.Batch
+		batch.Sequence, batch.PreviousHash, batch.StartsTerm = tail.Sequence+1, tail.Hash, false
+		batch.Seal = txn.Seal{Era: max(tail.Seal.Era, minSeal.Era), Time: max(tail.Seal.Time, minSeal.Time) + 1}
+		encoded := feed.EncodeBatch(&batch, nil).Public
+		deliveries, tail = append(deliveries, feed.Delivery{Batch: batch, Encoded: encoded}), NewTail(&batch, encoded)
+	}
+	repair, err := l.StartRepair()
+	if err != nil || repair.IsObsolete() {
+		return err
+	}
+	return repair.AddBatches(deliveries)
 }
 
 // IsBacklogged is raftlog.Group.IsBacklogged.

@@ -8,7 +8,9 @@ import (
 // ScanTails calls visit with the Tail of each batch that store holds for a group, in order. It returns that
 // of the last truncated batch, or the zero Tail.
 func ScanTails(store *raftlog.Store, id raftlog.GroupID, visit func(Tail)) (Tail, error) {
-	snapshot, err := store.ScanLog(id, func(entry raftlog.Entry) error { return visitTails(entry, visit) })
+	snapshot, err := store.ScanLog(id, func(entry raftlog.Entry) error {
+		return visitBatches(entry, func(batch *txn.Batch, encoded []byte) { visit(NewTail(batch, encoded)) })
+	})
 	if err != nil || snapshot.Index == 0 {
 		return Tail{}, err
 	}
@@ -16,7 +18,7 @@ func ScanTails(store *raftlog.Store, id raftlog.GroupID, visit func(Tail)) (Tail
 	return truncated, err
 }
 
-func visitTails(entry raftlog.Entry, visit func(Tail)) error {
+func visitBatches(entry raftlog.Entry, visit func(batch *txn.Batch, encoded []byte)) error {
 	if len(entry.Public) == 0 || isFreezeEntry(entry) {
 		return nil
 	}
@@ -26,7 +28,7 @@ func visitTails(entry raftlog.Entry, visit func(Tail)) error {
 		if err != nil {
 			return err
 		}
-		visit(NewTail(&batch, encoded.Public))
+		visit(&batch, encoded.Public)
 	}
 	return err
 }

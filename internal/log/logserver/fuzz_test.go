@@ -12,7 +12,7 @@ func FuzzMessages(f *testing.F) {
 		codectest.AdaptMessage(func(m message.Message) { _, _, _ = DecodeFreeze(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _, _ = DecodeFreezeReply(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _, _, _ = DecodeSubmit(m) }),
-		codectest.AdaptMessage(func(m message.Message) { _, _, _ = decodeProgress(m) }),
+		codectest.AdaptMessage(func(m message.Message) { _, _ = decodeProgress(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _, _ = decodeReadIndexRequest(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _, _ = DecodeReadIndexReply(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _, _ = DecodeClockReply(m) }),

@@ -141,20 +141,20 @@ func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
 }
 
 func (s *Server) handleProgress(m message.Message) error {
-	isFromMirror, reports, err := decodeProgress(m)
+	progress, err := decodeProgress(m)
 	if err != nil {
 		return err
 	}
-	if !isFromMirror {
-		return s.recordCheckpoints(m.From, reports)
+	if !progress.isFromMirror {
+		return s.recordCheckpoints(m.From, progress.sequences)
 	}
-	for _, report := range reports {
+	for _, report := range progress.sequences {
 		r, err := s.findSequencer(report.Stream)
 		if err != nil {
 			return err
 		}
 		region := s.config.Topology.GetLocation(m.From).Region
-		r.sequencer.ReportMirrored(region, report.Sequence)
+		r.sequencer.ReportMirrored(region, min(report.Sequence, progress.releasedSequence))
 		r.sequencer.ReportMirroredTime(region, r.log.FindSealTime(report.Sequence))
 	}
 	return nil

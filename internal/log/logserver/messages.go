@@ -40,27 +40,34 @@ type StreamSequence struct {
 // stream through the given batch. Every node repeats it to every replica in its region, since a
 // replica forgets the reports when it restarts. The receiver ignores streams that it does not store.
 func NewProgress(to txn.NodeID, checkpoints []StreamSequence) message.Message {
-	return encodeProgress(to, false, checkpoints)
+	return encodeProgress(to, progressReport{sequences: checkpoints})
 }
 
-// encodeProgress encodes a report about the sender's checkpoint, or about its region's mirrors.
-func encodeProgress(to txn.NodeID, isFromMirror bool, reports []StreamSequence) message.Message {
+// progressReport describes the sender's checkpoint, or one of its region's mirrors.
+type progressReport struct {
+	sequences    []StreamSequence
+	isFromMirror bool
+	// releasedSequence is the result of the mirror's getReleasedSequence.
+	releasedSequence uint64
+}
+
+func encodeProgress(to txn.NodeID, progress progressReport) message.Message {
 	var w codec.Writer
-	w.PutBool(isFromMirror)
-	codec.PutList(&w, reports, func(report StreamSequence, w *codec.Writer) {
+	w.PutBool(progress.isFromMirror)
+	w.PutUint(progress.releasedSequence)
+	codec.PutList(&w, progress.sequences, func(report StreamSequence, w *codec.Writer) {
 		report.Stream.Encode(w)
 		w.PutUint(report.Sequence)
 	})
 	return message.Message{To: to, Kind: message.Progress, Public: w}
 }
 
-func decodeProgress(m message.Message) (isFromMirror bool, reports []StreamSequence, err error) {
+func decodeProgress(m message.Message) (progressReport, error) {
 	r := codec.NewReader(m.Public)
-	isFromMirror = r.GetBool()
-	reports = codec.GetList(&r, func(r *codec.Reader) StreamSequence {
+	progress := progressReport{isFromMirror: r.GetBool(), releasedSequence: r.GetUint(), sequences: codec.GetList(&r, func(r *codec.Reader) StreamSequence {
 		return StreamSequence{Stream: txn.DecodeStream(r), Sequence: r.GetUint()}
-	})
-	return isFromMirror, reports, r.Finish()
+	})}
+	return progress, r.Finish()
 }
 
 // ReplicaProgress is how far one replica's log of a stream reaches.

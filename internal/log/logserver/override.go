@@ -26,6 +26,22 @@ func (r *Runner) StartRepair(stream txn.Stream, source txn.NodeID, sourceFirstSe
 	return r.server.StartRepair(stream, source, sourceFirstSequence)
 }
 
+// PadLog is batchlog.Log.Pad for the log that sequences stream.
+func (r *Runner) PadLog(stream txn.Stream, lastSequence uint64, minSeal txn.Seal) error {
+	r.serverMutex.Lock()
+	defer r.serverMutex.Unlock()
+	replica, err := r.server.findSequencer(stream)
+	if err != nil || !replica.mayPad() {
+		return err
+	}
+	return replica.log.Pad(lastSequence, minSeal)
+}
+
+// mayPad is false for the global log, in which an empty batch opens an era too.
+func (r *replica) mayPad() bool {
+	return r.sequencer != nil && r.stream != txn.GlobalStream && r.log.GetGroupStatus().Leader == 0
+}
+
 // ReplicaExtent is what an operator must know of a replica before accepting a loss.
 type ReplicaExtent struct {
 	ReplicaStatus
@@ -35,6 +51,8 @@ type ReplicaExtent struct {
 	LastBatches  []batchlog.BatchID
 	// IsSynced is batchlog.Log.IsSynced.
 	IsSynced bool
+	// CanPad is set if PadLog has an effect.
+	CanPad bool
 	// Checkpoints has the last batch in the checkpoint of each executor of the region. It is nil for a cross-region group.
 	Checkpoints map[txn.NodeID]uint64
 	// ForkedSources lists the sources with which StartRepair has failed.
@@ -54,6 +72,11 @@ func (r *Runner) ListExtents() (extents []ReplicaExtent, _ error) {
 		extent := ReplicaExtent{
 			ReplicaStatus: status, Voters: replica.voters, AppendedSeal: replica.log.GetHighestAppendedSeal(),
 			LastBatches: lastBatches, IsSynced: replica.log.IsSynced(), ForkedSources: replica.forkedSources,
+		}
+		if replica.mayPad() {
+			if _, extent.CanPad, err = replica.log.FindPaddableTail(); err != nil {
+				return nil, err
+			}
 		}
 		if replica.checkpoints != nil {
 			extent.Checkpoints = maps.Clone(replica.checkpoints.sequences)

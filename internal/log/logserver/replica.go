@@ -158,7 +158,9 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 			config.Send(NewCertify(to, r.stream, certificate))
 		},
 		SendProgress: func(to txn.NodeID, sequence uint64) {
-			config.Send(encodeProgress(to, true, []StreamSequence{{Stream: r.stream, Sequence: sequence}}))
+			config.Send(encodeProgress(to, progressReport{
+				sequences: []StreamSequence{{Stream: r.stream, Sequence: sequence}}, isFromMirror: true, releasedSequence: r.getReleasedSequence(),
+			}))
 		},
 	})
 	return r.mirror

@@ -79,8 +79,8 @@ func (t *checkpointTracker) findUnneededSequence(now txn.Time, byteCount uint64)
 	return t.unneededSequence
 }
 
-// getReleasedSequence is sequencer.Config.GetReleasedSequence. The mirrors keep what the home keeps for a zone that lags, so that
-// a repair can complete that zone's log if it is the only one to survive.
+// getReleasedSequence returns the batch above which the other regions must keep the stream. Each keeps what any keeps for a
+// zone that lags, so that this zone's copy can be completed if it is the only one of its region to survive.
 func (r *replica) getReleasedSequence() uint64 {
 	if r.isCrossRegion {
 		return math.MaxUint64

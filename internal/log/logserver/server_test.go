@@ -150,12 +150,13 @@ func TestTruncationWaitsForExecutorsAndMirrorsAndThenDeletesFiles(t *testing.T) 
 	c.advance(13 * time.Second)
 	require.True(t, c.containsText(c.nodes[0], raftlog.PersonalDirectory, canary))
 	require.LessOrEqual(t, c.getReplicaStatus(1, us).FirstSequence, c.nodes[2].checkpoint[1].Sequence+1)
-	home := c.getReplicaStatus(4, us)
-	require.Greater(t, home.FirstSequence, uint64(200))
-	require.Greater(t, home.LastSequence-home.FirstSequence, uint64(txn.MaxRecordLifetime/txn.DormantAppendInterval)-2)
+	require.LessOrEqual(t, c.getReplicaStatus(4, us).FirstSequence, c.nodes[2].checkpoint[1].Sequence+1)
 
 	c.nodes[2].isCheckpointFrozen = false
 	c.advance(3 * time.Second)
+	home := c.getReplicaStatus(4, us)
+	require.Greater(t, home.FirstSequence, uint64(200))
+	require.Greater(t, home.LastSequence-home.FirstSequence, uint64(txn.MaxRecordLifetime/txn.DormantAppendInterval)-2)
 	for _, node := range c.nodes[:3] {
 		require.False(t, c.containsText(node, raftlog.PersonalDirectory, canary))
 		require.Less(t, node.server.GetStatus().SegmentCount, 25)

@@ -26,9 +26,11 @@ type RecoveryReport struct {
 	ClusterID        string `json:"cluster_id"`
 	PlacementVersion uint32 `json:"placement_version"`
 	// IsStarting is set unless exactly the virtual nodes of that placement run.
-	IsStarting      bool             `json:"starting"`
-	Replicas        []ReplicaReport  `json:"replicas"`
-	LostCheckpoints []LostCheckpoint `json:"lost_checkpoints"`
+	IsStarting bool             `json:"starting"`
+	Replicas   []ReplicaReport  `json:"replicas"`
+	Executors  []ExecutorReport `json:"executors"`
+	// Hosts lists the nodes of Region that run a virtual node.
+	Hosts []string `json:"hosts"`
 }
 
 // ReplicaReport describes one log replica. Nodes are named by their process.
@@ -55,23 +57,43 @@ type ReplicaReport struct {
 	LastBatches []batchlog.BatchID `json:"last_batches"`
 	// Checkpoints has, for each node of Region, the last batch in its checkpoints.
 	Checkpoints map[string]uint64 `json:"checkpoints"`
+	// CanPad is set if a LogRepair may append empty batches.
+	CanPad bool `json:"can_pad"`
 	// ForkedSources lists the virtual nodes with which a LogRepair has failed.
 	ForkedSources []txn.NodeID `json:"forked_sources"`
 }
 
-// LostCheckpoint is a virtual node that waits for a snapshot from one of Replicas.
-type LostCheckpoint struct {
+// ExecutorReport describes the rows of one virtual node.
+type ExecutorReport struct {
+	Node        string     `json:"node"`
+	Region      string     `json:"region"`
 	VirtualNode txn.NodeID `json:"virtual_node"`
-	// Replicas has the name of the host of each.
-	Replicas map[txn.NodeID]string `json:"replicas"`
+	Directory   string     `json:"directory"`
+	// Replicas has the host of each other virtual node with the same buckets.
+	Replicas      map[txn.NodeID]string `json:"replicas"`
+	NeedsSnapshot bool                  `json:"needs_snapshot"`
+	Streams       []StreamReport        `json:"streams"`
 }
 
-// LogRepair makes the longest copy of a partition of a node's home take the batches that it lacks from a mirror.
+// StreamReport is an executor.StreamProgress.
+type StreamReport struct {
+	Home               string   `json:"home"`
+	Partition          int      `json:"partition"`
+	Sequence           uint64   `json:"sequence"`
+	Seal               txn.Seal `json:"seal"`
+	LastRecordSequence uint64   `json:"last_record_sequence"`
+}
+
+// LogRepair extends the longest copy of the log of Home and Partition.
 type LogRepair struct {
-	Partition int `json:"partition"`
-	// Source and FirstSequence are VirtualNode and FirstSequence of the mirror's ReplicaReport.
+	Home      string `json:"home"`
+	Partition int    `json:"partition"`
+	// Source and FirstSequence are VirtualNode and FirstSequence in the ReplicaReport of the mirror that has the batches.
 	Source        txn.NodeID `json:"source"`
 	FirstSequence uint64     `json:"first_sequence"`
+	// If Source is 0, the log gets empty batches through PaddedSequence, with seals above PaddedSeal.
+	PaddedSequence uint64   `json:"padded_sequence"`
+	PaddedSeal     txn.Seal `json:"padded_seal"`
 
 	node string
 }

@@ -118,7 +118,7 @@ func (c *Client) prepareRecovery(ctx context.Context, plan *RecoveryPlan) (err e
 		return err
 	}
 	for _, repair := range plan.repairs {
-		c.reportProgress("waiting for the lost batches to arrive from their mirrors")
+		c.reportProgress("waiting for the longest copies to take the lost batches")
 		_, repairErr := c.callRecoveryPath(ctx, []string{repair.node}, repairPath, repair)
 		err = errors.Join(err, repairErr)
 	}

@@ -15,15 +15,15 @@ func (r ReplicaReport) lacksBatch(batch batchlog.BatchID) bool {
 		slices.ContainsFunc(r.LastBatches, func(own batchlog.BatchID) bool { return own.Sequence == batch.Sequence && own.Hash != batch.Hash })
 }
 
-// listCheckpointsBeyond returns the nodes of the region of r whose checkpoint has a batch after the end of log.
-func (r ReplicaReport) listCheckpointsBeyond(log ReplicaReport) (names []string) {
-	for name, sequence := range r.Checkpoints {
-		if sequence > log.getLastSequence() {
-			names = append(names, name)
+// hasSilentCheckpointBeyond reports whether a node that follows mirror, does not answer and is not given up has checkpointed a
+// batch after the end of log.
+func (p *RecoveryPlan) hasSilentCheckpointBeyond(mirror, log ReplicaReport) bool {
+	for name, sequence := range mirror.Checkpoints {
+		if sequence > log.getLastSequence() && !slices.Contains(p.participants, name) && !slices.Contains(p.AbandonedNodes, name) {
+			return true
 		}
 	}
-	slices.Sort(names)
-	return names
+	return false
 }
 
 // canRepair reports whether the mirror r, which has a batch that log lacks, can send that batch and all before it.
@@ -44,13 +44,16 @@ func (p *RecoveryPlan) compareMirrors(longest ReplicaReport, replicas []ReplicaR
 	isAhead := func(mirror ReplicaReport) bool { return slices.ContainsFunc(mirror.LastBatches, longest.lacksBatch) }
 	if sources := selectReplicas(mirrors, func(r ReplicaReport) bool { return isAhead(r) && r.canRepair(longest) }); len(sources) > 0 {
 		source := slices.MaxFunc(sources, func(a, b ReplicaReport) int { return cmp.Compare(a.CommittedSequence, b.CommittedSequence) })
-		p.repairs = append(p.repairs, LogRepair{Partition: longest.Partition, Source: source.VirtualNode, FirstSequence: source.FirstSequence, node: longest.Node})
+		p.repairs = append(p.repairs, LogRepair{Home: longest.Home, Partition: longest.Partition, Source: source.VirtualNode, FirstSequence: source.FirstSequence, node: longest.Node})
 		appendOnce(&p.Losses, "%s Region %s returns the commits and erasures through %s, but their personal values are lost. Every later commit and erasure is lost.",
 			longest.describeCopy(), source.Region, source.formatEnd())
 		return true
 	}
 	for _, mirror := range mirrors {
-		if isAhead(mirror) || len(mirror.listCheckpointsBeyond(longest)) > 0 {
+		if isAhead(mirror) {
+			p.forkedMirrors = append(p.forkedMirrors, mirror)
+		}
+		if isAhead(mirror) || p.hasSilentCheckpointBeyond(mirror, longest) {
 			appendOnce(&p.Forks, "Region %s has mirrored batches of %s that are lost, and cannot return them.", mirror.Region, longest.formatLogName())
 		}
 	}

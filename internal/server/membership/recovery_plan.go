@@ -8,7 +8,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/batchlog"
 	"github.com/domicile-db/domicile/internal/server/config"
 )
@@ -25,6 +24,10 @@ type RecoveryPlan struct {
 	cluster *config.Cluster
 	// participants is the nodes that have answered.
 	participants []string
+	// executors is those of the participants that have the cluster ID.
+	executors []ExecutorReport
+	// continuedLogs has the longest copy of each log that no mirror can extend. forkedMirrors will refuse its next batch.
+	continuedLogs, forkedMirrors []ReplicaReport
 	// Before the loss is accepted, nodesWithoutID must adopt the cluster ID, and repairs must be complete and durable.
 	nodesWithoutID  []string
 	repairs         []LogRepair
@@ -112,7 +115,7 @@ func buildRecoveryPlan(cluster *config.Cluster, regions []string, reports []Reco
 	p := &RecoveryPlan{AcceptedLoss: AcceptedLoss{Regions: regions}, cluster: cluster}
 	if p.addParticipants(reports); len(p.Obstacles) == 0 {
 		p.addGroups(listReplicas(reports))
-		p.addLostCheckpoints(reports)
+		p.addExecutorObstacles()
 	}
 	p.IsNeeded = p.IsNeeded || len(p.Obstacles) > 0
 	return p
@@ -123,6 +126,15 @@ func (p *RecoveryPlan) addParticipants(reports []RecoveryReport) {
 	holders := map[string][]string{}
 	for _, report := range reports {
 		p.participants, holders[report.ClusterID] = append(p.participants, report.Node), append(holders[report.ClusterID], report.Node)
+		if report.ClusterID != "" {
+			p.executors = append(p.executors, report.Executors...)
+		}
+	}
+	for _, node := range p.cluster.Nodes {
+		isHost := slices.ContainsFunc(reports, func(r RecoveryReport) bool { return r.ClusterID != "" && slices.Contains(r.Hosts, node.Name) })
+		if isHost && slices.Contains(p.Regions, node.Region) && !hasReport(reports, node.Name) {
+			p.AbandonedNodes = append(p.AbandonedNodes, node.Name)
+		}
 	}
 	p.nodesWithoutID = holders[""]
 	delete(holders, "")
@@ -138,12 +150,6 @@ func (p *RecoveryPlan) addParticipants(reports []RecoveryReport) {
 }
 
 func (p *RecoveryPlan) addGroups(replicas []ReplicaReport) {
-	for _, node := range p.cluster.Nodes {
-		isVoter := slices.ContainsFunc(replicas, func(r ReplicaReport) bool { return slices.Contains(r.Voters, node.Name) })
-		if isVoter && slices.Contains(p.Regions, node.Region) && !slices.Contains(p.participants, node.Name) {
-			p.AbandonedNodes = append(p.AbandonedNodes, node.Name)
-		}
-	}
 	for i, replica := range replicas {
 		if (replica.IsCrossRegion || p.isRegional(replica)) && slices.IndexFunc(replicas, replica.isInGroupOf) == i {
 			p.addGroup(selectReplicas(replicas, replica.isInGroupOf), replicas)
@@ -179,39 +185,6 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	}
 	p.hasUnsyncedCopy = p.hasUnsyncedCopy || !longest.IsSynced
 	appendOnce(&p.Losses, "%s Every later commit and erasure is lost.", longest.describeCopy())
-	for _, name := range longest.listCheckpointsBeyond(longest) {
-		appendOnce(&p.Obstacles, "The checkpoint of %s has commits that no log has. Stop it, move its rows/ and personal/ away, and start it.", name)
-	}
-}
-
-// addLostCheckpoints adds an obstacle for each set of replicas in p.Regions of which none can send a snapshot.
-func (p *RecoveryPlan) addLostCheckpoints(reports []RecoveryReport) {
-	isLost := map[txn.NodeID]bool{}
-	for _, report := range reports {
-		for _, lost := range report.LostCheckpoints {
-			isLost[lost.VirtualNode] = true
-		}
-	}
-	for _, report := range reports {
-		for _, lost := range report.LostCheckpoints {
-			waiting, silent := []string{report.Node}, []string(nil)
-			for id, name := range lost.Replicas {
-				if isLost[id] {
-					waiting = append(waiting, name)
-				} else if !hasReport(reports, name) {
-					silent = append(silent, name)
-				}
-			}
-			if len(waiting)+len(silent) <= len(lost.Replicas) || !slices.Contains(p.Regions, report.Region) {
-				continue
-			}
-			slices.Sort(waiting)
-			slices.Sort(silent)
-			advice := "Keep their data directories, and restore a backup into a new cluster."
-			if silent != nil {
-				advice = fmt.Sprintf("Start %s with its data, or restore a backup into a new cluster.", strings.Join(silent, " or "))
-			}
-			appendOnce(&p.Obstacles, "No running node has a usable checkpoint of the rows of %s. %s", strings.Join(waiting, ", "), advice)
-		}
-	}
+	p.continuedLogs = append(p.continuedLogs, longest)
+	p.addPadding(longest)
 }

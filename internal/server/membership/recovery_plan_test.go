@@ -13,7 +13,7 @@ import (
 // newRecoveryReport returns a node whose replica of the log of eu ends at batch lastSequence. Batch n has a seal of n seconds.
 func newRecoveryReport(node string, lastSequence uint64) RecoveryReport {
 	region := node[:2]
-	return RecoveryReport{Node: node, Region: region, ClusterID: "own", Replicas: []ReplicaReport{{
+	return RecoveryReport{Node: node, Region: region, ClusterID: "own", Hosts: []string{region + "-a", region + "-b", region + "-c"}, Replicas: []ReplicaReport{{
 		Node: node, VirtualNode: 4, Region: region, Home: "eu", Voters: []string{region + "-a", region + "-b", region + "-c"},
 		IsRejoining: region == "eu", End: txn.Seal{Time: txn.Time(lastSequence * 1e6)}, LastIndex: lastSequence, IsSynced: true,
 		FirstSequence: lastSequence, CommittedSequence: lastSequence, LastBatches: []batchlog.BatchID{{Sequence: lastSequence}},
@@ -41,8 +41,6 @@ func TestRecoveryPlanStatesWhatIsLost(t *testing.T) {
 	require.Empty(t, plan.Obstacles)
 
 	require.Equal(t, []string{"No node of region eu answers. Start two of its zones."}, buildPlanForEU(newRecoveryReport("us-a", 2)).Obstacles)
-	longer.Replicas[0].Checkpoints = map[string]uint64{"eu-b": 3, "eu-c": 2}
-	require.Contains(t, buildPlanForEU(shorter, longer).Obstacles[0], "The checkpoint of eu-b")
 	shorter.Replicas[0].LastTerm = 1
 	require.Contains(t, buildPlanForEU(shorter, longer).Losses[0], "is on eu-b", "Raft prefers the higher term")
 	longer.Replicas[0].HasLeader = true
@@ -59,7 +57,7 @@ func TestRecoveryPlanRepairsOrReportsEveryFork(t *testing.T) {
 
 	for _, mirror := range []RecoveryReport{newRecoveryReport("us-b", 3), replaced} {
 		plan := buildPlan(equal, mirror)
-		require.Equal(t, []LogRepair{{Source: 4, FirstSequence: mirror.Replicas[0].FirstSequence, node: "eu-c"}}, plan.repairs)
+		require.Equal(t, []LogRepair{{Home: "eu", Source: 4, FirstSequence: mirror.Replicas[0].FirstSequence, node: "eu-c"}}, plan.repairs)
 		require.Contains(t, plan.Losses[0], "their personal values are lost")
 		require.Empty(t, plan.Forks)
 	}
@@ -77,4 +75,32 @@ func TestRecoveryPlanRefusesTheLogOfAnotherCluster(t *testing.T) {
 	plan := buildPlanForEU(foreign, newRecoveryReport("eu-c", 2))
 	require.Empty(t, plan.Losses)
 	require.Contains(t, plan.Obstacles[0], "other on eu-a; own on eu-c")
+}
+
+func TestRecoveryPlanLeavesNoExecutorBeyondALog(t *testing.T) {
+	buildPlan := func(ahead, other StreamReport) *RecoveryPlan {
+		first, second := newRecoveryReport("eu-b", 1), newRecoveryReport("eu-c", 2)
+		ahead.Home, other.Home, second.Replicas[0].CanPad = "eu", "eu", true
+		first.Executors = []ExecutorReport{{Node: "eu-b", VirtualNode: 2, Replicas: map[txn.NodeID]string{3: "eu-c"}, Streams: []StreamReport{ahead}}}
+		second.Executors = []ExecutorReport{{Node: "eu-c", VirtualNode: 3, Replicas: map[txn.NodeID]string{2: "eu-b"}, Streams: []StreamReport{other}}}
+		return buildPlanForEU(first, second)
+	}
+	plan := buildPlan(StreamReport{Sequence: 5, Seal: txn.Seal{Time: 9}, LastRecordSequence: 2}, StreamReport{Sequence: 4})
+	require.Empty(t, plan.Obstacles)
+	require.Equal(t, []LogRepair{{Home: "eu", PaddedSequence: 5, PaddedSeal: txn.Seal{Time: 9}, node: "eu-c"}}, plan.repairs)
+
+	withCommits := StreamReport{Sequence: 5, LastRecordSequence: 3}
+	require.Contains(t, buildPlan(withCommits, StreamReport{Sequence: 2}).Obstacles[0], "The checkpoint of eu-b")
+	for _, other := range []StreamReport{{}, withCommits} {
+		require.Contains(t, buildPlan(withCommits, other).Obstacles[0], "no other zone has its rows without them. Keep its files")
+	}
+}
+
+func TestExecutorBehindAForkedMirrorIsNoObstacle(t *testing.T) {
+	abroad := newRecoveryReport("us-a", 9)
+	abroad.Executors = []ExecutorReport{{Node: "us-a", Region: "us", Streams: []StreamReport{{Home: "eu", Sequence: 9, LastRecordSequence: 9}}}}
+	plan := buildPlanForEU(newRecoveryReport("eu-b", 1), newRecoveryReport("eu-c", 2), abroad)
+	require.NotEmpty(t, plan.Forks)
+	require.Empty(t, plan.Obstacles)
+	require.True(t, plan.isPrepared())
 }

@@ -31,11 +31,10 @@ func (h *host) BuildRecoveryReport() (membership.RecoveryReport, error) {
 		for i := range extents {
 			report.Replicas = append(report.Replicas, n.buildReplicaReport(&extents[i]))
 		}
-		n.executor.View(func(x *executor.Executor) {
-			if x.GetSnapshotRole() == snapshot.Receiver {
-				report.LostCheckpoints = append(report.LostCheckpoints, n.describeLostCheckpoint())
-			}
-		})
+		report.Executors = append(report.Executors, n.buildExecutorReport())
+	}
+	for _, a := range current.Assignments {
+		report.Hosts = append(report.Hosts, current.FindMember(a.Host).Name)
 	}
 	return report, nil
 }
@@ -45,7 +44,7 @@ func (n *node) buildReplicaReport(extent *logserver.ReplicaExtent) membership.Re
 		Node: n.own.Name, VirtualNode: n.self, Region: n.own.Region, Home: n.topology.GetHomeName(extent.Stream.Home), Partition: int(extent.Stream.Partition),
 		IsCrossRegion: extent.IsCrossRegion, IsRejoining: extent.IsRejoining(true), HasLeader: extent.Leader != 0,
 		LastTerm: extent.LastTerm, LastIndex: extent.LastIndex, IsSynced: extent.IsSynced, FirstSequence: extent.FirstSequence, CommittedSequence: extent.LastSequence,
-		End: extent.AppendedSeal, LastBatches: extent.LastBatches, Checkpoints: map[string]uint64{}, ForkedSources: extent.ForkedSources,
+		End: extent.AppendedSeal, LastBatches: extent.LastBatches, Checkpoints: map[string]uint64{}, ForkedSources: extent.ForkedSources, CanPad: extent.CanPad,
 	}
 	for _, id := range extent.Voters {
 		report.Voters = append(report.Voters, n.host.directory.GetHost(id).Name)
@@ -57,12 +56,21 @@ func (n *node) buildReplicaReport(extent *logserver.ReplicaExtent) membership.Re
 	return report
 }
 
-func (n *node) describeLostCheckpoint() membership.LostCheckpoint {
-	lost := membership.LostCheckpoint{VirtualNode: n.self, Replicas: map[txn.NodeID]string{}}
+func (n *node) buildExecutorReport() membership.ExecutorReport {
+	report := membership.ExecutorReport{Node: n.own.Name, Region: n.own.Region, VirtualNode: n.self, Directory: n.directory, Replicas: map[txn.NodeID]string{}}
 	for _, id := range n.topology.ListBucketReplicas(n.self) {
-		lost.Replicas[id] = n.host.directory.GetHost(id).Name
+		report.Replicas[id] = n.host.directory.GetHost(id).Name
 	}
-	return lost
+	n.executor.View(func(x *executor.Executor) {
+		report.NeedsSnapshot = x.GetSnapshotRole() == snapshot.Receiver
+		for _, progress := range x.ListStreamProgress() {
+			report.Streams = append(report.Streams, membership.StreamReport{
+				Home: n.topology.GetHomeName(progress.Stream.Home), Partition: int(progress.Stream.Partition),
+				Sequence: progress.Sequence, Seal: progress.Seal, LastRecordSequence: progress.LastRecordSequence,
+			})
+		}
+	})
+	return report
 }
 
 // AdoptClusterID is clusterid.Agent.AdoptSoleID.
@@ -72,13 +80,17 @@ func (h *host) AdoptClusterID() error { return h.clusterID.AdoptSoleID() }
 func (h *host) StartRepair(repair membership.LogRepair) error {
 	for _, stream := range h.topology.ListStreams() {
 		for _, n := range h.listNodes() {
-			if stream.Home == h.coordinator.Region && int(stream.Partition) == repair.Partition && n.isAssembled.Load() &&
-				slices.Contains(h.topology.ListSequencers(stream), n.self) {
+			switch {
+			case h.topology.GetHomeName(stream.Home) != repair.Home || int(stream.Partition) != repair.Partition:
+			case !n.isAssembled.Load() || !slices.Contains(h.topology.ListSequencers(stream), n.self):
+			case repair.Source == 0:
+				return n.logs.PadLog(stream, repair.PaddedSequence, repair.PaddedSeal)
+			default:
 				return n.logs.StartRepair(stream, repair.Source, repair.FirstSequence)
 			}
 		}
 	}
-	return fmt.Errorf("node %s runs no replica of partition %d", h.own.Name, repair.Partition)
+	return fmt.Errorf("node %s runs no replica of partition %d of home %q", h.own.Name, repair.Partition, repair.Home)
 }
 
 // AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.

@@ -102,3 +102,24 @@ func TestRecoverReportsARegionWithoutAUsableCheckpoint(t *testing.T) {
 		return err != nil && strings.Contains(output, "No running node has a usable checkpoint of the rows of eu-a-1, eu-b-1, eu-c-1")
 	})
 }
+
+// The second node of each zone has the log of world. The first nodes survive, and have executed more of it than eu-c-2 has.
+func TestRecoverLeavesNoNodeBeyondTheLogOfWorld(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2}})
+	session := connect(t, cluster, "eu-a-1")
+	session.query("CREATE TABLE accounts (home region, id int, balance int, PRIMARY KEY (home, id))")
+	session.query("INSERT INTO accounts SELECT 'world', id, 0 FROM generate_series(1, 100) id")
+	applyFault(t, cluster.Kill, "eu-c-2")
+	session.query("UPDATE accounts SET balance = 1 WHERE home = 'world'")
+	applyFault(t, cluster.Wipe, "eu-a-2")
+	applyFault(t, cluster.Wipe, "eu-b-2")
+	applyFault(t, cluster.Start, "eu")
+	waitUntil(t, "recover names the node with the lost commit", func() bool {
+		output, err := runOperatorCommand(t, cluster, "recover", "eu")
+		return err != nil && (strings.Contains(output, "eu-a-1 has executed batches of partition 0 of world") || strings.Contains(output, "The checkpoint of eu-a-1"))
+	})
+	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss", "--accept-fork")
+	require.Error(t, err, output)
+	require.Contains(t, output, "nothing was changed")
+}
