@@ -3,6 +3,7 @@ package sim_test
 import (
 	"flag"
 	"fmt"
+	"regexp"
 	"testing"
 	"time"
 
@@ -32,16 +33,18 @@ func runSeeds(t *testing.T, count uint64, deriveOptions func(seed uint64) sim.Op
 	}
 }
 
-// requireFailingSeed requires that one of the first 24 seeds fails, and that its error matches the pattern expected. In some
-// schedules a defect does no harm, and any change to the system changes the schedules.
+// requireFailingSeed requires that one of the first 24 seeds fails with an error that matches the pattern expected. In some
+// schedules a defect does no harm, or another check notices it first, and any change to the system changes the schedules.
 func requireFailingSeed(t *testing.T, expected string, deriveOptions func(seed uint64) sim.Options) {
-	var err error
-	for seed := uint64(0); seed < 24 && err == nil; seed++ {
-		_, err = sim.Run(deriveOptions(seed))
+	pattern := regexp.MustCompile(expected)
+	for seed := range uint64(24) {
+		if _, err := sim.Run(deriveOptions(seed)); err != nil {
+			if t.Log(err); pattern.MatchString(err.Error()) {
+				return
+			}
+		}
 	}
-	require.Error(t, err)
-	t.Log(err)
-	require.Regexp(t, expected, err.Error())
+	t.Fatalf("no seed fails with an error that matches %q", expected)
 }
 
 func TestClusterMatchesSerialExecution(t *testing.T) {
