@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"net/url"
 	"os"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/password"
@@ -30,6 +31,8 @@ type Credentials struct {
 	httpToken   string
 	peer        tls.Certificate
 	authorities *x509.CertPool
+	// authorityExpiry is that of the last authority to expire among those that have signed peer.
+	authorityExpiry time.Time
 }
 
 // LoadCredentials reads the files of the node self, and checks that other nodes would accept it.
@@ -50,7 +53,13 @@ func (d Directory) LoadCredentials(self Identity) (*Credentials, error) {
 	if err := c.verifyPeer([]*x509.Certificate{c.peer.Leaf}, self); err != nil {
 		return nil, fmt.Errorf("%s: %w", d.GetPath(self.Name+peerRole+certificateSuffix), err)
 	}
-	return c, nil
+	chains, err := c.buildChains(c.peer.Leaf)
+	for _, chain := range chains {
+		if expiry := chain[len(chain)-1].NotAfter; expiry.After(c.authorityExpiry) {
+			c.authorityExpiry = expiry
+		}
+	}
+	return c, err
 }
 
 func (d Directory) loadKeyPair(baseName string) (tls.Certificate, error) {
@@ -73,12 +82,9 @@ func (d Directory) loadKeyPair(baseName string) (tls.Certificate, error) {
 	return pair, nil
 }
 
-// GetExpiry returns when the first of the node's two certificates expires.
+// GetExpiry returns when the first of the node's two certificates and their authority's expires.
 func (c *Credentials) GetExpiry() time.Time {
-	if c.peer.Leaf.NotAfter.Before(c.Server.Leaf.NotAfter) {
-		return c.peer.Leaf.NotAfter
-	}
-	return c.Server.Leaf.NotAfter
+	return slices.MinFunc([]time.Time{c.peer.Leaf.NotAfter, c.Server.Leaf.NotAfter, c.authorityExpiry}, time.Time.Compare)
 }
 
 // NewPeerConfig returns the configuration for either end of a connection with the node expected.
@@ -104,8 +110,12 @@ func (c *Credentials) verifyChain(chain []*x509.Certificate) error {
 	if len(chain) == 0 {
 		return errors.New("the peer presented no certificate")
 	}
-	_, err := chain[0].Verify(x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
+	_, err := c.buildChains(chain[0])
 	return err
+}
+
+func (c *Credentials) buildChains(leaf *x509.Certificate) ([][]*x509.Certificate, error) {
+	return leaf.Verify(x509.VerifyOptions{Roots: c.authorities, KeyUsages: []x509.ExtKeyUsage{x509.ExtKeyUsageClientAuth}})
 }
 
 func (c *Credentials) verifyPeer(chain []*x509.Certificate, expected Identity) error {
