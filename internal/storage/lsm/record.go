@@ -1,6 +1,7 @@
 package lsm
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 )
@@ -15,6 +16,18 @@ func buildPartKey(name string, index uint32) []byte {
 		return []byte(recordPrefix + name)
 	}
 	return binary.BigEndian.AppendUint32([]byte(recordPrefix+name+"\x00"), index)
+}
+
+// FindNextPartKey returns the key that follows that of a record's part, or nil if key is of no record.
+func FindNextPartKey(key []byte) []byte {
+	rest, isRecord := bytes.CutPrefix(key, []byte(recordPrefix))
+	switch name, index, hasIndex := bytes.Cut(rest, []byte{0}); {
+	case isRecord && !hasIndex:
+		return buildPartKey(string(name), 1)
+	case isRecord && len(index) == 4:
+		return buildPartKey(string(name), binary.BigEndian.Uint32(index)+1)
+	}
+	return nil
 }
 
 // SetRecord writes a named record.

@@ -25,18 +25,21 @@ const (
 
 var checksumTable = crc32.MakeTable(crc32.Castagnoli)
 
-// visitTable calls visit with the contents of each block of a sorted table, and with each key. Blocks are
+// visitTable calls visit with the contents of each block of a sorted table, and visitEntry with its entries. Blocks are
 // found by their checksums and not through the index, which a table that was being written does not have.
-func visitTable(data []byte, visit func([]byte)) error {
+func visitTable(data []byte, visit func([]byte), visitEntry func(key, value []byte)) error {
 	isFinished := bytes.HasSuffix(data, []byte(tableMagic))
-	for {
-		contents, size := decodeFirstBlock(data)
-		if size == 0 {
+	for fromLastBlock := data; ; {
+		contents, size := decodeFirstBlock(data, 0)
+		if size > 0 {
+			fromLastBlock = data
+		} else if contents, size = decodeFirstBlock(fromLastBlock, len(fromLastBlock)-len(data)); size == 0 {
+			// That continued the last block, in case some of its bytes had matched its checksum by chance.
 			break
 		}
 		visit(contents)
-		visitKeys(contents, visit)
-		data = data[size:]
+		visitEntries(contents, visitEntry)
+		data = fromLastBlock[size:]
 	}
 	if !isFinished {
 		// The rest is the start of one block. A decoder produces what it can before it fails.
@@ -51,12 +54,12 @@ func visitTable(data []byte, visit func([]byte)) error {
 }
 
 // decodeFirstBlock returns the contents of the block that starts data, and its stored size, or 0. A block
-// is followed by one byte for its compression and by a checksum of both.
-func decodeFirstBlock(data []byte) (contents []byte, size int) {
+// is followed by one byte for its compression and by a checksum of both. The size exceeds rejectedSize.
+func decodeFirstBlock(data []byte, rejectedSize int) (contents []byte, size int) {
 	checksum := ^uint32(0)
 	for end := 0; end+1+checksumBytes <= len(data); end++ {
 		checksum = checksumTable[byte(checksum)^data[end]] ^ checksum>>8
-		if bits.RotateLeft32(^checksum, 17)+checksumDelta == binary.LittleEndian.Uint32(data[end+1:]) {
+		if bits.RotateLeft32(^checksum, 17)+checksumDelta == binary.LittleEndian.Uint32(data[end+1:]) && end+1+checksumBytes > rejectedSize {
 			if contents, err := decompressBlock(block.CompressionIndicator(data[end]), data[:end]); err == nil {
 				return contents, end + 1 + checksumBytes
 			}
@@ -81,9 +84,9 @@ func decompressBlock(compression block.CompressionIndicator, stored []byte) ([]b
 	}
 }
 
-// visitKeys calls visit with each key of a block, which stores only what differs from the key before. It
+// visitEntries calls visit with each entry of a block, which stores of a key only what differs from the key before. It
 // stops at the first bytes that are not an entry.
-func visitKeys(contents []byte, visit func([]byte)) {
+func visitEntries(contents []byte, visit func(key, value []byte)) {
 	var key []byte
 	for {
 		var lengths [3]uint64 // shared, unshared and value bytes
@@ -97,8 +100,9 @@ func visitKeys(contents []byte, visit func([]byte)) {
 		if lengths[0] > uint64(len(key)) || lengths[1]+lengths[2] > uint64(len(contents)) {
 			return
 		}
-		key, contents = append(key[:lengths[0]], contents[:lengths[1]]...), contents[lengths[1]+lengths[2]:]
-		visit(key)
+		key, contents = append(key[:lengths[0]], contents[:lengths[1]]...), contents[lengths[1]:]
+		visit(key, contents[:lengths[2]])
+		contents = contents[lengths[2]:]
 	}
 }
 

@@ -32,7 +32,8 @@ type Result struct {
 
 type scanner struct {
 	Result
-	matcher *matcher
+	matcher    *matcher
+	boundaries partBoundaries
 	// isVisited holds the files that were searched, and the directories of the current pass, by real path.
 	isVisited       map[string]bool
 	directories     []string
@@ -52,6 +53,7 @@ func Scan(roots, canaries []string) (Result, error) {
 		}
 	}
 	s := &scanner{Result: Result{Paths: make([][]string, len(canaries))}, matcher: m, isVisited: map[string]bool{}}
+	s.boundaries = partBoundaries{edgeBytes: m.getMaxLength(), before: map[string][]partEdge{}, after: map[string][]partEdge{}}
 	// The contents of a file that vanishes may have moved to one that the pass did not list.
 	for pass := 0; pass == 0 || s.hasVanishedFile && pass < maxPassCount; pass++ {
 		for _, directory := range s.directories {
@@ -62,6 +64,7 @@ func Scan(roots, canaries []string) (Result, error) {
 			err = errors.Join(err, s.scanPath(root))
 		}
 	}
+	s.boundaries.visitAll(s.searchData)
 	return s.Result, err
 }
 
@@ -73,6 +76,9 @@ func (s *scanner) scanPath(path string) (err error) {
 		}
 	}()
 	realPath, err := filepath.EvalSymlinks(path)
+	if _, linkErr := os.Readlink(path); errors.Is(err, fs.ErrNotExist) && linkErr == nil {
+		return fmt.Errorf("%s is a symbolic link whose target is missing", path)
+	}
 	if err != nil || s.isVisited[realPath] {
 		return err
 	}
@@ -94,22 +100,31 @@ func (s *scanner) scanPath(path string) (err error) {
 	return err
 }
 
+// searchData adds path to the result of each canary in data.
+func (s *scanner) searchData(path string, data []byte) {
+	s.matcher.findAll(data, func(index int) {
+		if !slices.Contains(s.Paths[index], path) {
+			s.Paths[index] = append(s.Paths[index], path)
+		}
+	})
+}
+
 func (s *scanner) scanFile(path string) error {
-	found := map[int]bool{}
-	search := func(data []byte) { s.matcher.findAll(data, func(index int) { found[index] = true }) }
+	search := func(data []byte) { s.searchData(path, data) }
+	searchEntry := func(key, value []byte) {
+		search(key)
+		s.boundaries.addEntry(path, key, value)
+	}
 	var err error
 	switch name := filepath.Base(path); {
 	case strings.HasSuffix(name, ".sst"):
-		err = s.searchEncodedFile(path, visitTable, search)
+		err = s.searchEncodedFile(path, func(data []byte, visit func([]byte)) error { return visitTable(data, visit, searchEntry) }, search)
 	case strings.HasPrefix(name, "MANIFEST-"):
 		err = s.searchEncodedFile(path, visitManifest, search)
 	default:
 		err = s.searchPlainFile(path, search)
 	}
 	s.FileCount++
-	for index := range found {
-		s.Paths[index] = append(s.Paths[index], path)
-	}
 	return err
 }
 

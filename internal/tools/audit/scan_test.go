@@ -2,8 +2,11 @@ package audit
 
 import (
 	"bytes"
+	"encoding/binary"
 	"fmt"
+	"hash/crc32"
 	"log/slog"
+	"math/bits"
 	"os"
 	"path/filepath"
 	"strings"
@@ -101,6 +104,43 @@ func TestDamagedTableFailsTheScan(t *testing.T) {
 	table[100] ^= 0xFF
 	_, err := scanOneFile(t, "damaged.sst", table, valueCanary)
 	require.ErrorContains(t, err, "not valid blocks")
+}
+
+func TestLinkWithoutATargetFailsTheScan(t *testing.T) {
+	root := t.TempDir()
+	require.NoError(t, os.Symlink(filepath.Join(root, "unmounted"), filepath.Join(root, "personal")))
+	_, err := ListFilesWith(root, valueCanary)
+	require.ErrorContains(t, err, "whose target is missing")
+}
+
+// commitBatch returns the directory of a closed, uncompressed store that holds batch.
+func commitBatch(t *testing.T, batch *lsm.Batch) string {
+	directory, cache := t.TempDir(), pebble.NewCache(1<<20)
+	defer cache.Unref()
+	store, err := lsm.Open(lsm.Options{FS: vfs.Default, Directory: directory, BlockCache: cache, Logger: slog.New(slog.DiscardHandler), DisableCompression: true}, 1)
+	require.NoError(t, err)
+	require.NoError(t, store.Commit(batch))
+	require.NoError(t, store.Close())
+	return directory
+}
+
+func TestValueAcrossTwoPartsOfARecordIsFound(t *testing.T) {
+	var batch lsm.Batch
+	batch.SetRecord("state", []byte(strings.Repeat(".", 256<<10-20)+valueCanary))
+	paths, err := ListFilesWith(commitBatch(t, &batch), valueCanary)
+	require.NoError(t, err)
+	require.NotEmpty(t, paths)
+}
+
+func TestBytesThatMatchTheRunningChecksumDoNotEndABlock(t *testing.T) {
+	appendTrailer := func(contents []byte) []byte {
+		contents = append(contents, 0)
+		return binary.LittleEndian.AppendUint32(contents, bits.RotateLeft32(crc32.Checksum(contents, checksumTable), 17)+checksumDelta)
+	}
+	table := appendTrailer(append(appendTrailer([]byte("start")), strings.Repeat(".", 100)...))
+	isFound, err := scanOneFile(t, "table.sst", append(table, tableMagic...), valueCanary)
+	require.NoError(t, err)
+	require.Equal(t, []bool{false}, isFound)
 }
 
 func TestLinkedDirectoriesAreSearchedOnce(t *testing.T) {
