@@ -171,7 +171,7 @@ func (s *ReplaceableStore) Reset() error {
 // removeSubdirectories removes the store's files, and then the reset marker.
 func (s *ReplaceableStore) removeSubdirectories() error {
 	for _, name := range [...]string{RowsDirectory, personalDirectory, resetMarkerName} {
-		if err := errors.Join(s.options.FS.RemoveAll(s.getPath(name)), s.syncDirectory()); err != nil {
+		if err := errors.Join(filesync.RemoveDirectory(s.options.FS, s.getPath(name)), s.syncDirectory()); err != nil {
 			return err
 		}
 	}

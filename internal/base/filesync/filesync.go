@@ -21,6 +21,23 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// RemoveDirectory removes path, if it exists, with all that it contains. If path is a symbolic link to a directory, it
+// durably empties that first, since no purge would find its files afterwards. The caller syncs the parent of path.
+func RemoveDirectory(fileSystem vfs.FS, path string) error {
+	if info, err := fileSystem.Stat(path); err != nil && !errors.Is(err, os.ErrNotExist) {
+		return err
+	} else if err == nil && info.IsDir() {
+		names, err := fileSystem.List(path)
+		for _, name := range names {
+			err = errors.Join(err, fileSystem.RemoveAll(fileSystem.PathJoin(path, name)))
+		}
+		if err = errors.Join(err, SyncDirectory(fileSystem, path)); err != nil {
+			return err
+		}
+	}
+	return fileSystem.RemoveAll(path)
+}
+
 // SyncRoot is SyncDirectory for the directory of root.
 func SyncRoot(root *os.Root) error {
 	directory, err := root.Open(".")

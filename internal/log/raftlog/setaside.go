@@ -78,7 +78,7 @@ func (s *Store) takeObsoleteDirectories() []string {
 func (job *Job) removeObsoleteDirectories() error {
 	config := &job.store.config
 	for _, path := range job.obsoleteDirectories {
-		if err := errors.Join(config.FS.RemoveAll(path), filesync.SyncDirectory(config.FS, config.Directory)); err != nil {
+		if err := errors.Join(filesync.RemoveDirectory(config.FS, path), filesync.SyncDirectory(config.FS, config.Directory)); err != nil {
 			return err
 		}
 	}

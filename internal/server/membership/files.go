@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -75,7 +76,14 @@ func DeleteRetiredFiles(dataDirectory string, kept []Assignment, version uint32)
 		if slices.ContainsFunc(kept, func(a Assignment) bool { return a.GetDirectory(dataDirectory) == owner }) {
 			continue
 		}
-		if err := os.RemoveAll(path); err != nil {
+		var directories []string
+		if owner == path && !entry.Type().IsRegular() {
+			directories, err = ListStorageDirectories(path)
+		}
+		for _, directory := range append(directories, path) {
+			err = errors.Join(err, filesync.RemoveDirectory(vfs.Default, directory))
+		}
+		if err != nil {
 			return err
 		}
 	}
