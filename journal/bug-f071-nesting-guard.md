@@ -12,5 +12,5 @@ affects the next token.
 
 **Test.** `TestNestingIsBounded` in `parser`.
 
-**Cost.** The guard has no program version. A logged statement that used one of these forms to nest over 1,000 set operations or
-joins now fails with 54000 in replay.
+**Cost.** Logged statements and routine bodies must still parse. So they are also accepted if they pass the old estimate and have at
+most 11,000 levels. The decoder of trees has always failed at 10,000, and the C parser overflows at about 30,000.

@@ -1,15 +1,32 @@
 package parser
 
-import pg_query "github.com/pganalyze/pg_query_go/v6"
+import (
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+)
 
 // MaxNestingDepth bounds estimateDepth. The C code that serializes a tree recurses without a check,
 // and overflows its stack at about 30,000 levels.
 const MaxNestingDepth = 1000
 
+// maxStoredNestingDepth bounds text that may come from the log or the catalog. Earlier releases did not count the
+// joins next to a keyword that is a name, and so stored as many as the decoder of trees accepts, which is under 10,000.
+const maxStoredNestingDepth = 10_000 + MaxNestingDepth
+
+// checkDepth returns 54000 if tokens are nested too deeply.
+func checkDepth(tokens []Token, mayBeStored bool) error {
+	depth := estimateDepth(tokens, true)
+	if depth <= MaxNestingDepth || mayBeStored && depth <= maxStoredNestingDepth && estimateDepth(tokens, false) <= MaxNestingDepth {
+		return nil
+	}
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "statement is nested %d levels deep, above the limit of %d", depth, MaxNestingDepth)
+}
+
 // bracket is an open parenthesis, square bracket or CASE. Its contents are a flat list of items, each
 // of which is at worst a chain of operators above its deepest bracket.
 type bracket struct {
-	isCase bool
+	isCase, mayBeLabel bool
 	// joinCount counts joins and set operations, which nest across item separators.
 	joinCount    int
 	maxItemDepth int
@@ -32,7 +49,7 @@ func (s *bracketStack) closeBracket() {
 	last := len(*s) - 1
 	closed, parent := &(*s)[last], &(*s)[last-1]
 	closed.finishItem()
-	if closed.isCase {
+	if closed.mayBeLabel {
 		// A CASE expression has no join of its own, so this CASE was a column label.
 		parent.joinCount, closed.joinCount = parent.joinCount+closed.joinCount, 0
 	}
@@ -41,8 +58,9 @@ func (s *bracketStack) closeBracket() {
 }
 
 // estimateDepth returns an upper bound, up to a small constant factor, on the depth of the trees that
-// tokens parse to. Lists, AND and OR chains and CASE arms are flat in the tree, and do not count.
-func estimateDepth(tokens []Token) int {
+// tokens parse to. Lists, AND and OR chains and CASE arms are flat in the tree, and do not count. Without
+// countsAllJoins it returns the estimate of earlier releases, which is no bound.
+func estimateDepth(tokens []Token, countsAllJoins bool) int {
 	// The bottom element collects the depths of the statements, and the next is the current statement.
 	stack := make(bracketStack, 2, 16)
 	var previous pg_query.Token
@@ -51,7 +69,9 @@ func estimateDepth(tokens []Token) int {
 		if (previous == '.' || previous == pg_query.Token_AS) && current.IsKeyword {
 			kind = pg_query.Token_IDENT // any keyword is a name in these positions
 		}
-		previous = kind
+		if previous = current.Kind; countsAllJoins {
+			previous = kind
+		}
 		top := &stack[len(stack)-1]
 		switch kind {
 		case pg_query.Token_IDENT, pg_query.Token_UIDENT, pg_query.Token_PARAM, pg_query.Token_ICONST,
@@ -60,7 +80,7 @@ func estimateDepth(tokens []Token) int {
 			if len(stack) > MaxNestingDepth+1 {
 				return len(stack)
 			}
-			stack = append(stack, bracket{isCase: kind == pg_query.Token_CASE})
+			stack = append(stack, bracket{isCase: kind == pg_query.Token_CASE, mayBeLabel: kind == pg_query.Token_CASE && countsAllJoins})
 		case ')', ']':
 			for stack[len(stack)-1].isCase {
 				stack.closeBracket()

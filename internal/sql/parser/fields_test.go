@@ -45,6 +45,8 @@ var unreadFields = map[string]string{
 		Constraint.IsNoInherit RangeVar.Inh GrantRoleStmt.Behavior GrantStmt.Behavior SelectStmt.GroupDistinct`,
 	"selects only among PostgreSQL's locks": `
 		DropStmt.Concurrent IndexStmt.Concurrent LockingClause.Strength`,
+	"read from the statement's tokens": `
+		DeclareCursorStmt.Query`,
 	"tunes only PostgreSQL's storage": `
 		DefElem.Defnamespace VacuumStmt.Options`,
 }

@@ -42,6 +42,8 @@ type Statement struct {
 	Literals []Literal
 	// IsInternal marks a statement of the server's own, which may call internal system routines.
 	IsInternal bool
+	// IsCopyRow marks an INSERT that the server has generated for COPY FROM.
+	IsCopyRow bool
 	// comparesLiterals is set if Text may depend on which literals are equal.
 	comparesLiterals bool
 }
@@ -75,7 +77,7 @@ func Parse(text string) ([]*Statement, error) {
 }
 
 func parseStatements(text string) ([]*Statement, error) {
-	tokens, trees, err := parseBounded(text)
+	tokens, trees, err := parseBounded(text, false)
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +113,7 @@ func newStatementCountError(count int) error {
 // ParseTrees returns a new tree for each statement of text, with Parse's bounds but without lifting
 // literals. It is for text that is already public: canonical texts and the contents of the catalog.
 func ParseTrees(text string) ([]*pg_query.Node, error) {
-	_, trees, err := parseBounded(text)
+	_, trees, err := parseBounded(text, true)
 	if err != nil {
 		return nil, err
 	}
@@ -134,14 +136,13 @@ func ParseTree(text string) (*pg_query.Node, error) {
 	return nodes[0], nil
 }
 
-func parseBounded(text string) ([]Token, []*pg_query.RawStmt, error) {
+func parseBounded(text string, mayBeStored bool) ([]Token, []*pg_query.RawStmt, error) {
 	tokens, err := ScanTokens(text)
 	if err != nil {
 		return nil, nil, err
 	}
-	if depth := estimateDepth(tokens); depth > MaxNestingDepth {
-		return nil, nil, sqlerr.New(sqlerr.ProgramLimitExceeded,
-			"statement is nested %d levels deep, above the limit of %d", depth, MaxNestingDepth)
+	if err := checkDepth(tokens, mayBeStored); err != nil {
+		return nil, nil, err
 	}
 	result, err := pg_query.Parse(text)
 	if err != nil {
