@@ -106,6 +106,9 @@ func claimTokens(tokens []Token, replacements []string, location int32) (int, bo
 	}
 	switch tokens[index].Kind {
 	case pg_query.Token_ICONST, pg_query.Token_FCONST:
+		if endsWithRowCountSign(tokens[:first]) {
+			replacements[first-1] = omittedToken
+		}
 		// The location of a string is that of its minus sign too, but that sign remains an operator.
 		for i := first; i < index; i++ {
 			if tokens[i].Kind == '-' {
@@ -124,6 +127,17 @@ func claimTokens(tokens []Token, replacements []string, location int32) (int, bo
 		return 0, false
 	}
 	return index, true
+}
+
+// endsWithRowCountSign reports whether tokens end with the plus sign of OFFSET +1 or FETCH FIRST +1, after which the
+// grammar may accept no parameter.
+func endsWithRowCountSign(tokens []Token) bool {
+	if len(tokens) < 4 || tokens[len(tokens)-1].Kind != '+' {
+		return false
+	}
+	last := tokens[len(tokens)-4:]
+	return last[2].Kind == pg_query.Token_OFFSET && last[1].Kind != '.' ||
+		last[1].Kind == pg_query.Token_FETCH && (last[2].Kind == pg_query.Token_FIRST_P || last[2].Kind == pg_query.Token_NEXT)
 }
 
 func convertConstant(constant *pg_query.A_Const) Literal {

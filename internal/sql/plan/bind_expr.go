@@ -131,6 +131,8 @@ func (b *compiler) bindLogical(logical *pg_query.BoolExpr) *expr {
 
 // bindNullTest tests a row field by field, so a row may be neither NULL nor NOT NULL.
 func (b *compiler) bindNullTest(node *pg_query.Node, isNegated bool) *expr {
+	b.scope.IsNullTest = node.GetColumnRef() != nil && !endsWithStar(node) && !b.scope.IsBeforeVersion3
+	defer func() { b.scope.IsNullTest = false }()
 	fields := []*expr{b.bindExpr(node)}
 	if fields[0].isCall(recordName) && (len(fields[0].args) > 0 || !b.scope.IsVersion1) {
 		fields = slices.Clone(fields[0].args)

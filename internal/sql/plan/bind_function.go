@@ -238,7 +238,7 @@ func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, o
 	for _, output := range r.columns {
 		output.origins = origins
 	}
-	return &fromItem{relation: r, outer: outer, build: func() *operator {
+	item := &fromItem{relation: r, outer: outer, build: func() *operator {
 		arguments, call := b.generateAll(args), applyVisibility(routine, routine.Rows)
 		return &operator{label: "Function Scan on " + name, run: func(c *eval.Context, next consumer) error {
 			rows, err := callRoutine(c, arguments, call)
@@ -249,13 +249,28 @@ func (b *compiler) newRoutineItem(name string, routine *Routine, args []*expr, o
 			return err
 		}}
 	}}
+	return b.evaluateItemOnce(item, routine.IsDeclaredVolatile)
+}
+
+// evaluateItemOnce returns item, a function in FROM. If it isVolatile and reads no outer column, it keeps its rows
+// for all runs of a correlated query, as in PostgreSQL.
+func (b *compiler) evaluateItemOnce(item *fromItem, isVolatile bool) *fromItem {
+	if build := item.build; isVolatile && len(item.outer) == 0 && !b.scope.IsBeforeVersion3 {
+		item.build = func() *operator {
+			if !b.isCorrelated {
+				return build()
+			}
+			return buildCache(build(), item.relation.listRegisters(), b.newCacheIndex())
+		}
+	}
+	return item
 }
 
 // newScalarItem returns the value of e as a FROM item of one row.
 func (b *compiler) newScalarItem(name string, e *expr, outer []*column) *fromItem {
 	item := b.newValuesItem([][]*expr{{e}}, []Column{{name, e.typ}}, outer)
 	item.relation.name = name
-	return item
+	return b.evaluateItemOnce(item, e.mustEvaluate())
 }
 
 func (call *functionCall) isSeries() bool {

@@ -47,6 +47,8 @@ type Scope struct {
 	IsStored bool
 	// IsLoopQuery marks the query of a FOR loop. See Plan.IsInterleaved.
 	IsLoopQuery bool
+	// IsNullTest is set while ResolveVariable resolves the operand of IS NULL, which may be an unassigned record.
+	IsNullTest bool
 	// PrefersColumns resolves a name of both a column and a variable to the column, as LANGUAGE sql does.
 	PrefersColumns bool
 	// LiteralTimeZone names the time zone of the literals of a stored expression. With "" it is the session's.

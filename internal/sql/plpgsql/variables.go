@@ -77,10 +77,11 @@ func (b *bodyCompiler) resolveVariable(name []string) (*plan.Variable, error) {
 		return nil, nil
 	}
 	if found.isDynamic {
-		if found.shapeNumber == 0 {
+		mayBeUnassigned := b.scope.IsNullTest && len(rest) == 0
+		if found.shapeNumber == 0 && !mayBeUnassigned {
 			return nil, newUnassignedRecordError(found.Name)
 		}
-		if guard := (shapeGuard{found.Name, found.Slot, int64(found.shapeNumber)}); !slices.Contains(b.guards, guard) {
+		if guard := (shapeGuard{found.Name, found.Slot, int64(found.shapeNumber), mayBeUnassigned}); !slices.Contains(b.guards, guard) {
 			b.guards = append(b.guards, guard)
 		}
 	}
@@ -104,6 +105,8 @@ type shapeGuard struct {
 	name        string
 	slot        int
 	shapeNumber int64
+	// mayBeUnassigned also accepts a record without a shape, all of whose fields are NULL.
+	mayBeUnassigned bool
 }
 
 type shapeGuards []shapeGuard
@@ -118,9 +121,9 @@ func (b *bodyCompiler) takeGuards() shapeGuards {
 func (guards shapeGuards) checkShapes(c *eval.Context) error {
 	for i := range guards {
 		guard := &guards[i]
-		if shape := c.Slots[guard.slot]; shape.IsNull() {
+		if shape := c.Slots[guard.slot]; shape.IsNull() && !guard.mayBeUnassigned {
 			return newUnassignedRecordError(guard.name)
-		} else if shape.GetInt() != guard.shapeNumber {
+		} else if !shape.IsNull() && shape.GetInt() != guard.shapeNumber {
 			return sqlerr.NewUnsupported(`using record "%s" where its fields depend on the path taken`, guard.name)
 		}
 	}
@@ -176,10 +179,17 @@ func (b *bodyCompiler) compileDeclaration(syntax declarationSyntax) statement {
 	fields, slot := declared.Fields, declared.Slot
 	return func(c *eval.Context) (flow, error) {
 		c.Slots[slot] = value.Null
-		for _, field := range fields {
-			c.Slots[field.Slot] = value.Null
+		clearFields(c, fields)
+		for _, shape := range declared.shapes {
+			clearFields(c, shape)
 		}
 		return flowNext, nil
+	}
+}
+
+func clearFields(c *eval.Context, fields []plan.Variable) {
+	for _, field := range fields {
+		c.Slots[field.Slot] = value.Null
 	}
 }
 

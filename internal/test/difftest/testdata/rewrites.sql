@@ -45,3 +45,11 @@ SELECT * FROM unnest(ARRAY[0, 1, 3]) k, select_strictly(k) s, insert_strictly(k)
 -- Any other failed statement leaves them unchanged.
 CREATE FUNCTION fail_statement(k int, OUT was_found bool, OUT n int) RETURNS SETOF record LANGUAGE plpgsql AS 'BEGIN PERFORM FROM purses WHERE k > 0; BEGIN CASE abs(k) WHEN 1 THEN PERFORM 1 / (k - k); WHEN 2 THEN INSERT INTO purses VALUES (7), (1); WHEN 3 THEN RETURN QUERY SELECT true, 1 / (k - k); WHEN 4 THEN SELECT 1 / (k - k) INTO n; WHEN 5 THEN FOR n IN SELECT 1 LOOP n := 1 / (k - k); END LOOP; ELSE FOR i IN 1..2 LOOP n := 1 / (k - k); END LOOP; END CASE; EXCEPTION WHEN others THEN END; was_found := FOUND; GET DIAGNOSTICS n = ROW_COUNT; RETURN NEXT; END'
 SELECT * FROM generate_series(-6, 6) k, fail_statement(k)
+
+SELECT (SELECT b + 0 * g FROM nextval('purse_draws') b), (SELECT w + 0 * g FROM withdraw_amount(1, 1) w), (SELECT w FROM withdraw_amount(2, g) w) FROM generate_series(1, 3) g; SELECT * FROM purses
+BEGIN
+! UPDATE purses SET balance = withdraw_amount(id, 1) WHERE id = 2
+ROLLBACK
+SELECT first + 2 FROM generate_series(1, 5) first ORDER BY 1 OFFSET +1 ROWS FETCH FIRST +2 ROWS ONLY
+CREATE FUNCTION test_records(OUT a bool, OUT b bool, OUT c bool) RETURNS SETOF record LANGUAGE plpgsql AS 'BEGIN FOR i IN 1..3 LOOP DECLARE r record; u record; BEGIN IF i = 2 THEN SELECT i INTO r; END IF; a := r IS NULL; b := r IS NOT NULL; c := u IS NULL; RETURN NEXT; END; END LOOP; END'
+SELECT * FROM test_records()
