@@ -56,6 +56,7 @@ type code struct {
 	columns         []Column
 	returnsRows     bool
 	returnsPersonal bool
+	isCopyRow       bool
 	// locality is plan.Plan.Locality.
 	locality *plan.Locality
 }
@@ -159,7 +160,10 @@ func compileNode(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node, text
 	if err != nil {
 		return code{}, err
 	}
-	return wrapPlan(query), nil
+	if scope.IsBeforeVersion3 {
+		return wrapPlan(query), nil
+	}
+	return wrapCopyRow(node, wrapPlan(query)), nil
 }
 
 func compilePlan(l *plpgsql.Linker, scope *plan.Scope, node *pg_query.Node) (*plan.Plan, error) {

@@ -74,6 +74,9 @@ func (e *Engine) Prepare(c *catalog.Catalog, s *parser.Statement, parameterOIDs 
 	if err == nil && !s.IsInternal {
 		err = compiled.internalCallError
 	}
+	if err == nil && compiled.isCopyRow && !s.IsCopyRow {
+		err = sqlerr.New(reservedName, "the aliases %q and %q are reserved", CopyRowAlias, LastCopyRowAlias)
+	}
 	if err != nil {
 		// A position would be one in the canonical text, which the client has not seen.
 		failure := *sqlerr.Convert(err)

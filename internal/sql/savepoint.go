@@ -24,6 +24,7 @@ var savepointRoutines = []plpgsql.SystemRoutine{
 		return value.Null, nil
 	}, "index"),
 	defineInternalRoutine("roll_back_to_savepoint", value.Void, plan.Effects{}, func(c *eval.Context, arguments []value.Value) (value.Value, error) {
+		c.Copy = eval.Copy{} // one may have failed before its last row
 		return value.Null, c.Savepoints.RollBack(c, int(arguments[0].GetInt()))
 	}, "index"),
 }

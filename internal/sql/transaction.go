@@ -76,6 +76,7 @@ type attempt struct {
 	store                     kv.Store
 	savepoints                *eval.UndoLog
 	detachedPartitions        eval.PartitionSet
+	copy                      eval.Copy
 }
 
 // Call is a statement with its arguments, in which every personal value is a reference.
@@ -175,7 +176,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 		x.Savepoints.Store, x.Store = store, x.Savepoints
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
-	x.DetachedPartitions, x.Portal = t.attempt.detachedPartitions, call.Portal
+	x.DetachedPartitions, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.copy, call.Portal
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {
@@ -205,7 +206,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	t.oracle.DefineBound(store)
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
-		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions,
+		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions, copy: x.Copy,
 		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	var result *Result

@@ -108,9 +108,16 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 	for index, column := range columns {
 		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
 	}
-	insert, err := c.prepareGeneratedStatement(fmt.Sprintf("INSERT INTO %s (%s) OVERRIDING SYSTEM VALUE VALUES (%s)", table, strings.Join(names, ", "), strings.Join(parameters, ", ")), nil)
+	var lastInsert *statement
+	rest := fmt.Sprintf("(%s) OVERRIDING SYSTEM VALUE VALUES (%s)", strings.Join(names, ", "), strings.Join(parameters, ", "))
+	insert, err := c.prepareCopyRow(table, sql.CopyRowAlias, rest)
+	if err == nil {
+		lastInsert, err = c.prepareCopyRow(table, sql.LastCopyRowAlias, rest)
+	}
 	if err != nil {
 		return nil, err
+	} else if !slices.Equal(insert.getParameterTypes(), lastInsert.getParameterTypes()) {
+		return c.copyIntoTable(table, columns, format) // the table has changed between the two
 	}
 	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(columns))})
 	c.output.flushBuffer()
@@ -125,13 +132,16 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 		arguments, err := c.readCopyArguments(&decoder, columns, types)
 		switch {
 		case errors.Is(err, io.EOF):
+			if rowCount > 0 { // only admitCopyRow runs the queued rows, and a row follows it
+				c.pipeline.calls[len(c.pipeline.calls)-1].Statement = &lastInsert.Statement
+			}
 			// The data may have an end marker before the CopyDone.
 			_, err = decoder.input.WriteTo(io.Discard)
 			return &sql.Result{Tag: "COPY " + strconv.Itoa(rowCount)}, err
 		case isConnectionError(err):
 			return nil, err
 		case err != nil:
-			return nil, addCopyRowDetail(err, rowCount+1)
+			return nil, sql.AddCopyRowDetail(err, rowCount+1)
 		}
 		if err := c.admitCopyRow(&size, arguments); err != nil {
 			return nil, err
@@ -139,6 +149,17 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 		c.enqueueCall(gateway.Call{Statement: &insert.Statement, Arguments: arguments}, nil, 0)
 		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber = rowCount + 1
 	}
+}
+
+// prepareCopyRow returns the INSERT into table with alias, which rest completes.
+func (c *connection) prepareCopyRow(table, alias, rest string) (*statement, error) {
+	parsed, err := parser.Parse(fmt.Sprintf("INSERT INTO %s AS %q %s", table, alias, rest))
+	if err != nil {
+		return nil, err
+	}
+	insert := newStatement(new(*parsed[0]), nil) // the original is shared with clients
+	insert.Parsed.IsCopyRow = true
+	return insert, c.describeStatement(insert)
 }
 
 // listInputTypes returns the parameter types of insert, with the modifiers that give the intervals in columns their unit.
@@ -150,11 +171,6 @@ func listInputTypes(insert *statement, columns []sql.Column) []value.Type {
 		}
 	}
 	return types
-}
-
-// addCopyRowDetail names the row in the error of a COPY FROM. 'domicile import' parses the sentence.
-func addCopyRowDetail(err error, rowNumber int) error {
-	return addErrorDetail(err, "COPY failed at row %d.", rowNumber)
 }
 
 // readCopyArguments returns the values of the next row, or io.EOF.

@@ -161,7 +161,7 @@ func (c *connection) runPipeline() error {
 		}
 		// Classes 22 and 23 are errors of one row. Others may concern the whole transaction.
 		if number, class := entries[succeededCount].copyRowNumber, sqlerr.Convert(err).Code[:2]; number > 0 && (class == "22" || class == "23") {
-			err = addCopyRowDetail(err, number)
+			err = sql.AddCopyRowDetail(err, number)
 		}
 		for _, change := range slices.Backward(changes) {
 			if change.precedingCallCount > succeededCount {

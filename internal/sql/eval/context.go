@@ -80,6 +80,7 @@ type Context struct {
 	Savepoints *UndoLog
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
 	DetachedPartitions PartitionSet
+	Copy               Copy
 	// ListPendingNodes implements domicile.erasures.pending_nodes. Only mode ReadOnly may call it.
 	ListPendingNodes func(startedAt txn.Time) []string
 	// FindUnrecordedErasures returns the keys of the pending erasures that a backup may lack. It is set with ListPendingNodes.

@@ -5,6 +5,7 @@ import (
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -146,7 +147,7 @@ func (w *Writer) Finish() error {
 		var err error
 		switch {
 		case check.childKey != nil:
-			err = check.requireParent(w.ctx)
+			err = check.requireParentOrPostpone(w.ctx)
 		case check.action == catalog.Cascade && !isStaged(w.ctx, check.key.IsValidating):
 			err = w.deleteChildren(check)
 		default:
@@ -156,6 +157,18 @@ func (w *Writer) Finish() error {
 			return ConvertStagedError(w.ctx, check.key.child.Definition, check.key.IsValidating, err)
 		}
 	}
+	return nil
+}
+
+// requireParentOrPostpone is requireParent, except that a later row of a COPY may still be the parent.
+func (c pendingCheck) requireParentOrPostpone(ctx *eval.Context) error {
+	err, child := c.requireParent(ctx), c.key.child.Definition
+	if err == nil || !ctx.Copy.IsRunning || c.key.Parent != child.ID || !sqlerr.HasCode(err, sqlerr.ForeignKeyViolation) {
+		return err
+	}
+	ctx.Copy.PostponedChecks = append(ctx.Copy.PostponedChecks, eval.PostponedCheck{RowNumber: ctx.Copy.RowCount, Run: func(ctx *eval.Context) error {
+		return ConvertStagedError(ctx, child, c.key.IsValidating, c.requireParent(ctx))
+	}})
 	return nil
 }
 

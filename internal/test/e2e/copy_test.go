@@ -47,6 +47,30 @@ func TestCopyMatchesItsStatement(t *testing.T) {
 		c.requireRows("01:30:00|{00:02:00}", "SELECT * FROM calls")
 	})
 
+	for _, opening := range []string{"", "BEGIN; SAVEPOINT s"} {
+		t.Run("a foreign key is checked after the last row", func(t *testing.T) {
+			c := connect(t, cluster, "eu")
+			c.query("DROP TABLE IF EXISTS employees; CREATE TABLE employees (id int PRIMARY KEY, manager_id int REFERENCES employees)")
+			copyInTransaction := func(data io.Reader) error {
+				if opening == "" {
+					return c.copyRows("employees", data)
+				}
+				c.query(opening)
+				// Nothing remains of a COPY that fails after a forward reference.
+				require.Equal(t, "22P02", getCode(c.copyRows("employees", strings.NewReader("1,-1\n2,\nx,\n"))))
+				c.query("ROLLBACK TO s")
+				defer c.query("COMMIT")
+				return c.copyRows("employees", data)
+			}
+			requireCopyError(t, "23503", 2, copyInTransaction(strings.NewReader("1,3\n2,9\n3,\n")))
+			requireCopyError(t, "23503", 1, copyInTransaction(strings.NewReader("1,2\n")))
+			c.requireRows("0", "SELECT count(*) FROM employees")
+			require.NoError(t, copyInTransaction(formatCopyRows(func(id int) string { return fmt.Sprintf("%d,%d", id, longCopyRowCount+1-id) })))
+			c.requireRows(fmt.Sprint(longCopyRowCount), "SELECT count(*) FROM employees")
+			c.requireCode("42939", `INSERT INTO employees AS "domicile.copy_row" VALUES (0, -1)`)
+		})
+	}
+
 	t.Run("a long one draws each value once and names a failing row", func(t *testing.T) {
 		c := connect(t, cluster, "eu")
 		c.query("CREATE TABLE events (id serial PRIMARY KEY, code int UNIQUE)")
