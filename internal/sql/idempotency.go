@@ -3,6 +3,7 @@ package sql
 import (
 	"crypto/sha256"
 	"errors"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -16,6 +17,8 @@ import (
 
 // A transaction claims its idempotency key with a row that holds an expiry and its start time. The row is in the
 // gateway's home, or in home Global for a global transaction, which can write nowhere else.
+// A homed transaction sees a global claim only in its era. So a global transaction first reserves the key in the gateway's
+// home, with a row that has a third field: the number of such transactions that may commit.
 
 const (
 	idempotencyKeyConstraint = "domicile.idempotency_key"
@@ -53,6 +56,12 @@ func (claim IdempotencyClaim) NewWrite(isGlobal bool) InternalCall {
 	return InternalCall{"CALL domicile.claim_key($1, $2, $3)", claim.listArguments()}
 }
 
+// NewReservationChange returns the call that adds change, which is 1 or -1, to the reservations of the key. It fails with
+// 23505 if the key is claimed.
+func (claim IdempotencyClaim) NewReservationChange(change int64) InternalCall {
+	return InternalCall{"CALL domicile.reserve_key($1, $2, $3, $4)", append(claim.listArguments(), value.NewInt(change))}
+}
+
 // IsDuplicateTransaction reports whether err says that the transaction's idempotency key is claimed.
 func IsDuplicateTransaction(err error) bool { return violatesConstraint(err, idempotencyKeyConstraint) }
 
@@ -73,29 +82,41 @@ var idempotencyRoutines = []plpgsql.SystemRoutine{
 		Definition: defineSystemRoutine("claim_global_key", value.Void, claimParameters...),
 		Effects:    plan.Effects{WritesGlobal: true}, Run: claimGlobalKey, IsInternal: true,
 	},
+	{
+		Definition: defineSystemRoutine("reserve_key", value.Void, append(slices.Clip(claimParameters), defineInput("change", value.Int8))...),
+		Effects:    plan.Effects{WritesHomed: true}, Run: reserveKey, IsInternal: true,
+	},
 }
 
 func buildClaimKey(home txn.Home, hash value.Value) txn.Key {
 	return txn.NewKey(home, idempotencyKeyRelation).AppendString(hash.GetText())
 }
 
-func checkUnclaimed(c *eval.Context, arguments []value.Value, homes ...txn.Home) error {
-	for _, home := range homes {
-		stored, err := c.Store.Get(buildClaimKey(home, arguments[0]), 0)
-		if err != nil {
-			return err
-		}
-		if stored != nil && !IsExpired(stored, txn.Time(arguments[1].GetInt())) {
-			failure := sqlerr.New(sqlerr.UniqueViolation, "a transaction with this domicile.idempotency_key has already committed")
-			failure.Constraint = idempotencyKeyConstraint
-			return failure
-		}
+// checkUnclaimed fails if home has a claim of the key. Otherwise it returns the row of its reservations, or nil.
+func checkUnclaimed(c *eval.Context, arguments []value.Value, home txn.Home) (row.Row, error) {
+	stored, err := c.Store.Get(buildClaimKey(home, arguments[0]), 0)
+	if err != nil || stored == nil || IsExpired(stored, txn.Time(arguments[1].GetInt())) {
+		return nil, err
+	} else if countKeyReservations(stored) > 0 {
+		return stored, nil
 	}
-	return nil
+	failure := sqlerr.New(sqlerr.UniqueViolation, "a transaction with this domicile.idempotency_key has already committed")
+	failure.Constraint = idempotencyKeyConstraint
+	return nil, failure
+}
+
+// readKeyReservation is checkUnclaimed for both the gateway's home and home Global.
+func readKeyReservation(c *eval.Context, arguments []value.Value) (row.Row, error) {
+	reservation, err := checkUnclaimed(c, arguments, c.Home)
+	if err == nil {
+		_, err = checkUnclaimed(c, arguments, txn.Global)
+	}
+	return reservation, err
 }
 
 func checkKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return value.Null, checkUnclaimed(c, arguments, c.Home, txn.Global)
+	_, err := readKeyReservation(c, arguments)
+	return value.Null, err
 }
 
 func putClaim(c *eval.Context, arguments []value.Value, home txn.Home) error {
@@ -126,15 +147,38 @@ func NewClaimedErasureSpan(home txn.Home, stored row.Row) txn.Span {
 }
 
 func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if err := checkUnclaimed(c, arguments, c.Home, txn.Global); err != nil {
+	reservation, err := readKeyReservation(c, arguments)
+	if err != nil {
 		return value.Null, err
+	} else if reservation != nil {
+		return value.Null, sqlerr.New(sqlerr.LockNotAvailable, "a global transaction with this domicile.idempotency_key may still commit")
 	}
 	return value.Null, putClaim(c, arguments, c.Home)
 }
 
+func countKeyReservations(stored row.Row) (count int64) {
+	var fields [3]row.Field
+	for i := 0; i < len(fields) && len(stored) > 0; i++ {
+		stored = stored.DecodeNext(&fields[i])
+	}
+	return fields[2].Int
+}
+
+func reserveKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	reservation, err := readKeyReservation(c, arguments)
+	if err != nil {
+		return value.Null, err
+	}
+	var next row.Row
+	if count := countKeyReservations(reservation) + arguments[3].GetInt(); count > 0 {
+		next = row.Row{}.AppendInt(arguments[2].GetInt()).AppendInt(0).AppendInt(count)
+	}
+	return value.Null, putSystemRow(c, buildClaimKey(c.Home, arguments[0]), next)
+}
+
 // claimGlobalKey also deletes expired claims, since a transaction of their own would open an era.
 func claimGlobalKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if err := checkUnclaimed(c, arguments, txn.Global); err != nil {
+	if _, err := checkUnclaimed(c, arguments, txn.Global); err != nil {
 		return value.Null, err
 	}
 	var expired []txn.Key

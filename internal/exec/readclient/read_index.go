@@ -1,6 +1,7 @@
 package readclient
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -15,6 +16,8 @@ const (
 	indexRetryInterval = 15 * time.Millisecond
 	// indexTimeout is how long a round waits in all. Its callers may then ask again.
 	indexTimeout = 200 * time.Millisecond
+	// slowIndexTimeout replaces it while replies take longer, so that a zone behind slow links still serves.
+	slowIndexTimeout = 800 * time.Millisecond
 	// A round starts before the previous one has ended if that is minRoundSpacing old, so that a slow round
 	// does not also delay the next.
 	minRoundSpacing   = 1500 * time.Microsecond
@@ -45,6 +48,10 @@ type indexRounds struct {
 	finished *indexRound
 	// mirroredEra is the newest era that the region is known to have mirrored.
 	mirroredEra txn.Era
+	// timedOutNumber is the first round that has timed out since one had an index or a late reply, or 0. isSlow is set
+	// from a reply to that or a later closed round until a round is fast again, or times out.
+	timedOutNumber uint64
+	isSlow         bool
 }
 
 // streamReplicas is whom to ask about one stream.
@@ -177,6 +184,9 @@ func (c *Client) receiveIndexLocked(now txn.Time, m message.Message) error {
 	for kind := 0; kind < roundKindCount && err == nil; kind++ {
 		r := &c.rounds[kind]
 		index := slices.IndexFunc(r.open, func(round *indexRound) bool { return round.number == number })
+		if index < 0 && r.timedOutNumber != 0 && number >= r.timedOutNumber {
+			r.isSlow, r.timedOutNumber = true, 0
+		}
 		if index >= 0 && r.addReplies(r.open[index], c.location.Zone, m.From, replies) {
 			c.completeRoundLocked(now, r, r.open[index])
 		}
@@ -244,6 +254,7 @@ func (c *Client) completeRoundLocked(now txn.Time, r *indexRounds, round *indexR
 
 func (c *Client) publishIndexLocked(now txn.Time, r *indexRounds, round *indexRound, index ReadIndex) {
 	round.index, r.finished = index, round
+	r.isSlow, r.timedOutNumber = r.isSlow && now.HasElapsed(round.startedAt, indexTimeout/2), 0
 	// An earlier round may have lost a message.
 	r.closeRounds(index, func(earlier *indexRound) bool { return round.isSufficient(earlier.number-1, earlier.homes) })
 	c.startRoundIfDueLocked(now, r)
@@ -264,7 +275,14 @@ func (r *indexRounds) closeRounds(index ReadIndex, isSelected func(*indexRound) 
 }
 
 func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
-	r.closeRounds(nil, func(round *indexRound) bool { return now.HasElapsed(round.startedAt, indexTimeout) })
+	timeout := indexTimeout
+	if r.isSlow {
+		timeout = slowIndexTimeout
+	}
+	if len(r.open) > 0 && now.HasElapsed(r.open[0].startedAt, timeout) {
+		r.isSlow, r.timedOutNumber = false, cmp.Or(r.timedOutNumber, r.open[0].number)
+		r.closeRounds(nil, func(round *indexRound) bool { return now.HasElapsed(round.startedAt, timeout) })
+	}
 	for _, round := range r.open {
 		if now.HasElapsed(round.sentAt, c.delegation.getRetryInterval(now)) {
 			c.sendRequestsLocked(now, r, round, true)

@@ -17,7 +17,7 @@ import (
 // ReadMode is the setting domicile.read_mode.
 type ReadMode uint8
 
-// The read modes. The zero value is the default.
+// The read modes, strongest first. The zero value is the default.
 const (
 	ReadFresh ReadMode = iota
 	ReadSession

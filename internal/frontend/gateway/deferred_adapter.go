@@ -2,7 +2,6 @@ package gateway
 
 import (
 	"context"
-	"errors"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -96,11 +95,7 @@ func (s *deferredSession) PrepareTransaction(call *sql.DeferredCall, key txn.Key
 }
 
 func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
-	guess, err := s.reconnoiter(s.prepared, false)
-	if errors.Is(err, errRestart) {
-		// The second run of a routine that writes global rows gives the error that refuses it.
-		guess, err = s.reconnoiter(s.prepared, false)
-	}
+	guess, err := s.reconnoiterUntilConsistent(s.prepared, false)
 	if err == nil && guess.erases {
 		err = s.prepared.appendErasureCheck()
 	}
@@ -111,7 +106,7 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 	} else if err != nil {
 		return 0, err
 	}
-	return guess.recorder.GetAccesses().CollectHomes(), nil
+	return guess.recorder.GetAccesses().CollectTakenHomes(), nil
 }
 
 func (s *deferredSession) CommitTransaction() error {

@@ -49,7 +49,7 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 		hint = g.takeHint(t, isSlow)
 	}
 	if hint == nil && f.staleCount == 0 {
-		return g.buildFootprint(latest)
+		return g.buildFootprint(*latest, latest.CollectTakenHomes())
 	}
 	guess.isWidened = true
 	moved, wideningCount := latest, f.staleCount-reservedRetryCount
@@ -81,10 +81,16 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 	if isLocal && f.staleCount < keepHomesAfter {
 		f.declared.KeepHomes(txn.NewHomeSet(g.region))
 	}
-	return g.buildFootprint(&f.declared)
+	return g.buildFootprint(f.declared, latest.CollectTakenHomes())
 }
 
-func (g *Gateway) buildFootprint(accesses *workspace.Accesses) txn.Footprint {
+// buildFootprint omits the unavailable homes outside takenHomes, which only an untaken branch or an earlier guess needs.
+func (g *Gateway) buildFootprint(accesses workspace.Accesses, takenHomes txn.HomeSet) txn.Footprint {
+	for home := range (accesses.CollectHomes() &^ takenHomes).All() {
+		if !g.IsHomeCurrent(home) {
+			accesses.KeepHomes(accesses.CollectHomes().Without(home))
+		}
+	}
 	footprint := accesses.BuildFootprint()
 	if len(footprint.Keys)+len(footprint.Spans) == 0 {
 		// Some shard must execute the record. This key belongs to no relation.

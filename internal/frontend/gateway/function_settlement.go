@@ -58,13 +58,22 @@ func (s *session) settleFunctions(failure error) error {
 	resets, commit := f.sequences.TakeResets(), f.commit
 	f.functionLog, f.commit = functionLog{}, nil
 	f.locks.SettleCounts()
-	ticket := findTicket(failure)
-	if len(resets) == 0 && (ticket == nil || !f.locks.HasHolds()) {
+	ticket, hasResets := findTicket(failure), len(resets) > 0
+	if hasResets && ticket == nil && commit == nil {
+		_, err := s.writeSideEffects(txn.Global, resets...)
+		if ticket, resets = findTicket(err), nil; s.interactive != nil {
+			err = s.hideUnknownOutcome(txn.Global, err)
+		}
+		failure = cmp.Or(failure, err)
+	}
+	if len(resets) == 0 && (ticket == nil || !hasResets && !f.locks.HasHolds()) {
 		return failure
 	}
 	g, previous := s.gateway, f.pendingWrites
 	pending := &advisorylock.PendingWrites{Done: make(chan struct{}), Position: s.token}
-	f.pendingWrites = pending
+	if f.pendingWrites = pending; hasResets {
+		f.pendingResets = pending
+	}
 	var position txn.Position
 	var err error
 	finishWrites := func() {
@@ -79,10 +88,23 @@ func (s *session) settleFunctions(failure error) error {
 		s.observe(position)
 		return failure
 	}
-	if failure == nil && commit != nil {
-		return newLostResultsError(*commit, "the transaction committed, but the outcome of its setval is not known")
+	return cmp.Or(failure, newLostResultsError(*commit, "the transaction committed, but the outcome of its setval is not known"))
+}
+
+// awaitPendingResets returns once no earlier setval of the session can still take effect.
+func (s *session) awaitPendingResets() error {
+	for f := s.functions; f.pendingResets != nil; {
+		select {
+		case <-f.pendingResets.Done:
+			s.observe(f.pendingResets.Position)
+			f.pendingResets = nil
+		default:
+			if err := s.pause(pollInterval); err != nil {
+				return err
+			}
+		}
 	}
-	return cmp.Or(failure, s.checkDeadline(), g.newUnavailableError(txn.Global))
+	return nil
 }
 
 // findTicket returns the ticket in err, or nil if err is not a 40003 of this gateway.

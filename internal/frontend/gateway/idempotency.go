@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -107,6 +108,7 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 		if err := s.checkUnclaimed(claim); err != nil {
 			return nil, err
 		}
+		t.globalClaim = &claim
 	}
 	call, err := parseInternalCall(claim.NewWrite(t.isGlobal))
 	if err != nil {
@@ -114,7 +116,30 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 	}
 	t.calls, t.bound = slices.Concat([]Call{call}, t.calls), slices.Concat([]*sql.Call{nil}, t.bound)
 	results, err := s.write(t)
+	if t.isGlobal && sql.IsDuplicateTransaction(err) {
+		// This acknowledges the original, whose era may not have started.
+		err = cmp.Or(s.awaitOwnFrontier(s.token), err)
+	} else if t.isKeyReserved && err != nil && findTicket(err) == nil {
+		_ = s.changeKeyReservation(t, -1) // otherwise only a global transaction can use the key
+	}
 	return results[min(1, len(results)):], s.confirmDuplicate(claim, err)
+}
+
+// reserveKey precedes each submission of t. It keeps homed transactions from claiming the key of a global one.
+func (s *session) reserveKey(t *transaction) (err error) {
+	if t.globalClaim != nil && !t.isKeyReserved {
+		err = s.changeKeyReservation(t, 1)
+		t.isKeyReserved = err == nil
+	}
+	return err
+}
+
+func (s *session) changeKeyReservation(t *transaction, change int64) error {
+	_, token, err := s.newNestedSession(internalTimeout).queryInternal(s.token, t.globalClaim.NewReservationChange(change))
+	if sql.IsDuplicateTransaction(err) {
+		s.observe(token)
+	}
+	return s.hideUnknownOutcome(s.gateway.region, err)
 }
 
 // newErasureScopeError refuses t, which erases and touches more than one home.

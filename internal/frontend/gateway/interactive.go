@@ -23,7 +23,9 @@ type interactiveTransaction struct {
 	source    *source
 	recorder  *workspace.Recorder
 	startedAt time.Time
-	writes    bool
+	// readMode is the one that chose the snapshot.
+	readMode ReadMode
+	writes   bool
 	// writesGlobalRows excludes DDL.
 	writesGlobalRows bool
 	// schema is nil until the first DDL.
@@ -103,7 +105,7 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
 	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), g.Now()
 	s.storeMemory.ShrinkTo(0)
-	t.recorder.Memory = &s.storeMemory
+	t.recorder.Memory, t.readMode = &s.storeMemory, s.settings.ReadMode
 	return nil
 }
 
@@ -111,7 +113,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	t := s.interactive
 	t.sql.SetRole(s.settings.Role)
 	t.sql.SetTimeZone(s.settings.TimeZone)
-	if t.source == nil {
+	if t.source == nil || s.settings.ReadMode < t.readMode && !t.source.hasReadRows && t.canReopen() {
 		if err := s.openSnapshot(t, calls); err != nil {
 			return nil, err
 		}
@@ -164,6 +166,10 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	}
 	writes, earlierCallCount := mayWrite(prepared), len(s.listFunctionCalls())
 	s.source = t.source
+	if s.settings.ReadMode < t.readMode && !writes && prepared.HasDependencies() && !prepared.Statement.IsInternal {
+		return nil, sqlerr.New(sqlerr.ActiveSQLTransaction, "the snapshot of this transaction was taken in a weaker domicile.read_mode").
+			WithHint("Set the mode before any query of the transaction.")
+	}
 	if s.settings.IsReadOnly && (writes || prepared.LocksRows) {
 		return s.runWithoutWrites(t, c, prepared, call)
 	}
@@ -190,6 +196,10 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		if sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) {
 			t.writeRefusal = err
 		}
+	}
+	if t.writesGlobalRows && t.schema == nil && prepared.Statement.IsInternal {
+		// ROLLBACK TO has only undone the homed writes of a refused call.
+		t.recorder.GetAccesses().KeepHomes(0)
 	}
 	switch {
 	case t.writeRefusal != nil && t.writes:

@@ -16,15 +16,10 @@ import (
 // read runs calls that do not write on one snapshot, without the log.
 func (s *session) read(calls []Call) ([]*sql.Result, error) {
 	defer s.snapshotTime.Store(0)
-	results, err := s.chooseSnapshotAndRead(&snapshot{}, calls)
-	if errors.Is(err, errMayWrite) {
-		// A routine was replaced after the calls were classified.
-		return s.executeCalls(calls)
-	}
-	return results, err
+	return s.chooseSnapshotAndRead(&snapshot{}, calls)
 }
 
-// errMayWrite reports that a call is not read-only in the era of the session's token.
+// errMayWrite reports that a routine was replaced after its call was classified. The whole transaction must start again.
 var errMayWrite = errors.New("a call may write")
 
 // chooseSnapshotAndRead runs calls, restarting until p is valid for all that they read.
@@ -47,7 +42,12 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			p.plans = append(p.plans, prepared)
 		}
 		if !s.settings.IsReadOnly && slices.ContainsFunc(p.plans, mayWrite) {
-			s.observe(txn.Position{Era: era.number})
+			if p.ceiling != (txn.Position{}) {
+				// A lagging home holds the snapshot below the definitions that only read, so the next one waits.
+				*p = snapshot{}
+				continue
+			}
+			s.minimumEra = max(s.minimumEra, era.number)
 			return nil, errMayWrite
 		}
 		if err := s.awaitReadIndex(p); err != nil {

@@ -24,7 +24,9 @@ type guess struct {
 	results []*sql.Result
 	// isWidened is set if the record declares more than recorder has.
 	isWidened bool
-	duration  time.Duration
+	// hasAllBranches is set if recorder includes the branches that were not taken.
+	hasAllBranches bool
+	duration       time.Duration
 }
 
 // maxImmediateRestartCount bounds the reconnaissances that are repeated without a pause. Further ones would spin on the
@@ -57,6 +59,9 @@ func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 	if s.gateway.mayResolve(t) {
 		rows.observations = &workspace.Observations{Memory: &s.callMemory}
 	}
+	if t.skipsUntakenBranches {
+		return s.runConfirmedDryRun(t, sql.Reconnaissance, rows)
+	}
 	if !isRetry {
 		first, err := s.runConfirmedDryRun(t, sql.Reconnaissance, rows)
 		if err != nil || first.recorder.GetAccesses().CollectHomes().Without(s.gateway.region) == 0 {
@@ -82,7 +87,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 	}
 	src.session, src.era, src.isDryRun, s.source = s, era, true, src
 	startedAt := g.Now()
-	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows}
+	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows, hasAllBranches: mode == sql.ReconnaissanceAllBranches}
 	s.restartExecution(&result.recorder.Resolver)
 	if rows.isObserving() && !t.isInteractive {
 		result.recorder.StartTrace()

@@ -70,7 +70,7 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 		// The values for a new column follow the transaction's calls of setval.
 		t.hasSettledCalls = true
 		if err := s.settleFunctions(nil); err != nil {
-			return nil, err
+			return nil, s.hideUnknownOutcome(txn.Global, err)
 		}
 	}
 	bound := slices.Clone(t.bound)
@@ -136,10 +136,15 @@ func (s *session) runRecoverableCall(t *interactiveTransaction, call Call) (*sql
 		return s.runInteractiveCall(t, call)
 	}
 	restoreAttempt, writeRefusal, callCount := t.sql.SaveAttempt(), t.writeRefusal, len(t.calls)
+	isGlobal, writesGlobalRows, homes := t.isGlobal, t.writesGlobalRows, t.recorder.GetAccesses().CollectHomes()
 	result, err := s.runInteractiveCall(t, call)
 	if err != nil && len(t.calls) == callCount {
 		restoreAttempt()
-		t.writeRefusal = writeRefusal
+		if t.writeRefusal = writeRefusal; t.writesGlobalRows {
+			// The call is not in the program, so it does not decide whether t is global or homed.
+			t.isGlobal, t.writesGlobalRows = isGlobal, writesGlobalRows
+			t.recorder.GetAccesses().KeepHomes(homes)
+		}
 		err = s.expectCatalogError(t, call.Statement, err)
 	}
 	return result, err

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"sync/atomic"
 	"time"
 
@@ -155,7 +156,26 @@ func (s *session) observe(position txn.Position) { s.token = txn.MaxPosition(s.t
 // AdvanceToken implements Session.
 func (s *session) AdvanceToken(token txn.Position) error {
 	s.startCall()
-	return s.raiseToken(token)
+	t := s.interactive
+	if t == nil || t.source == nil || !s.token.Less(token) {
+		return s.raiseToken(token)
+	} else if t.source.hasReadRows {
+		return NewLateTokenError()
+	}
+	err := s.raiseToken(token)
+	if s.source = t.source; err == nil {
+		err = s.advanceSnapshot(token, false)
+	}
+	if errors.Is(err, errRestart) {
+		t.source.isOutdated = true
+		return newConflictError()
+	}
+	return err
+}
+
+// NewLateTokenError returns the error for a session token that the open transaction's snapshot may not cover.
+func NewLateTokenError() error {
+	return sqlerr.New(sqlerr.ActiveSQLTransaction, "domicile.session_token must be set before any query of the transaction")
 }
 
 func (s *session) raiseToken(token txn.Position) error {
@@ -202,6 +222,18 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	if s.interactive != nil {
 		return s.executeInteractive(calls)
 	}
+	for {
+		if results, err := s.executeWhole(calls); !errors.Is(err, errMayWrite) {
+			return results, err
+		}
+		if err := s.checkDeadline(); err != nil {
+			return nil, err
+		}
+	}
+}
+
+// executeWhole runs calls as one transaction, or returns errMayWrite.
+func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	s.rewindFunctions(0)
 	writes, isGlobal := false, false
 	for i, call := range calls {
@@ -254,6 +286,11 @@ type transaction struct {
 	hasKeptWrite bool
 	// isDeferred marks the run of a deferred call.
 	isDeferred bool
+	// globalClaim is set in a global transaction with an idempotency key. isKeyReserved is set before its first submission.
+	globalClaim   *sql.IdempotencyClaim
+	isKeyReserved bool
+	// skipsUntakenBranches keeps the dry runs from declaring those.
+	skipsUntakenBranches bool
 	// isInternal marks a transaction that no client has sent.
 	isInternal bool
 	// readsInsertedKeys keeps the dry runs from assuming that such keys are absent.

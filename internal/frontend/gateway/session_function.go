@@ -30,8 +30,8 @@ type functionState struct {
 	locks     *advisorylock.Locks
 	// commit is the outcome of the call in progress, if that has committed.
 	commit *shard.Outcome
-	// pendingWrites is nil until a call ends before its writes.
-	pendingWrites *advisorylock.PendingWrites
+	// pendingWrites is nil until a call ends before its writes. pendingResets is its last value that includes a setval.
+	pendingWrites, pendingResets *advisorylock.PendingWrites
 }
 
 // newFunctionCall returns the log entry of call, without its result.
@@ -107,6 +107,11 @@ func countsAsDrawn(call *eval.GatewayCall) bool {
 // dispatchFunction returns the result of call, and sets logged.isReusable and logged.apply.
 func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
 	f := s.functions
+	if call.Function == "nextval" || call.Function == "setval" {
+		if err := s.awaitPendingResets(); err != nil {
+			return value.Null, err
+		}
+	}
 	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !f.sequences.HasReset(call.Sequence); logged.isReusable {
 		if result, exists := f.takeSpareResult(logged.key); exists {
 			return result, nil
@@ -120,7 +125,12 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 		if err := f.sequences.CheckReset(definition, base); err != nil {
 			return value.Null, err
 		}
-		logged.apply = func() { f.sequences.NoteReset(definition, base, isDrawn) }
+		drawKey := newFunctionCall(&eval.GatewayCall{Function: "nextval", Sequence: definition}).key
+		start, err := f.sequences.FindForwardStart(definition, base, isDrawn, len(f.calls) > 0 && f.calls[len(f.calls)-1].key == drawKey)
+		if err != nil {
+			return value.Null, err
+		}
+		logged.apply = func() { f.sequences.NoteReset(definition, base, isDrawn, start) }
 		// A cut must fail the transaction before it commits.
 		return value.NewInt(base), s.awaitHomes(txn.NewHomeSet(txn.Global))
 	case "currval":
@@ -197,6 +207,20 @@ func (s *session) writeInternalCalls(calls ...sql.InternalCall) ([]value.Value, 
 
 // runSideEffect sequences call outside the session's transaction, whose outcome it does not affect.
 func (s *session) runSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error) {
+	values, err := s.writeSideEffects(home, call)
+	return values, s.hideUnknownOutcome(home, err)
+}
+
+// hideUnknownOutcome replaces the 40003 of a side effect in home. Its ID would pass for that of the client's transaction,
+// which has certainly not committed.
+func (s *session) hideUnknownOutcome(home txn.Home, err error) error {
+	if sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
+		return cmp.Or(s.checkDeadline(), s.gateway.newUnavailableError(home))
+	}
+	return err
+}
+
+func (s *session) writeSideEffects(home txn.Home, calls ...sql.InternalCall) ([]value.Value, error) {
 	if home != s.gateway.region {
 		s.releaseSlot()
 	}
@@ -208,11 +232,8 @@ func (s *session) runSideEffect(home txn.Home, call sql.InternalCall) ([]value.V
 	if err := s.checkDeadline(); err != nil {
 		return nil, err
 	}
-	values, token, err := writer.writeInternalCalls(call)
-	if s.observe(token); sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
-		// The ID in that error is not of the client's transaction, which has certainly not committed.
-		err = cmp.Or(s.checkDeadline(), s.gateway.newUnavailableError(home))
-	}
+	values, token, err := writer.writeInternalCalls(calls...)
+	s.observe(token)
 	return values, err
 }
 

@@ -64,6 +64,10 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		}
 		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
 			continue
+		} else if sqlerr.HasCode(err, sqlerr.LockNotAvailable) && guess.hasAllBranches {
+			// The row may be one that only an untaken branch or an earlier guess needs.
+			t.skipsUntakenBranches, footprint = true, footprintState{}
+			continue
 		} else if err != nil {
 			return nil, err
 		}
@@ -81,6 +85,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		if err := s.checkClassification(t, guess.era); errors.Is(err, errRestart) {
 			continue
 		} else if err != nil {
+			return nil, err
+		}
+		if err := s.reserveKey(t); err != nil {
 			return nil, err
 		}
 		outcome, err := s.submit(request, homes)

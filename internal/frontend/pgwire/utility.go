@@ -9,6 +9,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -202,9 +203,9 @@ func (c *connection) assignSetting(a assignment, isLocal bool) error {
 // advanceToken takes effect at once and survives a rollback, because the token never decreases.
 func (c *connection) advanceToken(text string) error {
 	token, _ := txn.ParseToken(text)
-	if c.transaction.isInteractive && c.session.GetToken().Less(token) {
-		// The transaction's snapshot may already be older than token.
-		return sqlerr.New(sqlerr.ActiveSQLTransaction, "domicile.session_token must be set before any query of the transaction")
+	if c.transaction.isInteractive && c.transaction.savepointSerial == 0 && c.session.GetToken().Less(token) {
+		// The transaction's snapshot may already be older than token. After a SAVEPOINT, the gateway knows whether it is in use.
+		return gateway.NewLateTokenError()
 	}
 	return c.session.AdvanceToken(token)
 }

@@ -80,6 +80,9 @@ type State struct {
 type pendingReset struct {
 	base    int64
 	isDrawn bool
+	// start is the state of sequence before the call. It is nil if the call moves back.
+	start    *sql.Reservation
+	sequence *catalog.Sequence
 }
 
 // NewState returns the State of a session that has drawn no value.
@@ -118,7 +121,7 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 		return value.Null, err
 	}
 	defer func() { <-r.semaphore }()
-	if r.remainingCount == 0 || r.Generation < sql.DecodeReservation(reset).Generation {
+	for a.applyReset(r, sequence, sql.DecodeReservation(reset)); r.remainingCount == 0; {
 		if err := s.reserveValues(r, sequence); err != nil {
 			return value.Null, err
 		}
@@ -141,7 +144,7 @@ func (a *Allocator) findValue(sequence *catalog.Sequence, r sql.Reservation) (va
 // NoteDraw makes drawn the result of currval and lastval.
 func (s *State) NoteDraw(sequence *catalog.Sequence, drawn int64) {
 	if s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence; s.HasReset(sequence) {
-		s.resets[sequence.CounterID] = pendingReset{base: drawn, isDrawn: true}
+		s.NoteReset(sequence, drawn, true, s.resets[sequence.CounterID].start)
 	}
 }
 
@@ -166,7 +169,8 @@ func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) err
 	}
 	const reservationsPerRange = 16
 	count := max(min(int64(1)<<max(r.rapidCount-rapidDrawCount, 0), maxReservedCount, sequence.RangeLength/reservationsPerRange), 1)
-	values, err := s.session.RunSideEffect(s.allocator.region, sql.NewReservation(sequence.CounterID, count))
+	a := s.allocator
+	values, err := s.session.RunSideEffect(a.region, sql.NewReservationFrom(sequence.CounterID, count, r.Generation, a.findFloorIndex(sequence, r.Reservation)))
 	if err != nil {
 		return err
 	}
@@ -174,6 +178,7 @@ func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) err
 		r.Base = sequence.First
 	}
 	r.remainingCount, r.reservedAt = count, time.Now()
+	a.skipToFloor(r, sequence)
 	return nil
 }
 
@@ -188,9 +193,9 @@ func (s *State) CheckReset(sequence *catalog.Sequence, base int64) error {
 	return nil
 }
 
-// NoteReset performs setval for this session only. The calls of TakeResets perform it for all others.
-func (s *State) NoteReset(sequence *catalog.Sequence, base int64, isDrawn bool) {
-	if s.resets[sequence.CounterID] = (pendingReset{base, isDrawn}); isDrawn {
+// NoteReset performs setval for this session only. The calls of TakeResets perform it for all others. start is from FindForwardStart.
+func (s *State) NoteReset(sequence *catalog.Sequence, base int64, isDrawn bool, start *sql.Reservation) {
+	if s.resets[sequence.CounterID] = (pendingReset{base, isDrawn, start, sequence}); isDrawn {
 		s.SetCurrentValue(sequence, base)
 	}
 }
@@ -203,8 +208,8 @@ func (s *State) HasReset(sequence *catalog.Sequence) bool {
 
 // TakeResets returns the calls that publish the uses of NoteReset since its last call.
 func (s *State) TakeResets() (calls []sql.InternalCall) {
-	for counterID, reset := range s.resets {
-		calls = append(calls, sql.NewCounterReset(counterID, reset.base, reset.isDrawn))
+	for _, reset := range s.resets {
+		calls = append(calls, reset.newCall())
 	}
 	clear(s.resets)
 	return calls

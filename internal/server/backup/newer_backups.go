@@ -117,7 +117,8 @@ func (s *sequenceState) listBounds(newer *sequenceState) (bounds []SequenceBound
 				continue
 			}
 			// A setval or RESTART skips the keys of loaded rows, and may have given values to other regions.
-			last, exists := newer.findLastValue(other, otherReset.CountReservedValues(newer.getCounter(s.region, other)))
+			usedCount := max(otherReset.CountReservedValues(newer.getCounter(s.region, other)), otherReset.FindFloorIndex(other, s.region, s.regionCount))
+			last, exists := newer.findLastValue(other, usedCount)
 			if !exists {
 				last = otherReset.Base - (1-otherReset.SkippedCount)*other.Increment
 				exists = last == otherReset.Base || (last < otherReset.Base) == (other.Increment > 0)

@@ -42,6 +42,13 @@ func TestLaggingGatewayUsesAcknowledgedDefinitions(t *testing.T) {
 		})
 	}
 
+	t.Run("a failed query string commits nothing", func(t *testing.T) {
+		const function = "CREATE OR REPLACE FUNCTION visit() RETURNS int LANGUAGE sql AS "
+		application := migrate(t, "fresh", "CREATE TABLE visits (id int);"+function+"'SELECT 1'", function+"'INSERT INTO visits VALUES (1) RETURNING id'")
+		application.requireCode("42P01", "SELECT visit(); SELECT FROM missing")
+		application.requireRows("0", "SELECT count(*) FROM visits")
+	})
+
 	t.Run("COPY", func(t *testing.T) {
 		application := migrate(t, "fresh", "CREATE TABLE transfers (payer int, payee int)", "DROP TABLE transfers; CREATE TABLE transfers (payee int, payer int)")
 		_, err := application.PgConn().CopyFrom(t.Context(), strings.NewReader("1\t2\n"), "COPY transfers FROM STDIN")
@@ -54,6 +61,12 @@ func TestLaggingGatewayUsesAcknowledgedDefinitions(t *testing.T) {
 		_, err := application.PgConn().ExecParams(t.Context(), "INSERT INTO prices VALUES ($1)", [][]byte{[]byte("1234567.89")}, nil, nil, nil).Close()
 		require.NoError(t, err)
 		application.requireRows("1234567.89", "SELECT amount FROM prices")
+	})
+
+	t.Run("a zone behind slow links still writes", func(t *testing.T) {
+		application := migrate(t, "fresh", "CREATE TABLE events (id int)", "TRUNCATE events")
+		require.NoError(t, cluster.Delay(t.Context(), "eu-c", 60*time.Millisecond))
+		application.query("INSERT INTO events VALUES (1)")
 	})
 
 	t.Run("setval", func(t *testing.T) {

@@ -57,6 +57,13 @@ func TestDiscardedAttemptLeavesNoSessionState(t *testing.T) {
 		}
 	})
 
+	t.Run("a skipped draw changes no later ID at COMMIT", func(t *testing.T) {
+		session, observer := openSessions(t)
+		ticket := session.query("BEGIN; CALL create_order('skipped'); SELECT nextval('tickets')")
+		observer.query("DELETE FROM vouchers")
+		session.requireRows(ticket, "COMMIT; SELECT lastval()")
+	})
+
 	for name, discardAttempt := range map[string]func(*testing.T, client){
 		"effects of a branch that the retry skips": func(t *testing.T, session client) {
 			_, err := session.queryAcrossWrite(cluster, "SELECT claim_voucher();"+barrierStatement, "DELETE FROM vouchers")

@@ -1,6 +1,7 @@
 package sim
 
 import (
+	"bytes"
 	"context"
 	"fmt"
 	"log/slog"
@@ -95,7 +96,10 @@ func (h *gatewayHost) Submit(request *executor.Submission) {
 		h.gateway.Executor.Submit(request)
 		return
 	}
-	t.records = append(t.records, &request.Record)
+	// The reservation of an idempotency key is a transaction of the gateway's own, and no attempt of t.
+	if !bytes.Contains(request.Record.Program, []byte("domicile.reserve_key")) {
+		t.records = append(t.records, &request.Record)
+	}
 	recordOutcome := s.beginAttempt(h.node, request)
 	request.Done = func(outcome shard.Outcome) {
 		if !h.isStopping {

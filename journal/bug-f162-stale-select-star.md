@@ -1,0 +1,8 @@
+# F162: a stale SELECT * got 0A000 after ADD COLUMN in a cut
+
+- **Found by:** the `histories` tester.
+- **Symptom:** An unprepared read of the cut-off home failed until the heal.
+- **Cause:** Its plan in that home's era was compared with one that the client had never seen.
+- **Fix:** That of [F106](bug-f106-unprepared-cached-plan.md). A statement that is prepared after the DDL has been told the new columns, and still gets 0A000.
+- **Test:** `TestTransactionNeedsOnlyTheHomesThatItUses`.
+- **Cost:** None.
