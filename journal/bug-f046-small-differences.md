@@ -17,7 +17,6 @@
 | `COPY` dropped the backslash of `\.` in a field | It was an ordinary escape | 22P04 |
 | A resent migration got 42P01, not 23505 | It compiled before its key was checked | A missing name checks the key |
 | A cancel during a long parse was lost | Each call of the gateway reset it | It lasts until the request is answered |
-| `COMMIT` had no timeout after `COPY TO` | Any `COPY` exempted it | Only `COPY FROM` does |
 
 **Not fixed.** `RETURN QUERY` converts a column of another type, on which stored routines may rely. `r::text` of an unassigned
 row variable is not NULL. A change of a row that a cursor has not fetched gives 40001, since a digest covers the whole result.

@@ -7,10 +7,14 @@ import (
 )
 
 func TestLongCopyIsSentWhole(t *testing.T) {
-	server := startTestServer(t)
-	runScript(t, fmt.Sprintf(`> Query COPY t (id) FROM STDIN | CopyData %q | CopyDone
-		< CopyInResponse | COPY %d | Ready I
-		= execute %[2]d`, strings.Repeat("1\n", maxPipelineLength+1), maxPipelineLength+1), server.url, server.fake)
+	for _, exchange := range []string{
+		"> Query COPY t (id) FROM STDIN | CopyData %q | CopyDone\n< CopyInResponse | COPY %d",
+		"> Query BEGIN; COPY t (id) FROM STDIN; COMMIT | CopyData %q | CopyDone\n< BEGIN | CopyInResponse | COPY %d | COMMIT",
+		"> Parse - COPY t (id) FROM STDIN | Bind - - | Execute - | CopyData %q | CopyDone | Sync\n< ParseComplete | BindComplete | CopyInResponse | COPY %d",
+	} {
+		server := startTestServer(t)
+		runScript(t, fmt.Sprintf(exchange+" | Ready I\n= execute %[2]d", strings.Repeat("1\n", maxPipelineLength+1), maxPipelineLength+1), server.url, server.fake)
+	}
 }
 
 func TestNoCompletionPrecedesAFailedCommit(t *testing.T) {

@@ -2,6 +2,7 @@ package pgwire
 
 import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -23,6 +24,7 @@ func (c *connection) admitCopyRow(size *copySize, arguments []value.Value) (err 
 		return c.enforcePipelineBounds()
 	}
 	size.rowCount++
+	c.pipeline.exemptCallCount, c.pipeline.exemptBytes = size.rowCount, c.pipeline.argumentBytes+gateway.MeasureValues(arguments)
 	for _, argument := range arguments {
 		if kind := argument.GetKind(); kind.IsText() || kind == value.Bytea || kind == value.JSONB {
 			size.valueBytes += argument.GetSize() - value.Null.GetSize()

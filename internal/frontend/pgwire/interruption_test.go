@@ -28,12 +28,15 @@ func TestCancelBeforeTheGatewayIsCalled(t *testing.T) {
 	require.Len(t, server.fake.getRows(), 1)
 }
 
-func TestCommitAfterCopyToHasATimeout(t *testing.T) {
-	server := startTestServer(t)
-	client := connectClient(t, server.url)
-	for _, text := range []string{"BEGIN; INSERT INTO t VALUES (1)", "COPY t TO STDOUT", "COMMIT"} {
-		require.NoError(t, executeStatement(t, client, text))
+func TestCommitAfterCopyHasATimeout(t *testing.T) {
+	for text, exchange := range map[string]string{
+		"COPY t (id) TO STDOUT":  "\n< CopyOutResponse | CopyDone | COPY 0",
+		"COPY t (id) FROM STDIN": ` | CopyData "1\n" | CopyDone` + "\n< CopyInResponse | COPY 1",
+	} {
+		server, start := startTestServer(t), time.Now()
+		runScript(t, "> Query BEGIN\n< BEGIN | Ready T\n> Query "+text+exchange+" | Ready T\n> Query COMMIT\n< COMMIT | Ready I", server.url, nil)
+		_, settings := server.fake.takeEvents()
+		require.GreaterOrEqual(t, settings.StatementTimeout, 10*time.Second, text)
+		require.Less(t, settings.StatementTimeout, 10*time.Second+10*time.Since(start), text)
 	}
-	_, settings := server.fake.takeEvents()
-	require.Equal(t, 10*time.Second, settings.StatementTimeout)
 }

@@ -29,8 +29,10 @@ type pipeline struct {
 	// statementChanges lists the Parse and Close messages that followed a queued call.
 	statementChanges []statementChange
 	argumentBytes    int
-	hasDDL, hasCopy  bool
-	spareBuffer      []byte
+	// exemptCallCount and exemptBytes are the part of a COPY that does not count against the bounds.
+	exemptCallCount, exemptBytes int
+	hasDDL, hasCopy              bool
+	spareBuffer                  []byte
 }
 
 type pipelineEntry struct {
@@ -65,9 +67,7 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 	p.calls = append(p.calls, call)
 	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
 	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL
-	if target == nil || target.copyFormat != nil {
-		p.hasCopy, c.transaction.hasCopy = true, c.transaction.hasCopy || target == nil
-	}
+	p.hasCopy = p.hasCopy || target == nil || target.copyFormat != nil
 	p.argumentBytes += len(call.Statement.Parsed.Text)
 	for _, literal := range call.Statement.Parsed.Literals {
 		p.argumentBytes += len(literal.Text)
@@ -93,7 +93,7 @@ func (c *connection) setStatement(name string, prepared *statement) {
 // enforcePipelineBounds limits the memory that a client can occupy by not sending Sync.
 func (c *connection) enforcePipelineBounds() error {
 	p := &c.pipeline
-	if max(len(p.calls), len(p.statementChanges)) >= maxPipelineLength || p.argumentBytes+len(c.output.buffer) >= maxPipelineBytes {
+	if max(len(p.calls)-p.exemptCallCount, len(p.statementChanges)) >= maxPipelineLength || p.argumentBytes-p.exemptBytes+len(c.output.buffer) >= maxPipelineBytes {
 		if err := c.drainPipeline(); err != nil {
 			return err
 		}
@@ -146,6 +146,9 @@ func (c *connection) runPipeline() error {
 		results, err = c.executeSegments()
 	}
 	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
+	if p.entries[0].copyRowNumber > 0 {
+		c.transaction.copyDuration += max(requeststats.ReadClock()-start, 1)
+	}
 	c.output.updateTokens(c.session.GetToken())
 	calls, entries, segments, changes, staged := p.calls, p.entries, p.segments, p.statementChanges, c.output
 	c.output = output{writer: staged.writer, buffer: p.spareBuffer, hasFailed: staged.hasFailed}

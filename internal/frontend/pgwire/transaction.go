@@ -1,6 +1,8 @@
 package pgwire
 
 import (
+	"time"
+
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -17,6 +19,10 @@ const (
 	statusFailed
 )
 
+// copyCommitFactor times the duration of a block's COPY FROM extends the timeout of its COMMIT, which runs the rows
+// again, logs them and replays them.
+const copyCommitFactor = 10
+
 // transaction is the state of the current transaction. The zero value has run nothing.
 type transaction struct {
 	status transactionStatus
@@ -24,7 +30,8 @@ type transaction struct {
 	// needed before the commit, so a block that arrives whole is a one-shot transaction too.
 	isInteractive         bool
 	isMultiStatementQuery bool
-	hasCopy               bool
+	// copyDuration is the time for which the gateway has run the rows of COPY FROM.
+	copyDuration time.Duration
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
 	// block that is not READ ONLY is failed: its client may have had a write still to send.
 	endsIdempotencyKey, hasFailedAsWritable bool
@@ -56,7 +63,9 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 		return err
 	}
 	if c.transaction.isInteractive {
-		c.settings.setTimeoutExemption(c.transaction.hasCopy)
+		if c.settings.setTimeoutExemption(isImplicit && c.transaction.copyDuration > 0); c.settings.effective.StatementTimeout > 0 {
+			c.settings.effective.StatementTimeout += copyCommitFactor * c.transaction.copyDuration
+		}
 		start := requeststats.ReadClock()
 		err = c.session.Commit()
 		c.recordRequest(requeststats.Commit, 1, start, err)

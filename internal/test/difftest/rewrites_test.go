@@ -42,4 +42,22 @@ func compareRewrites(c *comparison) { c.compareLines(rewritesSQL) }
 var settingsSQL string
 
 // compareSettings covers settings that change within a transaction that is sent whole.
-func compareSettings(c *comparison) { c.compareLines(settingsSQL) }
+func compareSettings(c *comparison) {
+	c.compareLines(settingsSQL)
+	b := newBuilder(24)
+	for range 150 * *scale {
+		r := request{protocol: selectOne(b, simpleQuery, pipeline)}
+		for range 2 + b.IntN(6) {
+			r.statements = append(r.statements, statement{sql: selectOne(b,
+				"BEGIN", "COMMIT", "SET TimeZone = 'Asia/Tokyo'", "SET LOCAL TimeZone = 'America/Lima'", "RESET TimeZone", "SHOW TimeZone",
+				"SELECT *, seen_at::text FROM visits", "UPDATE visits SET day = seen_at RETURNING *", "DELETE FROM visits RETURNING *",
+				"INSERT INTO visits VALUES (1, '2024-01-01 20:00') RETURNING *",
+				"SELECT set_config('lock_timeout', '7s', false)", "SELECT current_setting('lock_timeout')", "SET lock_timeout = '8s'", "SHOW lock_timeout",
+				selectOne(b, "ROLLBACK", "SET TRANSACTION READ ONLY", "SAVEPOINT s", "ROLLBACK TO s", "SELECT missing"),
+			)})
+		}
+		if c.compare(r).errorCode != "" || b.sampleChance(50) {
+			c.compare(newSimpleRequest("COMMIT"))
+		}
+	}
+}

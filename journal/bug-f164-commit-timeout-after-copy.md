@@ -1,0 +1,14 @@
+# COMMIT had no timeout after a COPY in its block
+
+**Found by.** The `histories` and `clients` testers.
+
+**Symptom.** After `COPY (SELECT 1) TO STDOUT`, a `COMMIT` with a timeout of 2 s waited through a cut of 12 s.
+
+**Cause.** Any `COPY` exempted the commit, which repeats the work of `COPY FROM`.
+
+**Fix.** `COMMIT` keeps its timeout, extended by ten times the time that the gateway ran the block's `COPY FROM` rows. Without
+that, no large load in a block could commit. An auto-commit `COPY` remains exempt.
+
+**Test.** `TestCommitAfterCopyHasATimeout` in `pgwire`.
+
+**Cost.** The commit of a load in a block can now get 57014 or 40003.
