@@ -134,7 +134,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 		if failure == nil && t.hasSettledCalls {
 			failure = s.verification.finishStatement()
 		}
-		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i)) {
+		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i, failure)) {
 			return guess{}, t.refuseGlobalRecord()
 		}
 		if err := s.classifyFailure(t, failure); err != nil {

@@ -17,11 +17,11 @@ import (
 // errNeedsStaging ends the dry run of a global transaction that touches homed rows or leaves work on them.
 var errNeedsStaging = errors.New("the transaction needs a staged schema change")
 
-// leavesPendingWork reports whether the call at index, which has just run, leaves pending work for the commit, or
-// draws that must precede the later calls.
-func (t *transaction) leavesPendingWork(index int) bool {
+// leavesPendingWork reports whether the call at index, which has just run and returned failure, is the last and leaves
+// pending work, or needs that work to precede it.
+func (t *transaction) leavesPendingWork(index int, failure error) bool {
 	c := t.sql.GetCatalog()
-	return c != nil && c.Stage == nil && len(c.ListPendingTables()) > 0 && (index == len(t.calls)-1 || c.HasPendingDraws())
+	return c != nil && c.Stage == nil && len(c.ListPendingTables()) > 0 && (index == len(t.calls)-1 || catalog.FindUnfilledTable(failure) != "")
 }
 
 // refuseGlobalRecord returns the error of a dry run that has found that t cannot be one global record.

@@ -24,6 +24,7 @@ func TestStagedMigrationIsOneTransaction(t *testing.T) {
 		{"deferred calls follow the DDL", testDeferredCallsOfAMigration},
 		{"existing rows are evaluated in the statement's session", testSessionOfExistingRows},
 		{"existing rows draw before later statements", testOrderOfDraws},
+		{"a later statement discards the pending draws", testDiscardedDraws},
 		{"a resend is acknowledged after the publication", testResendOfAMigration},
 		{"the status is committed after the publication", testStatusOfAMigration},
 		{"the majority settles the migration of a cut-off region", testCutOffMigration},
@@ -105,6 +106,15 @@ func testOrderOfDraws(t *testing.T, cluster *devtest.Cluster) {
 			require.Equal(t, step.expected, c.query("INSERT INTO orders VALUES (3); SELECT number FROM orders ORDER BY id"), migration)
 		}
 	}
+}
+
+func testDiscardedDraws(t *testing.T, cluster *devtest.Cluster) {
+	c := connect(t, cluster, "eu-a")
+	c.query("CREATE TABLE drafts (id int PRIMARY KEY); INSERT INTO drafts VALUES (1)")
+	c.query("BEGIN; ALTER TABLE drafts ADD COLUMN number serial; ALTER TABLE drafts DROP COLUMN number")
+	c.query("COMMIT")
+	c.query("ALTER TABLE drafts ADD COLUMN number serial; TRUNCATE drafts")
+	c.requireRows("2|1", "INSERT INTO drafts VALUES (2); SELECT * FROM drafts")
 }
 
 func testResendOfAMigration(t *testing.T, cluster *devtest.Cluster) {
