@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // PendingEnvironment is the state of the statement that has left an expression to be evaluated on existing rows. That
@@ -16,6 +17,8 @@ type PendingEnvironment struct {
 	TimeZone, Role string
 	// NeedsSession means that the expression uses more of the session, so only its own transaction can evaluate it.
 	NeedsSession bool
+	// Type is the type of the result. A later statement may widen that of the column.
+	Type value.Type
 	// Sequences holds the definitions of the sequences that the expression draws from.
 	Sequences []Sequence
 }

@@ -51,7 +51,8 @@ func CompleteStep(ctx *eval.Context, t *catalog.Table, home txn.Home, after []by
 		if column.FillExpression != "" && err == nil {
 			completion.Fill = fill
 			if column.FillEnvironment != nil {
-				column.DefaultTimeZone = column.FillEnvironment.TimeZone // SET DEFAULT may have replaced it
+				// ALTER COLUMN may have replaced both.
+				column.DefaultTimeZone, column.Type = column.FillEnvironment.TimeZone, column.FillEnvironment.Type
 			}
 			fills[ordinal], err = compile(column.FillExpression, column.DefaultTimeZone, column.Type, column.FillEnvironment)
 		}

@@ -19,20 +19,20 @@ func (e *execution) recordEnvironments(t *catalog.Table) (err error) {
 		return nil
 	}
 	t = t.Clone()
-	record := func(target **catalog.PendingEnvironment, expression string) {
+	record := func(target **catalog.PendingEnvironment, expression string, result value.Type) {
 		if *target == nil && err == nil {
-			*target, err = e.captureEnvironment(expression)
+			*target, err = e.captureEnvironment(expression, result)
 			e.change.PutTable(t)
 		}
 	}
 	for i, column := range t.Columns {
 		if column.FillExpression != "" {
-			record(&t.Columns[i].FillEnvironment, column.FillExpression)
+			record(&t.Columns[i].FillEnvironment, column.FillExpression, column.Type)
 		}
 	}
 	for i, check := range t.Checks {
 		if check.IsValidating {
-			record(&t.Checks[i].ValidationEnvironment, check.Expression)
+			record(&t.Checks[i].ValidationEnvironment, check.Expression, value.NewType(value.Bool))
 		}
 	}
 	if err != nil {
@@ -41,12 +41,12 @@ func (e *execution) recordEnvironments(t *catalog.Table) (err error) {
 	return e.saveChange()
 }
 
-func (e *execution) captureEnvironment(expression string) (*catalog.PendingEnvironment, error) {
+func (e *execution) captureEnvironment(expression string, result value.Type) (*catalog.PendingEnvironment, error) {
 	node, err := parseExpression(expression)
 	if err != nil {
 		return nil, err
 	}
-	environment := &catalog.PendingEnvironment{Now: e.ctx.Now, TimeZone: e.getTimeZoneName(), Role: e.ctx.Role}
+	environment := &catalog.PendingEnvironment{Now: e.ctx.Now, TimeZone: e.getTimeZoneName(), Role: e.ctx.Role, Type: result}
 	parser.Walk(node, func(message proto.Message) bool {
 		call, isCall := message.(*pg_query.FuncCall)
 		if !isCall {
