@@ -16,7 +16,8 @@ const (
 	indexRetryInterval = 15 * time.Millisecond
 	// indexTimeout is how long a round waits in all. Its callers may then ask again.
 	indexTimeout = 200 * time.Millisecond
-	// slowIndexTimeout replaces it while replies take longer, so that a zone behind slow links still serves.
+	// slowIndexTimeout replaces it while replies take longer, so that a zone behind slow links still serves. The callers
+	// then get nil at each indexTimeout, and rejoin the round by asking with the same mark.
 	slowIndexTimeout = 800 * time.Millisecond
 	// A round starts before the previous one has ended if that is minRoundSpacing old, so that a slow round
 	// does not also delay the next.
@@ -52,6 +53,7 @@ type indexRounds struct {
 	// from a reply to that or a later closed round until a round is fast again, or times out.
 	timedOutNumber uint64
 	isSlow         bool
+	releasedAt     txn.Time
 }
 
 // streamReplicas is whom to ask about one stream.
@@ -266,18 +268,36 @@ func (r *indexRounds) closeRounds(index ReadIndex, isSelected func(*indexRound) 
 		if !isSelected(round) {
 			return false
 		}
-		for _, done := range round.receivers {
-			done(index)
-		}
-		round.receivers = nil
+		round.notifyReceivers(index)
 		return true
 	})
+}
+
+// releaseReceiversIfDue lets the callers of slow rounds check their deadlines.
+func (r *indexRounds) releaseReceiversIfDue(now txn.Time) {
+	if !now.HasElapsed(r.releasedAt, indexTimeout) {
+		return
+	}
+	r.releasedAt = now
+	for _, round := range append(slices.Clip(r.open), r.next) {
+		if round != nil {
+			round.notifyReceivers(nil)
+		}
+	}
+}
+
+func (round *indexRound) notifyReceivers(index ReadIndex) {
+	for _, done := range round.receivers {
+		done(index)
+	}
+	round.receivers = nil
 }
 
 func (c *Client) tickIndexLocked(now txn.Time, r *indexRounds) {
 	timeout := indexTimeout
 	if r.isSlow {
 		timeout = slowIndexTimeout
+		r.releaseReceiversIfDue(now)
 	}
 	if len(r.open) > 0 && now.HasElapsed(r.open[0].startedAt, timeout) {
 		r.isSlow, r.timedOutNumber = false, cmp.Or(r.timedOutNumber, r.open[0].number)

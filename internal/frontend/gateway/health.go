@@ -175,8 +175,8 @@ func (s *session) awaitEra(era txn.Era) error {
 // fetchReadIndex returns the read index of homes.
 func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
 	g := s.gateway
-	for start := g.Now(); ; {
-		g.Reads.RequestIndexSince(g.ReadClock(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()), homes, s.readIndexes.put)
+	for start, mark := g.Now(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()); ; {
+		g.Reads.RequestIndexSince(g.ReadClock(), mark, homes, s.readIndexes.put)
 		s.arrivalMark = 0
 		index, err := s.readIndexes.receive(s)
 		if index != nil && homes.Contains(g.region) {
