@@ -88,7 +88,9 @@ func (k Kind) IsForClock() bool { return k == ZoneClockProbe || k == ZoneClockRe
 func (k Kind) IsForLogServer() bool { return k < SliceBatches && !k.IsForClock() }
 
 // IsForSnapshotTransfer reports whether k, a kind of the executor, is for its snapshot.Endpoint.
-func (k Kind) IsForSnapshotTransfer() bool { return k >= SnapshotRequest && k <= SnapshotRefusal }
+func (k Kind) IsForSnapshotTransfer() bool {
+	return k >= SnapshotRequest && k <= SnapshotRefusal || k == ValueRepairRequest || k == ValueRepairReply
+}
 
 // IsForReadClient reports whether the read client handles k. The executor handles the other kinds.
 func (k Kind) IsForReadClient() bool { return k >= ReadReply }

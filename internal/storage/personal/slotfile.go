@@ -92,11 +92,16 @@ func (f *slotFile) addEntry(key, contents []byte, generation uint32) (slot uint3
 	}
 	write := &f.writes[len(f.writes)-1]
 	write.data = append(write.data, make([]byte, f.slotBytes)...)
-	encoded := write.data[len(write.data)-f.slotBytes:][:slotHeaderBytes+len(contents)]
+	encodeSlot(write.data[len(write.data)-f.slotBytes:], key, contents, generation)
+	return slot
+}
+
+// encodeSlot fills slot, which holds only zeros.
+func encodeSlot(slot, key, contents []byte, generation uint32) {
+	encoded := slot[:slotHeaderBytes+len(contents)]
 	binary.BigEndian.PutUint32(encoded[4:], uint32(len(contents)))
 	copy(encoded[slotHeaderBytes:], contents)
 	binary.BigEndian.PutUint32(encoded, computeChecksum(generation, key, encoded[4:]))
-	return slot
 }
 
 // readEntry returns the contents that were stored for key in slot, or ErrInvalidSlot.

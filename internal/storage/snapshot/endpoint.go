@@ -8,6 +8,9 @@
 //
 // The receiver requests one chunk at a time, which is the flow control. If either side restarts, the
 // transfer starts again from the first row.
+//
+// The receiver deletes its own checkpoint when the first rows arrive. If that is corrupt, it may still have the only
+// intact copy of some rows, so the source first reads all of its own.
 package snapshot
 
 import (
@@ -64,8 +67,11 @@ type Endpoint struct {
 	replicas []txn.NodeID
 	// outgoing is parallel to replicas. An element is nil if there is no transfer to that node.
 	outgoing []*outgoingTransfer
-	// incoming is nil unless the role is Receiver.
+	// At most one of incoming and repair is set, and only while the role is Receiver.
 	incoming *incomingTransfer
+	repair   *valueRepair
+	// repairable is nil unless Config.Store implements it.
+	repairable RepairableStore
 	// attemptCount selects the next source.
 	attemptCount int
 }
@@ -74,7 +80,8 @@ type Endpoint struct {
 func NewEndpoint(config Config) *Endpoint {
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
 	replicas := config.Topology.ListBucketReplicas(config.Self)
-	return &Endpoint{config: config, replicas: replicas, outgoing: make([]*outgoingTransfer, len(replicas))}
+	repairable, _ := config.Store.(RepairableStore)
+	return &Endpoint{config: config, replicas: replicas, repairable: repairable, outgoing: make([]*outgoingTransfer, len(replicas))}
 }
 
 // WriteCheckpoint stores a checkpoint of this node's executor.
@@ -93,15 +100,20 @@ func (e *Endpoint) WriteCheckpoint(checkpoint storage.Checkpoint) error {
 }
 
 // Step handles a message whose Kind.IsForSnapshotTransfer. isInstalled reports that Store now holds a
-// replica's checkpoint, from which the executor must be reloaded before the next call.
+// replica's checkpoint or its own repaired one, from which the executor must be reloaded before the next call.
 func (e *Endpoint) Step(now txn.Time, role Role, m message.Message) (isInstalled bool, err error) {
-	if m.Kind == message.SnapshotRequest {
+	switch {
+	case m.Kind == message.SnapshotRequest:
 		return false, e.serveRequest(now, role, m)
+	case m.Kind == message.ValueRepairRequest:
+		e.serveRepairRequest(m)
+	case role != Receiver:
+	case m.Kind == message.ValueRepairReply:
+		return e.receiveRepairReply(now, m)
+	case e.incoming != nil && m.From == e.incoming.source:
+		return e.receiveReply(now, m)
 	}
-	if role != Receiver || e.incoming == nil || m.From != e.incoming.source {
-		return false, nil
-	}
-	return e.receiveReply(now, m)
+	return false, nil
 }
 
 // Tick starts, repeats and expires transfers. It must be called at least every 200 ms.

@@ -16,6 +16,8 @@ const (
 	firstChunkTimeout = time.Second
 	// chunkTimeout applies to the later chunks. It outlasts a checkpoint, during which a source is silent.
 	chunkTimeout = 16 * time.Second
+	// attemptsPerRepair is the number of failed transfers after which a corrupt store is read for damaged values again.
+	attemptsPerRepair = 16
 )
 
 // incomingTransfer is the receiver's side of one transfer.
@@ -25,31 +27,46 @@ type incomingTransfer struct {
 	next                    chunkID
 	requestedAt, advancedAt txn.Time
 	timeout                 time.Duration
-	isRefused               bool
+	isRefused, hasReset     bool
 
 	rowCount             int
 	state, personalState []byte
 }
 
 func (e *Endpoint) tickIncoming(now txn.Time) {
-	t := e.incoming
-	if t != nil && !now.HasElapsed(t.requestedAt, requestInterval) {
-		return
+	switch t := e.incoming; {
+	case e.repair != nil:
+		e.tickRepair(now)
+	case t != nil && !now.HasElapsed(t.requestedAt, requestInterval):
+	case t != nil && !t.isRefused && !now.HasElapsed(t.advancedAt, t.timeout):
+		e.requestChunk(now)
+	case e.isStoreCorrupt() && e.attemptCount%attemptsPerRepair == 0:
+		e.incoming = nil
+		e.startRepair(now)
+	default:
+		e.startTransfer(now)
 	}
-	if t == nil || t.isRefused || now.HasElapsed(t.advancedAt, t.timeout) {
-		e.incoming = &incomingTransfer{
-			source: e.replicas[e.attemptCount%len(e.replicas)], next: chunkID{transfer: e.config.Random.Uint64()}, advancedAt: now,
-			timeout: min(firstChunkTimeout<<min(e.attemptCount/len(e.replicas), 8), chunkTimeout),
-		}
-		e.attemptCount++
+}
+
+func (e *Endpoint) getFirstReplyTimeout() time.Duration {
+	return min(firstChunkTimeout<<min(e.attemptCount/len(e.replicas), 8), chunkTimeout)
+}
+
+func (e *Endpoint) startTransfer(now txn.Time) {
+	e.repair, e.incoming = nil, &incomingTransfer{
+		source: e.replicas[e.attemptCount%len(e.replicas)], next: chunkID{transfer: e.config.Random.Uint64()}, advancedAt: now,
+		timeout: e.getFirstReplyTimeout(),
 	}
+	e.attemptCount++
 	e.requestChunk(now)
 }
 
 func (e *Endpoint) requestChunk(now txn.Time) {
 	t := e.incoming
 	t.requestedAt = now
-	e.config.Send(message.Message{To: t.source, Kind: message.SnapshotRequest, Public: t.next.encode()})
+	w := t.next.encode()
+	w.PutBool(e.isStoreCorrupt())
+	e.config.Send(message.Message{To: t.source, Kind: message.SnapshotRequest, Public: w})
 }
 
 func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bool, err error) {
@@ -65,14 +82,17 @@ func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bo
 		e.config.Logger.Warn("dropped a malformed snapshot chunk", "from", m.From, "error", err)
 		return false, nil
 	}
-	isFirst := t.next.number == 0
 	t.next.number++
 	t.advancedAt, t.timeout = now, chunkTimeout
 	if !received.isLast {
 		// The source reads the next chunk while this one is written.
 		e.requestChunk(now)
 	}
-	if isFirst {
+	if received.isVerifying {
+		return false, nil
+	}
+	if !t.hasReset {
+		t.hasReset = true
 		e.config.Logger.Info("receiving a snapshot", "source", t.source)
 		clear(e.outgoing)
 		if err := e.config.Store.Reset(); err != nil {

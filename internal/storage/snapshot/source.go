@@ -33,6 +33,8 @@ type outgoingTransfer struct {
 	reply       message.Message
 	requestedAt txn.Time
 
+	// unverified is the rows that the source must read before it sends any.
+	unverified  txn.Span
 	cursor      txn.Key
 	changedKeys btree.Set[string]
 	// hasState is set once all rows have been sent. state and personalState are the unsent parts of the
@@ -53,7 +55,7 @@ func (t *outgoingTransfer) noteChanges(rows []storage.KeyVersion) bool {
 
 func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) error {
 	r := codec.NewReader(m.Public)
-	id, index := decodeChunkID(&r), slices.Index(e.replicas, m.From)
+	id, isReceiverCorrupt, index := decodeChunkID(&r), r.GetBool(), slices.Index(e.replicas, m.From)
 	if r.Finish() != nil || index < 0 {
 		e.config.Logger.Warn("dropped a snapshot request that is malformed or not from a replica", "from", m.From)
 		return nil
@@ -71,7 +73,10 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 			e.config.Send(refusal)
 			return err
 		}
-		t = &outgoingTransfer{cursor: txn.Key{0}}
+		t = &outgoingTransfer{cursor: txn.Key{0}, unverified: txn.Span{Start: endKey, End: endKey}}
+		if isReceiverCorrupt {
+			t.unverified.Start = t.cursor
+		}
 	case id.number != t.id.number+1:
 		if id.number == t.id.number {
 			t.requestedAt = now
@@ -92,8 +97,25 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 
 func isComplete(state []byte) bool { return state != nil && string(state) != storage.IncompleteState }
 
+// verifyRows reads about maxBytes of t.unverified, which checks their checksums.
+func (t *outgoingTransfer) verifyRows(store Store, maxBytes int) error {
+	span := t.unverified
+	t.unverified.Start = endKey
+	return store.Scan(span, false, true, func(stored storage.KeyVersion) bool {
+		if maxBytes <= 0 {
+			t.unverified.Start = stored.Key
+			return false
+		}
+		maxBytes -= rowOverhead + len(stored.Key) + len(stored.Row) + len(stored.Personal)
+		return true
+	})
+}
+
 // buildChunk returns the next chunk. Changed rows go first, which keeps changedKeys small.
 func (t *outgoingTransfer) buildChunk(store Store, maxBytes int) (next chunk, err error) {
+	if !t.unverified.IsEmpty() {
+		return chunk{isVerifying: true}, t.verifyRows(store, maxBytes)
+	}
 	byteCount := 0
 	addRow := func(stored storage.KeyVersion) {
 		next.rows = append(next.rows, stored)

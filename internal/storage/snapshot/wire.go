@@ -9,7 +9,8 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// chunkID starts every message. It is the whole of a SnapshotRequest and of a SnapshotRefusal.
+// chunkID starts every message. It is the whole of a SnapshotRefusal. A SnapshotRequest adds whether the
+// receiver's store is corrupt.
 type chunkID struct {
 	// transfer is chosen at random by the receiver. Chunks are numbered from 0.
 	transfer, number uint64
@@ -31,7 +32,8 @@ type chunk struct {
 	// rows has distinct keys. A nil Row deletes the key.
 	rows                 []storage.KeyVersion
 	state, personalState []byte
-	isLast               bool
+	// isVerifying marks the empty chunks of a source that is still reading its own rows.
+	isLast, isVerifying bool
 }
 
 func (c *chunk) encode(to txn.NodeID, id chunkID) message.Message {
@@ -45,6 +47,7 @@ func (c *chunk) encode(to txn.NodeID, id chunkID) message.Message {
 	public.PutBytes(c.state)
 	private.PutBytes(c.personalState)
 	public.PutBool(c.isLast)
+	public.PutBool(c.isVerifying)
 	return message.Message{To: to, Kind: message.SnapshotChunk, Public: public, Personal: private}
 }
 
@@ -56,6 +59,6 @@ func decodeChunk(public *codec.Reader, personalPart []byte) (chunk, error) {
 			Key: txn.DecodeKey(r), Version: storage.Version{Position: txn.DecodePosition(r), Row: r.GetBytes(), Personal: private.GetBytes()},
 		}
 	})}
-	c.state, c.personalState, c.isLast = public.GetBytes(), private.GetBytes(), public.GetBool()
+	c.state, c.personalState, c.isLast, c.isVerifying = public.GetBytes(), private.GetBytes(), public.GetBool(), public.GetBool()
 	return c, errors.Join(public.Finish(), private.Finish())
 }

@@ -1,0 +1,7 @@
+package message
+
+// Kinds with which a snapshot.Endpoint replaces damaged personal values by those of a replica.
+const (
+	ValueRepairRequest Kind = 97
+	ValueRepairReply   Kind = 98
+)
