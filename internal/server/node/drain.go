@@ -3,11 +3,13 @@ package node
 import (
 	"cmp"
 	"context"
+	"math"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/server/membership"
 )
 
 // The bounds of the steps of a drain. docs/deployment.md and the systemd unit state their sum.
@@ -26,8 +28,10 @@ const (
 func (n *node) drain(ctx context.Context) error {
 	n.isDraining.Store(true)
 	n.logger.Info("draining", "connections", n.sqlServer.GetSessionCount())
-	connectionWait := time.Duration(cmp.Or(n.cluster.ConnectionDrainS, defaultConnectionDrainS)) * time.Second
-	interruptedCount, err := n.sqlServer.Drain(ctx, connectionWait, transactionDrainTimeout)
+	// No other node listens to a superseded one, which would go on failing its clients and keeping its files.
+	ctx, cancel := cancelWhen(ctx, n.isSuperseded)
+	defer cancel()
+	interruptedCount, err := n.drainConnections(ctx)
 	if err == nil {
 		err = n.sqlServer.Close()
 	}
@@ -42,6 +46,29 @@ func (n *node) drain(ctx context.Context) error {
 		waitUntil(ctx, checkpointTimeout, func() bool { return n.executor.GetCheckpointCount() > checkpointCount })
 	n.logger.Info("drained", "interrupted_connections", interruptedCount, "handed_over", hasHandedOver, "checkpointed", hasCheckpointed)
 	return err
+}
+
+// drainConnections shortens connection_drain_s to its default once the node is suspended, so that the drain ends before the move.
+func (n *node) drainConnections(ctx context.Context) (interruptedCount int, _ error) {
+	start := time.Now()
+	waitCtx, cancel := cancelWhen(ctx, func() bool {
+		return time.Since(start) >= defaultConnectionDrainS*time.Second && len(n.host.selectUnsuspended([]membership.Assignment{n.assignment})) == 0
+	})
+	defer cancel()
+	if _, err := n.sqlServer.Drain(waitCtx, time.Duration(cmp.Or(n.cluster.ConnectionDrainS, defaultConnectionDrainS))*time.Second, 0); err != nil {
+		return 0, err
+	}
+	return n.sqlServer.Drain(ctx, 0, transactionDrainTimeout)
+}
+
+// cancelWhen returns a child of ctx that also ends once isDone returns true.
+func cancelWhen(ctx context.Context, isDone func() bool) (context.Context, context.CancelFunc) {
+	ctx, cancel := context.WithCancel(ctx)
+	go func() {
+		defer cancel()
+		waitUntil(ctx, math.MaxInt64, isDone)
+	}()
+	return ctx, cancel
 }
 
 // waitUntil reports whether isDone returned true before timeout or the end of ctx.
