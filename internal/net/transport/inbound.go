@@ -34,7 +34,7 @@ func (t *Transport) receiveMessages(connection net.Conn, preamble Preamble) erro
 	}
 	var input io.Reader = connection
 	if t.config.NewTLSConfig != nil {
-		if input, err = t.acceptTLS(connection, preamble.Source); err != nil {
+		if input, err = t.acceptTLS(connection, preamble); err != nil {
 			return err
 		}
 	}

@@ -27,7 +27,8 @@ type Preamble struct {
 	// IsClusterIDCall is set: that Call is how processes learn each other's IDs.
 	ClusterID       ClusterID
 	IsClusterIDCall bool
-	// The other fields are 0 on a connection between the processes themselves.
+	// The other fields are 0 on a connection between the processes themselves, except that a membership exchange
+	// gives any virtual node of its region as SourceVirtualNode. Source is unique only within that region.
 	SourceVirtualNode, DestinationVirtualNode txn.NodeID
 	SourceIncarnation, DestinationIncarnation uint32
 }

@@ -9,8 +9,6 @@ import (
 	"net"
 	"os"
 	"time"
-
-	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // With TLS the Preamble stays in clear, so that a proxy can route by it. The handshake follows, in
@@ -25,7 +23,7 @@ func (p *peer) dialTLS(socket net.Conn, preamble Preamble) (net.Conn, error) {
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
 	records := &recordBuffer{Conn: socket}
-	session := tls.Client(records, t.config.NewTLSConfig(preamble.Destination))
+	session := tls.Client(records, t.config.NewTLSConfig(preamble.Destination, preamble.DestinationVirtualNode))
 	_, err := socket.Write(preamble.Append(nil))
 	if err == nil {
 		err = session.HandshakeContext(ctx)
@@ -40,14 +38,14 @@ func (p *peer) dialTLS(socket net.Conn, preamble Preamble) (net.Conn, error) {
 	return &encryptingConnection{Conn: socket, session: session, records: records}, nil
 }
 
-// acceptTLS performs the handshake with source, and returns the reader of its frames.
-func (t *Transport) acceptTLS(socket net.Conn, source txn.NodeID) (io.Reader, error) {
+// acceptTLS performs the handshake with the source of preamble, and returns the reader of its frames.
+func (t *Transport) acceptTLS(socket net.Conn, preamble Preamble) (io.Reader, error) {
 	ctx, cancel := context.WithTimeout(t.lifetime, handshakeTimeout)
 	defer cancel()
-	session := tls.Server(socket, t.config.NewTLSConfig(source))
+	session := tls.Server(socket, t.config.NewTLSConfig(preamble.Source, preamble.SourceVirtualNode))
 	err := session.HandshakeContext(ctx)
 	if err != nil && ctx.Err() == nil && !isConnectionLoss(err) {
-		err = fmt.Errorf("%w: TLS handshake with node %d: %w", errProtocol, source, err)
+		err = fmt.Errorf("%w: TLS handshake with node %d: %w", errProtocol, preamble.Source, err)
 	}
 	return session, err
 }

@@ -35,7 +35,11 @@ func issueCredentials(t *testing.T, directory security.Directory, identity secur
 }
 
 func (c *testCluster) startTLSNode(node txn.NodeID, newConfig func(txn.NodeID) *tls.Config) (*Transport, chan message.Message) {
-	return c.startTransport(Config{Self: node, Directory: c.newDirectory(), NewTLSConfig: newConfig})
+	config := Config{Self: node, Directory: c.newDirectory()}
+	if newConfig != nil {
+		config.NewTLSConfig = func(host, _ txn.NodeID) *tls.Config { return newConfig(host) }
+	}
+	return c.startTransport(config)
 }
 
 func verifyPeers(credentials *security.Credentials) func(txn.NodeID) *tls.Config {

@@ -33,8 +33,8 @@ type Config struct {
 	// the messages of one read.
 	AfterDelivery func()
 	// NewTLSConfig, if set, makes every connection use TLS. Its result must accept only the certificate
-	// of the process host, as a client and as a server.
-	NewTLSConfig func(host txn.NodeID) *tls.Config
+	// of the process host in the region of virtualNode, as a client and as a server.
+	NewTLSConfig func(host, virtualNode txn.NodeID) *tls.Config
 	// Logger defaults to discarding.
 	Logger *slog.Logger
 }

@@ -13,7 +13,6 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/membership"
 )
@@ -59,7 +58,7 @@ type Config struct {
 type Agent struct {
 	config Config
 	// wakeups has a channel for each peer, which ends the wait before its next call.
-	wakeups map[txn.NodeID]chan struct{}
+	wakeups map[membership.MemberKey]chan struct{}
 	// Shared is closed once a peer has been seen with the same ID.
 	Shared      chan struct{}
 	closeShared func()
@@ -88,12 +87,12 @@ func Open(config Config) (*Agent, error) {
 	}
 	config.SetID(deriveConnectionID(own.ID, config.Layout))
 	a := &Agent{
-		config: config, wakeups: map[txn.NodeID]chan struct{}{}, Shared: make(chan struct{}),
+		config: config, wakeups: map[membership.MemberKey]chan struct{}{}, Shared: make(chan struct{}),
 		survey: newSurvey(config.Self, config.Peers, own.record, config.Layout), stampIDs: own.StampIDs,
 	}
 	a.closeShared = sync.OnceFunc(func() { close(a.Shared) })
 	for _, peer := range config.Peers {
-		a.wakeups[peer.ID] = make(chan struct{}, 1)
+		a.wakeups[peer.GetKey()] = make(chan struct{}, 1)
 	}
 	return a, nil
 }
@@ -128,7 +127,7 @@ func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 		callerID, received := a.callPeer(ctx, peer)
 		var retry <-chan time.Time
 		err := a.updateSurvey(func(s *survey) {
-			s.storeReply(peer.ID, callerID, received)
+			s.storeReply(peer.GetKey(), callerID, received)
 			if !s.hasOwnID(peer) {
 				retry = time.After(delay)
 			}
@@ -139,7 +138,7 @@ func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 		select {
 		case <-ctx.Done():
 			return nil
-		case <-a.wakeups[peer.ID]:
+		case <-a.wakeups[peer.GetKey()]:
 		case <-retry:
 		}
 	}
@@ -171,15 +170,17 @@ func (a *Agent) ServeCall(connection net.Conn, preamble transport.Preamble) {
 	transport.AnswerCall(connection, a.config.AnswerTLSConfig, func(struct{}) *reply {
 		a.mutex.Lock()
 		defer a.mutex.Unlock()
-		// Two processes with different layouts would wake each other without end.
-		if _, hasOtherLayout := a.survey.otherLayouts[preamble.Source]; !hasOtherLayout && a.survey.answers[preamble.Source].ID != preamble.ClusterID {
-			a.wakePoller(preamble.Source)
+		for key := range a.wakeups {
+			// Two processes with different layouts would wake each other without end.
+			if _, hasOtherLayout := a.survey.otherLayouts[key]; key.ID == preamble.Source && !hasOtherLayout && a.survey.answers[key].ID != preamble.ClusterID {
+				a.wakePoller(key)
+			}
 		}
 		return a.survey.buildReply(preamble.ClusterID)
 	})
 }
 
-func (a *Agent) wakePoller(peer txn.NodeID) {
+func (a *Agent) wakePoller(peer membership.MemberKey) {
 	select {
 	case a.wakeups[peer] <- struct{}{}:
 	default:
@@ -205,7 +206,7 @@ func (a *Agent) updateSurvey(change func(*survey)) error {
 		a.config.Logger.Info("adopted a cluster ID", "cluster_id", s.own.ID)
 		a.config.SetID(deriveConnectionID(s.own.ID, s.layout))
 		for _, peer := range s.peers {
-			a.wakePoller(peer.ID)
+			a.wakePoller(peer.GetKey())
 		}
 	}
 	if majority := s.findForeignMajority(); majority != nil {

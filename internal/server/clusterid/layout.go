@@ -24,7 +24,7 @@ func deriveConnectionID(id transport.ClusterID, layout string) transport.Cluster
 func (s *survey) groupPeersByOtherLayout() map[string][]Peer {
 	groups := map[string][]Peer{}
 	for _, peer := range s.peers {
-		if layout, differs := s.otherLayouts[peer.ID]; differs {
+		if layout, differs := s.otherLayouts[peer.GetKey()]; differs {
 			groups[layout] = append(groups[layout], peer)
 		}
 	}

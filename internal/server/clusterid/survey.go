@@ -40,14 +40,14 @@ type survey struct {
 	own    record
 	layout string
 	// Each peer whose last call succeeded is in answers if it has layout, and otherwise in otherLayouts.
-	answers      map[txn.NodeID]answer
-	otherLayouts map[txn.NodeID]string
+	answers      map[membership.MemberKey]answer
+	otherLayouts map[membership.MemberKey]string
 	// allowsRegionalQuorum is set once the peers have had time to contradict such a quorum.
 	allowsRegionalQuorum bool
 }
 
 func newSurvey(self membership.Member, peers []Peer, own record, layout string) survey {
-	return survey{self: self, peers: peers, own: own, layout: layout, answers: map[txn.NodeID]answer{}, otherLayouts: map[txn.NodeID]string{}}
+	return survey{self: self, peers: peers, own: own, layout: layout, answers: map[membership.MemberKey]answer{}, otherLayouts: map[membership.MemberKey]string{}}
 }
 
 // holderGroup is the peers that have one ID.
@@ -65,7 +65,7 @@ func (s *survey) buildReply(callerID transport.ClusterID) *reply {
 }
 
 // storeReply records what peer answered to a call with callerID. received is nil if the call failed.
-func (s *survey) storeReply(peer txn.NodeID, callerID transport.ClusterID, received *reply) {
+func (s *survey) storeReply(peer membership.MemberKey, callerID transport.ClusterID, received *reply) {
 	delete(s.answers, peer)
 	delete(s.otherLayouts, peer)
 	switch {
@@ -139,7 +139,7 @@ func (s *survey) findForeignMajority() *holderGroup {
 func (s *survey) groupUnrelatedPeers() []holderGroup {
 	groups := map[transport.ClusterID]holderGroup{}
 	for _, peer := range s.peers {
-		if a, hasAnswered := s.answers[peer.ID]; hasAnswered && !a.IsProvisional && !a.isRelated && a.ID != s.own.ID {
+		if a, hasAnswered := s.answers[peer.GetKey()]; hasAnswered && !a.IsProvisional && !a.isRelated && a.ID != s.own.ID {
 			groups[a.ID] = holderGroup{record: a.record, peers: append(groups[a.ID].peers, peer)}
 		}
 	}
@@ -149,12 +149,12 @@ func (s *survey) groupUnrelatedPeers() []holderGroup {
 // listSilentPeers includes the peers that have another layout.
 func (s *survey) listSilentPeers() []Peer {
 	return slices.DeleteFunc(slices.Clone(s.peers), func(p Peer) bool {
-		_, hasAnswered := s.answers[p.ID]
+		_, hasAnswered := s.answers[p.GetKey()]
 		return hasAnswered
 	})
 }
 
-func (s *survey) hasOwnID(peer Peer) bool { return s.answers[peer.ID].ID == s.own.ID }
+func (s *survey) hasOwnID(peer Peer) bool { return s.answers[peer.GetKey()].ID == s.own.ID }
 
 func (s *survey) isMajority(peers []Peer) bool { return 2*len(peers) > len(s.peers)+1 }
 

@@ -55,7 +55,7 @@ func runCalls(random *rand.Rand, surveys []*survey) string {
 		if caller == nil || callee == nil || caller == callee {
 			continue
 		}
-		caller.storeReply(callee.self.ID, caller.own.ID, callee.buildReply(caller.own.ID))
+		caller.storeReply(callee.self.GetKey(), caller.own.ID, callee.buildReply(caller.own.ID))
 		caller.allowsRegionalQuorum = step > 1500
 		caller.updateRecord()
 		if caller.findForeignMajority() != nil || caller.checkLayout() != nil {

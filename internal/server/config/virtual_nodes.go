@@ -53,8 +53,8 @@ func (c *Cluster) validateVirtualNodes() error {
 		switch {
 		case int(node.ID) <= initialCount:
 			return fmt.Errorf("nodes[%d].id is %d, expected more than %d: added nodes follow the %d initial ones, and each needs an id", i, node.ID, initialCount, initialCount)
-		case slices.ContainsFunc(c.Nodes[:i], func(other Node) bool { return other.ID == node.ID }):
-			return fmt.Errorf("nodes[%d].id: %d is used twice", i, node.ID)
+		case slices.ContainsFunc(c.Nodes[:i], func(other Node) bool { return other.ID == node.ID && other.Region == node.Region }):
+			return fmt.Errorf("nodes[%d].id: %d is used twice in region %q", i, node.ID, node.Region)
 		case !slices.ContainsFunc(c.Nodes[:initialCount], func(other Node) bool { return other.Region == node.Region && other.Zone == node.Zone }):
 			return fmt.Errorf("nodes[%d].zone: region %q has no zone %q", i, node.Region, node.Zone)
 		}

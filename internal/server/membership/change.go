@@ -57,7 +57,7 @@ func (p *Placement) planChange(change Change, isReachable func(Member) bool) (*P
 }
 
 func (p *Placement) admitMember(joining Member, isReachable func(Member) bool) error {
-	joining.IsRemoved, joining.UnpurgedVersion = false, 0
+	joining.IsRemoved, joining.UnpurgedVersion, joining.MovedVersion = false, 0, 0
 	known := p.selectMember(func(m Member) bool { return m.ID == joining.ID || m.Name == joining.Name })
 	switch {
 	case config.ValidateName(joining.Name) != nil || joining.ID == 0:
@@ -130,7 +130,8 @@ func newReplacementError(leaving *Member) error {
 
 func (p *Placement) moveVirtualNode(virtualNode, host txn.NodeID) {
 	a := p.getAssignment(virtualNode)
-	p.FindMember(a.Host).UnpurgedVersion = p.Version
+	previous := p.FindMember(a.Host)
+	previous.UnpurgedVersion, previous.MovedVersion, p.FindMember(host).MovedVersion = p.Version, p.Version, p.Version
 	a.Host, a.Incarnation = host, p.Version
 }
 

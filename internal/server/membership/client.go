@@ -81,7 +81,7 @@ func (c *Client) callNode(ctx context.Context, node config.Node, method string, 
 
 // callPath decodes the JSON response of node into result.
 func (c *Client) callPath(ctx context.Context, node config.Node, method, path string, body []byte, result any) error {
-	request, err := http.NewRequestWithContext(ctx, method, c.scheme+node.HTTPAddress+path, bytes.NewReader(body))
+	request, err := http.NewRequestWithContext(ctx, method, c.scheme+node.GetDialAddress(node.HTTPAddress)+path, bytes.NewReader(body))
 	if err != nil {
 		return err
 	}
@@ -125,7 +125,7 @@ func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error
 			}
 		}
 		if err == nil {
-			err = status.checkSettled(subject.Zone, committedVersion)
+			err = status.checkSettled(subject.Zone, committedVersion, status.MovedVersions[cmp.Or(change.Leave, subject.Name)])
 		}
 		if err == nil && change.Join != nil && !change.IsSpare && status.isSpare(subject.Name) {
 			c.reportProgress(subject.Name + " is a spare and serves no client: no node of its zone has a second virtual node (see virtual_nodes_per_zone)")
@@ -155,8 +155,9 @@ func (s *Status) isSpare(name string) bool {
 	return slices.ContainsFunc(s.Members, func(member MemberStatus) bool { return member.Name == name && len(member.VirtualNodes) == 0 })
 }
 
-// checkSettled fails while a member of zone that answers is catching up or has retired files.
-func (s *Status) checkSettled(zone string, minVersion uint32) error {
+// checkSettled fails while a member of zone that answers is catching up or has retired files, and while one that does not
+// answer has a virtual node that has moved since movedVersion. That is the version of the change even if the command is repeated.
+func (s *Status) checkSettled(zone string, minVersion, movedVersion uint32) error {
 	if s.Version < minVersion {
 		return fmt.Errorf("waiting for placement version %d", minVersion)
 	}
@@ -169,7 +170,7 @@ func (s *Status) checkSettled(zone string, minVersion uint32) error {
 			obstacles = append(obstacles, member.Name+" to delete its old files")
 		}
 		for _, running := range member.VirtualNodes {
-			if running.Problem != "" && (member.IsReachable || running.Incarnation == minVersion) {
+			if running.Problem != "" && (member.IsReachable || movedVersion != 0 && running.Incarnation >= movedVersion) {
 				obstacles = append(obstacles, fmt.Sprintf("virtual node %d on %s (%s)", running.VirtualNode, member.Name, running.Problem))
 			}
 		}

@@ -19,7 +19,7 @@ const (
 	// SuspensionLifetime is how long a virtual node stays stopped after the last call of Host.Suspend. It
 	// outlasts the check and the transaction that follow.
 	SuspensionLifetime = 15 * time.Second
-	// suspensionTimeout exceeds the longest drain of a node.
+	// suspensionTimeout exceeds the longest drain of a suspended node.
 	suspensionTimeout      = time.Minute
 	suspensionPollInterval = 20 * time.Millisecond
 )
@@ -86,6 +86,11 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 	if next == nil {
 		return err
 	}
+	if leaving := current.FindMemberByName(change.Leave); leaving != nil && (change.isRebuild || change.IsDiskDestroyed) {
+		if err := c.checkDead(ctx, current, leaving); err != nil {
+			return err
+		}
+	}
 	moves := current.listMoves(next)
 	if err := c.checkRedundancy(ctx, moves); err != nil {
 		return err
@@ -110,7 +115,7 @@ func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]
 	subject := current.FindMemberByName(change.Leave)
 	if change.Join != nil {
 		subject = change.Join
-		if other, isKnown := c.Directory.FindMember(subject.ID); isKnown && other.Name != subject.Name {
+		if other, isKnown := c.Directory.FindMember(subject.GetKey()); isKnown && other.Name != subject.Name {
 			return nil, fmt.Errorf("node %s has id %d, which belongs to %s", subject.Name, subject.ID, other.Name)
 		}
 	}
@@ -204,12 +209,5 @@ func (c *Coordinator) adoptStored(stored []byte) error {
 	return c.Directory.adoptPlacements(&p)
 }
 
-// ListUnpurgedNodes returns the members of the region that may still have files of a virtual node that has left.
-func (c *Coordinator) ListUnpurgedNodes() (names []string) {
-	for _, member := range c.GetPlacement().Members {
-		if member.UnpurgedVersion != 0 {
-			names = append(names, member.Name)
-		}
-	}
-	return names
-}
+// ListUnpurgedNodes is Placement.ListUnpurgedNodes for the region of the process.
+func (c *Coordinator) ListUnpurgedNodes() []string { return c.GetPlacement().ListUnpurgedNodes() }

@@ -36,8 +36,10 @@ type directoryFile struct {
 type view struct {
 	placements []*Placement // by region
 	// members has the placements' members and the nodes of the cluster file, whose addresses take precedence.
-	members map[txn.NodeID]Member
-	routes  transport.Routes
+	members map[MemberKey]Member
+	// hosts is indexed like routes.ByVirtualNode.
+	hosts  []Member
+	routes transport.Routes
 }
 
 // Directory is the newest Placement of each region that one process knows. It implements
@@ -128,15 +130,22 @@ func (d *Directory) GetPlacement(region txn.Home) *Placement {
 }
 
 // FindMember returns a member of any region, or a node of the cluster file that has yet to join.
-func (d *Directory) FindMember(id txn.NodeID) (Member, bool) {
-	member, isKnown := d.current.Load().members[id]
+func (d *Directory) FindMember(key MemberKey) (Member, bool) {
+	member, isKnown := d.current.Load().members[key]
 	return member, isKnown
+}
+
+// FindHost is FindMember for the ID host in the region of virtualNode. Both may come from a connection's preamble.
+func (d *Directory) FindHost(host, virtualNode txn.NodeID) (Member, bool) {
+	if virtualNode == 0 || int(virtualNode) > len(d.current.Load().hosts) {
+		return Member{}, false
+	}
+	return d.FindMember(MemberKey{Region: d.GetHost(virtualNode).Region, ID: host})
 }
 
 // GetHost returns the member that runs virtualNode.
 func (d *Directory) GetHost(virtualNode txn.NodeID) Member {
-	current := d.current.Load()
-	return current.members[current.routes.ByVirtualNode[virtualNode-1].Host]
+	return d.current.Load().hosts[virtualNode-1]
 }
 
 // Merge implements transport.Directory. A placement makes nodes delete their files, so no region takes its
@@ -210,20 +219,7 @@ func (d *Directory) selectNewer(received []*Placement) (placements []*Placement,
 			placements[region], isChanged = p, true
 		}
 	}
-	return placements, isChanged, checkUniqueIDs(placements)
-}
-
-func checkUniqueIDs(placements []*Placement) error {
-	names := map[txn.NodeID]string{}
-	for _, p := range placements {
-		for _, member := range p.Members {
-			if other, isUsed := names[member.ID]; isUsed {
-				return fmt.Errorf("nodes %s and %s both have id %d", other, member.Name, member.ID)
-			}
-			names[member.ID] = member.Name
-		}
-	}
-	return nil
+	return placements, isChanged, nil
 }
 
 func listChanged(placements []*Placement) []*Placement {
@@ -231,26 +227,28 @@ func listChanged(placements []*Placement) []*Placement {
 }
 
 func (d *Directory) buildView(placements []*Placement) *view {
-	v := &view{placements: placements, members: map[txn.NodeID]Member{}, routes: transport.Routes{ClusterID: d.clusterID}}
+	v := &view{placements: placements, members: map[MemberKey]Member{}, routes: transport.Routes{ClusterID: d.clusterID}}
 	for index := range d.cluster.Nodes {
 		member := convertEntry(d.cluster, index)
-		v.members[member.ID] = member
+		v.members[member.GetKey()] = member
 	}
 	virtualNodeCount := 0
 	for _, p := range placements {
 		virtualNodeCount += len(p.Assignments)
 		for _, member := range p.Members {
-			if listed := v.members[member.ID]; listed.Name == member.Name {
+			if listed := v.members[member.GetKey()]; listed.Name == member.Name {
 				member.PeerAddress = listed.PeerAddress
 			}
-			v.members[member.ID] = member
+			v.members[member.GetKey()] = member
 		}
 	}
-	v.routes.ByVirtualNode = make([]transport.Route, virtualNodeCount)
+	v.routes.ByVirtualNode, v.hosts = make([]transport.Route, virtualNodeCount), make([]Member, virtualNodeCount)
 	for _, p := range placements {
 		for _, a := range p.Assignments {
+			host := v.members[MemberKey{Region: p.Region, ID: a.Host}]
+			v.hosts[a.VirtualNode-1] = host
 			v.routes.ByVirtualNode[a.VirtualNode-1] = transport.Route{
-				Endpoint: transport.Endpoint{Host: a.Host, Incarnation: a.Incarnation}, Address: v.members[a.Host].PeerAddress,
+				Endpoint: transport.Endpoint{Host: a.Host, Incarnation: a.Incarnation}, Address: host.PeerAddress,
 			}
 		}
 	}

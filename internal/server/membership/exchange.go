@@ -55,20 +55,24 @@ type exchangeRequest struct {
 	Placements json.RawMessage `json:"placements,omitempty"`
 	// Suspend is the argument of Host.Suspend.
 	Suspend []Assignment `json:"suspend,omitempty"`
+	// Probe, unless 0, is a member of the same region with which the receiver tries an exchange before it replies.
+	Probe txn.NodeID `json:"probe,omitempty"`
 }
 
 type exchangeReply struct {
-	Placements json.RawMessage `json:"placements,omitempty"`
-	Report     Report          `json:"report"`
+	Placements      json.RawMessage `json:"placements,omitempty"`
+	Report          Report          `json:"report"`
+	IsProbeAnswered bool            `json:"probe_answered,omitempty"`
 }
 
-// exchange returns the Report of member, or nil if it does not answer.
-func (c *Coordinator) exchange(ctx context.Context, member Member, suspend []Assignment) *Report {
-	if known, isKnown := c.Directory.FindMember(member.ID); isKnown && known.Name == member.Name {
+// exchange adds the placements to request. It returns nil if member does not answer.
+func (c *Coordinator) exchange(ctx context.Context, member Member, request exchangeRequest) *exchangeReply {
+	if known, isKnown := c.Directory.FindMember(member.GetKey()); isKnown && known.Name == member.Name {
 		member = known
 	}
 	var reply exchangeReply
-	err := c.callMember(ctx, member, exchangeRequest{Placements: c.Directory.GetRoutes().Placements, Suspend: suspend}, &reply)
+	request.Placements = c.Directory.GetRoutes().Placements
+	err := c.callMember(ctx, member, request, &reply)
 	if err == nil && reply.Report.Name != member.Name {
 		err = fmt.Errorf("node %q answered", reply.Report.Name)
 	}
@@ -79,7 +83,7 @@ func (c *Coordinator) exchange(ctx context.Context, member Member, suspend []Ass
 		c.Logger.Debug("a membership exchange failed", "node", member.Name, "error", err)
 		return nil
 	}
-	return &reply.Report
+	return &reply
 }
 
 // isForeign reports whether member has no authority over this region's placement.
@@ -90,7 +94,9 @@ func (c *Coordinator) isForeign(member Member) bool {
 func (c *Coordinator) callMember(ctx context.Context, member Member, request exchangeRequest, reply *exchangeReply) error {
 	ctx, cancel := context.WithTimeout(ctx, exchangeTimeout)
 	defer cancel()
-	preamble := transport.Preamble{Source: c.Self.ID, Destination: member.ID, ClusterID: c.Directory.GetRoutes().ClusterID}
+	preamble := transport.Preamble{
+		Source: c.Self.ID, SourceVirtualNode: c.Topology.ListRegionNodes(c.Region)[0], Destination: member.ID, ClusterID: c.Directory.GetRoutes().ClusterID,
+	}
 	return transport.Call(ctx, member.PeerAddress, preamble, c.buildTLSConfig(member), request, reply)
 }
 
@@ -102,9 +108,9 @@ func (c *Coordinator) buildTLSConfig(member Member) *tls.Config {
 	return c.NewTLSConfig(member)
 }
 
-// ServeExchange answers a connection whose preamble names no virtual node.
+// ServeExchange answers a connection whose preamble names no virtual node as its destination.
 func (c *Coordinator) ServeExchange(connection net.Conn, preamble transport.Preamble) {
-	source, isKnown := c.Directory.FindMember(preamble.Source)
+	source, isKnown := c.Directory.FindHost(preamble.Source, preamble.SourceVirtualNode)
 	if !isKnown || preamble.Destination != c.Self.ID || connection.SetDeadline(time.Now().Add(exchangeTimeout)) != nil {
 		return
 	}
@@ -121,28 +127,38 @@ func (c *Coordinator) answerExchange(source Member, request exchangeRequest) *ex
 	if !c.isForeign(source) && len(request.Suspend) > 0 {
 		c.Host.Suspend(request.Suspend)
 	}
+	isProbeAnswered := !c.isForeign(source) && request.Probe != 0 && c.probeMember(request.Probe)
 	// The placements are read last, so they are as new as the report.
-	return &exchangeReply{Report: c.Host.BuildReport(), Placements: c.Directory.GetRoutes().Placements}
+	return &exchangeReply{IsProbeAnswered: isProbeAnswered, Report: c.Host.BuildReport(), Placements: c.Directory.GetRoutes().Placements}
 }
 
-// collectReports exchanges with members concurrently. The result omits those that do not answer.
+// collectReports is collectReplies for callers that need only the reports.
 func (c *Coordinator) collectReports(ctx context.Context, members []Member, suspend []Assignment) map[txn.NodeID]*Report {
+	reports := map[txn.NodeID]*Report{}
+	for id, reply := range c.collectReplies(ctx, members, exchangeRequest{Suspend: suspend}) {
+		reports[id] = &reply.Report
+	}
+	return reports
+}
+
+// collectReplies exchanges concurrently with members, which are of one region. The result omits those that do not answer.
+func (c *Coordinator) collectReplies(ctx context.Context, members []Member, request exchangeRequest) map[txn.NodeID]*exchangeReply {
 	distinct := map[txn.NodeID]Member{}
 	for _, member := range members {
 		distinct[member.ID] = member
 	}
 	var mutex sync.Mutex
 	var calls sync.WaitGroup
-	reports := map[txn.NodeID]*Report{}
+	replies := map[txn.NodeID]*exchangeReply{}
 	for id, member := range distinct {
 		calls.Go(func() {
-			if report := c.exchange(ctx, member, suspend); report != nil {
+			if reply := c.exchange(ctx, member, request); reply != nil {
 				mutex.Lock()
 				defer mutex.Unlock()
-				reports[id] = report
+				replies[id] = reply
 			}
 		})
 	}
 	calls.Wait()
-	return reports
+	return replies
 }

@@ -22,6 +22,8 @@ type Status struct {
 	Region  string         `json:"region"`
 	Version uint32         `json:"version"`
 	Members []MemberStatus `json:"members"`
+	// MovedVersions has Member.MovedVersion by name, also for the members that Members omits.
+	MovedVersions map[string]uint32 `json:"moved_versions"`
 }
 
 // MemberStatus is a Member with its virtual nodes.
@@ -61,7 +63,10 @@ func (c *Coordinator) serveStatus(w http.ResponseWriter, r *http.Request) {
 	current := c.GetPlacement()
 	members := slices.DeleteFunc(slices.Clone(current.Members), func(m Member) bool { return m.IsRemoved && m.UnpurgedVersion == 0 })
 	reports := c.collectReports(r.Context(), members, nil)
-	status := Status{Region: current.Region, Version: current.Version}
+	status := Status{Region: current.Region, Version: current.Version, MovedVersions: map[string]uint32{}}
+	for _, member := range current.Members {
+		status.MovedVersions[member.Name] = member.MovedVersion
+	}
 	for _, member := range members {
 		described := MemberStatus{Member: member, IsReachable: reports[member.ID] != nil}
 		for _, a := range current.ListAssignments(member.ID) {

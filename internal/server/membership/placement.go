@@ -31,7 +31,18 @@ type Member struct {
 	IsRemoved bool `json:"removed,omitempty"`
 	// UnpurgedVersion is the Placement that last took a virtual node away, until the member has deleted its files.
 	UnpurgedVersion uint32 `json:"unpurged_version,omitempty"`
+	// MovedVersion is the Placement that last gave the member a virtual node or took one away.
+	MovedVersion uint32 `json:"moved_version,omitempty"`
 }
+
+// MemberKey identifies a Member in the cluster. Regions that are cut off from each other may give one ID to two nodes.
+type MemberKey struct {
+	Region string
+	ID     txn.NodeID
+}
+
+// GetKey returns the MemberKey of m.
+func (m Member) GetKey() MemberKey { return MemberKey{Region: m.Region, ID: m.ID} }
 
 // Assignment puts a virtual node on a Member.
 type Assignment struct {
@@ -110,6 +121,16 @@ func (p *Placement) ListAssignments(host txn.NodeID) []Assignment {
 	return hosted
 }
 
+// ListUnpurgedNodes returns the members that may still have files of a virtual node that has left.
+func (p *Placement) ListUnpurgedNodes() (names []string) {
+	for _, member := range p.Members {
+		if member.UnpurgedVersion != 0 {
+			names = append(names, member.Name)
+		}
+	}
+	return names
+}
+
 // validate checks that p has the virtual nodes of initial, each on a member of the same region and zone.
 // That keeps personal values in their home, and the replicas of a log in three zones.
 func (p *Placement) validate(initial *Placement) error {
@@ -123,6 +144,11 @@ func (p *Placement) validate(initial *Placement) error {
 		host, first := p.FindMember(a.Host), initial.FindMember(initial.Assignments[i].Host)
 		if a.VirtualNode != initial.Assignments[i].VirtualNode || host == nil || host.IsRemoved || host.Region != first.Region || host.Zone != first.Zone {
 			return fmt.Errorf("the placement of region %q does not put virtual node %d on a member of zone %q", p.Region, initial.Assignments[i].VirtualNode, first.Zone)
+		}
+	}
+	for i, member := range p.Members {
+		if first := p.FindMember(member.ID); first != &p.Members[i] || member.Region != p.Region {
+			return fmt.Errorf("the placement of region %q has node %s of region %q with id %d, expected its own region and an unused id", p.Region, member.Name, member.Region, member.ID)
 		}
 	}
 	return nil

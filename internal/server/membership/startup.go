@@ -35,10 +35,10 @@ func (c *Coordinator) VerifyDirectory(ctx context.Context) error {
 func (c *Coordinator) surveyPlacements(ctx context.Context) {
 	ctx, cancel := context.WithTimeout(ctx, startupSurveyTimeout)
 	defer cancel()
-	members, awaitedHosts, isWitnessAwaited := c.listKnownMembers(), map[txn.NodeID]bool{}, false
+	members, awaitedHosts, isWitnessAwaited := c.listKnownMembers(), map[MemberKey]bool{}, false
 	for _, a := range c.GetPlacement().ListAssignments(c.Self.ID) {
 		for _, replica := range c.Topology.ListBucketReplicas(a.VirtualNode) {
-			awaitedHosts[c.Directory.GetHost(replica).ID] = true
+			awaitedHosts[c.Directory.GetHost(replica).GetKey()] = true
 		}
 	}
 	for region := range c.Topology.GetRegions().Without(c.Region).All() {
@@ -50,7 +50,7 @@ func (c *Coordinator) surveyPlacements(ctx context.Context) {
 	answers := make(chan *Member, len(members))
 	for _, member := range members {
 		go func() {
-			if c.exchange(ctx, member, nil) != nil {
+			if c.exchange(ctx, member, exchangeRequest{}) != nil {
 				answers <- &member
 			} else {
 				answers <- nil
@@ -59,7 +59,7 @@ func (c *Coordinator) surveyPlacements(ctx context.Context) {
 	}
 	for range members {
 		if member := <-answers; member != nil {
-			delete(awaitedHosts, member.ID)
+			delete(awaitedHosts, member.GetKey())
 			isWitnessAwaited = isWitnessAwaited && member.Region == c.Self.Region
 		}
 		if len(awaitedHosts) == 0 && !isWitnessAwaited {

@@ -29,7 +29,7 @@ func (h *host) openClusterID() (*clusterid.Agent, error) {
 		if err != nil {
 			return nil, err
 		}
-		if known, _ := h.directory.FindMember(member.ID); member.ID != config.Self.ID && !known.IsRemoved {
+		if known, _ := h.directory.FindMember(member.GetKey()); member.GetKey() != config.Self.GetKey() && !known.IsRemoved {
 			config.Peers = append(config.Peers, clusterid.Peer{Member: member, IsInitial: entry.ID == 0})
 		}
 	}

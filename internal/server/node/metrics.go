@@ -51,8 +51,12 @@ func newMetrics(n *node) *metrics {
 		func() uint64 { return getStatistics().CommittedCount })
 	addCounter("domicile_ambiguous_adds_total", "Executions repeated because a bounded add needed the exact row.",
 		func() uint64 { return getStatistics().AmbiguousAddCount })
-	addCounter("domicile_missing_personal_values_total", "References stored at home without their value. Any is a bug.",
-		func() uint64 { return getStatistics().MissingValueCount })
+	factory.NewCounterFunc(prometheus.CounterOpts{
+		Name: "domicile_missing_personal_values_total", Help: "References stored at home without their value. Any is a bug.",
+	}, n.host.sumOverNodes(func(n *node) (count float64) {
+		n.executor.View(func(x *executor.Executor) { count = float64(x.GetStatistics().MissingValueCount) })
+		return count
+	}))
 	addGauge("domicile_pending_transactions", "Sequenced transactions that have not finished on this node.", nil,
 		func() float64 { return float64(getStatistics().PendingCount) })
 	addCounter("domicile_commits_total", "Transactions that this gateway committed.", func() uint64 { return n.gateway.CommitCounts.Total.Load() })
@@ -69,9 +73,9 @@ func newMetrics(n *node) *metrics {
 	addGauge("domicile_clock_error_seconds", "How far this machine's clock is ahead of the zones' median.", nil,
 		func() float64 { return n.clock.Load().GetWallClockError().Seconds() })
 	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
-		func() float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) })
+		n.host.sumOverNodes(func(n *node) float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) }))
 	addGauge("domicile_forked_mirrors", "Mirrors led by this node whose home's log has forked. Any means lost commits.", nil,
-		func() float64 { return float64(n.logs.GetStatus().CountForkedMirrors()) })
+		n.host.sumOverNodes(func(n *node) float64 { return float64(n.logs.GetStatus().CountForkedMirrors()) }))
 	addGauge("domicile_kept_outcomes", "Outcomes that this node keeps for domicile.transaction_status.", nil, func() (count float64) {
 		n.executor.View(func(x *executor.Executor) { count = float64(x.GetOutcomeCount()) })
 		return count

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"context"
 	"errors"
+	"math"
 	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
@@ -48,12 +49,12 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 		promauto.With(registry).NewGaugeFunc(prometheus.GaugeOpts{Name: name, Help: help}, read)
 	}
 	addGauge("domicile_unpurged_erasures", "Erasures in this node's buckets that some node of the region has not purged.",
-		func() float64 { return getCountGauge(n.measureErasures()) })
+		n.host.sumOverNodes(func(n *node) float64 { return getCountGauge(n.measureErasures()) }))
 	addGauge("domicile_oldest_unpurged_erasure_seconds", "Age of the oldest of domicile_unpurged_erasures, or 0.",
-		func() float64 { return getAgeGauge(n.measureErasures()) })
+		n.host.combineOverNodes(math.Max, func(n *node) float64 { return getAgeGauge(n.measureErasures()) }))
 	addGauge("domicile_purge_deadline_seconds", "The configured purge deadline.", time.Duration(config.Deadline).Seconds)
 	addGauge("domicile_purged_through_timestamp_seconds", "Time through which this node's files hold no erased, deleted or overwritten value.",
-		func() float64 { return tracker.ReadOwnPoint().Through.Time.Sub(0).Seconds() })
+		n.host.combineOverNodes(math.Min, func(n *node) float64 { return n.purge.ReadOwnPoint().Through.Time.Sub(0).Seconds() }))
 	return tracker
 }
 

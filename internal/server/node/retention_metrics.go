@@ -1,6 +1,8 @@
 package node
 
 import (
+	"math"
+
 	"github.com/prometheus/client_golang/prometheus"
 
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -9,20 +11,20 @@ import (
 // listRetentionMetrics returns the metrics of regions that fall behind the logs' retention.
 func (n *node) listRetentionMetrics() []prometheus.Collector {
 	view := func(read func(*executor.Executor) float64) func() float64 {
-		return func() (value float64) {
+		return n.host.combineOverNodes(math.Max, func(n *node) (value float64) {
 			n.executor.View(func(x *executor.Executor) { value = read(x) })
 			return value
-		}
+		})
 	}
 	return []prometheus.Collector{
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{
 			Name: "domicile_log_gap_seconds", Help: "The longest span of a log on this node that was dropped before some region had mirrored it.",
-		}, func() (seconds float64) {
+		}, n.host.combineOverNodes(math.Max, func(n *node) (seconds float64) {
 			for _, replica := range n.logs.GetStatus().Replicas {
 				seconds = max(seconds, replica.GapDuration.Seconds())
 			}
 			return seconds
-		}),
+		})),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{Name: "domicile_awaited_homes", Help: "Homes whose rows this node awaits from another region."},
 			view(func(x *executor.Executor) float64 { return float64(x.GetAwaitedHomes().Count()) })),
 		prometheus.NewGaugeFunc(prometheus.GaugeOpts{

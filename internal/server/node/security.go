@@ -43,12 +43,12 @@ func (h *host) getMemberTLS() func(membership.Member) *tls.Config {
 }
 
 // getPeerTLS returns the value of transport.Config.NewTLSConfig.
-func (h *host) getPeerTLS() func(txn.NodeID) *tls.Config {
+func (h *host) getPeerTLS() func(host, virtualNode txn.NodeID) *tls.Config {
 	if h.credentials == nil {
 		return nil
 	}
-	return func(id txn.NodeID) *tls.Config {
-		member, _ := h.directory.FindMember(id) // every host of a route is known
+	return func(host, virtualNode txn.NodeID) *tls.Config {
+		member, _ := h.directory.FindHost(host, virtualNode) // every host of a route is known
 		return h.coordinator.NewTLSConfig(member)
 	}
 }

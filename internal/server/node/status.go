@@ -139,9 +139,13 @@ func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 			nodes[i].Report = report
 		}
 	}
+	cluster := status.Summarize(n.own.Name, nodes, time.Duration(n.getPurgeDeadline()))
+	for region := range n.topology.GetRegions().All() {
+		cluster.AddUnpurgedNodes(n.host.directory.GetPlacement(region).ListUnpurgedNodes())
+	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")
-	_ = json.NewEncoder(w).Encode(status.Summarize(n.own.Name, nodes, time.Duration(n.getPurgeDeadline())))
+	_ = json.NewEncoder(w).Encode(cluster)
 }
 
 // registerStatusMetrics exports what a status.Report holds and no other metric does. It needs the SQL server.
@@ -153,7 +157,7 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 	own := n.own
 	addGauge("domicile_node_info", "The identity and the release of this node. Always 1.",
 		prometheus.Labels{"node": own.Name, "region": own.Region, "zone": own.Zone, "release": release.GetVersion()}, func() float64 { return 1 })
-	for name, check := range map[string]func() error{"healthz": n.checkServing, "readyz": n.checkReady} {
+	for name, check := range map[string]func() error{"healthz": n.checkServing, "readyz": n.host.checkReady} {
 		addGauge("domicile_probe_passing", "1 if the HTTP probe answers 200, else 0.", prometheus.Labels{"probe": name}, func() float64 {
 			if check() != nil {
 				return 0
@@ -174,15 +178,16 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 			})
 	}
 	addGauge("domicile_connections", "Open client sessions.", nil, func() float64 { return float64(n.sqlServer.GetSessionCount()) })
-	addGauge("domicile_led_logs", "Logs and mirrors that this node leads.", nil, func() float64 { return float64(n.logs.GetStatus().CountLeaders()) })
-	addGauge("domicile_leaderless_logs", "Logs and mirrors on this node that have no known leader.", nil, func() (count float64) {
+	addGauge("domicile_led_logs", "Logs and mirrors that this node leads.", nil,
+		n.host.sumOverNodes(func(n *node) float64 { return float64(n.logs.GetStatus().CountLeaders()) }))
+	addGauge("domicile_leaderless_logs", "Logs and mirrors on this node that have no known leader.", nil, n.host.sumOverNodes(func(n *node) (count float64) {
 		for _, replica := range n.logs.GetStatus().Replicas {
 			if replica.Leader == 0 {
 				count++
 			}
 		}
 		return count
-	})
+	}))
 	addGauge("domicile_in_doubt_transactions", "Overdue cross-border transactions in this zone, with those that wait for them.", nil,
 		func() float64 { return getCountGauge(n.measureInDoubt()) })
 	addGauge("domicile_oldest_in_doubt_seconds", "Age of the oldest of domicile_in_doubt_transactions, or 0.", nil,

@@ -61,6 +61,7 @@ func Summarize(collectedBy string, nodes []Node, purgeDeadline time.Duration) *C
 			affectedNames[description] = append(affectedNames[description], node.Name)
 		}
 	}
+	cluster.Problems = append(cluster.Problems, cluster.describeReachability()...)
 	for _, description := range descriptions {
 		addProblem("%s: %s", abbreviateNames(affectedNames[description]), description)
 	}
