@@ -34,6 +34,8 @@ import (
 const (
 	pollInterval = 20 * time.Millisecond
 	eraTimeout   = 30 * time.Second
+	// listTimeout and deleteTimeout end the wait for a stalled volume before the client gives up.
+	listTimeout, deleteTimeout = 20 * time.Second, 40 * time.Second
 )
 
 // Config is what an Agent needs from its node.
@@ -42,6 +44,8 @@ type Config struct {
 	Topology *placement.Topology
 	// ListLocalAgents returns the agents of all virtual nodes of this process. Only one of them has a SQL port.
 	ListLocalAgents func() []*Agent
+	// GetClusterID returns an ID that survives the loss of commits, and that a restore does not copy.
+	GetClusterID func() string
 	// Path is the backup directory of the node's region, or "".
 	Path     string
 	Deadline purge.Deadline
@@ -59,6 +63,7 @@ type Agent struct {
 	directory archive.Directory
 	jobs      jobRunner
 	purger    purger
+	stored    storedBackups
 	// segmentMutex is held from reading personal values until the segment with them has its name. So the
 	// listing that a purge takes under it has every value that this node has read before.
 	segmentMutex sync.Mutex
@@ -74,7 +79,7 @@ type Agent struct {
 func NewAgent(config Config) *Agent {
 	a := &Agent{Config: config, region: config.Topology.GetLocation(config.Self).Region}
 	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
-	a.ledgers.writers = map[registration]*archive.LedgerWriter{}
+	a.ledgers.writers = map[registration]*lockedLedgerWriter{}
 	a.recordRequests.SetLimit(maxRecordRequestCount)
 	return a
 }
@@ -84,6 +89,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	var repairer sync.WaitGroup
 	defer repairer.Wait()
 	repairer.Go(func() { a.repairSummaries(ctx) })
+	repairer.Go(func() { a.repairRegistry(ctx) })
 	a.purger.run(ctx)
 	a.jobs.stop()
 	return nil
@@ -117,6 +123,12 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		response.Token, err = a.takeOverBackups(request.Inherited)
 	case Unregister:
 		response.Token, err = a.unregisterBackup(request.Name, request.ID)
+	case Forget:
+		if _, err = a.loadOrInsertID(buildForgottenKey(request.ID), request.ID); err == nil {
+			response.Token, err = a.unregisterBackup(request.Name, request.ID)
+		}
+	case CheckRegion:
+		_, _, err = a.loadFreshEra()
 	case MarkDeleted:
 		response.Token, err = a.markDeleted(request.Name, request.ID)
 	case AdvanceSequences:
@@ -126,7 +138,7 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case Complete:
 		err = a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })
 	case Delete:
-		err = a.deleteBackup(request)
+		_, err = callWithTimeout(deleteTimeout, func() (struct{}, error) { return struct{}{}, a.deleteBackup(request) })
 	case BeginRestore:
 		_, response.Token, err = a.Gateway.WriteWithValues(txn.Position{}, sql.NewRestoreBeginning(request.JobID), nil)
 	case AwaitToken:
@@ -165,16 +177,12 @@ func (a *Agent) startJob(request *Request, run func(context.Context, *job, *arch
 }
 
 func (a *Agent) createBackup(request *Request) error {
-	lineage, err := a.loadOrCreateID(lineageKey)
-	if err != nil {
-		return err
-	}
-	writerID, err := a.loadOrCreateID(identityKey)
+	lineage, err := a.loadLineage()
 	if err != nil {
 		return err
 	}
 	return a.directory.Create(archive.Header{
-		Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: writerID, CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
+		Name: request.Name, ID: request.ID, Lineage: lineage, WriterID: a.GetClusterID(), CreatedAt: request.CreatedAt, Regions: a.Topology.GetRegionNames(),
 	})
 }
 
@@ -194,7 +202,7 @@ func (a *Agent) deleteBackup(request *Request) error {
 		return nil
 	})
 	isMarked := entry.isDeleted && entry.id == request.ID
-	isUnlisted := entry.id != request.ID && header.WriterID != "" && header.WriterID == readIdentity(global).id
+	isUnlisted := entry.id != request.ID && header.WriterID == a.GetClusterID()
 	switch {
 	case err == nil && header.ID != request.ID:
 		return nil
@@ -223,20 +231,23 @@ func (a *Agent) listBackups() (Response, error) {
 			response.Deleted = append(response.Deleted, name)
 		}
 	}
-	identity := readIdentity(global)
-	response.Lineage, response.WriterID, response.IsRestored = readID(global, lineageKey), identity.id, identity.restoredAt != txn.Seal{}
-	names, err := a.directory.ListNames()
-	if err != nil {
+	response.Lineage, response.WriterID, response.IsRestored = readID(global, lineageKey), a.GetClusterID(), readRestoreSeal(global) != txn.Seal{}
+	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
 		response.DirectoryError = err.Error()
 	}
+	return response, nil
+}
+
+func (a *Agent) readSummaries() (summaries []Summary, err error) {
+	names, err := a.directory.ListNames()
 	for _, name := range names {
 		summary := Summary{Header: archive.Header{Name: name}}
 		if err := a.useBackup(&Request{Name: name}, summary.load); err != nil {
 			summary.Error = err.Error()
 		}
-		response.Backups = append(response.Backups, summary)
+		summaries = append(summaries, summary)
 	}
-	return response, nil
+	return summaries, err
 }
 
 func (s *Summary) load(b *archive.Backup) error {

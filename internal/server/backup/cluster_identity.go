@@ -9,37 +9,34 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
-// The rows at these keys start with archive.Header.Lineage and archive.Header.WriterID. A cluster's first backup
-// creates both. A restore copies the first and replaces the second.
 var (
-	lineageKey  = txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(0)
-	identityKey = txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(1)
+	// lineageKey has archive.Header.Lineage, which the cluster's first backup creates and a restore copies.
+	lineageKey = txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(0)
+	// restoreKey has the era and the time of a seal that covers the restore of the cluster.
+	restoreKey = txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(1)
 )
 
-// clusterIdentity is the row at identityKey.
-type clusterIdentity struct {
-	id string
-	// restoredAt covers the restore of the cluster, or is zero.
-	restoredAt txn.Seal
+// buildForgottenKey returns the key that has a row once the operator has unregistered the backup id despite its files.
+func buildForgottenKey(id string) txn.Key {
+	return txn.NewKey(txn.Global, sql.LineageRelation).AppendInt(2).AppendString(id)
 }
 
-func (c clusterIdentity) encode() row.Row {
-	return row.Row{}.AppendString(c.id).AppendInt(int64(c.restoredAt.Era)).AppendInt(int64(c.restoredAt.Time))
-}
-
-func readIdentity(global *globallog.Snapshot) clusterIdentity {
-	stored, _ := global.Get(identityKey, 0) // a snapshot is in memory
-	var id, era, time row.Field
-	stored.DecodeNext(&id).DecodeNext(&era).DecodeNext(&time)
-	identity := clusterIdentity{string(id.Bytes), txn.Seal{Era: txn.Era(era.Int), Time: txn.Time(time.Int)}}
+// readRestoreSeal returns the zero seal unless the cluster is known to be restored.
+func readRestoreSeal(global *globallog.Snapshot) txn.Seal {
+	stored, _ := global.Get(restoreKey, 0) // a snapshot is in memory
+	var era, time row.Field
+	stored.DecodeNext(&era).DecodeNext(&time)
+	seal := txn.Seal{Era: txn.Era(era.Int), Time: txn.Time(time.Int)}
 	// Before protocol version 3, a restore recorded its position only in the registrations.
 	for _, entry := range listRegistrations(global) {
-		identity.restoredAt = txn.MaxSeal(identity.restoredAt, entry.restoredAt)
+		if entry.restoredAt.Era > 0 {
+			seal = txn.MaxSeal(seal, entry.restoredAt)
+		}
 	}
-	return identity
+	return seal
 }
 
-// readID returns "" if key has no row.
+// readID returns the first field of the row at key, or "".
 func readID(global *globallog.Snapshot, key txn.Key) string {
 	stored, _ := global.Get(key, 0) // a snapshot is in memory
 	return decodeID(stored)
@@ -51,14 +48,17 @@ func decodeID(stored row.Row) string {
 	return string(id.Bytes)
 }
 
-func (a *Agent) loadOrCreateID(key txn.Key) (string, error) {
+// loadOrInsertID returns the ID at key, which becomes id if there is none.
+func (a *Agent) loadOrInsertID(key txn.Key, id string) (string, error) {
 	global, _, err := a.loadFreshEra()
 	if err != nil {
 		return "", err
 	}
-	if id := readID(global, key); id != "" {
-		return id, nil
+	if stored := readID(global, key); stored != "" {
+		return stored, nil
 	}
-	stored, _, err := a.insertGlobalRow(key, row.Row{}.AppendString(rand.Text()))
+	stored, _, err := a.insertGlobalRow(key, row.Row{}.AppendString(id))
 	return decodeID(stored), err
 }
+
+func (a *Agent) loadLineage() (string, error) { return a.loadOrInsertID(lineageKey, rand.Text()) }

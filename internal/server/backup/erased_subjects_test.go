@@ -117,7 +117,7 @@ func TestLaterAttemptCancelsATentativeErasure(t *testing.T) {
 func TestPurgeSettlesATentativeErasureAtItsDeadline(t *testing.T) {
 	const commitDeadline = 100
 	b := createTestBackup(t)
-	p := &purger{agent: &Agent{ledgers: ledgerWriters{writers: map[registration]*archive.LedgerWriter{}}}}
+	p := &purger{agent: &Agent{ledgers: ledgerWriters{writers: map[registration]*lockedLedgerWriter{}}}}
 	listRestoreErasures(t, b, archive.Erasure{Kind: archive.Tentative, Position: txn.Position{Time: commitDeadline}, Row: encodeErasureRow(20, "1")})
 	for _, frontier := range []txn.Time{commitDeadline - 1, commitDeadline} {
 		_, erased, err := p.updateFilter(b, registration{}, &backupState{}, pendingErasures{frontier: txn.Position{Time: frontier}})

@@ -31,7 +31,8 @@ func (a *Agent) PrepareErasures(ctx context.Context, erasures gateway.TentativeE
 		return err
 	}
 	if erasures.Home == a.region {
-		return a.prepareOwnErasures(erasures)
+		_, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.prepareOwnErasures(erasures) })
+		return err
 	}
 	var request codec.Writer
 	erasures.Transaction.Encode(&request)

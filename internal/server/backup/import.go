@@ -226,10 +226,10 @@ func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup)
 	if err != nil {
 		return err
 	}
-	identity := clusterIdentity{id: j.request.JobID, restoredAt: j.request.Token.GetSeal()}
-	finalWrites := append(a.buildKeyLossRows(j.request, c), workspace.Write{Key: identityKey, Row: identity.encode()})
+	restoredAt := j.request.Token.GetSeal()
+	finalWrites := append(a.buildKeyLossRows(j.request, c), workspace.Write{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))})
 	for _, name := range slices.Sorted(maps.Keys(j.request.Inherited)) {
-		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: identity.restoredAt, isReadOnly: !j.request.TakesOver}
+		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: restoredAt, isReadOnly: !j.request.TakesOver}
 		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})
 	}
 	m, batchCtx := a.newImporter(ctx, j)

@@ -6,6 +6,7 @@ import (
 	"maps"
 	"slices"
 	"sync"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
@@ -17,7 +18,13 @@ import (
 // ledgerWriters holds this node's writer for each backup.
 type ledgerWriters struct {
 	mutex   sync.Mutex
-	writers map[registration]*archive.LedgerWriter
+	writers map[registration]*lockedLedgerWriter
+}
+
+// lockedLedgerWriter has its own mutex, so that a stalled append blocks no other backup.
+type lockedLedgerWriter struct {
+	mutex sync.Mutex
+	archive.LedgerWriter
 }
 
 // listOwnBackups returns the backups that may hold values which an erasure in era removes, and that this cluster
@@ -25,6 +32,12 @@ type ledgerWriters struct {
 func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
 	// The newest era omits the backups that have been deleted since.
 	global, _, err := a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
+	for startedAt := time.Now(); err == nil && a.hasLostRegistration(global); time.Sleep(pollInterval) {
+		if time.Since(startedAt) > lostRegistrationTimeout {
+			return nil, errRegistrationLost
+		}
+		global, _, err = a.Gateway.LoadEra(max(era, a.Runner.GetHomeEra()))
+	}
 	if err != nil {
 		return nil, err
 	}
@@ -130,16 +143,19 @@ func (l *ledgerWriters) appendEntries(b *archive.Backup, entry registration, ent
 		return nil
 	}
 	l.mutex.Lock()
-	defer l.mutex.Unlock()
 	if l.writers[entry] == nil {
-		l.writers[entry] = &archive.LedgerWriter{}
+		l.writers[entry] = &lockedLedgerWriter{}
 	}
-	return l.writers[entry].Append(b, entries)
+	writer := l.writers[entry]
+	l.mutex.Unlock()
+	writer.mutex.Lock()
+	defer writer.mutex.Unlock()
+	return writer.Append(b, entries)
 }
 
 // dropUnregistered forgets the writers of deleted backups.
 func (l *ledgerWriters) dropUnregistered(registrations map[string]registration) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	maps.DeleteFunc(l.writers, func(entry registration, _ *archive.LedgerWriter) bool { return registrations[entry.name] != entry })
+	maps.DeleteFunc(l.writers, func(entry registration, _ *lockedLedgerWriter) bool { return registrations[entry.name] != entry })
 }

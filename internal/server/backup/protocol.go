@@ -31,6 +31,10 @@ const (
 	Delete Command = "delete"
 	// Unregister undoes Register, and returns Response.Token.
 	Unregister Command = "unregister"
+	// Forget is Unregister for a backup whose files may remain. The nodes never register it again.
+	Forget Command = "forget"
+	// CheckRegion fails if the node is cut off from the other zones of its region.
+	CheckRegion Command = "check_region"
 	// TakeOver puts the read-only backups and Inherited under the cluster's purge, and returns Response.Token.
 	TakeOver Command = "take_over"
 	// AdvanceSequences moves the region's counters past SequenceBounds.
@@ -107,7 +111,7 @@ type Response struct {
 	Registered        map[string]string
 	ReadOnly, Deleted []string
 	Era               txn.Era
-	// Lineage and WriterID are those of the backups that the cluster writes, or "" before its first backup or restore.
+	// Lineage and WriterID are those of the backups that the cluster writes. Lineage is "" before its first backup or restore.
 	Lineage, WriterID string
 	// IsRestored means that the cluster is known to be restored from a backup.
 	IsRestored bool

@@ -13,6 +13,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/purge"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -109,14 +110,15 @@ func (p *purger) runPass(ctx context.Context) {
 	// A backup that is registered in a later era than this has a position above every erasure that point covers.
 	var point purge.Point
 	var frontier txn.Seal
+	var global *globallog.Snapshot
 	var registrations map[string]registration
 	a.Runner.View(func(x *executor.Executor) {
 		frontier = x.GetFrontier(a.region)
-		if global := x.GetGlobalSnapshot(frontier.Era); global != nil && x.IsCaughtUp() {
+		if global = x.GetGlobalSnapshot(frontier.Era); global != nil && x.IsCaughtUp() {
 			point, registrations = x.GetPurgePoint().Intersect(x.GetDroppedPurgePoint()), listRegistrations(global)
 		}
 	})
-	if registrations == nil {
+	if registrations == nil || a.hasLostRegistration(global) {
 		return
 	}
 	p.publishRegistrations(registrations, point)
@@ -137,7 +139,15 @@ func (p *purger) runPass(ctx context.Context) {
 			p.backups[entry] = &backupState{}
 		}
 		state := p.backups[entry]
-		err := errors.Join(readErr, p.visitBackup(ctx, entry, state, pending))
+		_, err := callUnlessObsolete(ctx, func() bool { return !a.isRegistered(entry) }, func() (struct{}, error) {
+			return struct{}{}, p.visitBackup(ctx, entry, state, pending)
+		})
+		if errors.Is(err, errVolumeStalled) {
+			// The call still uses state.
+			delete(p.backups, entry)
+			return
+		}
+		err = errors.Join(readErr, err)
 		isRecorded = isRecorded && (entry.isReadOnly || err == nil && (entry.isDeleted || state.isAbandoned || state.subjects != nil))
 		if err == nil {
 			p.mutex.Lock()

@@ -20,7 +20,8 @@ import (
 // so the cluster knows of a backup that it cannot reach. A cluster changes no other backup.
 type registration struct {
 	name, id string
-	// restoredAt is zero unless the backup is of an earlier cluster, and then covers the restore of this one.
+	// restoredAt is zero unless the backup is of an earlier cluster, and then covers the restore of this one. If the
+	// registration replaces a lost one, it has era 0 and the time of the backup's position.
 	restoredAt txn.Seal
 	// isReadOnly marks such a backup until this cluster takes it over. A restore drill never does.
 	isReadOnly bool
@@ -85,6 +86,12 @@ func listRegistrations(global *globallog.Snapshot) map[string]registration {
 		return true, nil
 	})
 	return found
+}
+
+// isRegistered is true unless this node's newest era shows otherwise.
+func (a *Agent) isRegistered(entry registration) bool {
+	global, _, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
+	return err != nil || listRegistrations(global)[entry.name] == entry
 }
 
 // loadFreshEra returns an era with every global write that this region has acknowledged.
@@ -168,7 +175,7 @@ func (a *Agent) takeOverBackups(adopted map[string]string) (position txn.Positio
 	}
 	entries := slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return !entry.isReadOnly })
 	for name, id := range adopted {
-		entries = append(entries, registration{name: name, id: id, restoredAt: readIdentity(global).restoredAt})
+		entries = append(entries, registration{name: name, id: id, restoredAt: readRestoreSeal(global)})
 	}
 	for i := 0; i < len(entries) && err == nil; i++ {
 		entry := entries[i]

@@ -29,14 +29,14 @@ func (a *Agent) repairSummaries(ctx context.Context) {
 		isChecked = map[registration]bool{}
 		for name, entry := range listRegistrations(global) {
 			stored, _ := global.Get(buildRegistrationKey(name), 0) // a snapshot is in memory
-			isChecked[entry] = wasChecked[entry] || entry.isDeleted || a.repairSummary(entry, stored)
+			isChecked[entry] = wasChecked[entry] || entry.isDeleted || a.repairSummary(ctx, entry, stored)
 		}
 	}
 }
 
 // repairSummary reports whether the registration of entry, whose row was stored, is now correct.
-func (a *Agent) repairSummary(entry registration, stored row.Row) bool {
-	repaired := a.encodeInherited(entry)
+func (a *Agent) repairSummary(ctx context.Context, entry registration, stored row.Row) bool {
+	repaired, _ := callUnlessObsolete(ctx, nil, func() (row.Row, error) { return a.encodeInherited(entry), nil }) // an empty row has no summary
 	expected := catalog.DecodeBackupSummary(repaired)
 	if expected.StartedAt == 0 || slices.Equal(expected.ListTables(), catalog.DecodeBackupSummary(stored).ListTables()) {
 		return expected.StartedAt != 0

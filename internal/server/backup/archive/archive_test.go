@@ -140,6 +140,8 @@ func TestLedgerIgnoresATornAppendAndDetectsEveryChangedByte(t *testing.T) {
 	firstLength := len(s.readFile(t))
 	require.NoError(t, writer.Append(s.Backup, expected[1:]))
 	original, offsets := s.readFile(t), LedgerOffsets{}
+	// An append that is torn has not recorded its length.
+	require.NoError(t, s.root.Rename(formatLengthName(writer.fileName, len(original)), formatLengthName(writer.fileName, firstLength)))
 	var entries []Erasure
 	for length := firstLength; length <= len(original); length++ {
 		require.NoError(t, os.WriteFile(s.path, original[:length], 0o600))

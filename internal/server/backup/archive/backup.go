@@ -28,7 +28,7 @@ const (
 )
 
 // filePattern matches the files that a backup's directory can have. NFS renames a deleted file that is open to .nfs*.
-var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
+var filePattern = regexp.MustCompile(`^((header|manifest)(\.new)?|catalog|abandoned|erasures-\w+|synced-erasures-\w+\.\d+|rows-\d+-\d+|\.writing-.+|\.nfs.+)$`)
 
 // ErrIncomplete marks a backup without a manifest.
 var ErrIncomplete = errors.New("the backup is incomplete: it is still running, or was interrupted")
@@ -38,7 +38,7 @@ type Header struct {
 	Name, ID string
 	// Lineage is shared by a cluster and all that are restored from its backups.
 	Lineage string
-	// WriterID identifies the cluster that wrote the backup. It is "" before format version 3.
+	// WriterID is the ID of the cluster that wrote the backup. It is "" before format version 3.
 	WriterID  string
 	CreatedAt time.Time
 	// Regions is the cluster's region list, whose indexes are the homes in keys.

@@ -42,3 +42,6 @@ func (b *Backup) ReadCatalog(relation txn.RelationID) (rows []Row, seal txn.Seal
 	}
 	return rows, manifest.Seal, err
 }
+
+// ReadCatalogSeal returns the position of b. It fails until b has its catalog file, which only a registered backup gets.
+func (b *Backup) ReadCatalogSeal() (txn.Seal, error) { return b.readSeal(catalogFileName) }

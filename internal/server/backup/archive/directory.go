@@ -83,12 +83,16 @@ func (d Directory) Create(header Header) error {
 	} else if err != nil {
 		return err
 	}
-	created, err := root.OpenRoot(header.Name)
-	if err != nil {
-		return err
-	}
 	header.Region, header.HasCatalogFile = d.Region, true
-	return errors.Join(filesync.ReplaceFileInRoot(created, headerFileName+".new", headerFileName, newFileBuilder(header).data, 0o600), created.Close(), filesync.SyncRoot(root))
+	created, err := root.OpenRoot(header.Name)
+	if err == nil {
+		err = errors.Join(filesync.ReplaceFileInRoot(created, headerFileName+".new", headerFileName, newFileBuilder(header).data, 0o600), created.Close())
+	}
+	if err != nil {
+		// Without a header, no later command could tell whose directory this is.
+		return errors.Join(err, root.RemoveAll(header.Name))
+	}
+	return filesync.SyncRoot(root)
 }
 
 // Open returns the backup with name, which may be incomplete. Unless id is "", the backup must have that ID.

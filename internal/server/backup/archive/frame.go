@@ -7,6 +7,7 @@
 //	NAME/manifest        a Manifest, written last
 //	NAME/abandoned       marks a backup that will get no manifest
 //	NAME/erasures-RANDOM the ledger of later erasures
+//	NAME/synced-FILE.LENGTH  the synced length of a ledger file
 //
 // A header, segment or manifest starts with fileMagic and formatVersion, followed by frames: a length, a
 // CRC-32C of the length and the payload, and the payload. Nothing is compressed or encrypted, so a search of

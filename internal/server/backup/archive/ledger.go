@@ -6,9 +6,14 @@ import (
 	"encoding/binary"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io"
 	"io/fs"
+	"maps"
 	"os"
+	"regexp"
+	"slices"
+	"strconv"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
@@ -18,6 +23,12 @@ import (
 // The ledger of a backup lists the erasures that a restore must apply. Each writer appends frames to a file
 // of its own, since appends from several machines are not atomic on a shared file system.
 const ledgerPrefix = "erasures-"
+
+// The name of an empty file, lengthPrefix + FILE + "." + LENGTH, says how much of a ledger file is synced. Without it,
+// a lost frame would pass for an unfinished append. Writers before format version 3 create none.
+const lengthPrefix = "synced-"
+
+var lengthPattern = regexp.MustCompile(`^` + lengthPrefix + `(` + ledgerPrefix + `\w+)\.(\d+)$`)
 
 // Erasure is an entry of the ledger. It holds only shared data.
 type Erasure struct {
@@ -49,7 +60,10 @@ const (
 )
 
 // LedgerWriter appends to the ledger of one backup. The zero value is ready, and is not safe for concurrent use.
-type LedgerWriter struct{ fileName string }
+type LedgerWriter struct {
+	fileName     string
+	syncedLength int
+}
 
 // Append stores erasures durably. After an error it starts a new file, so only a file's last frame can be torn.
 func (w *LedgerWriter) Append(b *Backup, erasures []Erasure) error {
@@ -63,19 +77,32 @@ func (w *LedgerWriter) Append(b *Backup, erasures []Erasure) error {
 	isNew := name == ""
 	if isNew {
 		name, flag = ledgerPrefix+rand.Text(), flag|os.O_CREATE|os.O_EXCL
+		w.syncedLength = 0
 	}
 	w.fileName = ""
 	err = b.useFile(name, flag, func(file *os.File, _ *fileReader) error {
 		_, err := file.Write(frame.data)
 		return errors.Join(err, file.Sync())
 	})
+	previousName, nextName := formatLengthName(name, w.syncedLength), formatLengthName(name, w.syncedLength+len(frame.data))
 	if err == nil && isNew {
+		if err = filesync.SyncRoot(b.root); err == nil {
+			err = b.root.WriteFile(nextName, nil, 0o600)
+		}
+	} else if err == nil {
+		err = b.root.Rename(previousName, nextName)
+	}
+	if err == nil {
 		err = filesync.SyncRoot(b.root)
 	}
 	if err == nil {
-		w.fileName = name
+		w.fileName, w.syncedLength = name, w.syncedLength+len(frame.data)
 	}
 	return err
+}
+
+func formatLengthName(fileName string, length int) string {
+	return fmt.Sprintf("%s%s.%d", lengthPrefix, fileName, length)
 }
 
 // LedgerOffsets holds how far each file of a ledger has been read.
@@ -84,15 +111,24 @@ type LedgerOffsets map[string]int64
 // ReadLedger returns the entries after offsets, and advances those. After an error the caller must discard offsets.
 func (b *Backup) ReadLedger(offsets LedgerOffsets) (erasures []Erasure, err error) {
 	entries, err := fs.ReadDir(b.root.FS(), ".")
-	for i := 0; i < len(entries) && err == nil; i++ {
-		name := entries[i].Name()
-		if !strings.HasPrefix(name, ledgerPrefix) {
-			continue
+	syncedLengths := map[string]int64{}
+	for _, entry := range entries {
+		if match := lengthPattern.FindStringSubmatch(entry.Name()); match != nil {
+			syncedLengths[match[1]], _ = strconv.ParseInt(match[2], 10, 64) // an overflow gives the highest length
+		} else if _, isListed := syncedLengths[entry.Name()]; !isListed && strings.HasPrefix(entry.Name(), ledgerPrefix) {
+			syncedLengths[entry.Name()] = 0
 		}
+	}
+	names := slices.Sorted(maps.Keys(syncedLengths))
+	for i := 0; i < len(names) && err == nil; i++ {
+		name := names[i]
 		err = b.useFile(name, os.O_RDONLY, func(_ *os.File, r *fileReader) error {
+			if r.size < syncedLengths[name] {
+				return ErrCorrupt
+			}
 			for r.offset = offsets[name]; r.offset < r.size; offsets[name] = r.offset {
 				payload, err := r.readFrame()
-				if errors.Is(err, ErrCorrupt) {
+				if errors.Is(err, ErrCorrupt) && offsets[name] >= syncedLengths[name] {
 					r.offset = offsets[name]
 					return r.checkTornTail()
 				} else if err != nil {

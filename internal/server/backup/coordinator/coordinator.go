@@ -142,13 +142,14 @@ func (c *Cluster) connectToRegions(ctx context.Context, connect func(context.Con
 	return groups, nil
 }
 
-// connectToNode returns the first of nodes that accepts a connection.
+// connectToNode returns the first of nodes that accepts a connection and reaches its region.
 func connectToNode(ctx context.Context, nodes []Node) (_ clientSet, err error) {
 	for _, node := range nodes {
 		c := &client{Node: node}
-		if err = c.connect(ctx); err == nil {
+		if _, err = c.runCommand(ctx, backup.CheckRegion, backup.Request{}); err == nil {
 			return clientSet{c}, nil
 		}
+		clientSet{c}.close()
 	}
 	return nil, err
 }

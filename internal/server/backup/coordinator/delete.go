@@ -46,7 +46,11 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 				return err
 			}
 		}
-		_, err = existing.writeRegistry(ctx, regions, backup.Unregister, request)
+		command := backup.Forget
+		if areFilesDeleted {
+			command = backup.Unregister
+		}
+		_, err = existing.writeRegistry(ctx, regions, command, request)
 		return err
 	})
 	return areFilesDeleted, err
