@@ -19,7 +19,7 @@ func (r ReplicaReport) lacksBatch(batch batchlog.BatchID) bool {
 // batch after the end of log.
 func (p *RecoveryPlan) hasSilentCheckpointBeyond(mirror, log ReplicaReport) bool {
 	for name, sequence := range mirror.Checkpoints {
-		if sequence > log.getLastSequence() && !slices.Contains(p.participants, name) && !slices.Contains(p.AbandonedNodes, name) {
+		if sequence > log.getLastSequence() && p.isSilentAndKept(name) {
 			return true
 		}
 	}

@@ -180,11 +180,27 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	}
 	p.IsNeeded = true
 	// A mirror takes the batches that it has lost from their home again.
-	if isMirror := !longest.IsCrossRegion && longest.Home != longest.Region; isMirror || p.compareMirrors(longest, replicas) {
+	isMirror := !longest.IsCrossRegion && longest.Home != longest.Region
+	if isMirror || hasEveryCommit(members) || p.compareMirrors(longest, replicas) {
 		return
 	}
 	p.hasUnsyncedCopy = p.hasUnsyncedCopy || !longest.IsSynced
 	appendOnce(&p.Losses, "%s Every later commit and erasure is lost.", longest.describeCopy())
+	// The log still awaits the voters of other regions, which may have a longer copy, or a quorum of their own.
+	if index := slices.IndexFunc(longest.Voters, p.isSilentAndKept); index >= 0 {
+		appendOnce(&p.Forks, "%s does not answer, so the end of %s is unknown.", longest.Voters[index], longest.formatLogName())
+		return
+	}
 	p.continuedLogs = append(p.continuedLogs, longest)
 	p.addPadding(longest)
+}
+
+// hasEveryCommit reports whether every quorum of a group includes one of members that has lost nothing.
+func hasEveryCommit(members []ReplicaReport) bool {
+	return 2*len(selectReplicas(members, func(r ReplicaReport) bool { return !r.IsRejoining })) >= len(members[0].Voters)
+}
+
+// isSilentAndKept reports whether the named node does not answer, and is not given up.
+func (p *RecoveryPlan) isSilentAndKept(name string) bool {
+	return !slices.Contains(p.participants, name) && !slices.Contains(p.AbandonedNodes, name)
 }

@@ -104,3 +104,20 @@ func TestExecutorBehindAForkedMirrorIsNoObstacle(t *testing.T) {
 	require.Empty(t, plan.Obstacles)
 	require.True(t, plan.isPrepared())
 }
+
+// Padding has a higher term, so it would replace what the silent voters have committed.
+func TestRecoveryPadsACrossRegionLogOnlyIfItsQuorumIsLost(t *testing.T) {
+	buildPlan := func(voters ...string) *RecoveryPlan {
+		reports := []RecoveryReport{newRecoveryReport("eu-b", 1), newRecoveryReport("eu-c", 2)}
+		for _, report := range reports {
+			r := &report.Replicas[0]
+			r.Home, r.IsCrossRegion, r.CanPad, r.Voters = "world", true, true, voters
+		}
+		reports[0].Executors = []ExecutorReport{{Node: "eu-b", Streams: []StreamReport{{Home: "world", Sequence: 5}}}}
+		return buildPlanForEU(reports...)
+	}
+	require.Len(t, buildPlan("eu-a", "eu-b", "eu-c").repairs, 1)
+	plan := buildPlan("eu-a", "eu-b", "eu-c", "us-a", "us-b", "us-c")
+	require.Empty(t, plan.repairs)
+	require.NotEmpty(t, plan.Forks)
+}
