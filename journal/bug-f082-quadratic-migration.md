@@ -3,6 +3,6 @@
 - **Found by** the `stress` tester.
 - **Symptom:** the gateway grew to 2 GiB, and local writes in another region waited 48 s.
 - **Cause:** each DDL statement copies and checks the whole catalog, which no budget counted, and each prepared statement retained its copy. Every node replays the transaction in one step.
-- **Fix:** prepared DDL retains no catalog. Each pass over the tables is charged, and a transaction gets 54000 at 3,000,000 visits, before it is logged.
+- **Fix:** prepared DDL retains no catalog. Each pass over the catalog is charged, and a transaction gets 54000 at 4,000,000 visits of tables, before it is logged. The `schema-changes` tester found that the first fix counted no sequences or routines.
 - **Tests:** `TestPreparedDDLRetainsNoCatalog` and `TestDDLOfOneTransactionIsLimited`.
 - **Cost:** a larger schema file needs several transactions. The work is still quadratic: the replay of 1,400 tables, just within the limit, took 4 s on a busy machine, and a node executes nothing else meanwhile. Incremental catalogs and erasability checks were not tried.

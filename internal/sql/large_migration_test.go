@@ -28,11 +28,13 @@ func TestPreparedDDLRetainsNoCatalog(t *testing.T) {
 
 func TestDDLOfOneTransactionIsLimited(t *testing.T) {
 	t.Parallel()
-	var script strings.Builder
-	for i := range 2000 {
-		fmt.Fprintf(&script, "CREATE TABLE t%d (id bigserial PRIMARY KEY);", i)
+	for format, allowedCount := range map[string]int{"CREATE TABLE t%d (id bigserial PRIMARY KEY, name text UNIQUE);": 1400, "CREATE SEQUENCE s%d;": 5000} {
+		var script strings.Builder
+		for i := range allowedCount * 5 / 4 {
+			fmt.Fprintf(&script, format, i)
+		}
+		run := newTestDatabase(t).runStatements(script.String(), Reconnaissance)
+		require.True(t, sqlerr.HasCode(run.err, sqlerr.ProgramLimitExceeded), "%s: %v", format, run.err)
+		require.GreaterOrEqual(t, len(run.results), allowedCount, format)
 	}
-	run := newTestDatabase(t).runStatements(script.String(), Reconnaissance)
-	require.True(t, sqlerr.HasCode(run.err, sqlerr.ProgramLimitExceeded), "%v", run.err)
-	require.GreaterOrEqual(t, len(run.results), 1400)
 }

@@ -150,11 +150,11 @@ func (s *session) runRecoverableCall(t *interactiveTransaction, call Call) (*sql
 	return result, err
 }
 
-// expectCatalogError returns failure, the error of a statement that stays out of the record of t. If the catalog has
-// caused it and t may continue, t commits only with an unchanged catalog.
+// expectCatalogError returns failure, the error of a statement that stays out of the record of t. If the catalog may have
+// caused it, as a column's type does for an invalid literal, and t may continue, t commits only with an unchanged catalog.
 func (s *session) expectCatalogError(t *interactiveTransaction, statement *Statement, failure error) error {
 	sqlError, isSQL := errors.AsType[*sqlerr.Error](failure)
-	if !isSQL || !t.sql.HasSavepoint() || sqlError.Code[:2] != "42" && statement.Parsed.Kind != parser.DDL {
+	if !isSQL || !t.sql.HasSavepoint() || sqlError.Code[:2] != "42" && sqlError.Code[:2] != "22" && statement.Parsed.Kind != parser.DDL {
 		return failure
 	}
 	check, err := parseInternalCall(sql.NewCatalogCheck(t.getCatalog(t.source.era).Version))

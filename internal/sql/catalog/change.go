@@ -26,6 +26,12 @@ type Change struct {
 	events []HistoryEvent
 }
 
+// EstimatePassCost returns the work of copying or checking all of c, in tables. Each other object takes a fraction of that.
+func (c *Catalog) EstimatePassCost() int {
+	const objectsPerTable = 8
+	return len(c.tables) + (len(c.indexOwners)+len(c.sequences)+len(c.routines)+len(c.roles))/objectsPerTable
+}
+
 // NewChange starts a change to c. It never modifies c.
 func (c *Catalog) NewChange() *Change {
 	return &Change{base: c, nextID: c.nextID, roles: map[string]*Role{}, sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}

@@ -111,13 +111,12 @@ func (e *execution) saveChange() error {
 	return nil
 }
 
-// chargeCatalogPass charges one visit of every table to the transaction.
+// chargeCatalogPass charges one visit of every definition to the transaction.
 func (e *execution) chargeCatalogPass() error {
-	tableCount := len(e.Catalog.ListTables())
-	if e.ctx.DefinitionCount += 1 + tableCount; e.ctx.DefinitionCount <= eval.MaxDefinitionCount || e.ctx.IsBeforeVersion3 {
+	if e.ctx.DefinitionCount += 1 + e.Catalog.EstimatePassCost(); e.ctx.DefinitionCount <= eval.MaxDefinitionCount || e.ctx.IsBeforeVersion3 {
 		return nil
 	}
-	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction has too much DDL for a schema of %d tables", tableCount).
+	return sqlerr.New(sqlerr.ProgramLimitExceeded, "the transaction has too much DDL for a schema of this size").
 		WithHint("Divide the DDL among several transactions.")
 }
 

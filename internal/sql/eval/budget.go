@@ -18,9 +18,9 @@ const (
 	MaxWrittenBytes = 64 << 20
 	// MaxMemoryBytes bounds the rows that sorts, hash tables and results hold at one time.
 	MaxMemoryBytes = 512 << 20
-	// MaxDefinitionCount bounds the tables that the DDL of a transaction visits. Each statement, and each of its edits
+	// MaxDefinitionCount bounds the definitions that the DDL of a transaction visits, in tables. Each statement, and each of its edits
 	// of the catalog, visits all. Every node repeats that work while its other transactions wait.
-	MaxDefinitionCount = 3_000_000
+	MaxDefinitionCount = 4_000_000
 )
 
 // memoryReportBytes is the growth of Budget.MemoryBytes between two calls of kv.Store.ReportMemory.

@@ -36,6 +36,7 @@ func TestInteractiveVerification(t *testing.T) {
 				_, err := c.Prepare(t.Context(), "", "SELECT * FROM created_2")
 				require.Equal(t, "42P01", getCode(err))
 			},
+			func() { c.requireCode("22P02", "INSERT INTO probes VALUES ('text')") },
 		} {
 			for _, expectedCode := range []string{"<nil>", "40001"} {
 				c.query("BEGIN; SAVEPOINT probe")
