@@ -9,6 +9,7 @@ import (
 // Each statement has a wrong result in a program of version 2, which a replay must reproduce.
 func TestVersion2KeepsItsPlans(t *testing.T) {
 	const schema = `CREATE TABLE items (id int PRIMARY KEY, n int, first_day date, expires_at timestamp);
+		CREATE FUNCTION list_prices(price numeric) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT price; END';
 		CREATE FUNCTION clear_item() RETURNS int LANGUAGE sql AS 'UPDATE items SET n = 0 WHERE id = 3 RETURNING n'`
 	const rows = "INSERT INTO items VALUES (1, 1, '2024-06-01', '2024-06-01 09:00'), (2, 0, NULL, NULL), (3, 2, NULL, NULL)"
 	// probe, if it is set, reads the effect of text.
@@ -22,6 +23,7 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 		{"ALTER TABLE items ALTER n SET DEFAULT 7, ALTER n DROP DEFAULT", "INSERT INTO items VALUES (4) RETURNING n", "> NULL", "> 7"},
 		{"SELECT sum(n), sum(n::bigint) / 2 FROM items", "", "3 | 1\n", "3 | 1.5"},
 		{"DO 'DECLARE i int; BEGIN SELECT id INTO STRICT i FROM items; EXCEPTION WHEN others THEN RAISE ''%'', FOUND; END'", "", ": f", ": t"},
+		{"SELECT * FROM list_prices(1.5)", "", "> 2", "42804"},
 		{"UPDATE items SET n = n + (SELECT clear_item()) WHERE id = 9", "SELECT sum(n) FROM items", "> 1", "> 3"},
 	} {
 		for expected, run := range map[string]func(*testDatabase, string) string{

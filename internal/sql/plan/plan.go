@@ -6,6 +6,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -141,6 +142,10 @@ func (b *compiler) convertResult(outputs []namedExpr, into []Column) ([]*expr, [
 	exprs, columns := make([]*expr, len(outputs)), make([]Column, len(outputs))
 	for i, output := range outputs {
 		if i < len(into) && into[i].Type.Kind != value.Unknown {
+			if from, to := output.expr.typ.Kind, into[i].Type.Kind; b.scope.IsReturnQuery && !b.scope.IsBeforeVersion3 && isRounding(from, to) {
+				abortWith(sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type").
+					WithDetail("Returned type %s does not match expected type %s in column %d.", from, to, i+1))
+			}
 			exprs[i] = b.assign(output.expr, "variable", into[i], builtin.Procedural)
 		} else {
 			exprs[i] = b.resolveUnknown(output.expr)
@@ -148,6 +153,11 @@ func (b *compiler) convertResult(outputs []namedExpr, into []Column) ([]*expr, [
 		columns[i] = Column{output.name, exprs[i].typ}
 	}
 	return exprs, columns
+}
+
+// isRounding reports whether a conversion drops the fraction of a number or of a day.
+func isRounding(from, to value.Kind) bool {
+	return to.IsInteger() && from.IsNumber() && !from.IsInteger() || to == value.Date && (from == value.Timestamp || from == value.Timestamptz)
 }
 
 func (p *Plan) setResult(result *relation) {

@@ -47,6 +47,8 @@ type Scope struct {
 	IsStored bool
 	// IsLoopQuery marks the query of a FOR loop. See Plan.IsInterleaved.
 	IsLoopQuery bool
+	// IsReturnQuery marks the query of RETURN QUERY, whose columns are not rounded to their targets.
+	IsReturnQuery bool
 	// IsNullTest is set while ResolveVariable resolves the operand of IS NULL, which may be an unassigned record.
 	IsNullTest bool
 	// PrefersColumns resolves a name of both a column and a variable to the column, as LANGUAGE sql does.

@@ -76,7 +76,9 @@ func (b *bodyCompiler) compileReturnQuery(node *pg_query.Node) statement {
 	if !b.routine.definition.ReturnsSet {
 		return b.fail(sqlerr.New(sqlerr.DatatypeMismatch, "cannot use RETURN QUERY in a non-SETOF function"))
 	}
+	b.scope.IsReturnQuery = b.routine.definition.Language != catalog.LanguageSQL
 	source, _, err := b.compileResultQuery(node)
+	b.scope.IsReturnQuery = false
 	if err != nil {
 		return b.deferStatement(err)
 	}

@@ -53,3 +53,11 @@ ROLLBACK
 SELECT first + 2 FROM generate_series(1, 5) first ORDER BY 1 OFFSET +1 ROWS FETCH FIRST +2 ROWS ONLY
 CREATE FUNCTION test_records(OUT a bool, OUT b bool, OUT c bool) RETURNS SETOF record LANGUAGE plpgsql AS 'BEGIN FOR i IN 1..3 LOOP DECLARE r record; u record; BEGIN IF i = 2 THEN SELECT i INTO r; END IF; a := r IS NULL; b := r IS NOT NULL; c := u IS NULL; RETURN NEXT; END; END LOOP; END'
 SELECT * FROM test_records()
+
+-- RETURN QUERY does not round, but the last statement of a function in LANGUAGE sql does.
+CREATE FUNCTION list_prices(n numeric) RETURNS SETOF int LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT n; END'
+CREATE FUNCTION list_days(t timestamp) RETURNS SETOF date LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT t; END'
+CREATE FUNCTION round_prices(n numeric) RETURNS SETOF int LANGUAGE sql AS 'SELECT n'
+! SELECT * FROM list_prices(1.5)
+! SELECT * FROM list_days('2024-01-01 12:00')
+SELECT * FROM round_prices(1.5)
