@@ -28,10 +28,7 @@ var ErrClosed = errors.New("store is closed")
 // ErrFormatVersion is returned by Open for a store that a later release has written.
 var ErrFormatVersion = errors.New("unsupported format version")
 
-const (
-	recordPrefix = "\xff"
-	formatRecord = "format"
-)
+const formatRecord = "format"
 
 // Options holds the parameters of a Store. All fields are required.
 type Options struct {

@@ -1,41 +1,21 @@
 package lsm
 
 import (
-	"bytes"
-	"encoding/binary"
 	"math"
+
+	"github.com/domicile-db/domicile/internal/base/recordkey"
 )
 
 // maxPartBytes is the size of the parts of a record. Pebble holds each value whole, in every table that a compaction
 // reads, so one large value would take many times its size.
 const maxPartBytes = 256 << 10
 
-// buildPartKey returns the key of one part of a record. A record of format version 1 has only part 0, of any size.
-func buildPartKey(name string, index uint32) []byte {
-	if index == 0 {
-		return []byte(recordPrefix + name)
-	}
-	return binary.BigEndian.AppendUint32([]byte(recordPrefix+name+"\x00"), index)
-}
-
-// FindNextPartKey returns the key that follows that of a record's part, or nil if key is of no record.
-func FindNextPartKey(key []byte) []byte {
-	rest, isRecord := bytes.CutPrefix(key, []byte(recordPrefix))
-	switch name, index, hasIndex := bytes.Cut(rest, []byte{0}); {
-	case isRecord && !hasIndex:
-		return buildPartKey(string(name), 1)
-	case isRecord && len(index) == 4:
-		return buildPartKey(string(name), binary.BigEndian.Uint32(index)+1)
-	}
-	return nil
-}
-
 // SetRecord writes a named record.
 func (b *Batch) SetRecord(name string, value []byte) {
 	var partCount uint32
 	for ; partCount == 0 || len(value) > 0; partCount++ {
 		length := min(len(value), maxPartBytes)
-		b.records, value = append(b.records, b.appendData(buildPartKey(name, partCount), value[:length])), value[length:]
+		b.records, value = append(b.records, b.appendData(recordkey.BuildPartKey(name, partCount), value[:length])), value[length:]
 	}
 	if b.partCounts == nil {
 		b.partCounts = map[string]uint32{}
@@ -55,7 +35,7 @@ func (s *Store) deleteStaleParts(batch *Batch) error {
 }
 
 func (s *Store) scanParts(name string, firstIndex uint32, visit func(key, part []byte)) error {
-	return s.Scan(buildPartKey(name, firstIndex), buildPartKey(name, math.MaxUint32), false, func(key, part []byte) (bool, error) {
+	return s.Scan(recordkey.BuildPartKey(name, firstIndex), recordkey.BuildPartKey(name, math.MaxUint32), false, func(key, part []byte) (bool, error) {
 		visit(key, part)
 		return true, nil
 	})
@@ -63,7 +43,7 @@ func (s *Store) scanParts(name string, firstIndex uint32, visit func(key, part [
 
 // GetRecord returns the value of a named record, or nil if there is none. It must not run concurrently with Commit.
 func (s *Store) GetRecord(name string) ([]byte, error) {
-	value, err := s.Get(buildPartKey(name, 0))
+	value, err := s.Get(recordkey.BuildPartKey(name, 0))
 	if err == nil && len(value) == maxPartBytes {
 		err = s.scanParts(name, 1, func(_, part []byte) { value = append(value, part...) })
 	}

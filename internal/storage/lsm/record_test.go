@@ -17,7 +17,7 @@ func TestRecordsOfAnySizeReplaceThoseOfVersion1(t *testing.T) {
 	require.NoError(t, err)
 	expected, random := bytes.Repeat([]byte{1}, 3*maxPartBytes), rand.NewChaCha8([32]byte{1})
 	var whole Batch
-	whole.records = []write{whole.appendData([]byte(recordPrefix+"state"), expected)}
+	whole.records = []write{whole.appendData([]byte("\xffstate"), expected)}
 	require.NoError(t, errors.Join(store.Commit(&whole), store.Close()))
 
 	store, err = Open(options, 2)

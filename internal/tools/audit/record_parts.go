@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/storage/lsm"
+	"github.com/domicile-db/domicile/internal/base/recordkey"
 )
 
 // In a table, a sequence number and a kind follow each key, and one byte precedes each value.
@@ -29,7 +29,7 @@ func (b *partBoundaries) addEntry(path string, key, value []byte) {
 		return
 	}
 	key, value = key[:len(key)-keyTrailerBytes], value[valuePrefixBytes:]
-	if nextKey := string(lsm.FindNextPartKey(key)); nextKey != "" {
+	if nextKey := string(recordkey.FindNextPartKey(key)); nextKey != "" {
 		length := min(len(value), b.edgeBytes)
 		b.after[string(key)] = append(b.after[string(key)], partEdge{path, bytes.Clone(value[:length])})
 		b.before[nextKey] = append(b.before[nextKey], partEdge{path, bytes.Clone(value[len(value)-length:])})
