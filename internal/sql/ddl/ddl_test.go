@@ -36,7 +36,7 @@ func newDatabase(t *testing.T, script string) *database {
 }
 
 func (d *database) newContext() *eval.Context {
-	return &eval.Context{Store: d.store, Mode: eval.Replay, Home: gatewayHome, RegionNames: []string{"eu", "us", "br"}}
+	return &eval.Context{Store: d.store, Catalog: d.catalog, Mode: eval.Replay, Home: gatewayHome, RegionNames: []string{"eu", "us", "br"}}
 }
 
 // validateRoutine refuses the body "invalid".
