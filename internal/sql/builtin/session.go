@@ -49,7 +49,12 @@ func listSessionFunctions() []*Function {
 func generateUUID(env *Environment) (value.Value, error) {
 	var uuid [16]byte
 	binary.BigEndian.PutUint64(uuid[:], env.Random.Uint64())
-	binary.BigEndian.PutUint64(uuid[8:], env.Random.Uint64())
+	lowBits := env.Random.Uint64()
+	if !env.IsBeforeVersion3 {
+		// A seed has only 64 bits, so some transactions share one.
+		lowBits ^= uint64(env.Now)
+	}
+	binary.BigEndian.PutUint64(uuid[8:], lowBits)
 	uuid[6] = uuid[6]&0x0F | 0x40
 	uuid[8] = uuid[8]&0x3F | 0x80
 	return value.NewUUID(uuid), nil
