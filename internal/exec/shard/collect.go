@@ -95,9 +95,11 @@ func (e *homeEngine) collectVersions(tick homeTick) {
 	rows.log.Clean(e.now, rows.durableEpoch, func() *versionlog.Retention {
 		var large []*transaction
 		retention := &versionlog.Retention{
-			Pins:             e.findPinsUnlatched(e.mayReadCollected, &large),
-			OnSegmentCleaned: rows.latch.admitReaders,
-			IsDiscarded:      func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
+			Pins:                 e.findPinsUnlatched(e.mayReadCollected, &large),
+			ListReaders:          e.listReaders,
+			OnDropBetweenReaders: func() { rows.foldedTime = max(rows.foldedTime, rows.collectedTime) },
+			OnSegmentCleaned:     rows.latch.admitReaders,
+			IsDiscarded:          func(key txn.Key) bool { return rows.openRelation(key).isDiscarded },
 			OnEvictDeletion: func(key txn.Key, position txn.Position) {
 				relation := rows.openRelation(key)
 				relation.tombstone = txn.MaxPosition(relation.tombstone, position)

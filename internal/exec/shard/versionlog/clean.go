@@ -1,6 +1,8 @@
 package versionlog
 
 import (
+	"slices"
+	"sort"
 	"sync"
 	"time"
 
@@ -27,6 +29,10 @@ type Retention struct {
 	Pins map[string]txn.Position
 	// FindOtherPin, if set, returns the pins that are too many to list in Pins.
 	FindOtherPin func(key txn.Key) (txn.Position, bool)
+	// ListReaders, if set, returns the sorted positions of the pending transactions that may read key. Clean then drops
+	// the unprotected versions between theirs, and calls OnDropBetweenReaders.
+	ListReaders          func(key txn.Key) []txn.Position
+	OnDropBetweenReaders func()
 	// IsDiscarded reports whether nothing can read key any more. It is called only during a sweep.
 	IsDiscarded func(key txn.Key) bool
 	// OnEvictDeletion learns of each absent row that is evicted.
@@ -164,7 +170,7 @@ func (l *Log) moveHistory(oldest *Entry, hash Hash, retention *Retention) {
 	for a, entry := address(*slot), newest; entry != nil; a, entry = a-entry.previous, l.follow(a, entry.previous) {
 		history = append(history, entry)
 		if entry == oldest {
-			l.moveEntries(slot, history)
+			l.moveEntries(slot, retention.dropUnreadVersions(history))
 			return
 		}
 		if !isProtected && !pin.Less(entry.GetPosition()) {
@@ -173,7 +179,30 @@ func (l *Log) moveHistory(oldest *Entry, hash Hash, retention *Retention) {
 	}
 }
 
-// moveEntries appends copies of history, which is consecutive versions from the one in slot backwards.
+// dropUnreadVersions returns history, which is consecutive versions from the newest backwards, without those that are older
+// than every protected one and have no reader. It marks those as moved.
+func (r *Retention) dropUnreadVersions(history []*Entry) []*Entry {
+	keptCount := len(history)
+	for keptCount > 1 && !r.protects(history[keptCount-1]) {
+		keptCount--
+	}
+	if r.ListReaders == nil || len(history)-keptCount < 2 {
+		return history
+	}
+	readers, kept := r.ListReaders(history[0].GetKey()), slices.Clone(history[:keptCount])
+	for i := keptCount; i < len(history); i++ {
+		readerIndex := sort.Search(len(readers), func(index int) bool { return history[i].GetPosition().Less(readers[index]) })
+		if readerIndex < len(readers) && !history[i-1].GetPosition().Less(readers[readerIndex]) {
+			kept = append(kept, history[i])
+		} else {
+			history[i].flags |= flagMoved
+			r.OnDropBetweenReaders()
+		}
+	}
+	return kept
+}
+
+// moveEntries appends copies of history, which is versions from the one in slot backwards.
 func (l *Log) moveEntries(slot *uint64, history []*Entry) {
 	newest, source := history[0], address(*slot)
 	isDirty, epoch := l.isDirtyAt(newest, source), l.epochs[(source-l.first)>>l.shift]
