@@ -37,6 +37,9 @@ const (
 	// ForErasureCheck says that the caller only passes the row's references to CheckValue. The result may be nil if no
 	// erasure can have followed the read position. It applies to Get only.
 	ForErasureCheck
+	// WithDeletions makes Scan also visit, with a nil row, each key that the transaction's own writes hide, so that the
+	// caller can charge for passing it.
+	WithDeletions
 )
 
 // Store is one transaction's view of the data, its own writes included. Keys and rows are immutable

@@ -65,59 +65,7 @@ func (b *Buffer) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 	if span.IsEmpty() {
 		return nil
 	}
-	return scanWithWrites(b.source.Scan, b.listWrites(span), span, flags, visit)
-}
-
-// scanWithWrites runs scan with writes, which are in key order and inside span, applied to its rows.
-func scanWithWrites(scan ScanFunc, writes []Write, span txn.Span, flags kv.Flags, visit Visitor) error {
-	if len(writes) == 0 {
-		return scan(span, flags, visit)
-	}
-	direction, next, end := 1, 0, len(writes)
-	if flags&kv.Reverse != 0 {
-		direction, next, end = -1, len(writes)-1, -1
-	}
-	proceed := true
-	var err error
-	emit := func(key txn.Key, value row.Row) {
-		if value != nil {
-			proceed, err = visit(key, value)
-			proceed = proceed && err == nil
-		}
-	}
-	scanErr := scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
-		for ; proceed && next != end && bytes.Compare(writes[next].Key, key)*direction < 0; next += direction {
-			emit(writes[next].Key, writes[next].Row)
-		}
-		if proceed {
-			if next != end && bytes.Equal(writes[next].Key, key) {
-				value, next = writes[next].Row, next+direction
-			}
-			emit(key, value)
-		}
-		return proceed, err
-	})
-	if scanErr != nil {
-		return scanErr
-	}
-	for ; proceed && next != end; next += direction {
-		emit(writes[next].Key, writes[next].Row)
-	}
-	return err
-}
-
-func (b *Buffer) listWrites(span txn.Span) []Write {
-	var writes []Write
-	if b.writes != nil {
-		b.writes.Ascend(Write{Key: span.Start}, func(write Write) bool {
-			isInside := bytes.Compare(write.Key, span.End) < 0
-			if isInside {
-				writes = append(writes, write)
-			}
-			return isInside
-		})
-	}
-	return writes
+	return scanWithTree(b.source.Scan, b.writes, span, flags, visit)
 }
 
 // Put implements kv.Store.

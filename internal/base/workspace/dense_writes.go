@@ -29,6 +29,9 @@ func (r *Recorder) scanAndCount(span txn.Span, flags kv.Flags, visit Visitor) er
 		rowCount          int
 	}
 	err := r.Buffer.Scan(span, flags, func(key txn.Key, value row.Row) (bool, error) {
+		if value == nil {
+			return visit(key, nil)
+		}
 		if visited.rowCount == 0 {
 			visited.firstKey = key
 		}

@@ -141,6 +141,9 @@ func (r *Replay) Put(key txn.Key, value row.Row) error {
 			return kv.ErrStaleGuess
 		}
 		r.declared.effects[index] = Effect{IsWritten: true, Row: value}
+		if _, isInSpan := record.Footprint.FindSpan(key); isInSpan {
+			r.declared.unsortedIndexes = append(r.declared.unsortedIndexes, index)
+		}
 		return nil
 	}
 	if index, isDeclared := record.Footprint.FindSpan(key); !isDeclared || record.Footprint.Spans[index].Mode != txn.Write {
@@ -216,6 +219,9 @@ type declaredRows struct {
 	inputs  *Inputs
 	global  Source
 	effects []Effect
+	// sorted holds the written effects for scans, except those at unsortedIndexes, which the next scan adds.
+	sorted          Buffer
+	unsortedIndexes []int
 }
 
 // Get implements Source.
@@ -281,21 +287,18 @@ func (d *declaredRows) Scan(span txn.Span, flags kv.Flags, visit Visitor) error 
 	if span.Start.GetHome() == txn.Global {
 		return d.global.Scan(span, flags, visit)
 	}
-	var writes []Write
-	keys := d.record.Footprint.Keys
-	for index, _ := d.record.Footprint.FindKey(span.Start); index < len(keys) && span.Contains(keys[index].Key); index++ {
-		if d.effects[index].IsWritten {
-			writes = append(writes, Write{Key: keys[index].Key, Row: d.effects[index].Row})
-		}
+	for _, index := range d.unsortedIndexes {
+		_ = d.sorted.Put(d.record.Footprint.Keys[index].Key, d.effects[index].Row) // a Buffer refuses no write
 	}
-	return scanWithWrites(d.scanInputs, writes, span, flags, visit)
+	d.unsortedIndexes = d.unsortedIndexes[:0]
+	return scanWithTree(d.scanInputs, d.sorted.writes, span, flags, visit)
 }
 
 func (d *declaredRows) scanInputs(span txn.Span, flags kv.Flags, visit Visitor) error {
 	first, _ := d.inputs.findSpanRow(span.Start)
 	end, _ := d.inputs.findSpanRow(span.End)
 	if d.inputs.Streamed != nil {
-		return scanWithWrites(d.inputs.Streamed.Scan, d.inputs.SpanRows[first:end], span, flags, visit)
+		return scanWithWrites(d.inputs.Streamed.Scan, newListCursor(d.inputs.SpanRows[first:end], flags), span, flags, visit)
 	}
 	return SortedRows(d.inputs.SpanRows[first:end]).Scan(span, flags, visit)
 }

@@ -67,27 +67,28 @@ func (r snapshotReader) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 
 // Scan implements kv.Store. It merges the originals of the written keys into the rows of the Store.
 func (r snapshotReader) Scan(span txn.Span, flags kv.Flags, visit func(txn.Key, row.Row) (bool, error)) error {
-	var written []txn.Key
-	r.originals.Ascend(string(span.Start), func(key string, _ row.Row) bool {
-		if key >= string(span.End) {
-			return false
-		}
-		written = append(written, txn.Key(key))
-		return true
-	})
-	direction := 1
-	if flags&kv.Reverse != 0 {
-		direction = -1
-		slices.Reverse(written)
+	written := r.originals.Iter()
+	var isValid bool
+	direction, advance := -1, written.Prev
+	switch {
+	case flags&kv.Reverse == 0:
+		isValid, direction, advance = written.Seek(string(span.Start)), 1, written.Next
+	case written.Seek(string(span.End)):
+		isValid = written.Prev()
+	default:
+		isValid = written.Last()
 	}
 	continues := true
 	// visitWritten visits the originals up to and including limit, or all of them if limit is nil.
 	visitWritten := func(limit txn.Key) (err error) {
-		for continues && err == nil && len(written) > 0 && (limit == nil || direction*bytes.Compare(written[0], limit) <= 0) {
-			if original, _ := r.originals.Get(string(written[0])); original != nil {
-				continues, err = visit(written[0], original)
+		for ; continues && err == nil && isValid; isValid = advance() {
+			key := txn.Key(written.Key())
+			if !span.Contains(key) || limit != nil && direction*bytes.Compare(key, limit) > 0 {
+				break
 			}
-			written = written[1:]
+			if original := written.Value(); original != nil || flags&kv.WithDeletions != 0 {
+				continues, err = visit(key, original)
+			}
 		}
 		return err
 	}

@@ -127,6 +127,9 @@ func (r *Reader) Scan(ctx *eval.Context, keys *Range, flags kv.Flags, values []v
 	return nil
 }
 
+// deletionsPerStep is the number of its transaction's deletions that a scan passes in the time of one step.
+const deletionsPerStep = 4
+
 // scanHome returns false if visit stopped the scan.
 func (r *Reader) scanHome(ctx *eval.Context, home txn.Home, keys *Range, flags kv.Flags, values []value.Value, visit Visit) (bool, error) {
 	if r.isUnique && len(keys.Prefix) == len(r.keyColumns) {
@@ -150,8 +153,17 @@ func (r *Reader) scanHome(ctx *eval.Context, home txn.Home, keys *Range, flags k
 	if r.index != nil && (!r.isCovering || flags&kv.ForWrite != 0) {
 		r.announceLookups(ctx, flags, len(values))
 	}
-	continues := true
-	err := ctx.Store.Scan(span, flags&^kv.ForWrite, func(key txn.Key, encoded row.Row) (bool, error) {
+	continues, scanFlags, deletionCount := true, flags&^kv.ForWrite, 0
+	if !ctx.IsBeforeVersion3 {
+		scanFlags |= kv.WithDeletions
+	}
+	err := ctx.Store.Scan(span, scanFlags, func(key txn.Key, encoded row.Row) (bool, error) {
+		if encoded == nil {
+			if deletionCount++; deletionCount%deletionsPerStep != 0 {
+				return true, nil
+			}
+			return true, ctx.ChargeStep()
+		}
 		stored := Stored{key, encoded}
 		err := ctx.ChargeRow()
 		if err != nil {
