@@ -88,6 +88,10 @@ func (x *Executor) isExecutionBehind(home txn.Home) bool {
 
 // appendHomeBatch gives the shards a batch of a stream other than the global one.
 func (x *Executor) appendHomeBatch(now txn.Time, stream txn.Stream, delivery *feed.Delivery) error {
+	if delivery.Batch.Sequence == 1 && stream.Home == x.location.Region {
+		// An earlier record is of another cluster, whose commits a restore may bring here.
+		x.outcomes.journal.Forget(delivery.Batch.Seal.Time)
+	}
 	sections, err := x.backlog.transfers.ScreenBatch(now, stream, &delivery.Batch, delivery.Personal)
 	switch {
 	case errors.Is(err, hometransfer.ErrMissedRound), errors.Is(err, storage.ErrCorrupt):
