@@ -124,10 +124,11 @@ func (a *Agent) runTimers(ctx context.Context) (err error) {
 
 func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 	for delay := minRetryDelay; ; delay = min(2*delay, maxRetryDelay) {
-		callerID, received := a.callPeer(ctx, peer)
+		callerID, received, callErr := a.callPeer(ctx, peer)
 		var retry <-chan time.Time
 		err := a.updateSurvey(func(s *survey) {
 			s.storeReply(peer.GetKey(), callerID, received)
+			s.callErrors[peer.GetKey()] = callErr
 			if !s.hasOwnID(peer) {
 				retry = time.After(delay)
 			}
@@ -145,7 +146,7 @@ func (a *Agent) pollPeer(ctx context.Context, peer Peer) error {
 }
 
 // callPeer returns the ID with which it called peer, and the reply, which is nil if the call failed.
-func (a *Agent) callPeer(ctx context.Context, peer Peer) (transport.ClusterID, *reply) {
+func (a *Agent) callPeer(ctx context.Context, peer Peer) (transport.ClusterID, *reply, error) {
 	ctx, cancel := context.WithTimeout(ctx, callTimeout)
 	defer cancel()
 	var tlsConfig *tls.Config
@@ -156,10 +157,10 @@ func (a *Agent) callPeer(ctx context.Context, peer Peer) (transport.ClusterID, *
 	preamble := transport.Preamble{Source: a.config.Self.ID, Destination: peer.ID, ClusterID: a.survey.own.ID, IsClusterIDCall: true}
 	a.mutex.Unlock()
 	var received reply
-	if transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, struct{}{}, &received) != nil {
-		return preamble.ClusterID, nil
+	if err := transport.Call(ctx, peer.PeerAddress, preamble, tlsConfig, struct{}{}, &received); err != nil {
+		return preamble.ClusterID, nil, err
 	}
-	return preamble.ClusterID, &received
+	return preamble.ClusterID, &received, nil
 }
 
 // ServeCall answers a connection whose preamble has IsClusterIDCall.

@@ -42,12 +42,14 @@ type survey struct {
 	// Each peer whose last call succeeded is in answers if it has layout, and otherwise in otherLayouts.
 	answers      map[membership.MemberKey]answer
 	otherLayouts map[membership.MemberKey]string
+	// callErrors holds the error of the last call to each peer.
+	callErrors map[membership.MemberKey]error
 	// allowsRegionalQuorum is set once the peers have had time to contradict such a quorum.
 	allowsRegionalQuorum bool
 }
 
 func newSurvey(self membership.Member, peers []Peer, own record, layout string) survey {
-	return survey{self: self, peers: peers, own: own, layout: layout, answers: map[membership.MemberKey]answer{}, otherLayouts: map[membership.MemberKey]string{}}
+	return survey{self: self, peers: peers, own: own, layout: layout, answers: map[membership.MemberKey]answer{}, otherLayouts: map[membership.MemberKey]string{}, callErrors: map[membership.MemberKey]error{}}
 }
 
 // holderGroup is the peers that have one ID.

@@ -61,7 +61,7 @@ func (n *node) secureServers(sqlServer *pgwire.Server, httpServer *http.Server, 
 	}
 	sqlServer.Credentials = n.credentials
 	metrics.registry.MustRegister(prometheus.NewGaugeFunc(prometheus.GaugeOpts{
-		Name: "domicile_certificate_expiry_timestamp_seconds", Help: "When the first of this node's certificates expires.",
+		Name: "domicile_certificate_expiry_timestamp_seconds", Help: "When the first of this node's certificates and their authority's expires.",
 	}, func() float64 { return float64(n.credentials.GetExpiry().Unix()) }))
 	return n.host.secureHTTPServer(httpServer, httpListener)
 }
