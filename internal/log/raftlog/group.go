@@ -82,6 +82,7 @@ type Group struct {
 	stateMachine StateMachine
 	timer        electionTimer
 	quorumTimer  quorumTimer
+	diskTimer    diskTimer
 	handover     handoverState
 	succession   successionState
 	traffic      []followerTraffic // parallel to config.Voters
@@ -237,11 +238,13 @@ func (g *Group) advance(now txn.Time) {
 	elapsed := g.measureElapsed(now, g.tickedAt)
 	g.tickRejoin(now, elapsed)
 	g.tickExclusion(elapsed)
+	g.tickDiskTimer(elapsed)
 	g.tickedAt, g.failure = now, cmp.Or(g.failure, g.store.saveMark())
 	if g.failure != nil {
 		return
 	}
 	g.tickHandover(now)
+	g.handOverIfDiskStalled()
 	err := errors.Join(g.releaseHeldMessages(), g.tickElectionTimer(now), g.processReady())
 	if g.failure = cmp.Or(g.failure, err); g.failure == nil {
 		g.sendReplies()

@@ -152,7 +152,7 @@ func (g *Group) receiveDistanceProbe(m message.Message) error {
 		return fmt.Errorf("probe for group %#x: %w", g.config.ID, err)
 	}
 	var quorumRoundTrip time.Duration
-	if g.mayLead() {
+	if g.mayLead() && g.diskTimer.remainingRecovery == 0 {
 		quorumRoundTrip = g.measureQuorumRoundTrip()
 	}
 	var w codec.Writer

@@ -17,16 +17,7 @@ func (g *Group) Resign() bool {
 	if g.node.BasicStatus().RaftState != raft.StateLeader {
 		return !state.hasResigned || g.leader != 0 && g.leader != g.self
 	}
-	matchIndexes := map[txn.NodeID]uint64{}
-	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
-		matchIndexes[txn.NodeID(id)] = progress.Match
-	})
-	var successor txn.NodeID
-	for _, d := range state.distances {
-		if d.quorumRoundTrip > 0 && matchIndexes[d.peer] > matchIndexes[successor] {
-			successor = d.peer
-		}
-	}
+	successor, _ := g.findEligiblePeer()
 	if successor == 0 {
 		return true
 	}
@@ -35,4 +26,23 @@ func (g *Group) Resign() bool {
 	return false
 }
 
-func (g *Group) mayLead() bool { return g.rejoin.phase == PhaseActive && !g.handover.isResigning }
+// findEligiblePeer returns the peer with the longest log among those that offer to lead, or 0, and the number of those.
+func (g *Group) findEligiblePeer() (peer txn.NodeID, eligibleCount int) {
+	matchIndexes := map[txn.NodeID]uint64{}
+	g.node.WithProgress(func(id uint64, _ raft.ProgressType, progress tracker.Progress) {
+		matchIndexes[txn.NodeID(id)] = progress.Match
+	})
+	for _, d := range g.handover.distances {
+		if d.quorumRoundTrip == 0 {
+			continue
+		}
+		if eligibleCount++; matchIndexes[d.peer] > matchIndexes[peer] {
+			peer = d.peer
+		}
+	}
+	return peer, eligibleCount
+}
+
+func (g *Group) mayLead() bool {
+	return g.rejoin.phase == PhaseActive && !g.handover.isResigning && g.measureDiskStall() == 0
+}

@@ -51,6 +51,8 @@ const (
 	RecoveredThirdRegion
 	// PartialCuts cuts the leader of a mirror from one zone abroad or from all, or the leader of a home from one node of its region.
 	PartialCuts
+	// StalledDisks stalls the disk of one log's leader at a time.
+	StalledDisks
 )
 
 const (
@@ -120,6 +122,8 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectLinkCut)
 	case s.options.Scenario == PartialCuts:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectPartialCut)
+	case s.options.Scenario == StalledDisks:
+		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectStalledDisk)
 	case s.options.Scenario == QuorumLosses:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectQuorumLoss)
 	case s.options.Scenario == ZoneLosses:

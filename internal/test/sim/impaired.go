@@ -71,6 +71,15 @@ func (s *simulation) injectZoneLosses() {
 	})
 }
 
+// checkCommitsOfAllRegions requires that each region commits with each other home within commitWindow.
+func (s *simulation) checkCommitsOfAllRegions() {
+	for region := range s.topology.GetRegions().All() {
+		for home := range s.topology.GetHomes().Without(region).All() {
+			s.checkCommits(region, home, commitWindow)
+		}
+	}
+}
+
 // injectSlowLeader delays the links of the leader of a random stream.
 func (s *simulation) injectSlowLeader() {
 	streams := s.topology.ListStreams()
@@ -103,11 +112,7 @@ func (s *simulation) delayNode(slow *node, stepCount int) {
 				slow.check(fmt.Errorf("it still leads stream %v with its links delayed by %v", replica.Stream, s.network.slowNodeDelay))
 			}
 		}
-		for region := range s.topology.GetRegions().All() {
-			for home := range s.topology.GetHomes().Without(region).All() {
-				s.checkCommits(region, home, commitWindow)
-			}
-		}
+		s.checkCommitsOfAllRegions()
 	})
 	s.scheduleUnlessDraining(handoverTimeout+commitWindow+time.Millisecond, func() {
 		s.network.slowNode = 0

@@ -42,6 +42,9 @@ type node struct {
 	// remainingWriteCount, unless 0, counts the operations on logFiles up to the first that finds it full.
 	remainingWriteCount int
 	storage             storagetest.Memory
+	// stalledWrites holds the log and checkpoint writes that wait while isDiskStalled is set.
+	isDiskStalled bool
+	stalledWrites []func(now txn.Time)
 	// hasLostCheckpoint is set from the loss until the node has caught up and checkpointed.
 	hasLostCheckpoint bool
 	transfers         transferState
@@ -169,7 +172,7 @@ func (n *node) crash() {
 	s.summary.AmbiguousAddCount += int(n.executor.GetStatistics().AmbiguousAddCount)
 	n.logs, n.executor, n.logFiles = nil, nil, n.logFiles.CrashClone(vfs.CrashCloneCfg{})
 	n.bootCount++
-	n.unansweredCount, n.pausedUntil = 0, 0
+	n.unansweredCount, n.pausedUntil, n.stalledWrites = 0, 0, nil
 }
 
 func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
@@ -235,9 +238,9 @@ func (n *node) driveLogs(now txn.Time) {
 		var delay time.Duration
 		for _, write := range writes {
 			delay += s.drawDelay()
-			n.schedule(delay, func(txn.Time) { n.checkLogWrite(write()) })
+			n.scheduleDiskWrite(delay, func(txn.Time) { n.checkLogWrite(write()) })
 		}
-		n.schedule(delay+s.drawDelay(), func(now txn.Time) {
+		n.scheduleDiskWrite(delay+s.drawDelay(), func(now txn.Time) {
 			n.logs.FinishJob(job)
 			if n.checkLogWrite(job.RemoveObsoleteFiles()); n.logs != nil {
 				n.driveLogs(now)
@@ -284,7 +287,7 @@ func (n *node) startCheckpoint(txn.Time) {
 		return
 	}
 	n.transfers.isCheckpointing = true
-	n.schedule(s.drawDuration(300*time.Millisecond), func(txn.Time) {
+	n.scheduleDiskWrite(s.drawDuration(300*time.Millisecond), func(txn.Time) {
 		built, err := checkpoint.Build()
 		n.check(err)
 		n.check(n.transfers.endpoint.WriteCheckpoint(built))
