@@ -135,9 +135,18 @@ func (l *Log) collectExcerpts(count int) ([]excerptBatch, error) {
 	return excerpts, nil
 }
 
-// encodeSnapshot returns the data of a Raft snapshot. Excerpts are in it, so they reach a replica that has
-// lost its disk.
-func encodeSnapshot(tail Tail, excerpts []excerptBatch) []byte {
+// encodeSnapshot returns the parts of a Raft snapshot. Excerpts are its attachment, so they reach a replica that has
+// lost its disk. data starts with an empty list, which holds the excerpts in log format version 2.
+func (l *Log) encodeSnapshot(tail Tail, excerpts []excerptBatch) (data, attachment []byte) {
+	if len(l.attachment) > 0 && slices.EqualFunc(excerpts, l.excerpts, func(a, b excerptBatch) bool { return a.sequence == b.sequence }) {
+		attachment = l.attachment
+	} else if len(excerpts) > 0 {
+		attachment = encodeExcerpts(excerpts)
+	}
+	return append(encodeExcerpts(nil), tail.encode()...), attachment
+}
+
+func encodeExcerpts(excerpts []excerptBatch) []byte {
 	var w codec.Writer
 	codec.PutList(&w, excerpts, func(b excerptBatch, w *codec.Writer) {
 		w.PutUint(b.sequence)
@@ -145,15 +154,24 @@ func encodeSnapshot(tail Tail, excerpts []excerptBatch) []byte {
 		w.PutInt(int64(b.sealTime))
 		w.PutBytes(b.public)
 	})
-	return append(w, tail.encode()...)
+	return w
 }
 
-func decodeSnapshot(data []byte) (Tail, []excerptBatch, error) {
-	r := codec.NewReader(data)
-	excerpts := codec.GetList(&r, func(r *codec.Reader) excerptBatch {
+func decodeExcerpts(r *codec.Reader) []excerptBatch {
+	return codec.GetList(r, func(r *codec.Reader) excerptBatch {
 		return excerptBatch{sequence: r.GetUint(), previousTime: txn.Time(r.GetInt()), sealTime: txn.Time(r.GetInt()), public: r.GetBytes()}
 	})
+}
+
+func decodeSnapshot(data, attachment []byte) (Tail, []excerptBatch, error) {
+	r := codec.NewReader(data)
+	excerpts := decodeExcerpts(&r)
 	tail, err := decodeTail(r.GetRemaining())
+	if err == nil && len(attachment) > 0 {
+		r = codec.NewReader(attachment)
+		excerpts = decodeExcerpts(&r)
+		err = r.Finish()
+	}
 	return tail, excerpts, err
 }
 

@@ -75,6 +75,8 @@ type Log struct {
 	keepsExcerpts bool
 	excerpts      []excerptBatch
 	gaps          []gap
+	// attachment is that of the group's snapshot.
+	attachment []byte
 }
 
 // Start starts the replica of the group that config describes.
@@ -265,7 +267,9 @@ func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
 	if err != nil {
 		return err
 	}
-	if l.group.Truncate(last.index, encodeSnapshot(NewTail(&batch, encoded), excerpts)) {
+	data, attachment := l.encodeSnapshot(NewTail(&batch, encoded), excerpts)
+	if l.group.Truncate(last.index, data, attachment) {
+		l.attachment = attachment
 		gapCount := len(l.listGapDurations())
 		l.positions, l.truncatedSequence, l.truncatedTime, l.excerpts = l.positions[count:], last.lastSequence, last.sealTime, excerpts
 		if len(l.listGapDurations()) > gapCount {
@@ -323,12 +327,12 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 }
 
 func (l *stateMachine) Restore(snapshot raftlog.Snapshot) error {
-	tail, excerpts, err := decodeSnapshot(snapshot.Data)
+	tail, excerpts, err := decodeSnapshot(snapshot.Data, snapshot.Attachment)
 	if err != nil {
 		return fmt.Errorf("snapshot at entry %d: %w", snapshot.Index, err)
 	}
 	l.tail, l.positions, l.truncatedSequence = tail, nil, tail.Sequence
-	l.truncatedTime, l.excerpts, l.gaps = tail.Seal.Time, excerpts, nil
+	l.truncatedTime, l.excerpts, l.attachment, l.gaps = tail.Seal.Time, excerpts, snapshot.Attachment, nil
 	l.highestAppendedSeal = txn.MaxSeal(l.highestAppendedSeal, tail.Seal)
 	return nil
 }

@@ -14,7 +14,7 @@ func ScanTails(store *raftlog.Store, id raftlog.GroupID, visit func(Tail)) (Tail
 	if err != nil || snapshot.Index == 0 {
 		return Tail{}, err
 	}
-	truncated, _, err := decodeSnapshot(snapshot.Data)
+	truncated, _, err := decodeSnapshot(snapshot.Data, nil)
 	return truncated, err
 }
 

@@ -35,9 +35,10 @@ const (
 )
 
 const (
-	fileMagic       = "DMCLOG"
-	formatVersion   = 2
-	fileHeaderBytes = 8
+	fileMagic        = "DMCLOG"
+	formatVersion    = 3
+	minFormatVersion = 2
+	fileHeaderBytes  = 8
 	// A frame header is the payload's length, the payload's checksum and the header's checksum.
 	frameHeaderBytes = 12
 )
@@ -60,14 +61,15 @@ func appendFileHeader(buffer []byte) []byte {
 	return append(append(buffer, fileMagic...), formatVersion, formatVersion)
 }
 
-// checkFileVersion refuses a file of another format version. A torn header passes, and so does one in which
+// checkFileVersion refuses a file of an unsupported format version. A torn header passes, and so does one in which
 // one of the two copies of the version is damaged.
 func checkFileVersion(data []byte) error {
 	if len(data) < fileHeaderBytes || string(data[:len(fileMagic)]) != fileMagic {
 		return nil
 	}
-	if version := data[len(fileMagic)]; version != formatVersion && data[len(fileMagic)+1] != formatVersion {
-		return fmt.Errorf("log format version %d, expected %d", version, formatVersion)
+	isSupported := func(version byte) bool { return minFormatVersion <= version && version <= formatVersion }
+	if version := data[len(fileMagic)]; !isSupported(version) && !isSupported(data[len(fileMagic)+1]) {
+		return fmt.Errorf("log format version %d, expected %d to %d", version, minFormatVersion, formatVersion)
 	}
 	return nil
 }
@@ -115,15 +117,24 @@ type hardState struct {
 type Snapshot struct {
 	Index, Term uint64
 	Data        []byte
+	// Attachment is public too. It may be large, and is written to disk only when it changes.
+	Attachment []byte
 }
 
 func (s Snapshot) encode(w *codec.Writer) {
 	w.PutUint(s.Index)
 	w.PutUint(s.Term)
 	w.PutBytes(s.Data)
+	w.PutBytes(s.Attachment)
 }
 
 func decodeSnapshot(r *codec.Reader) Snapshot {
+	snapshot := decodeVersion2Snapshot(r)
+	snapshot.Attachment = append([]byte(nil), r.GetBytes()...)
+	return snapshot
+}
+
+func decodeVersion2Snapshot(r *codec.Reader) Snapshot {
 	return Snapshot{Index: r.GetUint(), Term: r.GetUint(), Data: append([]byte(nil), r.GetBytes()...)}
 }
 
@@ -147,9 +158,15 @@ type groupSnapshot struct {
 	purgedIndex uint64
 	// firstSegment is the segment of the group's last relocation. Its updates in earlier ones are void.
 	firstSegment uint32
+	// attachmentSegment is the segment whose checkpoint holds the snapshot's attachment, or 0 if there is none.
+	attachmentSegment uint32
 }
 
+// version3Marker starts a checkpoint, where one of version 2 has its node. No checksum covers the version in the file header.
+const version3Marker = 0
+
 func (c *checkpoint) encode(w *codec.Writer) {
+	w.PutUint(version3Marker)
 	w.PutUint(uint64(c.node))
 	codec.PutList(w, c.segments, func(extent segmentExtent, w *codec.Writer) {
 		w.PutUint(uint64(extent.number))
@@ -160,19 +177,33 @@ func (c *checkpoint) encode(w *codec.Writer) {
 		item.snapshot.encode(w)
 		w.PutUint(item.purgedIndex)
 		w.PutUint(uint64(item.firstSegment))
+		w.PutUint(uint64(item.attachmentSegment))
 	})
 }
 
 func decodeCheckpoint(r *codec.Reader) checkpoint {
+	node, decodeItem := r.GetUint(), decodeVersion2GroupSnapshot
+	if node == version3Marker {
+		node, decodeItem = r.GetUint(), decodeGroupSnapshot
+	}
 	return checkpoint{
-		node: txn.NodeID(r.GetUint()),
+		node: txn.NodeID(node),
 		segments: codec.GetList(r, func(r *codec.Reader) segmentExtent {
 			return segmentExtent{number: uint32(r.GetUint()), length: int(r.GetUint())}
 		}),
-		snapshots: codec.GetList(r, func(r *codec.Reader) groupSnapshot {
-			return groupSnapshot{group: GroupID(r.GetUint()), snapshot: decodeSnapshot(r), purgedIndex: r.GetUint(), firstSegment: uint32(r.GetUint())}
-		}),
+		snapshots: codec.GetList(r, decodeItem),
 	}
+}
+
+func decodeGroupSnapshot(r *codec.Reader) groupSnapshot {
+	return groupSnapshot{
+		group: GroupID(r.GetUint()), snapshot: decodeSnapshot(r), purgedIndex: r.GetUint(), firstSegment: uint32(r.GetUint()),
+		attachmentSegment: uint32(r.GetUint()),
+	}
+}
+
+func decodeVersion2GroupSnapshot(r *codec.Reader) groupSnapshot {
+	return groupSnapshot{group: GroupID(r.GetUint()), snapshot: decodeVersion2Snapshot(r), purgedIndex: r.GetUint(), firstSegment: uint32(r.GetUint())}
 }
 
 // groupUpdate replaces a group's hard state, and its entries from firstIndex on. Updates fill the

@@ -437,14 +437,14 @@ func (g *Group) ReadEntry(index uint64) (Entry, error) {
 	return splitEntry(entry), nil
 }
 
-// Truncate replaces the entries through index with a snapshot that holds data. It does nothing and
+// Truncate replaces the entries through index with a snapshot that holds data and attachment. It does nothing and
 // returns false unless that entry is in the log, applied and written. Files are deleted when the next
 // segment starts; a restart before then brings the entries back.
-func (g *Group) Truncate(index uint64, data []byte) bool {
+func (g *Group) Truncate(index uint64, data, attachment []byte) bool {
 	if index <= g.log.snapshot.Index || index > g.log.appliedIndex || index >= g.log.unwrittenIndex {
 		return false
 	}
-	g.log.removePrefix(Snapshot{Index: index, Term: g.log.getRecord(index).term, Data: data})
+	g.log.removePrefix(Snapshot{Index: index, Term: g.log.getRecord(index).term, Data: data, Attachment: attachment})
 	return true
 }
 

@@ -264,12 +264,12 @@ func TestLaggingReplicaTakesASnapshot(t *testing.T) {
 	for _, public := range []string{"a", "b", "c"} {
 		require.NoError(t, leader.group.Propose([]byte(public), nil))
 	}
-	require.False(t, leader.group.Truncate(3, nil), "entry 3 is not applied")
+	require.False(t, leader.group.Truncate(3, nil, nil), "entry 3 is not applied")
 	c.advance(10 * time.Millisecond)
-	require.True(t, leader.group.Truncate(3, []byte("a, b")))
+	require.True(t, leader.group.Truncate(3, []byte("a, b"), []byte("c")))
 	lagging.isCutOff = false
 	c.advance(200 * time.Millisecond)
-	require.Equal(t, Snapshot{Index: 3, Term: initialTerm + 1, Data: []byte("a, b")}, lagging.restored)
+	require.Equal(t, Snapshot{Index: 3, Term: initialTerm + 1, Data: []byte("a, b"), Attachment: []byte("c")}, lagging.restored)
 	require.Equal(t, []string{"c/"}, lagging.applied)
 }
 

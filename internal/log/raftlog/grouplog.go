@@ -70,8 +70,8 @@ type groupLog struct {
 	purgedIndex uint64
 	// appliedIndex is the last entry that the state machine has.
 	appliedIndex uint64
-	// firstSegment is as in groupSnapshot.
-	firstSegment uint32
+	// These are as in groupSnapshot. attachmentSegment is 0 too while no Job has taken the attachment.
+	firstSegment, attachmentSegment uint32
 	// records describes the entries after the snapshot.
 	records []entryRecord
 	// cache holds the last len(cache) entries. It includes every entry that is not durable.
@@ -139,14 +139,16 @@ func (l *groupLog) removePrefix(snapshot Snapshot) {
 	for l.getFirstCachedIndex() <= snapshot.Index {
 		l.evictEntry()
 	}
-	l.records, l.snapshot = l.records[snapshot.Index-l.snapshot.Index:], snapshot
+	l.records = l.records[snapshot.Index-l.snapshot.Index:]
+	l.setSnapshot(snapshot)
 	l.store.hasNewSnapshot = true
 }
 
 // installSnapshot replaces the whole log with a leader's snapshot.
 func (l *groupLog) installSnapshot(snapshot Snapshot) {
 	l.removeSuffix(l.snapshot.Index + 1)
-	l.snapshot, l.unwrittenIndex = snapshot, snapshot.Index+1
+	l.setSnapshot(snapshot)
+	l.unwrittenIndex = snapshot.Index + 1
 	l.store.needsCheckpoint = true
 	l.requireSync()
 }
@@ -249,13 +251,15 @@ func (l *groupLog) LastIndex() (uint64, error) { return l.getLastIndex(), nil }
 func (l *groupLog) Snapshot() (*raftpb.Snapshot, error) { return l.newRaftSnapshot(l.snapshot), nil }
 
 func (l *groupLog) newRaftSnapshot(snapshot Snapshot) *raftpb.Snapshot {
+	var w codec.Writer
+	w.PutBytes(snapshot.Data)
 	return &raftpb.Snapshot{
-		Data:     snapshot.Data,
+		Data:     append(w, snapshot.Attachment...),
 		Metadata: &raftpb.SnapshotMetadata{ConfState: l.newConfState(), Index: &snapshot.Index, Term: &snapshot.Term},
 	}
 }
 
 func convertRaftSnapshot(snapshot *raftpb.Snapshot) Snapshot {
-	metadata := snapshot.GetMetadata()
-	return Snapshot{Index: metadata.GetIndex(), Term: metadata.GetTerm(), Data: snapshot.GetData()}
+	metadata, r := snapshot.GetMetadata(), codec.NewReader(snapshot.GetData())
+	return Snapshot{Index: metadata.GetIndex(), Term: metadata.GetTerm(), Data: r.GetBytes(), Attachment: r.GetRemaining()}
 }

@@ -116,6 +116,7 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 	for _, item := range newest.snapshots {
 		log := s.logs[s.findLog(item.group)]
 		log.snapshot, log.purgedIndex, log.firstSegment = item.snapshot, item.purgedIndex, item.firstSegment
+		log.attachmentSegment = item.attachmentSegment
 	}
 	for _, extent := range newest.segments {
 		_, frames, endOffset, err := s.readFrames(extent.number)
@@ -136,6 +137,11 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 func (s *Store) replaySegment(number uint32, frames []publicFrame) error {
 	replayed := s.addSegment(number)
 	for _, frame := range frames {
+		if frame.offset == fileHeaderBytes {
+			if err := s.restoreAttachments(number, &frame.checkpoint); err != nil {
+				return err
+			}
+		}
 		for _, record := range frame.promises {
 			s.RecordPromise(record.node, record.group, record.promise)
 		}

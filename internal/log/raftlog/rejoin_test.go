@@ -147,7 +147,7 @@ func TestRejoinKeepsTheLeaderAndNeedsNoElectionTimeout(t *testing.T) {
 	c := newTestCluster(t)
 	leader := c.electPreferredLeader()
 	c.commit("a")
-	require.True(t, leader.group.Truncate(2, []byte("a")))
+	require.True(t, leader.group.Truncate(2, []byte("a"), nil))
 	wiped := c.startReplica(2, vfs.NewCrashableMem())
 	c.advance(100 * time.Millisecond)
 	require.Greater(t, leader.group.GetLeadershipTerm(), uint64(initialTerm+1))

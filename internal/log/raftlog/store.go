@@ -199,7 +199,7 @@ func (s *Store) FinishJob(job *Job) {
 func (s *Store) isSegmentFull() bool {
 	active := s.segments[len(s.segments)-1]
 	// Each segment starts with the snapshots, so large ones must be a small part of it.
-	limit := s.config.SegmentBytes
+	limit := s.config.SegmentBytes + s.countAttachmentBytes(active.number)
 	for _, log := range s.logs {
 		limit += 4 * len(log.snapshot.Data)
 	}
@@ -234,7 +234,7 @@ func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 		if old.personal.length > 0 && !s.isPersonalNeeded(&old.personal) {
 			job.obsoletePersonal, old.personal.length = append(job.obsoletePersonal, old.number), 0
 		}
-		if s.isNeeded(&old.public) {
+		if s.isNeeded(&old.public) || s.countAttachmentBytes(old.number) > 0 {
 			retained = append(retained, old)
 			first.segments = append(first.segments, segmentExtent{number: old.number, length: old.public.length})
 		} else {
@@ -242,7 +242,7 @@ func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 		}
 	}
 	for _, log := range s.logs {
-		first.snapshots = append(first.snapshots, groupSnapshot{group: log.id, snapshot: log.snapshot, purgedIndex: log.purgedIndex, firstSegment: log.firstSegment})
+		first.snapshots = append(first.snapshots, log.buildGroupSnapshot(number))
 		log.isChanged = true
 	}
 	s.segments, s.segmentStartedAt, s.needsCheckpoint, s.hasNewSnapshot = retained, now, false, false
