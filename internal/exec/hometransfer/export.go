@@ -65,8 +65,10 @@ func (e *Endpoint) findExport(now txn.Time, region txn.Home, request pageRequest
 			}
 		}
 	}
-	// Versions above the seal may have replaced those at it, unless there are none yet.
-	if found != nil || len(request.start) > 0 || request.seal.Less(e.Shards.GetFrontier(request.home)) {
+	// The seal has the era of a survey, which may have ended since. While its time lies ahead, that end is recent
+	// enough for a snapshot. The export fails, as a snapshot read does, if a version is gone nevertheless.
+	frontier := e.Shards.GetFrontier(request.home)
+	if found != nil || len(request.start) > 0 || request.seal.Less(frontier) && request.seal.Time < frontier.Time {
 		return found
 	}
 	found = &export{region: region, request: request, requestedAt: now}

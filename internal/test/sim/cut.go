@@ -53,6 +53,8 @@ const (
 	PartialCuts
 	// StalledDisks stalls the disk of one log's leader at a time.
 	StalledDisks
+	// CutUnderGlobalWrites cuts off one region for half a minute, and opens eras continually while the regions copy rows.
+	CutUnderGlobalWrites
 )
 
 const (

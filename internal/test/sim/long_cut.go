@@ -23,6 +23,7 @@ func (s *simulation) selectRetentionFault() func() {
 	return map[Scenario]func(){
 		LongCut: s.injectLongCut, StalledMirror: s.injectStalledMirror, RestartedCut: s.injectRestartedCut,
 		UnreportedMirror: s.injectUnreportedMirror, RecoveredThirdRegion: s.injectRecoveredThirdRegion,
+		CutUnderGlobalWrites: s.injectCutUnderGlobalWrites,
 	}[s.options.Scenario]
 }
 

@@ -245,7 +245,7 @@ func Run(options Options) (Summary, error) {
 	case SlowRegion:
 		s.network.disorderRate = 0
 		s.schedule(4*time.Second, s.injectSlowRegion)
-	case LongCut, StalledMirror, RestartedCut, UnreportedMirror, RecoveredThirdRegion:
+	case LongCut, StalledMirror, RestartedCut, UnreportedMirror, RecoveredThirdRegion, CutUnderGlobalWrites:
 		s.followHomeLogs()
 		s.schedule(2*time.Second, func() { s.runWhen(s.isRecovered, s.selectRetentionFault()) })
 	default:
