@@ -105,6 +105,26 @@ func (ends *ExcerptEnds) ObserveBatch(previousTime txn.Time, batch *txn.Batch) {
 	}
 }
 
+// excludeTrailingExcerpt lowers count, the number of entries to drop, until the last of them is in no excerpt. Such
+// batches are kept either way, and an excerpt that grew with each truncation would be stored again each time.
+func (l *Log) excludeTrailingExcerpt(count int) (remainingCount int) {
+	if !l.keepsExcerpts {
+		return count
+	}
+	selector := newExcerptSelector(l.tail.MirroredTimes...)
+	for _, b := range l.excerpts {
+		selector.selectBatch(b.previousTime, b.sealTime)
+	}
+	previousTime := l.truncatedTime
+	for i, position := range l.positions[:count] {
+		if !selector.selectBatch(previousTime, position.sealTime) {
+			remainingCount = i + 1
+		}
+		previousTime = position.sealTime
+	}
+	return remainingCount
+}
+
 // collectExcerpts returns the excerpts that the log needs once it has dropped the first count entries.
 func (l *Log) collectExcerpts(count int) ([]excerptBatch, error) {
 	if !l.keepsExcerpts {

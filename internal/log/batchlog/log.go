@@ -248,7 +248,7 @@ func (l *Log) PurgePersonal(sequence uint64, sealTime txn.Time) {
 // Truncate drops the entries whose batches are all at or below sequence and sealed before sealTime.
 // A replica that still lacks them gets a snapshot instead, so no subscriber may need them any more.
 func (l *Log) Truncate(sequence uint64, sealTime txn.Time) error {
-	count := l.countEntries(sequence, sealTime)
+	count := l.excludeTrailingExcerpt(l.countEntries(sequence, sealTime))
 	if count == 0 {
 		return nil
 	}

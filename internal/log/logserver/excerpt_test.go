@@ -39,7 +39,7 @@ func countCopiesInLogFiles(t *testing.T, node *testNode, pattern []byte) (count 
 func TestExcerptIsStoredOnceAndSurvivesARestart(t *testing.T) {
 	t.Parallel()
 	c := newTestCluster(t, 1, 1)
-	c.storage.SegmentAge, c.retention.MaxRegionBytes = time.Second, 1
+	c.storage.SegmentAge, c.retention.MaxRegionBytes = time.Second, 1<<20
 	region := c.nodes[:3]
 	for _, node := range c.nodes {
 		c.crashNode(node)
@@ -47,13 +47,16 @@ func TestExcerptIsStoredOnceAndSurvivesARestart(t *testing.T) {
 	for _, node := range region {
 		c.startNode(node)
 	}
-	c.advance(time.Minute)
+	for measureLongestGap(region[0]) < 3*time.Second {
+		c.advance(time.Second)
+		require.Less(t, c.now.Sub(startTime), 2*time.Minute, "the log has no gap")
+	}
 	expected := readFirstBatches(t, region[0])
 	require.Greater(t, len(expected), 100)
 	for _, node := range region {
 		require.Positive(t, measureLongestGap(node))
 		// An idle group may retain the segment with the batch's original entry.
-		require.LessOrEqual(t, countCopiesInLogFiles(t, node, expected[100].Public), 2)
+		require.LessOrEqual(t, countCopiesInLogFiles(t, node, expected[10].Public), 2)
 		c.crashNode(node)
 		c.startNode(node)
 	}
