@@ -41,6 +41,8 @@ func (x *Executor) queueDroppedRelations() {
 	d := &x.dropped
 	var added []txn.Span
 	for index, era := range x.shards.ListOldestReadEras() {
+		// No snapshot is protected in an era that has been dropped for its size.
+		era = max(era, x.history.GetOldestEra())
 		home, global := txn.Home(index), x.history.GetSnapshot(era)
 		if era <= d.listedEras[home] || global == nil {
 			continue

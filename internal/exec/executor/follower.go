@@ -206,7 +206,7 @@ func (x *Executor) tickFollowers(now txn.Time) {
 	}
 	if x.tryEndPostponement(now) || x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
 		x.sendEraSchedule(now)
-		x.history.DropEras(x.shards.FindOldestEra(), now.Add(-shard.MaxSnapshotAge))
+		x.dropEras(now)
 		x.publishHistory()
 	}
 }

@@ -28,7 +28,7 @@ func (x *Executor) advanceDroppedPurgePoint() {
 		return
 	}
 	if era := point.Through.Era; x.config.ListDroppedRelations != nil && era > d.listedEras[home] {
-		global := x.history.GetSnapshot(era)
+		global := x.history.GetSnapshot(max(era, x.history.GetOldestEra()))
 		if global == nil {
 			return
 		}

@@ -36,6 +36,8 @@ type History struct {
 	eras    []era
 	builder snapshotBuilder
 	views   *commit.Views
+	// droppedBytes is the memory of the dropped eras that the array under eras may still refer to.
+	droppedBytes int
 }
 
 // NewHistory returns the history of an empty database, which is era 0.
@@ -45,7 +47,7 @@ func NewHistory(views *commit.Views) *History {
 	return h
 }
 
-// CopyReadOnly returns a History that later changes of h do not affect. Only its Get and List methods may be called.
+// CopyReadOnly returns a History that later changes of h do not affect. Only its Get, List and Measure methods may be called.
 func (h *History) CopyReadOnly() *History { return &History{eras: h.eras, views: h.views} }
 
 // GetNewestEra returns the highest era that has been opened, though its start may lie in the future.
@@ -128,10 +130,36 @@ func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID
 // DropEras forgets the eras that are below oldestNeeded and that ended before the time endedBefore,
 // and the views that only they needed.
 func (h *History) DropEras(oldestNeeded txn.Era, endedBefore txn.Time) {
-	for len(h.eras) > 1 && h.eras[0].start.Era < oldestNeeded && h.eras[1].start.Time < endedBefore {
-		h.eras = h.eras[1:]
+	for h.canDropOldestEra(oldestNeeded, endedBefore) {
+		h.dropOldestEra()
 	}
-	h.views = h.views.DropBefore(h.eras[0].start.Era)
+	if h.eras[0].start.Time < endedBefore {
+		h.views = h.views.DropBefore(h.eras[0].start.Era)
+	}
+}
+
+// DropExcessEras is DropEras for as long as MeasureSupersededBytes exceeds maxBytes. It keeps all views.
+func (h *History) DropExcessEras(oldestNeeded txn.Era, endedBefore txn.Time, maxBytes int) {
+	for h.MeasureSupersededBytes() > maxBytes && h.canDropOldestEra(oldestNeeded, endedBefore) {
+		h.dropOldestEra()
+	}
+}
+
+func (h *History) canDropOldestEra(oldestNeeded txn.Era, endedBefore txn.Time) bool {
+	return len(h.eras) > 1 && h.eras[0].start.Era < oldestNeeded && h.eras[1].start.Time < endedBefore
+}
+
+func (h *History) dropOldestEra() {
+	const maxDroppedBytes = 4 << 20
+	h.droppedBytes += h.eras[1].snapshot.supersededBytes - h.eras[0].snapshot.supersededBytes
+	if h.eras = h.eras[1:]; h.droppedBytes > maxDroppedBytes {
+		h.eras, h.droppedBytes = slices.Clone(h.eras), 0
+	}
+}
+
+// MeasureSupersededBytes estimates the memory that the eras before the newest take.
+func (h *History) MeasureSupersededBytes() int {
+	return h.eras[len(h.eras)-1].snapshot.supersededBytes - h.eras[0].snapshot.supersededBytes
 }
 
 // Capture returns a function that appends the current history, and may run on another goroutine.

@@ -21,6 +21,8 @@ type Snapshot struct {
 	rows       *btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
 	digest     uint64
+	// supersededBytes is that of its snapshotBuilder.
+	supersededBytes int
 }
 
 // NewEmptySnapshot returns a Snapshot without rows.
@@ -88,7 +90,12 @@ type snapshotBuilder struct {
 	rows       btree.Map[string, row.Row]
 	modifiedAt map[txn.RelationID]txn.Position
 	digest     uint64
+	// supersededBytes estimates the memory that all earlier snapshots would take beside the newest.
+	supersededBytes int
 }
+
+// These estimate the memory of a change beyond its key and row, and that of the tree nodes that a snapshot copies.
+const changeOverheadBytes, snapshotOverheadBytes = 128, 4 << 10
 
 // apply makes changes and returns the resulting snapshot.
 func (b *snapshotBuilder) apply(changes []change) *Snapshot {
@@ -102,8 +109,10 @@ func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 		} else {
 			previous, _ = b.rows.Set(string(c.Key), c.Row)
 		}
+		b.supersededBytes += changeOverheadBytes + len(c.Key) + len(previous)
 		b.digest += hashRow(c.Key, c.Row) - hashRow(c.Key, previous)
 	}
 	b.modifiedAt = modifiedAt
-	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest}
+	b.supersededBytes += snapshotOverheadBytes
+	return &Snapshot{rows: b.rows.Copy(), modifiedAt: modifiedAt, digest: b.digest, supersededBytes: b.supersededBytes}
 }

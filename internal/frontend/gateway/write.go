@@ -79,6 +79,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		if err := s.attachSpeculation(t, request, &guess, homes); err != nil {
 			return nil, err
 		}
+		if err := s.awaitGlobalHistory(t); err != nil {
+			return nil, err
+		}
 		if err := s.awaitHomes(homes); err != nil {
 			return nil, err
 		}

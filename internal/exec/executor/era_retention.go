@@ -1,0 +1,27 @@
+package executor
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// minEraRetention is how long an era stays readable after its end, whatever its memory.
+const minEraRetention = time.Second
+
+// getMaxEraBytes returns the bound on globallog.History.MeasureSupersededBytes. Half of it may be kept for snapshots.
+func getMaxEraBytes(shards *shard.Engine) int { return shards.HistoryBytes / 2 }
+
+// dropEras forgets the eras in which no transaction will execute, once they are too old or too large for a snapshot.
+func (x *Executor) dropEras(now txn.Time) {
+	oldestNeeded := x.shards.FindOldestEra()
+	x.history.DropEras(oldestNeeded, now.Add(-shard.MaxSnapshotAge))
+	x.history.DropExcessEras(oldestNeeded, now.Add(-minEraRetention), getMaxEraBytes(x.shards)/2)
+}
+
+// IsGlobalHistoryFull reports whether the eras that this node cannot drop yet have reached their bound.
+func (h *Handle) IsGlobalHistoryFull() bool {
+	status := h.published.Load()
+	return status.history.MeasureSupersededBytes() > getMaxEraBytes(status.shards)
+}
