@@ -16,6 +16,26 @@ const probeInterval = 100 * time.Millisecond
 type failureDetector struct {
 	failed   []txn.NodeID
 	probedAt txn.Time
+	// lagProbes holds the probes of the failed nodes that answer, but whose logs are behind.
+	lagProbes map[txn.NodeID]shard.ReadRequest
+}
+
+// newProbe returns a read of a key of home that belongs to no relation.
+func newProbe(home txn.Home) shard.ReadRequest {
+	return shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(home, 0)}, Mode: shard.ReadGuessing, Limit: 1}
+}
+
+// ReportLag treats node as failed until its log has reached request.
+func (c *Client) ReportLag(node txn.NodeID, request *shard.ReadRequest) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	probe := newProbe(request.Span.Start.GetHome())
+	probe.Position, probe.Barrier = request.Position, request.Barrier
+	if c.failures.lagProbes == nil {
+		c.failures.lagProbes = map[txn.NodeID]shard.ReadRequest{}
+	}
+	c.failures.lagProbes[node] = probe
+	c.failures.recordResult(node, shard.ReadFailed)
 }
 
 // selectReplicaLocked returns owner, or else the first of its replicas that has not failed.
@@ -35,7 +55,8 @@ func (d *failureDetector) recordResult(node txn.NodeID, status shard.ReadStatus)
 	switch index := slices.Index(d.failed, node); {
 	case status == shard.ReadFailed && index < 0:
 		d.failed = append(d.failed, node)
-	case status != shard.ReadFailed && index >= 0:
+	case status != shard.ReadFailed && status != shard.ReadBehind && index >= 0:
+		delete(d.lagProbes, node)
 		d.failed = slices.Delete(d.failed, index, index+1)
 	}
 }
@@ -45,9 +66,11 @@ func (c *Client) probeFailedNodesLocked(now txn.Time) {
 		return
 	}
 	c.failures.probedAt = now
-	// This key belongs to no relation.
-	probe := shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(c.location.Region, 0)}, Mode: shard.ReadGuessing, Limit: 1}
 	for _, node := range c.failures.failed {
+		probe, isLagging := c.failures.lagProbes[node]
+		if !isLagging {
+			probe = newProbe(c.location.Region)
+		}
 		c.queueReadLocked(now, node, &probe, func(shard.ReadResult) {})
 	}
 	c.flushLocked()

@@ -177,7 +177,12 @@ func (e *homeEngine) setReadable(isReadable bool) {
 }
 
 func (e *homeEngine) isBehind(request *ReadRequest) bool {
-	return !e.frontier.Covers(request.Position) || e.frontier.Less(request.Barrier)
+	return request.IsAhead(e.frontier)
+}
+
+// IsAhead reports whether a node whose log has reached frontier answers r with ReadBehind.
+func (r *ReadRequest) IsAhead(frontier txn.Seal) bool {
+	return !frontier.Covers(r.Position) || frontier.Less(r.Barrier)
 }
 
 // buildResult is TryRead under the latch. isDone is false if it needs stored, which is nil.

@@ -275,6 +275,7 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 		s.releaseSlot()
 	}
 	var blockedSince time.Time
+	hadReachedRead := false
 	for {
 		page, err := s.sendReadOutsideQuarantine(owner, request)
 		if err != nil {
@@ -287,7 +288,10 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 		case shard.ReadTooOld:
 			return page, src.snapshot.replaceTooOld(page.Position)
 		case shard.ReadBehind:
-			err = g.checkReachable(home)
+			if hadReachedRead {
+				owner = g.replaceLaggingOwner(owner, request)
+			}
+			hadReachedRead, err = g.hasReachedRead(request), g.checkReachable(home)
 		case shard.ReadBlocked:
 			if request.Mode == shard.ReadWithoutWaiting && !request.Position.Less(page.Position) {
 				return page, src.snapshot.restartBelow(page.Position)

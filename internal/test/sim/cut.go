@@ -86,7 +86,7 @@ func (s *simulation) pickRegion(regions txn.HomeSet) txn.Home {
 }
 
 func (s *simulation) pickRunningNode(region txn.Home) *node {
-	nodes := slices.DeleteFunc(s.topology.ListRegionNodes(region), func(id txn.NodeID) bool { return s.nodes[id-1].executor == nil })
+	nodes := slices.DeleteFunc(s.topology.ListRegionNodes(region), func(id txn.NodeID) bool { return s.nodes[id-1].executor == nil || s.nodes[id-1].isDiskStalled })
 	return s.nodes[nodes[s.random.IntN(len(nodes))]-1]
 }
 

@@ -287,14 +287,14 @@ func (n *node) startCheckpoint(txn.Time) {
 		return
 	}
 	n.transfers.isCheckpointing = true
-	n.scheduleDiskWrite(s.drawDuration(300*time.Millisecond), func(txn.Time) {
+	n.scheduleDiskWrite(s.drawCheckpointDelay(300*time.Millisecond), func(txn.Time) {
 		built, err := checkpoint.Build()
 		n.check(err)
 		n.check(n.transfers.endpoint.WriteCheckpoint(built))
 		n.schedule(s.drawDelay(), func(txn.Time) {
 			n.executor.FinishCheckpoint(checkpoint)
 			n.transfers.isCheckpointing, n.hasLostCheckpoint = false, n.hasLostCheckpoint && !isCaughtUp
-			n.schedule(s.drawDuration(2*time.Second), n.startCheckpoint)
+			n.schedule(s.drawCheckpointDelay(2*time.Second), n.startCheckpoint)
 		})
 	})
 }

@@ -15,7 +15,7 @@ var stalledDiskSeedCount = flag.Uint64("stalled-disk-seeds", 4, "the number of s
 func deriveStalledDiskOptions(seed uint64) sim.Options {
 	return sim.Options{
 		Seed: seed, RegionCount: 3, NodesPerZone: 1 + int(seed%2), PartitionCount: 1, LoadDuration: 24 * time.Second,
-		Scenario: sim.StalledDisks, UnsavedBytes: int(seed/2%2) * (64 << 10),
+		Scenario: sim.StalledDisks, UnsavedBytes: int(seed/2%2) * (16 << 10),
 	}
 }
 

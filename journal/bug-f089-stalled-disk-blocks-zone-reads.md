@@ -1,0 +1,17 @@
+# F089: a stalled disk made the other gateways of its zone time out
+
+**Found by** the `storage` tester.
+
+**Symptom.** A node whose checkpoint could not finish paused its logs. Every read of its buckets in its zone got 57014.
+
+**Cause.** Only a failed read went to a replica. One that the owner answered as behind was repeated there.
+
+**Fix.** If the gateway's own copy of the log had reached the read before it asked, and the owner is still behind, the gateway asks a replica. Later reads go there directly until
+the owner serves a probe at that position.
+
+**Tests.** The simulation's `TestStalledDiskStopsNoRegion`, in seeds 3, 7, 11 and so on, and `TestLaggingOwnerIsAvoidedUntilItServesAProbe`.
+
+The new fault showed a wrong assumption in the simulation's checker. It compared a stale transaction's earlier responses at the token after a later call had failed with 55R01.
+It now uses the token that came with those responses.
+
+**Cost.** Reads of a lagging node cross zones.
