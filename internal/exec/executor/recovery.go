@@ -16,7 +16,7 @@ const (
 	// catchUpTargetLifetime is how long a node has to reach a read index before it takes a newer one. It
 	// bounds how far behind the node is when it starts to answer.
 	catchUpTargetLifetime = time.Second
-	// catchUpStallTimeout is how long no transaction below the read index may finish before the rest
+	// catchUpStallTimeout is how long no transaction below the read index may finish or run before the rest
 	// count as waiting for another region, as they do on every node.
 	catchUpStallTimeout = 500 * time.Millisecond
 	// A node that has reached a read index keeps replaying until its own home's frontier is at most
@@ -45,6 +45,10 @@ type recoveryState struct {
 	// pendingCount is the unfinished transactions below target since advancedAt, or -1 if it is unknown.
 	pendingCount int
 	advancedAt   txn.Time
+	// hasExecuted is set once a long transaction below target has run. The node then keeps target until it has reached it.
+	// previousDuration is how long it took for the last such target, or 0.
+	hasExecuted      bool
+	previousDuration time.Duration
 	// firstReachedAt is when the node first reached a target, or 0.
 	firstReachedAt txn.Time
 }
@@ -101,23 +105,33 @@ func (x *Executor) abandonSubmissions() {
 // tickRecovery notices that the node has caught up, or that it cannot.
 func (x *Executor) tickRecovery(now txn.Time) error {
 	r := &x.recovery
+	isReached := r.target != nil && x.hasReachedTarget(now)
 	switch {
 	case x.shards.HasLostInputs():
 		return x.RequireSnapshot(errLostInputs)
 	case r.role != snapshot.Idle || !x.isClockUsable():
-	case r.target != nil && x.hasReachedTarget(now) && x.isHomeLagAcceptable(now):
+	case isReached && r.isTargetRecent(now) && x.isHomeLagAcceptable(now):
 		x.recovery = recoveryState{role: snapshot.Source}
 		x.shards.SetReadable(true)
 		x.config.Logger.Info("this node has caught up")
-	case r.target != nil && !now.HasElapsed(r.targetAt, catchUpTargetLifetime):
+	case r.target != nil && (!now.HasElapsed(r.targetAt, catchUpTargetLifetime) || r.hasExecuted && !isReached):
 	case r.reply == nil:
+		if r.hasExecuted {
+			r.previousDuration = now.Sub(r.targetAt)
+		}
 		reply := new(atomic.Pointer[readclient.ReadIndex])
 		r.reply, r.target = reply, nil
 		x.config.Reads.RequestIndex(now, x.config.Topology.GetHomes(), func(index readclient.ReadIndex) { reply.Store(&index) })
 	case r.reply.Load() != nil:
-		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt}
+		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt, previousDuration: r.previousDuration}
 	}
 	return nil
+}
+
+// isTargetRecent reports whether a newer target would bring the node no closer to its region. While long transactions
+// keep arriving, no replica reaches a target within catchUpTargetLifetime.
+func (r *recoveryState) isTargetRecent(now txn.Time) bool {
+	return !r.hasExecuted || !now.HasElapsed(r.targetAt, catchUpTargetLifetime) || r.previousDuration > 0 && now.HasElapsed(r.targetAt, r.previousDuration)
 }
 
 // isHomeLagAcceptable is called while the node has reached its target.
@@ -141,6 +155,10 @@ func (x *Executor) hasReachedTarget(now txn.Time) bool {
 	}
 	if count := x.shards.CountPendingThrough(r.target); count != r.pendingCount {
 		r.pendingCount, r.advancedAt = count, now
+	}
+	if x.shards.IsExecutingThrough(r.target) {
+		r.hasExecuted, r.advancedAt = true, now
+		return false
 	}
 	return r.pendingCount == 0 || now.HasElapsed(r.advancedAt, catchUpStallTimeout)
 }

@@ -90,16 +90,35 @@ func (e *Engine) CountPendingThrough(seals []txn.Seal) (count int) {
 			count += link.sentCount - engine.admittedCount + len(engine.held)
 		}
 		for t := range engine.iteratePending {
-			isCovered := t.isCommitted
-			for home := range t.record.Homes.All() {
-				isCovered = isCovered && seals[home].Covers(t.position)
-			}
-			if isCovered {
+			if t.isCommittedThrough(seals) {
 				count++
 			}
 		}
 	}
 	return count
+}
+
+func (t *transaction) isCommittedThrough(seals []txn.Seal) bool {
+	isCovered := t.isCommitted
+	for home := range t.record.Homes.All() {
+		isCovered = isCovered && seals[home].Covers(t.position)
+	}
+	return isCovered
+}
+
+// IsExecutingThrough reports whether a transaction that CountPendingThrough counts has a slot or waits for one. It
+// then advances without any other node.
+func (e *Engine) IsExecutingThrough(seals []txn.Seal) bool {
+	isExecuting := false
+	visit := func(t *transaction) bool {
+		isExecuting = isExecuting || (t.slot != noSlot || t.isAwaitingSlot) && t.isCommittedThrough(seals)
+		return !isExecuting
+	}
+	e.iteratePending(visit)
+	for engine := range e.iterateLockedHomes(e.localHomes) {
+		engine.iteratePending(visit)
+	}
+	return isExecuting
 }
 
 // FindOldestUnsettled returns the lowest position time of a transaction that is in doubt or waits for

@@ -151,7 +151,7 @@ func (e *scheduler) acquireSlot(t *transaction, class slotClass) bool {
 		t.slot = class
 		return true
 	}
-	e.requestCount++
+	e.requestCount, t.isAwaitingSlot = e.requestCount+1, true
 	t.suspend()
 	return false
 }
@@ -172,7 +172,7 @@ func (e *scheduler) claimGrantedSlots() {
 	}
 	for _, request := range e.slots.takeGranted(&e.slotClient) {
 		t := request.transaction
-		e.requestCount, t.slot = e.requestCount-1, request.class
+		e.requestCount, t.slot, t.isAwaitingSlot = e.requestCount-1, request.class, false
 		if t.isFinished || t.isConcluded {
 			e.releaseSlot(t)
 		} else {

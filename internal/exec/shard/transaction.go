@@ -34,8 +34,8 @@ type transactionState struct {
 	hasWaited bool
 	// isPostponed is set while the transaction waits for memory.
 	isPostponed bool
-	// isSuspended is set while it waits for a slot, a Job or its next slice.
-	isSuspended bool
+	// isSuspended is set while it waits for a slot, a Job or its next slice. isAwaitingSlot is set in the first case.
+	isSuspended, isAwaitingSlot bool
 	// isInstalling is set from the first slice of its writes.
 	isInstalling bool
 	// holdsLargeInputs is set while it is in the largeInputLedger.
