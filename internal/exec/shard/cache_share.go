@@ -25,6 +25,7 @@ type cacheShare struct {
 func (e *Engine) YieldCache(sessionBytes int) {
 	const minCacheFraction = 4
 	heldBytes, retainedBytes := e.largeInputs.measureBelow(txn.Position{Era: math.MaxUint32})
+	retainedBytes += e.largeInputs.getLaggingBytes()
 	e.cacheCapacityBytes = max(e.CacheBytes-sessionBytes-heldBytes-retainedBytes, e.CacheBytes/minCacheFraction)
 }
 

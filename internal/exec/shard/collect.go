@@ -34,7 +34,7 @@ func (e *Engine) Tick(now, oldestSnapshot txn.Time) {
 	const cleanedKeyBytes = 512
 	e.collectOutputs()
 	e.requestMissingInputs(now)
-	e.maintainOutbox(now, e.findHighestPostponed())
+	e.maintainOutbox(now)
 	e.resumePostponed()
 	e.limitHistory()
 	e.divideCache()

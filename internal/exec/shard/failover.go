@@ -121,5 +121,5 @@ func (e *exchanger) HasLostInputs() bool { return e.hasLostInputs }
 // inputs that will follow its snapshot. The caller repeats it in place of Tick and Run.
 func (e *Engine) RetractCheckpoint(now txn.Time) {
 	e.getPeer(e.Self).notice = checkpointNotice{}
-	e.maintainOutbox(now, e.findHighestPostponed())
+	e.maintainOutbox(now)
 }

@@ -14,8 +14,10 @@ type largeInputLedger struct {
 	mutex sync.Mutex
 	// holders is the pending transactions that admitLargeInputs has accepted.
 	holders map[*transaction]largeInputs
-	// retained is those in the outbox.
-	retained []largeInputs
+	// retained is those in the outbox, apart from laggingBytes that only one replica of their writers still needs.
+	// Those postpone nothing, or that replica would stall the two other zones.
+	retained     []largeInputs
+	laggingBytes int
 }
 
 // largeInputs is memory that the transaction at position takes or has been promised.
@@ -49,14 +51,24 @@ func (l *largeInputLedger) removeHolder(t *transaction) {
 }
 
 // updateRetained must follow each change of outbox.large.
-func (l *largeInputLedger) updateRetained(outbox *outboxChunks) {
+func (l *largeInputLedger) updateRetained(outbox *outboxChunks, isRecoverable func(*outboxEntry) bool) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	l.retained = l.retained[:0]
+	l.retained, l.laggingBytes = l.retained[:0], 0
 	for i := range outbox.large {
 		inputs := &outbox.large[i].inputs
-		l.retained = append(l.retained, largeInputs{inputs.position, len(inputs.payload)})
+		if isRecoverable(&outbox.large[i]) {
+			l.laggingBytes += len(inputs.payload)
+		} else {
+			l.retained = append(l.retained, largeInputs{inputs.position, len(inputs.payload)})
+		}
 	}
+}
+
+func (l *largeInputLedger) getLaggingBytes() int {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.laggingBytes
 }
 
 // measureBelow returns the memory of the transactions below position.

@@ -124,16 +124,7 @@ func (e *homeEngine) countSlicedGrowth(before unsavedSize) {
 func (e *scheduler) postpone(t *transaction) {
 	if !t.isPostponed {
 		t.isPostponed, t.hasWaited, e.postponed = true, true, append(e.postponed, t)
-		e.highestPostponed = txn.MaxPosition(e.highestPostponed, t.position)
 	}
-}
-
-func (e *Engine) findHighestPostponed() txn.Position {
-	highest := e.highestPostponed
-	for home := range e.links {
-		highest = txn.MaxPosition(highest, e.links[home].summary.highestPostponed)
-	}
-	return highest
 }
 
 func (e *scheduler) resumePostponed() {
@@ -147,7 +138,7 @@ func (e *scheduler) resumePostponed() {
 			e.schedule(t)
 		}
 	}
-	e.postponed, e.highestPostponed = nil, txn.Position{}
+	e.postponed = nil
 }
 
 // countUnsavedInputs is called when t, which has an exchange, finishes.

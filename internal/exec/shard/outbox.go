@@ -17,8 +17,6 @@ const (
 	noticeInterval = 500 * time.Millisecond
 	// maxSilentSweepCount is the number of sweeps without a notice after which a node counts as down.
 	maxSilentSweepCount = 6
-	// maxBlockedSweepCount is the number of sweeps for which a lagging node may postpone large inputs.
-	maxBlockedSweepCount = 40
 	// Above laggingOutboxFactor times Config.OutboxBytes, inputs are not retained for a lagging node
 	// either. Above fullOutboxFactor times, the node takes no batches.
 	laggingOutboxFactor, fullOutboxFactor = 4, 8
@@ -43,8 +41,6 @@ type outboxState struct {
 	outboxValues map[txn.Position]personal.Values
 	sweptAt      txn.Time
 	sweepCount   int
-	// blockedSweepCount counts the consecutive sweeps that left no room for postponed large inputs.
-	blockedSweepCount int
 }
 
 func (e *exchanger) retainInputs(t *transaction) {
@@ -63,7 +59,7 @@ func (e *exchanger) retainInputs(t *transaction) {
 	}
 	e.outbox.add(&entry)
 	if entry.inputs.checksum != 0 {
-		e.largeInputs.updateRetained(&e.outbox)
+		e.largeInputs.updateRetained(&e.outbox, e.isRecoverable)
 	}
 	if len(t.exchange.sent.values) > 0 {
 		e.outboxValues[t.position] = t.exchange.sent.values
@@ -113,9 +109,8 @@ func (e *exchanger) receiveNotice(m message.Message) error {
 	return nil
 }
 
-// maintainOutbox repeats this node's notice, and drops the entries that need not be retained. highestPostponed is
-// the highest position of a transaction that waits for memory on this node.
-func (e *exchanger) maintainOutbox(now txn.Time, highestPostponed txn.Position) {
+// maintainOutbox repeats this node's notice, and drops the entries that need not be retained.
+func (e *exchanger) maintainOutbox(now txn.Time) {
 	if !now.HasElapsed(e.sweptAt, noticeInterval) || len(e.peers) == 1 {
 		return
 	}
@@ -139,19 +134,20 @@ func (e *exchanger) maintainOutbox(now txn.Time, highestPostponed txn.Position) 
 	e.outbox.sweep(func(chunkIndex int) bool { return isSmall || (chunkIndex+e.sweepCount)%outboxSweepPeriod == 0 }, func(entry *outboxEntry) bool {
 		return slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
 	})
-	e.largeInputs.updateRetained(&e.outbox)
-	e.blockedSweepCount++
-	if _, retainedBytes := e.largeInputs.measureBelow(highestPostponed); retainedBytes <= e.OutboxBytes {
-		e.blockedSweepCount = 0
-	}
+	e.largeInputs.updateRetained(&e.outbox, e.isRecoverable)
 }
 
-// isRetainedFor reports whether inputs must be kept for the writers at index in their zones. A large
-// outbox does without one of them if the other two have checkpointed the result, because that one can
-// then take a snapshot even if another zone loses its disks.
-func (e *exchanger) isRetainedFor(index int, inputs *sharedInputs) bool {
-	var unfinished *peerState
-	finishedCount := 0
+// isRecoverable reports whether two zones have checkpointed the result at each writer of entry.
+func (e *exchanger) isRecoverable(entry *outboxEntry) bool {
+	return !slices.ContainsFunc(entry.writers, func(index int) bool {
+		_, finishedCount := e.findUnfinishedWriter(index, &entry.inputs)
+		return finishedCount < 2
+	})
+}
+
+// findUnfinishedWriter returns a node at index in its zone that has not checkpointed the result of inputs, or nil, and
+// the number of those that have.
+func (e *exchanger) findUnfinishedWriter(index int, inputs *sharedInputs) (unfinished *peerState, finishedCount int) {
 	for _, zone := range e.peerStates {
 		switch {
 		case zone == nil:
@@ -161,10 +157,18 @@ func (e *exchanger) isRetainedFor(index int, inputs *sharedInputs) bool {
 			unfinished = &zone[index]
 		}
 	}
+	return unfinished, finishedCount
+}
+
+// isRetainedFor reports whether inputs must be kept for the writers at index in their zones. A large
+// outbox does without one of them if the other two have checkpointed the result, because that one can
+// then take a snapshot even if another zone loses its disks.
+func (e *exchanger) isRetainedFor(index int, inputs *sharedInputs) bool {
+	unfinished, finishedCount := e.findUnfinishedWriter(index, inputs)
 	if unfinished == nil || finishedCount < 2 {
 		return unfinished != nil
 	}
-	if unfinished.silentSweepCount > maxSilentSweepCount || e.blockedSweepCount > maxBlockedSweepCount {
+	if unfinished.silentSweepCount > maxSilentSweepCount {
 		return e.outbox.measureBytes() <= e.OutboxBytes
 	}
 	return e.outbox.measureBytes() <= laggingOutboxFactor*e.OutboxBytes

@@ -23,10 +23,9 @@ type scheduler struct {
 	localHomes txn.HomeSet
 	tracker
 	ready []*transaction
-	// postponed is the transactions that the next Tick schedules again, and highestPostponed the highest of their positions.
-	postponed        []*transaction
-	highestPostponed txn.Position
-	replay           workspace.Replay
+	// postponed is the transactions that the next Tick schedules again.
+	postponed []*transaction
+	replay    workspace.Replay
 	// jobs is those that have not been handed out yet.
 	jobs []*Job
 	slotClient

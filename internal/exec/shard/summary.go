@@ -32,7 +32,6 @@ type homeSummary struct {
 	// insertedBytes is the memory that has ever entered the version log, and historyBytes its GetHistoryBytes.
 	insertedBytes, historyBytes int
 	oldestEra, horizonEra       txn.Era
-	highestPostponed            txn.Position
 	hasLargeTransactions        bool
 	// needsTick is set if a transaction waits for the next Tick.
 	needsTick bool
@@ -46,7 +45,7 @@ func (e *homeEngine) buildSummary() homeSummary {
 		statistics: statistics, unsaved: e.measureOwnUnsaved(), admittedCount: e.admittedCount, admittedBytes: e.admittedBytes, heldCount: len(e.held),
 		installingCount: e.installingCount, pendingMemory: e.pendingMemory,
 		insertedBytes: statistics.CacheBytes + e.cleanedBytes, historyBytes: log.GetHistoryBytes(), oldestEra: e.oldestEra, horizonEra: e.eraHorizon.era,
-		highestPostponed: e.highestPostponed, fetchCount: len(e.fetches), hasLargeTransactions: e.mayHaveLongTurns(),
+		fetchCount: len(e.fetches), hasLargeTransactions: e.mayHaveLongTurns(),
 		needsTick: len(e.postponed) > 0 || e.requestCount > 0,
 	}
 }
