@@ -39,6 +39,7 @@ type delayEstimate struct {
 type delaySummary struct {
 	sampleCount int
 	// arrival is the upper quartile of the samples: one stall does not move it, and lasting load does.
+	// A rise that the newest round trip does not explain is a shift of a clock, and counts at once.
 	arrival time.Duration
 	// roundTrip and clockOffset come from the fastest sample.
 	roundTrip, clockOffset time.Duration
@@ -70,7 +71,7 @@ func (e *delayEstimate) addSample(sample delaySample) {
 		}
 	}
 	slices.Sort(arrivals)
-	e.arrival = arrivals[len(arrivals)*3/4]
+	e.arrival = max(arrivals[len(arrivals)*3/4], sample.arrival-(sample.roundTrip-fastest.roundTrip))
 	e.roundTrip, e.clockOffset = fastest.roundTrip, fastest.arrival-fastest.roundTrip/2
 }
 
