@@ -6,3 +6,4 @@
 - **Fix:** `ListRelationsWithReferences` lists the relations of both catalogs. The scrub from a checkpoint reads all keys of the home, and was not affected. This fix does not restore values that are already lost.
 - **Test:** `TestRelationsOfAStagedChangeMayHaveReferences`.
 - **Cost:** none.
+- **Values already lost:** the `erasure` tester showed that a copy from another region and a backup spread a damaged zone's empty values. [bug-f004-lost-values.md](bug-f004-lost-values.md) has the fix and its tests.

@@ -166,6 +166,13 @@ func reportMissingValues(output io.Writer, restored coordinator.Backup) (err err
 			if missing.IsNotNull {
 				column += " (NOT NULL)"
 			}
+			if missing.LostCount > 0 {
+				fmt.Fprintf(output, "warning: %d values of %s in %s give XX001 until they are overwritten: the zone that wrote the backup had lost them\n",
+					missing.LostCount, column, region)
+			}
+			if missing.Count == 0 {
+				continue
+			}
 			fmt.Fprintf(output, "warning: %d values of %s in %s are restored as NULL: an earlier release removed them from the backup when they were erased, overwritten or deleted\n",
 				missing.Count, column, region)
 			if missing.IsNotNull && missing.UnerasedCount > 0 {

@@ -108,7 +108,7 @@ func (e *homeEngine) demandExactRow(t *transaction, index int) {
 }
 
 // collectValues returns the personal values that t's readers have retained. The gateway takes any other from
-// its reconnaissance.
+// its reconnaissance, also one that this zone has lost.
 func (t *transaction) collectValues() personal.Values {
 	values := slices.Concat(t.values...)
 	if t.exchange != nil {
@@ -116,5 +116,5 @@ func (t *transaction) collectValues() personal.Values {
 			values = append(values, received.values...)
 		}
 	}
-	return values
+	return values.RemoveEmpty()
 }

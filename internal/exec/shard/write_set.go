@@ -231,7 +231,7 @@ func (e *homeEngine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash,
 		for reference := range value.IterateReferences() {
 			if data, isFound := values.Find(reference); isFound {
 				version.Personal = version.Personal.Append(reference, data)
-			} else if _, isSectionLost := values.Find(txn.Reference{}); isSectionLost {
+			} else if marker, _ := values.Find(txn.Reference{}); string(marker) == txn.LostValue { // a copy floor has that reference too
 				version.Personal = version.Personal.Append(reference, []byte(txn.LostValue))
 			} else {
 				e.statistics.MissingValueCount++

@@ -33,6 +33,8 @@ type speculativeRead struct {
 	page    shard.ReadResult
 	// maxRowBytes, unless 0, makes a point read with a longer row count as failed, so that the row is not retained.
 	maxRowBytes int
+	// isDirect keeps the replicas of owner from answering in its place.
+	isDirect bool
 }
 
 // sendSpeculativeReads sets the pages of reads in one round trip. It waits for no pending version, and
@@ -54,7 +56,11 @@ func (s *session) sendSpeculativeReads(reads []speculativeRead) error {
 				s.releaseSlot()
 			}
 		}
-		needsFlush = s.gateway.Reads.QueueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
+		queueRead := s.gateway.Reads.QueueRead
+		if read.isDirect {
+			queueRead = s.gateway.Reads.QueueDirectRead
+		}
+		needsFlush = queueRead(now, read.owner, &read.request, func(page shard.ReadResult) {
 			if read.maxRowBytes > 0 && len(page.Rows) > 0 && len(page.Rows[0].Row)+len(page.Rows[0].Personal) > read.maxRowBytes {
 				page = shard.ReadResult{Status: shard.ReadFailed}
 			}

@@ -19,6 +19,8 @@ type valueSearch struct {
 	// missingCount is the number of distinct values that have not been found.
 	missingCount   int
 	remainingBytes int
+	// recoveries lists the copied values that count as found, since a row refers to them, but that this zone lacks.
+	recoveries []ValueRecovery
 }
 
 type searchedValue struct {
@@ -49,6 +51,9 @@ func (s *session) loadValues(footprint *txn.Footprint, copies []txn.ValueCopy, m
 		return nil, err
 	}
 	if err := search.readFootprint(footprint); err != nil {
+		return nil, err
+	}
+	if err := search.recoverCopiedValues(); err != nil {
 		return nil, err
 	}
 	for _, c := range copies {
@@ -141,6 +146,12 @@ func (v *valueSearch) readSpan(owner txn.NodeID, span txn.Span) error {
 
 func (v *valueSearch) addRows(rows []shard.KeyVersion) error {
 	for i := range rows {
+		for _, reference := range rows[i].Personal.ListMissing(rows[i].Row) {
+			if searched := v.values[reference]; searched != nil && searched.isCopied && !searched.isFound {
+				v.recoveries = append(v.recoveries, ValueRecovery{Key: slices.Clone(rows[i].Key), Reference: reference})
+				searched.isFound, v.missingCount = true, v.missingCount-1
+			}
+		}
 		for reference, data := range rows[i].Personal.All() {
 			searched := v.values[reference]
 			if searched == nil || searched.isFound {
@@ -154,6 +165,27 @@ func (v *valueSearch) addRows(rows []shard.KeyVersion) error {
 	}
 	if v.remainingBytes < 0 {
 		return ErrValuesTooLarge
+	}
+	return nil
+}
+
+// recoverCopiedValues takes the values of v.recoveries from other zones. The copy of a value that every zone has lost is
+// empty, so its use gives XX001 as that of the source does.
+func (v *valueSearch) recoverCopiedValues() error {
+	for batch := range slices.Chunk(v.recoveries, MaxRecoveryCount) {
+		if err := v.source.recoverValues(batch); err != nil {
+			return err
+		}
+		for _, r := range batch {
+			if r.Status != ValueFound && r.Status != ValueLost {
+				return kv.ErrStaleGuess
+			}
+			searched := v.values[r.Reference]
+			searched.data, v.remainingBytes = r.Data, v.remainingBytes-searched.holderCount*len(r.Data)
+		}
+		if v.remainingBytes < 0 {
+			return ErrValuesTooLarge
+		}
 	}
 	return nil
 }

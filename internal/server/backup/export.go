@@ -354,12 +354,15 @@ func (e *export) writeQueuedRows() error {
 func (e *export) writeRowsLocked(rows []archive.Row) error {
 	for len(rows) > 0 {
 		builder, home := e.backup.NewSegment(e.part, len(e.segments), e.seal), rows[0].Key.GetHome()
-		for ; len(rows) > 0 && rows[0].Key.GetHome() == home && builder.CountBytes() < targetSegmentBytes; rows = rows[1:] {
-			next := rows[0]
-			if err := e.addValuesLocked(&next); err != nil {
+		for len(rows) > 0 && rows[0].Key.GetHome() == home && builder.CountBytes() < targetSegmentBytes {
+			batch, err := e.loadBatchLocked(rows, min(scanPageBytes, targetSegmentBytes-builder.CountBytes()))
+			if err != nil {
 				return err
 			}
-			builder.Add(next)
+			for _, next := range batch {
+				builder.Add(next)
+			}
+			rows = rows[len(batch):]
 		}
 		segment, err := builder.Write(e.Self)
 		if err != nil {

@@ -3,12 +3,16 @@ package backup
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
@@ -16,6 +20,9 @@ import (
 // The personal store has no snapshots. So an export takes values from the newest checkpoint, or from its
 // watcher if a checkpoint has replaced them. It writes the rows of the latter out of key order, with each pass of
 // the purge, so that no erased value stays in memory or enters the backup after that pass.
+
+// pendingWriteTimeout bounds a wait under segmentMutex, which delays the purge.
+const pendingWriteTimeout = 2 * time.Second
 
 var errValueLost = errors.New("a personal value has left this node before it was written: a table may have been dropped or truncated during the backup")
 
@@ -39,7 +46,7 @@ func (e *export) getErasedValues(key txn.Key) personal.Values {
 	return e.erasedValues[string(key)]
 }
 
-// addValuesLocked sets the Values of added to exactly those that its row refers to.
+// addValuesLocked sets the Values of added to those that its row refers to, as far as this node has them.
 func (e *export) addValuesLocked(added *archive.Row) error {
 	if added.Key.GetHome() != e.region || !added.Row.HasReference() {
 		added.Values = nil
@@ -56,11 +63,57 @@ func (e *export) addValuesLocked(added *archive.Row) error {
 		if _, isAdded := added.Values.Find(reference); isAdded {
 			continue
 		}
-		value, isFound := available.Find(reference)
-		if !isFound {
-			return errValueLost
+		if value, _ := available.Find(reference); len(value) > 0 {
+			added.Values = added.Values.Append(reference, value)
 		}
-		added.Values = added.Values.Append(reference, value)
+	}
+	return nil
+}
+
+// loadBatchLocked returns a nonempty prefix of rows with all their values. It has one home, and about maxBytes at most.
+func (e *export) loadBatchLocked(rows []archive.Row, maxBytes int) (batch []archive.Row, err error) {
+	var recoveries []gateway.ValueRecovery
+	var rowIndexes []int
+	for i := 0; i < len(rows) && rows[i].Key.GetHome() == rows[0].Key.GetHome() && maxBytes > 0 && len(recoveries) < gateway.MaxRecoveryCount; i++ {
+		next := rows[i]
+		if err := e.addValuesLocked(&next); err != nil {
+			return nil, err
+		}
+		if next.Key.GetHome() == e.region {
+			for _, reference := range next.Values.ListMissing(next.Row) {
+				recoveries, rowIndexes = append(recoveries, gateway.ValueRecovery{Key: next.Key, Reference: reference}), append(rowIndexes, i)
+			}
+		}
+		batch, maxBytes = append(batch, next), maxBytes-len(next.Key)-len(next.Row)-len(next.Values)
+	}
+	if err := e.recoverValuesLocked(recoveries); err != nil {
+		return nil, err
+	}
+	for i, r := range recoveries {
+		holder := &batch[rowIndexes[i]]
+		if r.Status == gateway.ValueSuperseded {
+			return nil, errValueLost
+		}
+		if err := r.CheckFound(e.catalog, e.directory.Region, table.Stored{Key: holder.Key, Row: holder.Row}); err != nil {
+			return nil, err
+		}
+		if _, isAdded := holder.Values.Find(r.Reference); !isAdded {
+			holder.Values = holder.Values.Append(r.Reference, r.Data)
+		}
+	}
+	return batch, nil
+}
+
+// recoverValuesLocked asks the other zones for values that this node has lost, until no status is gateway.ValuePending.
+func (e *export) recoverValuesLocked(recoveries []gateway.ValueRecovery) error {
+	isPending := func(r gateway.ValueRecovery) bool { return r.Status == gateway.ValuePending }
+	for startedAt := time.Now(); len(recoveries) > 0; time.Sleep(pollInterval) {
+		if err := e.Gateway.RecoverValues(recoveries); err != nil || !slices.ContainsFunc(recoveries, isPending) {
+			return err
+		}
+		if time.Since(startedAt) > pendingWriteTimeout {
+			return fmt.Errorf("this node has lost a personal value, and a write to its row has been pending for %v", pendingWriteTimeout)
+		}
 	}
 	return nil
 }

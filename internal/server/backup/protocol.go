@@ -148,4 +148,6 @@ type MissingValues struct {
 	IsNotNull bool
 	// UnerasedCount is the part of Count that no erasure can explain.
 	Count, UnerasedCount int64
+	// LostCount is the number of further values, which the node that wrote the backup had lost.
+	LostCount int64
 }

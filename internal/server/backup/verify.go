@@ -34,13 +34,18 @@ func (j *job) countMissingValues(t *catalog.Table, found *archive.Row) {
 			continue
 		}
 		ordinal := slices.IndexFunc(t.Columns, func(column catalog.Column) bool { return column.Field == number })
-		if _, isFound := found.Values.Find(field.Reference); isFound || ordinal < 0 {
+		data, isFound := found.Values.Find(field.Reference)
+		if len(data) > 0 || ordinal < 0 {
 			continue
 		}
 		name := t.Name + "." + t.Columns[ordinal].Name
 		index := slices.IndexFunc(j.missingValues, func(missing MissingValues) bool { return missing.Column == name })
 		if index < 0 {
 			index, j.missingValues = len(j.missingValues), append(j.missingValues, MissingValues{Column: name, IsNotNull: t.Columns[ordinal].IsNotNull})
+		}
+		if isFound {
+			j.missingValues[index].LostCount++
+			continue
 		}
 		j.missingValues[index].Count++
 		// An erasure removes all values of a row.

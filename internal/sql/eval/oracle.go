@@ -161,6 +161,11 @@ func (c *Context) Compute(site Site, inputs []value.Value, run func() (Outcome, 
 	if err := c.CheckUsable(inputs...); err != nil {
 		return value.Null, err
 	}
+	return c.ComputeUnchecked(site, inputs, run)
+}
+
+// ComputeUnchecked is Compute for a caller that has passed inputs to CheckUsable.
+func (c *Context) ComputeUnchecked(site Site, inputs []value.Value, run func() (Outcome, error)) (value.Value, error) {
 	entry, err := c.findOutcome(site, inputs, run)
 	if err != nil {
 		return value.Null, err

@@ -86,8 +86,13 @@ func callResolve(c *eval.Context, arguments []value.Value) (value.Value, error) 
 	}
 	reference.Subject = definition.Subject
 	inputs := []value.Value{value.NewReference(reference)}
-	return c.Compute(resolveSite, inputs, func() (eval.Outcome, error) {
-		if data, _ := c.Store.Resolve(reference.Reference); string(data) == txn.LostValue {
+	err = c.CheckUsable(inputs...)
+	isLost := sqlerr.HasCode(err, sqlerr.DataCorrupted)
+	if err != nil && !isLost {
+		return value.Null, err
+	}
+	return c.ComputeUnchecked(resolveSite, inputs, func() (eval.Outcome, error) {
+		if data, _ := c.Store.Resolve(reference.Reference); isLost || string(data) == txn.LostValue {
 			return newPersonalOutcome(value.Null), nil
 		}
 		plain, err := c.Resolve(inputs[0])

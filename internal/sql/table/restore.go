@@ -81,7 +81,7 @@ func (r *Restorer) addEntry(x *index, key txn.Key, stored row.Row, resolve func(
 			plain[i] = value.ConvertField(column.Type, &field)
 		} else {
 			data, _ := resolve(field.Reference)
-			if string(data) == txn.LostValue {
+			if len(data) == 0 || string(data) == txn.LostValue {
 				return value.Null, nil
 			}
 			var err error

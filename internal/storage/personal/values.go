@@ -68,5 +68,23 @@ func (v Values) ListMissing(stored row.Row) (missing []txn.Reference) {
 	return missing
 }
 
+// RemoveEmpty returns v without its empty values. It returns v itself if there are none.
+func (v Values) RemoveEmpty() Values {
+	hasEmpty := false
+	for _, value := range v.All() {
+		hasEmpty = hasEmpty || len(value) == 0
+	}
+	if !hasEmpty {
+		return v
+	}
+	var kept Values
+	for reference, value := range v.All() {
+		if len(value) > 0 {
+			kept = kept.Append(reference, value)
+		}
+	}
+	return kept
+}
+
 // String keeps the values out of logs and error messages.
 func (Values) String() string { return "<personal>" }

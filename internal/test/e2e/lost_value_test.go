@@ -15,6 +15,7 @@ import (
 )
 
 // emptyStoredValues empties the selected personal values of the first region in the checkpoint of node, which is stopped.
+// It removes those that contain "omitted" together with their entries.
 func emptyStoredValues(t *testing.T, node devcluster.Node, isSelected func(value []byte) bool) {
 	store, err := storage.Open(storage.Options{Directory: node.DataDirectory})
 	require.NoError(t, err)
@@ -25,6 +26,9 @@ func emptyStoredValues(t *testing.T, node devcluster.Node, isSelected func(value
 		var values personal.Values
 		for reference, value := range stored.Personal.All() {
 			if isSelected(value) {
+				if bytes.Contains(value, []byte("omitted")) {
+					continue
+				}
 				value = nil
 			}
 			values = values.Append(reference, value)

@@ -1,0 +1,140 @@
+package gateway
+
+import (
+	"cmp"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+)
+
+// A version lacks the value of a reference after an erasure, which always writes a newer version. If the newest version
+// lacks it too, this replica has lost the value.
+
+// MaxRecoveryCount is the number of values that a caller should recover at once.
+const MaxRecoveryCount = 128
+
+// RecoveryStatus is the result of a ValueRecovery.
+type RecoveryStatus uint8
+
+const (
+	// ValueLost means that the newest version in every zone has the reference, and lacks its value.
+	ValueLost RecoveryStatus = iota
+	// ValueUnreachable means that only a zone which has not answered may have the value.
+	ValueUnreachable
+	// ValueSuperseded means that the newest version does not have the reference.
+	ValueSuperseded
+	// ValuePending means that the row has a pending write, which may be an erasure that another zone has acknowledged.
+	ValuePending
+	// ValueFound means that ValueRecovery.Data is set.
+	ValueFound
+)
+
+// ValueRecovery is the search, in all zones, for a personal value that a version of the row at Key lacks.
+type ValueRecovery struct {
+	Key       txn.Key
+	Reference txn.Reference
+	Status    RecoveryStatus
+	Data      []byte
+}
+
+func (r *ValueRecovery) applyPage(page *shard.ReadResult) {
+	switch {
+	case page.Status != shard.ReadServed:
+		r.Status = ValueUnreachable
+	case len(page.Rows) == 0 || !page.Rows[0].Row.RefersTo(r.Reference):
+		r.Status = ValueSuperseded
+	case page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil:
+		r.Status = ValuePending
+	default:
+		if data, _ := page.Rows[0].Personal.Find(r.Reference); len(data) > 0 {
+			r.Status, r.Data = ValueFound, slices.Clone(data)
+		}
+	}
+}
+
+// CheckFound returns nil for ValueFound, XX001 for ValueLost, and otherwise a transient error. stored is the version that
+// lacks the value, a row of c in the home homeName.
+func (r *ValueRecovery) CheckFound(c *catalog.Catalog, homeName string, stored table.Stored) error {
+	switch r.Status {
+	case ValueFound:
+		return nil
+	case ValueLost:
+		return table.NewLostValueError(c, homeName, stored, r.Reference)
+	case ValueUnreachable:
+		return sqlerr.New(sqlerr.HomeUnavailable, "a personal value is missing on the reachable nodes of home %q", homeName)
+	default:
+		return eval.NewErasedError()
+	}
+}
+
+// RecoverValues sets the Status and Data of recoveries, whose keys are in this region's home.
+func (g *Gateway) RecoverValues(recoveries []ValueRecovery) error {
+	return (&source{session: g.startInternalSession()}).recoverValues(recoveries)
+}
+
+// recoverValues asks one zone after another, starting with this node's, for the values that are still undecided.
+func (src *source) recoverValues(recoveries []ValueRecovery) error {
+	if len(recoveries) == 0 {
+		return nil
+	}
+	s, g := src.session, src.session.gateway
+	barrier, err := (&source{session: s, snapshot: cmp.Or(src.snapshot, &snapshot{})}).getErasureBarrier()
+	if err != nil {
+		return err
+	}
+	for i := range recoveries {
+		recoveries[i].Status = ValueLost
+	}
+	for zoneIndex := range placement.ZonesPerRegion {
+		var reads []speculativeRead
+		var targets []*ValueRecovery
+		for i := range recoveries {
+			r, owner := &recoveries[i], g.getOwner(recoveries[i].Key)
+			replicas := slices.Concat([]txn.NodeID{owner}, g.Topology.ListBucketReplicas(owner))
+			if zoneIndex >= len(replicas) || r.Status != ValueLost && r.Status != ValueUnreachable {
+				continue
+			}
+			request := shard.ReadRequest{Span: txn.Span{Start: r.Key}, Barrier: barrier, Mode: shard.ReadGuessing, WithPersonal: true, Limit: 1}
+			if replica := replicas[zoneIndex]; replica != g.Self {
+				reads = append(reads, speculativeRead{owner: replica, request: request, maxRowBytes: maxSearchBatchRowBytes, isDirect: true})
+				targets = append(targets, r)
+			} else if err := s.readReplica(replica, request, r); err != nil {
+				return err
+			}
+		}
+		if err := s.sendSpeculativeReads(reads); err != nil {
+			return err
+		}
+		for i := range reads {
+			if read := &reads[i]; read.page.Status == shard.ReadServed {
+				targets[i].applyPage(&read.page)
+			} else if err := s.readReplica(read.owner, read.request, targets[i]); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// readReplica waits until the log of replica has reached request, and applies its answer to r.
+func (s *session) readReplica(replica txn.NodeID, request shard.ReadRequest, r *ValueRecovery) (err error) {
+	reads := []speculativeRead{{owner: replica, request: request, page: shard.ReadResult{Status: shard.ReadBehind}, isDirect: true}}
+	for reads[0].page.Status == shard.ReadBehind {
+		if replica == s.gateway.Self {
+			reads[0].page, err = s.sendRead(replica, &request)
+		} else {
+			err = s.sendSpeculativeReads(reads)
+		}
+		if err := cmp.Or(err, s.checkDeadline()); err != nil {
+			return err
+		}
+	}
+	r.applyPage(&reads[0].page)
+	return nil
+}
