@@ -6,3 +6,7 @@
 - **Fix:** the catalog keeps a history of renames, drops and links. An erasure lists the live tables that may have had its name, and a name selects only a table that the cluster no longer has. The former name of a live table gets 42P01. If `staff` is dropped too, the DDL equals that of a table swap, so `users` does name it in that backup: the manual says so.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup` and `TestErasureSparesATableThatVersion2HasRenamed`.
 - **Cost:** a history row for each rename, drop and changed link, which never expires. A pending erasure has about 11 bytes for each table that predates the upgrade.
+
+## Faults that the `restores` tester found in this fix
+
+- **Regression:** after a swap by renames and a `TRUNCATE` of the old table, a restore returned an erased value, because every live renamed table was spared. It is now spared only while the subject has live values in it, and is reached if the new table references it by key prefix. Otherwise the erasure gets 55000 with the backup's name, and `erase_reused_key` takes the answer. Test: `TestErasureReachesExactlyItsSubjectInABackup`. Cost: that refusal lasts until the backup is deleted. **Still open:** if an unreferenced old table has the values at the erasure and is dropped later, the backup keeps them until the subject is erased in that table too.

@@ -6,3 +6,7 @@
 - **Fix:** an erasure has several roots: its table, the dropped tables of its name, and the dropped tables that those referenced by key prefix or replaced by name. Following every name that two tables ever shared was rejected: a staging name such as `tmp` would join unrelated tables.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup`.
 - **Cost:** see the history in `bug-f011-reused-table-name.md`. Erasures of the earlier release are not repeated.
+
+## Faults that the `restores` tester found in this fix
+
+- **Regression:** a shared temporary name did join unrelated tables. A table that goes back to its earlier name now inherits nothing. If the dropped table got the name by a rename and no backup has it under that name, the erasure gets 55000 while a backup has the table. Test: `TestErasureReachesExactlyItsSubjectInABackup`.

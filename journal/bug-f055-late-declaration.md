@@ -6,3 +6,10 @@
 - **Fix:** links live in the catalog's history, apply to the backups that precede their removal, and may lead to a table that a backup lacks. While a backup is older than a link, a row that leaves its owner records that owner. `TRUNCATE` and drops cannot, so they get 55000 while a backup lacks the column. Holding every erasure pending on such a backup was rejected: one migration would block them all. **Still open:** a backup that has the column, but not yet its values, misses rows that `TRUNCATE` or a drop then removes.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup`.
 - **Cost:** two system rows for each such deletion, which stay after the backup is gone, and one more read for each owned row of an erasure.
+
+## Faults that the `restores` tester found in this fix
+
+- A key that was declared before the upgrade recorded no former owners, since the history lacks it. The backups' field counts now decide. Test: `TestSubjectKeyOfVersion2RecordsFormerOwners`. Cost: deleting an owned row of such a table scans the list of backups.
+- A copy and swap of the owner's table lost the former owners. An erasure now reads those of its predecessors too.
+- A later link below a table voided the record of a row's first owner. Keeping the record alone would leak the newly linked rows, so those now go to the second owner, and the row itself to the first.
+- Test of both: `TestErasureReachesExactlyItsSubjectInABackup`.

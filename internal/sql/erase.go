@@ -5,7 +5,6 @@ import (
 	"slices"
 	"time"
 
-	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -41,28 +40,41 @@ func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) 
 	if err != nil {
 		return err
 	}
-	reach := newErasureReach(c.Catalog, erasure.SubjectTable, named, key)
-	if reach.formerBackupTimes, err = resolveLostKeys(c, named, home, key, holder); err != nil {
+	// The row replaces that of an earlier call with the same arguments in this transaction.
+	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
+	mergedHolder, earlierRows, err := erasure.mergeEarlierCall(c, home, holder)
+	if err != nil {
 		return err
 	}
-	if reach.holder = holder; holder == formerHolder && reach.formerBackupTimes == nil {
+	reach, err := resolveReach(c, erasure.SubjectTable, named, home, key, mergedHolder)
+	if err != nil {
+		return err
+	}
+	if err := reach.resolveLostKeys(c, named, home, holder); err != nil {
+		return err
+	}
+	if holder == formerHolder && reach.formerBackupTimes == nil {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "no backup has a former holder of subject_id that is not erased")
-	} else if holder != formerHolder && subject != nil {
-		if reach.OwnedRows, err = table.Erase(c, c.Catalog, subject, homeName, id); err != nil {
+	} else if holder != formerHolder {
+		if reach.OwnedRows, err = eraseRoots(c, subject, reach.roots, home, homeName, id); err != nil {
 			return err
 		}
 	}
-	if holder != "" {
-		// The row replaces that of an earlier call with the same arguments in this transaction.
-		erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
-		if earlier, err := c.Store.Get(erasure.buildKey(home, pendingErasureRelation), kv.ForWrite); err != nil {
-			return err
-		} else if earlier != nil && DecodeErasure(earlier).DecodeReach().holder != holder {
-			reach.holder, reach.OwnedRows = bothHolders, append(reach.OwnedRows, DecodeErasure(earlier).DecodeReach().OwnedRows...)
-		}
-	}
+	reach.OwnedRows = append(reach.OwnedRows, earlierRows...)
 	erasure.reach = reach.encode()
 	return erasure.putPendingRow(c, homeName, id)
+}
+
+// eraseRoots is table.Erase, unless subject is nil. Its result also has the rows that have left the other tables of roots.
+func eraseRoots(c *eval.Context, subject *catalog.Table, roots []table.Partition, home txn.Home, homeName, id value.Value) (rows []table.Partition, err error) {
+	if subject != nil {
+		if rows, err = table.Erase(c, c.Catalog, subject, homeName, id); err != nil {
+			return nil, err
+		}
+		roots = slices.DeleteFunc(slices.Clone(roots), func(root table.Partition) bool { return root.Table == subject.GetIdentity() })
+	}
+	formerRows, err := table.ListFormerRows(c, home, roots)
+	return append(rows, formerRows...), err
 }
 
 // resolveAnySubject is table.ResolveSubject for the first of tables that the arguments suit. Dropped tables of one name may

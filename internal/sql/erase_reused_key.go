@@ -3,6 +3,7 @@ package sql
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -31,31 +32,44 @@ func eraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, erro
 	return value.Null, eraseKeyHolder(c, arguments, holder)
 }
 
-// resolveLostKeys returns the times of the backups that have a lost subject with id in one of tables. It fails if holder
-// is "" and the cluster has reused that key. A key ceases to be lost once its former holder is erased.
-func resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home, id value.Value, holder keyHolder) (times []txn.Time, err error) {
-	if !c.Catalog.HasKeyLosses() {
-		return nil, nil
+// mergeEarlierCall returns bothHolders and the owned rows of the pending row of e, if that has another holder.
+func (e Erasure) mergeEarlierCall(c *eval.Context, home txn.Home, holder keyHolder) (keyHolder, []table.Partition, error) {
+	if holder == "" {
+		return holder, nil, nil
 	}
-	tables = c.Catalog.AppendPredecessors(slices.Clip(tables))
+	earlier, err := c.Store.Get(e.buildKey(home, pendingErasureRelation), kv.ForWrite)
+	if earlier == nil || err != nil || DecodeErasure(earlier).DecodeReach().holder == holder {
+		return holder, nil, err
+	}
+	return bothHolders, DecodeErasure(earlier).DecodeReach().OwnedRows, nil
+}
+
+// resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables. It fails if holder
+// is "" and the cluster has reused that key. A key ceases to be lost once its former holder is erased.
+func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home, holder keyHolder) error {
+	if !c.Catalog.HasKeyLosses() {
+		return nil
+	}
+	tables = c.Catalog.AppendPredecessors(slices.Clip(tables), nil)
 	erasedCount := len(tables)
 	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil && t.Subject != t.ID {
 		tables = append(tables, c.Catalog.GetTable(t.Subject).GetSummary())
 	}
 	for index, t := range tables {
-		keys, err := table.FindLostKeys(c, t, id.AppendKey(txn.NewKey(home, t.OriginalID)))
+		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
 		for i := 0; i < len(keys) && err == nil; i++ {
-			if times = append(times, keys[i].BackupTimes...); keys[i].IsReused && holder == "" {
-				err = newReusedKeyError(c, t, times)
+			e.keyLosses = append(e.keyLosses, keys[i].Restore)
+			if e.formerBackupTimes = append(e.formerBackupTimes, keys[i].BackupTimes...); keys[i].IsReused && holder == "" {
+				err = newReusedKeyError(c, t, e.formerBackupTimes)
 			} else if holder != currentHolder && index < erasedCount {
 				err = putSystemRow(c, keys[i].Key, nil)
 			}
 		}
 		if err != nil {
-			return nil, err
+			return err
 		}
 	}
-	return times, nil
+	return nil
 }
 
 func newReusedKeyError(c *eval.Context, t catalog.TableSummary, backupTimes []txn.Time) error {

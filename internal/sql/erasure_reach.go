@@ -32,6 +32,8 @@ type ErasureReach struct {
 	// holder selects the backups at formerBackupTimes, the others, or all.
 	holder            keyHolder
 	formerBackupTimes []txn.Time
+	// keyLosses extends formerBackupTimes to the backups that the earlier cluster took after a restore had listed them.
+	keyLosses []catalog.RestorePoint
 	// isBeforeVersion3 means that renamedTables is unknown, so that name counts only if the backup lacks the root.
 	isBeforeVersion3 bool
 }
@@ -40,16 +42,40 @@ type reachedLink struct {
 	catalog.DroppedLink
 	// removedAt is 0 if the link applies to every backup, and otherwise it applies to the earlier ones.
 	removedAt txn.Time
+	// declaredAt is the result of FindDeclarationTime for Child.
+	declaredAt txn.Time
+	// ownerColumn is the name of the column at OwnerField.
+	ownerColumn string
+	// earlierRestores holds the restores that precede that column.
+	earlierRestores []catalog.RestorePoint
+}
+
+// resolveOwnerField returns false if the backup at backupTime, whose catalog is c, lacks the column of link. If the backup
+// has assigned OwnerField independently, only the name identifies that column.
+func (link reachedLink) resolveOwnerField(c *catalog.Catalog, backupTime txn.Time) (int, bool) {
+	backupRestores := c.ListEarlierRestores(link.DroppedLink)
+	isDiverged := slices.ContainsFunc(link.earlierRestores, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) }) ||
+		slices.ContainsFunc(backupRestores, func(p catalog.RestorePoint) bool { return !slices.Contains(link.earlierRestores, p) })
+	child := c.FindTableByIdentity(link.Child)
+	if !isDiverged || child == nil || link.ownerColumn == "" {
+		return link.OwnerField, true
+	}
+	for _, column := range child.Columns {
+		if column.Name == link.ownerColumn {
+			return column.Field, column.Field >= 0 && !column.Type.IsPersonal
+		}
+	}
+	return 0, false
 }
 
 // reachMarker starts an encoded ErasureReach. The result of encodeReach starts with a count above 0.
 const reachMarker = 0
 
-// newErasureReach returns the reach of an erasure of id in named, the tables that name stands for.
-func newErasureReach(c *catalog.Catalog, name string, named []catalog.TableSummary, id value.Value) ErasureReach {
+// newErasureReach returns the reach of an erasure of id in tables, which name stands for.
+func newErasureReach(c *catalog.Catalog, name string, tables []catalog.TableSummary, id value.Value) ErasureReach {
 	reach := ErasureReach{name: name, id: id, renamedTables: c.ListRenamedTables(name)}
 	var parents []catalog.TableIdentity
-	for _, t := range c.AppendPredecessors(slices.Concat(named, c.ListDroppedTables(name))) {
+	for _, t := range tables {
 		if root, exists := reach.findSubject(t); exists && !slices.Contains(reach.roots, root) {
 			reach.roots, parents = append(reach.roots, root), append(parents, t.TableIdentity)
 		}
@@ -66,43 +92,50 @@ func newErasureReach(c *catalog.Catalog, name string, named []catalog.TableSumma
 
 // listLinksTo returns the present and the removed links that lead to one of parents.
 func listLinksTo(c *catalog.Catalog, parents []catalog.TableIdentity) (links []reachedLink) {
-	addLink := func(link catalog.DroppedLink, removedAt txn.Time) {
-		if links = append(links, reachedLink{link, removedAt}); !slices.Contains(parents, link.Child) {
+	addLink := func(link catalog.DroppedLink, removedAt txn.Time, ownerColumn string) {
+		links = append(links, reachedLink{link, removedAt, c.FindDeclarationTime(link.Child), ownerColumn, c.ListEarlierRestores(link)})
+		if !slices.Contains(parents, link.Child) {
 			parents = append(parents, link.Child)
 		}
 	}
 	for i := 0; i < len(parents); i++ {
 		if t := c.FindTableByIdentity(parents[i]); t != nil {
 			for _, link := range slices.Concat(c.ListChildLinks(t), t.DroppedLinks) {
-				addLink(link, 0)
+				addLink(link, 0, c.FindOwnerColumnName(link))
 			}
 		}
 		for _, event := range c.GetHistory() {
 			if event.Kind == catalog.LinkRemoved && event.Link.Parent == parents[i] {
-				addLink(event.Link, event.Time)
+				addLink(event.Link, event.Time, event.OwnerColumn)
 			}
 		}
 	}
 	return links
 }
 
-// findSubject returns false if no key of t equals the erased ID. A migration may have changed the type of the key, so the ID
-// also matches by its text.
-func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool) {
+// convertErasedID returns false if no key of t equals id. A migration may have changed the type of the key, so id also
+// matches by its text.
+func convertErasedID(id value.Value, t catalog.TableSummary) (value.Value, bool) {
 	if t.KeyKind == value.Unknown {
-		return table.Partition{}, false
+		return value.Null, false
 	}
 	env := &builtin.Environment{TimeZone: time.UTC}
-	key, err := table.ConvertSubjectID(env, e.id, t.KeyKind)
+	key, err := table.ConvertSubjectID(env, id, t.KeyKind)
 	if err != nil {
-		key, err = table.ConvertSubjectID(env, value.NewText(e.id.FormatText(time.UTC)), t.KeyKind)
+		key, err = table.ConvertSubjectID(env, value.NewText(id.FormatText(time.UTC)), t.KeyKind)
 	}
-	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, err == nil
+	return key, err == nil
 }
 
-// AppliesTo reports whether the erasure's key names its subject in the backup whose position is at backupTime.
-func (e ErasureReach) AppliesTo(backupTime txn.Time) bool {
-	if slices.Contains(e.formerBackupTimes, backupTime) {
+// findSubject returns false if no key of t equals the erased ID.
+func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool) {
+	key, exists := convertErasedID(e.id, t)
+	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, exists
+}
+
+// AppliesTo reports whether the erasure's key names its subject in a backup with the catalog c and a position at backupTime.
+func (e ErasureReach) AppliesTo(c *catalog.Catalog, backupTime txn.Time) bool {
+	if slices.Contains(e.formerBackupTimes, backupTime) || slices.ContainsFunc(e.keyLosses, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) }) {
 		return e.holder != currentHolder
 	}
 	return e.holder != formerHolder
@@ -123,17 +156,23 @@ func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
 }
 
 // ListLinks returns the links that the erasure follows in a backup with the catalog c and a position at backupTime.
-func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links []catalog.DroppedLink) {
+// unchanged omits those that were declared after the backup: their rows may have taken values to another owner before that.
+func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links, unchanged []catalog.DroppedLink) {
 	named := c.FindTable("", e.name)
 	for _, link := range e.links {
 		if e.isBeforeVersion3 && named != nil && link.Parent == e.roots[0].Table && c.FindTableByIdentity(link.Parent) == nil {
 			link.Parent = named.GetIdentity()
 		}
-		if link.removedAt == 0 || backupTime <= link.removedAt {
-			links = append(links, link.DroppedLink)
+		field, exists := link.resolveOwnerField(c, backupTime)
+		if !exists || link.removedAt != 0 && backupTime > link.removedAt {
+			continue
+		}
+		link.OwnerField = field
+		if links = append(links, link.DroppedLink); link.declaredAt == c.FindDeclarationTime(link.Child) {
+			unchanged = append(unchanged, link.DroppedLink)
 		}
 	}
-	return links
+	return links, unchanged
 }
 
 func (e ErasureReach) encode() string {
@@ -145,11 +184,15 @@ func (e ErasureReach) encode() string {
 		encodeIdentity(link.Parent, w)
 		w.PutInt(int64(link.OwnerField))
 		w.PutInt(int64(link.removedAt))
+		w.PutInt(int64(link.declaredAt))
+		w.PutString(link.ownerColumn)
+		codec.PutList(w, link.earlierRestores, encodeRestorePoint)
 	})
 	encodePartitions(e.roots, &w)
 	encodePartitions(e.OwnedRows, &w)
 	w.PutString(string(e.holder))
 	codec.PutList(&w, e.formerBackupTimes, func(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) })
+	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
 	return string(w)
 }
 
@@ -164,10 +207,12 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	r.GetRaw(1)
 	reach = ErasureReach{name: e.SubjectTable, id: value.Decode(&r), renamedTables: codec.GetList(&r, decodeIdentity)}
 	reach.links = codec.GetList(&r, func(r *codec.Reader) reachedLink {
-		return reachedLink{catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}, txn.Time(r.GetInt())}
+		link := catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}
+		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetString(), codec.GetList(r, decodeRestorePoint)}
 	})
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
 	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) })
+	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
 	return reach
 }
 
@@ -182,8 +227,18 @@ func AddVersion1Reach(c *catalog.Catalog, stored row.Row) row.Row {
 	if t == nil || t.CreatedAt != 0 {
 		return stored
 	}
-	reach := newErasureReach(c, erasure.SubjectTable, []catalog.TableSummary{t.GetSummary()}, value.NewText(erasure.SubjectID))
+	tables := c.AppendPredecessors(append([]catalog.TableSummary{t.GetSummary()}, c.ListDroppedTables(erasure.SubjectTable)...), nil)
+	reach := newErasureReach(c, erasure.SubjectTable, tables, value.NewText(erasure.SubjectID))
 	return slices.Clip(stored).AppendString(reach.encode())
+}
+
+func encodeRestorePoint(p catalog.RestorePoint, w *codec.Writer) {
+	w.PutInt(int64(p.RestoredAt))
+	w.PutInt(int64(p.BackupTime))
+}
+
+func decodeRestorePoint(r *codec.Reader) catalog.RestorePoint {
+	return catalog.RestorePoint{RestoredAt: txn.Time(r.GetInt()), BackupTime: txn.Time(r.GetInt())}
 }
 
 func encodeIdentity(identity catalog.TableIdentity, w *codec.Writer) {

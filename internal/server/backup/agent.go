@@ -252,7 +252,7 @@ func (a *Agent) readSummaries() (summaries []Summary, err error) {
 
 func (s *Summary) load(b *archive.Backup) error {
 	manifest, err := b.ReadManifest()
-	s.Header, s.Seal = b.Header, manifest.Seal
+	s.Header, s.Seal, s.ForeignFile = b.Header, manifest.Seal, b.FindForeignFile()
 	for _, segment := range manifest.Segments {
 		s.RowCount, s.ByteCount = s.RowCount+segment.RowCount, s.ByteCount+segment.ByteCount
 	}

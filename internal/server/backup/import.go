@@ -194,7 +194,7 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 	m, ctx := a.newImporter(ctx, j)
 	restorer, counters, lostKeys := table.NewRestorer(c), map[string]row.Row{}, a.newLostKeyFinder(j.request, c)
 	err = visitRows(ctx, b, func(home txn.Home) bool { return !isGlobal(home) }, func(found *archive.Row) error {
-		if lostKeys.observeRestoredRow(found.Key); sql.IsCounterRow(found.Key) {
+		if lostKeys.observeRestoredRow(found.Key, found.Row); sql.IsCounterRow(found.Key) {
 			counters[string(found.Key)] = slices.Clone(found.Row)
 			return nil
 		}
@@ -222,12 +222,12 @@ func (a *Agent) importRows(ctx context.Context, j *job, b *archive.Backup) error
 
 // importGlobalRows ends a restore whose other rows are all at or below Request.Token.
 func (a *Agent) importGlobalRows(ctx context.Context, j *job, b *archive.Backup) error {
-	c, _, err := loadCatalog(b)
+	c, seal, err := loadCatalog(b)
 	if err != nil {
 		return err
 	}
 	restoredAt := j.request.Token.GetSeal()
-	finalWrites := append(a.buildKeyLossRows(j.request, c), workspace.Write{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))})
+	finalWrites := append(a.buildHistoryRows(j.request, c, seal.Time), workspace.Write{Key: restoreKey, Row: row.Row{}.AppendInt(int64(restoredAt.Era)).AppendInt(int64(restoredAt.Time))})
 	for _, name := range slices.Sorted(maps.Keys(j.request.Inherited)) {
 		inherited := registration{name: name, id: j.request.Inherited[name], restoredAt: restoredAt, isReadOnly: !j.request.TakesOver}
 		finalWrites = append(finalWrites, workspace.Write{Key: buildRegistrationKey(name), Row: a.encodeInherited(inherited)})

@@ -7,6 +7,7 @@ import (
 
 	"github.com/cespare/xxhash/v2"
 
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
@@ -63,10 +64,12 @@ type lostKeyFinder struct {
 	// identities is keyed by the IDs of the restored catalog.
 	identities     map[txn.RelationID]catalog.TableIdentity
 	restoredHashes []uint64
+	// restoredReuses holds the lost keys that the restored backup has as reused.
+	restoredReuses map[string]bool
 }
 
 func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog) *lostKeyFinder {
-	f := &lostKeyFinder{backups: a.listNewerBackups(request, restored), identities: map[txn.RelationID]catalog.TableIdentity{}}
+	f := &lostKeyFinder{backups: a.listNewerBackups(request, restored), identities: map[txn.RelationID]catalog.TableIdentity{}, restoredReuses: map[string]bool{}}
 	for _, newer := range f.backups {
 		for _, summary := range newer.tables {
 			if t := restored.FindTableByIdentity(summary.TableIdentity); t != nil {
@@ -77,25 +80,36 @@ func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog) *l
 	return f
 }
 
-func (f *lostKeyFinder) observeRestoredRow(key txn.Key) {
+func (f *lostKeyFinder) observeRestoredRow(key txn.Key, stored row.Row) {
+	if table.IsReusedKey(key, stored) {
+		f.restoredReuses[string(key)] = true
+	}
 	if identity, exists := f.identities[key.GetRelation()]; exists {
 		f.restoredHashes = append(f.restoredHashes, xxhash.Sum64(table.BuildLostKey(identity, key)))
 	}
 }
 
+func (f *lostKeyFinder) isRestored(lostKey txn.Key) bool {
+	_, exists := slices.BinarySearch(f.restoredHashes, xxhash.Sum64(lostKey))
+	return exists
+}
+
 // importLostKeys follows observeRestoredRow of every homed row.
 func (m *importer) importLostKeys(ctx context.Context, f *lostKeyFinder) error {
 	slices.Sort(f.restoredHashes)
-	backupTimes := map[string][]txn.Time{}
+	backupTimes, isReused := map[string][]txn.Time{}, map[string]bool{}
 	for _, newer := range f.backups {
 		// findSequenceBounds has logged any error.
 		_ = m.useBackup(newer.request, func(b *archive.Backup) error {
 			return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
 				if summary, exists := newer.tables[found.Key.GetRelation()]; exists {
 					key := table.BuildLostKey(summary.TableIdentity, found.Key)
-					if _, isRestored := slices.BinarySearch(f.restoredHashes, xxhash.Sum64(key)); !isRestored && !slices.Contains(backupTimes[string(key)], newer.time) {
+					if !f.isRestored(key) && !slices.Contains(backupTimes[string(key)], newer.time) {
 						backupTimes[string(key)] = append(backupTimes[string(key)], newer.time)
 					}
+				} else if key := found.Key; table.IsReusedKey(key, found.Row) && f.isRestored(key) && !f.restoredReuses[string(key)] {
+					// The cluster of newer had lost the restored subject, and has given its key to another row.
+					backupTimes[string(key)], isReused[string(key)] = append(backupTimes[string(key)], newer.time), true
 				}
 				return nil
 			})
@@ -105,13 +119,18 @@ func (m *importer) importLostKeys(ctx context.Context, f *lostKeyFinder) error {
 		if err := m.prepareBatch(ctx, m.region); err != nil {
 			return err
 		}
-		m.Put(txn.Key(key), table.LostKey{BackupTimes: backupTimes[key]}.Encode())
+		m.Put(txn.Key(key), table.LostKey{IsReused: isReused[key], BackupTimes: backupTimes[key]}.Encode())
 	}
 	return context.Cause(ctx)
 }
 
-// buildKeyLossRows returns the catalog rows that make the cluster look up the lost keys.
-func (a *Agent) buildKeyLossRows(request *Request, restored *catalog.Catalog) (writes []workspace.Write) {
+// buildHistoryRows returns the catalog rows that record the restore of the backup at backupTime, and make the cluster look
+// up the lost keys.
+func (a *Agent) buildHistoryRows(request *Request, restored *catalog.Catalog, backupTime txn.Time) (writes []workspace.Write) {
+	addEvent := func(event catalog.HistoryEvent) {
+		key, stored := restored.EncodeRestoreEvent(len(writes), event)
+		writes = append(writes, workspace.Write{Key: key, Row: stored})
+	}
 	backupTimes := map[catalog.TableSummary][]txn.Time{}
 	for _, newer := range a.listNewerBackups(request, restored) {
 		for _, summary := range newer.tables {
@@ -119,8 +138,10 @@ func (a *Agent) buildKeyLossRows(request *Request, restored *catalog.Catalog) (w
 		}
 	}
 	for summary, times := range backupTimes {
-		key, stored := restored.EncodeRestoreEvent(len(writes), catalog.HistoryEvent{Kind: catalog.KeysLost, Time: request.Token.Time, Table: summary, BackupTimes: times})
-		writes = append(writes, workspace.Write{Key: key, Row: stored})
+		addEvent(catalog.HistoryEvent{Kind: catalog.KeysLost, Time: request.Token.Time, Table: summary, BackupTimes: times})
+	}
+	if writes != nil || len(restored.ListTables()) > 0 {
+		addEvent(restored.NewRestoreEvent(catalog.RestorePoint{RestoredAt: request.Token.Time, BackupTime: backupTime}))
 	}
 	return writes
 }

@@ -139,6 +139,8 @@ type Summary struct {
 	RowCount, ByteCount int64
 	// Error says why it cannot be restored, as far as its header and manifest show, or is "".
 	Error string
+	// ForeignFile is a file in its directory that no backup has, or is "".
+	ForeignFile string `json:",omitempty"`
 }
 
 // MissingValues counts the values of one column that a backup lacks, although its ledger has no erasure of them.

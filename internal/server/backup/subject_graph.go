@@ -46,35 +46,38 @@ func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNu
 func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (keys []txn.Key, links []catalog.Link) {
 	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
 	reach := erasure.DecodeReach()
-	if !reach.AppliesTo(g.seal.Time) {
+	if !reach.AppliesTo(g.catalog, g.seal.Time) {
 		return nil, nil
 	}
 	var roots []txn.RelationID
 	for _, root := range reach.ListRoots(g.catalog) {
 		keys, roots = append(keys, buildKey(root)), append(roots, g.getRelation(root.Table))
 	}
+	followed, unchanged := reach.ListLinks(g.catalog, g.seal.Time)
+	trusted := slices.DeleteFunc(g.convertLinks(unchanged), func(link catalog.Link) bool { return !slices.Contains(g.ownLinks[link.Child], link) })
 	for _, owned := range reach.OwnedRows {
 		key := buildKey(owned)
-		if g.hasOwnerPath(key.GetRelation(), roots, false) {
+		if hasOwnerPath(trusted, key.GetRelation(), roots, false) {
 			// The row may have had another owner, whose values it then holds.
 			key = markOwnerless(key)
 		}
 		keys = append(keys, key)
 	}
-	for _, found := range reach.ListLinks(g.catalog, g.seal.Time) {
-		link := catalog.Link{Child: g.getRelation(found.Child), Parent: g.getRelation(found.Parent), OwnerField: found.OwnerField}
-		if !slices.Contains(g.listLinks(link.Child), link) {
-			links = append(links, link)
-		}
-	}
-	return keys, links
+	return keys, slices.DeleteFunc(g.convertLinks(followed), func(link catalog.Link) bool { return slices.Contains(g.listLinks(link.Child), link) })
 }
 
-// hasOwnerPath reports whether the backup's own links lead from child to one of roots, with an owner link on the way or before it.
-func (g *subjectGraph) hasOwnerPath(child txn.RelationID, roots []txn.RelationID, hasOwnerLink bool) bool {
+func (g *subjectGraph) convertLinks(links []catalog.DroppedLink) (converted []catalog.Link) {
+	for _, link := range links {
+		converted = append(converted, catalog.Link{Child: g.getRelation(link.Child), Parent: g.getRelation(link.Parent), OwnerField: link.OwnerField})
+	}
+	return converted
+}
+
+// hasOwnerPath reports whether links lead from child to one of roots, with an owner link on the way or before it.
+func hasOwnerPath(links []catalog.Link, child txn.RelationID, roots []txn.RelationID, hasOwnerLink bool) bool {
 	return hasOwnerLink && slices.Contains(roots, child) ||
-		slices.ContainsFunc(g.ownLinks[child], func(link catalog.Link) bool {
-			return g.hasOwnerPath(link.Parent, roots, hasOwnerLink || link.OwnerField >= 0)
+		slices.ContainsFunc(links, func(link catalog.Link) bool {
+			return link.Child == child && hasOwnerPath(links, link.Parent, roots, hasOwnerLink || link.OwnerField >= 0)
 		})
 }
 

@@ -3,6 +3,7 @@ package catalog
 import (
 	"encoding/json"
 	"slices"
+	"sync"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -89,4 +90,49 @@ func (b BackupSummary) ListTables() (tables []BackupTable) {
 		}
 	}
 	return tables
+}
+
+// backupTableCache holds the results of BackupSummary.ListTables by their encoding, which backups share until DDL runs.
+type backupTableCache struct {
+	mutex  sync.Mutex
+	tables map[string][]BackupTable
+}
+
+// ListCachedTables is b.ListTables for a caller that runs once for each row. The caller must not modify the list.
+func (c *Catalog) ListCachedTables(b BackupSummary) []BackupTable {
+	cache := &c.backupTables
+	cache.mutex.Lock()
+	defer cache.mutex.Unlock()
+	tables, isCached := cache.tables[string(b.tables)]
+	if !isCached {
+		if cache.tables == nil {
+			cache.tables = map[string][]BackupTable{}
+		}
+		tables = b.ListTables()
+		cache.tables[string(b.tables)] = tables
+	}
+	return tables
+}
+
+// hasBackedUpValues reports whether b may have personal values in t, or in a table that belongs to it.
+func (c *Catalog) hasBackedUpValues(b BackupSummary, t *Table) bool {
+	erased := c.ListErasedTables(t)
+	return slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
+		return found.HasPersonalColumn && slices.ContainsFunc(erased, func(other *Table) bool { return other.GetIdentity() == found.TableIdentity })
+	})
+}
+
+// LacksOwnerColumn reports whether t has an owner link, and b may have values of its rows without the column of that link.
+func (c *Catalog) LacksOwnerColumn(b BackupSummary, t *Table) bool {
+	owner, ownerColumn := c.FindOwner(t)
+	if owner == nil {
+		return false
+	}
+	link := DroppedLink{Child: t.GetIdentity(), OwnerField: t.Columns[ownerColumn].Field}
+	earlier := c.ListEarlierRestores(link)
+	isDiverged := slices.ContainsFunc(earlier, func(p RestorePoint) bool { return p.BackupTime < b.StartedAt && b.StartedAt < p.RestoredAt })
+	hasField := slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
+		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField
+	})
+	return (isDiverged || !hasField) && c.hasBackedUpValues(b, t)
 }

@@ -62,6 +62,8 @@ type Catalog struct {
 	indexOwners map[txn.RelationID]*Table
 	children    map[txn.RelationID][]*Table
 	identities  map[TableIdentity]*Table
+
+	backupTables backupTableCache
 }
 
 // NewEmpty returns the catalog of a new database.

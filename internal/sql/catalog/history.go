@@ -56,6 +56,8 @@ const (
 	LinkRemoved EventKind = "link_removed"
 	// KeysLost means that the backups at BackupTimes followed the restored one, and may have subjects in Table that it lacks.
 	KeysLost EventKind = "keys_lost"
+	// BackupRestored means that the cluster was restored from the backup at BackupTimes[0], whose tables had FieldCounts.
+	BackupRestored EventKind = "restored"
 )
 
 // HistoryEvent is one change of a table or a link. Time is the start of its transaction.
@@ -65,6 +67,10 @@ type HistoryEvent struct {
 	Table       TableSummary `json:",omitzero"`
 	Link        DroppedLink  `json:",omitzero"`
 	BackupTimes []txn.Time   `json:",omitempty"`
+	// OwnerColumn is the name of the column at Link.OwnerField.
+	OwnerColumn string `json:",omitempty"`
+	// FieldCounts is keyed by original ID.
+	FieldCounts map[txn.RelationID]int `json:",omitempty"`
 }
 
 func newHistoryKey(index int) txn.Key { return newKey(historyElement).AppendInt(int64(index)) }
@@ -111,6 +117,28 @@ func (c *Catalog) listParentLinks(identity TableIdentity) (links []DroppedLink) 
 	return links
 }
 
+// FindOwnerColumnName returns "" unless c has the column at link.OwnerField.
+func (c *Catalog) FindOwnerColumnName(link DroppedLink) string {
+	if child := c.identities[link.Child]; child != nil {
+		for _, column := range child.Columns {
+			if column.Field == link.OwnerField && link.OwnerField >= 0 {
+				return column.Name
+			}
+		}
+	}
+	return ""
+}
+
+// FindDeclarationTime returns the time of the last event LinkAdded of child, or 0.
+func (c *Catalog) FindDeclarationTime(child TableIdentity) txn.Time {
+	for _, event := range slices.Backward(c.history) {
+		if event.Kind == LinkAdded && event.Link.Child == child {
+			return event.Time
+		}
+	}
+	return 0
+}
+
 // RecordHistory adds the events of the statement that has changed before into the base of ch. committed is the catalog at
 // the start of its transaction. isDeclaration means that the statement declares which key names a subject.
 func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDeclaration bool) {
@@ -118,7 +146,7 @@ func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDecl
 	addLinkEvents := func(kind EventKind, identity TableIdentity, with, without *Catalog) {
 		for _, link := range with.listParentLinks(identity) {
 			if !slices.Contains(without.listParentLinks(identity), link) {
-				ch.events = append(ch.events, HistoryEvent{Kind: kind, Time: now, Link: link})
+				ch.events = append(ch.events, HistoryEvent{Kind: kind, Time: now, Link: link, OwnerColumn: with.FindOwnerColumnName(link)})
 			}
 		}
 	}
@@ -155,9 +183,15 @@ func (c *Catalog) findFirstRecordedID() txn.RelationID {
 	return 0
 }
 
+// PredatesHistory reports whether the history may lack events of t, because a program before version 3 has created it.
+func (c *Catalog) PredatesHistory(t *Table) bool {
+	firstRecordedID := c.findFirstRecordedID()
+	return firstRecordedID == 0 || t.GetIdentity().OriginalID < firstRecordedID
+}
+
 // ListRenamedTables returns the tables of c that may have name in a backup, and have another one now.
 func (c *Catalog) ListRenamedTables(name string) (identities []TableIdentity) {
-	firstRecordedID, hadName := c.findFirstRecordedID(), map[TableIdentity]bool{}
+	hadName := map[TableIdentity]bool{}
 	for _, event := range c.history {
 		if event.Kind == TableRenamed && event.Table.Name == name {
 			hadName[event.Table.TableIdentity] = true
@@ -165,8 +199,7 @@ func (c *Catalog) ListRenamedTables(name string) (identities []TableIdentity) {
 	}
 	for _, t := range c.sortedTables {
 		summary := t.GetSummary()
-		isUnrecorded := firstRecordedID == 0 || summary.OriginalID < firstRecordedID
-		if summary.Name != name && summary.KeyKind != value.Unknown && (isUnrecorded || hadName[summary.TableIdentity]) {
+		if summary.Name != name && summary.KeyKind != value.Unknown && (c.PredatesHistory(t) || hadName[summary.TableIdentity]) {
 			identities = append(identities, summary.TableIdentity)
 		}
 	}
@@ -197,14 +230,35 @@ func listDroppedTables(events []HistoryEvent, isSelected func(TableSummary) bool
 	return tables
 }
 
+// WasRenamed reports whether the history has a rename of t.
+func (c *Catalog) WasRenamed(t TableSummary) bool {
+	return listFormerNames(c.history, t.TableIdentity) != nil
+}
+
+func listFormerNames(events []HistoryEvent, identity TableIdentity) (names []string) {
+	for _, event := range events {
+		if event.Kind == TableRenamed && event.Table.TableIdentity == identity {
+			names = append(names, event.Table.Name)
+		}
+	}
+	return names
+}
+
+// revertsRename reports whether the event at index, a rename of t, gives t a name that it had before.
+func (c *Catalog) revertsRename(index int, t TableSummary) bool {
+	newName := append(listFormerNames(c.history[index+1:], t.TableIdentity), t.Name)[0]
+	return slices.Contains(listFormerNames(c.history[:index], t.TableIdentity), newName)
+}
+
 // AppendPredecessors appends the dropped tables whose subjects one of tables has inherited, transitively: those that its
-// key prefix referenced, and those that were dropped under a name that it then had.
-func (c *Catalog) AppendPredecessors(tables []TableSummary) []TableSummary {
+// key prefix referenced, and those that were dropped under a name that it then had, unless it went back to its earlier
+// name. isExcluded, if not nil, omits tables of the second kind.
+func (c *Catalog) AppendPredecessors(tables []TableSummary, isExcluded func(TableSummary) bool) []TableSummary {
 	for i := 0; i < len(tables); i++ {
 		for index, event := range c.history {
 			var found []TableSummary
-			if event.Kind == TableRenamed && event.Table.TableIdentity == tables[i].TableIdentity {
-				found = listDroppedTables(c.history[:index], func(t TableSummary) bool { return t.Name == event.Table.Name })
+			if event.Kind == TableRenamed && event.Table.TableIdentity == tables[i].TableIdentity && !c.revertsRename(index, tables[i]) {
+				found = listDroppedTables(c.history[:index], func(t TableSummary) bool { return t.Name == event.Table.Name && (isExcluded == nil || !isExcluded(t)) })
 			} else if event.Kind == LinkRemoved && event.Link.Child == tables[i].TableIdentity && event.Link.OwnerField < 0 {
 				found = listDroppedTables(c.history, func(t TableSummary) bool { return t.TableIdentity == event.Link.Parent })
 			}

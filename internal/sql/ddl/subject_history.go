@@ -35,7 +35,7 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 			return err
 		}
 		for _, backup := range backups {
-			if column := previous.Columns[ownerColumn]; lacksOwnerColumn(backup.ListTables(), before.ListErasedTables(previous), column) {
+			if column := previous.Columns[ownerColumn]; before.LacksOwnerColumn(backup, previous) {
 				return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `personal values in backup "%s" would lose their data subject "%s"`, backup.Name, owner.Name).
 					WithDetail(`The backup is older than column "%s" of table "%s", which names their subjects.`, column.Name, previous.Name).
 					WithHint("Take a new backup, and delete that one.")
@@ -43,16 +43,4 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 		}
 	}
 	return nil
-}
-
-// lacksOwnerColumn reports whether a backup with tables may have values of one of erased, and lacks column of erased[0].
-func lacksOwnerColumn(tables []catalog.BackupTable, erased []*catalog.Table, column catalog.Column) bool {
-	hasValues := false
-	for _, t := range tables {
-		if t.TableIdentity == erased[0].GetIdentity() && t.FieldCount > column.Field {
-			return false
-		}
-		hasValues = hasValues || t.HasPersonalColumn && slices.ContainsFunc(erased, func(other *catalog.Table) bool { return other.GetIdentity() == t.TableIdentity })
-	}
-	return hasValues
 }

@@ -16,8 +16,10 @@ import (
 // rows through the live ones. So while such a backup exists, a row that first leaves its owner writes two rows to
 // formerOwnerRelation. Tables are given by their original IDs:
 //
-//	(owner's ID, ownedRowElement, owner's table, row's table, row's ID)   (row's table, its CreatedAt, row's ID)
-//	(row's ID, detachedRowElement, row's table)                           (time of the link's declaration)
+//	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt)
+//	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration)
+//
+// detachedAt is the result of findDetachment before that write.
 const formerOwnerRelation txn.RelationID = 36
 
 const (
@@ -27,6 +29,9 @@ const (
 
 // maxDeclarationDelay exceeds the time from the start of a transaction until its DDL is committed or staged.
 const maxDeclarationDelay = 10 * time.Minute
+
+// unrecordedDeclarationTime stands for the time of a declaration that the catalog's history lacks.
+const unrecordedDeclarationTime txn.Time = 1
 
 // Partition names the rows of a table that have one partition value.
 type Partition struct {
@@ -45,14 +50,15 @@ func newPartition(t *catalog.Table, id value.Value) Partition {
 
 // findLateDeclaration returns when t, or a table that belongs to it, last got a link. It returns 0 if no backup is older.
 func findLateDeclaration(ctx *eval.Context, c *catalog.Catalog, t *catalog.Table) (txn.Time, error) {
-	var erased []*catalog.Table
+	if ctx.IsBeforeVersion3 {
+		return 0, nil
+	}
+	erased := c.ListErasedTables(t)
 	history := c.GetHistory()
-	for i := len(history) - 1; i >= 0 && !ctx.IsBeforeVersion3; i-- {
+	for i := len(history) - 1; i >= 0; i-- {
 		event := &history[i]
 		if event.Kind != catalog.LinkAdded {
 			continue
-		} else if erased == nil {
-			erased = c.ListErasedTables(t)
 		}
 		if !slices.ContainsFunc(erased, func(other *catalog.Table) bool { return other.GetIdentity() == event.Link.Child }) {
 			continue
@@ -63,13 +69,31 @@ func findLateDeclaration(ctx *eval.Context, c *catalog.Catalog, t *catalog.Table
 		}
 		return 0, err
 	}
+	return findUnrecordedDeclaration(ctx, c, erased)
+}
+
+// findUnrecordedDeclaration is findLateDeclaration for the owner links of tables that a program before version 3 declared.
+func findUnrecordedDeclaration(ctx *eval.Context, c *catalog.Catalog, tables []*catalog.Table) (txn.Time, error) {
+	for _, t := range tables {
+		if owner, _ := c.FindOwner(t); owner == nil || !c.PredatesHistory(t) {
+			continue
+		}
+		backups, err := catalog.ListBackups(ctx.Store)
+		if err != nil || slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt == 0 || c.LacksOwnerColumn(b, t) }) {
+			return unrecordedDeclarationTime, err
+		}
+	}
 	return 0, nil
 }
 
-// isDetached reports whether the row of p has left an owner since declaredAt.
-func isDetached(ctx *eval.Context, home txn.Home, p Partition, declaredAt txn.Time, flags kv.Flags) (bool, error) {
+// findDetachment returns the result of findLateDeclaration when the row of p last left an owner. It returns 0 if the row
+// has left none since its own link was declared.
+func findDetachment(ctx *eval.Context, c *catalog.Catalog, home txn.Home, p Partition, flags kv.Flags) (txn.Time, error) {
 	stored, err := getRow(ctx, p.buildKey(home, detachedRowElement), flags)
-	return stored != nil && getField(stored, 0).Int == int64(declaredAt), err
+	if stored == nil || txn.Time(getField(stored, 0).Int) < c.FindDeclarationTime(p.Table) {
+		return 0, err
+	}
+	return txn.Time(getField(stored, 0).Int), err
 }
 
 // recordFormerOwner precedes the deletion of old, or a change of its key or owner.
@@ -81,14 +105,16 @@ func (t *Table) recordFormerOwner(ctx *eval.Context, old image) error {
 	}
 	values, home := t.decodeAll(ctx, old.Stored), old.Key.GetHome()
 	child := newPartition(t.Definition, values[t.keyColumns[0]])
-	if isRecorded, err := isDetached(ctx, home, child, declaredAt, kv.ForWrite); isRecorded || err != nil || values[ownerColumn].IsNull() {
+	detachedAt, err := findDetachment(ctx, ctx.Catalog, home, child, kv.ForWrite)
+	if detachedAt == declaredAt || err != nil || values[ownerColumn].IsNull() {
 		return err
 	}
 	if err := ctx.Store.Put(child.buildKey(home, detachedRowElement), row.Row{}.AppendInt(int64(declaredAt))); err != nil {
 		return err
 	}
 	key := append(newPartition(owner, values[ownerColumn]).buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)
-	return ctx.Store.Put(key, row.Row{}.AppendInt(int64(child.Table.OriginalID)).AppendInt(int64(child.Table.CreatedAt)).AppendString(child.Value))
+	stored := row.Row{}.AppendInt(int64(child.Table.OriginalID)).AppendInt(int64(child.Table.CreatedAt)).AppendString(child.Value)
+	return ctx.Store.Put(key.AppendInt(int64(detachedAt)), stored.AppendInt(int64(detachedAt)))
 }
 
 // ownedRowCollector lists the rows that belong to a subject through owner links, as older backups have them.
@@ -113,40 +139,77 @@ func (o *ownedRowCollector) findDeclaration(t *catalog.Table) (declaredAt txn.Ti
 
 // addPartition takes a partition that the erasure clears. isOwned means that an owner link has led to it.
 func (o *ownedRowCollector) addPartition(t *catalog.Table, id value.Value, isOwned bool) error {
-	p, hadOtherOwner := newPartition(t, id), false
+	p, detachedAt := newPartition(t, id), txn.Time(0)
 	declaredAt, err := o.findDeclaration(t)
 	if err == nil && declaredAt != 0 && isOwned {
-		hadOtherOwner, err = isDetached(o.ctx, o.home, p, declaredAt, 0)
+		detachedAt, err = findDetachment(o.ctx, o.catalog, o.home, p, 0)
 	}
-	if err != nil || hadOtherOwner {
+	if err != nil || detachedAt != 0 && detachedAt == declaredAt {
 		return err
 	}
 	if isOwned {
-		o.rows = append(o.rows, p)
+		o.addOwnedRow(p, detachedAt)
 	}
-	if declaredAt == 0 || len(o.catalog.ListChildren(t.ID)) == 0 {
+	if declaredAt == 0 {
 		return nil
 	}
-	return o.addFormerRows(p)
+	return o.addFormerRows(o.listOwnerPartitions(t, p.Value))
 }
 
-// addFormerRows adds the rows that have left owner, and those that have left them.
-func (o *ownedRowCollector) addFormerRows(owner Partition) (err error) {
-	owners, isListed := []Partition{owner}, map[Partition]bool{}
+// addOwnedRow adds p. If p had an earlier owner, it adds only the rows of the tables that were linked to it after detachedAt.
+func (o *ownedRowCollector) addOwnedRow(p Partition, detachedAt txn.Time) {
+	if detachedAt == 0 {
+		o.rows = append(o.rows, p)
+		return
+	}
+	parents := []catalog.TableIdentity{p.Table}
+	if t := o.catalog.FindTableByIdentity(p.Table); t != nil {
+		for _, owned := range o.catalog.ListOwnedTables(t) {
+			parents = append(parents, owned.GetIdentity())
+		}
+	}
+	for _, event := range o.catalog.GetHistory() {
+		if link := event.Link; event.Kind == catalog.LinkAdded && event.Time > detachedAt && link.OwnerField < 0 && slices.Contains(parents, link.Parent) {
+			o.rows, parents = append(o.rows, Partition{link.Child, p.Value}), append(parents, link.Child)
+		}
+	}
+}
+
+// listOwnerPartitions returns the partitions under which the rows that have left the row of t with id are recorded.
+func (o *ownedRowCollector) listOwnerPartitions(t *catalog.Table, id string) (owners []Partition) {
+	if len(o.catalog.ListChildren(t.ID)) == 0 {
+		return nil
+	}
+	summary := t.GetSummary()
+	for _, owner := range o.catalog.AppendPredecessors(append(o.catalog.ListDroppedTables(summary.Name), summary), o.catalog.WasRenamed) {
+		owners = append(owners, Partition{owner.TableIdentity, id})
+	}
+	return owners
+}
+
+// addFormerRows adds the rows that have left owners, and those that have left them.
+func (o *ownedRowCollector) addFormerRows(owners []Partition) (err error) {
+	isListed := map[Partition]bool{}
 	for i := 0; i < len(owners) && err == nil; i++ {
 		err = o.ctx.Store.Scan(txn.NewPrefixSpan(owners[i].buildKey(o.home, ownedRowElement)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
 			identity := catalog.TableIdentity{OriginalID: txn.RelationID(getField(stored, 0).Int), CreatedAt: txn.Time(getField(stored, 1).Int)}
 			former := Partition{identity, string(getField(stored, 2).Bytes)}
 			if t := o.catalog.FindTableByIdentity(identity); t != nil && !isListed[former] {
 				for _, owned := range o.catalog.ListOwnedTables(t) {
-					if len(o.catalog.ListChildren(owned.ID)) > 0 {
-						owners = append(owners, Partition{owned.GetIdentity(), former.Value})
-					}
+					owners = append(owners, o.listOwnerPartitions(owned, former.Value)...)
 				}
 			}
-			o.rows, isListed[former] = append(o.rows, former), true
+			isListed[former] = true
+			o.addOwnedRow(former, txn.Time(getField(stored, 3).Int))
 			return true, o.ctx.ChargeRow()
 		})
 	}
 	return err
+}
+
+// ListFormerRows returns the rows of home that have left owners while a backup lacked their link.
+func ListFormerRows(ctx *eval.Context, home txn.Home, owners []Partition) ([]Partition, error) {
+	collector := &ownedRowCollector{ctx: ctx, catalog: ctx.Catalog, home: home}
+	err := collector.addFormerRows(slices.Clip(owners))
+	return collector.rows, err
 }

@@ -1,6 +1,8 @@
 package table
 
 import (
+	"slices"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -19,6 +21,8 @@ type LostKey struct {
 	Key         txn.Key
 	IsReused    bool
 	BackupTimes []txn.Time
+	// Restore selects the backups that the restore could not list. Only FindLostKeys sets it.
+	Restore catalog.RestorePoint
 }
 
 // BuildLostKey returns LostKey.Key for the subject of rowKey in the table with identity.
@@ -38,6 +42,11 @@ func (k LostKey) Encode() row.Row {
 	return stored
 }
 
+// IsReusedKey reports whether stored, the row at key, is a LostKey with IsReused.
+func IsReusedKey(key txn.Key, stored row.Row) bool {
+	return key.GetRelation() == lostKeyRelation && getField(stored, 0).Int != 0
+}
+
 // FindLostKeys returns the lost keys that the subject of rowKey, a key of t, equals. It omits those that no backup has any more.
 func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (keys []LostKey, err error) {
 	for _, event := range ctx.Catalog.ListKeyLosses(t) {
@@ -48,6 +57,7 @@ func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (ke
 			continue
 		}
 		lost := LostKey{Key: BuildLostKey(event.Table.TableIdentity, rowKey)}
+		lost.Restore = catalog.RestorePoint{RestoredAt: event.Time, BackupTime: slices.Max(event.BackupTimes)}
 		stored, err := ctx.Store.Get(lost.Key, kv.ForWrite)
 		if err != nil {
 			return nil, err

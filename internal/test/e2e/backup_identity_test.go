@@ -20,9 +20,16 @@ const (
 	declareOwner   = "ALTER TABLE $cards ADD CONSTRAINT c_data_subject FOREIGN KEY (home, rider_id) REFERENCES $riders ON DELETE CASCADE;"
 	copyRiders     = `CREATE TABLE $new (home region, id bigint, name personal.text, PRIMARY KEY (home, id), FOREIGN KEY (home, id) REFERENCES $riders);
 		INSERT INTO $new SELECT * FROM $riders WHERE home = 'eu';`
-	deleteRiders = "DELETE FROM $riders WHERE home = 'eu';"
-	reassignCard = "UPDATE $cards SET rider_id = 1, name = 'c' WHERE home = 'eu' AND id = 8;"
-	eraseRider   = "CALL domicile.erase('$riders', 'eu', 1);"
+	deleteRiders       = "DELETE FROM $riders WHERE home = 'eu';"
+	reassignCard       = "UPDATE $cards SET rider_id = 1, name = 'c' WHERE home = 'eu' AND id = 8;"
+	reuseName          = "ALTER TABLE $riders RENAME TO $old; CREATE TABLE $riders" + subjectColumns + ";"
+	loadDrivers        = "CREATE TABLE $drivers" + subjectColumns + "; INSERT INTO $drivers VALUES ('eu', 1, 'a'), ('eu', 2, 'b');"
+	shareTemporaryName = "ALTER TABLE $drivers RENAME TO $tmp; DROP TABLE $tmp; ALTER TABLE $riders RENAME TO $tmp;"
+	withdrawOwner      = "ALTER TABLE $cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject;"
+	loadNotes          = "CREATE TABLE $notes" + subjectColumns + "; INSERT INTO $notes VALUES ('eu', 8, 'a');"
+	linkNotes          = "ALTER TABLE $notes ADD FOREIGN KEY (home, id) REFERENCES $cards ON DELETE CASCADE;"
+	deleteCards        = "DELETE FROM $cards WHERE home = 'eu';"
+	eraseRider         = "CALL domicile.erase('$riders', 'eu', 1);"
 )
 
 // Unless expected is set, the restored table must lack the value of its first row and have that of its second.
@@ -61,6 +68,37 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	{
 		"late column, discarded rows", loadRiders + loadCards,
 		addOwnerColumn + declareOwner + "TRUNCATE $cards -- 55000; DROP TABLE $cards -- 55000;" + eraseRider, "cards", "",
+	},
+	{
+		"emptied table, same subjects", loadRiders,
+		reuseName + "TRUNCATE $old; CALL domicile.erase('$riders', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'both')", "riders", "",
+	},
+	{"emptied table, other subjects", loadRiders, reuseName + "TRUNCATE $old; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')", "riders", "a;b"},
+	{"copy and swap before the drop", loadRiders, copyRiders + "ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "riders", ""},
+	{"temporary name", loadRiders + loadDrivers, shareTemporaryName + "ALTER TABLE $tmp RENAME TO $riders;" + eraseRider, "drivers", "a;b"},
+	{
+		"temporary name and a new one", loadRiders + loadDrivers, shareTemporaryName + `ALTER TABLE $tmp RENAME TO $users; CALL domicile.erase('$users', 'eu', 2) -- 55000;
+			CALL domicile.erase_reused_key('$users', 'eu', 1, 'both'); CALL domicile.erase_reused_key('$users', 'eu', 2, 'current')`, "drivers", "",
+	},
+	{
+		"corrected subject key", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint DEFAULT 2;" + declareOwner,
+		withdrawOwner + "ALTER TABLE $cards RENAME rider_id TO added_by;" + addOwnerColumn + declareOwner + eraseRider, "cards", "",
+	},
+	{
+		"owners merged without a subject key", loadRiders + loadCards + addOwnerColumn + declareOwner,
+		withdrawOwner + "UPDATE $cards SET rider_id = 1 WHERE home = 'eu'; ALTER TABLE $cards RENAME CONSTRAINT c_not_data_subject TO c_data_subject;" + eraseRider,
+		"cards", "NULL;NULL",
+	},
+	{
+		"late column, deleted rows, swapped owner", loadRiders + loadCards, addOwnerColumn + declareOwner + deleteCards + copyRiders + withdrawOwner +
+			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "cards", "",
+	},
+	{"second link", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + eraseRider, "cards", ""},
+	{"second link, deleted rows", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + deleteCards + eraseRider, "cards", ""},
+	{"second link's table", loadRiders + loadCards + loadNotes, addOwnerColumn + declareOwner + reassignCard + linkNotes + eraseRider, "notes", "NULL"},
+	{
+		"second link's table, deleted rows", loadRiders + loadCards + loadNotes,
+		addOwnerColumn + declareOwner + reassignCard + linkNotes + deleteCards + eraseRider, "notes", "NULL",
 	},
 }
 

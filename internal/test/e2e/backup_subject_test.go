@@ -48,13 +48,14 @@ func TestErasureDoesNotConfuseTablesThatReuseAnID(t *testing.T) {
 func TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues(t *testing.T) {
 	t.Parallel()
 	c, settings := startBackupClusterWithPeople(t)
+	c.insertPerson(4)
 	c.createTokenTable("cards", "not_data_subject")
 	c.createTokenTable("devices", "data_subject")
 	c.writer.query(`CREATE TABLE charges (home region, card_id bigint, id bigint, memo personal.text, PRIMARY KEY (home, card_id, id),
 			FOREIGN KEY (home, card_id) REFERENCES cards)`)
 	c.writer.query(`INSERT INTO cards VALUES ('eu', 7, 1, 'canary-1-token'), ('eu', 8, 2, 'canary-2-token');
 		INSERT INTO charges VALUES ('eu', 7, 1, 'canary-1-memo'), ('eu', 8, 1, 'canary-2-memo');
-		INSERT INTO devices VALUES ('eu', 1, 1, 'canary-1-former'), ('eu', 2, 2, 'canary-2-former'), ('eu', 100, 2, 'short-lived')`)
+		INSERT INTO devices VALUES ('eu', 1, 1, 'canary-1-former'), ('eu', 2, 2, 'canary-2-former'), ('eu', 3, 4, 'canary-resent'), ('eu', 100, 2, 'short-lived')`)
 
 	// Most of these rows are deleted before a checkpoint has their values.
 	failures := make(chan error, 1)
@@ -73,14 +74,20 @@ func TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues(t *testing.T) {
 	c.writer.query("ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject")
 	c.writer.query("DELETE FROM charges; DELETE FROM cards")
 	c.writer.query("UPDATE devices SET person_id = 2, token = NULL WHERE id = 1; UPDATE devices SET person_id = 1, token = 'canary-1-resent' WHERE id = 2")
+	c.writer.query("UPDATE devices SET person_id = 1, token = 'canary-resent' WHERE id = 3")
 	c.erase(1)
 	c.waitForErasure(1, "t|")
 	assert.Empty(t, scanForCanaries(t, c.getBackupPath(), "canary-1-"))
+	// The backup has the resent value as that of person 4.
+	assert.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-resent"))
+	c.erase(4)
+	c.waitForErasure(4, "t|")
+	assert.Empty(t, scanForCanaries(t, c.getBackupPath(), "canary-resent"))
 	c.destroy()
 
 	c = startBackupCluster(t, settings)
 	c.runCommand("restore", "nightly")
-	c.writer.requireRows("NULL;canary-2-former;short-lived", "SELECT token FROM devices ORDER BY id")
+	c.writer.requireRows("NULL;canary-2-former;NULL;short-lived", "SELECT token FROM devices ORDER BY id")
 	c.writer.requireRows("NULL|NULL;canary-2-token|canary-2-memo", "SELECT token, memo FROM cards c JOIN charges ON card_id = c.id ORDER BY c.id")
 }
 

@@ -1,12 +1,14 @@
 package archive
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
 	"regexp"
+	"slices"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
@@ -18,6 +20,8 @@ var namePattern = regexp.MustCompile(`^[A-Za-z0-9][A-Za-z0-9_.-]{0,62}$`)
 
 // ErrNoBackup means that a directory is reachable and lacks a backup.
 var ErrNoBackup = errors.New("found no backup")
+
+var errForeignFile = errors.New("not part of a backup")
 
 // ValidateName fails unless name can be that of a backup.
 func ValidateName(name string) error {
@@ -140,25 +144,29 @@ func (d Directory) ListNames() (names []string, err error) {
 	return names, errors.Join(err, root.Close())
 }
 
-// Delete removes the backup with name, if d has it. It fails if d cannot be reached, and leaves alone a
-// subdirectory with files that no backup has.
+// Delete removes the backup with name, if d has it. It fails if d cannot be reached, or if the subdirectory
+// remains because it has files that no backup has.
 func (d Directory) Delete(name string) error {
 	return d.deleteIf(name, func(*Backup) (bool, error) { return true, nil })
 }
 
 // DeleteByID is Delete if the header of the backup has id. Several nodes may call it at once, also while another backup
-// takes the name.
+// takes the name. It succeeds once the files of the backup are gone, even if other files remain.
 func (d Directory) DeleteByID(name, id string) error {
-	return d.deleteIf(name, func(b *Backup) (bool, error) {
+	err := d.deleteIf(name, func(b *Backup) (bool, error) {
 		err := b.readDescription(headerFileName, &b.Header)
 		if errors.Is(err, fs.ErrNotExist) {
 			// The header is the first file to be written, and the last to be deleted.
-			if segmentNames, _ := fs.Glob(b.root.FS(), segmentPrefix+"*"); segmentNames == nil {
+			if segmentNames, _ := fs.Glob(b.root.FS(), segmentPrefix+"*"); !slices.ContainsFunc(segmentNames, filePattern.MatchString) {
 				return false, nil
 			}
 		}
 		return b.ID == id, err
 	})
+	if errors.Is(err, errForeignFile) {
+		return nil
+	}
+	return err
 }
 
 func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error)) error {
@@ -184,13 +192,25 @@ func (d Directory) deleteIf(name string, isSelected func(*Backup) (bool, error))
 	return errors.Join(ignoreAbsence(root.Remove(name)), filesync.SyncRoot(root))
 }
 
+// FindForeignFile returns the name of a file in the directory of b that no backup has. It returns "" if it can list none.
+func (b *Backup) FindForeignFile() string {
+	names, _ := fs.Glob(b.root.FS(), "*") // the pattern is valid
+	for _, name := range names {
+		if !filePattern.MatchString(name) {
+			return name
+		}
+	}
+	return ""
+}
+
 func (b *Backup) deleteFiles() error {
 	entries, err := fs.ReadDir(b.root.FS(), ".")
 	// Without its manifest, what an interruption leaves cannot pass for a complete backup.
 	names := []string{manifestFileName}
+	var foreignFileErr error
 	for _, entry := range entries {
 		if !filePattern.MatchString(entry.Name()) {
-			return fmt.Errorf("%s holds %q, which is not part of a backup", b.root.Name(), entry.Name())
+			foreignFileErr = fmt.Errorf("deleted the backup's files, but %s holds %q, which is %w: remove it and repeat the command", b.root.Name(), entry.Name(), errForeignFile)
 		} else if entry.Name() != headerFileName {
 			names = append(names, entry.Name())
 		}
@@ -198,6 +218,9 @@ func (b *Backup) deleteFiles() error {
 	names = append(names, headerFileName)
 	for i := 0; i < len(names) && err == nil; i++ {
 		err = b.root.RemoveAll(names[i])
+	}
+	if err == nil && foreignFileErr != nil {
+		return cmp.Or(filesync.SyncRoot(b.root), foreignFileErr)
 	}
 	return ignoreAbsence(err)
 }

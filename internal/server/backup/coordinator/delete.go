@@ -40,6 +40,11 @@ func (c *Cluster) DeleteBackup(ctx context.Context, name string, isForced bool) 
 				if region.DirectoryError != "" && !isForced {
 					return fmt.Errorf("region %s: %s\nif you have destroyed these files yourself, repeat with --force", region.Region, region.DirectoryError)
 				}
+				for _, part := range region.Backups {
+					if part.Name == name && part.ForeignFile != "" && !isForced {
+						return fmt.Errorf("region %s: the directory of backup %q holds %q, which is not part of a backup; move it away", region.Region, name, part.ForeignFile)
+					}
+				}
 			}
 			err := existing.deleteFiles(ctx, regions, request)
 			if areFilesDeleted = err == nil; err != nil && !isForced {

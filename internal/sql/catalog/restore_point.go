@@ -1,0 +1,41 @@
+package catalog
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// RestorePoint is where the history of a restored cluster diverges from that of the earlier one. After it, the two may
+// give one key to different subjects, and one field number to different columns.
+type RestorePoint struct {
+	// RestoredAt is the time of the event BackupRestored.
+	RestoredAt txn.Time
+	// BackupTime is the time of the last backup that IsDiverged does not report.
+	BackupTime txn.Time
+}
+
+// IsDiverged reports whether the backup at backupTime, whose catalog is c, follows p in another cluster's history.
+func (p RestorePoint) IsDiverged(c *Catalog, backupTime txn.Time) bool {
+	return backupTime > p.BackupTime &&
+		!slices.ContainsFunc(c.history, func(event HistoryEvent) bool { return event.Kind == BackupRestored && event.Time == p.RestoredAt })
+}
+
+// NewRestoreEvent returns the event of restoring c at p.
+func (c *Catalog) NewRestoreEvent(p RestorePoint) HistoryEvent {
+	event := HistoryEvent{Kind: BackupRestored, Time: p.RestoredAt, BackupTimes: []txn.Time{p.BackupTime}, FieldCounts: map[txn.RelationID]int{}}
+	for identity, t := range c.identities {
+		event.FieldCounts[identity.OriginalID] = t.FieldCount
+	}
+	return event
+}
+
+// ListEarlierRestores returns the restores of c that precede the assignment of link.OwnerField.
+func (c *Catalog) ListEarlierRestores(link DroppedLink) (points []RestorePoint) {
+	for _, event := range c.history {
+		if event.Kind == BackupRestored && link.OwnerField >= event.FieldCounts[link.Child.OriginalID] {
+			points = append(points, RestorePoint{event.Time, event.BackupTimes[0]})
+		}
+	}
+	return points
+}

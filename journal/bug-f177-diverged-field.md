@@ -1,0 +1,8 @@
+# After an older restore, an erasure read an unrelated column of a newer backup as the owner
+
+- **Found by** the `restores` tester.
+- **Symptom:** erasing rider 1 destroyed the backed-up value of every card with `level` 1.
+- **Cause:** a link names its column by field number, and the restored cluster assigned a number that the newer backup had used.
+- **Fix:** a restore records each table's field count in the catalog's history. In a backup of another history, a later column is found by its name. Skipping the used numbers was rejected: a repeated migration would then miss the rows that only the newer backup has. **Still open:** a cluster that an earlier release restored has no such record.
+- **Test:** `TestErasureTellsTheHistoriesOfRestoredClustersApart`.
+- **Cost:** one catalog row for each restore, and a column name for each link of a pending erasure.
