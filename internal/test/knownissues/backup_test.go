@@ -1,0 +1,125 @@
+package knownissues
+
+import (
+	"fmt"
+	"path/filepath"
+	"syscall"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
+)
+
+func (c *cluster) getBackupPath(elements ...string) string {
+	return filepath.Join(c.GetDirectory(), "backups", filepath.Join(elements...))
+}
+
+// createBackup returns the name of a new, complete backup. Each attempt has its own name.
+func (c *cluster) createBackup() (name string) {
+	c.t.Helper()
+	c.waitUntil("a backup is complete", func() bool {
+		name = fmt.Sprintf("backup-%d", time.Now().UnixMilli())
+		_, err := c.tryCommand("backup", "--dir", c.GetDirectory(), "--name", name)
+		return err == nil
+	})
+	require.True(c.t, c.containsText(c.getBackupPath("eu", name), canary), "the backup lacks the canary")
+	return name
+}
+
+// startSuccessor kills the nodes of a cluster of one region, and starts an empty cluster with the same backup directory.
+func (c *cluster) startSuccessor() *cluster {
+	c.t.Helper()
+	c.applyToNodes(c.Kill, "eu")
+	settings := *oneRegion
+	settings.BackupDirectory = c.getBackupPath()
+	return startCluster(c.t, &settings)
+}
+
+// purgeFirstRider erases rider 1, and returns once that erasure has purged_at.
+func purgeFirstRider(s session) {
+	s.cluster.t.Helper()
+	s.runSQL("CALL domicile.erase('riders', 'eu', 1)")
+	s.cluster.waitUntil("the erasure is purged", func() bool { return s.runSQL("SELECT count(purged_at) FROM domicile.erasures") != "0" })
+}
+
+// probeFormerSubject erases a new rider 1, after request has removed the one that a backup holds.
+func probeFormerSubject(c *cluster, request string) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	name := c.createBackup()
+	s.runSQL(request)
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
+	purgeFirstRider(s)
+	if !c.containsText(c.getBackupPath("eu", name), canary+"-01") {
+		return "the backup lost the value of a subject that was not erased"
+	}
+	return ""
+}
+
+func eraseReusedKey(c *cluster) string {
+	return probeFormerSubject(c, "DELETE FROM riders WHERE home = 'eu' AND id = 1")
+}
+
+func eraseInReusedTableName(c *cluster) string {
+	return probeFormerSubject(c, "ALTER TABLE riders RENAME TO staff; DROP TABLE staff; "+createRiders)
+}
+
+func eraseAfterLateLinkAndTruncate(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL(createRiders + "; CREATE TABLE cards (home region, id bigint, rider_id bigint, holder personal.text, PRIMARY KEY (home, id))")
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, NULL, '" + canary + "')")
+	name := c.createBackup()
+	s.runSQL("UPDATE cards SET rider_id = 1 WHERE home = 'eu'")
+	s.runSQL("ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders")
+	s.runSQL("TRUNCATE cards")
+	purgeFirstRider(s)
+	if c.containsText(c.getBackupPath("eu", name), canary) {
+		return "an erased value remains in the backup"
+	}
+	return ""
+}
+
+func restoreAfterUncommittedErasure(c *cluster) string {
+	const query = "SELECT count(name) FROM riders WHERE home = 'eu' AND id = 1"
+	s := c.openSession("eu")
+	insertRiders(s)
+	// The dry run assumes that the inserted key is absent, so the call fails only in replay.
+	s.runSQL(`CREATE TABLE requests (id int PRIMARY KEY); CREATE PROCEDURE forget_rider() LANGUAGE plpgsql AS $$
+		BEGIN CALL domicile.erase('riders', 'eu', 1); INSERT INTO requests VALUES (1); END $$`)
+	s.runSQL("INSERT INTO requests VALUES (1)")
+	name := c.createBackup()
+	for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {
+		require.NoError(c.t, c.Delay(c.t.Context(), zone, 40*time.Millisecond))
+	}
+	s.runSQL("CALL domicile.defer('forget_rider')")
+	// pollInterval would miss the time between the ledger's entry and its cancellation.
+	for deadline := time.Now().Add(setupTimeout); !c.containsText(c.getBackupPath("eu", name), string(archive.Tentative)); time.Sleep(5 * time.Millisecond) {
+		require.True(c.t, time.Now().Before(deadline), "the ledger has no tentative entry")
+	}
+	successor := c.startSuccessor()
+	successor.runCommand("restore", name, "--dir", successor.GetDirectory())
+	if successor.openSession("eu").runSQL(query) == "0" {
+		return "the restore applied an erasure that never committed"
+	}
+	return ""
+}
+
+func stopNodesDuringStalledRestore(c *cluster) string {
+	insertRiders(c.openSession("eu"))
+	name := c.createBackup()
+	successor := c.startSuccessor()
+	// Opening a FIFO without a writer blocks, like a call on a stalled volume.
+	require.NoError(c.t, syscall.Mkfifo(c.getBackupPath("eu", name, "erasures-stalled"), 0o600))
+	restore := c.newCommand(c.t.Context(), "restore", name, "--dir", successor.GetDirectory())
+	require.NoError(c.t, restore.Start())
+	c.t.Cleanup(func() { _ = restore.Wait() })
+	time.Sleep(probeTimeout)
+	pid := successor.GetNode("eu-a").PID
+	require.Positive(c.t, pid)
+	require.NoError(c.t, syscall.Kill(pid, syscall.SIGTERM))
+	if !pollCondition(30*time.Second, func() bool { return successor.GetNode("eu-a").PID == 0 }) {
+		return "the node still runs 30 s after SIGTERM"
+	}
+	return ""
+}

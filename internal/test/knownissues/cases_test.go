@@ -1,0 +1,73 @@
+package knownissues
+
+// testCases is in the order of README.md: worst first.
+var testCases = []testCase{
+	// Lost data.
+	{"F170", reuseKeyOfAnotherRole, nil, deterministic, `^23505: .*idempotency`},
+	{"F017", resumeImportWithoutKey, nil, deterministic, `the phone is mistyped$`},
+	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
+	{"F011", eraseInReusedTableName, oneRegion, deterministic, `^the backup lost the value`},
+	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
+	{"F098", corruptAllCheckpoints, twoRegions, race, noCheckpointPattern},
+	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
+
+	// Wrong answers.
+	{"F168", startRegionOnCheckpointsOfAnotherHistory, twoRegions, race, `^us reads drill$`},
+	{"F171", setSequenceIntoReservedValues, nil, race, `^us drew \d+ twice$`},
+	{"F024", setSequenceInCut, twoRegions, race, `^the row committed without its setval$`},
+	{"F163", setSequenceInBlockPastTimeout, twoRegions, race, `^setval took effect after (57014|55R01)`},
+	{"F040", restartIdentityInItsStatement, nil, deterministic, `numbered after the RESTART$`},
+	{"F041", commitAfterRolledBackSetRole, nil, deterministic, `^the block committed`},
+	{"F046", castUnassignedRow, nil, deterministic, `^the text is \(,\)$`},
+	{"F046", changeUnfetchedCursorRow, nil, deterministic, `^40001`},
+
+	// Residency and erasure.
+	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
+	{"F100", isolateNodesAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
+	{"F101", restartNodeWithTwoReplicasDown, twoNodesPerZone, race, `^an erased value remains on eu-c`},
+	{"F055", eraseAfterLateLinkAndTruncate, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F058", eraseSourceOfCopyInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
+	{"F047", writeBeforeReceivingMigration, threeRegions, race, `^the value crossed a border$`},
+	{"F063", repeatValueThroughSetting, nil, deterministic, `^us reads the personal value$`},
+	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
+	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
+	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
+	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
+	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
+
+	// Memory and availability.
+	{"F084", parseLargeInsert, oneRegion, race, `^the node used \d+ MiB`},
+	{"F086", readPersonalValuesInWrite, oneRegion, race, `^the node used \d+ MiB`},
+	{"F085", restartNodeBehindGlobalLog, compressedRegion, race, `^the node used \d+ MiB`},
+	{"F069", rewriteFourWideRows, oneRegion, deterministic, `passed the limit`},
+	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu-a is not ready`},
+	{"F159", runBlockWithForeignClockAhead, threeRegions, race, `^(57014|55R01)`},
+	{"F169", writeAcrossSkewedRegions, threeRegions, race, `^(40003|57014|55R01)`},
+	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
+	{"F161", writeGlobalRowWithSlowRegion, threeRegions, race, `^40003`},
+	{"F173", writeGlobalRowAfterRegionResumes, distantRegions, race, `^40003`},
+	{"F176", writeWorldRowOverSlowLinks, threeRegions, race, `^55R01`},
+	{"F119", updateRowBetweenKeysInDoubt, twoRegions, race, `^55P03`},
+	{"F115", deferCallBehindBlockedCalls, twoRegions, race, `^an unrelated deferred call waited`},
+	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
+	{"F145", stopNodesDuringStalledRestore, oneRegion, race, `^the node still runs`},
+
+	// False errors and misleading reports.
+	{"F128", queryStatusAfterCutPastRetention, shortRetention, race, `^(55000|the status stays pending)`},
+	{"F109", restartNodeWithStalledPeers, twoNodesPerZone, race, `^the ready node has executed`},
+	{"F120", eraseWithTwoReplicasDown, twoNodesPerZone, race, `^40003`},
+	{"F117", selectByLongInLists, nil, deterministic, `^(57014|53200)`},
+	{"F172", lockInOppositeOrders, nil, race, `^57014: .*; 57014: `},
+	{"F125", callFunctionWithVoidParameter, nil, deterministic, `^42883: .*void`},
+	{"F125", describeTableColumn, nil, deterministic, `no table OID$`},
+	{"F108", sendWholeTransactionWithSleep, nil, race, `^40001`},
+	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
+	{"F129", loadTableDuringUnrelatedDDL, nil, deterministic, `^40001`},
+	{"F129", reflectBooleanDefault, nil, deterministic, `^column_default is 'true'`},
+	{"F139", writeAfterRolledBackGlobalWrite, nil, deterministic, `^0A000: .*global`},
+	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
+	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^0A000: .*cached plan`},
+	{"F106", copyWithForceQuoteDuringDDL, nil, race, `^0A000: .*cached plan`},
+	{"F130", insertUUIDThatEndsInItsKey, nil, deterministic, `^42501`},
+	{"F131", showUnreachableRegionInConsole, twoRegions, deterministic, `^the console shows 0/3`},
+}

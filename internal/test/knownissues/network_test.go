@@ -1,0 +1,273 @@
+package knownissues
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/clock"
+)
+
+const (
+	// probeTimeout is the statement_timeout of a request that is expected to time out.
+	probeTimeout = 5 * time.Second
+	// defaultStatementTimeout is that of the product.
+	defaultStatementTimeout = 10 * time.Second
+
+	createRates = "CREATE TABLE global.rates (id int)"
+	insertRate  = "INSERT INTO global.rates VALUES (1)"
+)
+
+// insertRidersInEveryHome is insertRiders with a rider 1 in each other home. It returns a session in eu.
+func insertRidersInEveryHome(c *cluster) session {
+	c.t.Helper()
+	s := c.openSession("eu")
+	insertRiders(s)
+	for _, home := range append([]string{"world"}, c.GetSettings().Regions[1:]...) {
+		s.runSQL("INSERT INTO riders VALUES ('" + home + "', 1)")
+	}
+	return s
+}
+
+// formatUpdate returns an idempotent write of rider 1 in each of homes.
+func formatUpdate(homes ...string) string {
+	return "UPDATE riders SET state = 'busy' WHERE id = 1 AND home IN ('" + strings.Join(homes, "', '") + "')"
+}
+
+// isolateDuringWrite cuts eu off with an idempotent cross-border request in doubt there, so that quarantinedQuery gets 55P03.
+// It starts again if the gateway notices the cut first, and reports whether it has won that race.
+func isolateDuringWrite(c *cluster, request, quarantinedQuery string) bool {
+	c.t.Helper()
+	s, writer := c.openSession("eu"), c.openSessionWithTimeout("eu", probeTimeout)
+	return pollCondition(time.Minute, func() bool {
+		s.runSQL(formatUpdate("eu", "us"))
+		c.isolateNodes("eu")
+		_, writeError := writer.trySQL(request)
+		_, readError := writer.trySQL(quarantinedQuery)
+		if getServerError(writeError).Code == "40003" && getServerError(readError).Code == "55P03" {
+			return true
+		}
+		c.t.Logf("no transaction is in doubt: the write got %v, and the read got %v", writeError, readError)
+		c.healLinks()
+		return false
+	})
+}
+
+func isolateWithFirstRiderInDoubt(c *cluster) bool {
+	c.t.Helper()
+	return isolateDuringWrite(c, formatUpdate("eu", "us"), "SELECT state FROM riders WHERE home = 'eu' AND id = 1")
+}
+
+func eraseSubjectInDoubt(c *cluster) string {
+	insertRidersInEveryHome(c)
+	if !isolateWithFirstRiderInDoubt(c) {
+		return ""
+	}
+	return c.openSessionWithTimeout("eu", probeTimeout).probePersistentError(purgeDeadline, "CALL domicile.erase('riders', 'eu', 1)", "55P03")
+}
+
+func updateRowBetweenKeysInDoubt(c *cluster) string {
+	insertRidersInEveryHome(c).runSQL("INSERT INTO riders VALUES ('eu', 5001)")
+	if !isolateDuringWrite(c, `INSERT INTO riders (home, id) SELECT 'eu', generate_series(100, 10000, 2)
+		ON CONFLICT (home, id) DO UPDATE SET state = 'busy'; `+formatUpdate("us"), "SELECT state FROM riders WHERE home = 'eu' AND id = 100") {
+		return ""
+	}
+	return c.openSessionWithTimeout("eu", probeTimeout).probePersistentError(probeTimeout, "UPDATE riders SET state = 'busy' WHERE home = 'eu' AND id = 5001", "55P03")
+}
+
+func deferCallBehindBlockedCalls(c *cluster) string {
+	s := insertRidersInEveryHome(c)
+	s.runSQL("CREATE PROCEDURE mark_rider(p_id int) LANGUAGE plpgsql AS $$ BEGIN UPDATE riders SET state = 'marked' WHERE home = 'eu' AND id = p_id; END $$")
+	if !isolateWithFirstRiderInDoubt(c) {
+		return ""
+	}
+	s.runSQL("DO $$ BEGIN FOR i IN 1..6000 LOOP CALL domicile.defer('mark_rider', 1); END LOOP; END $$")
+	for id := 2; id <= riderCount; id++ {
+		s.runSQL(fmt.Sprintf("CALL domicile.defer('mark_rider', %d)", id))
+		query := fmt.Sprintf("SELECT state FROM riders WHERE home = 'eu' AND id = %d", id)
+		if !pollCondition(8*time.Second, func() bool { return s.runSQL(query) == "marked" }) {
+			return "an unrelated deferred call waited over 8 s"
+		}
+	}
+	return ""
+}
+
+func failTwoOfFiveRegions(c *cluster) string {
+	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("eu", probeTimeout)
+	s.runSQL(formatUpdate("eu", "br"))
+	c.isolateNodes("br")
+	c.isolateNodes("jp")
+	_, err := writer.trySQL(formatUpdate("eu", "br"))
+	c.t.Logf("the transaction in flight got %v", err)
+	return writer.probePersistentError(20*time.Second, formatUpdate("eu"), "55P03")
+}
+
+func setSequenceInCut(c *cluster) string {
+	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("us-b", probeTimeout)
+	s.runSQL("CREATE SEQUENCE rider_ids")
+	writer.continueSession(s)
+	writer.runSQL("SELECT count(*) FROM riders")
+	c.isolateNodes("eu")
+	_, err := writer.trySQL("INSERT INTO riders VALUES ('us', 100000); SELECT setval('rider_ids', 100000)")
+	c.t.Logf("the transaction got %v", err)
+	c.applyToNodes(c.Kill, "us-b")
+	c.healLinks()
+	s.runSQL(createRates) // It follows every earlier global write.
+	s.runSQL(formatUpdate("eu", "us"))
+	if s.runSQL("SELECT nextval('rider_ids') < id FROM riders WHERE home = 'us' AND id = 100000") == "t" {
+		return "the row committed without its setval"
+	}
+	return ""
+}
+
+func setSequenceInBlockPastTimeout(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL("CREATE SEQUENCE rider_ids")
+	require.NoError(c.t, c.Delay(c.t.Context(), "us", 200*time.Millisecond))
+	_, err := s.trySQL("BEGIN", "SELECT 1", "SET LOCAL statement_timeout = '300ms'", "SELECT setval('rider_ids', 100000)", "COMMIT")
+	if err != nil && s.runSQL("SELECT nextval('rider_ids') > 100000") == "t" {
+		return "setval took effect after " + describeError(err)
+	}
+	return ""
+}
+
+// openStaleSessionAfterDDL returns a session of eu in mode stale, after ddl has committed while br is cut off.
+func openStaleSessionAfterDDL(c *cluster, ddl string) session {
+	c.t.Helper()
+	s := c.openSession("eu")
+	s.runSQL(formatUpdate("eu", "br"))
+	c.isolateNodes("br")
+	time.Sleep(3 * time.Second)
+	s.runSQL(ddl)
+	s.runSQL("SET domicile.read_mode = 'stale'; SET statement_timeout = '5s'")
+	return s
+}
+
+// ignoreExpiredSnapshot drops 72000, which a stale read correctly gets once a cut has lasted 60 s.
+func ignoreExpiredSnapshot(err error) error {
+	if getServerError(err).Code == "72000" {
+		return nil
+	}
+	return err
+}
+
+func callReplacedFunctionInCut(c *cluster) string {
+	const format = `CREATE OR REPLACE FUNCTION get_state() RETURNS text LANGUAGE plpgsql AS $$
+		BEGIN %s; RETURN (SELECT state FROM riders WHERE home = 'br' AND id = 1); END $$`
+	insertRidersInEveryHome(c).runSQL(fmt.Sprintf(format, formatUpdate("br")))
+	s := openStaleSessionAfterDDL(c, fmt.Sprintf(format, "NULL"))
+	return describeError(retryOperation(func() error {
+		_, err := s.trySQL("SELECT get_state()")
+		return ignoreExpiredSnapshot(err)
+	}, "55R01"))
+}
+
+func prepareStaleReadAfterDDLInCut(c *cluster) string {
+	insertRidersInEveryHome(c)
+	s := openStaleSessionAfterDDL(c, "ALTER TABLE riders ADD rating int")
+	return describeError(retryOperation(func() error {
+		_, err := s.Prepare(c.t.Context(), "", "SELECT * FROM riders WHERE home = 'br'", nil)
+		if err == nil {
+			err = s.ExecPrepared(c.t.Context(), "", nil, nil, nil).Read().Err
+		}
+		return ignoreExpiredSnapshot(err)
+	}))
+}
+
+func queryStatusAfterCutPastRetention(c *cluster) (violation string) {
+	s := insertRidersInEveryHome(c)
+	s.runSQL(createRates)
+	requests := []string{formatUpdate("world"), insertRate}
+	writers := []session{c.openSessionWithTimeout("br", probeTimeout), c.openSessionWithTimeout("br", probeTimeout)}
+	br := c.openSession("br")
+	br.continueSession(s)
+	br.runSQL(requests...)
+	c.isolateNodes("br")
+	writeErrors := make([]error, len(requests))
+	var group sync.WaitGroup
+	for i, writer := range writers {
+		group.Go(func() { _, writeErrors[i] = writer.trySQL(requests[i]) })
+	}
+	group.Wait()
+	c.waitForMetric("eu", "domicile_log_gap_seconds", 15)
+	c.healLinks()
+	br.runSQL(requests...)
+	for _, err := range writeErrors {
+		if unknownOutcome := getServerError(err); unknownOutcome.Code == "40003" && violation == "" {
+			pollCondition(defaultStatementTimeout, func() bool {
+				var status string
+				violation = describeError(retryOperation(func() (err error) {
+					status, err = br.trySQL("SELECT domicile.transaction_status('" + unknownOutcome.Detail + "')")
+					return err
+				}))
+				if status == "pending" {
+					violation = "the status stays pending"
+				}
+				return violation == ""
+			})
+		}
+	}
+	return violation
+}
+
+func writeGlobalRowWithSlowRegion(c *cluster) string {
+	c.openSession("eu").runSQL(createRates)
+	require.NoError(c.t, c.Delay(c.t.Context(), "br", 3*time.Second))
+	time.Sleep(20 * time.Second) // The nodes measure the new round trip.
+	return c.openSessionWithTimeout("eu", defaultStatementTimeout).probeSQL(insertRate)
+}
+
+func writeWorldRowOverSlowLinks(c *cluster) string {
+	s := insertRidersInEveryHome(c)
+	for _, region := range c.GetSettings().Regions {
+		require.NoError(c.t, c.Delay(c.t.Context(), region, 500*time.Millisecond))
+	}
+	time.Sleep(15 * time.Second) // The nodes measure the new round trips.
+	s.runSQL("RESET statement_timeout")
+	return s.probePersistentError(probeTimeout, formatUpdate("world"), "55R01")
+}
+
+func writeGlobalRowAfterRegionResumes(c *cluster) (violation string) {
+	c.openSession("eu").runSQL(createRates)
+	s := c.openSessionWithTimeout("eu", defaultStatementTimeout)
+	for range 8 {
+		writer := c.openSessionWithTimeout("us", time.Second)
+		defer repeatInBackground(func() { _, _ = writer.trySQL(insertRate) })()
+	}
+	for round := 0; round < 3 && violation == ""; round++ {
+		c.applyToNodes(c.Pause, "br")
+		time.Sleep(20 * time.Second)
+		c.applyToNodes(c.Resume, "br")
+		time.Sleep(3 * time.Second)
+		violation = s.probeSQL(insertRate)
+	}
+	return violation
+}
+
+// restartWithClockOffset restarts a region with the clocks of two zones wrong by offset.
+func restartWithClockOffset(c *cluster, region string, offset time.Duration) {
+	c.t.Helper()
+	c.applyToNodes(c.Kill, region)
+	c.applyToNodes(c.WithEnvironment(fmt.Sprintf("%s=%s-a-1=%s,%[2]s-b-1=%[3]s", clock.OffsetVariable, region, offset)).Start, region)
+	time.Sleep(10 * time.Second) // The region need not become ready.
+}
+
+func runBlockWithForeignClockAhead(c *cluster) string {
+	insertRidersInEveryHome(c)
+	s := c.openSessionWithTimeout("eu", probeTimeout)
+	restartWithClockOffset(c, "br", time.Hour)
+	return describeError(retryOperation(func() error {
+		_, err := s.trySQL("BEGIN", formatUpdate("eu"), "ROLLBACK")
+		return err
+	}, "57014", "55R01"))
+}
+
+func writeAcrossSkewedRegions(c *cluster) string {
+	insertRidersInEveryHome(c)
+	s := c.openSessionWithTimeout("eu", defaultStatementTimeout)
+	restartWithClockOffset(c, "br", 6*time.Second)
+	return s.probeSQL("INSERT INTO riders VALUES ('eu', 100), ('br', 100)", "55R01", "57014")
+}

@@ -1,0 +1,197 @@
+package knownissues
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"fmt"
+	"math/rand/v2"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+const (
+	createRiders = "CREATE TABLE riders (home region, id bigint, name personal.text, state text, PRIMARY KEY (home, id))"
+	canary       = "canary-name"
+	riderCount   = 20
+)
+
+// insertRiders creates the table riders, with riderCount rows in eu whose names start with canary.
+func insertRiders(s session) {
+	s.cluster.t.Helper()
+	s.runSQL(createRiders)
+	s.runSQL("INSERT INTO riders VALUES " + formatList("('eu', %d, '"+canary+"-%02[1]d')", ",", riderCount))
+}
+
+func eraseRiders(s session) {
+	s.cluster.t.Helper()
+	s.runSQL(formatList("CALL domicile.erase('riders', 'eu', %d)", ";", riderCount))
+}
+
+// probePurge returns a violation if a node still stores an erased value after two purge deadlines.
+func probePurge(c *cluster, selector string, erasedValues ...string) string {
+	time.Sleep(2 * purgeDeadline)
+	for _, value := range erasedValues {
+		if c.containsText(c.GetNode(selector).DataDirectory, value) {
+			return "an erased value remains on " + selector
+		}
+	}
+	return ""
+}
+
+// probeRepeatedValue runs a write in eu that has value both as a personal and as a shared value. It should get 42501.
+func probeRepeatedValue(eu session, write func() error, value, sharedValueQuery string) string {
+	err := retryOperation(write)
+	if getServerError(err).Code == "42501" {
+		return ""
+	}
+	require.NoError(eu.cluster.t, err)
+	us := eu.cluster.openSession("us")
+	us.continueSession(eu)
+	if us.runSQL(sharedValueQuery) == value {
+		return "us reads the personal value"
+	}
+	return ""
+}
+
+func repeatValueThroughSetting(c *cluster) string {
+	const email = "ada.lovelace@example.test"
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE signups (home region, id int, email personal.text, actor text, PRIMARY KEY (home, id))")
+	return probeRepeatedValue(s, func() error {
+		_, err := s.trySQL("SET application_name = '"+email+"'", "INSERT INTO signups VALUES ('eu', 1, '"+email+"', current_setting('application_name'))")
+		return err
+	}, email, "SELECT actor FROM signups")
+}
+
+func repeatValueInLargeLoad(c *cluster) string {
+	const phone = "4917612345"
+	s, random := c.openSession("eu"), rand.New(rand.NewPCG(1, 1))
+	s.runSQL("CREATE TABLE referrals (home region, id int, phone personal.text, referrer text, PRIMARY KEY (home, id))")
+	rows := []string{"eu,0," + phone + ",", "eu,1,," + phone}
+	for id := 2; id < 20000; id++ {
+		rows = append(rows, fmt.Sprintf("eu,%d,%d,%d", id, 1e9+random.Int64N(9e9), 1e9+random.Int64N(9e9)))
+	}
+	return probeRepeatedValue(s, func() error {
+		_, err := s.CopyFrom(c.t.Context(), strings.NewReader(strings.Join(rows, "\n")), "COPY referrals FROM STDIN (FORMAT csv)")
+		return err
+	}, phone, "SELECT referrer FROM referrals WHERE home = 'eu' AND id = 1")
+}
+
+func guessLockKeyAbroad(c *cluster) string {
+	const phone = 4917612345678
+	c.openSession("eu").runSQL(fmt.Sprintf("SELECT pg_advisory_xact_lock(%d)", phone))
+	hash := sha256.Sum256(binary.BigEndian.AppendUint64(nil, phone))
+	if pollCondition(time.Minute, func() bool { return c.containsText(c.CaptureDirectory(), string(hash[1:8])) }) {
+		return "an unkeyed hash of the lock's key crossed a border"
+	}
+	return ""
+}
+
+func writeBeforeReceivingMigration(c *cluster) string {
+	eu, br := c.openSession("eu"), c.openSession("br")
+	br.runSQL("CREATE TABLE members (home region, id int, name text, PRIMARY KEY (home, id))")
+	eu.continueSession(br)
+	eu.runSQL("SELECT count(*) FROM members")
+	c.isolateNodes("br")
+	eu.runSQL("DROP TABLE members; CREATE TABLE members (home region, id int, name personal.text, PRIMARY KEY (home, id))")
+	br.runSQL("INSERT INTO members VALUES ('br', 1, '" + canary + "')")
+	c.healLinks()
+	eu.continueSession(br)
+	eu.runSQL("SELECT count(*) FROM members")
+	if pollCondition(10*time.Second, func() bool { return c.containsText(c.CaptureDirectory(), canary) }) {
+		return "the value crossed a border"
+	}
+	return ""
+}
+
+func lookUpErasedValueInOldSnapshot(c *cluster) string {
+	s, other := c.openSession("eu"), c.openSession("eu")
+	s.runSQL("CREATE TABLE logins (home region, id int, email personal.text, PRIMARY KEY (home, id), UNIQUE (home, email))")
+	return describeError(retryOperation(func() error {
+		other.runSQL("DELETE FROM logins WHERE home = 'eu'", "INSERT INTO logins VALUES ('eu', 1, 'erased@example.test')")
+		s.runSQL("BEGIN", "SELECT count(*) FROM logins WHERE home = 'eu'")
+		other.runSQL("CALL domicile.erase('logins', 'eu', 1)")
+		_, err := s.trySQL("SELECT id FROM logins WHERE home = 'eu' AND email = 'other@example.test'")
+		if getServerError(err).Code == "40001" {
+			return nil // The error does not identify the erased value.
+		}
+		if err == nil {
+			_, err = s.trySQL("SELECT id FROM logins WHERE home = 'eu' AND email = 'erased@example.test'", "ROLLBACK")
+		}
+		return err
+	}, "40001"))
+}
+
+func eraseWhileNodeIsDown(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	c.openSession("eu-c").runSQL("SELECT count(name) FROM riders")
+	c.waitForCheckpoints("eu-c")
+	c.applyToNodes(c.Kill, "eu-c")
+	eraseRiders(s)
+	return probePurge(c, "eu-c", canary)
+}
+
+func isolateNodesAfterErasure(c *cluster) string {
+	s := c.openSession("eu-a")
+	insertRiders(s)
+	logNode, otherNode := c.findLogNode("eu-a")
+	eraseRiders(s)
+	s.runSQL("SELECT count(name) FROM riders WHERE home = 'eu'")
+	c.isolateNodes(logNode)
+	c.isolateNodes(otherNode)
+	return probePurge(c, logNode, canary)
+}
+
+func restartNodeWithTwoReplicasDown(c *cluster) string {
+	insertRiders(c.openSession("eu-a"))
+	gateway, rowNodeA := c.findLogNode("eu-a")
+	_, rowNodeB := c.findLogNode("eu-b")
+	returningNode, _ := c.findLogNode("eu-c")
+	c.applyToNodes(c.Kill, returningNode)
+	eraseRiders(c.openSession(gateway))
+	c.applyToNodes(c.Kill, rowNodeA, rowNodeB)
+	time.Sleep(purgeDeadline)
+	c.applyToNodes(c.Start, returningNode)
+	return probePurge(c, returningNode, canary)
+}
+
+func eraseSourceOfCopyInDoubt(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	s.runSQL(`CREATE TABLE cards (home region, id bigint, rider_id bigint, holder personal.text, PRIMARY KEY (home, id),
+			CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders);
+		CREATE PROCEDURE issue_card(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN
+			INSERT INTO cards SELECT home, id + 100, id, name FROM riders WHERE home = 'eu' AND id = p_id;
+			INSERT INTO riders VALUES ('us', p_id);
+		END $$`)
+	// The delay gives a cross-border copy a later position than an erasure that is sent just after it.
+	require.NoError(c.t, c.Delay(c.t.Context(), "us", 100*time.Millisecond))
+	var writers, erasers [8]session
+	for i := range writers {
+		writers[i], erasers[i] = c.openSessionWithTimeout("eu", probeTimeout), c.openSessionWithTimeout("eu", probeTimeout)
+	}
+	time.Sleep(3 * time.Second)
+	s.runSQL("CALL issue_card(0)")
+	c.isolateNodes("eu")
+	var copyErrors, erasureErrors [len(writers)]error
+	var group sync.WaitGroup
+	for i := range writers {
+		group.Go(func() { _, copyErrors[i] = writers[i].trySQL(fmt.Sprintf("CALL issue_card(%d)", i+1)) })
+		group.Go(func() {
+			time.Sleep(time.Duration(i+1) * 6 * time.Millisecond)
+			_, erasureErrors[i] = erasers[i].trySQL(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", i+1))
+		})
+	}
+	group.Wait()
+	var erasedValues []string
+	for i := range writers {
+		if erasureErrors[i] == nil && getServerError(copyErrors[i]).Code == "40003" {
+			erasedValues = append(erasedValues, fmt.Sprintf("%s-%02d", canary, i+1))
+		}
+	}
+	return probePurge(c, "eu-a", erasedValues...)
+}

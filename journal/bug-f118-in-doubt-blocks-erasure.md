@@ -1,0 +1,7 @@
+# F118: an update in doubt blocks its subject's erasure (open)
+
+- **Found by** the `known` tester.
+- **Symptom:** In a cut-off region, the erasure got 55P03 until the heal, although the pending update wrote only a shared column.
+- **Cause:** The erasure reads the quarantined row.
+- **Fix:** Not attempted.
+- **Test:** the expected failure `F118` in `knownissues`.
