@@ -38,10 +38,14 @@ func runSeeds(t *testing.T, count uint64, deriveOptions func(seed uint64) sim.Op
 func requireFailingSeed(t *testing.T, expected string, deriveOptions func(seed uint64) sim.Options) {
 	pattern := regexp.MustCompile(expected)
 	for seed := range uint64(24) {
-		if _, err := sim.Run(deriveOptions(seed)); err != nil {
+		options := deriveOptions(seed)
+		if _, err := sim.Run(options); err != nil {
 			if t.Log(err); pattern.MatchString(err.Error()) {
 				return
 			}
+			options.Defect = sim.NoDefect
+			_, err = sim.Run(options)
+			require.NoError(t, err, "the seed also fails without the defect")
 		}
 	}
 	t.Fatalf("no seed fails with an error that matches %q", expected)
