@@ -22,3 +22,8 @@ stored, which gives XX001 at once, and for which `domicile.resolve` is NULL.
 **Cost.** See [F142](bug-f142-recovered-mirror.md).
 
 **Remains.** `recover` still refuses if the copy is behind that retention, as when all three zones are lost, or if a mirror is ahead of a cross-region log.
+
+**Zones disagreed on the marker.** Found by the `recovery` tester: a node that had executed such a batch kept the real values, while its replica stored the marker
+and gave XX001. Reads, copies, backups and the repair of slots now treat the marker as a missing value, and use it only if no zone has the real one
+(`TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone`). So using a marked value needs all three zones. A snapshot still copies its source's markers, until
+the values are computed again.

@@ -116,5 +116,5 @@ func (t *transaction) collectValues() personal.Values {
 			values = append(values, received.values...)
 		}
 	}
-	return values.RemoveEmpty()
+	return values.RemoveLost()
 }

@@ -13,7 +13,8 @@ import (
 func (src *source) completeValues(found *shard.KeyVersion) error {
 	for _, reference := range found.Personal.ListMissing(found.Row) {
 		data, err := src.recoverValue(found, reference)
-		isLost := sqlerr.HasCode(err, sqlerr.DataCorrupted) && src.era.catalog.GetTable(found.Key.GetRelation()) != nil
+		isUnusable := sqlerr.HasCode(err, sqlerr.DataCorrupted) || sqlerr.HasCode(err, sqlerr.HomeUnavailable)
+		isLost := isUnusable && src.era.catalog.GetTable(found.Key.GetRelation()) != nil
 		if err == nil || isLost {
 			// An empty value keeps the row's sample from looking erased.
 			found.Personal = replaceValue(found.Personal, reference, data)

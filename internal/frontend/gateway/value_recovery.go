@@ -31,7 +31,7 @@ const (
 	ValueSuperseded
 	// ValuePending means that the row has a pending write, which may be an erasure that another zone has acknowledged.
 	ValuePending
-	// ValueFound means that ValueRecovery.Data is set.
+	// ValueFound means that ValueRecovery.Data is set. It is txn.LostValue if a zone has that, and none has the real value.
 	ValueFound
 )
 
@@ -52,7 +52,9 @@ func (r *ValueRecovery) applyPage(page *shard.ReadResult) {
 	case page.Provenance.HasPendingWrite && page.Provenance.Interval.High == nil:
 		r.Status = ValuePending
 	default:
-		if data, _ := page.Rows[0].Personal.Find(r.Reference); len(data) > 0 {
+		if data, _ := page.Rows[0].Personal.Find(r.Reference); string(data) == txn.LostValue {
+			r.Data = []byte(txn.LostValue)
+		} else if len(data) > 0 {
 			r.Status, r.Data = ValueFound, slices.Clone(data)
 		}
 	}
@@ -89,7 +91,7 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 		return err
 	}
 	for i := range recoveries {
-		recoveries[i].Status = ValueLost
+		recoveries[i].Status, recoveries[i].Data = ValueLost, nil
 	}
 	for zoneIndex := range placement.ZonesPerRegion {
 		var reads []speculativeRead
@@ -117,6 +119,11 @@ func (src *source) recoverValues(recoveries []ValueRecovery) error {
 			} else if err := s.readReplica(read.owner, read.request, targets[i]); err != nil {
 				return err
 			}
+		}
+	}
+	for i := range recoveries {
+		if r := &recoveries[i]; r.Status == ValueLost && r.Data != nil {
+			r.Status = ValueFound
 		}
 	}
 	return nil

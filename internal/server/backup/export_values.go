@@ -63,7 +63,7 @@ func (e *export) addValuesLocked(added *archive.Row) error {
 		if _, isAdded := added.Values.Find(reference); isAdded {
 			continue
 		}
-		if value, _ := available.Find(reference); len(value) > 0 {
+		if value, _ := available.Find(reference); !personal.IsLost(value) {
 			added.Values = added.Values.Append(reference, value)
 		}
 	}

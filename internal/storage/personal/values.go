@@ -52,7 +52,10 @@ func (v Values) Find(reference txn.Reference) ([]byte, bool) {
 	return nil, false
 }
 
-// ListMissing returns the references of stored for which v has no value, or the empty one that a scrub of the log leaves.
+// IsLost reports whether value is txn.LostValue, or the empty one that a scrub of the log leaves. Another zone may have the real one.
+func IsLost(value []byte) bool { return len(value) == 0 || string(value) == txn.LostValue }
+
+// ListMissing returns the references of stored for which v has no value, or one for which IsLost holds.
 func (v Values) ListMissing(stored row.Row) (missing []txn.Reference) {
 	r := codec.NewReader(v)
 	for reference := range stored.IterateReferences() {
@@ -61,25 +64,25 @@ func (v Values) ListMissing(stored row.Row) (missing []txn.Reference) {
 		if next != reference {
 			value, _ = v.Find(reference)
 		}
-		if len(value) == 0 {
+		if IsLost(value) {
 			missing = append(missing, reference)
 		}
 	}
 	return missing
 }
 
-// RemoveEmpty returns v without its empty values. It returns v itself if there are none.
-func (v Values) RemoveEmpty() Values {
-	hasEmpty := false
+// RemoveLost returns v without the values for which IsLost holds. It returns v itself if there are none.
+func (v Values) RemoveLost() Values {
+	hasLost := false
 	for _, value := range v.All() {
-		hasEmpty = hasEmpty || len(value) == 0
+		hasLost = hasLost || IsLost(value)
 	}
-	if !hasEmpty {
+	if !hasLost {
 		return v
 	}
 	var kept Values
 	for reference, value := range v.All() {
-		if len(value) > 0 {
+		if !IsLost(value) {
 			kept = kept.Append(reference, value)
 		}
 	}

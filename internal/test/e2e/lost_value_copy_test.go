@@ -22,7 +22,8 @@ func TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone(t *testing.T) {
 	c.writer.query(`INSERT INTO people VALUES ('eu', 1, 'name');
 		INSERT INTO cards VALUES ('eu', 1, 1, 'only-eu-a', NULL), ('eu', 2, 1, 'only-eu-b', NULL), ('eu', 3, 1, 'only-eu-c', NULL), ('eu', 4, 1, 'only-none', NULL),
 			('eu', 5, 1, 'only-eu-c-omitted', 'label');
-		INSERT INTO cards VALUES ('eu', 11, 1, 'only-eu-a'), ('eu', 12, 1, 'only-eu-b'), ('eu', 13, 1, 'only-eu-c'), ('eu', 14, 1, 'only-none-omitted')`)
+		INSERT INTO cards VALUES ('eu', 11, 1, 'only-eu-a'), ('eu', 12, 1, 'only-eu-b'), ('eu', 13, 1, 'only-eu-c'), ('eu', 14, 1, 'only-none-omitted'),
+			('eu', 15, 1, 'only-eu-c-marked'), ('eu', 16, 1, 'only-none-marked')`)
 	waitForCheckpoints(t, c.Cluster, 3)
 	killAllNodes(t, c.Cluster)
 	for _, zone := range euZones {
@@ -38,6 +39,13 @@ func TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone(t *testing.T) {
 		connect(t, c.Cluster, "us-a").query("UPDATE cards SET id = 24 WHERE home = 'eu' AND id = 14")
 		_, err := connect(t, c.Cluster, "eu-a").queryAvailable("SELECT token FROM cards WHERE home = 'eu' AND id = 24")
 		require.ErrorContains(t, err, "has lost its value in row (id)=(24)")
+	})
+	t.Run("marker of a recovered batch", func(t *testing.T) {
+		client := connect(t, c.Cluster, "eu-a")
+		client.requireRows("only-eu-c-marked", "SELECT token FROM cards WHERE home = 'eu' AND id = 15")
+		client.requireRows("16", "SELECT id FROM cards WHERE home = 'eu' AND id IN (15, 16) AND domicile.resolve(domicile.ref(token)) IS NULL")
+		client.requireRows("only-eu-c-marked", `UPDATE cards SET token = token || ''
+			WHERE home = 'eu' AND id IN (15, 16) AND domicile.resolve(domicile.ref(token)) IS NOT NULL RETURNING token`)
 	})
 	connect(t, c.Cluster, "eu-a").query("DELETE FROM cards WHERE home = 'eu' AND id > 10")
 	t.Run("computation of another column", func(t *testing.T) {

@@ -15,7 +15,7 @@ import (
 )
 
 // emptyStoredValues empties the selected personal values of the first region in the checkpoint of node, which is stopped.
-// It removes those that contain "omitted" together with their entries.
+// It removes those that contain "omitted" together with their entries, and stores txn.LostValue for those that contain "marked".
 func emptyStoredValues(t *testing.T, node devcluster.Node, isSelected func(value []byte) bool) {
 	store, err := storage.Open(storage.Options{Directory: node.DataDirectory})
 	require.NoError(t, err)
@@ -29,7 +29,10 @@ func emptyStoredValues(t *testing.T, node devcluster.Node, isSelected func(value
 				if bytes.Contains(value, []byte("omitted")) {
 					continue
 				}
-				value = nil
+				isMarked := bytes.Contains(value, []byte("marked"))
+				if value = nil; isMarked {
+					value = []byte(txn.LostValue)
+				}
 			}
 			values = values.Append(reference, value)
 		}
