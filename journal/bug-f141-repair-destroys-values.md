@@ -15,3 +15,6 @@ Receiving into a second directory was rejected, since it needs twice the disk sp
 **Tests.** `TestValuesThatAreDamagedInDifferentZonesAreAllRepaired`, `TestCorruptReceiverKeepsItsRowsIfEverySourceIsCorrupt`.
 
 **Cost.** Replacing a corrupt checkpoint takes up to two more passes over the data. Damaged `rows/` in all three zones is [not repaired](bug-f098-all-checkpoints-corrupt.md).
+
+**Truncated files.** The `recovery` tester showed that a short file of values failed the store's open, so the node neither repaired nor supplied values. The file
+is now padded with zeros, and the store opens as corrupt (`TestTruncatedValueFileIsRepairedAndSuppliesItsOtherValues`).

@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
+	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
 // ErrCorrupt marks the errors of a ReplaceableStore whose files are corrupt or missing.
@@ -56,6 +57,11 @@ func OpenReplaceable(options Options) (*ReplaceableStore, error) {
 		return nil, err
 	}
 	store, err := Open(options)
+	for errors.Is(err, personal.ErrTruncated) {
+		// An open store can repair the missing values, and supply its others.
+		_ = s.recordCorruption(err)
+		store, err = Open(options)
+	}
 	if err == nil {
 		s.store.Store(store)
 		return s, nil

@@ -29,6 +29,9 @@ var (
 	zeroChunk     [clearChunkBytes]byte
 )
 
+// ErrTruncated reports that OpenStore has padded a file that was too short. The slots that it lacked now give ErrInvalidSlot.
+var ErrTruncated = fmt.Errorf("the file was truncated: %w", codec.ErrCorrupt)
+
 // pool identifies the files whose slots are interchangeable.
 type pool struct {
 	slotBytes int
@@ -191,7 +194,10 @@ func (f *slotFile) clearUnusedBytes() error {
 		return err
 	}
 	if info.Size() < f.getOffset(f.slotCount) {
-		return fmt.Errorf("%s has %d bytes, expected %d: %w", formatFileName(f.number), info.Size(), f.getOffset(f.slotCount), codec.ErrCorrupt)
+		if err := f.writeZeros(info.Size(), f.getOffset(f.slotCount)); err != nil {
+			return err
+		}
+		return fmt.Errorf("%s had %d bytes, expected %d: %w", formatFileName(f.number), info.Size(), f.getOffset(f.slotCount), ErrTruncated)
 	}
 	return errors.Join(f.writeZeros(f.getOffset(f.slotCount), info.Size()), f.clearSlots(f.freeSlots))
 }
