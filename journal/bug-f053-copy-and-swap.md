@@ -10,3 +10,4 @@
 ## Faults that the `restores` tester found in this fix
 
 - **Regression:** a shared temporary name did join unrelated tables. A table that goes back to its earlier name now inherits nothing. If the dropped table got the name by a rename and no backup has it under that name, the erasure gets 55000 while a backup has the table. Test: `TestErasureReachesExactlyItsSubjectInABackup`.
+- After a swap by renames, a drop of the old table and another rename of the new one, a restore returned the erased value. That erasure now gets 55000 too. The same test has it.

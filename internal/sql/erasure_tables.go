@@ -19,8 +19,9 @@ func resolveReach(c *eval.Context, name string, named []catalog.TableSummary, ho
 	subject := c.Catalog.FindTableByIdentity(named[0].TableIdentity)
 	named = slices.Clip(slices.Concat(named, c.Catalog.ListDroppedTables(name)))
 	candidates, renamed := c.Catalog.AppendPredecessors(named, nil), c.Catalog.ListRenamedTables(name)
+	displaced := c.Catalog.ListDisplacedTables(named[0])
 	var backups []catalog.BackupSummary
-	if len(candidates) > len(named) || renamed != nil {
+	if len(candidates) > len(named) || renamed != nil || displaced != nil {
 		var err error
 		if backups, err = catalog.ListBackups(c.Store); err != nil {
 			return ErasureReach{}, err
@@ -31,6 +32,13 @@ func resolveReach(c *eval.Context, name string, named []catalog.TableSummary, ho
 		return c.Catalog.WasRenamed(t) && findBackupWithTable(c.Catalog, backups, t.TableIdentity, t.Name) == ""
 	})
 	ambiguous := slices.DeleteFunc(slices.Clone(candidates), func(t catalog.TableSummary) bool { return slices.Contains(tables, t) })
+	for _, t := range displaced {
+		isCandidate := slices.ContainsFunc(candidates, func(other catalog.TableSummary) bool { return other.TableIdentity == t.TableIdentity })
+		// ErasureReach.ListRoots selects the table that has name in a backup.
+		if !isCandidate && t.Name != name && findBackupWithTable(c.Catalog, backups, t.TableIdentity, t.Name) != "" {
+			ambiguous = append(ambiguous, t)
+		}
+	}
 	var spared []catalog.TableIdentity
 	for _, identity := range renamed {
 		t := c.Catalog.FindTableByIdentity(identity)

@@ -250,6 +250,21 @@ func (c *Catalog) revertsRename(index int, t TableSummary) bool {
 	return slices.Contains(listFormerNames(c.history[:index], t.TableIdentity), newName)
 }
 
+// ListDisplacedTables returns the dropped tables that were renamed from a name that t then had and has left. Each has that name.
+func (c *Catalog) ListDisplacedTables(t TableSummary) (tables []TableSummary) {
+	for index, event := range c.history {
+		if event.Kind != TableRenamed || event.Table.TableIdentity != t.TableIdentity || c.revertsRename(index, t) {
+			continue
+		}
+		for _, earlier := range c.history[:index] {
+			if earlier.Kind == TableRenamed && earlier.Table.Name == event.Table.Name && c.identities[earlier.Table.TableIdentity] == nil {
+				tables = append(tables, earlier.Table)
+			}
+		}
+	}
+	return tables
+}
+
 // AppendPredecessors appends the dropped tables whose subjects one of tables has inherited, transitively: those that its
 // key prefix referenced, and those that were dropped under a name that it then had, unless it went back to its earlier
 // name. isExcluded, if not nil, omits tables of the second kind.

@@ -75,6 +75,10 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	},
 	{"emptied table, other subjects", loadRiders, reuseName + "TRUNCATE $old; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')", "riders", "a;b"},
 	{"copy and swap before the drop", loadRiders, copyRiders + "ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "riders", ""},
+	{
+		"swap by renames, drop and rename", loadRiders, reuseName + `DROP TABLE $old; ALTER TABLE $riders RENAME TO $users;
+			CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')`, "riders", "",
+	},
 	{"temporary name", loadRiders + loadDrivers, shareTemporaryName + "ALTER TABLE $tmp RENAME TO $riders;" + eraseRider, "drivers", "a;b"},
 	{
 		"temporary name and a new one", loadRiders + loadDrivers, shareTemporaryName + `ALTER TABLE $tmp RENAME TO $users; CALL domicile.erase('$users', 'eu', 2) -- 55000;
