@@ -6,3 +6,11 @@
 - **Fix:** Only `Describe` fixes a statement's columns. `DECLARE` and `COPY TO` release them again, except for `COPY TO` with `FORCE_QUOTE`, which can still get the error.
 - **Test:** `TestStatementsFollowOtherSessionsDDL`.
 - **Cost:** None.
+
+## The extended protocol
+
+- **Found by:** the `sessions` tester.
+- **Cause:** `Parse` fixed the columns of an unnamed statement, although the client had not received them.
+- **Fix:** If `Execute` directly follows the first `Describe` of its first portal, and the `RowDescription` is still buffered, that is sent with the result instead.
+- **Test:** `TestValidRequestsGetNoSpuriousError`.
+- **Remains:** 0A000 after a `Describe` of the statement, a `Flush` before `Execute`, or a `Bind` with a format for each column.

@@ -27,6 +27,9 @@ type statement struct {
 	cursorQuery    *statement
 	fetchedColumns []sql.Column
 	charge         statementCharge
+	// bindCount and hasSentColumns tell whether the client may rely on the columns.
+	bindCount      int
+	hasSentColumns bool
 }
 
 func newStatement(parsed *parser.Statement, parameterOIDs []uint32) *statement {
@@ -136,6 +139,7 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 	if err = c.checkBind(m, s); err != nil {
 		return err
 	}
+	s.bindCount, s.AllowsNewColumns = s.bindCount+1, false
 	p := c.firstPortal.allocatePortal(len(m.Parameters))
 	p.statement, p.savepointSerial = s, c.transaction.savepointSerial
 	p.formats = append(p.inlineFormats[:0], m.ResultFormatCodes...)
@@ -242,7 +246,7 @@ func (c *connection) handleDescribe(m *pgproto3.Describe) error {
 	case 'P':
 		p, err := c.findPortal(m.Name)
 		if err == nil {
-			c.sendColumns(p.statement, p.formats)
+			c.describePortal(p)
 		}
 		return err
 	default:
@@ -251,6 +255,7 @@ func (c *connection) handleDescribe(m *pgproto3.Describe) error {
 }
 
 func (c *connection) sendColumns(s *statement, formats formatCodes) {
+	s.hasSentColumns, s.AllowsNewColumns = true, false
 	if columns, returnsRows := s.getColumns(); returnsRows {
 		c.output.appendRowDescription(columns, formats)
 	} else {

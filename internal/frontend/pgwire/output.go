@@ -57,6 +57,9 @@ type output struct {
 	hasFailed bool
 	// completionStart and completionEnd delimit the last CommandComplete in buffer.
 	completionStart, completionEnd int
+	// describedPortal, unless it is nil, has its RowDescription between descriptionStart and descriptionEnd in buffer.
+	describedPortal                  *portal
+	descriptionStart, descriptionEnd int
 	// tokenOffsets locates the session tokens in buffer that SHOW has returned during the current transaction.
 	tokenOffsets []int
 }
@@ -94,6 +97,7 @@ func (o *output) flushBuffer() {
 		o.hasFailed = err != nil
 	}
 	o.buffer, o.completionStart, o.completionEnd, o.tokenOffsets = recycleBuffer(o.buffer), 0, 0, nil
+	o.describedPortal = nil
 }
 
 func (o *output) flushIfFull() {

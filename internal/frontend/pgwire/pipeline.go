@@ -183,6 +183,7 @@ func (c *connection) runPipeline() error {
 	})
 	c.output.appendStaged(&staged, copied, stagedEnd)
 	if err != nil {
+		c.sendPostponedDescription(entries[succeededCount].portal)
 		for _, notice := range sqlerr.Convert(err).Notices {
 			c.sendNotice(notice)
 		}
@@ -198,6 +199,7 @@ func (c *connection) runPipeline() error {
 }
 
 func (c *connection) sendResult(entry pipelineEntry, result *sql.Result) {
+	c.sendPostponedDescription(entry.portal)
 	for _, notice := range result.Notices {
 		c.sendNotice(notice)
 	}

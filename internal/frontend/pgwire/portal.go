@@ -24,6 +24,8 @@ type portal struct {
 	inlineFormats [12]int16
 	// isSimpleQuery makes a RowDescription precede the rows.
 	isSimpleQuery bool
+	// isDescriptionPostponed is set by postponeDescription.
+	isDescriptionPostponed bool
 	// copyFormat is set if the rows are the output of COPY TO.
 	copyFormat *copyFormat
 	// isCursor is set if DECLARE created the portal, whose result then awaits FETCH.
@@ -71,6 +73,7 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	}
 	p.isStarted = true
 	if s.isForGateway() {
+		c.postponeDescription(p)
 		c.enqueueCall(gateway.Call{Statement: &s.Statement, Arguments: p.arguments}, p, rowLimit)
 		return nil
 	}
