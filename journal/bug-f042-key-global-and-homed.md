@@ -6,3 +6,11 @@
 - **Fix:** Just before its submission, a global write reserves the key in the claim's row of the region's home. A homed claim then gets 55P03, and 23505 once the era has begun. A definite failure removes the reservation. No timeout does, since a cut-off region cannot know the outcome. A duplicate global write now also waits for its original's era before it reports 23505.
 - **Test:** `TestTransactionNeedsOnlyTheHomesThatItUses`.
 - **Cost:** One local write before each global write with a key. If its gateway dies or reports 40003 and it aborts, only a global write can use that key until it expires.
+
+## Regression: 57014 left the key reserved
+
+- **Found by:** the `sessions` tester.
+- **Cause:** A reservation with an unknown outcome was forgotten, and the removal ran under the expired timeout.
+- **Fix:** Each of the two writes gets at least a second. If its outcome is still unknown, or the removal fails, background work learns the outcome and removes the reservation once.
+- **Test:** `TestValidRequestsGetNoSpuriousError`. No test forces the background removal.
+- **Cost:** A keyed global write can outlast its `statement_timeout` by 2 s while its region stalls.

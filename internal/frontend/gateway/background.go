@@ -28,6 +28,7 @@ func (g *Gateway) RunBackgroundWork(ctx context.Context) {
 	workers.Go(func() { g.schemaChanges.RunPendingWork(ctx) })
 	workers.Go(func() { g.schemaChanges.SettleAbandonedStages(ctx) })
 	workers.Go(func() { g.runDeferredCalls(ctx) })
+	workers.Go(func() { g.removeUnusedReservations(ctx) })
 	workers.Wait()
 }
 

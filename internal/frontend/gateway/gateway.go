@@ -88,6 +88,8 @@ type Gateway struct {
 	Reservations      reservation.Table
 	CommitCounts      CommitCounts
 	verifiesWriteSets bool
+	// unusedReservations holds the reservations of idempotency keys that their sessions could not remove.
+	unusedReservations chan *unusedReservation
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
@@ -100,6 +102,7 @@ func New(config Config) *Gateway {
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,
 		RunAfter: func(delay time.Duration, run func()) { g.AfterFunc(delay, run) }}
+	g.unusedReservations = make(chan *unusedReservation, maxUnusedReservationCount)
 	g.movementHints = cache.New[*movementHint](movementHintCapacity)
 	g.limiter, g.attemptCounters = admission.NewLimiter(), resolveAttemptCounters(config.Attempts)
 	g.verifiesWriteSets = os.Getenv(workspace.VerifyWriteSetsVariable) == "1"

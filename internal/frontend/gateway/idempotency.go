@@ -120,26 +120,9 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 		// This acknowledges the original, whose era may not have started.
 		err = cmp.Or(s.awaitOwnFrontier(s.token), err)
 	} else if t.isKeyReserved && err != nil && findTicket(err) == nil {
-		_ = s.changeKeyReservation(t, -1) // otherwise only a global transaction can use the key
+		s.releaseKey(t)
 	}
 	return results[min(1, len(results)):], s.confirmDuplicate(claim, err)
-}
-
-// reserveKey precedes each submission of t. It keeps homed transactions from claiming the key of a global one.
-func (s *session) reserveKey(t *transaction) (err error) {
-	if t.globalClaim != nil && !t.isKeyReserved {
-		err = s.changeKeyReservation(t, 1)
-		t.isKeyReserved = err == nil
-	}
-	return err
-}
-
-func (s *session) changeKeyReservation(t *transaction, change int64) error {
-	_, token, err := s.newNestedSession(internalTimeout).queryInternal(s.token, t.globalClaim.NewReservationChange(change))
-	if sql.IsDuplicateTransaction(err) {
-		s.observe(token)
-	}
-	return s.hideUnknownOutcome(s.gateway.region, err)
 }
 
 // newErasureScopeError refuses t, which erases and touches more than one home.
