@@ -6,3 +6,13 @@
 - **Fix:** `setval` and unlocks change only the session's memory until `settleFunctions`, which runs once the outcome says which calls were reached. Draws after a pending `setval` advance it, so one global write publishes both. A lock or a sleep first makes the dry run read its assumed keys. Checking on a snapshot alone would not do: of two concurrent seed scripts, the loser would still rewind the sequence.
 - **Test:** `TestDiscardedAttemptLeavesNoSessionState`.
 - **Cost:** `setval` now follows the commit of the statements sent with it. If the gateway dies or is cut off between the two, they have committed without it, and the client sees 40003 or a lost connection. An unlock of an older lock, after a read and before a wait in the same one-shot transaction, takes effect only at its end.
+
+## Three regressions, and the design that replaces `setval` after the commit
+
+- **Found by:** the `sessions` tester.
+- **Symptom:** Two sessions committed one ID after a forward `setval`. A lock passed on before the `setval` made under it. A deferred call committed in a cut and lost its `setval`.
+- **Cause:** `setval` followed the commit, and the draws after it reserved nothing.
+- **Fix:** It is published before the next draw from its sequence, the release of a lock, or the commit. A dry run that has reached it on guessed rows is first repeated on a fresh snapshot. Retries reuse the publication and its draws. Whether it moves forward is decided before that snapshot, so the loser of two concurrent seed scripts rewinds nothing.
+- **Test:** `TestSetvalPrecedesDrawsUnlocksAndCommit`. In `TestLocksAndStatusAfterAnUnknownOutcome`, the subtest that waited for a late `setval` now requires it with the commit.
+- **Cost:** A second dry run, and a global write between it and the commit, so more retries under contention. A staged change repeats its backfill if it must start again.
+- **Remains:** A `setval` that the snapshot reaches has run even if a conflicting write commits before its transaction, which then fails or skips it. Closing that needs one commit across the global log and a home's.

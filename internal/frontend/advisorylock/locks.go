@@ -7,6 +7,7 @@ import (
 	"encoding/binary"
 	"maps"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,6 +49,8 @@ type Session interface {
 	GetPendingWrites() *PendingWrites
 	// IsAttemptCertain reports whether the calls of the current attempt so far depend on no guessed row.
 	IsAttemptCertain() bool
+	// PublishResets makes the calls of setval of the current attempt take effect, and raises the token above them.
+	PublishResets() error
 }
 
 // Locks is the advisory locks of one session. A call within an attempt, which may be discarded, acquires a hold at
@@ -132,7 +135,9 @@ func (l *Locks) RunFunction(name string, arguments []value.Value) (result value.
 // acquireLock reports whether it has added a hold.
 func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 	if len(l.holds) >= maxLockCount {
-		if l.ReleaseBeforeWait(); len(l.holds) >= maxLockCount {
+		if err := l.ReleaseBeforeWait(); err != nil {
+			return false, err
+		} else if len(l.holds) >= maxLockCount {
 			return false, sqlerr.New(sqlerr.ProgramLimitExceeded, "a session can hold at most %d advisory locks", maxLockCount)
 		}
 	}
@@ -142,7 +147,9 @@ func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 		}
 		// A discarded attempt may have taken its locks in another order.
 		l.releaseHolds(func(id lockID) bool { _, isUsed := l.counts[id]; return !isUsed })
-		l.ReleaseBeforeWait()
+		if err := l.ReleaseBeforeWait(); err != nil {
+			return false, err
+		}
 		if err := l.awaitLockRelease(id, start); err != nil {
 			return false, err
 		}
@@ -150,12 +157,20 @@ func (l *Locks) acquireLock(id lockID, waits bool) (bool, error) {
 }
 
 // ReleaseBeforeWait releases the locks that the current attempt has unlocked, so that a wait causes no deadlock. It keeps
-// one of an earlier statement unless the unlock is certain.
-func (l *Locks) ReleaseBeforeWait() {
-	l.releaseHolds(func(id lockID) bool {
+// one of an earlier statement unless the unlock is certain. The next holder sees the attempt's calls of setval.
+func (l *Locks) ReleaseBeforeWait() error {
+	isUnlocked := func(id lockID) bool {
 		counts, isUsed := l.counts[id]
 		return isUsed && counts == lockCounts{} && (l.settledCounts[id] == lockCounts{} || l.session.IsAttemptCertain())
-	})
+	}
+	if !slices.ContainsFunc(l.listHolds(), func(h *hold) bool { return isUnlocked(h.id) }) {
+		return nil
+	}
+	if err := l.session.PublishResets(); err != nil {
+		return err
+	}
+	l.releaseHolds(isUnlocked)
+	return nil
 }
 
 // RewindCounts undoes the calls of the current attempt.

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -31,26 +32,37 @@ type functionCall struct {
 	failure error
 	// otherCallCount counts the calls up to this one that are subject to maxOtherCallCount.
 	otherCallCount int32
+	// resetID is the last setval of the attempt before a draw from the same sequence.
+	resetID sequence.ResetID
 	// isReusable means that an equal call of a later attempt should return result.
 	isReusable bool
 	// apply makes the call's change to the session's memory. It is nil if there is none.
 	apply func()
 }
 
+// spareKey identifies the calls that may take each other's results.
+type spareKey struct {
+	callKey string
+	resetID sequence.ResetID
+}
+
+func (c *functionCall) getSpareKey() spareKey { return spareKey{c.key, c.resetID} }
+
 // functionLog holds the calls of the current attempt within one call of a client. Attempts start again for many
 // reasons, and a replay may make only the first calls of its dry run. So a call changes only the session's memory, which
-// can be rewound, and session.settleFunctions publishes the changes of the calls that count.
+// can be rewound, and session.settleFunctions publishes the changes of the calls that count. For setval, see
+// sequence_reset.go.
 type functionLog struct {
 	calls []functionCall
 	// spareResults holds by key the results of discarded reusable calls, the earliest last.
-	spareResults map[string][]value.Value
+	spareResults map[spareKey][]value.Value
 	// restoreSequences and restoreSettings return to the state before calls. Each is nil until it is needed.
 	restoreSequences, restoreSettings func()
 	// hasFailed means that a function has failed since the last rewind.
 	hasFailed bool
 }
 
-func (l *functionLog) takeSpareResult(key string) (result value.Value, exists bool) {
+func (l *functionLog) takeSpareResult(key spareKey) (result value.Value, exists bool) {
 	results := l.spareResults[key]
 	if len(results) == 0 {
 		return value.Null, false
@@ -73,11 +85,12 @@ func (s *session) rewindFunctions(keptCount int) {
 		return
 	}
 	if f.spareResults == nil {
-		f.spareResults = map[string][]value.Value{}
+		f.spareResults = map[spareKey][]value.Value{}
 	}
 	for _, call := range slices.Backward(f.calls[keptCount:]) {
 		if call.isReusable {
-			f.spareResults[call.key] = append(f.spareResults[call.key], call.result)
+			key := call.getSpareKey()
+			f.spareResults[key] = append(f.spareResults[key], call.result)
 		}
 	}
 	f.calls, f.hasFailed = f.calls[:keptCount], false

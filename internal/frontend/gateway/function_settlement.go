@@ -48,63 +48,37 @@ func (s *session) write(t *transaction) ([]*sql.Result, error) {
 // ownsFunctionLog is false for a step that the gateway adds to a client's transaction.
 func (s *session) ownsFunctionLog(t *transaction) bool { return !s.isClient || !t.isInternal }
 
-// settleFunctions ends a call whose error is failure, and returns the error for the client. It performs the logged calls
-// of setval, and makes the logged locks and unlocks final. If the outcome of the call is unknown, setval awaits a commit.
+// settleFunctions ends a call whose error is failure, and returns the error for the client. It makes the logged locks and
+// unlocks final, and publishes the remaining calls of setval. A transaction that may have committed has none.
 func (s *session) settleFunctions(failure error) error {
 	f := s.functions
 	if s.source = nil; f == nil {
 		return failure
 	}
-	resets, commit := f.sequences.TakeResets(), f.commit
-	f.functionLog, f.commit = functionLog{}, nil
+	err := f.sequences.PublishResets()
+	if s.interactive != nil {
+		err = s.hideUnknownOutcome(txn.Global, err)
+	}
+	f.sequences.ClearResets()
+	f.functionLog = functionLog{}
 	f.locks.SettleCounts()
-	ticket, hasResets := findTicket(failure), len(resets) > 0
-	if hasResets && ticket == nil && commit == nil {
-		_, err := s.writeSideEffects(txn.Global, resets...)
-		if ticket, resets = findTicket(err), nil; s.interactive != nil {
-			err = s.hideUnknownOutcome(txn.Global, err)
-		}
-		failure = cmp.Or(failure, err)
+	if ticket := findTicket(failure); ticket != nil && f.locks.HasHolds() {
+		s.trackPendingWrite(ticket)
 	}
-	if len(resets) == 0 && (ticket == nil || !hasResets && !f.locks.HasHolds()) {
-		return failure
-	}
-	g, previous := s.gateway, f.pendingWrites
-	pending := &advisorylock.PendingWrites{Done: make(chan struct{}), Position: s.token}
-	if f.pendingWrites = pending; hasResets {
-		f.pendingResets = pending
-	}
-	var position txn.Position
-	var err error
-	finishWrites := func() {
-		position, err = g.finishWrites(ticket, pending.Position, resets)
-		go pending.Finish(position, previous)
-	}
-	if ticket != nil {
-		go finishWrites()
-		return failure
-	}
-	if s.awaitDetached(finishWrites) && err == nil {
-		s.observe(position)
-		return failure
-	}
-	return cmp.Or(failure, newLostResultsError(*commit, "the transaction committed, but the outcome of its setval is not known"))
+	return cmp.Or(failure, err)
 }
 
-// awaitPendingResets returns once no earlier setval of the session can still take effect.
-func (s *session) awaitPendingResets() error {
-	for f := s.functions; f.pendingResets != nil; {
-		select {
-		case <-f.pendingResets.Done:
-			s.observe(f.pendingResets.Position)
-			f.pendingResets = nil
-		default:
-			if err := s.pause(pollInterval); err != nil {
-				return err
-			}
+// trackPendingWrite adds the write of ticket to the session's pendingWrites.
+func (s *session) trackPendingWrite(ticket *txnstatus.Ticket) {
+	g, previous, token := s.gateway, s.functions.pendingWrites, s.token
+	pending := &advisorylock.PendingWrites{Done: make(chan struct{})}
+	s.functions.pendingWrites = pending
+	go func() {
+		if answer := g.awaitFinalAnswer(ticket); answer.State == txnstatus.Committed {
+			token = txn.MaxPosition(token, answer.Position)
 		}
-	}
-	return nil
+		pending.Finish(token, previous)
+	}()
 }
 
 // findTicket returns the ticket in err, or nil if err is not a 40003 of this gateway.
@@ -116,29 +90,6 @@ func findTicket(err error) *txnstatus.Ticket {
 		return &ticket
 	}
 	return nil
-}
-
-// finishWrites sequences resets after token, unless ticket names a write that turns out not to commit. It returns once
-// all outcomes are known, with a token that covers them.
-func (g *Gateway) finishWrites(ticket *txnstatus.Ticket, token txn.Position, resets []sql.InternalCall) (txn.Position, error) {
-	if ticket != nil {
-		answer := g.awaitFinalAnswer(ticket)
-		if answer.State != txnstatus.Committed {
-			return token, nil
-		}
-		token = txn.MaxPosition(token, answer.Position)
-	}
-	if len(resets) == 0 {
-		return token, nil
-	}
-	_, token, err := g.queryInternal(token, internalTimeout, resets...)
-	if err != nil {
-		g.Logger.Warn("a call of setval has failed or has an unknown outcome", "error", err)
-	}
-	if ticket := findTicket(err); ticket != nil {
-		token = txn.MaxPosition(token, g.awaitFinalAnswer(ticket).Position)
-	}
-	return token, err
 }
 
 // awaitFinalAnswer returns once the record of ticket is no longer pending, or the node has stopped.

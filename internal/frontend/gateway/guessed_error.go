@@ -45,20 +45,19 @@ func (g *guessedRows) mayHaveCaused(failure error) bool {
 }
 
 // runConfirmedDryRun is dryRun. An error that it returns is never sequenced, so one that may be due to wrong guesses must
-// recur on a snapshot. Otherwise it returns errRestart.
+// recur on a snapshot. Otherwise it returns errRestart. A run with a setval to publish is replaced by one on a snapshot.
 func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
 	result, err := s.dryRun(t, mode, &source{guesses: rows})
-	if err != nil && !t.isGlobal && rows.mayHaveCaused(err) {
-		g := s.gateway
-		index, indexErr := s.fetchReadIndex(txn.NewHomeSet(g.region))
-		if indexErr != nil {
-			return guess{}, indexErr
-		}
-		position := txn.MaxPosition(txn.MaxPosition(index[g.region].GetLastPosition(), s.token), rows.bounds.newestVersion)
-		s.snapshotTime.Store(int64(max(position.Time, 1)))
-		defer s.snapshotTime.Store(0)
-		_, err = s.dryRun(t, mode, &source{snapshot: &snapshot{position: position, covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}})
-		if err == nil {
+	if err == nil && s.functions != nil && s.ownsFunctionLog(t) && s.functions.sequences.HasUnpublishedResets() {
+		err = functionSession{s}.CheckCallsReached()
+	}
+	if errors.Is(err, errGuessedReset) {
+		// An untaken branch would wait for the homes that it reads.
+		result, err = s.dryRunOnSnapshot(t, sql.Reconnaissance, rows)
+		rows.stopObserving()
+		result.rows = rows
+	} else if err != nil && !t.isGlobal && rows.mayHaveCaused(err) {
+		if _, err = s.dryRunOnSnapshot(t, mode, rows); err == nil {
 			t.readsInsertedKeys, err = true, errRestart
 		}
 	}
@@ -68,4 +67,17 @@ func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *gue
 		err = newConflictError()
 	}
 	return result, err
+}
+
+// dryRunOnSnapshot is dryRun on a snapshot that covers rows and all that the region has acknowledged.
+func (s *session) dryRunOnSnapshot(t *transaction, mode sql.RunMode, rows *guessedRows) (guess, error) {
+	g := s.gateway
+	index, err := s.fetchReadIndex(txn.NewHomeSet(g.region))
+	if err != nil {
+		return guess{}, err
+	}
+	position := txn.MaxPosition(txn.MaxPosition(index[g.region].GetLastPosition(), s.token), rows.bounds.newestVersion)
+	s.snapshotTime.Store(int64(max(position.Time, 1)))
+	defer s.snapshotTime.Store(0)
+	return s.dryRun(t, mode, &source{snapshot: &snapshot{position: position, covered: g.Topology.GetHomes().With(txn.Global), isFixed: true}})
 }

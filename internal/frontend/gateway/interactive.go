@@ -26,6 +26,10 @@ type interactiveTransaction struct {
 	// readMode is the one that chose the snapshot.
 	readMode ReadMode
 	writes   bool
+	// keepsCatalog is set during a call that follows a query of the catalog, unless a write or a savepoint precedes it.
+	keepsCatalog bool
+	// hasCatalogError is set by an error that the catalog may have caused and that ROLLBACK TO may undo.
+	hasCatalogError bool
 	// writesGlobalRows excludes DDL.
 	writesGlobalRows bool
 	// schema is nil until the first DDL.
@@ -103,9 +107,15 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 		return err
 	}
 	s.snapshotTime.Store(int64(max(p.position.Time, 1)))
-	t.source, t.recorder, t.startedAt = src, workspace.NewRecorder(src, g.region, t.referenceOwner), g.Now()
+	t.startedAt, t.readMode = g.Now(), s.settings.ReadMode
+	if t.sql.HasSavepoint() {
+		// The savepoints refer to t.recorder, which reads t.source.
+		t.source.snapshot, t.source.era = p, src.era
+		return nil
+	}
+	t.source, t.recorder = src, workspace.NewRecorder(src, g.region, t.referenceOwner)
 	s.storeMemory.ShrinkTo(0)
-	t.recorder.Memory, t.readMode = &s.storeMemory, s.settings.ReadMode
+	t.recorder.Memory = &s.storeMemory
 	return nil
 }
 
@@ -113,7 +123,7 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	t := s.interactive
 	t.sql.SetRole(s.settings.Role)
 	t.sql.SetTimeZone(s.settings.TimeZone)
-	if t.source == nil || s.settings.ReadMode < t.readMode && !t.source.hasReadRows && t.canReopen() {
+	if t.source == nil || s.settings.ReadMode < t.readMode && t.isSnapshotUnused() && !t.hasCatalogError {
 		if err := s.openSnapshot(t, calls); err != nil {
 			return nil, err
 		}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"slices"
 	"time"
 
@@ -131,6 +132,14 @@ func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
 	call, err := parseInternalCall(internal)
 	if err == nil {
 		_, err = t.runRecoverableCall(t.open, call)
+	}
+	return err
+}
+
+func (t schemaTransaction) EnforceResets() error {
+	err := t.enforceResets()
+	if errors.Is(err, errRestart) {
+		return catalog.NewLockedError("a sequence") // retryForSchemaChange repeats the transaction
 	}
 	return err
 }

@@ -96,7 +96,12 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 
 // canReopen reports whether t could move to a later snapshot unnoticed, because it has read nothing.
 func (t *interactiveTransaction) canReopen() bool {
-	return !t.writes && !t.sql.HasSavepoint() && t.recorder.GetAccesses().CollectHomes() == 0 && !t.source.hasReadRows && t.source.newest == txn.Position{}
+	return !t.sql.HasSavepoint() && t.isSnapshotUnused()
+}
+
+// isSnapshotUnused is canReopen between two calls, where a savepoint is no obstacle.
+func (t *interactiveTransaction) isSnapshotUnused() bool {
+	return !t.writes && t.recorder.GetAccesses().CollectHomes() == 0 && !t.source.hasReadRows && t.source.newest == txn.Position{}
 }
 
 // reopenAfterStage gives t a snapshot after the schema change that blocks it, or returns 40001.
@@ -157,6 +162,7 @@ func (s *session) expectCatalogError(t *interactiveTransaction, statement *State
 	if !isSQL || !t.sql.HasSavepoint() || sqlError.Code[:2] != "42" && sqlError.Code[:2] != "22" && statement.Parsed.Kind != parser.DDL {
 		return failure
 	}
+	t.hasCatalogError = true
 	check, err := parseInternalCall(sql.NewCatalogCheck(t.getCatalog(t.source.era).Version))
 	if err == nil {
 		_, err = s.runInteractiveCall(t, check)

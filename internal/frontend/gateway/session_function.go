@@ -8,7 +8,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -28,10 +27,10 @@ type functionState struct {
 	functionLog
 	sequences *sequence.State
 	locks     *advisorylock.Locks
-	// commit is the outcome of the call in progress, if that has committed.
-	commit *shard.Outcome
-	// pendingWrites is nil until a call ends before its writes. pendingResets is its last value that includes a setval.
-	pendingWrites, pendingResets *advisorylock.PendingWrites
+	// pendingWrites is nil until a call ends before its writes. pendingResets has by CounterID its last value that
+	// includes a setval of that sequence.
+	pendingWrites *advisorylock.PendingWrites
+	pendingResets map[int64]*advisorylock.PendingWrites
 }
 
 // newFunctionCall returns the log entry of call, without its result.
@@ -108,31 +107,24 @@ func countsAsDrawn(call *eval.GatewayCall) bool {
 func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall) (result value.Value, err error) {
 	f := s.functions
 	if call.Function == "nextval" || call.Function == "setval" {
-		if err := s.awaitPendingResets(); err != nil {
+		if err := s.awaitPendingResets(call.Sequence.CounterID); err != nil {
 			return value.Null, err
 		}
+		logged.resetID = f.sequences.GetResetID(call.Sequence)
 	}
-	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction && !f.sequences.HasReset(call.Sequence); logged.isReusable {
-		if result, exists := f.takeSpareResult(logged.key); exists {
+	if logged.isReusable = logged.kind == unrepeatedFunction || logged.kind == drawFunction; logged.isReusable {
+		if result, exists := f.takeSpareResult(logged.getSpareKey()); exists {
 			return result, nil
 		}
 	}
 	switch call.Function {
 	case "nextval":
-		return f.sequences.DrawValue(call.Sequence)
+		result, err = f.sequences.DrawValue(call.Sequence)
+		return result, s.convertResetError(err)
 	case "setval":
-		definition, base, isDrawn := call.Sequence, call.Arguments[0].GetInt(), countsAsDrawn(call)
-		if err := f.sequences.CheckReset(definition, base); err != nil {
-			return value.Null, err
-		}
-		drawKey := newFunctionCall(&eval.GatewayCall{Function: "nextval", Sequence: definition}).key
-		start, err := f.sequences.FindForwardStart(definition, base, isDrawn, len(f.calls) > 0 && f.calls[len(f.calls)-1].key == drawKey)
-		if err != nil {
-			return value.Null, err
-		}
-		logged.apply = func() { f.sequences.NoteReset(definition, base, isDrawn, start) }
-		// A cut must fail the transaction before it commits.
-		return value.NewInt(base), s.awaitHomes(txn.NewHomeSet(txn.Global))
+		base, drawKey := call.Arguments[0].GetInt(), newFunctionCall(&eval.GatewayCall{Function: "nextval", Sequence: call.Sequence}).key
+		logged.apply, err = f.sequences.PrepareReset(call.Sequence, base, countsAsDrawn(call), len(f.calls) > 0 && f.calls[len(f.calls)-1].key == drawKey)
+		return value.NewInt(base), err
 	case "currval":
 		return f.sequences.GetCurrentValue(call.Sequence)
 	case "lastval":
@@ -148,7 +140,9 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 	if call.Function == "pg_sleep" {
 		const maxSeconds = 1e9
 		if seconds := call.Arguments[0].GetFloat(); seconds > 0 {
-			f.locks.ReleaseBeforeWait()
+			if err := f.locks.ReleaseBeforeWait(); err != nil {
+				return value.Null, err
+			}
 			err = s.pause(time.Duration(min(seconds, maxSeconds) * float64(time.Second)))
 		}
 		return value.NewVoid(), err

@@ -9,14 +9,14 @@ import (
 )
 
 // advanceSnapshot makes the rest of the running execution see the writes up to position, which the token covers, or
-// returns errRestart. If the execution has already read rows, that happens only if isRequired is set.
+// returns errRestart. If the execution has already read rows, or a catalog that has changed since, that happens only if isRequired is set.
 func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error {
 	src := s.source
 	p := src.snapshot
 	switch {
 	case src.isDryRun:
-		// The replay follows the token. Only an error of compilation would be final.
-		if position.Era > src.era.number {
+		// The replay follows the token. Only an error of compilation, or a setval on a snapshot, would be final.
+		if position.Era > src.era.number || p != nil && p.position.Less(position) {
 			return errRestart
 		}
 		return nil
@@ -30,6 +30,9 @@ func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error 
 	case err != nil:
 		return err
 	case era.getCatalogPosition() != src.era.getCatalogPosition():
+		if !isRequired && s.interactive.keepsCatalog {
+			return nil
+		}
 		// The statement must be compiled again.
 		return errRestart
 	case src.hasReadRows:
@@ -55,9 +58,10 @@ func (src *source) noteRowRead(key txn.Key) error {
 // runRestartableCall is runClientCall. If a function needs newer definitions than those of t's snapshot, it repeats
 // call on a new snapshot, or returns 40001 if t has used the old one.
 func (s *session) runRestartableCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
+	t.keepsCatalog = t.source.newest != txn.Position{} && !t.writes && !t.sql.HasSavepoint()
 	if t.source.hasReadRows || !t.canReopen() {
 		result, err := s.runClientCall(t, call)
-		if errors.Is(err, errRestart) {
+		if t.keepsCatalog = false; errors.Is(err, errRestart) {
 			err = newConflictError()
 		}
 		return result, err

@@ -85,6 +85,14 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		if err := s.awaitHomes(homes); err != nil {
 			return nil, err
 		}
+		if s.ownsFunctionLog(t) {
+			if err := s.enforceResets(); errors.Is(err, errRestart) {
+				continue
+			} else if err != nil {
+				return nil, err
+			}
+			request.Token = txn.MaxPosition(request.Token, s.token)
+		}
 		if err := s.checkClassification(t, guess.era); errors.Is(err, errRestart) {
 			continue
 		} else if err != nil {
@@ -123,9 +131,6 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		default:
 			s.observe(outcome.Position)
 			t.reachedCallCount = sql.CountGatewayCalls(outcome.Results)
-			if s.functions != nil && outcome.Status == shard.StatusCommitted {
-				s.functions.commit = &shard.Outcome{ID: outcome.ID, Position: outcome.Position}
-			}
 			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
 				return nil, err
 			}

@@ -24,6 +24,8 @@ type Transaction interface {
 	CountSavepoints() int
 	// RunInternalCall runs call as the next of the transaction.
 	RunInternalCall(call sql.InternalCall) error
+	// EnforceResets makes the calls of setval take effect. WriteGlobalRecord and WriteHomedRecord include it.
+	EnforceResets() error
 	// WriteGlobalRecord sequences the calls in the global log.
 	WriteGlobalRecord() ([]*sql.Result, error)
 	// WriteHomedRecord sequences the calls in their homes, between leading and trailing. Its results are never

@@ -67,6 +67,9 @@ func (c *Coordinator) finishStage(t Transaction, stage *catalog.Stage) ([]*sql.R
 	switch {
 	case err != nil:
 	case !stage.HasHomedRecord:
+		if err = t.EnforceResets(); err != nil {
+			break
+		}
 		if err = t.WriteInternal(sql.NewStageFinish(stage.ID, sql.StageDone)); err == nil || sqlerr.HasCode(err, sqlerr.StatementCompletionUnknown) {
 			return nil, err
 		}

@@ -41,12 +41,12 @@ func countSkippedValues(sequence *catalog.Sequence, r *sql.Reservation, base int
 	return count.Int64()
 }
 
-// FindForwardStart returns the state of sequence if a setval to base moves this region forward, and otherwise nil.
+// findForwardStart returns the state of sequence if a setval to base moves this region forward, and otherwise nil.
 // followsDraw means that the previous call has drawn the result of currval: values that gateways have reserved after that one
 // then do not count.
-func (s *State) FindForwardStart(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (*sql.Reservation, error) {
+func (s *State) findForwardStart(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (*sql.Reservation, error) {
 	a := s.allocator
-	if earlier, isPending := s.resets[sequence.CounterID]; isPending && earlier.start == nil {
+	if earlier, isUnpublished := s.findLastReset(sequence.CounterID); isUnpublished && earlier.start == nil {
 		return nil, nil
 	}
 	values, err := s.session.RunSideEffect(a.region, sql.NewReservation(sequence.CounterID, 0))
@@ -68,7 +68,7 @@ func (s *State) FindForwardStart(sequence *catalog.Sequence, base int64, isDrawn
 	return &start, nil
 }
 
-func (r pendingReset) newCall() sql.InternalCall {
+func (r resetCall) newCall() sql.InternalCall {
 	if r.start == nil {
 		return sql.NewCounterReset(r.sequence.CounterID, r.base, r.isDrawn)
 	}

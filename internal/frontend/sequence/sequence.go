@@ -63,6 +63,10 @@ type Session interface {
 	ReadGlobalRow(key txn.Key) (row.Row, error)
 	// RunSideEffect sequences call outside the session's transaction, and returns its values.
 	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
+	// CheckCallsReached fails if the function calls of the current attempt so far depend on guessed rows.
+	CheckCallsReached() error
+	// WriteResets sequences calls, which change the sequences with counterIDs, in home Global.
+	WriteResets(counterIDs []int64, calls []sql.InternalCall) error
 }
 
 // State is what one session has drawn. Only that session uses it.
@@ -72,25 +76,17 @@ type State struct {
 	// currentValues holds currval by CounterID. lastSequence is that of the last nextval, or nil.
 	currentValues map[int64]int64
 	lastSequence  *catalog.Sequence
-	// resets holds by CounterID the calls of setval that TakeResets has not returned yet.
-	resets map[int64]pendingReset
-}
-
-// pendingReset is the arguments of a setval. A draw that follows it advances it, so one write performs both.
-type pendingReset struct {
-	base    int64
-	isDrawn bool
-	// start is the state of sequence before the call. It is nil if the call moves back.
-	start    *sql.Reservation
-	sequence *catalog.Sequence
+	// resets holds by CounterID the calls of setval in the current attempt.
+	resets  map[int64][]resetCall
+	history resetHistory
 }
 
 // NewState returns the State of a session that has drawn no value.
 func NewState(allocator *Allocator, session Session) *State {
-	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}, resets: map[int64]pendingReset{}}
+	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}, resets: map[int64][]resetCall{}}
 }
 
-// SaveValues returns a function that undoes the later calls of NoteDraw, NoteReset and SetCurrentValue.
+// SaveValues returns a function that undoes the later changes of currval, of lastval and of the attempt's calls of setval.
 func (s *State) SaveValues() (restore func()) {
 	currentValues, lastSequence, resets := maps.Clone(s.currentValues), s.lastSequence, maps.Clone(s.resets)
 	return func() {
@@ -98,14 +94,14 @@ func (s *State) SaveValues() (restore func()) {
 	}
 }
 
-// DrawValue returns the result of nextval, which NoteDraw must then get.
+// DrawValue returns the result of nextval, which NoteDraw must then get. It first publishes a setval that it follows.
 func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 	a := s.allocator
 	if err := s.session.CheckWritable(); err != nil {
 		return value.Null, err
 	}
-	if reset, isPending := s.resets[sequence.CounterID]; isPending {
-		return a.findValue(sequence, sql.Reservation{Base: reset.base, SkippedCount: value.NewBool(reset.isDrawn).GetInt()})
+	if err := s.enforceReset(sequence.CounterID); err != nil {
+		return value.Null, err
 	}
 	key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
 	reset, err := s.session.ReadGlobalRow(key)
@@ -143,9 +139,7 @@ func (a *Allocator) findValue(sequence *catalog.Sequence, r sql.Reservation) (va
 
 // NoteDraw makes drawn the result of currval and lastval.
 func (s *State) NoteDraw(sequence *catalog.Sequence, drawn int64) {
-	if s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence; s.HasReset(sequence) {
-		s.NoteReset(sequence, drawn, true, s.resets[sequence.CounterID].start)
-	}
+	s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence
 }
 
 func (s *State) lockReservedValues(r *reservedValues) error {
@@ -180,39 +174,6 @@ func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) err
 	r.remainingCount, r.reservedAt = count, time.Now()
 	a.skipToFloor(r, sequence)
 	return nil
-}
-
-// CheckReset returns the error of a setval to base, if it has one.
-func (s *State) CheckReset(sequence *catalog.Sequence, base int64) error {
-	if err := s.session.CheckWritable(); err != nil {
-		return err
-	}
-	if base < sequence.Min || base > sequence.Max {
-		return sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, base, sequence.Name, sequence.Min, sequence.Max)
-	}
-	return nil
-}
-
-// NoteReset performs setval for this session only. The calls of TakeResets perform it for all others. start is from FindForwardStart.
-func (s *State) NoteReset(sequence *catalog.Sequence, base int64, isDrawn bool, start *sql.Reservation) {
-	if s.resets[sequence.CounterID] = (pendingReset{base, isDrawn, start, sequence}); isDrawn {
-		s.SetCurrentValue(sequence, base)
-	}
-}
-
-// HasReset reports whether the draws from sequence continue from a setval that other sessions do not see yet.
-func (s *State) HasReset(sequence *catalog.Sequence) bool {
-	_, isPending := s.resets[sequence.CounterID]
-	return isPending
-}
-
-// TakeResets returns the calls that publish the uses of NoteReset since its last call.
-func (s *State) TakeResets() (calls []sql.InternalCall) {
-	for _, reset := range s.resets {
-		calls = append(calls, reset.newCall())
-	}
-	clear(s.resets)
-	return calls
 }
 
 // SetCurrentValue makes current the result of currval.

@@ -108,11 +108,14 @@ func TestLocksAndStatusAfterAnUnknownOutcome(t *testing.T) {
 		}
 	})
 
-	t.Run("setval follows the commit", func(t *testing.T) {
+	t.Run("a write that times out never commits without its setval", func(t *testing.T) {
 		writer := connect(t, cluster, "eu-a")
-		if writer.awaitFinalStatus(writer.abandonWrite("INSERT INTO payments VALUES ('au', 2); SELECT setval('tickets', 900000)")) == "committed" {
-			waitUntil(t, "the sequence is reset", func() bool { return writer.query("SELECT nextval('tickets') > 900000") == "t" })
+		writer.query("SET statement_timeout = 100")
+		_, err := writer.tryQuery("INSERT INTO payments VALUES ('eu', 2); SELECT setval('tickets', 900000)")
+		if writer.query("RESET statement_timeout"); getTicket(err) != "" {
+			writer.awaitFinalStatus(getTicket(err))
 		}
+		connect(t, cluster, "eu-a").requireRows("", "SELECT id FROM payments WHERE home = 'eu' AND id = 2 AND nextval('tickets') <= 900000")
 	})
 
 	t.Run("a release in a cut obeys statement_timeout", func(t *testing.T) {

@@ -1,0 +1,76 @@
+package gateway
+
+import (
+	"errors"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
+	"github.com/domicile-db/domicile/internal/frontend/sequence"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// A setval cannot be undone, so it is published as late as possible, and only by an execution on a snapshot. That is
+// before the first of: a draw from its sequence, the release of a lock, the commit, and the end of the request.
+
+// errGuessedReset ends a dry run that would publish a setval that it has reached on guessed rows.
+var errGuessedReset = errors.New("a call of setval depends on guessed rows")
+
+func (s functionSession) CheckCallsReached() error {
+	if src := s.source; src != nil && src.guesses != nil && src.hasReadRows {
+		return errGuessedReset
+	}
+	return nil
+}
+
+func (s functionSession) WriteResets(counterIDs []int64, calls []sql.InternalCall) error {
+	_, err := s.writeSideEffects(txn.Global, calls...)
+	if f, ticket := s.functions, findTicket(err); ticket != nil {
+		if s.trackPendingWrite(ticket); f.pendingResets == nil {
+			f.pendingResets = map[int64]*advisorylock.PendingWrites{}
+		}
+		for _, counterID := range counterIDs {
+			f.pendingResets[counterID] = f.pendingWrites
+		}
+	}
+	return err
+}
+
+func (s functionSession) PublishResets() error {
+	return s.convertResetError(s.functions.sequences.PublishResets())
+}
+
+// enforceResets precedes each write that may commit the transaction of the logged function calls. Its
+// execution has ended.
+func (s *session) enforceResets() error {
+	if s.source = nil; s.functions == nil {
+		return nil
+	}
+	return s.convertResetError(s.functions.sequences.EnforceResets())
+}
+
+// convertResetError returns the error, which may be errRestart, of an attempt whose setval has failed with err.
+func (s *session) convertResetError(err error) error {
+	switch {
+	case !errors.Is(err, sequence.ErrSupersededReset):
+		return s.hideUnknownOutcome(txn.Global, err)
+	case s.interactive != nil:
+		return newConflictError()
+	}
+	return errRestart
+}
+
+// awaitPendingResets returns once no earlier setval of the session can still change the sequence with counterID.
+func (s *session) awaitPendingResets(counterID int64) error {
+	for pending := s.functions.pendingResets; pending[counterID] != nil; {
+		select {
+		case <-pending[counterID].Done:
+			s.observe(pending[counterID].Position)
+			delete(pending, counterID)
+		default:
+			if err := s.pause(pollInterval); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}

@@ -1,0 +1,71 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/jackc/pgx/v5/pgconn"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestValidRequestsGetNoSpuriousError(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	connect(t, cluster, "eu-a").query("CREATE TABLE jobs (id int); INSERT INTO jobs VALUES (1); CREATE TABLE global.tariffs (id int PRIMARY KEY)")
+
+	t.Run("a key is free after its global write got 57014", func(t *testing.T) {
+		session := connect(t, cluster, "eu-a")
+		for index := range 60 {
+			setKey := fmt.Sprintf("SET domicile.idempotency_key = 'key%d';", index)
+			session.query(fmt.Sprintf("%s SET statement_timeout = %d", setKey, 1+index%15))
+			_, err := session.tryQuery(fmt.Sprintf("INSERT INTO global.tariffs VALUES (%d)", index))
+			if session.query("RESET statement_timeout"); getCode(err) == "57014" {
+				waitUntil(t, "a homed write can use the key", func() bool {
+					_, err := session.tryQuery(setKey + "INSERT INTO jobs VALUES (0)")
+					return err == nil
+				})
+			}
+		}
+	})
+
+	t.Run("a lock after a catalog query and DDL", func(t *testing.T) {
+		session := connect(t, cluster, "eu-a")
+		tableCount := session.query("BEGIN READ ONLY; SELECT count(*) FROM pg_tables")
+		connect(t, cluster, "eu-b").query("CREATE TABLE unrelated (id int)")
+		session.query("SELECT pg_advisory_xact_lock(8)")
+		session.requireRows(tableCount, "SELECT count(*) FROM pg_tables")
+	})
+
+	t.Run("a stronger read mode after SAVEPOINT", func(t *testing.T) {
+		session := connect(t, cluster, "eu-a")
+		session.query("SET domicile.read_mode = session")
+		session.query("BEGIN; SAVEPOINT a; SET LOCAL domicile.read_mode = fresh")
+		connect(t, cluster, "eu-b").query("CREATE TABLE runs (id int); INSERT INTO runs VALUES (1)")
+		session.requireRows("1", "SELECT id FROM runs")
+		session.query("INSERT INTO runs VALUES (2); ROLLBACK TO a; INSERT INTO runs VALUES (3); COMMIT")
+		session.requireRows("1;3", "SELECT id FROM runs ORDER BY id")
+	})
+
+	t.Run("an unnamed statement during ADD COLUMN", func(t *testing.T) {
+		session, migrator := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+		migrator.query("SELECT pg_advisory_lock(-1)")
+		var batch pgconn.Batch
+		batch.ExecParams(barrierStatement, nil, nil, nil, nil)
+		batch.ExecParams("UPDATE jobs SET id = id WHERE id = $1 RETURNING *", [][]byte{[]byte("1")}, nil, nil, nil)
+		reader := session.PgConn().ExecBatch(t.Context(), &batch)
+		waitUntil(t, "the batch has reached its barrier", func() bool { return migrator.query("SELECT pg_try_advisory_xact_lock(-2)") == "f" })
+		migrator.query("ALTER TABLE jobs ADD COLUMN priority int DEFAULT 7")
+		migrator.query("SELECT pg_advisory_unlock(-1)")
+		results, err := reader.ReadAll()
+		require.NoError(t, err)
+		require.Len(t, results[1].FieldDescriptions, 2)
+		require.Equal(t, [][][]byte{{[]byte("1"), []byte("7")}}, results[1].Rows)
+
+		// The client now relies on those columns.
+		migrator.query("ALTER TABLE jobs ADD COLUMN note text")
+		require.Equal(t, "0A000", getCode(session.PgConn().ExecPrepared(t.Context(), "", [][]byte{[]byte("1")}, nil, nil).Read().Err))
+	})
+}
