@@ -26,3 +26,7 @@ row variable is not NULL. A change of a row that a cursor has not fetched gives 
 `TestSessionStatementsInAWholeTransaction` in `e2e`.
 
 **Cost.** Those two aggregates hold their distinct inputs until the group is complete.
+
+**Regression.** The `protocol` tester found that after a failed `COPY FROM`, a cancel of the idle session failed its next
+statement: the leftover CopyData or CopyDone counted as the start of a request. They no longer do
+(`TestIdleCancelAfterMessagesOfAFailedCopy`).

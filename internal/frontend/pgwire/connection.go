@@ -191,7 +191,7 @@ func (c *connection) handleMessages() error {
 		if !c.leaveBoundary() {
 			return errDrained
 		}
-		if c.isAwaitingRequest {
+		if c.isAwaitingRequest && !isCopyMessage(message) {
 			c.isAwaitingRequest = false
 			c.isCancelRequested.Store(false)
 		}
@@ -272,10 +272,10 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 		if c.input.isFlushPending = len(c.pipeline.calls) > 0 && !c.transaction.isInteractive; !c.input.isFlushPending {
 			c.answerFlush()
 		}
-	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
-		// These remain from a COPY that failed.
 	default:
-		return newFatalError(sqlerr.ProtocolViolation, "unexpected message %T", message)
+		if !isCopyMessage(message) {
+			return newFatalError(sqlerr.ProtocolViolation, "unexpected message %T", message)
+		}
 	}
 	if err == nil {
 		err = c.enforcePipelineBounds()
@@ -286,6 +286,16 @@ func (c *connection) handleMessage(message pgproto3.FrontendMessage) error {
 	c.noteFailedMessage(message)
 	c.skipToSync(err)
 	return nil
+}
+
+// isCopyMessage reports whether message belongs to COPY FROM. Those that remain from a failed COPY start no request.
+func isCopyMessage(message pgproto3.FrontendMessage) bool {
+	switch message.(type) {
+	case *pgproto3.CopyData, *pgproto3.CopyDone, *pgproto3.CopyFail:
+		return true
+	default:
+		return false
+	}
 }
 
 func (c *connection) answerFlush() {
