@@ -14,3 +14,7 @@ setting or waits, and if `READ ONLY` or the idempotency key changes between its 
 **Test.** The scripts of `pgwire`, the suite `settings` in `difftest`, and `TestSessionStatementsInAWholeTransaction` in `e2e`.
 
 **Cost.** The statements of such a transaction that writes share the longest of their timeouts.
+
+**Follow-up.** The `protocol` tester still got 40001 after `ANALYZE`, `DISCARD TEMP`, `UNLISTEN` and `SET` of an old session token.
+These and `DISCARD PLANS` change nothing, so they run ahead too (`TestStatementsWithoutEffectKeepATransactionWhole`). Not fixed:
+`CLOSE`, `DISCARD SEQUENCES` and a token above the session's, which depend on the queued calls.

@@ -6,6 +6,7 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -24,15 +25,29 @@ type segment struct {
 }
 
 // mayPrecedeQueuedCalls reports whether a failure of the queued calls can undo the utility statement parsed.
-func mayPrecedeQueuedCalls(parsed *parser.Statement) bool {
+func (c *connection) mayPrecedeQueuedCalls(parsed *parser.Statement) bool {
 	switch kind := parsed.Node.GetTransactionStmt().GetKind(); parsed.Kind {
 	case parser.Transaction:
 		return kind == pg_query.TransactionStmtKind_TRANS_STMT_BEGIN || kind == pg_query.TransactionStmtKind_TRANS_STMT_START
 	case parser.Set:
-		return getSettingIndex(parsed.Node.GetVariableSetStmt().Name) != sessionTokenIndex
+		node := parsed.Node.GetVariableSetStmt()
+		return getSettingIndex(node.Name) != sessionTokenIndex || !c.mayRaiseToken(node)
+	case parser.Discard:
+		target := parsed.Node.GetDiscardStmt().Target
+		return target == pg_query.DiscardMode_DISCARD_PLANS || target == pg_query.DiscardMode_DISCARD_TEMP
 	default:
-		return parsed.Kind == parser.Show || parsed.Kind == parser.Deallocate
+		return parsed.Kind == parser.Show || parsed.Kind == parser.Deallocate || parsed.Node.GetVacuumStmt() != nil || parsed.Node.GetUnlistenStmt() != nil
 	}
+}
+
+// mayRaiseToken is false if node assigns a session token that the session has already reached.
+func (c *connection) mayRaiseToken(node *pg_query.VariableSetStmt) bool {
+	text, err := formatSetArguments(node)
+	if err != nil {
+		return true
+	}
+	token, isValid := txn.ParseToken(text)
+	return !isValid || c.session.GetToken().Less(token)
 }
 
 // closeSegment makes a segment of the calls after the last one. It returns false if they must run before the

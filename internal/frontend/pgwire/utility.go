@@ -21,7 +21,7 @@ func (c *connection) runUtility(p *portal) (*sql.Result, error) {
 	parsed := p.statement.Parsed
 	node := parsed.Node
 	// COMMIT runs the queued calls itself, in one shot.
-	if node.GetTransactionStmt().GetKind() != pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && (!mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
+	if node.GetTransactionStmt().GetKind() != pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && (!c.mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
 		if err := c.drainPipeline(); err != nil {
 			return nil, err
 		}
