@@ -16,3 +16,9 @@ at once gets the key back.
 **Test.** `TestIdempotencyKeyScope` in `e2e`.
 
 **Cost.** A write that does not compile now ends the key. So does a `SELECT` that calls a routine and fails before it has a plan.
+
+**Follow-up.** The `protocol` tester saw one key debit twice: asyncpg queries a type that is new to it before its resend, and that
+query dropped the saved key. JDBC also resends after 26000, for which no key was saved. Now (`pgwire/resend.go`) both errors save it
+for the transaction's first write. It lasts until a write, an error, a change of the key or a simple query other than `DEALLOCATE`.
+A connection keeps digests of up to 1,024 deallocated statements, since the arguments alone would give the key to an unrelated
+write. 26000 for any other name ends the key. The test is `TestKeyOfAResendAfterDeallocation`.

@@ -78,6 +78,8 @@ type connection struct {
 	hasRunCommit  bool
 	boundary      boundary
 	resendableKey *resendableKey
+	// deallocated has the statements that DEALLOCATE or DISCARD ALL removed, by the digest of their names.
+	deallocated map[digest]statementSummary
 
 	statistics *requeststats.Stripe
 	// failedClass is the class of the request whose error has not been sent yet.
@@ -352,6 +354,7 @@ func (c *connection) reportError(err error) {
 		err = earlier
 	}
 	err = c.convertDuplicateError(err)
+	c.saveResendableKey(err)
 	c.abortTransaction()
 	c.appendError("ERROR", sqlerr.Convert(err))
 }

@@ -143,11 +143,8 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 	p := c.firstPortal.allocatePortal(len(m.Parameters))
 	p.statement, p.savepointSerial = s, c.transaction.savepointSerial
 	p.formats = append(p.inlineFormats[:0], m.ResultFormatCodes...)
-	for index, parameterType := range s.getParameterTypes() {
-		format := formatCodes(m.ParameterFormatCodes).getFormat(index)
-		if p.arguments[index], err = decodeArgument(m.Parameters[index], format, parameterType, c.settings.effective.TimeZone); err != nil {
-			return addErrorDetail(err, "The value is parameter $%d.", index+1)
-		}
+	if err := c.decodeArguments(p.arguments, m, s.getParameterTypes()); err != nil {
+		return err
 	}
 	c.portals[m.DestinationPortal] = p
 	if m.DestinationPortal != "" {
@@ -157,6 +154,17 @@ func (c *connection) handleBind(m *pgproto3.Bind) error {
 		}
 	}
 	c.output.appendEmptyMessage(typeBindComplete)
+	return nil
+}
+
+// decodeArguments fills arguments from m, whose parameter count and formats have been checked.
+func (c *connection) decodeArguments(arguments []value.Value, m *pgproto3.Bind, types []value.Type) (err error) {
+	for index, parameterType := range types {
+		format := formatCodes(m.ParameterFormatCodes).getFormat(index)
+		if arguments[index], err = decodeArgument(m.Parameters[index], format, parameterType, c.settings.effective.TimeZone); err != nil {
+			return addErrorDetail(err, "The value is parameter $%d.", index+1)
+		}
+	}
 	return nil
 }
 

@@ -2,8 +2,6 @@ package pgwire
 
 import (
 	"cmp"
-	"crypto/sha256"
-	"fmt"
 	"slices"
 
 	"github.com/jackc/pgx/v5/pgproto3"
@@ -19,13 +17,6 @@ import (
 // An idempotency key ends with the transaction that it was set for. Otherwise an unrelated write would claim it, and
 // the resend would be refused as a duplicate. The gateway reports the writes that reach it. This file finds those
 // that fail earlier, or that an error prevents.
-
-// resendableKey is the key of a write that failed because its plan had changed. Some drivers then prepare
-// the statement again and resend it, unknown to the application, and that resend must have the key.
-type resendableKey struct {
-	key        string
-	callDigest [sha256.Size]byte
-}
 
 // hasIdempotencyKey reports whether a key is set, or will be if the transaction ends.
 func (s *settingStore) hasIdempotencyKey() bool {
@@ -58,21 +49,21 @@ func (c *connection) noteFailedMessage(message pgproto3.FrontendMessage) {
 			c.transaction.endsIdempotencyKey = true
 		}
 	case *pgproto3.Bind:
-		if s := c.statements[m.PreparedStatement]; s != nil {
-			c.noteFailedStatement(&s.Statement)
-		} else if !c.isSkippingToSync { // otherwise its Parse has been noted
+		summary, isKnown := c.findStatementSummary(m.PreparedStatement)
+		if summary.mayWrite && !c.transaction.endsIdempotencyKey {
+			c.noteUnboundWrite(summary, m)
+		}
+		// The Parse of an unknown statement has been noted if an error has skipped it.
+		if summary.mayWrite || !isKnown && !c.isSkippingToSync {
 			c.transaction.endsIdempotencyKey = true
 		}
 	}
 }
 
-// noteFailedCalls is noteFailedStatement for a pipeline that has failed with err.
-func (c *connection) noteFailedCalls(calls []gateway.Call, err error) {
+// noteFailedCalls is noteFailedStatement for a pipeline that has failed.
+func (c *connection) noteFailedCalls(calls []gateway.Call) {
 	for _, call := range calls {
 		c.noteFailedStatement(call.Statement)
-	}
-	if key := c.settings.onRollback[idempotencyKeyIndex]; key != "" && c.transaction.status == statusIdle && sqlerr.HasCode(err, sqlerr.FeatureNotSupported) {
-		c.resendableKey = &resendableKey{key, c.computeCallDigest(calls[0])}
 	}
 }
 
@@ -86,28 +77,6 @@ func (c *connection) convertDuplicateError(err error) error {
 }
 
 var undefinedNameCodes = []sqlerr.Code{sqlerr.UndefinedTable, sqlerr.UndefinedColumn, sqlerr.UndefinedFunction}
-
-// restoreResentKey sets c.resendableKey for the current transaction if p, the first portal since the failure, is its resend.
-func (c *connection) restoreResentKey(p *portal) {
-	if c.resendableKey.callDigest == c.computeCallDigest(gateway.Call{Statement: &p.statement.Statement, Arguments: p.arguments}) {
-		c.settings.setValue(idempotencyKeyIndex, c.resendableKey.key, true)
-	}
-	c.resendableKey = nil
-}
-
-// computeCallDigest ignores the types of the arguments, which a new plan may change.
-func (c *connection) computeCallDigest(call gateway.Call) [sha256.Size]byte {
-	encoded := fmt.Appendf(nil, "%q", call.Statement.Parsed.Text)
-	for _, literal := range call.Statement.Parsed.Literals {
-		encoded = fmt.Appendf(encoded, "%q", literal.Text)
-	}
-	for _, argument := range call.Arguments {
-		if encoded = append(encoded, ','); !argument.IsNull() {
-			encoded = fmt.Appendf(encoded, "%q", argument.AppendText(nil, c.settings.effective.TimeZone))
-		}
-	}
-	return sha256.Sum256(encoded)
-}
 
 // mayWrite is false only if s is known not to write. Without a plan, a call of any routine may.
 func mayWrite(s *gateway.Statement) bool {

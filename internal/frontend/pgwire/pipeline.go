@@ -156,7 +156,7 @@ func (c *connection) runPipeline() error {
 
 	succeededCount, stagedEnd := len(entries), len(staged.buffer)
 	if err != nil {
-		c.noteFailedCalls(calls, err)
+		c.noteFailedCalls(calls)
 		succeededCount = min(len(results), len(entries)-1)
 		stagedEnd = entries[succeededCount].outputOffset
 		if index := slices.IndexFunc(segments, func(s segment) bool { return s.end > succeededCount }); index >= 0 {

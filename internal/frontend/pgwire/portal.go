@@ -68,9 +68,7 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	if err := c.checkNotFailed(s); err != nil {
 		return err
 	}
-	if c.resendableKey != nil {
-		c.restoreResentKey(p)
-	}
+	c.trackResend(p)
 	p.isStarted = true
 	if s.isForGateway() {
 		c.postponeDescription(p)

@@ -38,6 +38,9 @@ type transaction struct {
 	savepoints                              []savepoint
 	// savepointSerial counts the savepoints so far, released ones included.
 	savepointSerial int
+	// firstWrite is the first portal of the extended protocol that writes. unboundWriteDigest identifies a write whose Bind failed.
+	firstWrite         *portal
+	unboundWriteDigest digest
 }
 
 func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }

@@ -78,14 +78,16 @@ func (c *connection) runDeallocate(node *pg_query.DeallocateStmt) (string, error
 		return "DEALLOCATE ALL", nil
 	}
 	_, err := c.findStatement(node.Name)
-	c.setStatement(node.Name, nil)
+	if err == nil {
+		c.deallocateStatement(node.Name)
+	}
 	return "DEALLOCATE", err
 }
 
 func (c *connection) deallocateNamedStatements() {
 	for name := range c.statements {
 		if name != "" {
-			c.setStatement(name, nil)
+			c.deallocateStatement(name)
 		}
 	}
 }

@@ -1,0 +1,131 @@
+package pgwire
+
+import (
+	"crypto/sha256"
+	"fmt"
+
+	"github.com/jackc/pgx/v5/pgproto3"
+	pg_query "github.com/pganalyze/pg_query_go/v6"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// After 0A000 or 26000 outside a block, some drivers prepare the statements again and resend them, unknown to the
+// application. The failure has ended the idempotency key, so the first write gets it back if it equals the failed one.
+
+// maxDeallocatedCount bounds connection.deallocated.
+const maxDeallocatedCount = 1024
+
+type digest = [sha256.Size]byte
+
+// resendableKey is the key of a transaction that a driver may resend.
+type resendableKey struct {
+	key string
+	// callDigest identifies the transaction's first write. It is zero if that is unknown.
+	callDigest digest
+}
+
+// statementSummary is what identifies the calls of a statement, without its text and plan.
+type statementSummary struct {
+	textDigest     digest
+	parameterTypes []value.Type
+	mayWrite       bool
+}
+
+// summarizeStatement returns the zero value unless s may write.
+func summarizeStatement(s *statement) statementSummary {
+	if !mayWrite(&s.Statement) {
+		return statementSummary{}
+	}
+	encoded := fmt.Appendf(nil, "%q", s.Parsed.Text)
+	for _, literal := range s.Parsed.Literals {
+		encoded = fmt.Appendf(encoded, "%q", literal.Text)
+	}
+	return statementSummary{sha256.Sum256(encoded), s.getParameterTypes(), true}
+}
+
+// deallocateStatement removes an existing statement by SQL, so the driver may still bind name.
+func (c *connection) deallocateStatement(name string) {
+	if c.deallocated == nil || len(c.deallocated) >= maxDeallocatedCount {
+		c.deallocated = map[digest]statementSummary{}
+	}
+	c.deallocated[sha256.Sum256([]byte(name))] = summarizeStatement(c.statements[name])
+	c.setStatement(name, nil)
+}
+
+func (c *connection) findStatementSummary(name string) (summary statementSummary, isKnown bool) {
+	if s := c.statements[name]; s != nil {
+		return summarizeStatement(s), true
+	}
+	summary, isKnown = c.deallocated[sha256.Sum256([]byte(name))]
+	return summary, isKnown
+}
+
+// noteUnboundWrite is called for the Bind of a write that has failed, or that an error has skipped.
+func (c *connection) noteUnboundWrite(summary statementSummary, m *pgproto3.Bind) {
+	if len(m.Parameters) != len(summary.parameterTypes) || checkFormats(m.ParameterFormatCodes, len(m.Parameters), "parameter") != nil {
+		return
+	}
+	arguments := make([]value.Value, len(m.Parameters))
+	if c.decodeArguments(arguments, m, summary.parameterTypes) != nil {
+		return
+	}
+	if callDigest := c.computeCallDigest(summary, arguments); !c.isSkippingToSync {
+		c.transaction.unboundWriteDigest = callDigest
+	} else if c.resendableKey != nil && c.resendableKey.callDigest == (digest{}) {
+		c.resendableKey.callDigest = callDigest
+	}
+}
+
+// saveResendableKey precedes the abort of the transaction for err.
+func (c *connection) saveResendableKey(err error) {
+	t, key := &c.transaction, c.settings.onRollback[idempotencyKeyIndex]
+	isResendable := sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || sqlerr.HasCode(err, sqlerr.InvalidSQLStatementName)
+	switch {
+	case key == "" || t.status != statusIdle || !isResendable:
+		c.resendableKey = nil
+	case t.firstWrite != nil:
+		c.resendableKey = &resendableKey{key, c.computeCallDigest(summarizeStatement(t.firstWrite.statement), t.firstWrite.arguments)}
+	default:
+		c.resendableKey = &resendableKey{key, t.unboundWriteDigest}
+	}
+}
+
+// trackResend precedes the execution of p. It sets c.resendableKey for the current transaction if p is its resend.
+func (c *connection) trackResend(p *portal) {
+	if s := p.statement; c.transaction.firstWrite == nil && s.Prepared != nil && mayWrite(&s.Statement) {
+		if c.resendableKey != nil && c.resendableKey.callDigest == c.computeCallDigest(summarizeStatement(s), p.arguments) {
+			c.settings.setValue(idempotencyKeyIndex, c.resendableKey.key, true)
+		}
+		c.transaction.firstWrite, c.resendableKey = p, nil
+	} else if c.resendableKey != nil && !mayPrecedeResend(p) {
+		c.resendableKey = nil
+	}
+}
+
+// mayPrecedeResend reports whether p may be a driver's own statement, such as a query for a new type, or one that
+// preceded the write in the failed transaction.
+func mayPrecedeResend(p *portal) bool {
+	switch parsed := p.statement.Parsed; {
+	case p.isSimpleQuery:
+		return parsed.Kind == parser.Deallocate
+	case parsed.Kind == parser.Set:
+		node := parsed.Node.GetVariableSetStmt()
+		return node.Kind != pg_query.VariableSetKind_VAR_RESET_ALL && getSettingIndex(node.Name) != idempotencyKeyIndex
+	default:
+		return parsed.Kind != parser.Discard && !mayWrite(&p.statement.Statement)
+	}
+}
+
+// computeCallDigest ignores the types of the arguments, which a new plan may change.
+func (c *connection) computeCallDigest(summary statementSummary, arguments []value.Value) digest {
+	encoded := summary.textDigest[:]
+	for _, argument := range arguments {
+		if encoded = append(encoded, ','); !argument.IsNull() {
+			encoded = fmt.Appendf(encoded, "%q", argument.AppendText(nil, c.settings.effective.TimeZone))
+		}
+	}
+	return sha256.Sum256(encoded)
+}
