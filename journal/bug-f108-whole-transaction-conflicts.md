@@ -18,3 +18,8 @@ setting or waits, and if `READ ONLY` or the idempotency key changes between its 
 **Follow-up.** The `protocol` tester still got 40001 after `ANALYZE`, `DISCARD TEMP`, `UNLISTEN` and `SET` of an old session token.
 These and `DISCARD PLANS` change nothing, so they run ahead too (`TestStatementsWithoutEffectKeepATransactionWhole`). Not fixed:
 `CLOSE`, `DISCARD SEQUENCES` and a token above the session's, which depend on the queued calls.
+
+**Regression.** The same tester found that in `COPY ...; SET statement_timeout = 200; SELECT pg_sleep(3)` the query shared the
+`COPY`'s exemption from the timeout. One request has one timeout, so this part of the fix is undone: a query after a `COPY` and a
+`SET` or `SHOW` makes the transaction interactive again (`TestTimeoutOfASegmentAfterCopy`). Not fixed: a query that directly
+follows a `COPY` in one request is exempt, as on `bd2cc5f`.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"io"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -33,5 +34,20 @@ func TestIdleCancelAfterMessagesOfAFailedCopy(t *testing.T) {
 		c.sendReadyForQuery()
 		require.ErrorIs(t, c.handleMessages(), errDisconnected)
 		require.Len(t, server.fake.getRows(), 1, line)
+	}
+}
+
+func TestTimeoutOfASegmentAfterCopy(t *testing.T) {
+	const copyIn, data = "> Query COPY t (id) FROM STDIN; ", ` | CopyData "1\n" | CopyDone` + "\n< CopyInResponse | COPY 1 | "
+	for script, expected := range map[string]time.Duration{
+		"> Query COPY t (id) TO STDOUT; SET statement_timeout = 200; SELECT id FROM t\n< CopyOutResponse | CopyDone | COPY 0 | SET | Columns id:20 | SELECT 0": 200 * time.Millisecond,
+
+		copyIn + "SET statement_timeout = 200; INSERT INTO t VALUES (2)" + data + "SET | INSERT 0 1":            200 * time.Millisecond,
+		copyIn + "SHOW jit; INSERT INTO t VALUES (2)" + data + `Columns jit:25 | Row "off" | SHOW | INSERT 0 1`: 10 * time.Second,
+		copyIn + "SET statement_timeout = 200" + data + "SET":                                                   0,
+	} {
+		server := startTestServer(t)
+		runScript(t, script+" | Ready I", server.url, nil)
+		require.Equal(t, expected, time.Duration(server.fake.executionTimeout.Load()), script)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"slices"
 	"strings"
 	"sync"
+	"sync/atomic"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -44,6 +45,8 @@ type fakeGateway struct {
 	logs         strings.Builder
 	blocked      chan struct{} // receives when CALL block() starts
 	pool         *memory.Pool
+	// executionTimeout is the statement timeout of the last Execute.
+	executionTimeout atomic.Int64
 }
 
 func (g *fakeGateway) NewSharedAccount() *memory.SharedAccount {
@@ -115,6 +118,7 @@ func (s *fakeSession) Describe(statement *gateway.Statement) error {
 
 func (s *fakeSession) Execute(calls []gateway.Call) ([]*sql.Result, error) {
 	s.recordEvent(fmt.Sprint("execute ", len(calls)))
+	s.gateway.executionTimeout.Store(int64(s.settings.StatementTimeout))
 	var results []*sql.Result
 	for _, call := range calls {
 		result, err := s.runCall(call)

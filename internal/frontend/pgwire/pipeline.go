@@ -121,11 +121,11 @@ func (c *connection) checkCanceled() error {
 }
 
 // executeCalls passes queued calls to the gateway, with the settings in effect.
-func (c *connection) executeCalls(calls []gateway.Call) ([]*sql.Result, error) {
+func (c *connection) executeCalls(calls []gateway.Call, hasCopy bool) ([]*sql.Result, error) {
 	if err := c.checkCanceled(); err != nil {
 		return nil, err
 	}
-	c.settings.setTimeoutExemption(c.pipeline.hasCopy)
+	c.settings.setTimeoutExemption(hasCopy)
 	defer c.settings.setTimeoutExemption(false)
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	return c.session.Execute(calls)

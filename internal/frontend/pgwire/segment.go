@@ -95,18 +95,20 @@ func (c *connection) visitSegments(segments []segment, callCount int, visit func
 // executeSegments passes the queued calls to the gateway. It makes the transaction interactive if they cannot share settings.
 func (c *connection) executeSegments() (results []*sql.Result, err error) {
 	p := &c.pipeline
-	if hasOnlySettings(p.segments, c.settings.current) {
-		return c.executeCalls(p.calls)
+	// A COPY is in the first segment. Later segments must not share its exemption from the timeout.
+	mayMerge := !p.hasCopy || len(p.segments) == 0 || p.segments[0].end == len(p.calls)
+	if mayMerge && hasOnlySettings(p.segments, c.settings.current) {
+		return c.executeCalls(p.calls, p.hasCopy)
 	}
-	if c.closeSegment() {
+	if mayMerge && c.closeSegment() {
 		if merged := c.mergeSegments(); merged != nil {
 			defer c.settings.substituteValues(merged)()
-			return c.executeCalls(p.calls)
+			return c.executeCalls(p.calls, p.hasCopy)
 		}
 	}
 	c.beginInteractive()
 	err = c.visitSegments(p.segments, len(p.calls), func(start, end int) error {
-		segmentResults, err := c.executeCalls(p.calls[start:end])
+		segmentResults, err := c.executeCalls(p.calls[start:end], p.hasCopy && start == 0)
 		results = append(results, segmentResults...)
 		return err
 	})
