@@ -15,3 +15,7 @@ charged to the session as it arrives. Every implicit commit that fails retracts 
 
 **Cost.** The gateway keeps the plain values of all rows until the commit. A constraint violation is reported only after the last
 row has arrived.
+
+**Regression.** The `protocol` tester got 53200 for 100,000 rows of 100 NULL columns, which `bd2cc5f` commits. Each row was charged
+for the text of the `INSERT` that all rows share, 121 MiB in all. A row is now charged as in a block
+(`TestCopyRowsAreNotChargedForTheirSharedText`). The gateway's peak memory stays higher than in a block.

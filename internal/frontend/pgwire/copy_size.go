@@ -7,6 +7,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
+// copyRowOverheadBytes approximates the call of a queued row. The rows share the text of their statement.
+const copyRowOverheadBytes = 128
+
 // copySize measures the rows of a COPY FROM.
 type copySize struct {
 	rowCount int

@@ -68,7 +68,11 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
 	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL
 	p.hasCopy = p.hasCopy || target == nil || target.copyFormat != nil
-	p.argumentBytes += len(call.Statement.Parsed.Text)
+	if target == nil {
+		p.argumentBytes += copyRowOverheadBytes
+	} else {
+		p.argumentBytes += len(call.Statement.Parsed.Text)
+	}
 	for _, literal := range call.Statement.Parsed.Literals {
 		p.argumentBytes += len(literal.Text)
 	}
