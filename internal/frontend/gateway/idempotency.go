@@ -88,7 +88,7 @@ func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
 		return err
 	}
 	reader := s.newNestedSession(s.settings.StatementTimeout)
-	if _, err = reader.Execute([]Call{call}); err != nil {
+	if _, err = reader.Execute([]Call{call}); sql.IsDuplicateTransaction(err) {
 		s.observe(reader.token)
 	}
 	return s.confirmDuplicate(claim, err)

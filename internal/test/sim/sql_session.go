@@ -215,9 +215,8 @@ func (c *sqlSession) executeCalls(calls []sqlCall) error {
 	for _, result := range results {
 		t.responses = append(t.responses, sqlResponse{requestedAt, formatResult(result)})
 	}
-	// The check of an idempotency key reads outside the snapshot. A call that fails for want of a home, and returns nothing, may
-	// have raised the token to a catalog above the snapshot, so the token of the earlier responses remains.
-	if !sql.IsDuplicateTransaction(err) && (len(results) > 0 || !sqlerr.HasCode(err, sqlerr.HomeUnavailable)) {
+	// The check of an idempotency key reads outside the snapshot.
+	if !sql.IsDuplicateTransaction(err) {
 		t.readToken = c.session.GetToken()
 	}
 	return err
