@@ -94,12 +94,13 @@ func testAtomicMigrations(t *testing.T, cluster *devtest.Cluster) {
 }
 
 func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
-	block := connect(t, cluster, "eu-b")
-	block.query("CREATE TABLE applied (name text PRIMARY KEY)")
+	creator, block := connect(t, cluster, "eu-b"), connect(t, cluster, "eu-b")
+	creator.query("CREATE TABLE applied (name text PRIMARY KEY)")
 	block.query("BEGIN; CREATE TABLE IF NOT EXISTS applied (name text); INSERT INTO applied VALUES ('late')")
 	var workers sync.WaitGroup
 	for _, region := range cluster.GetSettings().Regions {
 		c := connect(t, cluster, region+"-a")
+		c.continueSession(creator)
 		workers.Go(func() {
 			for number := range 3 {
 				_, err := c.queryAvailable(fmt.Sprintf("CREATE TABLE %s_%d (id int); INSERT INTO applied VALUES ('%[1]s_%[2]d')", region, number))
