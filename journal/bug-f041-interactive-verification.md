@@ -9,3 +9,5 @@ Found by the `concurrency` tester. `TestStagedMigrationIsOneTransaction` shows t
 | A 42P01 that was rolled back was not verified | A statement that does not compile stays out of the record | The record verifies the catalog's version instead. Any DDL then gives 40001, which is the cost |
 | `ADD PRIMARY KEY`, a read and `ROLLBACK TO` always gave 40001 | The steps copied the rows, and the record's undone copy met them | The commit completes the table in the record |
 | An `UPDATE` whose function changed its row succeeded, and `COMMIT` always gave 40001 | Only the replay checked for 27000 | A run on a snapshot checks its own writes |
+
+**Still open.** A rolled-back 22023 of `SET ROLE` is not verified: the expected failure `F041` in `knownissues`.

@@ -12,6 +12,6 @@ likely counts as a coincidence.
 second, and breaks the promise that a coincidence is never refused. Concealing the value is not possible either, since it is
 stored in a shared column.
 
-**Test.** None.
+**Test.** The expected failure `F067` in `knownissues`.
 
 **Cost.** None.

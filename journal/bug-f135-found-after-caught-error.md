@@ -12,3 +12,5 @@ them although they had failed.
 **Test.** The suite `rewrites` in `difftest`, and `TestVersion2KeepsItsPlans`.
 
 **Cost.** None.
+
+**Still open.** A caught conversion error of `SELECT INTO` leaves the old values: the expected failure `F135` in `knownissues`.

@@ -12,3 +12,5 @@ that, no large load in a block could commit. An auto-commit `COPY` remains exemp
 **Test.** `TestCommitAfterCopyHasATimeout` in `pgwire`.
 
 **Cost.** The commit of a load in a block can now get 57014 or 40003.
+
+**Still open.** A query that directly follows a `COPY` in one request has no timeout: the expected failure `F164` in `knownissues`.

@@ -11,6 +11,6 @@ stored.
 the claims of earlier releases would have no owner. The server cannot tell that resend from another write, since a resent block
 may have other statements. The manual now says not to derive keys from a business ID.
 
-**Test.** None.
+**Test.** The expected failure `F170` in `knownissues`.
 
 **Cost.** None.

@@ -11,6 +11,11 @@ import (
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 )
 
+const (
+	createCards      = "CREATE TABLE cards (home region, id bigint, rider_id bigint, holder personal.text, PRIMARY KEY (home, id))"
+	declareCardOwner = "ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders"
+)
+
 func (c *cluster) getBackupPath(elements ...string) string {
 	return filepath.Join(c.GetDirectory(), "backups", filepath.Join(elements...))
 }
@@ -43,6 +48,24 @@ func purgeFirstRider(s session) {
 	s.cluster.waitUntil("the erasure is purged", func() bool { return s.runSQL("SELECT count(purged_at) FROM domicile.erasures") != "0" })
 }
 
+// probeBackupLoss erases rider 1, and returns a violation if a backup loses another subject's value.
+func probeBackupLoss(s session, backupName, value string) string {
+	purgeFirstRider(s)
+	if !s.cluster.containsText(s.cluster.getBackupPath("eu", backupName), value) {
+		return "the backup lost the value of a subject that was not erased"
+	}
+	return ""
+}
+
+// probeBackupLeak erases rider 1, and returns a violation if a backup keeps that rider's value.
+func probeBackupLeak(s session, backupName, value string) string {
+	purgeFirstRider(s)
+	if s.cluster.containsText(s.cluster.getBackupPath("eu", backupName), value) {
+		return "an erased value remains in the backup"
+	}
+	return ""
+}
+
 // probeFormerSubject erases a new rider 1, after request has removed the one that a backup holds.
 func probeFormerSubject(c *cluster, request string) string {
 	s := c.openSession("eu")
@@ -50,11 +73,7 @@ func probeFormerSubject(c *cluster, request string) string {
 	name := c.createBackup()
 	s.runSQL(request)
 	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
-	purgeFirstRider(s)
-	if !c.containsText(c.getBackupPath("eu", name), canary+"-01") {
-		return "the backup lost the value of a subject that was not erased"
-	}
-	return ""
+	return probeBackupLoss(s, name, canary+"-01")
 }
 
 func eraseReusedKey(c *cluster) string {
@@ -65,19 +84,53 @@ func eraseInReusedTableName(c *cluster) string {
 	return probeFormerSubject(c, "ALTER TABLE riders RENAME TO staff; DROP TABLE staff; "+createRiders)
 }
 
+func eraseAfterSwapByRename(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	name := c.createBackup()
+	s.runSQL("ALTER TABLE riders RENAME TO old_riders; ALTER TABLE old_riders RENAME CONSTRAINT riders_pkey TO old_riders_pkey; " + createRiders)
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-01')")
+	return probeBackupLeak(s, name, canary+"-01")
+}
+
+func eraseNewOwnerAfterRedeclaration(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	s.runSQL(createCards + ";" + declareCardOwner)
+	s.runSQL("INSERT INTO cards VALUES ('eu', 7, 2, 'former-holder')")
+	name := c.createBackup()
+	s.runSQL("UPDATE cards SET rider_id = 1, holder = 'new-holder' WHERE home = 'eu'")
+	s.runSQL("ALTER TABLE cards RENAME CONSTRAINT cards_data_subject TO cards_not_data_subject")
+	s.runSQL("ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject")
+	return probeBackupLoss(s, name, "former-holder")
+}
+
+func drawBackedUpKeyAfterRecover(c *cluster) string {
+	s := c.openSession("eu-c")
+	s.runSQL("CREATE TABLE riders (id bigserial PRIMARY KEY, name personal.text)")
+	c.waitForCheckpoints("eu-c")
+	c.applyToNodes(c.Kill, "eu-c")
+	id := c.openSession("eu-a").runSQL("INSERT INTO riders (name) VALUES ('" + canary + "') RETURNING id")
+	c.createBackup()
+	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
+	c.applyToNodes(c.Start, "eu")
+	require.Empty(c.t, probeRecover(c, noCheckpointPattern))
+	time.Sleep(2 * purgeDeadline) // The purge registers the backup again.
+	if c.openSession("eu-c").runSQL("INSERT INTO riders (name) VALUES ('another person') RETURNING id") == id {
+		return "the sequence reused the key of a backed-up subject"
+	}
+	return ""
+}
+
 func eraseAfterLateLinkAndTruncate(c *cluster) string {
 	s := c.openSession("eu")
-	s.runSQL(createRiders + "; CREATE TABLE cards (home region, id bigint, rider_id bigint, holder personal.text, PRIMARY KEY (home, id))")
+	s.runSQL(createRiders + ";" + createCards)
 	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, NULL, '" + canary + "')")
 	name := c.createBackup()
 	s.runSQL("UPDATE cards SET rider_id = 1 WHERE home = 'eu'")
-	s.runSQL("ALTER TABLE cards ADD CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders")
+	s.runSQL(declareCardOwner)
 	s.runSQL("TRUNCATE cards")
-	purgeFirstRider(s)
-	if c.containsText(c.getBackupPath("eu", name), canary) {
-		return "an erased value remains in the backup"
-	}
-	return ""
+	return probeBackupLeak(s, name, canary)
 }
 
 func restoreAfterUncommittedErasure(c *cluster) string {

@@ -105,22 +105,23 @@ func failTwoOfFiveRegions(c *cluster) string {
 	return writer.probePersistentError(20*time.Second, formatUpdate("eu"), "55P03")
 }
 
-func setSequenceInCut(c *cluster) string {
+func reuseKeyOfLostGlobalWrite(c *cluster) string {
+	const setKey = "SET domicile.idempotency_key = 'request-1'"
 	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("us-b", probeTimeout)
-	s.runSQL("CREATE SEQUENCE rider_ids")
+	s.runSQL(createRates)
 	writer.continueSession(s)
 	writer.runSQL("SELECT count(*) FROM riders")
 	c.isolateNodes("eu")
-	_, err := writer.trySQL("INSERT INTO riders VALUES ('us', 100000); SELECT setval('rider_ids', 100000)")
+	_, err := writer.trySQL(setKey, insertRate)
 	c.t.Logf("the transaction got %v", err)
 	c.applyToNodes(c.Kill, "us-b")
 	c.healLinks()
-	s.runSQL(createRates) // It follows every earlier global write.
-	s.runSQL(formatUpdate("eu", "us"))
-	if s.runSQL("SELECT nextval('rider_ids') < id FROM riders WHERE home = 'us' AND id = 100000") == "t" {
-		return "the row committed without its setval"
+	s.runSQL(insertRate) // It follows every earlier global write.
+	violation := c.openSessionWithTimeout("us-a", probeTimeout).probePersistentError(defaultStatementTimeout, setKey+";"+formatUpdate("us"), "55P03")
+	if strings.HasPrefix(violation, "23505") {
+		return "" // The global write committed.
 	}
-	return ""
+	return violation
 }
 
 func setSequenceInBlockPastTimeout(c *cluster) string {

@@ -16,7 +16,7 @@ const (
 	lastCheckpointPattern = `no other zone has its rows without them|` + noCheckpointPattern
 )
 
-// probeRecover repeats 'domicile recover' for eu. It returns "" once eu is ready or the command names a repair,
+// probeRecover repeats 'domicile recover' for eu. It returns "" once eu has resumed or the command names a repair,
 // and the command's output once that matches refusalPattern.
 func probeRecover(c *cluster, refusalPattern string) (violation string) {
 	c.t.Helper()
@@ -27,7 +27,7 @@ func probeRecover(c *cluster, refusalPattern string) (violation string) {
 			violation = output
 			return true
 		}
-		return c.isNodeReady("eu-a-1") || strings.Contains(output, "move rows/ and personal/")
+		return c.isNodeReady("eu-b-1") || strings.Contains(output, "have resumed") || strings.Contains(output, "move rows/ and personal/")
 	})
 	return violation
 }
@@ -66,6 +66,26 @@ func recoverFromZoneWithNodeDown(c *cluster) string {
 	return probeRecover(c, lastCheckpointPattern)
 }
 
+func restartGivenUpNodePastRetention(c *cluster) string {
+	s := c.openSession("eu-a")
+	s.runSQL(createRiders)
+	c.waitForCheckpoints("eu-c")
+	c.isolateNodes("eu-c")
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "')")
+	c.waitForCheckpoints("eu-a")
+	c.applyToNodes(c.Kill, "eu-a")
+	c.applyToNodes(c.Wipe, "eu-b")
+	c.applyToNodes(c.Start, "eu-b")
+	c.healLinks()
+	require.Empty(c.t, probeRecover(c, noCheckpointPattern))
+	time.Sleep(c.GetSettings().LogRetention + 25*time.Second) // The logs are truncated.
+	c.applyToNodes(c.Start, "eu-a")
+	if pollCondition(3*purgeDeadline, func() bool { return c.isNodeReady("eu-a-1") && !c.containsText(c.GetDirectory(), canary) }) {
+		return "eu-a rejoined, and no file has the acknowledged values"
+	}
+	return ""
+}
+
 func rebootZoneWhileAnotherIsDown(c *cluster) string {
 	c.applyToNodes(c.PowerOff, "eu-c")
 	if !pollCondition(time.Minute, func() bool { return c.hasLogged("eu-a", "has excluded a silent peer") }) {
@@ -77,32 +97,6 @@ func rebootZoneWhileAnotherIsDown(c *cluster) string {
 	c.applyToNodes(c.Start, "eu-b", "eu-a")
 	if !pollCondition(30*time.Second, func() bool { return c.isNodeReady("eu-a-1") }) {
 		return "eu-a is not ready 30 s after its reboot"
-	}
-	return ""
-}
-
-func restartNodeWithStalledPeers(c *cluster) string {
-	const updateCount = 10
-	s := c.openSession("eu-a-1")
-	s.runSQL("CREATE TABLE documents (id int PRIMARY KEY, version int)")
-	s.runSQL("INSERT INTO documents SELECT generate_series(1, 20), 0")
-	c.waitForCheckpoints("eu-c-1", "eu-c-2")
-	c.applyToNodes(c.Kill, "eu-c")
-	for range updateCount {
-		s.runSQL("UPDATE documents SET version = (SELECT max(version) + 1 FROM documents)")
-	}
-	c.applyToNodes(c.Pause, "eu-a-2", "eu-b-2")
-	c.applyToNodes(c.Start, "eu-c-1")
-	if !pollCondition(20*time.Second, func() bool { return c.isNodeReady("eu-c-1") }) {
-		return ""
-	}
-	reader := c.openSessionWithTimeout("eu-c-1", time.Second)
-	for id := 1; id <= 20; id++ {
-		// Only the rows of eu-c-1 itself are readable.
-		version, err := reader.trySQL("SET domicile.read_mode = 'stale'", fmt.Sprintf("SELECT version FROM documents WHERE id = %d", id))
-		if err == nil && version != fmt.Sprint(updateCount) {
-			return fmt.Sprintf("the ready node has executed %s of %d updates", version, updateCount)
-		}
 	}
 	return ""
 }

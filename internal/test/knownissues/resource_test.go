@@ -52,6 +52,16 @@ func parseLargeInsert(c *cluster) string {
 	return probeRequestMemory(c, "INSERT INTO samples VALUES "+formatList("(%d,1,1,1,1)", ",", 300000))
 }
 
+func copyWideRows(c *cluster) string {
+	s, rows := c.openSession("eu-a"), formatList("%d"+strings.Repeat(",", 100), "\n", 100000)
+	s.runSQL("CREATE TABLE samples (id int PRIMARY KEY, " + formatList("column_%d int", ",", 100) + ")")
+	_, err := s.CopyFrom(c.t.Context(), strings.NewReader(rows), "COPY samples FROM STDIN (FORMAT csv)")
+	if err != nil {
+		require.Contains(c.t, append([]string{"53200"}, transientCodes...), getServerError(err).Code, "%v", err)
+	}
+	return probePeakMemory(c)
+}
+
 func readPersonalValuesInWrite(c *cluster) string {
 	const rowCount, batchSize = 600, 10
 	s := c.openSession("eu")

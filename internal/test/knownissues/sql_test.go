@@ -94,6 +94,41 @@ func setSequenceIntoReservedValues(c *cluster) string {
 	return ""
 }
 
+func setSequenceBeforeConflict(c *cluster) string {
+	const query = "SELECT nextval('seed_ids') > 100000"
+	s, other := c.openSession("eu"), c.openSession("eu")
+	s.runSQL("CREATE TABLE seeds (id int PRIMARY KEY); CREATE SEQUENCE seed_ids")
+	result := make(chan string, 1)
+	go func() {
+		result <- s.probeSQL("INSERT INTO seeds VALUES (1); SELECT setval('seed_ids', 100000), nextval('seed_ids'); SELECT pg_sleep(3)")
+	}()
+	pollCondition(probeTimeout, func() bool { return other.runSQL(query) == "t" })
+	other.runSQL("INSERT INTO seeds VALUES (1) ON CONFLICT DO NOTHING")
+	if violation := <-result; violation != "" && other.runSQL(query) == "t" {
+		return "setval took effect after " + violation
+	}
+	return ""
+}
+
+func lockAfterCatalogRead(c *cluster) string {
+	s, other := c.openSession("eu"), c.openSession("eu")
+	s.runSQL("CREATE TABLE jobs (id serial PRIMARY KEY)")
+	var expectedID, actualID string
+	require.NoError(c.t, retryOperation(func() (err error) {
+		s.runSQL("BEGIN", "SELECT count(*) FROM pg_tables")
+		other.runSQL("DROP TABLE IF EXISTS unrelated; CREATE TABLE unrelated (id int)")
+		expectedID = other.runSQL("SELECT pg_advisory_xact_lock(29); INSERT INTO jobs DEFAULT VALUES RETURNING id")
+		if actualID, err = s.trySQL("SELECT pg_advisory_xact_lock(29)", "SELECT max(id) FROM jobs", "COMMIT"); getServerError(err).Code == "40001" {
+			actualID, err = expectedID, nil // A refusal is no wrong answer.
+		}
+		return err
+	}))
+	if actualID != expectedID {
+		return "the holder misses the previous holder's row"
+	}
+	return ""
+}
+
 func restartIdentityInItsStatement(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE parcels (id int PRIMARY KEY)")
@@ -141,6 +176,54 @@ func changeUnfetchedCursorRow(c *cluster) string {
 	s.runSQL("INSERT INTO pages SELECT id, 0 FROM generate_series(1, 100) id")
 	return probeCommit(c, "UPDATE pages SET n = n + 1 WHERE id = 100",
 		"DECLARE page CURSOR FOR SELECT * FROM pages ORDER BY id", "FETCH 1 FROM page", "UPDATE pages SET n = 1 WHERE id = 1")
+}
+
+func resendAfterUnknownStatement(c *cluster) string {
+	const setKey, insert = "SET domicile.idempotency_key = 'debit-1'", "INSERT INTO debits VALUES (100)"
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE debits (amount int)")
+	require.NoError(c.t, retryOperation(func() error {
+		s.runSQL(setKey)
+		require.Equal(c.t, "26000", getServerError(s.ExecPrepared(c.t.Context(), "unknown", nil, nil, nil).Read().Err).Code)
+		return s.ExecParams(c.t.Context(), insert, nil, nil, nil, nil).Read().Err
+	}))
+	violation := s.probeSQL(setKey + ";" + insert)
+	if strings.HasPrefix(violation, "23505") {
+		return ""
+	}
+	return cmp.Or(violation, "the write committed twice")
+}
+
+func showTokenBeforeLargeOutput(c *cluster) string {
+	const show = "SHOW domicile.session_token"
+	s := c.openSession("eu")
+	s.runSQL("CREATE TABLE visits (id int)")
+	var results []*pgconn.Result
+	require.NoError(c.t, retryOperation(func() (err error) {
+		results, err = s.Exec(c.t.Context(), "INSERT INTO visits VALUES (1) RETURNING current_setting('timezone');"+show+"; SELECT repeat('x', 200000)").ReadAll()
+		return err
+	}))
+	if string(results[1].Rows[0][0]) != s.runSQL(show) {
+		return "the token does not cover the write"
+	}
+	return ""
+}
+
+func readFoundAfterConversionError(c *cluster) string {
+	s := c.openSession("eu")
+	s.runSQL(`CREATE FUNCTION get_found() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
+		SELECT word INTO n FROM unnest(ARRAY['abc']) word; RETURN NULL;
+		EXCEPTION WHEN invalid_text_representation THEN RETURN FOUND; END $$`)
+	return s.runSQL("SELECT 'FOUND is ' || nullif(get_found(), true)")
+}
+
+func sleepAfterCopy(c *cluster) string {
+	// Load can make the COPY's own steps time out, so only a persistent 57014 shows that the query has a timeout.
+	violation := c.openSessionWithTimeout("eu", 3*time.Second).probePersistentError(time.Minute, "COPY (SELECT 1) TO STDOUT; SELECT pg_sleep(4)", "57014")
+	if strings.HasPrefix(violation, "57014") {
+		return ""
+	}
+	return cmp.Or(violation, "the query outlasted statement_timeout")
 }
 
 func castUnassignedRow(c *cluster) string {
