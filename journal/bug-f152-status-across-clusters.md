@@ -8,6 +8,7 @@
 
 **Fix.** The outcomes start at the first batch of the region's log. An earlier ID gets 55000, like one that is too old.
 
-**Test.** `TestTransactionFromBeforeTheFirstStartIsNotReportedAsAborted`.
+**Test.** `TestTransactionFromBeforeTheFirstStartIsNotReportedAsAborted`. `TestTransactionStatusMatchesTheRowsUnderFaults` built an ID from before its
+cluster's start and expected `aborted`. It now waits until the cluster is older than that ID.
 
 **Cost.** None.

@@ -45,7 +45,7 @@ func TestTransactionStatusMatchesTheRowsUnderFaults(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
 		Regions: []string{"eu", "br"}, NodesPerZone: 2, Partitions: 2, RTT: devcluster.RTTZalenta, CheckpointInterval: time.Second,
 	}})
-	c := connect(t, cluster, "eu")
+	c, startedAt := connect(t, cluster, "eu"), time.Now()
 	c.query(schema)
 	urls := []string{cluster.GetNode("eu-a-1").SQLURL, cluster.GetNode("eu-b-2").SQLURL, cluster.GetNode("eu-c-1").SQLURL}
 	type doubtfulInsert struct{ countQuery, ticket, firstStatus string }
@@ -103,6 +103,8 @@ func TestTransactionStatusMatchesTheRowsUnderFaults(t *testing.T) {
 		header := txn.Header{ID: txn.ID{Origin: 1}, Homes: txn.NewHomeSet(txn.Global), Expiry: executor.ReadClock().Add(-age)}
 		return (&txnstatus.Ticket{Header: header}).String()
 	}
+	// An expiry before the cluster's start would name a record of another cluster.
+	time.Sleep(time.Until(startedAt.Add(sequencer.GlobalExpirySlack)))
 	require.Equal(t, "aborted", eu.awaitFinalStatus(buildLostTicket(sequencer.GlobalExpirySlack-2*time.Second)))
 	eu.requireCode("55000", buildStatusQuery(buildLostTicket(txnstatus.Retention+time.Hour)))
 
