@@ -11,6 +11,10 @@ a cut-off region's log will be replayed in them, so at the bound gateways refuse
 
 **Tests.** `TestErasAreDroppedEarlyOnlyIfTheyAreLargeAndNoHomeNeedsThem` and `TestHistoryOfGlobalTablesIsBoundedDuringACut`.
 
-**Not covered.** A single node that lags or restarts still reads the global log ahead of its other logs, and holds those eras until it has caught up.
+**Follow-up.** The `stalls` tester reached 969 MiB with `memory_mib` 512 by updating every 50th row: each such change copies a B-tree leaf, which was not counted.
+A change now also counts the rows between it and the previous one, up to a leaf. `TestSupersededBytesTrackTheHeapAtAnyDistanceBetweenChanges` compares the estimate with the heap.
+That workload now gets 53200 after 13 updates of 2,000 rows instead of 229, at 256 MiB.
+
+**Not covered.** Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated. A single node that lags or restarts still reads the global log ahead of its other logs, and holds those eras until it has caught up.
 
 **Cost.** In a long cut, DDL and global writes stop after 64 MiB of superseded rows or 15,000 small writes with the smallest memory, and proportionally later with more.

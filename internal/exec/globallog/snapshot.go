@@ -97,11 +97,29 @@ type snapshotBuilder struct {
 // These estimate the memory of a change beyond its key and row, and that of the tree nodes that a snapshot copies.
 const changeOverheadBytes, snapshotOverheadBytes = 128, 4 << 10
 
+// estimateCopiedLeafBytes returns the size of the leaf slots that a change of key copies beyond those that a change of
+// previousKey has copied: one for each row between the two keys, up to a whole leaf.
+func (b *snapshotBuilder) estimateCopiedLeafBytes(previousKey, key string) int {
+	// A leaf has up to 64 slots of 40 bytes, and may be half empty.
+	const leafRowCount, bytesPerRow = 32, 80
+	start, end, rowCount := min(previousKey, key), max(previousKey, key), 0
+	b.rows.Ascend(start, func(visitedKey string, _ row.Row) bool {
+		if start < visitedKey && visitedKey < end {
+			rowCount++
+		}
+		return visitedKey < end && rowCount < leafRowCount
+	})
+	return rowCount * bytesPerRow
+}
+
 // apply makes changes and returns the resulting snapshot.
 func (b *snapshotBuilder) apply(changes []change) *Snapshot {
 	modifiedAt := map[txn.RelationID]txn.Position{}
 	maps.Copy(modifiedAt, b.modifiedAt)
-	for _, c := range changes {
+	for i, c := range changes {
+		if i > 0 {
+			b.supersededBytes += b.estimateCopiedLeafBytes(string(changes[i-1].Key), string(c.Key))
+		}
 		modifiedAt[c.Key.GetRelation()] = c.position
 		var previous row.Row
 		if c.Row == nil {
