@@ -14,4 +14,9 @@ the owner serves a probe at that position.
 The new fault showed a wrong assumption in the simulation's checker. It compared a stale transaction's earlier responses at the token after a later call had failed with 55R01.
 It now uses the token that came with those responses.
 
-**Cost.** Reads of a lagging node cross zones.
+**Follow-up.** The `stalls` tester found that a write repeated one stale guess until its timeout. Reconnaissance read at the session's token, which the stalled owner had reached.
+A retry's reads of the stale attempt's homes now wait for that attempt's position. The token does not change. The test is the simulation's `TestRetryAfterStaleGuessAvoidsStalledOwner`.
+
+**Not covered.** An owner that postpones large transactions for a checkpoint keeps advancing its frontier until it pauses its log. Until then it is not behind, so no read is diverted.
+
+**Cost.** Reads of a lagging node cross zones. A retry waits until the owners of its rows have reached the stale attempt.

@@ -54,6 +54,10 @@ type session struct {
 	// covers all that the region had acknowledged when the call began.
 	minimumEra     txn.Era
 	isEraConfirmed bool
+	// staleGuessPosition and staleGuessHomes are those of the last stale attempt in runAttempts. The retry's reads of those
+	// homes wait for that position, since an owner whose log is paused would otherwise serve the same rows again.
+	staleGuessPosition txn.Position
+	staleGuessHomes    txn.HomeSet
 
 	// deadline bounds the call in progress. It is zero if the call has no timeout.
 	deadline   time.Time

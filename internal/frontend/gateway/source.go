@@ -63,6 +63,9 @@ func (src *source) newRequest(span txn.Span, flags kv.Flags) (shard.ReadRequest,
 		} else {
 			src.guesses.stopObserving()
 		}
+		if src.session.staleGuessHomes.Contains(span.Start.GetHome()) {
+			request.Position = txn.MaxPosition(request.Position, src.session.staleGuessPosition)
+		}
 		return request, nil
 	}
 	if isOwnHome {

@@ -22,6 +22,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
 	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
 	defer s.finishRetries(&retries)
+	defer func() { s.staleGuessHomes = 0 }()
 	for {
 		guess, err := s.reconnoiterUntilConsistent(t, footprint.staleCount > 0)
 		if err != nil {
@@ -118,6 +119,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		case shard.StatusStaleGuess:
 			footprint.stale = guess.recorder.GetAccesses()
 			footprint.staleCount++
+			s.staleGuessPosition, s.staleGuessHomes = outcome.Position, homes
 			s.prepareRetry(t, &retries, &guess, &request.Record.Footprint)
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})

@@ -206,12 +206,12 @@ type simulation struct {
 	finalSeal txn.Seal
 }
 
-// Run simulates a cluster under load and faults, heals it, and returns the first broken promise.
-func Run(options Options) (Summary, error) {
+// newSimulation returns a cluster whose nodes have not started. The caller must call stopSessions.
+func newSimulation(options Options) (*simulation, error) {
 	s := &simulation{options: options, random: rand.New(rand.NewPCG(options.Seed, 0)), now: startTime, trace: xxhash.New()}
 	var err error
 	if s.topology, err = options.buildTopology(); err != nil {
-		return Summary{}, err
+		return nil, err
 	}
 	s.observer, s.network = newLogObserver(s.topology), newNetwork(s)
 	for range options.RegionCount {
@@ -221,11 +221,22 @@ func Run(options Options) (Summary, error) {
 		s.nodes = append(s.nodes, newNode(s, txn.NodeID(id+1)))
 	}
 	s.engine, s.statements = sql.NewEngine(s.topology.GetRegionNames()), map[string][]*parser.Statement{}
-	defer func() {
-		for _, h := range s.hosts {
-			h.stopSessions()
-		}
-	}()
+	return s, nil
+}
+
+func (s *simulation) stopSessions() {
+	for _, h := range s.hosts {
+		h.stopSessions()
+	}
+}
+
+// Run simulates a cluster under load and faults, heals it, and returns the first broken promise.
+func Run(options Options) (Summary, error) {
+	s, err := newSimulation(options)
+	if err != nil {
+		return Summary{}, err
+	}
+	defer s.stopSessions()
 	s.startClockFaults()
 	s.startAllNodes()
 	s.schedule(time.Second, s.runClient)
