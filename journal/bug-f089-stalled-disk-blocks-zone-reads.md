@@ -18,5 +18,8 @@ It now uses the token that came with those responses.
 A retry's reads of the stale attempt's homes now wait for that attempt's position. The token does not change. The test is the simulation's `TestRetryAfterStaleGuessAvoidsStalledOwner`.
 
 **Not covered.** An owner that postpones large transactions for a checkpoint keeps advancing its frontier until it pauses its log. Until then it is not behind, so no read is diverted.
+Reads below its frontier get `ReadBlocked` from the postponed writes, and are repeated at the same owner. At `014bace`, `TestStalledDiskStopsNoRegion` shows this with
+`-first-seed 43 -stalled-disk-seeds 1`: 725 transactions are pending, and reads block for 5 s. That seed passes since the follow-up, but only because the timing differs.
+Two fixes are untried: ask a replica after a blocked read has waited, or pause the logs once a transaction has been postponed for long.
 
 **Cost.** Reads of a lagging node cross zones. A retry waits until the owners of its rows have reached the stale attempt.
