@@ -11,3 +11,10 @@
 
 - **Regression:** a shared temporary name did join unrelated tables. A table that goes back to its earlier name now inherits nothing. If the dropped table got the name by a rename and no backup has it under that name, the erasure gets 55000 while a backup has the table. Test: `TestErasureReachesExactlyItsSubjectInABackup`.
 - After a swap by renames, a drop of the old table and another rename of the new one, a restore returned the erased value. That erasure now gets 55000 too. The same test has it.
+
+## Faults that the `repairs` tester found in this fix
+
+- **Regression:** a swap through a staging name destroyed the backed-up values of an unrelated dropped table of that name. A name that the erased table has left now never selects a table: the erasure gets 55000. So does one after a drop, a creation and a rename, which is the same DDL.
+- A restore returned erased values if the backup fell between a swap and the drop, or preceded a rename and a swap. One rule replaces the special cases: every earlier holder of one of the table's names is ambiguous while a backup has it under a name that the erasure does not select.
+- **Test:** `TestErasureReachesExactlyItsSubjectInABackup`. **Cost:** more refusals, also for unrelated tables, until those backups are deleted.
+- **Still open:** while the old table exists, a backup that has it under its present name needs an erasure in that table. Renames and drops of earlier releases are in no history.

@@ -6,3 +6,8 @@
 - **Fix:** such an erasure gets its reach from the catalog before it enters a ledger. The history knows dropped tables, and nodes rewrite each registration whose tables differ from its backup's.
 - **Test:** `TestErasureOfEachVersionFindsItsTableInABackup` and `TestErasureOfADroppedTableNeedsNoBackupSummary`.
 - **Cost:** a few global writes for each backup after the upgrade.
+
+## Faults that the `repairs` tester found in this fix
+
+- **Regression:** until a registration was rewritten, its tables had no identities, so an erasure after a swap spared the old table without 55000. Such a registration now matches an older table whose present name it lacks. Matching every table would refuse most erasures after an upgrade. Test: `TestErasureDetectsASwapInASummaryWithoutIdentities`.
+- **Cost:** until the rewrite, an unrelated older table that was renamed after the backup causes 55000 too. **Still open** until the rewrite: a backup that has yet another table under the old table's present name.

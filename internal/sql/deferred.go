@@ -233,6 +233,7 @@ func takeEntry(c *eval.Context, key txn.Key) (*DeferredCall, error) {
 }
 
 func dequeueCall(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	c.IsDeferredCall = true
 	_, err := takeEntry(c, arguments[0].GetBytes())
 	return value.Null, err
 }

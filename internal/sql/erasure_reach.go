@@ -34,6 +34,8 @@ type ErasureReach struct {
 	formerBackupTimes []txn.Time
 	// keyLosses extends formerBackupTimes to the backups that the earlier cluster took after a restore had listed them.
 	keyLosses []catalog.RestorePoint
+	// undecidedBackups names the backups that may have the subject in a table that the erasure does not reach.
+	undecidedBackups []string
 	// isBeforeVersion3 means that renamedTables is unknown, so that name counts only if the backup lacks the root.
 	isBeforeVersion3 bool
 }
@@ -193,6 +195,7 @@ func (e ErasureReach) encode() string {
 	w.PutString(string(e.holder))
 	codec.PutList(&w, e.formerBackupTimes, func(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) })
 	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
+	codec.PutList(&w, e.undecidedBackups, func(name string, w *codec.Writer) { w.PutString(name) })
 	return string(w)
 }
 
@@ -213,6 +216,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
 	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) })
 	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
+	reach.undecidedBackups = codec.GetList(&r, (*codec.Reader).GetString)
 	return reach
 }
 

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -107,17 +108,34 @@ func markPurged(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	for _, key := range codec.GetList(&r, txn.DecodeKey) {
 		stored, err := c.Store.Get(key, kv.ForWrite)
 		if err == nil && stored != nil {
-			erasure := DecodeErasure(stored)
-			erasure.PurgedAt = c.Now
-			if err = erasure.putRow(c, key.GetHome(), purgedErasureRelation); err == nil {
-				err = putSystemRow(c, key, nil)
-			}
+			err = DecodeErasure(stored).markPurgedIfDecided(c, key)
 		}
 		if err != nil {
 			return value.Null, err
 		}
 	}
 	return value.Null, nil
+}
+
+// markPurgedIfDecided moves e, the pending erasure at key, and those that it decides to the purged relation.
+func (e Erasure) markPurgedIfDecided(c *eval.Context, key txn.Key) error {
+	if undecided, err := e.listUndecidedBackups(c); err != nil || undecided != nil {
+		return err
+	}
+	decided, err := e.listDecidedErasures(c, key)
+	if err != nil {
+		return err
+	}
+	for _, erasure := range append(decided, e) {
+		erasure.PurgedAt = c.Now
+		if err := erasure.putRow(c, key.GetHome(), purgedErasureRelation); err != nil {
+			return err
+		}
+		if err := putSystemRow(c, erasure.buildKey(key.GetHome(), pendingErasureRelation), nil); err != nil {
+			return err
+		}
+	}
+	return nil
 }
 
 // scanErasures lists the erasures of the gateway's home. It cannot run in a sequenced transaction, since
@@ -135,12 +153,17 @@ func scanErasures(c *eval.Context, emit func(...value.Value) error) error {
 			if erasure.PurgedAt != 0 {
 				purgedAt = value.NewTimestamptzFromTime(erasure.PurgedAt)
 			} else {
+				undecided, err := erasure.listUndecidedBackups(c)
+				if err != nil {
+					return false, err
+				}
 				if isUnrecorded, err := findUnrecorded(); err != nil {
 					return false, err
-				} else if isUnrecorded[string(key)] {
+				} else if isUnrecorded[string(key)] || undecided != nil {
 					acknowledgedAt = value.Null
 				}
-				pendingNodes = strings.Join(c.ListPendingNodes(erasure.AcknowledgedAt), ",")
+				names := slices.DeleteFunc(c.ListPendingNodes(erasure.AcknowledgedAt), func(name string) bool { return slices.Contains(undecided, name) })
+				pendingNodes = strings.Join(append(names, undecided...), ",")
 			}
 			return true, emit(value.NewText(erasure.SubjectTable), home, value.NewText(erasure.SubjectID), acknowledgedAt, purgedAt, value.NewText(pendingNodes))
 		})

@@ -72,7 +72,7 @@ type attempt struct {
 	random                    rand.PCG
 	budget                    eval.Budget
 	resultBytes               int
-	hasWrites                 bool
+	hasWrites, isDeferredCall bool
 	store                     kv.Store
 	savepoints                *eval.UndoLog
 	detachedPartitions        eval.PartitionSet
@@ -177,6 +177,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
 	x.DetachedPartitions, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.copy, call.Portal
+	x.IsDeferredCall = t.attempt.isDeferredCall
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {
@@ -207,7 +208,8 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
 		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions, copy: x.Copy,
-		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
+		isDeferredCall: x.IsDeferredCall,
+		random:         x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	var result *Result
 	if err == nil {

@@ -59,9 +59,11 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []shard.KeyVersion) error {
 		var keys []txn.Key
 		for _, found := range rows {
-			if confirmed.Covers(found.Position) {
+			isCovered := confirmed.Covers(found.Position)
+			if isCovered {
 				keys = append(keys, found.Key)
-			} else {
+			}
+			if !isCovered || sql.DecodeErasure(found.Row).IsUndecided() {
 				backlog.Count, backlog.OldestAt = backlog.Count+1, cmp.Or(backlog.OldestAt, found.Position.Time)
 			}
 		}

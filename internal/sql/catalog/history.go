@@ -250,19 +250,33 @@ func (c *Catalog) revertsRename(index int, t TableSummary) bool {
 	return slices.Contains(listFormerNames(c.history[:index], t.TableIdentity), newName)
 }
 
-// ListDisplacedTables returns the dropped tables that were renamed from a name that t then had and has left. Each has that name.
-func (c *Catalog) ListDisplacedTables(t TableSummary) (tables []TableSummary) {
-	for index, event := range c.history {
-		if event.Kind != TableRenamed || event.Table.TableIdentity != t.TableIdentity || c.revertsRename(index, t) {
-			continue
-		}
-		for _, earlier := range c.history[:index] {
-			if earlier.Kind == TableRenamed && earlier.Table.Name == event.Table.Name && c.identities[earlier.Table.TableIdentity] == nil {
-				tables = append(tables, earlier.Table)
+// ListEarlierNameHolders returns the other tables that one of tables may have replaced, with their predecessors: those that
+// have lost name, and transitively those that lost a name which such a table then had and has left. Each has its last name.
+func (c *Catalog) ListEarlierNameHolders(name string, tables []TableSummary) []TableSummary {
+	found := slices.Clone(tables)
+	addHolders := func(events []HistoryEvent, name string) {
+		for _, event := range events {
+			identity := event.Table.TableIdentity
+			hasIdentity := func(t TableSummary) bool { return t.TableIdentity == identity }
+			if event.Kind != TableRenamed && event.Kind != TableDropped || event.Table.Name != name || slices.ContainsFunc(found, hasIdentity) {
+				continue
+			}
+			if live := c.identities[identity]; live != nil {
+				found = append(found, live.GetSummary())
+			} else {
+				found = append(found, listDroppedTables(c.history, hasIdentity)...)
 			}
 		}
 	}
-	return tables
+	addHolders(c.history, name)
+	for i := 0; i < len(found); i++ {
+		for index, event := range c.history {
+			if event.Kind == TableRenamed && event.Table.TableIdentity == found[i].TableIdentity && !c.revertsRename(index, found[i]) {
+				addHolders(c.history[:index], event.Table.Name)
+			}
+		}
+	}
+	return c.AppendPredecessors(found, nil)[len(tables):]
 }
 
 // AppendPredecessors appends the dropped tables whose subjects one of tables has inherited, transitively: those that its

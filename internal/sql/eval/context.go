@@ -85,6 +85,8 @@ type Context struct {
 	ListPendingNodes func(startedAt txn.Time) []string
 	// FindUnrecordedErasures returns the keys of the pending erasures that a backup may lack. It is set with ListPendingNodes.
 	FindUnrecordedErasures func() (map[string]bool, error)
+	// IsDeferredCall means that the transaction has taken a deferred call from its queue.
+	IsDeferredCall bool
 	// IsStaged means that the DDL of the transaction takes effect through a staged change.
 	IsStaged bool
 	// ReadsSnapshot means that a reconnaissance runs on one snapshot, and not on guessed rows.

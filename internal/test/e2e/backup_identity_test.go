@@ -29,6 +29,9 @@ const (
 	loadNotes          = "CREATE TABLE $notes" + subjectColumns + "; INSERT INTO $notes VALUES ('eu', 8, 'a');"
 	linkNotes          = "ALTER TABLE $notes ADD FOREIGN KEY (home, id) REFERENCES $cards ON DELETE CASCADE;"
 	deleteCards        = "DELETE FROM $cards WHERE home = 'eu';"
+	renameRiders       = "ALTER TABLE $riders RENAME TO $users;"
+	swapUsers          = "ALTER TABLE $users RENAME TO $old; CREATE TABLE $users" + subjectColumns + ";"
+	eraseUserInBoth    = "CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')"
 	eraseRider         = "CALL domicile.erase('$riders', 'eu', 1);"
 )
 
@@ -44,7 +47,7 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	},
 	{
 		"swap and rename", loadRiders + "CREATE TABLE $new" + subjectColumns,
-		"DROP TABLE $riders; ALTER TABLE $new RENAME TO $riders; ALTER TABLE $riders RENAME TO $users; CALL domicile.erase('$users', 'eu', 1)", "riders", "",
+		"DROP TABLE $riders; ALTER TABLE $new RENAME TO $riders;" + renameRiders + eraseUserInBoth, "riders", "",
 	},
 	{"rename and drop", loadRiders, "ALTER TABLE $riders RENAME TO $users; DROP TABLE $users; CALL domicile.erase('$users', 'eu', 1)", "riders", ""},
 	{
@@ -79,6 +82,18 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"swap by renames, drop and rename", loadRiders, reuseName + `DROP TABLE $old; ALTER TABLE $riders RENAME TO $users;
 			CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')`, "riders", "",
 	},
+	{
+		"reused staging name", loadRiders + loadDrivers, "DROP TABLE $drivers; CREATE TABLE $drivers" + subjectColumns + `; DROP TABLE $riders;
+			ALTER TABLE $drivers RENAME TO $riders; CALL domicile.erase('$riders', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')`,
+		"drivers", "a;b",
+	},
+	{
+		"backup between swap and drop", loadRiders + renameRiders + swapUsers, "DROP TABLE $old;" + eraseUserInBoth, "old", "",
+	},
+	{"backup between swap and drop, rename", loadRiders + reuseName, "DROP TABLE $old;" + renameRiders + eraseUserInBoth, "old", ""},
+	{"name reused before the backup", loadRiders + reuseName, "CALL domicile.erase('$riders', 'eu', 3)", "old", "a;b"},
+	{"rename, swap and drop", loadRiders, renameRiders + swapUsers + "DROP TABLE $old;" + eraseUserInBoth, "riders", ""},
+	{"rename, swap and truncate", loadRiders, renameRiders + swapUsers + "TRUNCATE $old;" + eraseUserInBoth, "riders", ""},
 	{"temporary name", loadRiders + loadDrivers, shareTemporaryName + "ALTER TABLE $tmp RENAME TO $riders;" + eraseRider, "drivers", "a;b"},
 	{
 		"temporary name and a new one", loadRiders + loadDrivers, shareTemporaryName + `ALTER TABLE $tmp RENAME TO $users; CALL domicile.erase('$users', 'eu', 2) -- 55000;
