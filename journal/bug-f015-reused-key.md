@@ -12,3 +12,7 @@
 - `'former'` missed a backup that the take-over had adopted. A restore now leaves an event in the catalog's history, and a later backup without it counts as the former holder's.
 - After a second restore, a key in two backups passed for one person. The restore now reads the newer backup's mark of reuse. **Still open:** that mark is absent if the former holder was erased before that backup.
 - Test: `TestErasureTellsTheHistoriesOfRestoredClustersApart`.
+
+## The same mistake as in F011's fix
+
+- **Regression:** a deferred erasure of a reused key failed for good with 55000, and its live values stayed. It now erases the current holder, and stays pending on the newer backups. Test: `TestDeferredErasureOfAReusedKeyErasesItsCurrentHolder`.

@@ -44,8 +44,9 @@ func (e Erasure) mergeEarlierCall(c *eval.Context, home txn.Home, holder keyHold
 	return bothHolders, DecodeErasure(earlier).DecodeReach().OwnedRows, nil
 }
 
-// resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables. It fails if holder
-// is "" and the cluster has reused that key. A key ceases to be lost once its former holder is erased.
+// resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables. If holder is "" and the
+// cluster has reused that key, it fails, or leaves them undecided in a deferred call.
+// A key ceases to be lost once its former holder is erased.
 func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home, holder keyHolder) error {
 	if !c.Catalog.HasKeyLosses() {
 		return nil
@@ -55,17 +56,31 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSu
 	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil && t.Subject != t.ID {
 		tables = append(tables, c.Catalog.GetTable(t.Subject).GetSummary())
 	}
+	var erasedKeys []txn.Key
+	isUndecided := false
 	for index, t := range tables {
 		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
 		for i := 0; i < len(keys) && err == nil; i++ {
 			e.keyLosses = append(e.keyLosses, keys[i].Restore)
 			if e.formerBackupTimes = append(e.formerBackupTimes, keys[i].BackupTimes...); keys[i].IsReused && holder == "" {
-				err = newReusedKeyError(c, t, e.formerBackupTimes)
-			} else if holder != currentHolder && index < erasedCount {
-				err = putSystemRow(c, keys[i].Key, nil)
+				if isUndecided = true; !c.IsDeferredCall {
+					err = newReusedKeyError(c, t, e.formerBackupTimes)
+				}
+			} else if index < erasedCount {
+				erasedKeys = append(erasedKeys, keys[i].Key)
 			}
 		}
 		if err != nil {
+			return err
+		}
+	}
+	if isUndecided {
+		backups, err := catalog.ListBackups(c.Store)
+		e.holder, e.undecidedBackups = currentHolder, append(e.undecidedBackups, catalog.SelectBackupNames(backups, e.formerBackupTimes)...)
+		return err
+	}
+	for i := 0; i < len(erasedKeys) && holder != currentHolder; i++ {
+		if err := putSystemRow(c, erasedKeys[i], nil); err != nil {
 			return err
 		}
 	}

@@ -9,7 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
-// An undecided erasure is a deferred one that has left out a table of a backup, as resolveReach describes. It stays pending
+// An undecided erasure is a deferred one that has left out an ambiguous table or key holder of a backup. It stays pending
 // until those backups are deleted, or until a domicile.erase_reused_key with its arguments is purged.
 
 // IsUndecided reports whether e, a pending erasure, had undecided backups at its commit.
@@ -32,7 +32,7 @@ func (e Erasure) listUndecidedBackups(c *eval.Context) (names []string, err erro
 
 // listDecidedErasures returns the earlier undecided erasures that e, the pending erasure at key, decides.
 func (e Erasure) listDecidedErasures(c *eval.Context, key txn.Key) (decided []Erasure, err error) {
-	if holder := e.DecodeReach().holder; holder != currentHolder && holder != bothHolders {
+	if holder := e.DecodeReach().holder; holder != currentHolder && holder != bothHolders || e.IsUndecided() {
 		return nil, nil
 	}
 	err = c.Store.Scan(txn.Span{Start: NewPendingErasureSpan(key.GetHome()).Start, End: key}, 0, func(_ txn.Key, stored row.Row) (bool, error) {

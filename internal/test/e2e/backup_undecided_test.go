@@ -2,6 +2,8 @@ package e2e
 
 import (
 	"testing"
+
+	"github.com/stretchr/testify/require"
 )
 
 func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
@@ -30,4 +32,33 @@ func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
 	waitForRows("3;3;5", purgedQuery)
 	c.runCommand("backup", "delete", "nightly")
 	waitForRows("3;3;4;5", purgedQuery)
+}
+
+func TestDeferredErasureOfAReusedKeyErasesItsCurrentHolder(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.writer.query("CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('people', 'eu', p_id); END $$")
+	c.runCommand("backup", "--name", "older")
+	c.insertPerson(3)
+	c.runCommand("backup", "--name", "newer")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'canary-new-3')")
+	c.writer.query("CALL domicile.defer('forget', 3)")
+	waitUntil(t, "the call has ended", func() bool {
+		return c.writer.query("SELECT count(*) FROM domicile.deferred_calls WHERE state <> 'failed'") == "0"
+	})
+	c.writer.requireRows("NULL", "SELECT name FROM people WHERE id = 3")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.waitForErasure(3, "f|backup:newer")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
+
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
+	waitUntil(t, "both erasures are purged", func() bool {
+		return c.writer.query("SELECT count(purged_at) FROM domicile.erasures WHERE subject_id = '3'") == "2"
+	})
+	c.requireBackupsPurged("canary-3-")
 }
