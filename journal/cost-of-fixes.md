@@ -1,0 +1,23 @@
+# What the fixes since `bd2cc5f` cost
+
+[docs/performance.md](../docs/performance.md#the-reference-workload) has three alternating runs of `bd2cc5f` and `e194baf`.
+
+| Offered a second | Median of three | `bd2cc5f` | `e194baf` |
+|---|---|---|---|
+| 5,000 | Local write p50, ms | 10.0 | 11.5 |
+| | Server µs for a transaction | 2,192 | 2,061 |
+| 15,000 | Local write p50, ms | 17.8 | 20.3 |
+| | Server µs for a transaction | 1,163 | 1,182 |
+
+Only the first difference lies outside the old build's range. It matches the round trip between zones that F047 added to each write, but that fix was not timed alone.
+Each bug's file has its other costs, most of which are not measured.
+
+These runs replaced the following ones, which were from a more heavily shared host:
+
+| Offered a second | Build | Server µs for one, with its 7.5 reads | Local p99, ms (limit 25) | Local read p99, ms (limit 10) | Cross-border p99, ms |
+|---|---|---|---|---|---|
+| 15,000 | `594fb08` | 1,053; 1,082; 1,065 | 63; 93; 150 | 54; 178; 443 | 558; 624; 621 |
+| | `e670546` | 1,302; 1,281; 1,231 | 653; 271; 193 | 10,052; 1,221; 671 | 724; 638; 620 |
+| 8,000 | `662e76d` | 1,704; 1,764; 1,695 | 25; 33; 21 | 14.9; 21.3; 9.9 | 352; 359; 348 |
+| 5,000 | `662e76d` | 2,170; 2,521; 2,161 | 19; 20; 18 | 7.4; 8.6; 6.5 | 340; 343; 340 |
+| | [`e1ec82b`](../journal/baseline.md) | 3,418; 3,674; 3,790 | 54; 83; 125 | 27; 135; 548 | 363; 434; 549 |
