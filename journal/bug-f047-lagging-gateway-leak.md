@@ -6,3 +6,12 @@
 - **Fix:** `confirmEra` fetches the region's read index once for each client call that may write or take an advisory lock, in every read mode, before anything is bound. Just before submission, `checkClassification` also binds again if an era that the node has received but not entered makes the statement use personal values. That covers DDL that another region has acknowledged, provided that this node has received it. A statement that is concurrent with the DDL, in a region that has neither acknowledged nor received it, is still classified by the old definition.
 - **Test:** `TestLaggingGatewayUsesAcknowledgedDefinitions`.
 - **Cost:** One round trip between zones before each write, shared by the requests of one batch of sockets. Rounds used to end after 200 ms, which would have stopped the writes of a zone behind slower links, so they now wait up to 800 ms while replies are late.
+
+## COPY without a column list applied an old column order
+
+- **Found by:** the `replay` tester.
+- **Symptom:** A migration recreated a table in another column order. `COPY` then stored a phone number in a shared column, and sent it abroad: at a lagging gateway in mode `session` or `stale`, or in any mode if the migration committed before the data arrived.
+- **Cause:** The columns came from a description of `SELECT *`, which confirmed its era only in mode `fresh`. The generated `INSERT` named them, and compiled in any later catalog.
+- **Fix:** That description confirms its era in every mode. Each compilation of the `INSERT` checks that its columns still have their indexes, and otherwise gives 40001.
+- **Test:** `TestCopyUsesTheColumnOrderOfTheTableThatItWrites`.
+- **Cost:** One more round trip between zones for a `COPY FROM` outside mode `fresh`. An auto-commit `COPY` can get 40001 where PostgreSQL would block the DDL.

@@ -57,6 +57,12 @@ type Statement struct {
 	// execution fails with 0A000 if the result types would change, unless AllowsNewColumns is set.
 	Prepared         *sql.Prepared
 	AllowsNewColumns bool
+	// DescribesWrite marks a query whose columns become the targets of a write. Describe then uses all DDL that the
+	// region has acknowledged, in every read mode.
+	DescribesWrite bool
+	// ColumnQuery is the described query from which the statement has its target columns, or nil. The statement fails
+	// with 40001 in a catalog in which those are no longer the query's first columns.
+	ColumnQuery *Statement
 
 	isDescribed bool
 	// forwardingSkipCount is the number of executions that still fetch rows after an owner has declined one.

@@ -105,6 +105,9 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 		return previous, nil
 	}
 	prepared, err := s.gateway.Engine.Prepare(c, statement.Parsed, statement.ParameterOIDs)
+	if err == nil && statement.ColumnQuery != nil {
+		err = s.checkColumnOrder(c, statement.ColumnQuery)
+	}
 	if err != nil || !statement.isDescribed {
 		return prepared, err
 	}
@@ -118,6 +121,20 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 		return nil, newChangedPlanError()
 	}
 	return prepared, nil
+}
+
+// checkColumnOrder returns 40001 unless each described column of query has the same name and index in c.
+func (s *session) checkColumnOrder(c *catalog.Catalog, query *Statement) error {
+	current, err := s.gateway.Engine.Prepare(c, query.Parsed, nil)
+	if err != nil {
+		return err
+	}
+	for index, column := range query.Prepared.Columns {
+		if index >= len(current.Columns) || current.Columns[index].Name != column.Name {
+			return sqlerr.New(sqlerr.SerializationFailure, "a concurrent schema change has moved column %q", column.Name)
+		}
+	}
+	return nil
 }
 
 // newChangedPlanError has the message and the routine on which drivers prepare a statement again.

@@ -202,7 +202,7 @@ func (s *session) describeStatement(statement *Statement) error {
 	if s.interactive != nil && s.interactive.recorder != nil {
 		_, err = s.prepareInTransaction(&s.interactive.transaction, s.interactive.source.era, statement)
 	} else {
-		_, err = s.prepareCurrent(statement, s.settings.ReadMode == ReadFresh)
+		_, err = s.prepareCurrent(statement, s.settings.ReadMode == ReadFresh || statement.DescribesWrite)
 	}
 	statement.isDescribed = statement.isDescribed || err == nil
 	return err

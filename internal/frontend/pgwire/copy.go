@@ -36,7 +36,7 @@ func (c *connection) runCopy(parsed *parser.Statement) (*sql.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	query, err := c.prepareGeneratedStatement(queryText, nil)
+	query, err := c.describeGeneratedStatement(queryText, nil, node.IsFrom)
 	if err == nil {
 		err = format.bindColumns(node, query.Prepared.Columns)
 	}
@@ -44,7 +44,7 @@ func (c *connection) runCopy(parsed *parser.Statement) (*sql.Result, error) {
 		return nil, err
 	}
 	if node.IsFrom {
-		return c.copyIntoTable(formatTableName(node.Relation), query.Prepared.Columns, format)
+		return c.copyIntoTable(formatTableName(node.Relation), &query.Statement, format)
 	}
 	if !query.Prepared.ReturnsRows || len(query.Prepared.ParameterTypes) > 0 {
 		return nil, sqlerr.NewUnsupported("COPY of a query that has parameters or returns no rows")
@@ -87,9 +87,15 @@ func formatTableName(relation *pg_query.RangeVar) string {
 }
 
 func (c *connection) prepareGeneratedStatement(text string, parameterOIDs []uint32) (*statement, error) {
+	return c.describeGeneratedStatement(text, parameterOIDs, false)
+}
+
+// describeGeneratedStatement is prepareGeneratedStatement with a value for gateway.Statement.DescribesWrite.
+func (c *connection) describeGeneratedStatement(text string, parameterOIDs []uint32, describesWrite bool) (*statement, error) {
 	parsed, err := parser.Parse(text)
 	if err == nil {
 		s := newStatement(parsed[0], parameterOIDs)
+		s.DescribesWrite = describesWrite
 		if err = c.describeStatement(s); err == nil {
 			return s, nil
 		}
@@ -100,24 +106,25 @@ func (c *connection) prepareGeneratedStatement(text string, parameterOIDs []uint
 	return nil, &withoutPosition
 }
 
-func (c *connection) copyIntoTable(table string, columns []sql.Column, format *copyFormat) (*sql.Result, error) {
+func (c *connection) copyIntoTable(table string, columnQuery *gateway.Statement, format *copyFormat) (*sql.Result, error) {
 	if c.settings.effective.IsReadOnly {
 		return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute COPY FROM in a read-only transaction")
 	}
+	columns := columnQuery.Prepared.Columns
 	names, parameters := make([]string, len(columns)), make([]string, len(columns))
 	for index, column := range columns {
 		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
 	}
 	var lastInsert *statement
 	rest := fmt.Sprintf("(%s) OVERRIDING SYSTEM VALUE VALUES (%s)", strings.Join(names, ", "), strings.Join(parameters, ", "))
-	insert, err := c.prepareCopyRow(table, sql.CopyRowAlias, rest)
+	insert, err := c.prepareCopyRow(table, sql.CopyRowAlias, rest, columnQuery)
 	if err == nil {
-		lastInsert, err = c.prepareCopyRow(table, sql.LastCopyRowAlias, rest)
+		lastInsert, err = c.prepareCopyRow(table, sql.LastCopyRowAlias, rest, columnQuery)
 	}
 	if err != nil {
 		return nil, err
 	} else if !slices.Equal(insert.getParameterTypes(), lastInsert.getParameterTypes()) {
-		return c.copyIntoTable(table, columns, format) // the table has changed between the two
+		return c.copyIntoTable(table, columnQuery, format) // the table has changed between the two
 	}
 	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(columns))})
 	c.output.flushBuffer()
@@ -152,13 +159,13 @@ func (c *connection) copyIntoTable(table string, columns []sql.Column, format *c
 }
 
 // prepareCopyRow returns the INSERT into table with alias, which rest completes.
-func (c *connection) prepareCopyRow(table, alias, rest string) (*statement, error) {
+func (c *connection) prepareCopyRow(table, alias, rest string, columnQuery *gateway.Statement) (*statement, error) {
 	parsed, err := parser.Parse(fmt.Sprintf("INSERT INTO %s AS %q %s", table, alias, rest))
 	if err != nil {
 		return nil, err
 	}
 	insert := newStatement(new(*parsed[0]), nil) // the original is shared with clients
-	insert.Parsed.IsCopyRow = true
+	insert.Parsed.IsCopyRow, insert.ColumnQuery = true, columnQuery
 	return insert, c.describeStatement(insert)
 }
 
