@@ -109,13 +109,32 @@ func TestLocksAndStatusAfterAnUnknownOutcome(t *testing.T) {
 	})
 
 	t.Run("a write that times out never commits without its setval", func(t *testing.T) {
-		writer := connect(t, cluster, "eu-a")
-		writer.query("SET statement_timeout = 100")
-		_, err := writer.tryQuery("INSERT INTO payments VALUES ('eu', 2); SELECT setval('tickets', 900000)")
-		if writer.query("RESET statement_timeout"); getTicket(err) != "" {
-			writer.awaitFinalStatus(getTicket(err))
-		}
-		connect(t, cluster, "eu-a").requireRows("", "SELECT id FROM payments WHERE home = 'eu' AND id = 2 AND nextval('tickets') <= 900000")
+		writer, observer := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+		id, timeoutMilliseconds := 0, 100
+		// The timeout must end after the setval and before the outcome, so each attempt adjusts it.
+		waitUntil(t, "a write commits after its 40003", func() bool {
+			id++
+			base := id * 1000000
+			rowQuery := fmt.Sprint("SELECT count(*) FROM payments WHERE home = 'au' AND id = ", base)
+			writer.query(fmt.Sprint("SET statement_timeout = ", timeoutMilliseconds))
+			_, err := writer.tryQuery(fmt.Sprintf("INSERT INTO payments VALUES ('au', %d); SELECT setval('tickets', %[1]d)", base))
+			writer.query("RESET statement_timeout")
+			ticket := getTicket(err)
+			if err == nil {
+				timeoutMilliseconds = max(timeoutMilliseconds/2, 1)
+				return false
+			} else if ticket == "" {
+				require.Regexp(t, "SQLSTATE (57014|55R01)", err.Error())
+				writer.query("SELECT nextval('tickets')") // waits for the outcome of the setval
+				observer.requireRows("0", rowQuery)
+				timeoutMilliseconds += 150
+				return false
+			}
+			observer.requireRows("t", fmt.Sprint("SELECT nextval('tickets') > ", base))
+			status := observer.awaitFinalStatus(ticket)
+			observer.requireRows(countCommits(status), rowQuery)
+			return status == "committed"
+		})
 	})
 
 	t.Run("a release in a cut obeys statement_timeout", func(t *testing.T) {
