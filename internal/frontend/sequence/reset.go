@@ -40,6 +40,8 @@ type resetHistory struct {
 	outcomes map[ResetID]error
 	// latest has the last of those calls by CounterID.
 	latest map[int64]ResetID
+	// rewoundCounterIDs has the CounterID of each of those calls that moved back.
+	rewoundCounterIDs []int64
 	// restartCount counts the uses of ErrSupersededReset.
 	restartCount int32
 }
@@ -121,6 +123,9 @@ func (s *State) PublishResets() error {
 	for _, counterID := range counterIDs {
 		last, _ := s.findLastReset(counterID)
 		h.latest[counterID] = last.ResetID
+		if last.start == nil {
+			h.rewoundCounterIDs = append(h.rewoundCounterIDs, counterID)
+		}
 		for _, call := range slices.Backward(s.resets[counterID]) {
 			if h.hasOutcome(call.ResetID) {
 				break
@@ -154,6 +159,16 @@ func (s *State) enforceReset(counterID int64) error {
 		return ErrSupersededReset
 	}
 	return s.history.outcomes[last.ResetID]
+}
+
+// checkDrawOrder returns 40001 for a draw that precedes the attempt's first setval of sequence, if a discarded attempt has
+// already moved sequence back. The draw could repeat a value of the same transaction.
+func (s *State) checkDrawOrder(sequence *catalog.Sequence) error {
+	if len(s.resets[sequence.CounterID]) > 0 || !slices.Contains(s.history.rewoundCounterIDs, sequence.CounterID) {
+		return nil
+	}
+	return sqlerr.New(sqlerr.SerializationFailure, `a retry needs more values of sequence "%s", which the transaction's setval has already moved back`, sequence.Name).
+		WithHint("The setval remains in effect. Call setval in a request of its own.")
 }
 
 // ClearResets ends a request.

@@ -100,6 +100,9 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 	if err := s.session.CheckWritable(); err != nil {
 		return value.Null, err
 	}
+	if err := s.checkDrawOrder(sequence); err != nil {
+		return value.Null, err
+	}
 	if err := s.enforceReset(sequence.CounterID); err != nil {
 		return value.Null, err
 	}
