@@ -41,6 +41,7 @@ var testCases = []testCase{
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
 	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
+	{"F180", decideErasureAfterRename, oneRegion, deterministic, `^the deferred erasure stays pending$`},
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
