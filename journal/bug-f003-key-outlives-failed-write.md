@@ -22,3 +22,10 @@ query dropped the saved key. JDBC also resends after 26000, for which no key was
 for the transaction's first write. It lasts until a write, an error, a change of the key or a simple query other than `DEALLOCATE`.
 A connection keeps digests of up to 1,024 deallocated statements, since the arguments alone would give the key to an unrelated
 write. 26000 for any other name ends the key. The test is `TestKeyOfAResendAfterDeallocation`.
+
+**Unknown statements.** After 26000 for any other name, or for a batch whose write was still to be parsed, the driver's resend ran
+without its key. It cannot be recognized, so the next write now gets 55000 unless the key is set or reset first. Of the errors 0A000,
+only that of a changed plan saves the key.
+
+**Remains.** If the driver does not resend, an identical next write takes the key. Its messages equal those of a resend, so the only
+alternative is to refuse both, which would fail JDBC's and asyncpg's keyed writes after each `ADD COLUMN`.

@@ -1,16 +1,16 @@
-# Roles share idempotency keys (not fixed)
+# Another role's idempotency key reported success
 
 **Found by.** The `histories` tester.
 
-**Symptom.** Two roles used the key `trip-42` for different writes. The second got 23505, which means success, and its row was not
-stored.
+**Symptom.** Two roles used the key `trip-42` for different writes. The second got 23505 on `domicile.idempotency_key`, which means
+success, and its row was not stored.
 
-**Cause.** A claim is the hash of the region and the key, as the manual promises.
+**Cause.** A claim did not record who made it.
 
-**Fix.** None. With keys for each role, a resend through another login, as after a rotation of credentials, would apply twice, and
-the claims of earlier releases would have no owner. The server cannot tell that resend from another write, since a resent block
-may have other statements. The manual now says not to derive keys from a business ID.
+**Fix.** It holds a hash of `current_user` at the first write. Another role still gets 23505 and changes nothing, as the interface
+requires, but on the constraint `domicile.key_owner`. Separate keys for each role were rejected: a resend through another login would
+apply twice. Claims of earlier releases belong to all roles until they expire.
 
-**Test.** The expected failure `F170` in `knownissues`.
+**Test.** `TestKeyOfAnotherRoleReportsNoSuccess` in `e2e`, and `TestClaimOfAnEarlierReleaseBelongsToAllRoles` in `sql`.
 
-**Cost.** None.
+**Cost.** About 13 bytes a claim. A resend by another role must recognize the new constraint.

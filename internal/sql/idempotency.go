@@ -2,6 +2,7 @@ package sql
 
 import (
 	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"slices"
 
@@ -18,11 +19,16 @@ import (
 // A transaction claims its idempotency key with a row that holds an expiry and its start time. The row is in the
 // gateway's home, or in home Global for a global transaction, which can write nowhere else.
 // A homed transaction sees a global claim only in its era. So a global transaction first reserves the key in the gateway's
-// home, with a row that has a third field: the number of such transactions that may commit.
+// home, with a row that has a third field: the number of such transactions that may commit. In a claim that field is 0, and a
+// fourth identifies the role. The claims of earlier releases have no role, and belong to all.
 
 const (
 	idempotencyKeyConstraint = "domicile.idempotency_key"
-	keyHashLength            = 16
+	// keyOwnerConstraint replaces it for another role's claim, which may be that of an unrelated write.
+	keyOwnerConstraint = "domicile.key_owner"
+	// The argument hash of the routines is the hash of the key, followed by that of the role.
+	keyHashLength  = 16
+	roleHashLength = 8
 	// globalSweepRowCount is the number of other global claims that a global claim examines for expiry.
 	// Hashes are uniform, so about one global claim in this many is an expired one.
 	globalSweepRowCount = 8
@@ -33,13 +39,17 @@ type IdempotencyClaim struct {
 	// Key may hold personal data. Only its hash enters a program.
 	Key    string
 	Region string
+	// Role is current_user at the transaction's first write.
+	Role string
 	// Now decides which earlier claims have expired. Expiry is that of this claim.
 	Now, Expiry txn.Time
 }
 
 func (claim IdempotencyClaim) listArguments() []value.Value {
 	hash := sha256.Sum256([]byte(claim.Region + "\x00" + claim.Key))
-	return []value.Value{value.NewBytea(hash[:keyHashLength]), value.NewInt(int64(claim.Now)), value.NewInt(int64(claim.Expiry))}
+	roleHash := sha256.Sum256(append(hash[:], claim.Role...))
+	hashes := slices.Concat(hash[:keyHashLength], roleHash[:roleHashLength])
+	return []value.Value{value.NewBytea(hashes), value.NewInt(int64(claim.Now)), value.NewInt(int64(claim.Expiry))}
 }
 
 // NewCheck returns the read-only call that fails with 23505 if the key is claimed.
@@ -62,8 +72,10 @@ func (claim IdempotencyClaim) NewReservationChange(change int64) InternalCall {
 	return InternalCall{"CALL domicile.reserve_key($1, $2, $3, $4)", append(claim.listArguments(), value.NewInt(change))}
 }
 
-// IsDuplicateTransaction reports whether err says that the transaction's idempotency key is claimed.
-func IsDuplicateTransaction(err error) bool { return violatesConstraint(err, idempotencyKeyConstraint) }
+// IsDuplicateTransaction reports whether err says that the transaction's idempotency key is claimed, by any role.
+func IsDuplicateTransaction(err error) bool {
+	return violatesConstraint(err, idempotencyKeyConstraint) || violatesConstraint(err, keyOwnerConstraint)
+}
 
 func violatesConstraint(err error, constraint string) bool {
 	failure, isSQL := errors.AsType[*sqlerr.Error](err)
@@ -89,7 +101,14 @@ var idempotencyRoutines = []plpgsql.SystemRoutine{
 }
 
 func buildClaimKey(home txn.Home, hash value.Value) txn.Key {
-	return txn.NewKey(home, idempotencyKeyRelation).AppendString(hash.GetText())
+	return txn.NewKey(home, idempotencyKeyRelation).AppendString(hash.GetText()[:keyHashLength])
+}
+
+// decodeRoleHash returns 0 for the argument of an earlier release.
+func decodeRoleHash(hash value.Value) int64 {
+	var roleHash [roleHashLength]byte
+	copy(roleHash[:], hash.GetText()[keyHashLength:])
+	return int64(binary.BigEndian.Uint64(roleHash[:]))
 }
 
 // checkUnclaimed fails if home has a claim of the key. Otherwise it returns the row of its reservations, or nil.
@@ -97,8 +116,16 @@ func checkUnclaimed(c *eval.Context, arguments []value.Value, home txn.Home) (ro
 	stored, err := c.Store.Get(buildClaimKey(home, arguments[0]), 0)
 	if err != nil || stored == nil || IsExpired(stored, txn.Time(arguments[1].GetInt())) {
 		return nil, err
-	} else if countKeyReservations(stored) > 0 {
+	}
+	reservationCount, ownerHash := decodeClaim(stored)
+	if reservationCount > 0 {
 		return stored, nil
+	}
+	if ownerHash != 0 && ownerHash != decodeRoleHash(arguments[0]) {
+		failure := sqlerr.New(sqlerr.UniqueViolation, "another role has used this idempotency key").
+			WithHint("Use another key for a different write, and the original role for a resend.")
+		failure.Constraint = keyOwnerConstraint
+		return nil, failure
 	}
 	failure := sqlerr.New(sqlerr.UniqueViolation, "a transaction with this domicile.idempotency_key has already committed")
 	failure.Constraint = idempotencyKeyConstraint
@@ -123,6 +150,9 @@ func putClaim(c *eval.Context, arguments []value.Value, home txn.Home) error {
 	stored := row.Row{}.AppendInt(arguments[2].GetInt())
 	if !c.IsVersion1 {
 		stored = stored.AppendInt(int64(c.Now))
+	}
+	if roleHash := decodeRoleHash(arguments[0]); roleHash != 0 {
+		stored = stored.AppendInt(0).AppendInt(roleHash)
 	}
 	return putSystemRow(c, buildClaimKey(home, arguments[0]), stored)
 }
@@ -156,12 +186,12 @@ func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return value.Null, putClaim(c, arguments, c.Home)
 }
 
-func countKeyReservations(stored row.Row) (count int64) {
-	var fields [3]row.Field
+func decodeClaim(stored row.Row) (reservationCount, roleHash int64) {
+	var fields [4]row.Field
 	for i := 0; i < len(fields) && len(stored) > 0; i++ {
 		stored = stored.DecodeNext(&fields[i])
 	}
-	return fields[2].Int
+	return fields[2].Int, fields[3].Int
 }
 
 func reserveKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -170,7 +200,8 @@ func reserveKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 		return value.Null, err
 	}
 	var next row.Row
-	if count := countKeyReservations(reservation) + arguments[3].GetInt(); count > 0 {
+	count, _ := decodeClaim(reservation)
+	if count += arguments[3].GetInt(); count > 0 {
 		next = row.Row{}.AppendInt(arguments[2].GetInt()).AppendInt(0).AppendInt(count)
 	}
 	return value.Null, putSystemRow(c, buildClaimKey(c.Home, arguments[0]), next)

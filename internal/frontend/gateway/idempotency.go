@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/principal"
 )
 
 // DefaultIdempotencyKeyLifetime is the lifetime that clients are promised.
@@ -27,7 +28,7 @@ func (s *session) TakeIdempotencyKeyUse() bool {
 // CheckIdempotencyKey implements Session.
 func (s *session) CheckIdempotencyKey() error {
 	s.startCall()
-	return s.checkUnclaimed(s.gateway.newClaim(s.settings.IdempotencyKey))
+	return s.checkUnclaimed(s.gateway.newClaim(s.settings.IdempotencyKey, s.settings.Role))
 }
 
 // SaveIdempotencyKeyUse implements Session.
@@ -47,10 +48,11 @@ func (g *Gateway) readTimeBounds() (earlier, later txn.Time) {
 	return min(clock, frontier), max(clock, frontier)
 }
 
-func (g *Gateway) newClaim(key string) sql.IdempotencyClaim {
+// newClaim takes role as an encoded principal.Principal.
+func (g *Gateway) newClaim(key, role string) sql.IdempotencyClaim {
 	earlier, later := g.readTimeBounds()
 	return sql.IdempotencyClaim{
-		Key: key, Region: g.Topology.GetHomeName(g.region),
+		Key: key, Region: g.Topology.GetHomeName(g.region), Role: principal.Decode(role).GetCurrentUser(),
 		Now: earlier, Expiry: later.Add(g.IdempotencyKeyLifetime + g.IdempotencyKeyLifetime/lifetimeSlackDivisor),
 	}
 }
@@ -63,8 +65,9 @@ func (s *session) adoptIdempotencyKey(t *transaction) error {
 	}
 	if s.hasUsedIdempotencyKey = true; t.idempotencyKey != "" && t.idempotencyKey != key {
 		return sqlerr.New(sqlerr.ActiveSQLTransaction, "domicile.idempotency_key cannot change after a write of the transaction has used it")
+	} else if t.idempotencyKey == "" {
+		t.idempotencyKey, t.idempotencyRole = key, s.settings.Role
 	}
-	t.idempotencyKey = key
 	t.sql.SetIdempotencyKey(key)
 	return nil
 }
@@ -77,7 +80,7 @@ func (s *session) checkInteractiveKey(t *transaction) error {
 	if err := s.adoptIdempotencyKey(t); err != nil || t.idempotencyKey == previous {
 		return err
 	}
-	return s.checkUnclaimed(s.gateway.newClaim(t.idempotencyKey))
+	return s.checkUnclaimed(s.gateway.newClaim(t.idempotencyKey, t.idempotencyRole))
 }
 
 // checkUnclaimed returns 23505 if the region has acknowledged a transaction with the key of claim. It
@@ -102,7 +105,7 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 	if t.idempotencyKey == "" {
 		return s.write(t)
 	}
-	claim := s.gateway.newClaim(t.idempotencyKey)
+	claim := s.gateway.newClaim(t.idempotencyKey, t.idempotencyRole)
 	if t.isGlobal {
 		// A global transaction cannot read the claims in the region's home.
 		if err := s.checkUnclaimed(claim); err != nil {

@@ -140,9 +140,14 @@ func (s *session) checkColumnOrder(c *catalog.Catalog, query *Statement) error {
 // newChangedPlanError has the message and the routine on which drivers prepare a statement again.
 func newChangedPlanError() error {
 	failure := sqlerr.New(sqlerr.FeatureNotSupported, "cached plan must not change result type")
-	failure.Routine = "RevalidateCachedQuery"
+	failure.Routine = changedPlanRoutine
 	return failure
 }
+
+const changedPlanRoutine = "RevalidateCachedQuery"
+
+// IsChangedPlanError reports whether err says that the result type of a prepared statement has changed.
+func IsChangedPlanError(err error) bool { return sqlerr.Convert(err).Routine == changedPlanRoutine }
 
 func listParameterOIDs(prepared *sql.Prepared) []uint32 {
 	oids := make([]uint32, len(prepared.ParameterTypes))

@@ -279,7 +279,9 @@ type transaction struct {
 	sql            *sql.Transaction
 	referenceOwner txn.ID
 	idempotencyKey string
-	calls          []Call
+	// idempotencyRole is Settings.Role at the first write with that key.
+	idempotencyRole string
+	calls           []Call
 	// bound is parallel to calls. An element is nil until its call first runs.
 	bound []*sql.Call
 	// isInteractive is set if the client has seen the results of the calls.

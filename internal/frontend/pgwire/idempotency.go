@@ -48,6 +48,10 @@ func (c *connection) noteFailedMessage(message pgproto3.FrontendMessage) {
 		if c.noteFailedQuery(parsed); err != nil {
 			c.transaction.endsIdempotencyKey = true
 		}
+	case *pgproto3.Describe:
+		if _, isKnown := c.findStatementSummary(m.Name); m.ObjectType == 'S' && !isKnown && !c.isSkippingToSync {
+			c.transaction.endsIdempotencyKey = true
+		}
 	case *pgproto3.Bind:
 		summary, isKnown := c.findStatementSummary(m.PreparedStatement)
 		if summary.mayWrite && !c.transaction.endsIdempotencyKey {

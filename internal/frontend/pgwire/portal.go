@@ -68,7 +68,9 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 	if err := c.checkNotFailed(s); err != nil {
 		return err
 	}
-	c.trackResend(p)
+	if err := c.trackResend(p); err != nil {
+		return err
+	}
 	p.isStarted = true
 	if s.isForGateway() {
 		c.postponeDescription(p)

@@ -8,12 +8,14 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // After 0A000 or 26000 outside a block, some drivers prepare the statements again and resend them, unknown to the
 // application. The failure has ended the idempotency key, so the first write gets it back if it equals the failed one.
+// If the server does not know the failed statement, it cannot recognize the resend, and refuses that write.
 
 // maxDeallocatedCount bounds connection.deallocated.
 const maxDeallocatedCount = 1024
@@ -82,7 +84,7 @@ func (c *connection) noteUnboundWrite(summary statementSummary, m *pgproto3.Bind
 // saveResendableKey precedes the abort of the transaction for err.
 func (c *connection) saveResendableKey(err error) {
 	t, key := &c.transaction, c.settings.onRollback[idempotencyKeyIndex]
-	isResendable := sqlerr.HasCode(err, sqlerr.FeatureNotSupported) || sqlerr.HasCode(err, sqlerr.InvalidSQLStatementName)
+	isResendable := gateway.IsChangedPlanError(err) || sqlerr.HasCode(err, sqlerr.InvalidSQLStatementName)
 	switch {
 	case key == "" || t.status != statusIdle || !isResendable:
 		c.resendableKey = nil
@@ -94,7 +96,17 @@ func (c *connection) saveResendableKey(err error) {
 }
 
 // trackResend precedes the execution of p. It sets c.resendableKey for the current transaction if p is its resend.
-func (c *connection) trackResend(p *portal) {
+func (c *connection) trackResend(p *portal) error {
+	if c.resendableKey != nil && c.resendableKey.callDigest == (digest{}) && !c.settings.hasIdempotencyKey() {
+		// The unknown statement may have been a read, so the write for which the key was set can follow at any time.
+		if mayWrite(&p.statement.Statement) {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "domicile.idempotency_key has ended with the error of an unknown prepared statement").
+				WithHint("Set the key again, or repeat the write to run it without one.")
+		} else if changesIdempotencyKey(p.statement.Parsed) {
+			c.resendableKey = nil
+		}
+		return nil
+	}
 	if s := p.statement; c.transaction.firstWrite == nil && s.Prepared != nil && mayWrite(&s.Statement) {
 		if c.resendableKey != nil && c.resendableKey.callDigest == c.computeCallDigest(summarizeStatement(s), p.arguments) {
 			c.settings.setValue(idempotencyKeyIndex, c.resendableKey.key, true)
@@ -103,6 +115,14 @@ func (c *connection) trackResend(p *portal) {
 	} else if c.resendableKey != nil && !mayPrecedeResend(p) {
 		c.resendableKey = nil
 	}
+	return nil
+}
+
+func changesIdempotencyKey(parsed *parser.Statement) bool {
+	if node := parsed.Node.GetVariableSetStmt(); node != nil {
+		return node.Kind == pg_query.VariableSetKind_VAR_RESET_ALL || getSettingIndex(node.Name) == idempotencyKeyIndex
+	}
+	return parsed.Node.GetDiscardStmt().GetTarget() == pg_query.DiscardMode_DISCARD_ALL
 }
 
 // mayPrecedeResend reports whether p may be a driver's own statement, such as a query for a new type, or one that
@@ -112,8 +132,7 @@ func mayPrecedeResend(p *portal) bool {
 	case p.isSimpleQuery:
 		return parsed.Kind == parser.Deallocate
 	case parsed.Kind == parser.Set:
-		node := parsed.Node.GetVariableSetStmt()
-		return node.Kind != pg_query.VariableSetKind_VAR_RESET_ALL && getSettingIndex(node.Name) != idempotencyKeyIndex
+		return !changesIdempotencyKey(parsed)
 	default:
 		return parsed.Kind != parser.Discard && !mayWrite(&p.statement.Statement)
 	}

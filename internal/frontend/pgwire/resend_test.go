@@ -16,6 +16,9 @@ func TestKeyOfAResendAfterDeallocation(t *testing.T) {
 		inserted    = success + "INSERT 0 1 | Ready I\n"
 		resend      = "> Parse - INSERT INTO t VALUES ($1) | Bind - - 1" + inserted
 		otherWrite  = "> Parse - INSERT INTO t (id) VALUES ($1) | Bind - - 1" + inserted
+
+		unknownWrite  = "> Bind - x 1" + failure
+		refusedResend = "> Parse - INSERT INTO t VALUES ($1) | Bind - - 1" + success + "ERROR 55000 | Ready I\n"
 	)
 	for name, c := range map[string]struct{ script, expectedKey string }{
 		"resend":                {failedWrite + resend, "k"},
@@ -33,7 +36,12 @@ func TestKeyOfAResendAfterDeallocation(t *testing.T) {
 		"after another error":   {failedWrite + "> Parse - SELECT id FROM v | Sync\n< ERROR 42P01 | Ready I\n" + resend, ""},
 		"after RESET ALL":       {failedWrite + "> Parse - RESET ALL | Bind - -" + success + "RESET | Ready I\n" + resend, ""},
 		"after SET of a key":    {failedWrite + "> Parse - SET domicile.idempotency_key = 'n' | Bind - -" + success + "SET | Ready I\n" + resend, "n"},
-		"name that was not set": {"> Bind - x 1" + failure + resend, ""},
+		"unknown name":          {unknownWrite + refusedResend + resend, ""},
+		"unknown name, new key": {unknownWrite + "> Query SET domicile.idempotency_key = 'n'\n< SET | Ready I\n" + resend, "n"},
+		"unknown name, RESET":   {unknownWrite + "> Query RESET domicile.idempotency_key\n< RESET | Ready I\n" + resend, ""},
+		"unknown read":          {unknownWrite + "> Query SELECT id FROM t\n< Columns id:20 | SELECT 0 | Ready I\n> Query INSERT INTO t VALUES (1)\n< ERROR 55000 | Ready I\n", ""},
+		"unknown Describe":      {"> Describe S x | Bind - x 1" + failure + refusedResend, ""},
+		"skipped Parse":         {"> Bind - r | Execute - | Parse - INSERT INTO t VALUES ($1) | Bind - - 1" + failure + refusedResend, ""},
 	} {
 		t.Run(name, func(t *testing.T) {
 			server := startTestServer(t)

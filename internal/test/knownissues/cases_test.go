@@ -3,7 +3,6 @@ package knownissues
 // testCases is in the order of README.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F170", reuseKeyOfAnotherRole, nil, deterministic, `^23505: .*idempotency`},
 	{"F017", resumeImportWithoutKey, nil, deterministic, `the phone is mistyped$`},
 	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
 	{"F011", eraseInReusedTableName, oneRegion, deterministic, `^the backup lost the value`},
@@ -17,7 +16,7 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F168", startRegionOnCheckpointsOfAnotherHistory, twoRegions, race, `^us reads drill$`},
-	{"F003", resendAfterUnknownStatement, nil, deterministic, `^the write committed twice$`},
+	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F171", setSequenceIntoReservedValues, nil, race, `^us drew \d+ twice$`},
 	{"F029", lockAfterCatalogRead, nil, deterministic, `^the holder misses`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},

@@ -69,16 +69,6 @@ func resumeImportWithoutKey(c *cluster) string {
 	return ""
 }
 
-func reuseKeyOfAnotherRole(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE payments (id int PRIMARY KEY); CREATE ROLE mailer; CREATE ROLE billing; GRANT INSERT ON payments TO mailer, billing")
-	s.runSQL("SET ROLE mailer", "SET domicile.idempotency_key = 'trip-42'", "INSERT INTO payments VALUES (1)")
-	return describeError(retryOperation(func() error {
-		_, err := s.trySQL("SET ROLE billing", "SET domicile.idempotency_key = 'trip-42'", "INSERT INTO payments VALUES (2)")
-		return err
-	}))
-}
-
 func setSequenceIntoReservedValues(c *cluster) string {
 	eu, us := c.openSession("eu"), c.openSession("us")
 	eu.runSQL("CREATE SEQUENCE invoice_numbers")
@@ -178,20 +168,19 @@ func changeUnfetchedCursorRow(c *cluster) string {
 		"DECLARE page CURSOR FOR SELECT * FROM pages ORDER BY id", "FETCH 1 FROM page", "UPDATE pages SET n = 1 WHERE id = 1")
 }
 
-func resendAfterUnknownStatement(c *cluster) string {
+func repeatWriteAfterDeallocation(c *cluster) string {
 	const setKey, insert = "SET domicile.idempotency_key = 'debit-1'", "INSERT INTO debits VALUES (100)"
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE debits (amount int)")
 	require.NoError(c.t, retryOperation(func() error {
-		s.runSQL(setKey)
-		require.Equal(c.t, "26000", getServerError(s.ExecPrepared(c.t.Context(), "unknown", nil, nil, nil).Read().Err).Code)
+		if _, err := s.Prepare(c.t.Context(), "debit", insert, nil); err != nil {
+			return err
+		}
+		s.runSQL("DEALLOCATE ALL;" + setKey)
+		require.Equal(c.t, "26000", getServerError(s.ExecPrepared(c.t.Context(), "debit", nil, nil, nil).Read().Err).Code)
 		return s.ExecParams(c.t.Context(), insert, nil, nil, nil, nil).Read().Err
 	}))
-	violation := s.probeSQL(setKey + ";" + insert)
-	if strings.HasPrefix(violation, "23505") {
-		return ""
-	}
-	return cmp.Or(violation, "the write committed twice")
+	return s.probeSQL(setKey + ";" + insert)
 }
 
 func showTokenBeforeLargeOutput(c *cluster) string {
