@@ -3,5 +3,5 @@
 - **Found by** the `known` tester.
 - **Symptom:** Three purge deadlines after an erasure, the value was in `personal/` of a node that had been killed before it.
 - **Cause:** No file is encrypted, so there is no key that the other nodes could destroy.
-- **Fix:** Not attempted.
+- **Fix:** Not implemented. [key-custody.md](key-custody.md) has the protocol, which `models/key_custody` checks.
 - **Test:** the expected failure `F102` in `knownissues`.

@@ -2,39 +2,32 @@ package main
 
 import (
 	"fmt"
-	"slices"
-	"strings"
+
+	"github.com/domicile-db/domicile/models/statespace"
 )
 
 // exploration is a breadth-first search of a model's states.
 type exploration struct {
 	*model
-	states  []state
-	parents []int32
-	// violations maps each kind of violation to the index of the first state that shows it.
-	violations map[string]int
+	*statespace.Space[state]
 }
 
 // explore visits every reachable state, or stops at the first violation if stopsEarly is set.
 func (m *model) explore(stopsEarly bool) *exploration {
 	allRegions := uint8(1<<m.regionCount - 1)
-	x := &exploration{model: m, states: []state{{view: allRegions}}, parents: []int32{-1}, violations: map[string]int{}}
-	visited := map[state]struct{}{}
-	for i := 0; i < len(x.states) && (!stopsEarly || len(x.violations) == 0); i++ {
-		s, isTerminal := x.states[i], true
+	x := &exploration{model: m, Space: statespace.New(state{view: allRegions})}
+	for i := 0; i < len(x.States) && (!stopsEarly || len(x.Violations) == 0); i++ {
+		s, isTerminal := x.States[i], true
 		committed, aborted := m.collectDecisions(&s)
 		if committed != 0 && aborted != 0 {
-			x.recordViolation("DISAGREE", i)
+			x.RecordViolation("DISAGREE", i)
 		}
 		m.emitSuccessors(s, func(next state, _ string, _, _ int) {
 			isTerminal = false
 			if committed|aborted != 0 {
 				x.checkDecisionsPersist(i, committed, aborted, &next)
 			}
-			if _, isVisited := visited[next]; !isVisited {
-				visited[next] = struct{}{}
-				x.states, x.parents = append(x.states, next), append(x.parents, int32(i))
-			}
+			x.AddState(next, i)
 		})
 		if isTerminal && s.cut != 0 {
 			x.checkDecided(i)
@@ -62,37 +55,29 @@ func (m *model) collectDecisions(s *state) (committed, aborted uint8) {
 func (x *exploration) checkDecisionsPersist(index int, committed, aborted uint8, next *state) {
 	nextCommitted, nextAborted := x.collectDecisions(next)
 	if committed&^nextCommitted != 0 {
-		x.recordViolation("DISAGREE(reversed commit)", index)
+		x.RecordViolation("DISAGREE(reversed commit)", index)
 	}
 	if aborted&^nextAborted != 0 {
-		x.recordViolation("DISAGREE(reversed abort)", index)
-	}
-}
-
-func (x *exploration) recordViolation(kind string, index int) {
-	if _, isKnown := x.violations[kind]; !isKnown {
-		x.violations[kind] = index
+		x.RecordViolation("DISAGREE(reversed abort)", index)
 	}
 }
 
 // checkDecided requires every live region to have decided in a terminal state.
 func (x *exploration) checkDecided(index int) {
-	s := &x.states[index]
+	s := &x.States[index]
 	live := x.getLiveRegions(s)
 	for r := range x.regionCount {
 		if commit, abort := x.decide(s, r, live); !commit && !abort && live&getBit(r) != 0 {
-			x.recordViolation("BLOCKED", index)
+			x.RecordViolation("BLOCKED", index)
 		}
 	}
 }
 
 // formatTrace returns the steps that lead to a state.
 func (x *exploration) formatTrace(index int) string {
-	var steps []string
-	for ; x.parents[index] >= 0; index = int(x.parents[index]) {
-		var step string
-		x.emitSuccessors(x.states[x.parents[index]], func(next state, label string, region, log int) {
-			if next != x.states[index] {
+	return x.FormatTrace(index, func(source, target state) (step string) {
+		x.emitSuccessors(source, func(next state, label string, region, log int) {
+			if next != target {
 				return
 			}
 			if step = label; region >= 0 {
@@ -102,8 +87,6 @@ func (x *exploration) formatTrace(index int) string {
 				step += fmt.Sprintf(" [log %c%d]", 'A'+x.homeOf[log], log)
 			}
 		})
-		steps = append(steps, step)
-	}
-	slices.Reverse(steps)
-	return strings.Join(steps, "; ")
+		return step
+	})
 }

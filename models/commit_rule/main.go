@@ -37,8 +37,8 @@ func main() {
 	}
 	m.homeOf = listHomes(m.homeCount, *partitionCount)
 	x := m.explore(*stopsEarly)
-	fmt.Printf("%d states, %d kinds of violation\n", len(x.states), len(x.violations))
-	for _, kind := range slices.Sorted(maps.Keys(x.violations)) {
-		fmt.Printf("%s: %s\n", kind, x.formatTrace(x.violations[kind]))
+	fmt.Printf("%d states, %d kinds of violation\n", len(x.States), len(x.Violations))
+	for _, kind := range slices.Sorted(maps.Keys(x.Violations)) {
+		fmt.Printf("%s: %s\n", kind, x.formatTrace(x.Violations[kind]))
 	}
 }

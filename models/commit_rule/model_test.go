@@ -19,7 +19,7 @@ func TestRuleNeitherDisagreesNorBlocks(t *testing.T) {
 	repeatedRemoval.regionCount, repeatedRemoval.viewChangeCount = 4, 3
 	for _, m := range []*model{newModel(2, 1), newModel(1, 2), repeatedRemoval} {
 		x := m.explore(false)
-		for kind, index := range x.violations {
+		for kind, index := range x.Violations {
 			t.Errorf("%s: %s", kind, x.formatTrace(index))
 		}
 	}
@@ -33,7 +33,7 @@ func TestMutantsFail(t *testing.T) {
 	} {
 		m := newModel(1, 2)
 		m.mutation = mutation
-		require.Contains(t, m.explore(false).violations, expected, mutation)
+		require.Contains(t, m.explore(false).Violations, expected, mutation)
 	}
 }
 
@@ -41,6 +41,6 @@ func TestOtherRulesFail(t *testing.T) {
 	for rule, expected := range map[string]string{"le": "DISAGREE", "eq": "BLOCKED", "per-view": "BLOCKED"} {
 		m := newModel(2, 1)
 		m.rule = rule
-		require.Contains(t, m.explore(false).violations, expected, rule)
+		require.Contains(t, m.explore(false).Violations, expected, rule)
 	}
 }
