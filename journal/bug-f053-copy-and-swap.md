@@ -17,4 +17,4 @@
 - **Regression:** a swap through a staging name destroyed the backed-up values of an unrelated dropped table of that name. A name that the erased table has left now never selects a table: the erasure gets 55000. So does one after a drop, a creation and a rename, which is the same DDL.
 - A restore returned erased values if the backup fell between a swap and the drop, or preceded a rename and a swap. One rule replaces the special cases: every earlier holder of one of the table's names is ambiguous while a backup has it under a name that the erasure does not select.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup`. **Cost:** more refusals, also for unrelated tables, until those backups are deleted.
-- **Still open:** while the old table exists, a backup that has it under its present name needs an erasure in that table. Renames and drops of earlier releases are in no history.
+- A [later design](erasure-identity.md) replaced these rules.

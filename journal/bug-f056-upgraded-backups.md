@@ -11,3 +11,8 @@
 
 - **Regression:** until a registration was rewritten, its tables had no identities, so an erasure after a swap spared the old table without 55000. Such a registration now matches an older table whose present name it lacks. Matching every table would refuse most erasures after an upgrade. Test: `TestErasureDetectsASwapInASummaryWithoutIdentities`.
 - **Cost:** until the rewrite, an unrelated older table that was renamed after the backup causes 55000 too. **Still open** until the rewrite: a backup that has yet another table under the old table's present name.
+
+## Renames and drops that an earlier release ran
+
+- The history lacks them, so an erasure missed a table that its own had replaced. If the history does not explain what became of a backup's table, each newer table of that release [may have replaced it](erasure-identity.md), and its erasures get 55000. Test: `TestErasureDetectsASwapThatVersion2HasRun`.
+- **Cost:** an unrelated table of data subjects that the earlier release dropped causes that error too, until the backups that have it are deleted.

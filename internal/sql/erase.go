@@ -2,7 +2,6 @@ package sql
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -29,87 +28,119 @@ func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) 
 		return eraseBeforeVersion3(c, schema, name, homeName, id)
 	}
 	erasure := Erasure{SubjectTable: catalog.FormatName(schema, name)}
-	var named []catalog.TableSummary
-	subject, err := c.Catalog.ResolveTable(schema, name)
-	if err == nil {
-		named = append(named, subject.GetSummary())
-	} else if named, err = resolveDroppedTables(c, erasure.SubjectTable, err); err != nil {
-		return err
-	}
-	home, key, err := resolveAnySubject(c, named, homeName, id)
+	named, home, key, err := resolveNamedTable(c, schema, name, homeName, id)
 	if err != nil {
 		return err
 	}
-	// The row replaces that of an earlier call with the same arguments in this transaction.
-	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
-	mergedHolder, earlierRows, err := erasure.mergeEarlierCall(c, home, holder)
+	reach, err := eraseLiveRows(c, erasure.SubjectTable, named, home, key, holder)
 	if err != nil {
-		return err
-	}
-	reach, err := resolveReach(c, erasure.SubjectTable, named, home, key, mergedHolder)
-	if err != nil {
-		return err
-	}
-	if err := reach.resolveLostKeys(c, named, home, holder); err != nil {
 		return err
 	}
 	if holder == formerHolder && reach.formerBackupTimes == nil {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "no backup has a former holder of subject_id that is not erased")
-	} else if holder != formerHolder {
-		if reach.OwnedRows, err = eraseRoots(c, subject, reach.roots, home, homeName, id); err != nil {
+	}
+	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
+	if holder != "" {
+		if err := reach.mergeEarlierCall(c, erasure.buildKey(home, pendingErasureRelation)); err != nil {
 			return err
 		}
 	}
-	reach.OwnedRows = append(reach.OwnedRows, earlierRows...)
 	erasure.reach = reach.encode()
 	return erasure.putPendingRow(c, homeName, id)
 }
 
-// eraseRoots is table.Erase, unless subject is nil. Its result also has the rows that have left the other tables of roots.
-func eraseRoots(c *eval.Context, subject *catalog.Table, roots []table.Partition, home txn.Home, homeName, id value.Value) (rows []table.Partition, err error) {
-	if subject != nil {
-		if rows, err = table.Erase(c, c.Catalog, subject, homeName, id); err != nil {
-			return nil, err
-		}
-		roots = slices.DeleteFunc(slices.Clone(roots), func(root table.Partition) bool { return root.Table == subject.GetIdentity() })
+// eraseLiveRows erases the subject of id in named, which the caller has given as name. It returns what backups must lose.
+func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, home txn.Home, id value.Value, holder keyHolder) (ErasureReach, error) {
+	backups, err := catalog.ListBackups(c.Store)
+	if err != nil {
+		return ErasureReach{}, err
 	}
-	formerRows, err := table.ListFormerRows(c, home, roots)
-	return append(rows, formerRows...), err
+	tables := classifyTables(c.Catalog, backups, name, named, home, id)
+	erased := tables.certain
+	if holder == bothHolders {
+		erased = append(erased, tables.ambiguous...)
+	}
+	reach := newErasureReach(c.Catalog, name, erased, id)
+	for _, t := range tables.ambiguous {
+		reach.sparedTables = append(reach.sparedTables, t.TableIdentity)
+	}
+	reach.holder = holder
+	isKeyReused, err := reach.resolveLostKeys(c, erased, home)
+	if err != nil || holder == formerHolder {
+		return reach, err
+	}
+	if holder == "" && (isKeyReused || tables.ambiguous != nil) {
+		var formerBackups []catalog.BackupSummary
+		if isKeyReused {
+			reach.holder, formerBackups = currentHolder, catalog.SelectBackups(backups, reach.formerBackupTimes)
+		}
+		if !c.IsDeferredCall {
+			return reach, newAmbiguityError(c.Catalog, name, tables, formerBackups)
+		}
+		for _, backup := range append(formerBackups, tables.ambiguousBackups...) {
+			reach.undecidedBackupIDs = append(reach.undecidedBackupIDs, backup.ID)
+		}
+	}
+	for _, t := range erased {
+		rows, err := eraseTable(c, t, home, id)
+		if err != nil {
+			return reach, err
+		}
+		reach.OwnedRows = append(reach.OwnedRows, rows...)
+	}
+	return reach, nil
 }
 
-// resolveAnySubject is table.ResolveSubject for the first of tables that the arguments suit. Dropped tables of one name may
-// differ in their key types and homes.
-func resolveAnySubject(c *eval.Context, tables []catalog.TableSummary, homeName, id value.Value) (home txn.Home, key value.Value, err error) {
-	for _, t := range tables {
-		if home, key, err = table.ResolveSubject(c, t, homeName, id); err == nil {
+// eraseTable is table.Erase if the cluster has t. Otherwise it returns the rows that had left the subject in t.
+func eraseTable(c *eval.Context, t catalog.TableSummary, home txn.Home, id value.Value) ([]table.Partition, error) {
+	key, isKey := convertErasedID(id, t)
+	if live := c.Catalog.FindTableByIdentity(t.TableIdentity); live != nil {
+		return table.Erase(c, c.Catalog, live, value.NewText(c.GetHomeName(home)), key)
+	} else if _, isDropped := c.Catalog.FindDroppedTable(t.TableIdentity); !isDropped || !isKey {
+		return nil, nil
+	}
+	return table.ListFormerRows(c, home, table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))})
+}
+
+// resolveNamedTable is table.ResolveSubject for the table with the given name, or else for the last dropped one that the
+// arguments suit. Dropped tables of one name may differ in their key types and homes.
+func resolveNamedTable(c *eval.Context, schema, name string, homeName, id value.Value) (named catalog.TableSummary, home txn.Home, key value.Value, err error) {
+	var tables []catalog.TableSummary
+	if live, undefinedErr := c.Catalog.ResolveTable(schema, name); undefinedErr == nil {
+		tables = append(tables, live.GetSummary())
+	} else {
+		tables, err = resolveDroppedTables(c, catalog.FormatName(schema, name), undefinedErr)
+	}
+	for _, named = range tables {
+		if home, key, err = table.ResolveSubject(c, named, homeName, id); err == nil {
 			break
 		}
 	}
-	return home, key, err
+	return named, home, key, err
 }
 
 // resolveDroppedTables returns the dropped tables that had name at their end, or have it in a backup. It returns
 // undefinedErr if there is none, or no backup.
 func resolveDroppedTables(c *eval.Context, name string, undefinedErr error) ([]catalog.TableSummary, error) {
-	backedUp, hasBackups, err := listBackedUpTables(c, name)
+	backedUp, hasBackups, err := listBackedUpTables(c, func(t catalog.TableSummary) bool { return t.HasName(name) })
 	tables := c.Catalog.ListDroppedTables(name)
 	for _, t := range backedUp {
-		if t.OriginalID != 0 && c.Catalog.FindTableByIdentity(t.TableIdentity) == nil && !slices.Contains(tables, t) {
-			tables = append(tables, t)
+		if t.OriginalID != 0 && c.Catalog.FindTableByIdentity(t.TableIdentity) == nil {
+			tables = appendNewTable(tables, t)
 		}
 	}
-	if tables == nil || !hasBackups {
+	if err != nil || tables == nil || !hasBackups {
 		return nil, cmp.Or(err, undefinedErr)
 	}
-	return tables, err
+	return tables, nil
 }
 
-// listBackedUpTables returns the table that has name in each backup.
-func listBackedUpTables(c *eval.Context, name string) (tables []catalog.TableSummary, hasBackups bool, err error) {
+// listBackedUpTables returns the tables of each backup that isSelected accepts.
+func listBackedUpTables(c *eval.Context, isSelected func(catalog.TableSummary) bool) (tables []catalog.TableSummary, hasBackups bool, err error) {
 	backups, err := catalog.ListBackups(c.Store)
 	for _, backup := range backups {
 		for _, t := range backup.ListTables() {
-			if t.Name == name {
+			if isSelected(t.TableSummary) {
 				tables = append(tables, t.TableSummary)
 			}
 		}

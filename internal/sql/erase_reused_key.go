@@ -12,7 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// keyHolder says which subject an erasure of a reused table.LostKey means. It is "" for domicile.erase.
+// keyHolder says which subject an ambiguous erasure means. It is "" for domicile.erase.
 type keyHolder string
 
 const (
@@ -32,67 +32,56 @@ func eraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, erro
 	return value.Null, eraseKeyHolder(c, arguments, holder)
 }
 
-// mergeEarlierCall returns bothHolders and the owned rows of the pending row of e, if that has another holder.
-func (e Erasure) mergeEarlierCall(c *eval.Context, home txn.Home, holder keyHolder) (keyHolder, []table.Partition, error) {
-	if holder == "" {
-		return holder, nil, nil
-	}
-	earlier, err := c.Store.Get(e.buildKey(home, pendingErasureRelation), kv.ForWrite)
-	if earlier == nil || err != nil || DecodeErasure(earlier).DecodeReach().holder == holder {
-		return holder, nil, err
-	}
-	return bothHolders, DecodeErasure(earlier).DecodeReach().OwnedRows, nil
-}
-
-// resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables. If holder is "" and the
-// cluster has reused that key, it fails, or leaves them undecided in a deferred call.
-// A key ceases to be lost once its former holder is erased.
-func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home, holder keyHolder) error {
-	if !c.Catalog.HasKeyLosses() {
-		return nil
-	}
-	tables = c.Catalog.AppendPredecessors(slices.Clip(tables), nil)
-	erasedCount := len(tables)
-	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil && t.Subject != t.ID {
-		tables = append(tables, c.Catalog.GetTable(t.Subject).GetSummary())
-	}
-	var erasedKeys []txn.Key
-	isUndecided := false
-	for index, t := range tables {
-		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
-		for i := 0; i < len(keys) && err == nil; i++ {
-			e.keyLosses = append(e.keyLosses, keys[i].Restore)
-			if e.formerBackupTimes = append(e.formerBackupTimes, keys[i].BackupTimes...); keys[i].IsReused && holder == "" {
-				if isUndecided = true; !c.IsDeferredCall {
-					err = newReusedKeyError(c, t, e.formerBackupTimes)
-				}
-			} else if index < erasedCount {
-				erasedKeys = append(erasedKeys, keys[i].Key)
-			}
-		}
-		if err != nil {
-			return err
-		}
-	}
-	if isUndecided {
-		backups, err := catalog.ListBackups(c.Store)
-		e.holder, e.undecidedBackups = currentHolder, append(e.undecidedBackups, catalog.SelectBackupNames(backups, e.formerBackupTimes)...)
+// mergeEarlierCall adds to e the reach of the pending row at key, which a call in this transaction has written and e replaces.
+func (e *ErasureReach) mergeEarlierCall(c *eval.Context, key txn.Key) error {
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	if stored == nil || err != nil {
 		return err
 	}
-	for i := 0; i < len(erasedKeys) && holder != currentHolder; i++ {
-		if err := putSystemRow(c, erasedKeys[i], nil); err != nil {
-			return err
-		}
+	earlier := DecodeErasure(stored).DecodeReach()
+	if earlier.holder != e.holder {
+		e.holder = bothHolders
 	}
+	e.roots, e.OwnedRows = mergeLists(e.roots, earlier.roots), mergeLists(e.OwnedRows, earlier.OwnedRows)
+	e.links = listLinksTo(c.Catalog, e.roots)
 	return nil
 }
 
-func newReusedKeyError(c *eval.Context, t catalog.TableSummary, backupTimes []txn.Time) error {
-	backups, err := catalog.ListBackups(c.Store)
-	if err != nil {
-		return err
+// mergeLists appends the elements of added that list lacks.
+func mergeLists[T comparable](list, added []T) []T {
+	isListed := map[T]bool{}
+	for _, element := range list {
+		isListed[element] = true
 	}
-	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id may name two data subjects of table "%s"`, t.Name).
-		WithDetail("The backups %q have a subject with this key, which a restore lost. The key has been inserted again.", catalog.SelectBackupNames(backups, backupTimes)).
-		WithHint("Call domicile.erase_reused_key with the same arguments and '%s', '%s' or '%s'.", currentHolder, formerHolder, bothHolders)
+	return append(list, slices.DeleteFunc(added, func(element T) bool { return isListed[element] })...)
+}
+
+// resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables, and reports whether the
+// cluster has reused that key. A key ceases to be lost once its former holder is erased.
+func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home) (isReused bool, err error) {
+	if !c.Catalog.HasKeyLosses() {
+		return false, nil
+	}
+	erasedCount := len(tables)
+	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil && t.Subject != t.ID {
+		tables = append(slices.Clip(tables), c.Catalog.GetTable(t.Subject).GetSummary())
+	}
+	var erasedKeys []txn.Key
+	for index, t := range tables {
+		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
+		if err != nil {
+			return false, err
+		}
+		for _, key := range keys {
+			e.keyLosses, e.formerBackupTimes = append(e.keyLosses, key.Restore), append(e.formerBackupTimes, key.BackupTimes...)
+			if isReused = isReused || key.IsReused; index < erasedCount {
+				erasedKeys = append(erasedKeys, key.Key)
+			}
+		}
+	}
+	erasesFormerHolder := e.holder != currentHolder && (e.holder != "" || !isReused)
+	for i := 0; i < len(erasedKeys) && erasesFormerHolder && err == nil; i++ {
+		err = putSystemRow(c, erasedKeys[i], nil)
+	}
+	return isReused, err
 }

@@ -47,7 +47,7 @@ func eraseBeforeVersion3(c *eval.Context, schema, name string, home, id value.Va
 
 // eraseFromDroppedTable erases a subject that only backups hold. It returns undefinedErr unless one of them has the table.
 func eraseFromDroppedTable(c *eval.Context, name string, home, id value.Value, undefinedErr error) error {
-	switch tables, _, err := listBackedUpTables(c, name); {
+	switch tables, _, err := listBackedUpTables(c, func(t catalog.TableSummary) bool { return t.Name == name }); {
 	case err != nil || tables == nil:
 		return cmp.Or(err, undefinedErr)
 	case home.IsNull() || id.IsNull():

@@ -23,10 +23,10 @@ type ErasureReach struct {
 	// name and id are the arguments of the erasure.
 	name string
 	id   value.Value
-	// roots holds the subject in the named table, and in the dropped tables that preceded that.
+	// roots holds the subject in the named table, and then in the other tables that have the same subjects.
 	roots []table.Partition
-	// renamedTables holds the live tables that may have name in a backup, and are not the subject's.
-	renamedTables []catalog.TableIdentity
+	// sparedTables holds the tables that may have name in a backup, and are not the subject's.
+	sparedTables []catalog.TableIdentity
 	// links holds the links that lead to roots.
 	links []reachedLink
 	// holder selects the backups at formerBackupTimes, the others, or all.
@@ -34,9 +34,9 @@ type ErasureReach struct {
 	formerBackupTimes []txn.Time
 	// keyLosses extends formerBackupTimes to the backups that the earlier cluster took after a restore had listed them.
 	keyLosses []catalog.RestorePoint
-	// undecidedBackups names the backups that may have the subject in a table that the erasure does not reach.
-	undecidedBackups []string
-	// isBeforeVersion3 means that renamedTables is unknown, so that name counts only if the backup lacks the root.
+	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
+	undecidedBackupIDs []string
+	// isBeforeVersion3 means that sparedTables is unknown, so that name counts only if the backup lacks the root.
 	isBeforeVersion3 bool
 }
 
@@ -75,25 +75,22 @@ const reachMarker = 0
 
 // newErasureReach returns the reach of an erasure of id in tables, which name stands for.
 func newErasureReach(c *catalog.Catalog, name string, tables []catalog.TableSummary, id value.Value) ErasureReach {
-	reach := ErasureReach{name: name, id: id, renamedTables: c.ListRenamedTables(name)}
-	var parents []catalog.TableIdentity
+	reach := ErasureReach{name: name, id: id, sparedTables: c.ListRenamedTables(name)}
 	for _, t := range tables {
 		if root, exists := reach.findSubject(t); exists && !slices.Contains(reach.roots, root) {
-			reach.roots, parents = append(reach.roots, root), append(parents, t.TableIdentity)
+			reach.roots = append(reach.roots, root)
 		}
 	}
-	for _, event := range c.GetHistory() {
-		// A backup may have a dropped table under this name.
-		if event.Kind == catalog.TableRenamed && event.Table.Name == name && c.FindTableByIdentity(event.Table.TableIdentity) == nil {
-			parents = append(parents, event.Table.TableIdentity)
-		}
-	}
-	reach.links = listLinksTo(c, parents)
+	reach.links = listLinksTo(c, reach.roots)
 	return reach
 }
 
-// listLinksTo returns the present and the removed links that lead to one of parents.
-func listLinksTo(c *catalog.Catalog, parents []catalog.TableIdentity) (links []reachedLink) {
+// listLinksTo returns the present and the removed links that lead to the tables of roots.
+func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLink) {
+	var parents []catalog.TableIdentity
+	for _, root := range roots {
+		parents = append(parents, root.Table)
+	}
 	addLink := func(link catalog.DroppedLink, removedAt txn.Time, ownerColumn string) {
 		links = append(links, reachedLink{link, removedAt, c.FindDeclarationTime(link.Child), ownerColumn, c.ListEarlierRestores(link)})
 		if !slices.Contains(parents, link.Child) {
@@ -149,7 +146,7 @@ func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
 	if e.isBeforeVersion3 && roots != nil {
 		roots, named = nil, cmp.Or(c.FindTableByIdentity(roots[0].Table), named)
 	}
-	if named != nil && !slices.Contains(e.renamedTables, named.GetIdentity()) {
+	if named != nil && !slices.Contains(e.sparedTables, named.GetIdentity()) {
 		if root, exists := e.findSubject(named.GetSummary()); exists && !slices.Contains(roots, root) {
 			roots = append(roots, root)
 		}
@@ -180,7 +177,7 @@ func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links,
 func (e ErasureReach) encode() string {
 	w := codec.Writer{reachMarker}
 	e.id.Encode(&w)
-	codec.PutList(&w, e.renamedTables, encodeIdentity)
+	codec.PutList(&w, e.sparedTables, encodeIdentity)
 	codec.PutList(&w, e.links, func(link reachedLink, w *codec.Writer) {
 		encodeIdentity(link.Child, w)
 		encodeIdentity(link.Parent, w)
@@ -195,7 +192,7 @@ func (e ErasureReach) encode() string {
 	w.PutString(string(e.holder))
 	codec.PutList(&w, e.formerBackupTimes, func(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) })
 	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
-	codec.PutList(&w, e.undecidedBackups, func(name string, w *codec.Writer) { w.PutString(name) })
+	codec.PutList(&w, e.undecidedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	return string(w)
 }
 
@@ -208,7 +205,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 		return reach
 	}
 	r.GetRaw(1)
-	reach = ErasureReach{name: e.SubjectTable, id: value.Decode(&r), renamedTables: codec.GetList(&r, decodeIdentity)}
+	reach = ErasureReach{name: e.SubjectTable, id: value.Decode(&r), sparedTables: codec.GetList(&r, decodeIdentity)}
 	reach.links = codec.GetList(&r, func(r *codec.Reader) reachedLink {
 		link := catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}
 		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetString(), codec.GetList(r, decodeRestorePoint)}
@@ -216,7 +213,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
 	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) })
 	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
-	reach.undecidedBackups = codec.GetList(&r, (*codec.Reader).GetString)
+	reach.undecidedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
 	return reach
 }
 
@@ -231,7 +228,7 @@ func AddVersion1Reach(c *catalog.Catalog, stored row.Row) row.Row {
 	if t == nil || t.CreatedAt != 0 {
 		return stored
 	}
-	tables := c.AppendPredecessors(append([]catalog.TableSummary{t.GetSummary()}, c.ListDroppedTables(erasure.SubjectTable)...), nil)
+	tables := c.AppendPredecessors(append([]catalog.TableSummary{t.GetSummary()}, c.ListDroppedTables(erasure.SubjectTable)...))
 	reach := newErasureReach(c, erasure.SubjectTable, tables, value.NewText(erasure.SubjectID))
 	return slices.Clip(stored).AppendString(reach.encode())
 }

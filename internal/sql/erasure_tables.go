@@ -3,100 +3,134 @@ package sql
 import (
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
-	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// Two tables that have had one name may hold the same subjects, as after a swap, or unrelated ones. If a backup has such a
-// table and the cluster cannot tell which, the caller of the erasure must. A deferred call has no caller to ask, so it erases
-// everything else, and gets no purged_at while those backups are undecided.
+// Two tables have the same data subjects if a statement has said so: one was dropped under the name of the other, one
+// referenced the other by its key prefix until that was dropped, or the caller of the erasure passes bothHolders. Any other
+// shared name is evidence of neither answer, so it makes the erasure ambiguous.
 
-// resolveReach returns the reach of an erasure of id in named, the tables that name stands for, without its rows.
-func resolveReach(c *eval.Context, name string, named []catalog.TableSummary, home txn.Home, id value.Value, holder keyHolder) (ErasureReach, error) {
-	subject := c.Catalog.FindTableByIdentity(named[0].TableIdentity)
-	tables := c.Catalog.AppendPredecessors(slices.Concat(named, c.Catalog.ListDroppedTables(name)), func(catalog.TableSummary) bool { return true })
-	nameHolders := c.Catalog.ListEarlierNameHolders(name, tables)
-	candidates := slices.Clone(nameHolders)
-	var spared []catalog.TableIdentity
-	for _, identity := range c.Catalog.ListRenamedTables(name) {
-		t := c.Catalog.FindTableByIdentity(identity)
-		// If the key prefix of subject references t, both have the same data subjects.
-		if subject == nil || !catalog.ContainsTable(c.Catalog.ListOwnedTables(t), subject.ID) {
-			if spared = append(spared, identity); !slices.Contains(candidates, t.GetSummary()) {
-				candidates = append(candidates, t.GetSummary())
-			}
-		}
-	}
-	var backups []catalog.BackupSummary
-	if len(candidates) > 0 {
-		var err error
-		if backups, err = catalog.ListBackups(c.Store); err != nil {
-			return ErasureReach{}, err
-		}
-	}
-	var undecidedTables, undecidedBackups []string
-	for _, t := range candidates {
-		live := c.Catalog.FindTableByIdentity(t.TableIdentity)
-		backupNames := listBackupsWithTable(c.Catalog, backups, t, named[0], func(backedUpName string) bool {
-			if backedUpName == name {
-				// ErasureReach.ListRoots selects any other table of this name.
-				return slices.Contains(spared, t.TableIdentity)
-			}
-			// Every future backup has a live table under its present name, so that ambiguity would never end.
-			return slices.Contains(nameHolders, t) && (live == nil || backedUpName != t.Name)
-		})
-		key, exists := convertErasedID(id, t)
-		if !exists || backupNames == nil || t.Kind == catalog.HomedInRegion && t.Home != home {
-			continue
-		}
-		if live != nil {
-			// A subject that keeps its values in the cluster keeps them in the backups.
-			if hasValues, err := table.HasPersonalValues(c, live, home, key); err != nil {
-				return ErasureReach{}, err
-			} else if hasValues {
-				continue
-			}
-		}
-		switch holder {
-		case bothHolders:
-			tables = append(tables, t)
-		case "":
-			undecidedTables, undecidedBackups = append(undecidedTables, t.Name), append(undecidedBackups, backupNames...)
-		}
-	}
-	slices.Sort(undecidedBackups)
-	if undecidedBackups = slices.Compact(undecidedBackups); undecidedBackups != nil && !c.IsDeferredCall {
-		return ErasureReach{}, newSharedNameError(name, undecidedTables, undecidedBackups)
-	}
-	reach := newErasureReach(c.Catalog, name, tables, id)
-	reach.holder, reach.renamedTables, reach.undecidedBackups = holder, spared, undecidedBackups
-	return reach, nil
+// erasedTables classifies the tables that may hold the subject of an erasure.
+type erasedTables struct {
+	// certain starts with the named table.
+	certain []catalog.TableSummary
+	// ambiguous holds the tables that the named one may have replaced since one of ambiguousBackups. Each has its last name.
+	ambiguous        []catalog.TableSummary
+	ambiguousBackups []catalog.BackupSummary
 }
 
-// listBackupsWithTable returns the names of the backups that may have t under a name that isSelected accepts.
-//
-// A summary from before program version 3 has no identities until a node rewrites it. Any of its tables may be t if
-// it lacks the name of t, and t is older than subject, which may then have replaced it.
-func listBackupsWithTable(c *catalog.Catalog, backups []catalog.BackupSummary, t, subject catalog.TableSummary, isSelected func(string) bool) (names []string) {
+// classifyTables returns the tables of an erasure of id in named, which the caller has given as name.
+func classifyTables(c *catalog.Catalog, backups []catalog.BackupSummary, name string, named catalog.TableSummary, home txn.Home, id value.Value) erasedTables {
+	type candidate struct {
+		catalog.TableSummary
+		backup catalog.BackupSummary
+	}
+	var candidates []candidate
+	tables, predecessors := erasedTables{certain: []catalog.TableSummary{named}}, c.FindPossiblePredecessors(named)
 	for _, backup := range backups {
-		tables := c.ListCachedTables(backup)
-		matchesAnyTable := backup.StartedAt == 0 && t.OriginalID < subject.OriginalID &&
-			!slices.ContainsFunc(tables, func(found catalog.BackupTable) bool { return found.Name == t.Name })
-		if slices.ContainsFunc(tables, func(found catalog.BackupTable) bool {
-			return (matchesAnyTable || found.TableIdentity == t.TableIdentity || backup.StartedAt == 0 && found.Name == t.Name) && isSelected(found.Name)
-		}) {
-			names = append(names, backup.Name)
+		for _, backedUp := range listReplaceableTables(c, backup, name, named, predecessors) {
+			last, isLive := findLastSummary(c, backedUp)
+			switch _, isKey := convertErasedID(id, last); {
+			case !isKey || last.Kind == catalog.HomedInRegion && last.Home != home:
+			case isLive && backedUp.Name == last.Name:
+				// The cluster keeps this table beside the named one, and so does a restore.
+			case backedUp.Name == name && last.Name == name:
+				tables.certain = appendNewTable(tables.certain, last)
+			default:
+				candidates = append(candidates, candidate{last, backup})
+			}
 		}
 	}
-	return names
+	tables.certain = c.AppendPredecessors(tables.certain)
+	for _, t := range candidates {
+		if !containsTable(tables.certain, t.TableIdentity) {
+			tables.ambiguous, tables.ambiguousBackups = appendNewTable(tables.ambiguous, t.TableSummary), append(tables.ambiguousBackups, t.backup)
+		}
+	}
+	return tables
 }
 
-func newSharedNameError(name string, otherNames, backupNames []string) error {
-	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may also name a data subject of the tables %q in the backups %q`, name, otherNames, backupNames).
-		WithDetail("The tables have had the same name.").
-		WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if all have the same subjects, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
+// listReplaceableTables returns the tables of backup that named may have replaced, with their names in backup.
+func listReplaceableTables(c *catalog.Catalog, backup catalog.BackupSummary, name string, named catalog.TableSummary, predecessors map[catalog.TableIdentity]bool) (tables []catalog.TableSummary) {
+	backedUp := c.ListCachedTables(backup)
+	if backup.StartedAt == 0 {
+		return listUnidentifiedTables(c, backedUp, name, named, predecessors)
+	}
+	for _, t := range backedUp {
+		if predecessors[t.TableIdentity] || t.Name == name || mayBeReplacedBeforeHistory(c, backedUp, t, named) {
+			tables = append(tables, t.TableSummary)
+		}
+	}
+	// A table that is newer than the backup may have owned rows of it.
+	isBackedUp := func(identity catalog.TableIdentity) bool {
+		return slices.ContainsFunc(backedUp, func(t catalog.BackupTable) bool { return t.TableIdentity == identity })
+	}
+	for _, t := range listDroppedPredecessors(c, predecessors) {
+		if !isBackedUp(t.TableIdentity) && slices.ContainsFunc(listLinksTo(c, []table.Partition{{Table: t.TableIdentity}}), func(link reachedLink) bool {
+			return link.removedAt >= backup.StartedAt && isBackedUp(link.Child)
+		}) {
+			tables = append(tables, t)
+		}
+	}
+	return tables
+}
+
+func listDroppedPredecessors(c *catalog.Catalog, predecessors map[catalog.TableIdentity]bool) (tables []catalog.TableSummary) {
+	for _, event := range c.GetHistory() {
+		if event.Kind == catalog.TableDropped && predecessors[event.Table.TableIdentity] {
+			tables = append(tables, event.Table)
+		}
+	}
+	return tables
+}
+
+// mayBeReplacedBeforeHistory reports whether DDL that the history lacks may have replaced t, one of backedUp, by named.
+func mayBeReplacedBeforeHistory(c *catalog.Catalog, backedUp []catalog.BackupTable, t catalog.BackupTable, named catalog.TableSummary) bool {
+	if !t.HasSubjects || t.OriginalID >= named.OriginalID || !c.PredatesHistory(named.TableIdentity) || c.IsNameRecorded(t.TableSummary) {
+		return false
+	}
+	return c.FindTableByIdentity(t.TableIdentity) == nil || !slices.ContainsFunc(backedUp, func(other catalog.BackupTable) bool {
+		return other.TableIdentity == named.TableIdentity && c.IsNameRecorded(other.TableSummary)
+	})
+}
+
+// listUnidentifiedTables is listReplaceableTables for a summary without identities, which a node has yet to rewrite. The
+// backup may have under name each predecessor, and each older table whose present name it lacks.
+func listUnidentifiedTables(c *catalog.Catalog, backedUp []catalog.BackupTable, name string, named catalog.TableSummary, predecessors map[catalog.TableIdentity]bool) (tables []catalog.TableSummary) {
+	for _, live := range c.ListTables() {
+		t := live.GetSummary()
+		if (predecessors[t.TableIdentity] || backedUp != nil && t.OriginalID < named.OriginalID) &&
+			!slices.ContainsFunc(backedUp, func(other catalog.BackupTable) bool { return other.Name == t.Name }) {
+			tables = append(tables, t)
+		}
+	}
+	tables = append(tables, listDroppedPredecessors(c, predecessors)...)
+	for i := range tables {
+		tables[i].Name = name
+	}
+	return tables
+}
+
+// findLastSummary returns backedUp itself if c has neither that table nor its drop.
+func findLastSummary(c *catalog.Catalog, backedUp catalog.TableSummary) (_ catalog.TableSummary, isLive bool) {
+	if live := c.FindTableByIdentity(backedUp.TableIdentity); live != nil {
+		return live.GetSummary(), true
+	} else if dropped, exists := c.FindDroppedTable(backedUp.TableIdentity); exists {
+		return dropped, false
+	}
+	return backedUp, false
+}
+
+func containsTable(tables []catalog.TableSummary, identity catalog.TableIdentity) bool {
+	return slices.ContainsFunc(tables, func(t catalog.TableSummary) bool { return t.TableIdentity == identity })
+}
+
+func appendNewTable(tables []catalog.TableSummary, t catalog.TableSummary) []catalog.TableSummary {
+	if containsTable(tables, t.TableIdentity) {
+		return tables
+	}
+	return append(tables, t)
 }

@@ -28,3 +28,44 @@ func TestErasureDetectsASwapInASummaryWithoutIdentities(t *testing.T) {
 	require.Contains(t, d.executeScript("CALL domicile.erase('riders', 'eu', 1)"), "ERROR 55000")
 	d.mustExecute("CALL domicile.erase('drivers', 'eu', 1)")
 }
+
+// registerBackup lists a backup of the present catalog.
+func (d *testDatabase) registerBackup(name, id string) {
+	registration := row.Row{}.AppendString(name).AppendString(id).AppendInt(0).AppendInt(0).AppendInt(0)
+	stored := catalog.AppendBackupSummary(registration, testNow, d.loadCatalog().ListBackupTables())
+	require.NoError(d.t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString(name), stored))
+}
+
+func TestErasureDetectsASwapThatVersion2HasRun(t *testing.T) {
+	const columns = " (id int PRIMARY KEY, name personal.text)"
+	statements := []string{
+		"CREATE TABLE stores" + columns, "CREATE TABLE riders" + columns, "ALTER TABLE riders RENAME TO old", "CREATE TABLE riders" + columns,
+		"DROP TABLE old", "ALTER TABLE riders RENAME TO users",
+	}
+	for _, backupIndex := range []int{1, 3} {
+		d := newTestDatabase(t)
+		var backedUp *catalog.Catalog
+		for index, text := range statements {
+			if require.NotContains(t, d.replayAsVersion2(text), "ERROR", text); index == backupIndex {
+				d.registerBackup("first", "id")
+				backedUp = d.loadCatalog()
+			}
+		}
+		require.Contains(t, d.executeScript("CALL domicile.erase('users', 'eu', 1)"), "ERROR 55000")
+		d.mustExecute("CALL domicile.erase_reused_key('users', 'eu', 1, 'both')")
+		require.Len(t, d.listErasedBackupTables(backedUp), len(backedUp.ListTables())-1)
+		require.NotContains(t, d.listErasedBackupTables(backedUp), "stores")
+		d.mustExecute("CALL domicile.erase('stores', 'eu', 1)")
+	}
+}
+
+func TestRenameInTheTransactionOfADropCausesNoAmbiguity(t *testing.T) {
+	const createRiders = "CREATE TABLE riders (id int PRIMARY KEY, name personal.text)"
+	d := newTestDatabase(t)
+	d.mustExecute(createRiders)
+	d.registerBackup("first", "id")
+	backedUp := d.loadCatalog()
+	d.mustExecute("ALTER TABLE riders RENAME TO old; " + createRiders + "; DROP TABLE old")
+	d.mustExecute("CALL domicile.erase('riders', 'eu', 1)")
+	require.Equal(t, []string{"riders"}, d.listErasedBackupTables(backedUp))
+}

@@ -1,45 +1,87 @@
 package sql
 
 import (
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
-// An undecided erasure is a deferred one that has left out an ambiguous table or key holder of a backup. It stays pending
-// until those backups are deleted, or until a domicile.erase_reused_key with its arguments is purged.
+// domicile.erase fails if its arguments may name another subject in a backup. A deferred call has no caller to ask, so it
+// leaves out that table or key holder. Such an undecided erasure stays pending until those backups are deleted, or until a
+// domicile.erase_reused_key of its subject is purged.
+
+// newAmbiguityError returns the error of an erasure in name. formerBackups have a former holder of its key.
+func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, formerBackups []catalog.BackupSummary) error {
+	var details, tableNames []string
+	for _, t := range tables.ambiguous {
+		if c.FindTableByIdentity(t.TableIdentity) == nil {
+			t.Name = t.FormatUniqueName()
+		}
+		tableNames = append(tableNames, t.Name)
+	}
+	if tableNames != nil {
+		details = append(details, fmt.Sprintf("The backups %q have the tables %q, which it may have replaced.", listBackupNames(tables.ambiguousBackups), tableNames))
+	}
+	if formerBackups != nil {
+		details = append(details, fmt.Sprintf("The backups %q have a subject with this key, which a restore lost. The key has been inserted again.", listBackupNames(formerBackups)))
+	}
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may name another data subject in a backup`, name).
+		WithDetail("%s", strings.Join(details, " ")).
+		WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if all are one subject, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
+}
+
+func listBackupNames(backups []catalog.BackupSummary) (names []string) {
+	for _, backup := range backups {
+		names = append(names, backup.Name)
+	}
+	return slices.Compact(names)
+}
 
 // IsUndecided reports whether e, a pending erasure, had undecided backups at its commit.
-func (e Erasure) IsUndecided() bool { return len(e.DecodeReach().undecidedBackups) > 0 }
+func (e Erasure) IsUndecided() bool { return len(e.DecodeReach().undecidedBackupIDs) > 0 }
 
 // listUndecidedBackups returns "backup:NAME" for each undecided backup of e that is still registered.
 func (e Erasure) listUndecidedBackups(c *eval.Context) (names []string, err error) {
-	undecided := e.DecodeReach().undecidedBackups
+	undecided := e.DecodeReach().undecidedBackupIDs
 	if len(undecided) == 0 {
 		return nil, nil
 	}
 	backups, err := catalog.ListBackups(c.Store)
 	for _, backup := range backups {
-		if slices.Contains(undecided, backup.Name) {
+		if slices.Contains(undecided, backup.ID) {
 			names = append(names, "backup:"+backup.Name)
 		}
 	}
 	return names, err
 }
 
-// listDecidedErasures returns the earlier undecided erasures that e, the pending erasure at key, decides.
-func (e Erasure) listDecidedErasures(c *eval.Context, key txn.Key) (decided []Erasure, err error) {
-	if holder := e.DecodeReach().holder; holder != currentHolder && holder != bothHolders || e.IsUndecided() {
+// listDecidedErasures returns the undecided erasures of home that a later one in purged decides. It scans them at most once.
+func listDecidedErasures(c *eval.Context, home txn.Home, purged []Erasure) (decided []Erasure, err error) {
+	decisions, span := map[string][]Erasure{}, txn.Span{Start: NewPendingErasureSpan(home).Start}
+	for _, e := range purged {
+		if holder := e.DecodeReach().holder; (holder == currentHolder || holder == bothHolders) && !e.IsUndecided() {
+			decisions[e.SubjectID] = append(decisions[e.SubjectID], e)
+			span.End = txn.Key(max(string(span.End), string(e.buildKey(home, pendingErasureRelation))))
+		}
+	}
+	if len(decisions) == 0 {
 		return nil, nil
 	}
-	err = c.Store.Scan(txn.Span{Start: NewPendingErasureSpan(key.GetHome()).Start, End: key}, 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		if earlier := DecodeErasure(stored); earlier.SubjectTable == e.SubjectTable && earlier.SubjectID == e.SubjectID && earlier.IsUndecided() {
+	err = c.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
+		if earlier := DecodeErasure(stored); slices.ContainsFunc(decisions[earlier.SubjectID], earlier.isDecidedBy) {
 			decided = append(decided, earlier)
 		}
 		return true, nil
 	})
 	return decided, err
+}
+
+func (e Erasure) isDecidedBy(decision Erasure) bool {
+	return e.AcknowledgedAt <= decision.AcknowledgedAt && e.IsUndecided() && slices.Contains(decision.DecodeReach().roots, e.DecodeReach().roots[0])
 }

@@ -102,40 +102,40 @@ func checkErasures(c *eval.Context, _ []value.Value) (value.Value, error) {
 	return value.Null, putSystemRow(c, Erasure{AcknowledgedAt: c.Now}.buildKey(c.Home, pendingErasureRelation), nil)
 }
 
-// markPurged skips the rows that another gateway has moved already.
+// markPurged moves the pending erasures at the given keys, which have one home, and those that they decide to the purged
+// relation. It skips the undecided ones, and the rows that another gateway has moved already.
 func markPurged(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	var purged []Erasure
+	var home txn.Home
 	r := codec.NewReader(arguments[0].GetBytes())
 	for _, key := range codec.GetList(&r, txn.DecodeKey) {
 		stored, err := c.Store.Get(key, kv.ForWrite)
-		if err == nil && stored != nil {
-			err = DecodeErasure(stored).markPurgedIfDecided(c, key)
-		}
 		if err != nil {
+			return value.Null, err
+		} else if stored == nil {
+			continue
+		}
+		erasure := DecodeErasure(stored)
+		if undecided, err := erasure.listUndecidedBackups(c); err != nil {
+			return value.Null, err
+		} else if undecided == nil {
+			purged, home = append(purged, erasure), key.GetHome()
+		}
+	}
+	decided, err := listDecidedErasures(c, home, purged)
+	if err != nil {
+		return value.Null, err
+	}
+	for _, erasure := range append(decided, purged...) {
+		erasure.PurgedAt = c.Now
+		if err := erasure.putRow(c, home, purgedErasureRelation); err != nil {
+			return value.Null, err
+		}
+		if err := putSystemRow(c, erasure.buildKey(home, pendingErasureRelation), nil); err != nil {
 			return value.Null, err
 		}
 	}
 	return value.Null, nil
-}
-
-// markPurgedIfDecided moves e, the pending erasure at key, and those that it decides to the purged relation.
-func (e Erasure) markPurgedIfDecided(c *eval.Context, key txn.Key) error {
-	if undecided, err := e.listUndecidedBackups(c); err != nil || undecided != nil {
-		return err
-	}
-	decided, err := e.listDecidedErasures(c, key)
-	if err != nil {
-		return err
-	}
-	for _, erasure := range append(decided, e) {
-		erasure.PurgedAt = c.Now
-		if err := erasure.putRow(c, key.GetHome(), purgedErasureRelation); err != nil {
-			return err
-		}
-		if err := putSystemRow(c, erasure.buildKey(key.GetHome(), pendingErasureRelation), nil); err != nil {
-			return err
-		}
-	}
-	return nil
 }
 
 // scanErasures lists the erasures of the gateway's home. It cannot run in a sequenced transaction, since

@@ -19,7 +19,7 @@ const BackupSummaryField = 5
 
 // BackupSummary is what transactions know of a backup.
 type BackupSummary struct {
-	Name string
+	Name, ID string
 	// StartedAt is no later than the backup's position, and equals its time if the backup is inherited. It is 0 if the row predates program version 3.
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
@@ -31,12 +31,14 @@ type BackupTable struct {
 	TableSummary
 	FieldCount        int
 	HasPersonalColumn bool `json:",omitempty"`
+	// HasSubjects means that its rows belong to no other table's, and that their erasure reaches a personal column.
+	HasSubjects bool `json:",omitempty"`
 }
 
 // ListBackupTables returns the tables of a backup that has the catalog c.
 func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 	for _, t := range c.sortedTables {
-		tables = append(tables, BackupTable{t.GetSummary(), t.FieldCount, t.HasPersonalColumn()})
+		tables = append(tables, BackupTable{t.GetSummary(), t.FieldCount, t.HasPersonalColumn(), c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t)})
 	}
 	return tables
 }
@@ -55,21 +57,21 @@ func ListBackups(store kv.Store) (backups []BackupSummary, err error) {
 	return backups, err
 }
 
-// SelectBackupNames returns the names of the inherited backups whose positions are at times.
-func SelectBackupNames(backups []BackupSummary, times []txn.Time) (names []string) {
+// SelectBackups returns the inherited backups whose positions are at times.
+func SelectBackups(backups []BackupSummary, times []txn.Time) (selected []BackupSummary) {
 	for _, backup := range backups {
 		if slices.Contains(times, backup.StartedAt) {
-			names = append(names, backup.Name)
+			selected = append(selected, backup)
 		}
 	}
-	return names
+	return selected
 }
 
 // DecodeBackupSummary decodes a row of BackupRelation.
 func DecodeBackupSummary(stored row.Row) BackupSummary {
-	var field row.Field
-	stored.DecodeNext(&field)
-	summary := BackupSummary{Name: string(field.Bytes), tables: stored}
+	var name, field row.Field
+	stored.DecodeNext(&name).DecodeNext(&field)
+	summary := BackupSummary{Name: string(name.Bytes), ID: string(field.Bytes), tables: stored}
 	for range BackupSummaryField {
 		summary.tables = summary.tables.DecodeNext(&field)
 	}

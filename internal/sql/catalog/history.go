@@ -1,7 +1,10 @@
 package catalog
 
 import (
+	"cmp"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -31,6 +34,14 @@ func FormatName(schema, name string) string {
 	return schema + "." + name
 }
 
+// FormatUniqueName returns a name by which an erasure selects t, a dropped table, although others have had its Name.
+func (t TableSummary) FormatUniqueName() string { return fmt.Sprintf("%s#%d", t.Name, t.OriginalID) }
+
+// HasName reports whether name is the Name or the unique name of t.
+func (t TableSummary) HasName(name string) bool {
+	return name == t.Name || strings.Contains(name, "#") && name == t.FormatUniqueName()
+}
+
 // GetSummary returns the summary of t.
 func (t *Table) GetSummary() TableSummary {
 	summary := TableSummary{TableIdentity: t.GetIdentity(), Name: FormatName(t.Schema, t.Name), Kind: t.Kind, Home: t.Home}
@@ -48,7 +59,7 @@ const (
 	FirstTableCreated EventKind = "first_table"
 	// TableRenamed means that Table has lost its Name.
 	TableRenamed EventKind = "renamed"
-	// TableDropped means that Table was dropped.
+	// TableDropped means that Table was dropped. It has its last committed name.
 	TableDropped EventKind = "dropped"
 	// LinkAdded means that an existing table got Link.
 	LinkAdded EventKind = "link_added"
@@ -156,6 +167,7 @@ func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDecl
 		case current == previous || summary.KeyKind == value.Unknown:
 			continue
 		case current == nil:
+			summary.Name = cmp.Or(committed.identities[summary.TableIdentity], previous).GetSummary().Name
 			ch.events = append(ch.events, HistoryEvent{Kind: TableDropped, Time: now, Table: summary})
 			for _, link := range previous.DroppedLinks {
 				ch.events = append(ch.events, HistoryEvent{Kind: LinkRemoved, Time: now, Link: link})
@@ -183,10 +195,10 @@ func (c *Catalog) findFirstRecordedID() txn.RelationID {
 	return 0
 }
 
-// PredatesHistory reports whether the history may lack events of t, because a program before version 3 has created it.
-func (c *Catalog) PredatesHistory(t *Table) bool {
+// PredatesHistory reports whether the history may lack events of a table, because a program before version 3 has created it.
+func (c *Catalog) PredatesHistory(identity TableIdentity) bool {
 	firstRecordedID := c.findFirstRecordedID()
-	return firstRecordedID == 0 || t.GetIdentity().OriginalID < firstRecordedID
+	return firstRecordedID == 0 || identity.OriginalID < firstRecordedID
 }
 
 // ListRenamedTables returns the tables of c that may have name in a backup, and have another one now.
@@ -199,7 +211,7 @@ func (c *Catalog) ListRenamedTables(name string) (identities []TableIdentity) {
 	}
 	for _, t := range c.sortedTables {
 		summary := t.GetSummary()
-		if summary.Name != name && summary.KeyKind != value.Unknown && (c.PredatesHistory(t) || hadName[summary.TableIdentity]) {
+		if summary.Name != name && summary.KeyKind != value.Unknown && (c.PredatesHistory(summary.TableIdentity) || hadName[summary.TableIdentity]) {
 			identities = append(identities, summary.TableIdentity)
 		}
 	}
@@ -214,85 +226,4 @@ func (c *Catalog) FindTableByFormerName(name string, time txn.Time) *Table {
 		}
 	}
 	return c.FindTable("", name)
-}
-
-// ListDroppedTables returns the tables that had name when they were dropped.
-func (c *Catalog) ListDroppedTables(name string) []TableSummary {
-	return listDroppedTables(c.history, func(t TableSummary) bool { return t.Name == name })
-}
-
-func listDroppedTables(events []HistoryEvent, isSelected func(TableSummary) bool) (tables []TableSummary) {
-	for _, event := range events {
-		if event.Kind == TableDropped && isSelected(event.Table) {
-			tables = append(tables, event.Table)
-		}
-	}
-	return tables
-}
-
-// WasRenamed reports whether the history has a rename of t.
-func (c *Catalog) WasRenamed(t TableSummary) bool {
-	return listFormerNames(c.history, t.TableIdentity) != nil
-}
-
-func listFormerNames(events []HistoryEvent, identity TableIdentity) (names []string) {
-	for _, event := range events {
-		if event.Kind == TableRenamed && event.Table.TableIdentity == identity {
-			names = append(names, event.Table.Name)
-		}
-	}
-	return names
-}
-
-// revertsRename reports whether the event at index, a rename of t, gives t a name that it had before.
-func (c *Catalog) revertsRename(index int, t TableSummary) bool {
-	newName := append(listFormerNames(c.history[index+1:], t.TableIdentity), t.Name)[0]
-	return slices.Contains(listFormerNames(c.history[:index], t.TableIdentity), newName)
-}
-
-// ListEarlierNameHolders returns the other tables that one of tables may have replaced, with their predecessors: those that
-// have lost name, and transitively those that lost a name which such a table then had and has left. Each has its last name.
-func (c *Catalog) ListEarlierNameHolders(name string, tables []TableSummary) []TableSummary {
-	found := slices.Clone(tables)
-	addHolders := func(events []HistoryEvent, name string) {
-		for _, event := range events {
-			identity := event.Table.TableIdentity
-			hasIdentity := func(t TableSummary) bool { return t.TableIdentity == identity }
-			if event.Kind != TableRenamed && event.Kind != TableDropped || event.Table.Name != name || slices.ContainsFunc(found, hasIdentity) {
-				continue
-			}
-			if live := c.identities[identity]; live != nil {
-				found = append(found, live.GetSummary())
-			} else {
-				found = append(found, listDroppedTables(c.history, hasIdentity)...)
-			}
-		}
-	}
-	addHolders(c.history, name)
-	for i := 0; i < len(found); i++ {
-		for index, event := range c.history {
-			if event.Kind == TableRenamed && event.Table.TableIdentity == found[i].TableIdentity && !c.revertsRename(index, found[i]) {
-				addHolders(c.history[:index], event.Table.Name)
-			}
-		}
-	}
-	return c.AppendPredecessors(found, nil)[len(tables):]
-}
-
-// AppendPredecessors appends the dropped tables whose subjects one of tables has inherited, transitively: those that its
-// key prefix referenced, and those that were dropped under a name that it then had, unless it went back to its earlier
-// name. isExcluded, if not nil, omits tables of the second kind.
-func (c *Catalog) AppendPredecessors(tables []TableSummary, isExcluded func(TableSummary) bool) []TableSummary {
-	for i := 0; i < len(tables); i++ {
-		for index, event := range c.history {
-			var found []TableSummary
-			if event.Kind == TableRenamed && event.Table.TableIdentity == tables[i].TableIdentity && !c.revertsRename(index, tables[i]) {
-				found = listDroppedTables(c.history[:index], func(t TableSummary) bool { return t.Name == event.Table.Name && (isExcluded == nil || !isExcluded(t)) })
-			} else if event.Kind == LinkRemoved && event.Link.Child == tables[i].TableIdentity && event.Link.OwnerField < 0 {
-				found = listDroppedTables(c.history, func(t TableSummary) bool { return t.TableIdentity == event.Link.Parent })
-			}
-			tables = append(tables, slices.DeleteFunc(found, func(t TableSummary) bool { return slices.Contains(tables, t) })...)
-		}
-	}
-	return tables
 }

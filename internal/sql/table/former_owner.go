@@ -75,7 +75,7 @@ func findLateDeclaration(ctx *eval.Context, c *catalog.Catalog, t *catalog.Table
 // findUnrecordedDeclaration is findLateDeclaration for the owner links of tables that a program before version 3 declared.
 func findUnrecordedDeclaration(ctx *eval.Context, c *catalog.Catalog, tables []*catalog.Table) (txn.Time, error) {
 	for _, t := range tables {
-		if owner, _ := c.FindOwner(t); owner == nil || !c.PredatesHistory(t) {
+		if owner, _ := c.FindOwner(t); owner == nil || !c.PredatesHistory(t.GetIdentity()) {
 			continue
 		}
 		backups, err := catalog.ListBackups(ctx.Store)
@@ -181,7 +181,7 @@ func (o *ownedRowCollector) listOwnerPartitions(t *catalog.Table, id string) (ow
 		return nil
 	}
 	summary := t.GetSummary()
-	for _, owner := range o.catalog.AppendPredecessors(append(o.catalog.ListDroppedTables(summary.Name), summary), o.catalog.WasRenamed) {
+	for _, owner := range o.catalog.AppendPredecessors(append(o.catalog.ListDroppedTables(summary.Name), summary)) {
 		owners = append(owners, Partition{owner.TableIdentity, id})
 	}
 	return owners
@@ -207,9 +207,9 @@ func (o *ownedRowCollector) addFormerRows(owners []Partition) (err error) {
 	return err
 }
 
-// ListFormerRows returns the rows of home that have left owners while a backup lacked their link.
-func ListFormerRows(ctx *eval.Context, home txn.Home, owners []Partition) ([]Partition, error) {
+// ListFormerRows returns the rows of home that have left owner while a backup lacked their link.
+func ListFormerRows(ctx *eval.Context, home txn.Home, owner Partition) ([]Partition, error) {
 	collector := &ownedRowCollector{ctx: ctx, catalog: ctx.Catalog, home: home}
-	err := collector.addFormerRows(slices.Clip(owners))
+	err := collector.addFormerRows([]Partition{owner})
 	return collector.rows, err
 }

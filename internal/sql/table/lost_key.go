@@ -53,7 +53,7 @@ func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (ke
 		backups, err := catalog.ListBackups(ctx.Store)
 		if err != nil {
 			return nil, err
-		} else if catalog.SelectBackupNames(backups, event.BackupTimes) == nil {
+		} else if catalog.SelectBackups(backups, event.BackupTimes) == nil {
 			continue
 		}
 		lost := LostKey{Key: BuildLostKey(event.Table.TableIdentity, rowKey)}
@@ -67,7 +67,7 @@ func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (ke
 		for lost.IsReused = field.Int != 0; len(stored) > 0; lost.BackupTimes = append(lost.BackupTimes, txn.Time(field.Int)) {
 			stored = stored.DecodeNext(&field)
 		}
-		if catalog.SelectBackupNames(backups, lost.BackupTimes) != nil {
+		if catalog.SelectBackups(backups, lost.BackupTimes) != nil {
 			keys = append(keys, lost)
 		}
 	}

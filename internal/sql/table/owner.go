@@ -127,17 +127,6 @@ func (t *Table) detachFromOwner(ctx *eval.Context, old image, isDeleted bool) er
 	})
 }
 
-// HasPersonalValues reports whether an erasure of id in t would remove a value from a live row.
-func HasPersonalValues(ctx *eval.Context, t *catalog.Table, home txn.Home, id value.Value) (hasValues bool, err error) {
-	err = visitOwnedSpans(ctx, ctx.Catalog, t, home, id, nil, func(_ *catalog.Table, span txn.Span) error {
-		return ctx.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
-			hasValues = hasValues || stored.HasReference()
-			return !hasValues, ctx.ChargeRow()
-		})
-	})
-	return hasValues, err
-}
-
 func mayHoldValues(t *catalog.Table) bool { return t.HasPersonalColumn() || t.DroppedPersonalCount > 0 }
 
 // checkNotDetached returns 42501 if the row of source may have had another data subject when source was read from it.

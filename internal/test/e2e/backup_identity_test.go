@@ -32,18 +32,22 @@ const (
 	renameRiders       = "ALTER TABLE $riders RENAME TO $users;"
 	swapUsers          = "ALTER TABLE $users RENAME TO $old; CREATE TABLE $users" + subjectColumns + ";"
 	eraseUserInBoth    = "CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')"
+	eraseRiderInBoth   = "CALL domicile.erase('$riders', 'eu', '1') -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', '1', 'both')"
+	eraseCurrentRider  = "CALL domicile.erase('$riders', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')"
 	eraseRider         = "CALL domicile.erase('$riders', 'eu', 1);"
 )
 
 // Unless expected is set, the restored table must lack the value of its first row and have that of its second.
 var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expected string }{
-	{"reused name", loadRiders, "ALTER TABLE $riders RENAME TO $staff; CREATE TABLE $riders" + subjectColumns + ";" + eraseRider, "riders", "a;b"},
+	{"reused name", loadRiders, "ALTER TABLE $riders RENAME TO $staff; CREATE TABLE $riders" + subjectColumns + ";" + eraseCurrentRider, "riders", "a;b"},
+	{"reused name of a dropped table", loadRiders, reuseName + "DROP TABLE $old;" + eraseCurrentRider, "riders", "a;b"},
+	{"swap by renames", loadRiders, reuseName + eraseRiderInBoth, "riders", ""},
 	{"former name", loadRiders, "ALTER TABLE $riders RENAME TO $staff; CALL domicile.erase('$riders', 'eu', 1) -- 42P01", "riders", "a;b"},
 	{"copy and swap", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "riders", ""},
 	{"copy under another name", loadRiders + copyRiders, "DROP TABLE $riders CASCADE; CALL domicile.erase('$new', 'eu', 1)", "riders", ""},
 	{
 		"swap with another key type", loadRiders + "CREATE TABLE $new (home region, id text, PRIMARY KEY (home, id))",
-		"ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders; DROP TABLE $old; CALL domicile.erase('$riders', 'eu', '1')", "riders", "",
+		"ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders; DROP TABLE $old;" + eraseRiderInBoth, "riders", "",
 	},
 	{
 		"swap and rename", loadRiders + "CREATE TABLE $new" + subjectColumns,
@@ -77,7 +81,7 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		reuseName + "TRUNCATE $old; CALL domicile.erase('$riders', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'both')", "riders", "",
 	},
 	{"emptied table, other subjects", loadRiders, reuseName + "TRUNCATE $old; CALL domicile.erase_reused_key('$riders', 'eu', 1, 'current')", "riders", "a;b"},
-	{"copy and swap before the drop", loadRiders, copyRiders + "ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "riders", ""},
+	{"copy and swap before the drop", loadRiders, copyRiders + "ALTER TABLE $riders RENAME TO $old; ALTER TABLE $new RENAME TO $riders;" + eraseRiderInBoth, "riders", ""},
 	{
 		"swap by renames, drop and rename", loadRiders, reuseName + `DROP TABLE $old; ALTER TABLE $riders RENAME TO $users;
 			CALL domicile.erase('$users', 'eu', 1) -- 55000; CALL domicile.erase_reused_key('$users', 'eu', 1, 'both')`, "riders", "",
@@ -94,7 +98,7 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	{"name reused before the backup", loadRiders + reuseName, "CALL domicile.erase('$riders', 'eu', 3)", "old", "a;b"},
 	{"rename, swap and drop", loadRiders, renameRiders + swapUsers + "DROP TABLE $old;" + eraseUserInBoth, "riders", ""},
 	{"rename, swap and truncate", loadRiders, renameRiders + swapUsers + "TRUNCATE $old;" + eraseUserInBoth, "riders", ""},
-	{"temporary name", loadRiders + loadDrivers, shareTemporaryName + "ALTER TABLE $tmp RENAME TO $riders;" + eraseRider, "drivers", "a;b"},
+	{"temporary name", loadRiders + loadDrivers, shareTemporaryName + "ALTER TABLE $tmp RENAME TO $riders;" + eraseCurrentRider, "drivers", "a;b"},
 	{
 		"temporary name and a new one", loadRiders + loadDrivers, shareTemporaryName + `ALTER TABLE $tmp RENAME TO $users; CALL domicile.erase('$users', 'eu', 2) -- 55000;
 			CALL domicile.erase_reused_key('$users', 'eu', 1, 'both'); CALL domicile.erase_reused_key('$users', 'eu', 2, 'current')`, "drivers", "",

@@ -24,11 +24,12 @@ func TestDeferredErasureStaysPendingOnAnUndecidedBackup(t *testing.T) {
 
 	// The purge of a later erasure implies that the purge point covers the deferred ones.
 	c.writer.query("CALL domicile.erase_reused_key('guests', 'eu', 5, 'current')")
-	const purgedQuery = "SELECT subject_id FROM domicile.erasures WHERE subject_table = 'guests' AND purged_at IS NOT NULL ORDER BY 1"
+	const purgedQuery = "SELECT subject_id FROM domicile.erasures WHERE subject_table IN ('guests', 'visitors') AND purged_at IS NOT NULL ORDER BY 1"
 	waitForRows("5", purgedQuery)
 	waitForRows("3;4", "SELECT subject_id FROM domicile.erasures WHERE acknowledged_at IS NULL AND pending_nodes = 'backup:nightly' ORDER BY 1")
 
-	c.writer.query("CALL domicile.erase_reused_key('guests', 'eu', 3, 'both')")
+	c.writer.query("ALTER TABLE guests RENAME TO visitors")
+	c.writer.query("CALL domicile.erase_reused_key('visitors', 'eu', 3, 'both')")
 	waitForRows("3;3;5", purgedQuery)
 	c.runCommand("backup", "delete", "nightly")
 	waitForRows("3;3;4;5", purgedQuery)

@@ -80,17 +80,8 @@ func eraseReusedKey(c *cluster) string {
 	return probeFormerSubject(c, "DELETE FROM riders WHERE home = 'eu' AND id = 1")
 }
 
-func eraseInReusedTableName(c *cluster) string {
-	return probeFormerSubject(c, "ALTER TABLE riders RENAME TO staff; DROP TABLE staff; "+createRiders)
-}
-
-func eraseAfterSwapByRename(c *cluster) string {
-	s := c.openSession("eu")
-	insertRiders(s)
-	name := c.createBackup()
-	s.runSQL("ALTER TABLE riders RENAME TO old_riders; ALTER TABLE old_riders RENAME CONSTRAINT riders_pkey TO old_riders_pkey; " + createRiders)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "-01')")
-	return probeBackupLeak(s, name, canary+"-01")
+func eraseInRecreatedTable(c *cluster) string {
+	return probeFormerSubject(c, "DROP TABLE riders; "+createRiders)
 }
 
 func eraseNewOwnerAfterRedeclaration(c *cluster) string {

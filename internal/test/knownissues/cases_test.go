@@ -5,8 +5,7 @@ var testCases = []testCase{
 	// Lost data.
 	{"F017", resumeImportWithoutKey, nil, deterministic, `the phone is mistyped$`},
 	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
-	{"F011", eraseInReusedTableName, oneRegion, deterministic, `^the backup lost the value`},
-	{"F011", eraseAfterSwapByRename, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F013", eraseNewOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F147", drawBackedUpKeyAfterRecover, oneRegion, race, `^the sequence reused the key`},
 	{"F178", restartGivenUpNodePastRetention, shortLogRetention, race, `^eu-a rejoined`},
@@ -40,7 +39,6 @@ var testCases = []testCase{
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
 	{"F118", eraseSubjectInDoubt, twoRegions, race, `^55P03`},
-	{"F180", decideErasureAfterRename, oneRegion, deterministic, `^the deferred erasure stays pending$`},
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
