@@ -11,8 +11,10 @@ last, so that a row which the application has changed since cannot block the res
 
 A digest in a personal column of the ledger was rejected. No erasure of a subject would reach it, and that of a short chunk confirms a guessed value.
 
-**Still open.** A file without the primary key cannot be compared this way. Matching its rows against a scan of the table has not been tried.
+A file without the primary key is matched by value with a scan of its home, each stored row once. A row without a match is accepted only if it
+can be told to be erased, deleted or changed in its shared values alone. Otherwise the import fails, since it cannot tell a deletion from a correction.
 
 **Test.** `TestImportIsExactWhenItsFileOrTableChanges`.
 
-**Cost.** A resume reads each skipped row that has a personal value, and needs `SELECT` on the table.
+**Cost.** A resume reads each skipped row that has a personal value, and needs `SELECT` on the table. Without the key it reads the whole home, and
+holds a hash of each row.

@@ -29,6 +29,9 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 	eu, us := connect(t, cluster, "eu"), connect(t, cluster, "us")
 	eu.query(`CREATE TABLE payments (id bigint, currency varchar(3));
 		CREATE TABLE trips (home region, id int CHECK (id >= 0), PRIMARY KEY (home, id));
+		CREATE TABLE contacts (home region, id serial, label text, phone personal.text, fee numeric(5,2), PRIMARY KEY (home, id));
+		CREATE TABLE notes (id serial, home region, contact_id int DEFAULT 9, label text, phone personal.text,
+			PRIMARY KEY (home, contact_id, id), FOREIGN KEY (home, contact_id) REFERENCES contacts);
 		CREATE TABLE riders (home region, id int CHECK (id >= 0), phone personal.text, seen_at personal.timestamptz, PRIMARY KEY (home, id))`)
 	us.continueSession(eu)
 	us.query("INSERT INTO trips VALUES ('us', 1000000)")
@@ -44,6 +47,30 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 		c.query("CALL domicile.erase('riders', 'eu', 8); DELETE FROM riders WHERE home = 'eu' AND id = 9")
 		c.query("UPDATE riders SET phone = 'canary-corrected' WHERE home = 'eu' AND id = 7")
 		i.requireOutput("eu", true, "imported 0 rows")
+	})
+
+	t.Run("a corrected personal value is reported without the primary key", func(t *testing.T) {
+		c, content := connect(t, cluster, "eu"), formatNumberedLines("home,label,phone,fee", "eu,work,canary-%d,1.5", 3000)+"eu,work,,1.5\neu,\"\",\"\",\n"
+		c.query("INSERT INTO contacts (home, label, phone) VALUES ('eu', 'other', 'canary-other')")
+		i := newImporter(t, cluster, "contacts", content)
+		i.requireOutput("eu", true, "imported 3002 rows", "--name", "contacts")
+		i.writeFile(strings.Replace(content, "canary-2500,", "canary-8,", 1))
+		i.requireOutput("eu", false, "line 2502 differs", "--name", "contacts")
+
+		i.writeFile(content)
+		c.query("UPDATE contacts SET phone = NULL WHERE home = 'eu' AND phone = 'canary-1'")
+		c.query("UPDATE contacts SET fee = 2 WHERE home = 'eu' AND phone = 'canary-2'")
+		i.requireOutput("eu", true, "imported 0 rows", "--name", "contacts")
+		c.query("DELETE FROM contacts WHERE home = 'eu' AND (label = 'other' OR fee = 2)")
+		i.requireOutput("eu", true, "imported 0 rows", "--name", "contacts")
+
+		// The last two rows, on the second page of a composite key, swap their values.
+		content = formatNumberedLines("home,label,phone", "eu,%d,canary", 3000)
+		i = newImporter(t, cluster, "notes", content+"eu,work,canary-1\neu,mobile,canary-2\n")
+		i.requireOutput("eu", true, "imported 3002 rows", "--name", "notes")
+		i.requireOutput("eu", true, "imported 0 rows", "--name", "notes")
+		i.writeFile(content + "eu,work,canary-2\neu,mobile,canary-1\n")
+		i.requireOutput("eu", false, "line 3002 differs", "--name", "notes")
 	})
 
 	t.Run("a value over its length is found before any row is sent", func(t *testing.T) {

@@ -39,9 +39,9 @@ type chunk struct {
 	// digest covers the column names and the shared values. The ledger is stored in every region, so of
 	// a personal value it covers only whether it is NULL.
 	digest string
-	// homes is those of all rows, and personalRecords the rows that have a personal value.
-	homes           map[string]bool
-	personalRecords []record
+	// homes is those of all records, and personalRecords the records that have a personal value.
+	homes                    map[string]bool
+	records, personalRecords []record
 }
 
 func newChunk() *chunk { return &chunk{homes: map[string]bool{}} }
@@ -191,7 +191,7 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 			}
 		}
 		pending.lines, pending.home = append(pending.lines, r.line), cmp.Or(pending.home, home)
-		pending.homes[home] = true
+		pending.homes[home], pending.records = true, append(pending.records, r)
 		hasPersonalValue := false
 		for index, each := range r.fields {
 			pending.copyData = appendCopyField(pending.copyData, each)

@@ -20,12 +20,23 @@ var ErrUnverifiedValues = errors.New("all rows are imported, but those of an ear
 
 // verifySkippedChunks returns ErrUnverifiedValues unless the personal values of the skipped chunks are stored, erased or deleted.
 func (p *Import) verifySkippedChunks(ctx context.Context) error {
-	if len(p.committed) == 0 || !p.file.hasPersonalColumns() || !p.file.hasKeyColumns() {
+	if len(p.committed) == 0 || !p.file.hasPersonalColumns() {
 		return nil
 	}
 	s := &session{options: p.file.options, region: p.file.target.gatewayRegion}
 	defer s.disconnect()
-	err := p.file.readChunks(func(c *chunk) error {
+	compare := p.compareWithScan
+	if p.file.hasKeyColumns() {
+		compare = p.compareByKey
+	}
+	if err := compare(ctx, s); err != nil {
+		return fmt.Errorf("%w: %w", ErrUnverifiedValues, err)
+	}
+	return nil
+}
+
+func (p *Import) compareByKey(ctx context.Context, s *session) error {
+	return p.file.readChunks(func(c *chunk) error {
 		if p.committed[c.lines[0]] == "" || len(c.personalRecords) == 0 {
 			return nil
 		}
@@ -33,10 +44,6 @@ func (p *Import) verifySkippedChunks(ctx context.Context) error {
 			return p.file.compareWithTable(ctx, connection.PgConn(), c.personalRecords)
 		})
 	})
-	if err != nil {
-		return fmt.Errorf("%w: %w", ErrUnverifiedValues, err)
-	}
-	return nil
 }
 
 // listColumnIndexes returns the indexes in f.columns of the columns that satisfy isSelected.
@@ -86,8 +93,8 @@ func (f *file) compareWithTable(ctx context.Context, connection *pgconn.PgConn, 
 				if storedRow[resultIndex] == nil || r.fields[index].isNull {
 					continue
 				}
-				expected, err := value.ParseText(f.columns[index].valueType, r.fields[index].text, zone)
-				if err != nil || expected.FormatText(zone) != string(storedRow[resultIndex]) {
+				expected, err := f.columns[index].formatField(r.fields[index], zone)
+				if err != nil || string(expected) != string(storedRow[resultIndex]) {
 					return fmt.Errorf("line %d: column %q differs from the stored value; if the file is right, UPDATE that row", r.line, f.columns[index].name)
 				}
 			}

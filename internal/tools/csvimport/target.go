@@ -29,13 +29,15 @@ type column struct {
 	name                                 string
 	valueType                            value.Type
 	isHome, isPersonal, isKey, isNotNull bool
+	// keyPosition is the 1-based position in the primary key.
+	keyPosition int
 }
 
 func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*target, error) {
 	rows, _ := connection.Query(ctx, `
 		SELECT t.oid, d.table_schema, d.table_name, coalesce(d.table_home, ''), domicile.current_region(),
 			d.column_name, a.atttypid, a.atttypmod, d.is_home, d.is_personal, a.attnotnull,
-			EXISTS (SELECT FROM pg_constraint k WHERE k.conrelid = t.oid AND k.contype = 'p' AND a.attnum = ANY (k.conkey))
+			coalesce((SELECT array_position(k.conkey, a.attnum) FROM pg_constraint k WHERE k.conrelid = t.oid AND k.contype = 'p'), 0)
 		FROM pg_class t JOIN pg_namespace n ON n.oid = t.relnamespace JOIN pg_attribute a ON a.attrelid = t.oid
 			JOIN domicile.columns d ON d.table_schema = n.nspname AND d.table_name = t.relname AND d.column_name = a.attname
 		WHERE t.oid = to_regclass($1) ORDER BY a.attnum`, table)
@@ -44,10 +46,10 @@ func loadTarget(ctx context.Context, connection *pgx.Conn, table string) (*targe
 	var typeOID uint32
 	var typmod int32
 	_, err := pgx.ForEachRow(rows, []any{
-		&t.oid, &t.schema, &t.name, &t.home, &t.gatewayRegion, &c.name, &typeOID, &typmod, &c.isHome, &c.isPersonal, &c.isNotNull, &c.isKey,
+		&t.oid, &t.schema, &t.name, &t.home, &t.gatewayRegion, &c.name, &typeOID, &typmod, &c.isHome, &c.isPersonal, &c.isNotNull, &c.keyPosition,
 	}, func() error {
 		c.valueType, _ = value.LookupOID(typeOID)
-		c.valueType.Modifier = typmod + 1
+		c.valueType.Modifier, c.isKey = typmod+1, c.keyPosition > 0
 		t.columns = append(t.columns, c)
 		return nil
 	})
