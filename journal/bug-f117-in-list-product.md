@@ -1,7 +1,8 @@
-# F117: long IN lists on several columns of an index fail on 10 rows (open)
+# F117: long IN lists on several columns of an index fail on 10 rows
 
 - **Found by** the `sql` tester.
 - **Symptom:** A `SELECT` with three lists of 400 values got 57014, and an `UPDATE` with two of 2,000 got 53200.
 - **Cause:** `sql/plan/access.go` adds every list to the prefix, and the scan reads one range for each combination.
-- **Fix:** Not attempted.
-- **Test:** the expected failure `F117` in `knownissues`.
+- **Fix:** Above 4,096 combinations, the scan prunes each list after the first to the values that are stored under the current prefix. It stops looking once it has seen more rows than the list has values. Shortening the prefix instead would scan all rows of a large table's prefix. Programs before version 3 do not prune.
+- **Test:** `TestLongListsCostNoMoreThanTheirRows`, and the suite `rewrites` in `difftest`.
+- **Cost:** On a dense table such a statement reads up to one more row for each combination, and its footprint includes those rows.

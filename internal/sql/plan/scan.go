@@ -29,6 +29,8 @@ type tableScan struct {
 	usesSnapshot bool
 	// maySuspend means that the scan may be part of a cursor, and so cannot hold values on the Context's stack.
 	maySuspend bool
+	// pruner may be nil.
+	pruner *listPruner
 }
 
 // keyValues is the values that one key column may have.
@@ -98,6 +100,7 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		reader: item.table.NewReader(path.index, item.relation.listUsedOrdinals()), flags: b.getReadFlags(item.relation),
 		hasHome: path.home != nil, lower: b.generateBound(path.lower), upper: b.generateBound(path.upper),
 		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), usesSnapshot: b.needsSnapshot, maySuspend: b.hasCursors,
+		pruner: b.newListPruner(path),
 	}
 	if item.stored != nil {
 		s.flags |= kv.ForWrite
@@ -274,7 +277,15 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 		s.selectStore(c)
 		return consumerErr == nil, nil
 	}
-	return visitCombinations(lists, values, 0, func() error {
+	firstPrunedIndex := s.findFirstPrunedIndex(lists)
+	getList := func(index int) ([]value.Value, error) {
+		if index < firstPrunedIndex || len(lists[index]) <= 1 {
+			return lists[index], nil
+		}
+		home, prefix := s.splitHome(values[:index])
+		return s.pruner.pruneList(c, &table.Range{HasHome: s.hasHome, Home: home, Prefix: prefix}, lists[index], s.flags&kv.Reverse != 0)
+	}
+	return visitCombinations(getList, values, 0, func() error {
 		keys.Home, keys.Prefix = s.splitHome(values)
 		if err := c.ChargeStep(); err != nil {
 			return err
@@ -293,13 +304,17 @@ func (s *tableScan) filterRow(c *eval.Context, next consumer) error {
 	return next(c)
 }
 
-// visitCombinations sets values[i] to each element of lists[i] for all i from index, and calls visit.
-func visitCombinations(lists [][]value.Value, values []value.Value, index int, visit func() error) error {
-	if index == len(lists) {
+// visitCombinations sets values[i] to each element of getList(i) for all i from index, and calls visit.
+func visitCombinations(getList func(index int) ([]value.Value, error), values []value.Value, index int, visit func() error) error {
+	if index == len(values) {
 		return visit()
 	}
-	for _, values[index] = range lists[index] {
-		if err := visitCombinations(lists, values, index+1, visit); err != nil {
+	list, err := getList(index)
+	if err != nil {
+		return err
+	}
+	for _, values[index] = range list {
+		if err := visitCombinations(getList, values, index+1, visit); err != nil {
 			return err
 		}
 	}
@@ -330,6 +345,11 @@ func (k *keyValues) evaluate(c *eval.Context, list []value.Value, isReverse bool
 			list = list[0].ListElements()
 		}
 	}
+	return sortKeyValues(list, isReverse), nil
+}
+
+// sortKeyValues sorts list in key order or its reverse, and removes duplicates.
+func sortKeyValues(list []value.Value, isReverse bool) []value.Value {
 	if len(list) > 1 {
 		slices.SortFunc(list, value.Compare)
 		list = slices.CompactFunc(list, func(x, y value.Value) bool { return value.Compare(x, y) == 0 })
@@ -337,7 +357,7 @@ func (k *keyValues) evaluate(c *eval.Context, list []value.Value, isReverse bool
 			slices.Reverse(list)
 		}
 	}
-	return list, nil
+	return list
 }
 
 func (k *keyValues) collectRows(c *eval.Context) (list []value.Value, err error) {
