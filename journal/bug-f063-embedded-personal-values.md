@@ -10,9 +10,10 @@ and skipped values of over 128 letters and digits.
 
 **Fix.** Each text is also searched with its JSON escapes decoded. Only a valid reference is exempt. Long values are found by
 their ends and then compared whole: matching only a prefix would refuse texts that share a template. Values are also found in
-scripts without spaces, and in `bytea` that is not UTF-8. The results of `current_setting` are still not searched.
+scripts without spaces, and in `bytea` that is not UTF-8. Later the escapes of URLs and HTML were added, since `ada%40example.com` passed too.
+A result of `current_setting` is always logged, so one that repeats a value gets 42501.
 
-**Test.** `TestEmbeddedPersonalValueIsNotStoredAsShared` in `sql`.
+**Test.** `TestEmbeddedPersonalValueIsNotStoredAsShared` and `repeated_spelling_test.go` in `sql`.
 
-**Cost.** A text with a backslash is searched twice. With a long personal value, each letter of the shared texts costs a map
+**Cost.** A text is searched again for each kind of escape in it. With a long personal value, each letter of the shared texts costs a map
 lookup.

@@ -8,17 +8,26 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// Idempotency keys and the keys of advisory locks reach the logs outside the arguments of the client's calls.
+// Idempotency keys, the keys of advisory locks and the results of current_setting reach the logs outside the arguments of the client's calls.
 
 // SetIdempotencyKey makes ConcealRepeatedValues refuse t if key repeats one of its personal values.
 func (t *Transaction) SetIdempotencyKey(key string) { t.idempotencyKey = key }
 
-func (t *Transaction) checkIdempotencyKey() error {
-	if t.idempotencyKey == "" {
+func (t *Transaction) repeatsPersonalValue(shared ...value.Value) bool {
+	return len(shared) > 0 && slices.ContainsFunc(equality.FindMatches([]equality.Statement{{Shared: shared, Personal: t.personalValues}}),
+		func(match equality.Match) bool { return !match.IsCoincidence })
+}
+
+func (t *Transaction) checkSettingValues() error {
+	if !t.repeatsPersonalValue(t.oracle.ListSettingValues()...) {
 		return nil
 	}
-	matches := equality.FindMatches([]equality.Statement{{Shared: []value.Value{value.NewText(t.idempotencyKey)}, Personal: t.personalValues}})
-	if len(matches) == 0 || matches[0].IsCoincidence {
+	return sqlerr.New(sqlerr.InsufficientPrivilege, "the result of current_setting repeats a personal value of the transaction").
+		WithHint("Every region stores that result. Put an ID in the setting.")
+}
+
+func (t *Transaction) checkIdempotencyKey() error {
+	if t.idempotencyKey == "" || !t.repeatsPersonalValue(value.NewText(t.idempotencyKey)) {
 		return nil
 	}
 	return sqlerr.New(sqlerr.InsufficientPrivilege, "domicile.idempotency_key repeats a personal value of the transaction").

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -28,7 +29,7 @@ func (t *Transaction) ConcealRepeatedValues(calls []*Call) (isChanged bool, err 
 	if err = t.oracle.GetComparisonError(); err != nil || len(t.personalValues) == 0 {
 		return false, err
 	}
-	if err := t.checkIdempotencyKey(); err != nil {
+	if err := cmp.Or(t.checkIdempotencyKey(), t.checkSettingValues()); err != nil {
 		return false, err
 	}
 	statements := make([]equality.Statement, len(calls), len(calls)+1)

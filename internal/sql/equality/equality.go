@@ -66,6 +66,9 @@ func (p *personalSet) addSpelling(s spelling) {
 		return
 	}
 	folded := strings.TrimLeft(foldText(key), "0")
+	if len(folded) < minEntropy {
+		return
+	}
 	if p.embeddedKeys[folded] = key; len(folded) <= maxEmbeddedLength {
 		p.hasEmbeddedLength[len(folded)] = true
 		return
@@ -143,6 +146,7 @@ func FindMatches(statements []Statement) (matches []Match) {
 		}
 	}
 	var pairs *pairCounts
+	numbers := numberMatches{}
 	for statementIndex, statement := range statements {
 		for argumentIndex, v := range statement.Shared {
 			isFound, isCoincidence := false, true
@@ -150,6 +154,7 @@ func FindMatches(statements []Statement) (matches []Match) {
 				sharedKey := s.computeKey()
 				for _, key := range [...]string{sharedKey, personal.findEmbeddedKey(s.text)} {
 					entropy, isPersonal := personal.entropies[key]
+					entropy = min(entropy, len(s.text)) // padding zeros that the shared value lacks are no evidence
 					if isFound = isFound || isPersonal; entropy < minEntropy {
 						continue
 					}
@@ -158,6 +163,9 @@ func FindMatches(statements []Statement) (matches []Match) {
 					}
 					pairCount := pairs.getCount(statementIndex, key, key != sharedKey)
 					isCoincidence = isCoincidence && (pairCount > maxChance*math.Pow10(entropy) || isTimestamp(v) && pairs.timestamps.explainsMatches(pairCount))
+					if entropy >= minEmbeddedEntropy && !s.isDate && len(key) <= maxNumberLength && isDigits(key) {
+						numbers.addMatch(key, key != sharedKey, len(matches))
+					}
 				}
 			}
 			if isFound {
@@ -165,6 +173,7 @@ func FindMatches(statements []Statement) (matches []Match) {
 			}
 		}
 	}
+	numbers.markRepetitions(matches, statements, pairs)
 	return matches
 }
 

@@ -3,6 +3,7 @@ package equality
 import (
 	"cmp"
 	"encoding/hex"
+	"html"
 	"iter"
 	"regexp"
 	"strconv"
@@ -50,12 +51,36 @@ func appendSpellings(list []spelling, v value.Value) []spelling {
 // a string of another has more backslashes.
 var escapePattern = regexp.MustCompile(`\\+(?:[bfnrt]|u[[:xdigit:]]{4}(?:\\+u[[:xdigit:]]{4})*)`)
 
-// appendTextSpellings appends text, and also text with its JSON escapes decoded if it has any.
+// percentPattern matches the escape of a byte in a URL, which may be a parameter of other URLs.
+var percentPattern = regexp.MustCompile(`%(?:25)*[[:xdigit:]]{2}`)
+
+// decoders undo the escapes of JSON, HTML and URLs, each of which starts with prefix.
+var decoders = []struct {
+	prefix string
+	decode func(string) string
+}{
+	{`\`, func(text string) string { return escapePattern.ReplaceAllStringFunc(text, decodeEscapes) }},
+	{"&", html.UnescapeString},
+	{"%", func(text string) string { return percentPattern.ReplaceAllStringFunc(text, decodePercentEscape) }},
+}
+
+// appendTextSpellings appends text, and the result of each of decoders that changes it further.
 func appendTextSpellings(list []spelling, text string) []spelling {
-	if list = append(list, spelling{text: text}); !strings.Contains(text, `\`) {
-		return list
+	list = append(list, spelling{text: text})
+	for _, decoder := range decoders {
+		if !strings.Contains(text, decoder.prefix) {
+			continue
+		}
+		if decoded := decoder.decode(text); decoded != text {
+			list, text = append(list, spelling{text: decoded}), decoded
+		}
 	}
-	return append(list, spelling{text: escapePattern.ReplaceAllStringFunc(text, decodeEscapes)})
+	return list
+}
+
+func decodePercentEscape(escape string) string {
+	decoded, _ := hex.DecodeString(escape[len(escape)-2:]) // the pattern admits only valid digits
+	return string(decoded)
 }
 
 // decodeEscapes returns the characters of a match of escapePattern, with a space for a control character.
@@ -131,13 +156,18 @@ func foldUnicodeText(text string) string {
 }
 
 // computeKey returns the same text for spellings that differ in case, punctuation, sign or padding zeros.
-// A decimal number keeps its point.
+// A decimal number keeps its point, and a UUID its zeros.
 func (s spelling) computeKey() string {
 	whole, fraction, hasPoint := strings.Cut(strings.Trim(s.text, " +-"), ".")
 	if hasPoint && isDigits(whole) && isDigits(fraction) {
 		return strings.TrimSuffix(strings.Trim(s.text, " +-0"), ".")
 	}
-	return strings.TrimLeft(foldText(s.text), "0")
+	const uuidDigitCount = 32
+	folded := foldText(s.text)
+	if trimmed := strings.TrimLeft(folded, "0"); len(folded) != uuidDigitCount || trimmed == "" {
+		return trimmed
+	}
+	return folded
 }
 
 // estimateEntropy returns roughly the decimal logarithm of the number of values that are as likely as s.

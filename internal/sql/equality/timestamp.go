@@ -6,8 +6,8 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// minTimestampSampleCount is the number of distinct personal timestamps from which their range is estimated.
-const minTimestampSampleCount = 8
+// minSampleCount is the number of distinct personal timestamps or numbers from which their range is estimated.
+const minSampleCount = 8
 
 // timestampRange describes the personal timestamps of a transaction. Those of a load often lie within hours,
 // so they are equal far more often than their length suggests.
@@ -36,7 +36,7 @@ func measureTimestamps(statements []Statement) (r timestampRange) {
 	for _, statement := range statements {
 		personal, shared = appendTimestamps(personal, statement.Personal), appendTimestamps(shared, statement.Shared)
 	}
-	if personal, shared = sortDistinct(personal), sortDistinct(shared); len(personal) < minTimestampSampleCount {
+	if personal, shared = sortDistinct(personal), sortDistinct(shared); len(personal) < minSampleCount {
 		return r
 	}
 	for _, timestamp := range personal {
@@ -44,22 +44,31 @@ func measureTimestamps(statements []Statement) (r timestampRange) {
 			r.matchCount++
 		}
 	}
-	// The middle half has no outlier. Its resolution is the greatest common divisor of its differences.
-	middle, resolution := personal[len(personal)/4:len(personal)*3/4], int64(0)
-	for _, timestamp := range middle {
-		for remainder := timestamp - middle[0]; remainder != 0; {
+	// The middle half has no outlier.
+	r.valueCount = 2 * countSteps(personal[len(personal)/4:len(personal)*3/4])
+	return r
+}
+
+// countSteps returns the range of sorted in units of its resolution, the greatest common divisor of its differences.
+func countSteps(sorted []int64) float64 {
+	var resolution int64
+	for _, number := range sorted {
+		for remainder := number - sorted[0]; remainder != 0; {
 			resolution, remainder = remainder, resolution%remainder
 		}
 	}
-	r.valueCount = 2 * float64(middle[len(middle)-1]-middle[0]) / float64(resolution)
-	return r
+	return float64(sorted[len(sorted)-1]-sorted[0]) / float64(resolution)
 }
 
 // explainsMatches reports whether chance explains the matches, given pairCount pairs. It does not if there are far
 // more than expected, as when one column repeats another.
 func (r timestampRange) explainsMatches(pairCount float64) bool {
-	// Timestamps cluster, as in rush hours.
-	const clusteringFactor, extraMatchCount = 10, 2
 	expectedCount := pairCount / r.valueCount
-	return r.valueCount > 0 && expectedCount > maxChance && float64(r.matchCount) <= clusteringFactor*expectedCount+extraMatchCount
+	return r.valueCount > 0 && expectedCount > maxChance && !exceedsExpectedCount(r.matchCount, expectedCount)
+}
+
+func exceedsExpectedCount(matchCount int, expectedCount float64) bool {
+	// Values cluster, as timestamps do in rush hours.
+	const clusteringFactor, extraMatchCount = 10, 2
+	return float64(matchCount) > clusteringFactor*expectedCount+extraMatchCount
 }

@@ -2,6 +2,8 @@ package eval
 
 import (
 	"encoding/binary"
+	"maps"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -51,9 +53,22 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 			return Outcome{}, sqlerr.NewUnsupported("%s outside a session", call.Function)
 		}
 		result, err := c.RunAtGateway(&call)
+		if call.Function == "current_setting" && call.MayBeReplayed && err == nil {
+			c.Oracle.addSettingValue(result)
+		}
 		return Outcome{Disclosed: result}, err
 	})
 }
+
+func (o *Oracle) addSettingValue(result value.Value) {
+	if o.settingValues == nil {
+		o.settingValues = map[value.Value]bool{}
+	}
+	o.settingValues[result] = true
+}
+
+// ListSettingValues returns the distinct results of current_setting in the memo, in no order.
+func (o *Oracle) ListSettingValues() []value.Value { return slices.Collect(maps.Keys(o.settingValues)) }
 
 // CreateRowID returns the key of a new row of a table without a primary key: the transaction's start
 // time, a counter and 48 random bits. Rows thus sort in about the order of their insertion.

@@ -51,6 +51,8 @@ type Oracle struct {
 	bound    []definition
 	memo     map[string]*memoEntry
 	used     []*memoEntry // in order of first use since Restart
+	// settingValues holds the results of current_setting since Restart, which the memo makes public.
+	settingValues map[value.Value]bool
 	// inherited is the memo of the Oracle that this is a Fork of.
 	inherited map[string]*memoEntry
 
@@ -107,7 +109,7 @@ func (o *Oracle) Restart() {
 	for _, entry := range o.used {
 		entry.isUsed = false
 	}
-	o.used, o.comparisonError = nil, nil
+	o.used, o.comparisonError, o.settingValues = nil, nil, nil
 }
 
 // Encode appends the memo of the current attempt, which is public. A nil Oracle has an empty memo.
