@@ -14,13 +14,13 @@
 | A block saw no 27000 until `COMMIT`, and then 40001 | Reconnaissance left the test to the replay | On a snapshot it tests too |
 | `GROUP BY (a + 1, b)`, and `::int8` against `::bigint`, got 42803 | Equal literals got different parameters | Rows are flattened, and type names compared unqualified |
 | `N'abc'` and `FETCH FIRST +2 ROWS` failed | Lifting changed how they parse | Their tokens are replaced too |
-| `RETURN QUERY` rounded 1.5 to 2 | It converts as an assignment does | Rounding to an integer or a date gets 42804 |
+| `RETURN QUERY` rounded 1.5 to 2 | It converts as an assignment does | Any other type gets 42804. A routine that an earlier release stored may rely on conversions, so there only rounding does |
+| `r::text` of an unassigned row variable was `(,)` | Only its fields had slots | A slot records the first assignment |
 | `COPY` dropped the backslash of `\.` in a field | It was an ordinary escape | 22P04 |
 | A resent migration got 42P01, not 23505 | It compiled before its key was checked | A missing name checks the key |
 | A cancel during a long parse was lost | Each call of the gateway reset it | It lasts until the request is answered |
 
-**Not fixed.** `RETURN QUERY` still makes the other conversions, on which stored routines may rely. `r::text` of an unassigned
-row variable is not NULL. A change of a row that a cursor has not fetched gives 40001, since a digest covers the whole result.
+**Not fixed.** A change of a row that a cursor has not fetched gives 40001, since a digest covers the whole result.
 
 **Test.** The suites `rewrites` and `migrations` in `difftest`, `interruption_test.go` and the scripts in `pgwire`, and
 `TestSessionStatementsInAWholeTransaction` in `e2e`.

@@ -9,8 +9,9 @@ them although they had failed.
 
 **Fix.** They are set exactly if the query has run to its end. Programs before version 3 keep the old values.
 
-**Test.** The suite `rewrites` in `difftest`, and `TestVersion2KeepsItsPlans`.
+A conversion to the type of a target was part of the query, so its error left the old values too, and ended a `FOR` loop before its first
+iteration. `INTO` and `FOR` now convert a row when they assign it.
 
-**Cost.** None.
+**Test.** The suite `rewrites` in `difftest`, `TestVersion2KeepsItsPlans` and `TestVersion2KeepsItsAssignments`.
 
-**Still open.** A caught conversion error of `SELECT INTO` leaves the old values: the expected failure `F135` in `knownissues`.
+**Cost.** The conversion of a personal expression is a computation of its own.

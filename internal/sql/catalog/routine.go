@@ -48,6 +48,8 @@ type Routine struct {
 	Language   string
 	// IsSecurityDefiner makes the body run as AdminRole.
 	IsSecurityDefiner bool `json:",omitzero"`
+	// RequiresExactTypes makes RETURN QUERY refuse a column of another type. Routines of earlier releases lack it, and convert.
+	RequiresExactTypes bool `json:",omitzero"`
 	// Body is the text between the quotes of AS, and Source is the whole CREATE statement.
 	Body   string
 	Source string

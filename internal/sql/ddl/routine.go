@@ -57,6 +57,7 @@ func (e *execution) createRoutine(statement *pg_query.CreateFunctionStmt) error 
 	if err := e.setReturnType(routine, statement.ReturnType); err != nil {
 		return err
 	}
+	routine.RequiresExactTypes = routine.ReturnsSet && !e.ctx.IsBeforeVersion3
 	if !e.ctx.IsBeforeVersion3 && overloadsBuiltin(routine) {
 		return sqlerr.NewUnsupported("overloading the built-in function %s", routine.Name).WithHint("Give the function another name.")
 	}

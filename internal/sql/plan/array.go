@@ -190,6 +190,9 @@ func (b *compiler) selectField(record *expr, name string) *expr {
 	for constructor.op == opColumn && constructor.typ.Kind == value.Record && len(constructor.column.origins) == 1 {
 		constructor = constructor.column.origins[0]
 	}
+	if constructor.op == opCase && constructor.name == nullableRecordName {
+		constructor = constructor.args[1]
+	}
 	if !constructor.isCall(recordName) {
 		abortUnsupported("selecting a field of this record")
 	}

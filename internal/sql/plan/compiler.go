@@ -87,6 +87,8 @@ type compiler struct {
 	resolvesPersonal bool
 	subplans         []*operator
 	locality         localityBuilder
+	// conversions becomes Plan.conversions.
+	conversions []*expr
 }
 
 // compile calls bind until the types of the parameters are stable, and then calls the function

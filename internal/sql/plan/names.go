@@ -265,11 +265,19 @@ func (b *compiler) readFields(record *Variable) []namedExpr {
 	return fields
 }
 
+// nullableRecordName is the expr.name of the CASE that reads a Variable with IsNullable.
+const nullableRecordName = "nullable record"
+
 func (b *compiler) readVariable(variable *Variable) *expr {
-	if len(variable.Fields) > 0 {
-		return b.newNamedRecord(b.readFields(variable))
+	if len(variable.Fields) == 0 {
+		return newNode(expr{op: opVariable, typ: variable.Type, name: variable.Name, slot: variable.Slot})
 	}
-	return newNode(expr{op: opVariable, typ: variable.Type, name: variable.Name, slot: variable.Slot})
+	record := b.newNamedRecord(b.readFields(variable))
+	if !variable.IsNullable || b.scope.IsNullTest {
+		return record
+	}
+	isAssigned := newNode(expr{op: opVariable, typ: boolType, name: variable.Name, slot: variable.Slot})
+	return newNode(expr{op: opCase, typ: record.typ, name: nullableRecordName, args: []*expr{isAssigned, record, newConstant(value.Null, record.typ)}})
 }
 
 func (b *compiler) bindParameter(number int) *expr {

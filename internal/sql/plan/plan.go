@@ -6,7 +6,6 @@ import (
 
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
-	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -30,6 +29,8 @@ type Plan struct {
 
 	layout  frameLayout
 	execute func(*eval.Context, Emit) (int64, error)
+	// conversions has the deferred conversion of each leading column, or nil. It reads the row from the Context's Slots.
+	conversions []eval.Expr
 	// root and subplans are for EXPLAIN.
 	root     *operator
 	subplans []*operator
@@ -129,35 +130,13 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 		build := bind(b)
 		return func() *Plan {
 			p := build()
+			p.conversions = b.generateConversions()
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
 			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved
 			p.Locality = b.locality.getLocality(p.Effects)
 			return p
 		}
 	})
-}
-
-// convertResult gives the result columns of a statement their final types.
-func (b *compiler) convertResult(outputs []namedExpr, into []Column) ([]*expr, []Column) {
-	exprs, columns := make([]*expr, len(outputs)), make([]Column, len(outputs))
-	for i, output := range outputs {
-		if i < len(into) && into[i].Type.Kind != value.Unknown {
-			if from, to := output.expr.typ.Kind, into[i].Type.Kind; b.scope.IsReturnQuery && !b.scope.IsBeforeVersion3 && isRounding(from, to) {
-				abortWith(sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type").
-					WithDetail("Returned type %s does not match expected type %s in column %d.", from, to, i+1))
-			}
-			exprs[i] = b.assign(output.expr, "variable", into[i], builtin.Procedural)
-		} else {
-			exprs[i] = b.resolveUnknown(output.expr)
-		}
-		columns[i] = Column{output.name, exprs[i].typ}
-	}
-	return exprs, columns
-}
-
-// isRounding reports whether a conversion drops the fraction of a number or of a day.
-func isRounding(from, to value.Kind) bool {
-	return to.IsInteger() && from.IsNumber() && !from.IsInteger() || to == value.Date && (from == value.Timestamp || from == value.Timestamptz)
 }
 
 func (p *Plan) setResult(result *relation) {

@@ -48,7 +48,10 @@ type Scope struct {
 	// IsLoopQuery marks the query of a FOR loop. See Plan.IsInterleaved.
 	IsLoopQuery bool
 	// IsReturnQuery marks the query of RETURN QUERY, whose columns are not rounded to their targets.
-	IsReturnQuery bool
+	// With RequiresExactTypes they are not converted at all.
+	IsReturnQuery, RequiresExactTypes bool
+	// DefersConversions marks the query of INTO or FOR, whose caller converts each column with Plan.ConvertColumn.
+	DefersConversions bool
 	// IsNullTest is set while ResolveVariable resolves the operand of IS NULL, which may be an unassigned record.
 	IsNullTest bool
 	// PrefersColumns resolves a name of both a column and a variable to the column, as LANGUAGE sql does.
@@ -78,6 +81,8 @@ type Variable struct {
 	Type value.Type
 	// Fields is set instead of Slot if Type is Record.
 	Fields []Variable
+	// IsNullable marks a record that is NULL while Slot is.
+	IsNullable bool
 }
 
 // Column is a result column, or the target of an assignment.

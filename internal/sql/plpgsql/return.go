@@ -77,6 +77,7 @@ func (b *bodyCompiler) compileReturnQuery(node *pg_query.Node) statement {
 		return b.fail(sqlerr.New(sqlerr.DatatypeMismatch, "cannot use RETURN QUERY in a non-SETOF function"))
 	}
 	b.scope.IsReturnQuery = b.routine.definition.Language != catalog.LanguageSQL
+	b.scope.RequiresExactTypes = b.routine.definition.RequiresExactTypes
 	source, _, err := b.compileResultQuery(node)
 	b.scope.IsReturnQuery = false
 	if err != nil {

@@ -13,6 +13,8 @@ import (
 type target struct {
 	plan.Variable
 	isNotNull bool
+	// record is set if the target is a field.
+	record *plan.Variable
 }
 
 func (t *target) getColumn() plan.Column { return plan.Column{Name: t.Name, Type: t.Type} }
@@ -22,6 +24,9 @@ func (t *target) assignValue(c *eval.Context, v value.Value) error {
 		return sqlerr.New(sqlerr.NullValueNotAllowed, `null value cannot be assigned to variable "%s" declared NOT NULL`, t.Name)
 	}
 	c.Slots[t.Slot] = v
+	if t.record != nil && t.record.IsNullable {
+		c.Slots[t.record.Slot] = value.NewBool(true)
+	}
 	return nil
 }
 
@@ -46,13 +51,13 @@ func (b *bodyCompiler) resolveTarget(name qualifiedName) (target, error) {
 		return target{}, b.err
 	}
 	if isWhole {
-		return target{found.Variable, found.isNotNull}, nil
+		return target{Variable: found.Variable, isNotNull: found.isNotNull}, nil
 	}
 	field, err := b.resolveVariable(name)
 	if err != nil {
 		return target{}, err
 	}
-	return target{Variable: *field}, nil
+	return target{Variable: *field, record: &found.Variable}, nil
 }
 
 func (b *bodyCompiler) compileAssignment(syntax *assignmentSyntax) statement {
@@ -95,26 +100,38 @@ func newStore(destination target, source eval.Expr) statement {
 // rowTarget is the destination of INTO or FOR.
 type rowTarget struct {
 	fields []target
-	// shape is set if the fields are those of a dynamic record, whose own slot is shapeSlot.
+	// source is the query whose conversions are left to assignRow, or nil.
+	source *plan.Plan
+	// shape is set if the fields are those of a dynamic or nullable record, whose own slot is shapeSlot.
 	shape     value.Value
 	shapeSlot int
 }
 
-// assignRow assigns row to t. As in PostgreSQL, missing columns are NULL and extra ones are ignored.
-func (t *rowTarget) assignRow(c *eval.Context, row []value.Value) error {
+// assignRow assigns row to t, and may overwrite row. As in PostgreSQL, missing columns are NULL and extra ones are
+// ignored. A failed conversion leaves a record unchanged, and of a list of variables the later ones.
+func (t *rowTarget) assignRow(c *eval.Context, row []value.Value) (conversionErr error) {
+	fields := t.fields
+	for i := 0; t.source != nil && i < min(len(row), len(fields)); i++ {
+		if row[i], conversionErr = t.source.ConvertColumn(c, row, i); conversionErr != nil {
+			fields = fields[:i]
+		}
+	}
+	if conversionErr != nil && (!t.shape.IsNull() || eval.FindRecoverableError(conversionErr) == nil) {
+		return conversionErr
+	}
 	if !t.shape.IsNull() {
 		c.Slots[t.shapeSlot] = t.shape
 	}
-	for i := range t.fields {
+	for i := range fields {
 		v := value.Null
 		if i < len(row) {
 			v = row[i]
 		}
-		if err := t.fields[i].assignValue(c, v); err != nil {
+		if err := fields[i].assignValue(c, v); err != nil {
 			return err
 		}
 	}
-	return nil
+	return conversionErr
 }
 
 func newRowTarget(fields []plan.Variable) *rowTarget {
@@ -127,12 +144,25 @@ func newRowTarget(fields []plan.Variable) *rowTarget {
 
 // compileQueryInto compiles a query whose rows are assigned to the variables names.
 func (b *bodyCompiler) compileQueryInto(node *pg_query.Node, names []qualifiedName) (*query, *rowTarget, error) {
+	b.scope.DefersConversions = !b.linker.IsBeforeVersion3
+	compiled, destination, err := b.compileQueryAndTarget(node, names)
+	b.scope.DefersConversions = false
+	if err == nil {
+		destination.source = compiled.Plan
+	}
+	return compiled, destination, err
+}
+
+func (b *bodyCompiler) compileQueryAndTarget(node *pg_query.Node, names []qualifiedName) (*query, *rowTarget, error) {
 	record, isWhole := b.findAssignable(names[0])
 	if len(names) > 1 || !isWhole || record.Type.Kind != value.Record {
 		return b.compileQueryIntoScalars(node, names)
 	}
 	if !record.isDynamic {
 		destination := newRowTarget(record.Fields)
+		if record.IsNullable {
+			destination.shape, destination.shapeSlot = value.NewBool(true), record.Slot
+		}
 		compiled, err := b.compileQuery(node, destination.fields)
 		return compiled, destination, err
 	}

@@ -168,7 +168,7 @@ func (b *bodyCompiler) compileDeclaration(syntax declarationSyntax) statement {
 	// The initial value cannot refer to the variable itself.
 	defer func() { b.names.variables[syntax.name] = declared }()
 	if syntax.initial != nil {
-		return b.compileStore(target{declared.Variable, syntax.isNotNull}, syntax.initial)
+		return b.compileStore(target{Variable: declared.Variable, isNotNull: syntax.isNotNull}, syntax.initial)
 	}
 	if syntax.isNotNull {
 		return b.fail(sqlerr.New(sqlerr.NullValueNotAllowed, `variable "%s" must have a default value, since it's declared NOT NULL`, syntax.name))
@@ -231,6 +231,7 @@ func (b *bodyCompiler) buildRowVariable(name string, tableName qualifiedName) (*
 		return nil, err
 	}
 	declared := &variable{Variable: b.allocateVariable(name, value.NewType(value.Record))}
+	declared.IsNullable = !b.linker.IsBeforeVersion3
 	for _, column := range table.GetVisibleColumns() {
 		declared.Fields = append(declared.Fields, b.allocateVariable(column.Name, column.Type))
 	}

@@ -61,3 +61,39 @@ CREATE FUNCTION round_prices(n numeric) RETURNS SETOF int LANGUAGE sql AS 'SELEC
 ! SELECT * FROM list_prices(1.5)
 ! SELECT * FROM list_days('2024-01-01 12:00')
 SELECT * FROM round_prices(1.5)
+
+-- INTO and FOR convert a row when they assign it, after the query has set FOUND and ROW_COUNT.
+CREATE TABLE digits (id int PRIMARY KEY, word text)
+INSERT INTO digits VALUES (1, '1'), (2, 'two'), (3, '3')
+CREATE TABLE number_pairs (a int PRIMARY KEY, b int)
+CREATE FUNCTION convert_digit(k int) RETURNS text LANGUAGE plpgsql AS $$ DECLARE m int; n int; short varchar(2); relation regclass; r number_pairs; total int; code text; BEGIN BEGIN CASE k WHEN 1 THEN SELECT word INTO n FROM digits WHERE id = 2; WHEN 2 THEN SELECT id, word INTO m, n FROM digits WHERE id = 2; WHEN 3 THEN SELECT word, id INTO m, n FROM digits WHERE id = 2; WHEN 4 THEN SELECT * INTO r FROM digits WHERE id = 2; WHEN 5 THEN SELECT word INTO STRICT n FROM digits ORDER BY id; WHEN 6 THEN UPDATE digits SET word = 'one' WHERE id = 1 RETURNING word INTO short; WHEN 7 THEN SELECT 'abc' INTO n; WHEN 8 THEN SELECT 'abc' INTO n WHERE false; WHEN 9 THEN FOR n IN SELECT word FROM digits ORDER BY id LOOP m := n; END LOOP; WHEN 10 THEN FOR r IN SELECT * FROM digits ORDER BY id LOOP EXIT; END LOOP; WHEN 11 THEN SELECT 3000000000 INTO n; ELSE SELECT NULL, 1.5, 'digits' INTO m, n, relation; END CASE; EXCEPTION WHEN others THEN code := SQLSTATE; END; GET DIAGNOSTICS total = ROW_COUNT; RETURN format('%s|%s|%s|%s|%s|%s|%s', code, FOUND, total, m, n, r, relation); END $$
+SELECT k, convert_digit(k) FROM generate_series(1, 12) k
+
+-- A row variable is NULL until it or one of its fields is assigned.
+CREATE FUNCTION format_pairs() RETURNS SETOF text LANGUAGE plpgsql AS $$ BEGIN FOR k IN 1..6 LOOP DECLARE r number_pairs%ROWTYPE; BEGIN CASE k WHEN 2 THEN r.a := NULL; WHEN 3 THEN SELECT * INTO r FROM number_pairs; WHEN 4 THEN SELECT 1 INTO r.b; WHEN 5 THEN FOR r IN SELECT * FROM number_pairs LOOP END LOOP; ELSE PERFORM r.a; END CASE; RETURN NEXT r::text; RETURN NEXT format('%s|%s|%s|%s|%s|%s', r, r IS NULL, r IS NOT NULL, (r).b, ROW(r.*), ROW(r, 1)); RAISE NOTICE 'raised %', r; END; END LOOP; END $$
+SELECT * FROM format_pairs() WITH ORDINALITY
+
+-- RETURN QUERY converts nothing.
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT count(*), word; END'
+! SELECT * FROM list_words(1, 'a')
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT k, word::varchar; END'
+! SELECT * FROM list_words(1, 'a')
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT k::text, word; END'
+! SELECT * FROM list_words(1, 'a')
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT NULL, word; END'
+! SELECT * FROM list_words(1, 'a')
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT k::smallint, word WHERE false; END'
+! SELECT * FROM list_words(1, 'a')
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT k, NULL; END'
+SELECT * FROM list_words(1, 'a')
+CREATE OR REPLACE FUNCTION list_words(k int, word text) RETURNS TABLE (n int, t text) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY VALUES (k, word); END'
+SELECT * FROM list_words(1, 'a')
+
+-- Long lists on several key columns are pruned to the stored values.
+CREATE TABLE voxels (a int, b bigint, c text, d numeric, PRIMARY KEY (a, b, c))
+CREATE INDEX ON voxels (c, d, b)
+INSERT INTO voxels SELECT g % 7, g % 101, (g % 5)::text, nullif(g % 90, 3) * 1.0 FROM generate_series(1, 600) g
+SELECT string_agg(s::text, '') FROM (SELECT * FROM voxels WHERE a IN (SELECT generate_series(2, 99)) AND b = ANY (ARRAY(SELECT generate_series(1::bigint, 170, 2))) ORDER BY a, b, c LIMIT 150) s
+SELECT string_agg(s::text, '') FROM (SELECT * FROM voxels WHERE a IN (SELECT generate_series(2, 99)) AND b IN (SELECT generate_series(1, 300, 3)) AND c > '1' ORDER BY a DESC, b DESC, c DESC LIMIT 60) s
+SELECT * FROM voxels WHERE c IN (SELECT generate_series(2, 99)::text) AND d IN (SELECT nullif(g, 5)::numeric FROM generate_series(1, 400, 2) g)
+UPDATE voxels SET b = b + 202 WHERE a IN (SELECT generate_series(2, 2000)) AND b IN (SELECT generate_series(1, 4000, 2)) AND c IN (SELECT generate_series(1, 2000)::text) RETURNING *
