@@ -2,6 +2,6 @@
 
 - **Found by** the `leads` tester.
 - **Symptom:** A personal UUID that ends in 1 got 42501 beside ID 1. A `COPY` of over 60 s got 72000, as did a short transaction during a rolling restart. Two overlapping backups both failed. In a cut, a `stale` read got 55P03 after an erasure or a restart.
-- **Cause:** The zeros of the UUID counted as entropy, but not in the comparison. The others are not traced, have no test, and were not tried again after `bd2cc5f`.
+- **Cause:** The zeros of the UUID counted as entropy, but not in the comparison. A `COPY` in a block runs on its snapshot. The others are not traced, have no test, and were not tried again after `bd2cc5f`.
 - **Fix:** A UUID keeps its zeros, and a match has no more entropy than the shared value has characters. The others were not attempted.
-- **Test:** `TestPaddingZerosDoNotMakeARepetition`.
+- **Test:** `TestPaddingZerosDoNotMakeARepetition`, and the expected failure `F130` in `knownissues`.

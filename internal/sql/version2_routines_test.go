@@ -42,3 +42,11 @@ func TestIntoConvertsPersonalValues(t *testing.T) {
 	assert.Contains(t, d.sequenceScript("SELECT convert_card()"), "> t")
 	assert.Contains(t, d.mustExecute("SELECT card, lat FROM p"), "> 30 | 1")
 }
+
+func TestVersion2KeepsTheQuotesOfADefault(t *testing.T) {
+	const query = "SELECT column_default FROM information_schema.columns WHERE table_name = 'flags'"
+	d := newTestDatabase(t)
+	d.mustExecute("CREATE TABLE flags (is_set boolean DEFAULT 't')")
+	assert.Contains(t, d.replayAsVersion2(query), "> 't'")
+	assert.Contains(t, d.sequenceScript(query), "> true")
+}

@@ -1,6 +1,7 @@
 package pgcatalog
 
 import (
+	"strconv"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/sql/builtin"
@@ -84,16 +85,34 @@ func (k *constraint) formatDefinition(isPretty bool) string {
 func hasDefault(column catalog.Column) bool { return column.Default != "" && column.Identity == "" }
 
 // formatDefault returns the default of column. As in PostgreSQL, a string literal is shown with its type.
-func formatDefault(column catalog.Column) string {
+func (s *snapshot) formatDefault(column catalog.Column) string {
 	expression := getResult(parser.ParseTree("SELECT " + column.Default)).GetSelectStmt().TargetList[0].GetResTarget().Val
 	literal, typ := expression.GetAConst().GetSval(), getVisibleType(value.NewType(column.Type.Kind))
 	switch {
-	case literal == nil || typ.Kind.IsNumber() || typ.Kind == value.Bool:
+	case literal == nil:
 		return column.Default
+	case typ.Kind.IsNumber() || typ.Kind == value.Bool:
+		constant, err := value.ParseText(typ, literal.Sval, nil)
+		if err != nil || s.version.IsBeforeVersion3 {
+			return column.Default
+		}
+		return formatConstant(constant, typ)
 	case typ.Kind == value.Char:
 		return column.Default + "::bpchar"
 	}
 	return column.Default + "::" + typ.String()
+}
+
+// formatConstant returns v, a number or a boolean, as a literal of typ. It is quoted if it would otherwise have another type.
+func formatConstant(v value.Value, typ value.Type) string {
+	if typ.Kind == value.Bool {
+		return strconv.FormatBool(v.GetBool())
+	}
+	text := v.FormatText(nil)
+	if text[0] != '-' && (typ.Kind == value.Int4 || typ.Kind == value.Numeric && strings.Contains(text, ".")) {
+		return text
+	}
+	return builtin.QuoteLiteral(text) + "::" + typ.String()
 }
 
 func (r *routine) getKeyword() string {

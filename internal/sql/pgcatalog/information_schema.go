@@ -84,7 +84,7 @@ func listStandardColumnRows(s *snapshot) (rows []fields) {
 				"is_identity": formatYesOrNo(column.Identity != ""), "identity_generation": generations[column.Identity], "is_updatable": formatYesOrNo(c.table != nil),
 			}
 			if hasDefault(column) {
-				row["column_default"] = formatDefault(column)
+				row["column_default"] = s.formatDefault(column)
 			}
 			addPrecision(row, column.Type)
 			rows = append(rows, row)

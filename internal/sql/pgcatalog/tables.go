@@ -168,7 +168,7 @@ func listDefaultRows(s *snapshot) (rows []fields) {
 	for _, c := range s.classes {
 		for i, column := range c.columns {
 			if hasDefault(column) {
-				rows = append(rows, fields{"oid": s.allocateOID("default", c.oid, column.Field), "adrelid": c.oid, "adnum": i + 1, "adbin": formatDefault(column)})
+				rows = append(rows, fields{"oid": s.allocateOID("default", c.oid, column.Field), "adrelid": c.oid, "adnum": i + 1, "adbin": s.formatDefault(column)})
 			}
 		}
 	}

@@ -97,3 +97,8 @@ SELECT string_agg(s::text, '') FROM (SELECT * FROM voxels WHERE a IN (SELECT gen
 SELECT string_agg(s::text, '') FROM (SELECT * FROM voxels WHERE a IN (SELECT generate_series(2, 99)) AND b IN (SELECT generate_series(1, 300, 3)) AND c > '1' ORDER BY a DESC, b DESC, c DESC LIMIT 60) s
 SELECT * FROM voxels WHERE c IN (SELECT generate_series(2, 99)::text) AND d IN (SELECT nullif(g, 5)::numeric FROM generate_series(1, 400, 2) g)
 UPDATE voxels SET b = b + 202 WHERE a IN (SELECT generate_series(2, 2000)) AND b IN (SELECT generate_series(1, 4000, 2)) AND c IN (SELECT generate_series(1, 2000)::text) RETURNING *
+
+-- A quoted default reflects as its value.
+CREATE TABLE quoted_defaults (a bool DEFAULT 'true', b bool DEFAULT '0', c bool DEFAULT ' Yes', d int DEFAULT '05', e int DEFAULT '-1', f bigint DEFAULT '0', g smallint DEFAULT '1', h numeric(5,2) DEFAULT '1.5', i numeric DEFAULT '2', j float8 DEFAULT '1.50', k numeric DEFAULT '-0.5')
+SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'quoted_defaults'
+SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'quoted_defaults'::regclass
