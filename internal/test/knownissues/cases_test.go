@@ -3,7 +3,6 @@ package knownissues
 // testCases is in the order of README.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F017", resumeImportWithoutKey, nil, deterministic, `the phone is mistyped$`},
 	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F013", eraseNewOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
@@ -21,10 +20,8 @@ var testCases = []testCase{
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F163", setSequenceInBlockPastTimeout, twoRegions, race, `^setval took effect after (57014|55R01)`},
 	{"F037", showTokenBeforeLargeOutput, nil, deterministic, `^the token does not cover`},
-	{"F135", readFoundAfterConversionError, nil, deterministic, `^FOUND is false$`},
 	{"F040", restartIdentityInItsStatement, nil, deterministic, `numbered after the RESTART$`},
 	{"F041", commitAfterRolledBackSetRole, nil, deterministic, `^the block committed`},
-	{"F046", castUnassignedRow, nil, deterministic, `^the text is \(,\)$`},
 	{"F046", changeUnfetchedCursorRow, nil, deterministic, `^40001`},
 
 	// Residency and erasure.
@@ -34,7 +31,6 @@ var testCases = []testCase{
 	{"F055", eraseAfterLateLinkAndTruncate, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F058", eraseSourceOfCopyInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F047", writeBeforeReceivingMigration, threeRegions, race, `^the value crossed a border$`},
-	{"F063", repeatValueThroughSetting, nil, deterministic, `^us reads the personal value$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
@@ -64,18 +60,16 @@ var testCases = []testCase{
 	{"F128", queryStatusAfterCutPastRetention, shortRetention, race, `^(55000|the status stays pending)`},
 	{"F042", reuseKeyOfLostGlobalWrite, twoRegions, race, `^55P03`},
 	{"F120", eraseWithTwoReplicasDown, twoNodesPerZone, race, `^40003`},
-	{"F117", selectByLongInLists, nil, deterministic, `^(57014|53200)`},
 	{"F172", lockInOppositeOrders, nil, race, `^57014: .*; 57014: `},
 	{"F125", callFunctionWithVoidParameter, nil, deterministic, `^42883: .*void`},
 	{"F125", describeTableColumn, nil, deterministic, `no table OID$`},
 	{"F108", sendWholeTransactionWithSleep, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F129", loadTableDuringUnrelatedDDL, nil, deterministic, `^40001`},
-	{"F129", reflectBooleanDefault, nil, deterministic, `^column_default is 'true'`},
 	{"F139", writeAfterRolledBackGlobalWrite, nil, deterministic, `^0A000: .*global`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^0A000: .*cached plan`},
 	{"F106", copyWithForceQuoteDuringDDL, nil, race, `^0A000: .*cached plan`},
-	{"F130", insertUUIDThatEndsInItsKey, nil, deterministic, `^42501`},
+	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
 	{"F131", showUnreachableRegionInConsole, twoRegions, deterministic, `^the console shows 0/3`},
 }

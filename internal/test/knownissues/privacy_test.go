@@ -56,16 +56,6 @@ func probeRepeatedValue(eu session, write func() error, value, sharedValueQuery 
 	return ""
 }
 
-func repeatValueThroughSetting(c *cluster) string {
-	const email = "ada.lovelace@example.test"
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE signups (home region, id int, email personal.text, actor text, PRIMARY KEY (home, id))")
-	return probeRepeatedValue(s, func() error {
-		_, err := s.trySQL("SET application_name = '"+email+"'", "INSERT INTO signups VALUES ('eu', 1, '"+email+"', current_setting('application_name'))")
-		return err
-	}, email, "SELECT actor FROM signups")
-}
-
 func repeatValueInLargeLoad(c *cluster) string {
 	const phone = "4917612345"
 	s, random := c.openSession("eu"), rand.New(rand.NewPCG(1, 1))

@@ -3,8 +3,6 @@ package knownissues
 import (
 	"cmp"
 	"fmt"
-	"os"
-	"path/filepath"
 	"strings"
 	"sync"
 	"sync/atomic"
@@ -48,25 +46,6 @@ func probeCommit(c *cluster, concurrentRequest string, requests ...string) strin
 		_, err := s.trySQL("COMMIT")
 		return err
 	}, "40001"))
-}
-
-func resumeImportWithoutKey(c *cluster) string {
-	s, path := c.openSession("eu"), filepath.Join(c.t.TempDir(), "contacts.csv")
-	s.runSQL("CREATE TABLE contacts (id serial PRIMARY KEY, label text, phone personal.text)")
-	arguments := []string{"import", "--url", c.GetNode("eu").SQLURL, "--table", "contacts", "--name", "contacts", path}
-	require.NoError(c.t, os.WriteFile(path, []byte("label,phone\nwork,mistyped\n"), 0o600))
-	c.runCommand(arguments...)
-	require.NoError(c.t, os.WriteFile(path, []byte("label,phone\nwork,corrected\n"), 0o600))
-	var isReported bool
-	c.waitUntil("the second import ends", func() bool {
-		output, err := c.tryCommand(arguments...)
-		isReported = strings.Contains(output, "differs")
-		return err == nil || isReported
-	})
-	if phone := s.runSQL("SELECT phone FROM contacts"); !isReported && phone != "corrected" {
-		return "the import succeeded, and the phone is " + phone
-	}
-	return ""
 }
 
 func setSequenceIntoReservedValues(c *cluster) string {
@@ -198,14 +177,6 @@ func showTokenBeforeLargeOutput(c *cluster) string {
 	return ""
 }
 
-func readFoundAfterConversionError(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL(`CREATE FUNCTION get_found() RETURNS boolean LANGUAGE plpgsql AS $$ DECLARE n int; BEGIN
-		SELECT word INTO n FROM unnest(ARRAY['abc']) word; RETURN NULL;
-		EXCEPTION WHEN invalid_text_representation THEN RETURN FOUND; END $$`)
-	return s.runSQL("SELECT 'FOUND is ' || nullif(get_found(), true)")
-}
-
 func sleepAfterCopy(c *cluster) string {
 	// Load can make the COPY's own steps time out, so only a persistent 57014 shows that the query has a timeout.
 	violation := c.openSessionWithTimeout("eu", 3*time.Second).probePersistentError(time.Minute, "COPY (SELECT 1) TO STDOUT; SELECT pg_sleep(4)", "57014")
@@ -213,13 +184,6 @@ func sleepAfterCopy(c *cluster) string {
 		return ""
 	}
 	return cmp.Or(violation, "the query outlasted statement_timeout")
-}
-
-func castUnassignedRow(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL(`CREATE TABLE pairs (a int PRIMARY KEY, b int);
-		CREATE FUNCTION format_pair() RETURNS text LANGUAGE plpgsql AS 'DECLARE r pairs%ROWTYPE; BEGIN RETURN r::text; END'`)
-	return s.runSQL("SELECT 'the text is ' || format_pair()")
 }
 
 func sendWholeTransactionWithSleep(c *cluster) (violation string) {
@@ -276,15 +240,6 @@ func writeAfterRolledBackGlobalWrite(c *cluster) string {
 	return s.probeSQL("BEGIN; SAVEPOINT a; INSERT INTO global.fees VALUES (1); ROLLBACK TO a; INSERT INTO entries VALUES (1); COMMIT")
 }
 
-// The query reads 1,000,000,000 ranges, so it times out on any machine.
-func selectByLongInLists(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE stock (id int PRIMARY KEY, a int, b int, c int); CREATE INDEX ON stock (a, b, c)")
-	s.runSQL("INSERT INTO stock SELECT g, g, g, g FROM generate_series(1, 10) g")
-	query := fmt.Sprintf("SELECT * FROM stock WHERE a IN (%s) AND b IN (%[1]s) AND c IN (%[1]s)", formatList("%d", ",", 1000))
-	return c.openSessionWithTimeout("eu", probeTimeout).probeSQL(query, "57014")
-}
-
 // JDBC sends this statement for {? = call add_one(?)}.
 func callFunctionWithVoidParameter(c *cluster) string {
 	const voidOID, int4OID = 2278, 23
@@ -312,21 +267,6 @@ func describeTableColumn(c *cluster) string {
 func loadTableDuringUnrelatedDDL(c *cluster) string {
 	c.openSession("eu").runSQL("CREATE TABLE branches (id int PRIMARY KEY)")
 	return probeCommit(c, "DROP TABLE IF EXISTS unrelated; CREATE TABLE unrelated (id int)", "TRUNCATE branches", "INSERT INTO branches VALUES (1)")
-}
-
-func reflectBooleanDefault(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE flags (id int PRIMARY KEY, is_set boolean DEFAULT 'true')")
-	if text := s.runSQL("SELECT column_default FROM information_schema.columns WHERE table_name = 'flags' AND column_name = 'is_set'"); text != "true" {
-		return "column_default is " + text
-	}
-	return ""
-}
-
-func insertUUIDThatEndsInItsKey(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE devices (id int PRIMARY KEY, token personal.uuid)")
-	return s.probeSQL("INSERT INTO devices VALUES (1, '00000000-0000-0000-0000-000000000001')")
 }
 
 func lockInOppositeOrders(c *cluster) string {
