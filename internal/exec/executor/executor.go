@@ -90,6 +90,8 @@ type Executor struct {
 	backlog     backlogState
 	departure   departureState
 	inherited   inheritedCounters
+
+	verification checkpointVerification
 }
 
 // inheritedCounters is the counts from before the last Reload. They are metrics, which must not decrease within a process.
@@ -149,6 +151,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		}
 		x.config.State, x.config.PersonalState = nil, nil
 	}
+	x.startVerification()
 	x.subscribe()
 	return nil
 }
@@ -171,6 +174,8 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 	switch m.Kind {
 	case message.SliceBatches:
 		return x.receiveBatches(now, m)
+	case message.BatchVerificationReply:
+		return x.receiveVerification(m)
 	case message.ReadRequest:
 		err = x.shards.ReceiveReads(m, x.runReadJob)
 	case message.TransactionStatusRequest:

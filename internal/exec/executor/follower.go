@@ -110,7 +110,7 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 		x.config.Logger.Warn("dropped batches of an unknown stream", "from", m.From)
 		return nil
 	}
-	if x.isStopped(f) {
+	if x.isStopped(f) || !x.isCheckpointVerified() {
 		return nil
 	}
 	deliveries, err := f.subscriber.Receive(now, m)
@@ -201,8 +201,10 @@ func (x *Executor) tickFollowers(now txn.Time) {
 		home := f.stream.Home
 		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||
 			x.isExecutionBehind(home) || home != x.location.Region && x.shards.IsFetchBehind(home))
-		f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
-		f.subscriber.Tick(now)
+		if x.isCheckpointVerified() {
+			f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
+			f.subscriber.Tick(now)
+		}
 	}
 	if x.tryEndPostponement(now) || x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
 		x.sendEraSchedule(now)

@@ -74,7 +74,7 @@ func (x *Executor) RequireSnapshot(cause error) error {
 	}
 	x.config.Logger.Warn("this node needs a snapshot, and answers no client until it has one", "cause", cause)
 	wasCaughtUp := x.IsCaughtUp()
-	x.recovery = recoveryState{role: snapshot.Receiver}
+	x.recovery, x.verification = recoveryState{role: snapshot.Receiver}, checkpointVerification{}
 	if wasCaughtUp {
 		x.publishStatus()
 	}
@@ -107,6 +107,8 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 	r := &x.recovery
 	isReached := r.target != nil && x.hasReachedTarget(now)
 	switch {
+	case !x.isCheckpointVerified():
+		x.requestVerification(now)
 	case x.shards.HasLostInputs():
 		return x.RequireSnapshot(errLostInputs)
 	case r.role != snapshot.Idle || !x.isClockUsable():

@@ -16,6 +16,9 @@ const batchesEntry = 1
 // gapEntry replaces batchesEntry if the first batch follows a gap.
 const gapEntry = 3
 
+// repairedEntry replaces batchesEntry in the entries of a Repair.
+const repairedEntry = 4
+
 func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (public, personal []byte, err error) {
 	byteCount := 32
 	for _, batch := range batches {
@@ -40,7 +43,7 @@ func encodeEntry(batches []feed.EncodedBatch, frozenBelow txn.ViewNumber) (publi
 }
 
 func decodeEntryPrefix(r *codec.Reader) (lastSeal txn.Seal) {
-	if kind := r.GetByte(); kind != batchesEntry && kind != gapEntry {
+	if kind := r.GetByte(); kind != batchesEntry && kind != gapEntry && kind != repairedEntry {
 		r.Fail()
 	}
 	return txn.DecodeSeal(r)

@@ -11,7 +11,7 @@ import (
 func FuzzEntriesAndSnapshots(f *testing.F) {
 	codectest.Fuzz(f, nil,
 		codectest.AdaptMessage(func(m message.Message) { _, _ = decodeEntry(raftlog.Entry{Public: m.Public, Personal: m.Personal}) }),
-		func(data []byte) { _, _, _ = decodeSnapshot(data, data) },
+		func(data []byte) { _, _ = decodeSnapshot(data, data) },
 		func(data []byte) { _, _ = decodeTail(data) },
 	)
 }

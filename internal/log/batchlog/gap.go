@@ -155,15 +155,28 @@ func (l *Log) collectExcerpts(count int) ([]excerptBatch, error) {
 	return excerpts, nil
 }
 
+// version3Marker starts the data of a snapshot, where one of log format version 2 has the count of its excerpts.
+const version3Marker = 1 << 32
+
+// snapshotState is a decoded snapshot.
+type snapshotState struct {
+	tail     Tail
+	excerpts []excerptBatch
+	outages  outageList
+}
+
 // encodeSnapshot returns the parts of a Raft snapshot. Excerpts are its attachment, so they reach a replica that has
-// lost its disk. data starts with an empty list, which holds the excerpts in log format version 2.
+// lost its disk.
 func (l *Log) encodeSnapshot(tail Tail, excerpts []excerptBatch) (data, attachment []byte) {
 	if len(l.attachment) > 0 && slices.EqualFunc(excerpts, l.excerpts, func(a, b excerptBatch) bool { return a.sequence == b.sequence }) {
 		attachment = l.attachment
 	} else if len(excerpts) > 0 {
 		attachment = encodeExcerpts(excerpts)
 	}
-	return append(encodeExcerpts(nil), tail.encode()...), attachment
+	var w codec.Writer
+	w.PutUint(version3Marker)
+	codec.PutList(&w, l.outages.selectThrough(tail.Seal.Time), outage.encode)
+	return append(w, tail.encode()...), attachment
 }
 
 func encodeExcerpts(excerpts []excerptBatch) []byte {
@@ -183,16 +196,21 @@ func decodeExcerpts(r *codec.Reader) []excerptBatch {
 	})
 }
 
-func decodeSnapshot(data, attachment []byte) (Tail, []excerptBatch, error) {
+func decodeSnapshot(data, attachment []byte) (state snapshotState, err error) {
 	r := codec.NewReader(data)
-	excerpts := decodeExcerpts(&r)
-	tail, err := decodeTail(r.GetRemaining())
+	if r.GetUint() == version3Marker {
+		state.outages = codec.GetList(&r, decodeOutage)
+	} else {
+		r = codec.NewReader(data)
+		state.excerpts = decodeExcerpts(&r)
+	}
+	state.tail, err = decodeTail(r.GetRemaining())
 	if err == nil && len(attachment) > 0 {
 		r = codec.NewReader(attachment)
-		excerpts = decodeExcerpts(&r)
+		state.excerpts = decodeExcerpts(&r)
 		err = r.Finish()
 	}
-	return tail, excerpts, err
+	return state, err
 }
 
 // readExcerpt returns the dropped batches from sequence on, or a recent batch if no excerpt has them.

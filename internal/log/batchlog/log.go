@@ -75,8 +75,11 @@ type Log struct {
 	keepsExcerpts bool
 	excerpts      []excerptBatch
 	gaps          []gap
+	outages       outageList
 	// attachment is that of the group's snapshot.
 	attachment []byte
+
+	isHistoryConfirmed bool
 }
 
 // Start starts the replica of the group that config describes.
@@ -88,16 +91,21 @@ func Start(now txn.Time, store *raftlog.Store, config raftlog.GroupConfig, write
 	}
 	l.group = group
 	status := group.GetStatus()
-	for index := status.LastIndex; index >= status.FirstIndex; index-- {
-		entry, err := group.ReadEntry(index)
-		if err != nil {
-			return nil, err
-		}
-		if len(entry.Public) > 0 && !isFreezeEntry(entry) {
-			return l, (*stateMachine)(l).ObserveAppend(entry)
+	entry, err := l.findBatchEntry(status.FirstIndex, status.LastIndex)
+	if err != nil {
+		return nil, err
+	}
+	return l, (*stateMachine)(l).ObserveAppend(entry)
+}
+
+// findBatchEntry returns the last entry from firstIndex through lastIndex that has batches, or the zero Entry.
+func (l *Log) findBatchEntry(firstIndex, lastIndex uint64) (raftlog.Entry, error) {
+	for index := lastIndex; index >= firstIndex; index-- {
+		if entry, err := l.group.ReadEntry(index); err != nil || len(entry.Public) > 0 && !isFreezeEntry(entry) {
+			return entry, err
 		}
 	}
-	return l, nil
+	return raftlog.Entry{}, nil
 }
 
 // Step handles a message for the Raft group. An error means that the message was invalid and is ignored.
@@ -108,6 +116,7 @@ func (l *Log) Tick(now txn.Time) error {
 	if err := l.group.Tick(now); err != nil {
 		return err
 	}
+	l.isHistoryConfirmed = l.isHistoryConfirmed || l.group.HasAppliedLeaderEntry()
 	if term := l.group.GetLeadershipTerm(); term != l.leadershipTerm {
 		if l.leadershipTerm != 0 {
 			l.writer.StopLeading()
@@ -311,6 +320,7 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 			return err
 		}
 		batch.FrozenBelow = encoded.FrozenBelow
+		l.outages = l.outages.observeBatch(l.tail.Seal.Time, &batch, entry.Public[0] == repairedEntry)
 		if err := l.extendTail(&batch, encoded.Public, i == 0 && entry.Public[0] == gapEntry); err != nil {
 			return err
 		}
@@ -327,12 +337,13 @@ func (l *stateMachine) Apply(entry raftlog.Entry) error {
 }
 
 func (l *stateMachine) Restore(snapshot raftlog.Snapshot) error {
-	tail, excerpts, err := decodeSnapshot(snapshot.Data, snapshot.Attachment)
+	state, err := decodeSnapshot(snapshot.Data, snapshot.Attachment)
 	if err != nil {
 		return fmt.Errorf("snapshot at entry %d: %w", snapshot.Index, err)
 	}
-	l.tail, l.positions, l.truncatedSequence = tail, nil, tail.Sequence
-	l.truncatedTime, l.excerpts, l.attachment, l.gaps = tail.Seal.Time, excerpts, snapshot.Attachment, nil
+	tail := state.tail
+	l.tail, l.positions, l.truncatedSequence, l.outages = tail, nil, tail.Sequence, state.outages
+	l.truncatedTime, l.excerpts, l.attachment, l.gaps = tail.Seal.Time, state.excerpts, snapshot.Attachment, nil
 	l.highestAppendedSeal = txn.MaxSeal(l.highestAppendedSeal, tail.Seal)
 	return nil
 }

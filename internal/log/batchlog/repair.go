@@ -92,6 +92,7 @@ func (r *Repair) AddBatches(deliveries []feed.Delivery) error {
 		if err != nil {
 			return err
 		}
+		public[0] = repairedEntry
 		ids = append(ids[:offset], BatchID{Sequence: batch.Sequence, Hash: hash, entryIndex: firstIndex + uint64(len(publicSections))})
 		publicSections, personalSections = append(publicSections, public), append(personalSections, personal)
 	}

@@ -14,8 +14,8 @@ func ScanTails(store *raftlog.Store, id raftlog.GroupID, visit func(Tail)) (Tail
 	if err != nil || snapshot.Index == 0 {
 		return Tail{}, err
 	}
-	truncated, _, err := decodeSnapshot(snapshot.Data, nil)
-	return truncated, err
+	state, err := decodeSnapshot(snapshot.Data, nil)
+	return state.tail, err
 }
 
 func visitBatches(entry raftlog.Entry, visit func(batch *txn.Batch, encoded []byte)) error {

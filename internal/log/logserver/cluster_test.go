@@ -49,6 +49,9 @@ type testNode struct {
 	eraStarts          []txn.Seal
 	readIndexReplies   []ReplicaProgress
 	freezeReplies      []txn.Certificate
+	// With isFailureExpected, an error of the server is stored in failure and stops only the node.
+	isFailureExpected bool
+	failure           error
 }
 
 // testCluster is a discrete-event simulation of three regions with one node a zone.
@@ -186,7 +189,11 @@ func (c *testCluster) scheduleWakeup(node *testNode, at txn.Time) {
 // tickServer runs only after an event or at GetNextDeadline, so a missing deadline stalls the test.
 func (c *testCluster) tickServer(node *testNode) {
 	server, clock := node.server, c.getClock(node)
-	c.check(server.Tick(clock))
+	if node.failure = server.Tick(clock); node.failure != nil && node.isFailureExpected {
+		c.crashNode(node)
+		return
+	}
+	c.check(node.failure)
 	if job := server.TakeJob(clock); job != nil {
 		node.job = job
 		c.schedule(syncDelay+c.drawFaultDelay(), func() {

@@ -56,6 +56,8 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleMirrorBatches(now, m)
 	case message.Progress:
 		return s.handleProgress(m)
+	case message.BatchVerificationRequest:
+		return s.handleBatchVerificationRequest(m)
 	case message.ReadIndexRequest:
 		return s.handleReadIndexRequest(m)
 	case message.ClockProbe:

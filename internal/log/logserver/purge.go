@@ -53,7 +53,10 @@ func (r *replica) holdsPersonal(region txn.Home) bool { return r.stream.Home == 
 func (r *replica) purgePersonalSections(now txn.Time, maxAge time.Duration) {
 	lowest, recoverable := r.checkpoints.findCheckpointedSequences()
 	r.log.PurgePersonal(lowest, txn.NoDeadline)
-	r.log.PurgePersonal(recoverable, now.Add(-cmp.Or(maxAge, defaultPersonalRetention)))
+	// After a fork, the checkpoints of the other zones cover other batches with these sequences.
+	if r.log.IsHistoryConfirmed() {
+		r.log.PurgePersonal(recoverable, now.Add(-cmp.Or(maxAge, defaultPersonalRetention)))
+	}
 }
 
 // samplePurgeProgress is called when a Job has just been taken, which is when no entry is unwritten.

@@ -24,6 +24,8 @@ func (g *Group) checkCommittedEntries(m *raftpb.Message) error {
 		}
 		if term, termErr := g.log.Term(index); termErr == nil && term != leaderTerm {
 			err = fmt.Errorf("committed entry %d has term %d, and term %d on leader %d: %w", index, term, leaderTerm, m.GetFrom(), ErrFork)
+		} else if termErr != nil && leaderTerm > g.log.snapshot.Term {
+			err = fmt.Errorf("truncated entry %d has at most term %d, and term %d on leader %d: %w", index, g.log.snapshot.Term, leaderTerm, m.GetFrom(), ErrFork)
 		}
 	}
 	switch m.GetType() {
@@ -34,7 +36,9 @@ func (g *Group) checkCommittedEntries(m *raftpb.Message) error {
 		}
 	case raftpb.MsgSnap:
 		snapshot := convertRaftSnapshot(m.GetSnapshot())
-		compare(snapshot.Index, snapshot.Term)
+		if compare(snapshot.Index, snapshot.Term); err == nil && snapshot.Index > g.log.state.commit {
+			err = g.stateMachine.CheckSnapshot(snapshot)
+		}
 	default:
 	}
 	return err

@@ -4,6 +4,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 )
 
@@ -27,4 +28,22 @@ func TestReplicaWithLostCommitsStopsAtAFork(t *testing.T) {
 		require.ErrorIs(t, c.advanceWithError(time.Second), ErrFork)
 		require.Equal(t, []string{"a/alice", "b/alice"}, holder.applied)
 	}
+}
+
+// Raft would acknowledge the commit index of replica 0, and the leader would take that for a loss of its own data.
+func TestReplicaStopsAtAForkThatItHasTruncated(t *testing.T) {
+	c := newTestCluster(t)
+	holder := c.electPreferredLeader()
+	c.replicas[2].isCutOff = true
+	for range 10 {
+		c.commit("a")
+	}
+	require.True(t, holder.group.Truncate(holder.group.GetStatus().AppliedIndex, nil, nil))
+	holder.isCutOff, c.replicas[2].isCutOff = true, false
+	c.startReplica(1, vfs.NewCrashableMem())
+	c.acceptLoss(1)
+	term := c.replicas[2].group.GetStatus().Term
+	holder.isCutOff = false
+	require.ErrorIs(t, c.advanceWithError(time.Second), ErrFork)
+	require.Equal(t, term, c.replicas[2].group.GetStatus().Term)
 }

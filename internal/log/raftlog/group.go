@@ -36,6 +36,8 @@ type StateMachine interface {
 	Apply(entry Entry) error
 	// Restore replaces the state with that of a snapshot, at the start or from the leader.
 	Restore(snapshot Snapshot) error
+	// CheckSnapshot returns ErrFork if a leader's snapshot does not stand for the committed entries that it would replace.
+	CheckSnapshot(snapshot Snapshot) error
 }
 
 // GroupConfig configures a Group.
@@ -409,6 +411,12 @@ func (g *Group) GetLeadershipTerm() uint64 {
 		return g.appliedTerm
 	}
 	return 0
+}
+
+// HasAppliedLeaderEntry reports whether the replica knows a leader and has applied an entry of its term. The applied
+// entries are then a prefix of that leader's log, even if the log has forked.
+func (g *Group) HasAppliedLeaderEntry() bool {
+	return g.leader != 0 && g.appliedTerm == g.log.state.term
 }
 
 // IsBacklogged reports whether so much waits for the disk that the leader must not propose more.

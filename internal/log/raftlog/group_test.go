@@ -32,6 +32,8 @@ func (r *testReplica) Apply(entry Entry) error {
 	return nil
 }
 
+func (r *testReplica) CheckSnapshot(Snapshot) error { return nil }
+
 func (r *testReplica) Restore(snapshot Snapshot) error {
 	r.restored, r.applied = snapshot, nil
 	return nil

@@ -68,7 +68,8 @@ func (p *RecoveryPlan) hasSnapshotSource(e ExecutorReport) bool {
 	for id := range e.Replicas {
 		replica := p.findExecutor(id)
 		if replica != nil && !replica.NeedsSnapshot && p.findShortLog(*replica) == nil &&
-			!slices.ContainsFunc(replica.Streams, func(s StreamReport) bool { return s.Sequence == 0 }) {
+			!slices.ContainsFunc(replica.Streams, func(s StreamReport) bool { return s.Sequence == 0 }) &&
+			!slices.ContainsFunc(p.continuedLogs, func(log ReplicaReport) bool { return p.getProgress(*replica, log).Sequence+1 < log.FirstSequence }) {
 			return true
 		}
 	}

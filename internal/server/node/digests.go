@@ -29,6 +29,15 @@ func (h *host) countDifferingHomes() float64 {
 	return float64(homes.Count())
 }
 
+func (n *node) listDivergedHomes() (names []string) {
+	n.executor.View(func(x *executor.Executor) {
+		for home := range x.GetDifferingHomes().All() {
+			names = append(names, n.topology.GetHomeName(home))
+		}
+	})
+	return names
+}
+
 // serveDigests answers with the digest of each home, by name, over all virtual nodes of the process.
 func (n *node) serveDigests(w http.ResponseWriter, _ *http.Request) {
 	digests := map[string]status.Digest{}

@@ -114,6 +114,7 @@ func (n *node) buildReport() status.Report {
 		Requests: map[string][]uint64{}, ErrorCount: n.sqlServer.Statistics.CountErrors(),
 	}
 	report.State, report.Problem = n.measureState()
+	report.DivergedHomes = n.listDivergedHomes()
 	report.DiskAvailableBytes, report.DiskCapacityBytes = n.measureDisk()
 	for home := range n.topology.GetHomes().All() {
 		report.Links = append(report.Links, n.measureLink(home))

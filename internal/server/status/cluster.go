@@ -84,6 +84,8 @@ func describeProblem(report Report, collectedBy string) string {
 	switch {
 	case report.State == Unreachable:
 		return "no answer to " + collectedBy
+	case len(report.DivergedHomes) > 0:
+		return "the regions have made different writes to " + abbreviateNames(report.DivergedHomes)
 	case report.State != Ready:
 		return report.Problem
 	case report.DiskAvailableBytes < report.DiskCapacityBytes/100*minAvailableDiskPercent:

@@ -38,6 +38,8 @@ type Report struct {
 	InDoubt Backlog `json:"in_doubt"`
 	// Erasures is the unpurged erasures in the node's buckets.
 	Erasures Backlog `json:"erasures"`
+	// DivergedHomes names the homes whose writes the node has found to differ between regions.
+	DivergedHomes []string `json:"diverged_homes,omitempty"`
 	// Requests holds, by class, the counts since the node started in the buckets of Cluster.LatencyLimitsSeconds.
 	Requests   map[string][]uint64 `json:"requests"`
 	ErrorCount uint64              `json:"errors"`

@@ -19,6 +19,7 @@ func TestSummarizeListsEachKindOfProblem(t *testing.T) {
 		"a, b, c and 1 more: no answer to e":                               {State: Unreachable},
 		"a, b, c and 1 more: stopping":                                     {State: Draining, Problem: "stopping"},
 		"a, b, c and 1 more: less than 5% of the disk is free":             {State: Ready, DiskAvailableBytes: 4, DiskCapacityBytes: 100},
+		"a, b, c and 1 more: the regions have made different writes to eu": {State: Ready, DivergedHomes: []string{"eu"}},
 		"eu: 2 transactions in doubt, for up to 9 s":                       {State: Ready, InDoubt: Backlog{2, 9, false}},
 		"eu: an erasure is unpurged after 61 s, past the deadline of 60 s": {State: Ready, Erasures: Backlog{1, 61, false}},
 	} {

@@ -1,0 +1,36 @@
+package executor
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+)
+
+// Without a subscription, the node neither applies a batch nor learns that it needs a snapshot.
+func TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint(t *testing.T) {
+	sentCounts := map[message.Kind]int{}
+	x, err := New(testStartTime, newTestConfig(func(m message.Message) { sentCounts[m.Kind]++ }))
+	require.NoError(t, err)
+	f, batch := x.followers.find(txn.Stream{}), logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Sequence: 7}, SealTime: testStartTime}
+	f.sequence, f.seal.Time = batch.Sequence, batch.SealTime
+	built, err := x.TakeCheckpoint().Build()
+	require.NoError(t, err)
+	require.NoError(t, x.Reload(testStartTime, built.State, built.PersonalState))
+
+	now := testStartTime
+	for range 60 {
+		now = now.Add(time.Second)
+		require.NoError(t, x.Tick(now))
+	}
+	require.Zero(t, sentCounts[message.Subscribe])
+	require.NotZero(t, sentCounts[message.BatchVerificationRequest])
+	require.ErrorIs(t, x.Step(now, logserver.NewBatchVerificationReply(1, batch, false)), errForkedCheckpoint)
+	require.NoError(t, x.Step(now, logserver.NewBatchVerificationReply(1, batch, true)))
+	require.NoError(t, x.Tick(now))
+	require.NotZero(t, sentCounts[message.Subscribe])
+}
