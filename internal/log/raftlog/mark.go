@@ -49,6 +49,8 @@ type mark struct {
 	membershipVersion uint64
 	// groups is parallel to Store.logs.
 	groups []groupMark
+	// heldExclusions is encoded only if it is not empty.
+	heldExclusions []heldExclusion
 }
 
 func (m *mark) encode(w *codec.Writer) {
@@ -61,6 +63,9 @@ func (m *mark) encode(w *codec.Writer) {
 		w.PutUint(group.firstVoteTerm)
 		group.exclusion.encode(w)
 	})
+	if len(m.heldExclusions) > 0 {
+		codec.PutList(w, m.heldExclusions, heldExclusion.encode)
+	}
 }
 
 func decodeMark(data []byte) (decoded mark, isValid bool) {
@@ -72,6 +77,9 @@ func decodeMark(data []byte) (decoded mark, isValid bool) {
 			return groupMark{isProven: r.GetBool(), firstVoteTerm: r.GetUint(), exclusion: decodeExclusion(r)}
 		}),
 	}
+	if len(r.GetRemaining()) > 0 {
+		decoded.heldExclusions = codec.GetList(&r, decodeHeldExclusion)
+	}
 	return decoded, isValid && r.Finish() == nil
 }
 
@@ -82,6 +90,8 @@ type markFile struct {
 	file      vfs.File
 	isChanged bool
 	buffer    codec.Writer
+	// failure is set if an outdated file remains.
+	failure error
 }
 
 // readOptionalFile returns no data for a file that does not exist.
@@ -134,6 +144,7 @@ func (s *Store) loadMark() error {
 		}
 	case s.getMembershipVersion() >= stored.membershipVersion:
 		s.mark.mark = stored
+		s.restoreHeldExclusions()
 	}
 	return errors.Join(markErr, historyErr)
 }
@@ -167,17 +178,16 @@ func (s *Store) openMark() error {
 func (s *Store) saveMark() error {
 	m := &s.mark
 	if !m.isChanged || m.file == nil {
-		return nil
+		return m.failure
 	}
 	m.isChanged, m.membershipVersion = false, s.getMembershipVersion()
 	m.buffer = append(m.buffer[:0], make([]byte, frameHeaderBytes)...)
 	m.encode(&m.buffer)
 	finishFrame(m.buffer, markVersion, 0)
-	_, err := m.file.WriteAt(m.buffer, 0)
-	if err != nil {
-		return s.removeMark(err)
+	if _, err := m.file.WriteAt(m.buffer, 0); err != nil {
+		m.failure = s.removeMark(err)
 	}
-	return nil
+	return m.failure
 }
 
 // removeMark continues without a mark after the failure cause. One that is no longer updated would match an old disk.
