@@ -16,6 +16,9 @@ import (
 // startTimeout is how long a recovery waits for a node to start its virtual nodes.
 const startTimeout = time.Minute
 
+// electionTimeout is how long a recovery waits for a leader of a cross-region log.
+const electionTimeout = time.Minute
+
 // callRecoveryPath calls the named nodes concurrently, with a POST unless body is nil. It returns the reports of those that
 // answer, and the errors of the others.
 func (c *Client) callRecoveryPath(ctx context.Context, names []string, path string, body any) ([]RecoveryReport, error) {
@@ -84,7 +87,7 @@ func listAwaitedNodes(regions, requiredNodes []string, reports []RecoveryReport)
 	return slices.Compact(awaited)
 }
 
-// ApplyRecovery carries out plan, and waits until the regional logs of its regions have resumed. Each preparatory step leads
+// ApplyRecovery carries out plan, and waits until the logs of its regions, and the cross-region logs, have resumed. Each preparatory step leads
 // to a new plan, which is applied only if checkPlan accepts it.
 func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPlan func(*RecoveryPlan) error) (err error) {
 	for !plan.isPrepared() {
@@ -100,15 +103,29 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 		}
 	}
 	reports, err := c.callRecoveryPath(ctx, plan.participants, RecoveryPath, plan.AcceptedLoss)
-	for err == nil {
-		if !slices.ContainsFunc(listReplicas(reports), func(r ReplicaReport) bool { return plan.isRegional(r) && (r.IsRejoining || !r.HasLeader) }) {
+	for deadline := time.Now().Add(electionTimeout); err == nil; {
+		waiting := selectReplicas(listReplicas(reports), plan.isAwaited)
+		if len(waiting) == 0 {
 			return nil
+		}
+		// Nodes that answer here may be cut off from each other. A replica that has a leader only needs time.
+		index := slices.IndexFunc(waiting, func(r ReplicaReport) bool { return r.IsCrossRegion && !r.HasLeader })
+		if index < 0 || slices.ContainsFunc(waiting, plan.isRegional) {
+			deadline = time.Now().Add(electionTimeout)
+		} else if time.Now().After(deadline) {
+			return fmt.Errorf("the regional logs have resumed, but the replica of %s on %s has had no leader for %v; "+
+				"check the other regions and the links to them, and repeat the command", waiting[index].formatLogName(), waiting[index].Node, electionTimeout)
 		}
 		c.reportProgress("waiting for the log replicas to elect leaders and catch up")
 		time.Sleep(clientPollInterval)
 		reports, err = c.callRecoveryPath(ctx, plan.participants, RecoveryPath, nil)
 	}
 	return fmt.Errorf("%w; repeat the command to continue", err)
+}
+
+// isAwaited reports whether r must still vote or find a leader before the recovery is complete.
+func (p *RecoveryPlan) isAwaited(r ReplicaReport) bool {
+	return slices.Contains(p.Regions, r.Region) && (r.IsRejoining || !r.HasLeader && !r.IsCrossRegion) && !slices.ContainsFunc(p.blockedLogs, r.isInGroupOf)
 }
 
 func (c *Client) prepareRecovery(ctx context.Context, plan *RecoveryPlan) (err error) {

@@ -28,6 +28,8 @@ type RecoveryPlan struct {
 	executors []ExecutorReport
 	// continuedLogs has the longest copy of each log that no mirror can extend. forkedMirrors will refuse its next batch.
 	continuedLogs, forkedMirrors []ReplicaReport
+	// blockedLogs has the longest copy of each cross-region log that still awaits a silent voter of another region.
+	blockedLogs []ReplicaReport
 	// Before the loss is accepted, nodesWithoutID must adopt the cluster ID, and repairs must be complete and durable.
 	nodesWithoutID  []string
 	repairs         []LogRepair
@@ -189,6 +191,7 @@ func (p *RecoveryPlan) addGroup(members, replicas []ReplicaReport) {
 	// The log still awaits the voters of other regions, which may have a longer copy, or a quorum of their own.
 	if index := slices.IndexFunc(longest.Voters, p.isSilentAndKept); index >= 0 {
 		appendOnce(&p.Forks, "%s does not answer, so the end of %s is unknown.", longest.Voters[index], longest.formatLogName())
+		p.blockedLogs = append(p.blockedLogs, longest)
 		return
 	}
 	p.continuedLogs = append(p.continuedLogs, longest)
