@@ -197,6 +197,7 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 }
 
 func (x *Executor) tickFollowers(now txn.Time) {
+	x.shards.SetAwaitingCheckpoint(x.isCheckpointOverdue() || x.shards.PostponesLargeWrites())
 	for _, f := range x.followers.all {
 		home := f.stream.Home
 		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||

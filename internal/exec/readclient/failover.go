@@ -25,12 +25,14 @@ func newProbe(home txn.Home) shard.ReadRequest {
 	return shard.ReadRequest{Span: txn.Span{Start: txn.NewKey(home, 0)}, Mode: shard.ReadGuessing, Limit: 1}
 }
 
-// ReportLag treats node as failed until its log has reached request.
+// ReportLag treats node as failed until it is no longer behind request.
 func (c *Client) ReportLag(node txn.NodeID, request *shard.ReadRequest) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	probe := newProbe(request.Span.Start.GetHome())
-	probe.Position, probe.Barrier = request.Position, request.Barrier
+	probe := shard.ReadRequest{
+		Span:     txn.Span{Start: slices.Clone(request.Span.Start), End: slices.Clone(request.Span.End)},
+		Position: request.Position, Barrier: request.Barrier, IsReverse: request.IsReverse, Limit: 1,
+	}
 	if c.failures.lagProbes == nil {
 		c.failures.lagProbes = map[txn.NodeID]shard.ReadRequest{}
 	}

@@ -54,7 +54,8 @@ type ReadStatus uint8
 const (
 	// ReadServed means that the result has rows, or that there are none.
 	ReadServed ReadStatus = iota
-	// ReadBehind means that the home's log has not reached the position on this node.
+	// ReadBehind means that the home's log has not reached the position on this node, or that another node's read has
+	// waited for a pending transaction while this node awaits a checkpoint.
 	ReadBehind
 	// ReadBlocked means that the transaction at ReadResult.Position is pending on the next row.
 	ReadBlocked
@@ -198,7 +199,11 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 		return ReadResult{Status: ReadBehind}, false, true
 	}
 	if request.Mode == ReadGuessing {
-		if writer := e.findPartlyInstalledWriter(request); writer != nil {
+		writer := e.findPartlyInstalledWriter(request)
+		if page.isGuessExact = e.isAwaitingCheckpoint.Load(); page.isGuessExact && writer == nil {
+			writer = e.findSpanWriter(request.Span, request.Position)
+		}
+		if writer != nil {
 			page.markBlocked(writer)
 			return page.result, false, true
 		}
@@ -229,6 +234,8 @@ type pageBuilder struct {
 	storedResume txn.Key
 	// isPinned is set if a pending transaction keeps the versions at the position from being collected.
 	isPinned bool
+	// isGuessExact makes a guessing read wait for the writers through its position, which every retry would miss again.
+	isGuessExact bool
 }
 
 // addRows fills the page. It returns false if it needs stored, which is nil.
@@ -298,7 +305,7 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 			return false
 		}
 		found.Version = p.rows.readResolved(newest, p.request.Position)
-	case p.request.Mode == ReadGuessing:
+	case p.request.Mode == ReadGuessing && (!p.isGuessExact || !p.rows.findChain(newest).isPendingAt(p.request.Position)):
 		found.Version = newest.GetVersion()
 		found.Row = p.guessRow(p.rows.findChain(newest), found.Row)
 	default:

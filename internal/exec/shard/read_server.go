@@ -113,6 +113,9 @@ func (e *Engine) RunReadJob(job *ReadJob, schedule func(*ReadJob)) {
 			wake = func() { schedule(&ReadJob{from: job.from, reads: job.reads[i : i+1], hasWaited: true}) }
 		}
 		result, isFinal := e.TryReadOrPark(&job.reads[i].request, wake)
+		if !isFinal && e.getHomeOf(&job.reads[i].request).isAwaitingCheckpoint.Load() {
+			result = ReadResult{Status: ReadBehind}
+		}
 		if isFinal || job.hasWaited {
 			job.reply.appendResult(&job.reads[i], &result)
 		}

@@ -1,6 +1,8 @@
 package shard
 
 import (
+	"sync/atomic"
+
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 )
@@ -34,6 +36,8 @@ type scheduler struct {
 	// installedSliceAt is when a home last installed a slice of writes, or 0.
 	installedSliceAt txn.Time
 	statistics       Statistics
+	// isAwaitingCheckpoint is the argument of Engine.SetAwaitingCheckpoint, in a home.
+	isAwaitingCheckpoint atomic.Bool
 }
 
 func (e *scheduler) schedule(t *transaction) {
