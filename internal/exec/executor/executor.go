@@ -200,6 +200,10 @@ func (x *Executor) Step(now txn.Time, m message.Message) error {
 		}
 	case message.FrontiersReply:
 		err = x.backlog.exchange.receiveFrontiersReply(m)
+	case message.BacklogRequest:
+		err = x.serveBacklogRequest(m)
+	case message.BacklogReply:
+		err = x.receiveBacklogReply(m)
 	case message.Departure:
 		x.receiveDeparture(now, m.From)
 	case message.DigestRequest, message.DigestReply, message.DivergenceNotice:

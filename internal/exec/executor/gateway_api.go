@@ -34,6 +34,9 @@ func (h *Handle) GetHomeEra() txn.Era { return h.GetFrontier(h.submitter.region)
 // IsCaughtUp is Executor.IsCaughtUp.
 func (h *Handle) IsCaughtUp() bool { return h.published.Load().isCaughtUp }
 
+// IsReady is Executor.IsReady.
+func (h *Handle) IsReady() bool { return h.published.Load().isReady }
+
 // GetNewestEra is Executor.GetNewestEra.
 func (h *Handle) GetNewestEra() txn.Era { return h.published.Load().history.GetNewestEra() }
 

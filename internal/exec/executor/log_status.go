@@ -19,6 +19,7 @@ type logStatus struct {
 	shards     *shard.Engine
 	tickedAt   txn.Time
 	isCaughtUp bool
+	isReady    bool
 	quarantine *ZoneQuarantine
 	// postponed is lateEraState.postponed.
 	postponed []txn.Seal
@@ -34,7 +35,7 @@ func (x *Executor) publishStatus() {
 	status := &logStatus{
 		history: x.publishedHistory, homes: make([]homeStatus, x.config.Topology.GetHomes().Count()), postponed: x.followers.lateEra.postponed,
 		global: x.followers.find(txn.GlobalStream).streamStatus, shards: x.shards, tickedAt: x.followers.tickedAt, isCaughtUp: x.IsCaughtUp(),
-		quarantine: x.GetQuarantine(),
+		isReady: x.IsReady(), quarantine: x.GetQuarantine(),
 	}
 	streams := make([]streamStatus, 0, len(x.followers.all))
 	for home := range status.homes {

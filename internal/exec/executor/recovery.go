@@ -16,8 +16,8 @@ const (
 	// catchUpTargetLifetime is how long a node has to reach a read index before it takes a newer one. It
 	// bounds how far behind the node is when it starts to answer.
 	catchUpTargetLifetime = time.Second
-	// catchUpStallTimeout is how long no transaction below the read index may finish or run before the rest
-	// count as waiting for another region, as they do on every node.
+	// catchUpStallTimeout is how long no transaction below the read index may finish or run before the node serves
+	// other nodes, for which the rest may be waiting. It does not make the node ready for clients.
 	catchUpStallTimeout = 500 * time.Millisecond
 	// A node that has reached a read index keeps replaying until its own home's frontier is at most
 	// maxStartingLag old, for at most startingLagTimeout. Clients would slow that replay, and get 53000 for its lag.
@@ -51,6 +51,10 @@ type recoveryState struct {
 	previousDuration time.Duration
 	// firstReachedAt is when the node first reached a target, or 0.
 	firstReachedAt txn.Time
+	// backlogLimit is the target with which the node has caught up.
+	backlogLimit   []txn.Seal
+	readinessTimer periodicTimer
+	isReady        bool
 }
 
 // GetSnapshotRole returns this node's role in snapshot transfers. While it is snapshot.Receiver, the
@@ -58,7 +62,7 @@ type recoveryState struct {
 func (x *Executor) GetSnapshotRole() snapshot.Role { return x.recovery.role }
 
 // IsCaughtUp reports whether the node has executed what its region's logs held at some time since it
-// started, and can continue. Otherwise it answers no read, and must answer no client.
+// started, as far as it can alone, and can continue. Otherwise it answers no read.
 func (x *Executor) IsCaughtUp() bool { return x.recovery.role == snapshot.Source }
 
 func (x *Executor) isAwaitingSnapshot() bool { return x.recovery.role == snapshot.Receiver }
@@ -111,9 +115,12 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 		x.requestVerification(now)
 	case x.shards.HasLostInputs():
 		return x.RequireSnapshot(errLostInputs)
+	case r.role == snapshot.Source:
+		x.tickReadiness(now)
 	case r.role != snapshot.Idle || !x.isClockUsable():
 	case isReached && r.isTargetRecent(now) && x.isHomeLagAcceptable(now):
-		x.recovery = recoveryState{role: snapshot.Source}
+		x.recovery = recoveryState{role: snapshot.Source, backlogLimit: r.target}
+		x.tickReadiness(now)
 		x.shards.SetReadable(true)
 		x.config.Logger.Info("this node has caught up")
 	case r.target != nil && (!now.HasElapsed(r.targetAt, catchUpTargetLifetime) || r.hasExecuted && !isReached):
