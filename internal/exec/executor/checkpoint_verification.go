@@ -17,19 +17,27 @@ const verificationInterval = 20 * time.Millisecond
 var errForkedCheckpoint = errors.New("the log has forked: this node's checkpoint is from a copy of the cluster, " +
 	"or has commits that a recovery has given up and may be their only copy, so keep the data directory")
 
-// checkpointVerification keeps a node from extending, serving or replacing its restored checkpoint until the region's own
+// checkpointVerification keeps a node from serving or replacing its restored checkpoint until the region's own
 // log has confirmed it. That log seals batches even when it is idle, so it differs between any two histories.
 type checkpointVerification struct {
 	unverified []logserver.SealedBatch
 	timer      periodicTimer
+	// A node without a quorum must still execute and purge the erasures that it has. So it follows a log that is not
+	// confirmed, until the first final result. The batches that it has reached by then need one too.
+	hasProvisionalResult, hasFinalResult bool
 }
 
 func (x *Executor) isCheckpointVerified() bool { return len(x.verification.unverified) == 0 }
 
-func (x *Executor) startVerification() {
+func (x *Executor) mayFollowLogs() bool {
+	return x.isCheckpointVerified() || x.verification.hasProvisionalResult && !x.verification.hasFinalResult
+}
+
+// requireVerification adds the last batch of each partition of the region's log to the unverified ones.
+func (x *Executor) requireVerification() {
 	for _, f := range x.followers.byHome[x.location.Region] {
-		if f.sequence > 0 && !x.isAwaitingSnapshot() {
-			batch := logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Stream: f.stream, Sequence: f.sequence}, SealTime: f.seal.Time}
+		batch := logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Stream: f.stream, Sequence: f.sequence}, SealTime: f.seal.Time}
+		if f.sequence > 0 && !x.isAwaitingSnapshot() && !slices.Contains(x.verification.unverified, batch) {
 			x.verification.unverified = append(x.verification.unverified, batch)
 		}
 	}
@@ -47,14 +55,21 @@ func (x *Executor) requestVerification(now txn.Time) {
 }
 
 func (x *Executor) receiveVerification(m message.Message) error {
-	batch, isValid, err := logserver.DecodeBatchVerificationReply(m)
-	switch index := slices.Index(x.verification.unverified, batch); {
+	result, err := logserver.DecodeBatchVerificationReply(m)
+	v, batch := &x.verification, result.Batch
+	switch index := slices.Index(v.unverified, batch); {
 	case err != nil:
 		x.config.Logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
-	case index >= 0 && isValid:
-		x.verification.unverified = slices.Delete(x.verification.unverified, index, index+1)
-	case index >= 0:
+	case index < 0:
+	case !result.IsFinal:
+		v.hasProvisionalResult = v.hasProvisionalResult || result.IsValid
+	case !result.IsValid:
 		return fmt.Errorf("the log on node %d has no batch %d with seal time %d in stream %v: %w", m.From, batch.Sequence, batch.SealTime, batch.Stream, errForkedCheckpoint)
+	default:
+		if !v.hasFinalResult {
+			x.requireVerification()
+		}
+		v.unverified, v.hasFinalResult = slices.Delete(v.unverified, index, index+1), true
 	}
 	return nil
 }

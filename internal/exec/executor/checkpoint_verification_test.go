@@ -29,8 +29,20 @@ func TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint(t *testing.T) {
 	}
 	require.Zero(t, sentCounts[message.Subscribe])
 	require.NotZero(t, sentCounts[message.BatchVerificationRequest])
-	require.ErrorIs(t, x.Step(now, logserver.NewBatchVerificationReply(1, batch, false)), errForkedCheckpoint)
-	require.NoError(t, x.Step(now, logserver.NewBatchVerificationReply(1, batch, true)))
+	deliverResult := func(result logserver.BatchVerification) error {
+		return x.Step(now, logserver.NewBatchVerificationReply(1, result))
+	}
+	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch}))
+	require.False(t, x.mayFollowLogs())
+	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true}))
 	require.NoError(t, x.Tick(now))
 	require.NotZero(t, sentCounts[message.Subscribe])
+
+	x.followers.find(txn.Stream{}).sequence++
+	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true}))
+	require.False(t, x.mayFollowLogs(), "the last batch came from a log that was not confirmed")
+	batch.Sequence++
+	require.ErrorIs(t, deliverResult(logserver.BatchVerification{Batch: batch, IsFinal: true}), errForkedCheckpoint)
+	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true}))
+	require.True(t, x.isCheckpointVerified())
 }

@@ -151,7 +151,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 		}
 		x.config.State, x.config.PersonalState = nil, nil
 	}
-	x.startVerification()
+	x.requireVerification()
 	x.subscribe()
 	return nil
 }

@@ -110,13 +110,13 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 		x.config.Logger.Warn("dropped batches of an unknown stream", "from", m.From)
 		return nil
 	}
-	if x.isStopped(f) || !x.isCheckpointVerified() {
+	if x.isStopped(f) || !x.mayFollowLogs() {
 		return nil
 	}
 	deliveries, err := f.subscriber.Receive(now, m)
-	if errors.Is(err, feed.ErrTruncated) {
+	if isTruncated := errors.Is(err, feed.ErrTruncated); isTruncated && x.isCheckpointVerified() {
 		return x.RequireSnapshot(err)
-	} else if err != nil {
+	} else if err != nil && !isTruncated {
 		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
 	}
 	for i := 0; i < len(deliveries) && !x.isAwaitingSnapshot(); i++ {
@@ -202,7 +202,7 @@ func (x *Executor) tickFollowers(now txn.Time) {
 		home := f.stream.Home
 		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||
 			x.isExecutionBehind(home) || home != x.location.Region && x.shards.IsFetchBehind(home))
-		if x.isCheckpointVerified() {
+		if x.mayFollowLogs() {
 			f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
 			f.subscriber.Tick(now)
 		}

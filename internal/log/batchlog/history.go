@@ -80,13 +80,16 @@ func decodeOutage(r *codec.Reader) outage {
 func (l *Log) IsHistoryConfirmed() bool { return l.isHistoryConfirmed }
 
 // VerifyBatch reports whether a checkpoint that ends with the batch of sequence and sealTime may continue with this sequencer's
-// log, or be replaced by a later one. isKnown is false while the replica lacks that batch, or may be the one that has forked.
+// log, or be replaced by a later one. isKnown is false while the replica lacks that batch.
+//
+// Before IsHistoryConfirmed the replica may be the one that has forked. isValid then only says that its own batches fit.
 func (l *Log) VerifyBatch(sequence uint64, sealTime txn.Time) (isValid, isKnown bool) {
 	switch {
-	case !l.isHistoryConfirmed:
-		return false, false
+	case sequence > l.tail.Sequence && sealTime > l.tail.Seal.Time:
+		status := l.group.GetStatus()
+		return true, !l.isHistoryConfirmed && status.AppliedIndex == status.CommitIndex
 	case sequence > l.tail.Sequence:
-		return false, sealTime <= l.tail.Seal.Time
+		return false, true
 	case sequence < l.truncatedSequence:
 		return sealTime < l.truncatedTime && !l.outages.containsTime(sealTime), true
 	}

@@ -29,18 +29,25 @@ func NewBatchVerificationRequest(to txn.NodeID, batch SealedBatch) message.Messa
 	return message.Message{To: to, Kind: message.BatchVerificationRequest, Public: batch.encode()}
 }
 
+// BatchVerification is the result of batchlog.Log.VerifyBatch. IsFinal is batchlog.Log.IsHistoryConfirmed.
+type BatchVerification struct {
+	Batch            SealedBatch
+	IsValid, IsFinal bool
+}
+
 // NewBatchVerificationReply answers a request of NewBatchVerificationRequest.
-func NewBatchVerificationReply(to txn.NodeID, batch SealedBatch, isValid bool) message.Message {
-	w := batch.encode()
-	w.PutBool(isValid)
+func NewBatchVerificationReply(to txn.NodeID, result BatchVerification) message.Message {
+	w := result.Batch.encode()
+	w.PutBool(result.IsValid)
+	w.PutBool(result.IsFinal)
 	return message.Message{To: to, Kind: message.BatchVerificationReply, Public: w}
 }
 
 // DecodeBatchVerificationReply reverses NewBatchVerificationReply.
-func DecodeBatchVerificationReply(m message.Message) (batch SealedBatch, isValid bool, err error) {
+func DecodeBatchVerificationReply(m message.Message) (BatchVerification, error) {
 	r := codec.NewReader(m.Public)
-	batch, isValid = decodeSealedBatch(&r), r.GetBool()
-	return batch, isValid, r.Finish()
+	result := BatchVerification{Batch: decodeSealedBatch(&r), IsValid: r.GetBool(), IsFinal: r.GetBool()}
+	return result, r.Finish()
 }
 
 func (s *Server) handleBatchVerificationRequest(m message.Message) error {
@@ -54,7 +61,7 @@ func (s *Server) handleBatchVerificationRequest(m message.Message) error {
 		return err
 	}
 	if isValid, isKnown := r.log.VerifyBatch(batch.Sequence, batch.SealTime); isKnown {
-		s.config.Send(NewBatchVerificationReply(m.From, batch, isValid))
+		s.config.Send(NewBatchVerificationReply(m.From, BatchVerification{Batch: batch, IsValid: isValid, IsFinal: r.log.IsHistoryConfirmed()}))
 	}
 	return nil
 }

@@ -19,6 +19,6 @@ func FuzzMessages(f *testing.F) {
 		codectest.AdaptMessage(func(m message.Message) { _, _ = decodeEraSchedule(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _, _ = DecodeCertificate(m) }),
 		codectest.AdaptMessage(func(m message.Message) { _, _ = decodePromises(m) }),
-		codectest.AdaptMessage(func(m message.Message) { _, _, _ = DecodeBatchVerificationReply(m) }),
+		codectest.AdaptMessage(func(m message.Message) { _, _ = DecodeBatchVerificationReply(m) }),
 	)
 }

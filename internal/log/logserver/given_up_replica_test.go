@@ -91,6 +91,6 @@ func TestLogVerifiesOnlyItsOwnBatches(t *testing.T) {
 	node.isCutOff = true
 	c.startNode(node)
 	c.advance(3 * time.Second)
-	_, isKnown := node.getHomeLog().VerifyBatch(own.Sequence, own.Seal.Time)
-	require.False(t, isKnown, "a replica that has not heard a leader may be the one that has forked")
+	requireVerification(t, node, own, true)
+	require.False(t, node.getHomeLog().IsHistoryConfirmed(), "a replica that has not heard a leader may be the one that has forked")
 }
