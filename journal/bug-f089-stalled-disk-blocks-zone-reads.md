@@ -17,9 +17,8 @@ It now uses the token that came with those responses.
 **Follow-up.** The `stalls` tester found that a write repeated one stale guess until its timeout. Reconnaissance read at the session's token, which the stalled owner had reached.
 A retry's reads of the stale attempt's homes now wait for that attempt's position. The token does not change. The test is the simulation's `TestRetryAfterStaleGuessAvoidsStalledOwner`.
 
-**Not covered.** An owner that postpones large transactions for a checkpoint keeps advancing its frontier until it pauses its log. Until then it is not behind, so no read is diverted.
-Reads below its frontier get `ReadBlocked` from the postponed writes, and are repeated at the same owner. At `014bace`, `TestStalledDiskStopsNoRegion` shows this with
-`-first-seed 43 -stalled-disk-seeds 1`: 725 transactions are pending, and reads block for 5 s. That seed passes since the follow-up, but only because the timing differs.
-Two fixes are untried: ask a replica after a blocked read has waited, or pause the logs once a transaction has been postponed for long.
+**Blocked reads.** Simulation seed 1200379 on `5cd27b4` showed an owner with 621 transactions pending below its frontier, most of them postponed for a checkpoint. Reads got `ReadBlocked`, and were repeated there.
+While it awaits a checkpoint, an owner now answers another node's blocked read as behind, and makes guesses wait for the writers through their position. The probe is the read itself.
+Other waits, as for a cross-border write, are unchanged. The test is the simulation's `TestReadsAvoidAnOwnerThatPostponesWrites`.
 
 **Cost.** Reads of a lagging node cross zones. A retry waits until the owners of its rows have reached the stale attempt.

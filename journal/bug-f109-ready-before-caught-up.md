@@ -11,6 +11,7 @@ another. It is ready once a target takes under 1 s, or no less than the one befo
 
 **Tests.** `TestNodeIsNotCaughtUpWhileItExecutesLongTransactions` and `TestNodeCatchesUpWhileLongTransactionsKeepArriving`.
 
-**Not covered.** A wait of over 500 ms for a peer's inputs or for a checkpoint still counts as one for another region. The peers may need this node as a snapshot source first.
+**Waits for peers and checkpoints** still counted as waits for another region. The peers may need this node's snapshot first, so the timeout still lets it serve other nodes. Clients now wait until
+the backlog has finished, or is no longer than that of a replica which is ready or waits for another region. The test is the simulation's `TestRestartedNodeIsNotReadyWhileItLacksInputs`.
 
 **Cost.** A node with such a backlog is ready later.

@@ -16,6 +16,4 @@ A check of the hash chain in executors was not built: they receive slices, whose
 
 **Tests.** `TestRecoverLeavesNoNodeBeyondTheLogOfWorld`, `TestRecoveryPlanLeavesNoExecutorBeyondALog`, `TestPaddingTakesALogBeyondItsExecutors`.
 
-**Cost.** Such a region needs a backup. A node that was given up, and is started on its old disk although `recover` forbids that, is still not detected if it has no log replica.
-Nor is one that returns after `log_retention_s`, as the `recovery` tester showed: it accepts a snapshot, and deletes the lost commits. Detecting that needs the
-point of recovery in the log's snapshots, which was not attempted.
+**Cost.** Such a region needs a backup. [F178](bug-f178-given-up-node-rejoins.md) covers a given-up node that returns on its old disk.

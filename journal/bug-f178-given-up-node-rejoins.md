@@ -1,7 +1,20 @@
-# F178: a given-up node that returns late deletes the only copy of acknowledged values (open)
+# F178: a given-up node that returned late deleted the only copy of acknowledged values
 
-- **Found by** the `recovery` tester.
-- **Symptom:** `recover` continued without eu-a, which later started on its old disk, after `log_retention_s`. It reported no fork and rejoined, and the value that only it had was then in no file.
-- **Cause:** `log/raftlog/fork.go` skips an index above the local commit. Once the leader has truncated beyond it, its snapshot is accepted unchecked.
-- **Fix:** Not attempted. It needs the point of recovery in Raft snapshots, which are a stored format.
-- **Test:** the expected failure `F178` in `knownissues`.
+**Found by** the `recovery` tester.
+
+**Symptom.** `recover` continued without eu-a, which started on its old disk after `log_retention_s`. It rejoined, and the value that only it had was then in no file.
+
+**Cause.** A fork showed only in entries that both sides still held. Snapshots of the log and of the rows were accepted unchecked.
+
+**Fix.** A log's snapshot lists its *outages*: the seal times that it skipped between two leaders, or filled from a mirror without personal values. A replica whose last committed batch
+lies in one refuses the snapshot and stops. So does a node whose [checkpoint](bug-f168-diverged-regions-serve.md) ends in one, even if it has no log replica. Until it has followed a leader,
+a replica purges no personal section on the word of other zones. A fork in entries that the returning replica has truncated is found by their terms.
+
+A marker entry written by `recover` was rejected: it needs a durable extra step, and misses forks without an operator.
+
+**Tests.** `TestGivenUpReplicaRefusesASnapshot`, `TestReplicaStopsAtAForkThatItHasTruncated`.
+
+**Cost.** Up to 4 KiB in each log's snapshot, in log format 3.
+
+**Not covered.** A recovery that an earlier release ran and truncated; commits within 1 s of the recovered log's next seal, which takes clocks that were ahead; and a node whose only
+lost entries are ones that it did not know to be committed. A log keeps 256 outages, and evicts short old ones.

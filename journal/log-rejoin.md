@@ -108,7 +108,7 @@ to commit with C, or it needs C after a reboot. One of two restarts must wait.
 | A lease on A's knowledge | A timeout would become trust again |
 | **B ignores C, and A and one witness hold that. A proof needs both, and a release either** | Chosen. Both restarts resume while one other region is reachable. Without a witness, the reboot resumes and the return of C alone waits |
 
-Holders keep exclusions in process memory only. A leader can commit an entry that it has not synced, so after a restart A may lack a commit of B and C. It holds the exclusion
+Holders keep exclusions in their marks. A leader can commit an entry that it has not synced, so after a restart A may lack a commit of B and C. It then holds the exclusion
 again only once its log has reached B's. A token that changes with each new nonce keeps a delayed request from restoring a released exclusion.
 
 ## Wrong guesses

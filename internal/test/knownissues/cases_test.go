@@ -7,13 +7,11 @@ var testCases = []testCase{
 	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F013", eraseNewOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F147", drawBackedUpKeyAfterRecover, oneRegion, race, `^the sequence reused the key`},
-	{"F178", restartGivenUpNodePastRetention, shortLogRetention, race, `^eu-a rejoined`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F098", corruptAllCheckpoints, twoRegions, race, noCheckpointPattern},
 	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
 
 	// Wrong answers.
-	{"F168", startRegionOnCheckpointsOfAnotherHistory, twoRegions, race, `^us reads drill$`},
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F171", setSequenceIntoReservedValues, nil, race, `^us drew \d+ twice$`},
 	{"F029", lockAfterCatalogRead, nil, deterministic, `^the holder misses`},
@@ -43,7 +41,7 @@ var testCases = []testCase{
 	{"F085", restartNodeBehindGlobalLog, compressedRegion, race, `^the node used \d+ MiB`},
 	{"F033", copyWideRows, oneRegion, race, `^the node used \d+ MiB`},
 	{"F069", rewriteFourWideRows, oneRegion, deterministic, `passed the limit`},
-	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu-a is not ready`},
+	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F159", runBlockWithForeignClockAhead, threeRegions, race, `^(57014|55R01)`},
 	{"F169", writeAcrossSkewedRegions, threeRegions, race, `^(40003|57014|55R01)`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},

@@ -30,15 +30,14 @@ const (
 )
 
 var (
-	oneRegion         = newSettings(1, "eu")
-	twoRegions        = newSettings(1, "eu", "us")
-	threeRegions      = newSettings(1, "eu", "us", "br")
-	fiveRegions       = newSettings(1, "eu", "us", "in", "br", "jp")
-	twoNodesPerZone   = newSettings(2, "eu")
-	distantRegions    = addRoundTrips(*threeRegions)
-	compressedRegion  = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
-	shortLogRetention = limitLogRetention(*twoRegions)
-	shortRetention    = limitRegionRetention(*threeRegions)
+	oneRegion        = newSettings(1, "eu")
+	twoRegions       = newSettings(1, "eu", "us")
+	threeRegions     = newSettings(1, "eu", "us", "br")
+	fiveRegions      = newSettings(1, "eu", "us", "in", "br", "jp")
+	twoNodesPerZone  = newSettings(2, "eu")
+	distantRegions   = addRoundTrips(*threeRegions)
+	compressedRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
+	shortRetention   = limitRegionRetention(*threeRegions)
 )
 
 func newSettings(nodesPerZone int, regions ...string) *devcluster.Settings {
@@ -50,11 +49,6 @@ func newSettings(nodesPerZone int, regions ...string) *devcluster.Settings {
 
 func addRoundTrips(settings devcluster.Settings) *devcluster.Settings {
 	settings.RTT = devcluster.RTTZalenta
-	return &settings
-}
-
-func limitLogRetention(settings devcluster.Settings) *devcluster.Settings {
-	settings.LogRetention = 10 * time.Second
 	return &settings
 }
 

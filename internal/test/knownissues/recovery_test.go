@@ -66,37 +66,25 @@ func recoverFromZoneWithNodeDown(c *cluster) string {
 	return probeRecover(c, lastCheckpointPattern)
 }
 
-func restartGivenUpNodePastRetention(c *cluster) string {
-	s := c.openSession("eu-a")
-	s.runSQL(createRiders)
-	c.waitForCheckpoints("eu-c")
-	c.isolateNodes("eu-c")
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, '" + canary + "')")
-	c.waitForCheckpoints("eu-a")
-	c.applyToNodes(c.Kill, "eu-a")
-	c.applyToNodes(c.Wipe, "eu-b")
-	c.applyToNodes(c.Start, "eu-b")
-	c.healLinks()
-	require.Empty(c.t, probeRecover(c, noCheckpointPattern))
-	time.Sleep(c.GetSettings().LogRetention + 25*time.Second) // The logs are truncated.
-	c.applyToNodes(c.Start, "eu-a")
-	if pollCondition(3*purgeDeadline, func() bool { return c.isNodeReady("eu-a-1") && !c.containsText(c.GetDirectory(), canary) }) {
-		return "eu-a rejoined, and no file has the acknowledged values"
-	}
-	return ""
-}
-
 func rebootZoneWhileAnotherIsDown(c *cluster) string {
+	c.openSession("eu").runSQL(createRiders)
 	c.applyToNodes(c.PowerOff, "eu-c")
 	if !pollCondition(time.Minute, func() bool { return c.hasLogged("eu-a", "has excluded a silent peer") }) {
 		return "" // Without the exclusion, a rebooted zone is meant to wait.
 	}
 	time.Sleep(probeTimeout)
 	c.applyToNodes(c.PowerOff, "eu-a")
-	c.applyToNodes(c.Kill, "eu-b")
-	c.applyToNodes(c.Start, "eu-b", "eu-a")
-	if !pollCondition(30*time.Second, func() bool { return c.isNodeReady("eu-a-1") }) {
-		return "eu-a is not ready 30 s after its reboot"
+	c.isolateNodes("eu")
+	c.applyToNodes(c.Start, "eu-a")
+	hasCommitted := pollCondition(30*time.Second, func() bool {
+		s, err := c.tryOpenSession("eu-a")
+		if err == nil {
+			_, err = s.trySQL("INSERT INTO riders VALUES ('eu', 1) ON CONFLICT DO NOTHING")
+		}
+		return err == nil
+	})
+	if !hasCommitted {
+		return "eu commits nothing through eu-a 30 s after its reboot"
 	}
 	return ""
 }
@@ -111,50 +99,4 @@ func eraseWithTwoReplicasDown(c *cluster) (violation string) {
 		violation = eraser.probeSQL(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id))
 	}
 	return violation
-}
-
-func startRegionOnCheckpointsOfAnotherHistory(c *cluster) string {
-	const query = "SELECT state FROM riders WHERE home = 'eu' AND id = 1"
-	copyDirectory := func(source, destination string) {
-		require.NoError(c.t, os.RemoveAll(destination))
-		require.NoError(c.t, os.CopyFS(destination, os.DirFS(source)))
-	}
-	writeStateAndStop := func(state string) {
-		eu, us := c.openSession("eu"), c.openSession("us")
-		eu.runSQL("UPDATE riders SET state = '" + state + "' WHERE home = 'eu' AND id = 1")
-		us.continueSession(eu)
-		us.runSQL(query)
-		c.waitForCheckpoints("us-a", "us-b", "us-c")
-		c.applyToNodes(c.PowerOff, "eu", "us")
-	}
-	data, original, drill := filepath.Join(c.GetDirectory(), "data"), filepath.Join(c.GetDirectory(), "original"), filepath.Join(c.GetDirectory(), "drill")
-	insertRiders(c.openSession("eu"))
-	writeStateAndStop("original")
-	copyDirectory(data, original)
-	c.startAllNodes()
-	writeStateAndStop("drill")
-	copyDirectory(data, drill)
-	copyDirectory(original, data)
-	c.startAllNodes()
-	writeStateAndStop("production")
-	for _, node := range []string{"us-a-1", "us-b-1", "us-c-1"} {
-		for _, name := range []string{"rows", "personal"} {
-			copyDirectory(filepath.Join(drill, node, name), filepath.Join(data, node, name))
-		}
-	}
-	c.applyToNodes(c.Start, "eu", "us")
-	time.Sleep(10 * time.Second) // The nodes compare digests, and one that differs from its own region exits.
-	var state string
-	pollCondition(20*time.Second, func() bool {
-		for _, zone := range []string{"us-a", "us-b", "us-c"} {
-			if s, err := c.tryOpenSession(zone); err == nil && state == "" {
-				state, _ = s.trySQL(query)
-			}
-		}
-		return state != ""
-	})
-	if state == "" || state == "production" {
-		return ""
-	}
-	return "us reads " + state
 }
