@@ -9,5 +9,13 @@
 
 ## Faults that the `restores` tester found in this fix
 
-- **Regression:** after a subject key was corrected, a restore returned an erased value, because the backup's withdrawn link was trusted. It now is only if the cluster has the same declaration. Test: `TestErasureReachesExactlyItsSubjectInABackup`. **Still open:** a row that was reassigned between the backup and a new declaration loses its backed-up values with either owner's erasure, as on `bd2cc5f`.
+- **Regression:** after a subject key was corrected, a restore returned an erased value, because the backup's withdrawn link was trusted. It now is only if the cluster has the same declaration. Test: `TestErasureReachesExactlyItsSubjectInABackup`.
 - `TestBackupFollowsLaterDeclarationsAndKeepsDeletedValues` had lost its value that is sent again for a new owner. It is back with another expectation: the backed-up copy is the former owner's, and leaves with that one's erasure. Replicas cannot compare personal values, so nothing tells it from a new value.
+
+## A key that is declared again
+
+- **Symptom:** a row that was reassigned between the backup and a new declaration lost its backed-up value with the new owner's erasure.
+- **Cause:** values may change their owner while no key is declared, so a new declaration made the erasure distrust every owner in the backup.
+- **Fix:** the write that moves a value in that interval marks its row. Only marked rows override the backup's owner.
+- **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`, and three cases of `TestErasureReachesExactlyItsSubjectInABackup`.
+- **Cost:** one system row for each such row, and one read for each erased row of a table whose key has been withdrawn.

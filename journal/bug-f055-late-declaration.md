@@ -3,7 +3,7 @@
 - **Found by** the `privacy` and `known` testers.
 - **Symptom:** `purged_at` was set, and a restore returned a card's token.
 - **Cause:** a link was lost if the backup lacked its parent, if its key or both its tables were dropped, or if the backup lacked its column and the live row was gone. An invalid ID for a dropped table was ignored.
-- **Fix:** links live in the catalog's history, apply to the backups that precede their removal, and may lead to a table that a backup lacks. While a backup is older than a link, a row that leaves its owner records that owner. `TRUNCATE` and drops cannot, so they get 55000 while a backup lacks the column. Holding every erasure pending on such a backup was rejected: one migration would block them all. **Still open:** a backup that has the column, but not yet its values, misses rows that `TRUNCATE` or a drop then removes.
+- **Fix:** links live in the catalog's history, apply to the backups that precede their removal, and may lead to a table that a backup lacks. While a backup is older than a link, a row that leaves its owner records that owner. `TRUNCATE` and drops cannot, so they get 55000 while a backup lacks the column. Holding every erasure pending on such a backup was rejected: one migration would block them all.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup`.
 - **Cost:** two system rows for each such deletion, which stay after the backup is gone, and one more read for each owned row of an erasure.
 
@@ -13,3 +13,9 @@
 - A copy and swap of the owner's table lost the former owners. An erasure now reads those of its predecessors too.
 - A later link below a table voided the record of a row's first owner. Keeping the record alone would leak the newly linked rows, so those now go to the second owner, and the row itself to the first.
 - Test of both: `TestErasureReachesExactlyItsSubjectInABackup`.
+
+## A column that is filled after the backup
+
+- **Fix:** A backup reports which fields are NULL in some row. While it precedes the declaration, a drop or `TRUNCATE` gets 55000 if the key is among them or they are unknown. Tests: the same, and `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`.
+- **Still open:** those are accepted if the backup has other values in the column. Refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. An untried fix is to record every row's owner in the declaration's backfill.
+- **Cost:** one more global write for each backup. A backup of an earlier release or cluster blocks all such drops.

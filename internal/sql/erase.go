@@ -88,7 +88,8 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		}
 		reach.OwnedRows = append(reach.OwnedRows, rows...)
 	}
-	return reach, nil
+	reach.MovedRows, err = table.SelectMovedRows(c, home, reach.OwnedRows)
+	return reach, err
 }
 
 // eraseTable is table.Erase if the cluster has t. Otherwise it returns the rows that had left the subject in t.

@@ -43,7 +43,7 @@ func (e *ErasureReach) mergeEarlierCall(c *eval.Context, key txn.Key) error {
 		e.holder = bothHolders
 	}
 	e.roots, e.OwnedRows = mergeLists(e.roots, earlier.roots), mergeLists(e.OwnedRows, earlier.OwnedRows)
-	e.links = listLinksTo(c.Catalog, e.roots)
+	e.links, e.MovedRows = listLinksTo(c.Catalog, e.roots), mergeLists(e.MovedRows, earlier.MovedRows)
 	return nil
 }
 

@@ -19,6 +19,8 @@ import (
 type ErasureReach struct {
 	// OwnedRows holds the rows that belong to the subject through owner links. They count where a backup names no owner.
 	OwnedRows []table.Partition
+	// MovedRows holds those of OwnedRows that took values to another owner while their link was not declared.
+	MovedRows []table.MovedRow
 
 	// name and id are the arguments of the erasure.
 	name string
@@ -46,6 +48,8 @@ type reachedLink struct {
 	removedAt txn.Time
 	// declaredAt is the result of FindDeclarationTime for Child.
 	declaredAt txn.Time
+	// isResumed is the result of catalog.Catalog.IsResumed.
+	isResumed bool
 	// ownerColumn is the name of the column at OwnerField.
 	ownerColumn string
 	// earlierRestores holds the restores that precede that column.
@@ -92,7 +96,7 @@ func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLi
 		parents = append(parents, root.Table)
 	}
 	addLink := func(link catalog.DroppedLink, removedAt txn.Time, ownerColumn string) {
-		links = append(links, reachedLink{link, removedAt, c.FindDeclarationTime(link.Child), ownerColumn, c.ListEarlierRestores(link)})
+		links = append(links, reachedLink{link, removedAt, c.FindDeclarationTime(link.Child), c.IsResumed(link), ownerColumn, c.ListEarlierRestores(link)})
 		if !slices.Contains(parents, link.Child) {
 			parents = append(parents, link.Child)
 		}
@@ -156,7 +160,8 @@ func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
 
 // ListLinks returns the links that the erasure follows in a backup with the catalog c and a position at backupTime.
 // unchanged omits those that were declared after the backup: their rows may have taken values to another owner before that.
-func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links, unchanged []catalog.DroppedLink) {
+// resumed holds those of the omitted links for which only MovedRows have.
+func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links, unchanged, resumed []catalog.DroppedLink) {
 	named := c.FindTable("", e.name)
 	for _, link := range e.links {
 		if e.isBeforeVersion3 && named != nil && link.Parent == e.roots[0].Table && c.FindTableByIdentity(link.Parent) == nil {
@@ -169,9 +174,11 @@ func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links,
 		link.OwnerField = field
 		if links = append(links, link.DroppedLink); link.declaredAt == c.FindDeclarationTime(link.Child) {
 			unchanged = append(unchanged, link.DroppedLink)
+		} else if link.isResumed {
+			resumed = append(resumed, link.DroppedLink)
 		}
 	}
-	return links, unchanged
+	return links, unchanged, resumed
 }
 
 func (e ErasureReach) encode() string {
@@ -184,11 +191,17 @@ func (e ErasureReach) encode() string {
 		w.PutInt(int64(link.OwnerField))
 		w.PutInt(int64(link.removedAt))
 		w.PutInt(int64(link.declaredAt))
+		w.PutBool(link.isResumed)
 		w.PutString(link.ownerColumn)
 		codec.PutList(w, link.earlierRestores, encodeRestorePoint)
 	})
 	encodePartitions(e.roots, &w)
 	encodePartitions(e.OwnedRows, &w)
+	codec.PutList(&w, e.MovedRows, func(moved table.MovedRow, w *codec.Writer) {
+		encodeIdentity(moved.Table, w)
+		w.PutString(moved.Value)
+		w.PutInt(int64(moved.DeclaredAt))
+	})
 	w.PutString(string(e.holder))
 	codec.PutList(&w, e.formerBackupTimes, func(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) })
 	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
@@ -208,9 +221,12 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach = ErasureReach{name: e.SubjectTable, id: value.Decode(&r), sparedTables: codec.GetList(&r, decodeIdentity)}
 	reach.links = codec.GetList(&r, func(r *codec.Reader) reachedLink {
 		link := catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}
-		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetString(), codec.GetList(r, decodeRestorePoint)}
+		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetBool(), r.GetString(), codec.GetList(r, decodeRestorePoint)}
 	})
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
+	reach.MovedRows = codec.GetList(&r, func(r *codec.Reader) table.MovedRow {
+		return table.MovedRow{Partition: table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, DeclaredAt: txn.Time(r.GetInt())}
+	})
 	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) })
 	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
 	reach.undecidedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)

@@ -119,6 +119,8 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = a.createBackup(request)
 	case Register:
 		response.Token, err = a.registerBackup(request.Name, request.ID)
+	case RecordFields:
+		response.Token, err = a.recordUnfilledFields(request)
 	case TakeOver:
 		response.Token, err = a.takeOverBackups(request.Inherited)
 	case Unregister:

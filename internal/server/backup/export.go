@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"maps"
 	"slices"
 	"sync"
 	"time"
@@ -65,6 +66,7 @@ type export struct {
 	// The remaining fields are guarded by segmentMutex.
 	segments           []archive.Segment
 	hasCapturedChanges bool
+	unfilledFields     unfilledFieldFinder
 	// The snapshot's rows through writtenThrough, and those at writtenKeys, need not be written any more.
 	writtenThrough txn.Key
 	writtenKeys    map[string]bool
@@ -130,6 +132,7 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 	err := group.Wait()
 	for _, e := range exports {
 		j.segments = append(j.segments, e.segments...)
+		j.unfilledFields = slices.AppendSeq(j.unfilledFields, maps.Keys(e.unfilledFields.isUnfilled))
 	}
 	return err
 }
@@ -267,7 +270,7 @@ func (e *export) captureChanges(ctx context.Context) (err error) {
 	if err := e.writeCatalogLocked(); err != nil {
 		return err
 	}
-	e.hasCapturedChanges = true
+	e.hasCapturedChanges, e.unfilledFields = true, newUnfilledFieldFinder(e.catalog)
 	e.job.rowCount.Add(int64(len(changed)))
 	return e.writeRowsLocked(changed)
 }
@@ -361,6 +364,7 @@ func (e *export) writeRowsLocked(rows []archive.Row) error {
 			}
 			for _, next := range batch {
 				builder.Add(next)
+				e.unfilledFields.observeRow(next)
 			}
 			rows = rows[len(batch):]
 		}

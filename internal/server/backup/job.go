@@ -10,6 +10,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // jobLease is how long a job runs without a GetStatus, so that a lost coordinator leaves nothing open.
@@ -31,6 +32,7 @@ type job struct {
 	segments       []archive.Segment
 	missingValues  []MissingValues
 	sequenceBounds []SequenceBound
+	unfilledFields []catalog.TableField
 }
 
 func (j *job) isDone() bool {
@@ -93,7 +95,10 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	if j.lease.Reset(jobLease); !j.isDone() {
 		return Response{RowCount: j.rowCount.Load()}, nil
 	}
-	return Response{IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments, MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds}, j.err
+	return Response{
+		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments,
+		UnfilledFields: j.unfilledFields, MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds,
+	}, j.err
 }
 
 // stop cancels the job in progress and waits for it.

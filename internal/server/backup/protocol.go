@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 )
 
 // ProtocolVersion is the version of Request and Response.
@@ -25,6 +26,8 @@ const (
 	Register Command = "register"
 	// Complete writes the region's manifest, with Seal and Segments.
 	Complete Command = "complete"
+	// RecordFields adds UnfilledFields to the registration, and returns Response.Token.
+	RecordFields Command = "record_fields"
 	// MarkDeleted makes the nodes delete the backup with Name and ID, and returns Response.Token.
 	MarkDeleted Command = "mark_deleted"
 	// Delete removes the region's files of Name and ID. It fails unless they are this cluster's, and no erasure needs them.
@@ -78,6 +81,8 @@ type Request struct {
 	Token    txn.Position
 	Seal     txn.Seal
 	Segments []archive.Segment
+	// UnfilledFields joins those of all Export jobs.
+	UnfilledFields []catalog.TableField
 	// MaxRowsPerSecond limits Export, unless it is 0.
 	MaxRowsPerSecond int
 	// Inherited maps the names of the earlier cluster's backups to their IDs. They are read-only unless TakesOver is set.
@@ -96,8 +101,9 @@ type Response struct {
 
 	IsDone   bool
 	RowCount int64
-	// Segments is set once an Export is done.
-	Segments []archive.Segment
+	// Segments and UnfilledFields are set once an Export is done.
+	Segments       []archive.Segment
+	UnfilledFields []catalog.TableField
 	// MissingValues is set once a Verify is done.
 	MissingValues []MissingValues
 	// SequenceBounds is set once a FindSequenceBounds is done.

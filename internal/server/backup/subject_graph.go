@@ -53,9 +53,7 @@ func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (key
 	for _, root := range reach.ListRoots(g.catalog) {
 		keys, roots = append(keys, buildKey(root)), append(roots, g.getRelation(root.Table))
 	}
-	followed, unchanged := reach.ListLinks(g.catalog, g.seal.Time)
-	trusted := slices.DeleteFunc(g.convertLinks(unchanged), func(link catalog.Link) bool { return !slices.Contains(g.ownLinks[link.Child], link) })
-	for _, owned := range reach.OwnedRows {
+	addOwnedRow := func(owned table.Partition, trusted []catalog.Link) {
 		key := buildKey(owned)
 		if hasOwnerPath(trusted, key.GetRelation(), roots, false) {
 			// The row may have had another owner, whose values it then holds.
@@ -63,7 +61,29 @@ func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (key
 		}
 		keys = append(keys, key)
 	}
+	followed, unchanged, resumed := reach.ListLinks(g.catalog, g.seal.Time)
+	trusted := g.selectOwnLinks(append(resumed, unchanged...))
+	for _, owned := range reach.OwnedRows {
+		addOwnedRow(owned, trusted)
+	}
+	for _, moved := range reach.MovedRows {
+		if g.catalog.FindDeclarationTime(moved.Table) <= moved.DeclaredAt {
+			addOwnedRow(moved.Partition, g.selectOwnLinks(unchanged))
+		}
+	}
 	return keys, slices.DeleteFunc(g.convertLinks(followed), func(link catalog.Link) bool { return slices.Contains(g.listLinks(link.Child), link) })
+}
+
+// selectOwnLinks returns the backup's links on the fields of links. Their parents may have been replaced since.
+func (g *subjectGraph) selectOwnLinks(links []catalog.DroppedLink) (selected []catalog.Link) {
+	for _, link := range g.convertLinks(links) {
+		for _, own := range g.ownLinks[link.Child] {
+			if own.OwnerField == link.OwnerField {
+				selected = append(selected, own)
+			}
+		}
+	}
+	return selected
 }
 
 func (g *subjectGraph) convertLinks(links []catalog.DroppedLink) (converted []catalog.Link) {

@@ -24,6 +24,14 @@ type BackupSummary struct {
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
 	tables row.Row
+	// unfilledFields is the JSON of AppendUnfilledFields, or nil if they are unknown.
+	unfilledFields []byte
+}
+
+// TableField is a Column.Field of a table.
+type TableField struct {
+	OriginalID txn.RelationID
+	Number     int
 }
 
 // BackupTable is a table of a backup.
@@ -33,12 +41,15 @@ type BackupTable struct {
 	HasPersonalColumn bool `json:",omitempty"`
 	// HasSubjects means that its rows belong to no other table's, and that their erasure reaches a personal column.
 	HasSubjects bool `json:",omitempty"`
+	// DeclaredAt is the result of FindDeclarationTime.
+	DeclaredAt txn.Time `json:",omitempty"`
 }
 
 // ListBackupTables returns the tables of a backup that has the catalog c.
 func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 	for _, t := range c.sortedTables {
-		tables = append(tables, BackupTable{t.GetSummary(), t.FieldCount, t.HasPersonalColumn(), c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t)})
+		hasSubjects := c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t)
+		tables = append(tables, BackupTable{t.GetSummary(), t.FieldCount, t.HasPersonalColumn(), hasSubjects, c.FindDeclarationTime(t.GetIdentity())})
 	}
 	return tables
 }
@@ -46,6 +57,15 @@ func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 // AppendBackupSummary completes a row of BackupRelation.
 func AppendBackupSummary(stored row.Row, startedAt txn.Time, tables []BackupTable) row.Row {
 	return stored.AppendInt(int64(startedAt)).AppendString(string(encodeDefinition(tables)))
+}
+
+// AppendUnfilledFields adds to stored, a row of BackupRelation, the fields that are NULL or absent in some row of its backup.
+// It returns stored if that has no summary, or has them already.
+func AppendUnfilledFields(stored row.Row, fields []TableField) row.Row {
+	if summary := DecodeBackupSummary(stored); summary.StartedAt == 0 || summary.unfilledFields != nil {
+		return stored
+	}
+	return slices.Clip(stored).AppendString(string(encodeDefinition(fields)))
 }
 
 // ListBackups returns the summaries in store.
@@ -77,6 +97,10 @@ func DecodeBackupSummary(stored row.Row) BackupSummary {
 	}
 	if rest := summary.tables.DecodeNext(&field); field.Tag == row.TagInt {
 		summary.StartedAt, summary.tables = txn.Time(field.Int), rest
+		if last := rest.DecodeNext(&field); len(last) > 0 {
+			last.DecodeNext(&field)
+			summary.tables, summary.unfilledFields = rest[:len(rest)-len(last)], field.Bytes
+		}
 	}
 	return summary
 }
@@ -137,4 +161,17 @@ func (c *Catalog) LacksOwnerColumn(b BackupSummary, t *Table) bool {
 		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField
 	})
 	return (isDiverged || !hasField) && c.hasBackedUpValues(b, t)
+}
+
+// PrecedesOwnerLink reports whether b may have values of the rows of t from before the last declaration of its link.
+func (c *Catalog) PrecedesOwnerLink(b BackupSummary, t *Table) bool {
+	return c.hasBackedUpValues(b, t) && slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
+		return found.TableIdentity == t.GetIdentity() && found.DeclaredAt != c.FindDeclarationTime(found.TableIdentity)
+	})
+}
+
+// IsFilled reports whether every row of t in b is known to have a value in column.
+func (b BackupSummary) IsFilled(t *Table, column *Column) bool {
+	var unfilled []TableField
+	return json.Unmarshal(b.unfilledFields, &unfilled) == nil && !slices.Contains(unfilled, TableField{t.GetIdentity().OriginalID, column.Field})
 }

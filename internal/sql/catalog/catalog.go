@@ -54,8 +54,9 @@ type Catalog struct {
 	history   []HistoryEvent
 
 	// The remaining members derive from tables and history.
-	keyLosses    []HistoryEvent
-	sortedTables []*Table
+	keyLosses       []HistoryEvent
+	endedOwnerLinks map[TableIdentity][]HistoryEvent
+	sortedTables    []*Table
 	// relations maps the name of a table, an index or a primary key to its table, since all three
 	// share one namespace.
 	relations   map[qualifiedName]*Table
@@ -72,10 +73,12 @@ func NewEmpty() *Catalog {
 }
 
 func (c *Catalog) buildLookupMaps() {
-	c.keyLosses = nil
+	c.keyLosses, c.endedOwnerLinks = nil, map[TableIdentity][]HistoryEvent{}
 	for _, event := range c.history {
 		if event.Kind == KeysLost {
 			c.keyLosses = append(c.keyLosses, event)
+		} else if link := event.Link; (event.Kind == LinkRemoved || event.Kind == LinkWithdrawn) && link.OwnerField >= 0 {
+			c.endedOwnerLinks[link.Child] = append(c.endedOwnerLinks[link.Child], event)
 		}
 	}
 	c.sortedTables = slices.SortedFunc(maps.Values(c.tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })

@@ -63,8 +63,10 @@ const (
 	TableDropped EventKind = "dropped"
 	// LinkAdded means that an existing table got Link.
 	LinkAdded EventKind = "link_added"
-	// LinkRemoved means that Link was dropped, with a table or alone. A declaration that replaces it is no such event.
+	// LinkRemoved means that Link was dropped, with a table or alone.
 	LinkRemoved EventKind = "link_removed"
+	// LinkWithdrawn means that a declaration has ended Link, so that erasures no longer add it to backups.
+	LinkWithdrawn EventKind = "link_withdrawn"
 	// KeysLost means that the backups at BackupTimes followed the restored one, and may have subjects in Table that it lacks.
 	KeysLost EventKind = "keys_lost"
 	// BackupRestored means that the cluster was restored from the backup at BackupTimes[0], whose tables had FieldCounts.
@@ -175,7 +177,9 @@ func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDecl
 		case current.Name != previous.Name:
 			ch.events = append(ch.events, HistoryEvent{Kind: TableRenamed, Time: now, Table: summary})
 		}
-		if !isDeclaration {
+		if isDeclaration {
+			addLinkEvents(LinkWithdrawn, summary.TableIdentity, before, after)
+		} else {
 			addLinkEvents(LinkRemoved, summary.TableIdentity, before, after)
 		}
 		if committed.identities[summary.TableIdentity] != nil {

@@ -34,10 +34,11 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 		if err != nil {
 			return err
 		}
+		column := &previous.Columns[ownerColumn]
 		for _, backup := range backups {
-			if column := previous.Columns[ownerColumn]; before.LacksOwnerColumn(backup, previous) {
+			if before.LacksOwnerColumn(backup, previous) || before.PrecedesOwnerLink(backup, previous) && !backup.IsFilled(previous, column) {
 				return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `personal values in backup "%s" would lose their data subject "%s"`, backup.Name, owner.Name).
-					WithDetail(`The backup is older than column "%s" of table "%s", which names their subjects.`, column.Name, previous.Name).
+					WithDetail(`The backup may lack the values of column "%s" of table "%s", which names their subjects.`, column.Name, previous.Name).
 					WithHint("Take a new backup, and delete that one.")
 			}
 		}

@@ -13,11 +13,12 @@ import (
 )
 
 // A backup that is older than a link may lack the column that names the owners of its rows. An erasure then finds those
-// rows through the live ones. So while such a backup exists, a row that first leaves its owner writes two rows to
+// rows through the live ones. So while such a backup exists, a row that first leaves its owner writes the first two rows of
 // formerOwnerRelation. Tables are given by their original IDs:
 //
 //	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt)
 //	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration)
+//	(row's ID, movedRowElement, row's table)                                          (MovedRow.DeclaredAt)
 //
 // detachedAt is the result of findDetachment before that write.
 const formerOwnerRelation txn.RelationID = 36
@@ -25,6 +26,7 @@ const formerOwnerRelation txn.RelationID = 36
 const (
 	ownedRowElement = iota
 	detachedRowElement
+	movedRowElement
 )
 
 // maxDeclarationDelay exceeds the time from the start of a transaction until its DDL is committed or staged.
@@ -63,13 +65,18 @@ func findLateDeclaration(ctx *eval.Context, c *catalog.Catalog, t *catalog.Table
 		if !slices.ContainsFunc(erased, func(other *catalog.Table) bool { return other.GetIdentity() == event.Link.Child }) {
 			continue
 		}
-		backups, err := catalog.ListBackups(ctx.Store)
-		if slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt < event.Time.Add(maxDeclarationDelay) }) {
-			return event.Time, err
+		if exists, err := hasOlderBackup(ctx, event.Time); !exists || err != nil {
+			return 0, err
 		}
-		return 0, err
+		return event.Time, nil
 	}
 	return findUnrecordedDeclaration(ctx, c, erased)
+}
+
+// hasOlderBackup reports whether a backup may precede the DDL of a transaction that started at startedAt.
+func hasOlderBackup(ctx *eval.Context, startedAt txn.Time) (bool, error) {
+	backups, err := catalog.ListBackups(ctx.Store)
+	return slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt < startedAt.Add(maxDeclarationDelay) }), err
 }
 
 // findUnrecordedDeclaration is findLateDeclaration for the owner links of tables that a program before version 3 declared.

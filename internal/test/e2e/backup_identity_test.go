@@ -26,6 +26,7 @@ const (
 	loadDrivers        = "CREATE TABLE $drivers" + subjectColumns + "; INSERT INTO $drivers VALUES ('eu', 1, 'a'), ('eu', 2, 'b');"
 	shareTemporaryName = "ALTER TABLE $drivers RENAME TO $tmp; DROP TABLE $tmp; ALTER TABLE $riders RENAME TO $tmp;"
 	withdrawOwner      = "ALTER TABLE $cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject;"
+	redeclareOwner     = "ALTER TABLE $cards RENAME CONSTRAINT c_not_data_subject TO c_data_subject;"
 	loadNotes          = "CREATE TABLE $notes" + subjectColumns + "; INSERT INTO $notes VALUES ('eu', 8, 'a');"
 	linkNotes          = "ALTER TABLE $notes ADD FOREIGN KEY (home, id) REFERENCES $cards ON DELETE CASCADE;"
 	deleteCards        = "DELETE FROM $cards WHERE home = 'eu';"
@@ -69,6 +70,19 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	{
 		"key dropped before the backup", loadRiders + loadCards + addOwnerColumn + declareOwner + `ALTER TABLE $cards DROP name, DROP CONSTRAINT c_data_subject;
 			ALTER TABLE $cards ADD name personal.text; UPDATE $cards SET name = 'c' WHERE home = 'eu'`, eraseRider, "cards", "c;c",
+	},
+	{
+		"column filled after the backup", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint",
+		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "TRUNCATE $cards -- 55000; DROP TABLE $cards -- 55000;" + eraseRider, "cards", "",
+	},
+	{"reassigned row, declared again", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + withdrawOwner + redeclareOwner + eraseRider, "cards", ""},
+	{
+		"reassigned row, swapped owner", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + copyRiders + withdrawOwner +
+			strings.ReplaceAll(declareOwner, "$riders", "$new") + "DROP TABLE $riders CASCADE; ALTER TABLE $new RENAME TO $riders;" + eraseRider, "cards", "",
+	},
+	{
+		"values of a child moved without a subject key", loadRiders + loadCards + loadNotes + addOwnerColumn + declareOwner + linkNotes,
+		withdrawOwner + reassignCard + redeclareOwner + eraseRider, "notes", "NULL",
 	},
 	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + deleteRiders + eraseRider, "cards", ""},
 	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + reassignCard + deleteRiders + eraseRider, "cards", ""},

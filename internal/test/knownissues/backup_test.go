@@ -84,18 +84,6 @@ func eraseInRecreatedTable(c *cluster) string {
 	return probeFormerSubject(c, "DROP TABLE riders; "+createRiders)
 }
 
-func eraseNewOwnerAfterRedeclaration(c *cluster) string {
-	s := c.openSession("eu")
-	insertRiders(s)
-	s.runSQL(createCards + ";" + declareCardOwner)
-	s.runSQL("INSERT INTO cards VALUES ('eu', 7, 2, 'former-holder')")
-	name := c.createBackup()
-	s.runSQL("UPDATE cards SET rider_id = 1, holder = 'new-holder' WHERE home = 'eu'")
-	s.runSQL("ALTER TABLE cards RENAME CONSTRAINT cards_data_subject TO cards_not_data_subject")
-	s.runSQL("ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject")
-	return probeBackupLoss(s, name, "former-holder")
-}
-
 func drawBackedUpKeyAfterRecover(c *cluster) string {
 	s := c.openSession("eu-c")
 	s.runSQL("CREATE TABLE riders (id bigserial PRIMARY KEY, name personal.text)")
@@ -113,14 +101,14 @@ func drawBackedUpKeyAfterRecover(c *cluster) string {
 	return ""
 }
 
-func eraseAfterLateLinkAndTruncate(c *cluster) string {
+func eraseAfterLateLinkAndDrop(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL(createRiders + ";" + createCards)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, NULL, '" + canary + "')")
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, 0, '" + canary + "')")
 	name := c.createBackup()
 	s.runSQL("UPDATE cards SET rider_id = 1 WHERE home = 'eu'")
 	s.runSQL(declareCardOwner)
-	s.runSQL("TRUNCATE cards")
+	s.runSQL("DROP TABLE cards")
 	return probeBackupLeak(s, name, canary)
 }
 

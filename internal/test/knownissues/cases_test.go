@@ -5,7 +5,6 @@ var testCases = []testCase{
 	// Lost data.
 	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
-	{"F013", eraseNewOwnerAfterRedeclaration, oneRegion, deterministic, `^the backup lost the value`},
 	{"F147", drawBackedUpKeyAfterRecover, oneRegion, race, `^the sequence reused the key`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F098", corruptAllCheckpoints, twoRegions, race, noCheckpointPattern},
@@ -26,7 +25,7 @@ var testCases = []testCase{
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", isolateNodesAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F101", restartNodeWithTwoReplicasDown, twoNodesPerZone, race, `^an erased value remains on eu-c`},
-	{"F055", eraseAfterLateLinkAndTruncate, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F055", eraseAfterLateLinkAndDrop, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F058", eraseSourceOfCopyInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F047", writeBeforeReceivingMigration, threeRegions, race, `^the value crossed a border$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},

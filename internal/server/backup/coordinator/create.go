@@ -77,6 +77,7 @@ func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders cl
 	if err != nil {
 		return err
 	}
+	recordUnfilledFields(ctx, leaders, request, responses)
 	for _, zone := range zones {
 		request.Segments = nil
 		for _, response := range responses[:len(zone)] {
@@ -88,6 +89,20 @@ func (c *Cluster) writeBackup(ctx context.Context, zones []clientSet, leaders cl
 		responses = responses[len(zone):]
 	}
 	return nil
+}
+
+// recordUnfilledFields ignores errors, because a registration without those fields only makes the cluster refuse more DDL.
+func recordUnfilledFields(ctx context.Context, leaders clientSet, request backup.Request, exports []backup.Response) {
+	for _, export := range exports {
+		for _, field := range export.UnfilledFields {
+			if !slices.Contains(request.UnfilledFields, field) {
+				request.UnfilledFields = append(request.UnfilledFields, field)
+			}
+		}
+	}
+	if recorded, err := leaders[0].runCommand(ctx, backup.RecordFields, request); err == nil {
+		_, _ = leaders.runCommand(ctx, backup.AwaitToken, backup.Request{Token: recorded.Token})
+	}
 }
 
 // startExports returns the lowest seal at which every node can write its rows.

@@ -1,0 +1,20 @@
+package catalog
+
+import "slices"
+
+// ListEndedOwnerLinks returns the events LinkRemoved and LinkWithdrawn of the owner links of child, oldest first.
+func (c *Catalog) ListEndedOwnerLinks(child TableIdentity) []HistoryEvent {
+	return c.endedOwnerLinks[child]
+}
+
+// IsResumed reports whether an owner link on the field of link has ended, and all later links of its table are on that field.
+func (c *Catalog) IsResumed(link DroppedLink) bool {
+	for _, ended := range c.endedOwnerLinks[link.Child] {
+		if ended.Link.OwnerField == link.OwnerField {
+			return !slices.ContainsFunc(c.history, func(event HistoryEvent) bool {
+				return event.Kind == LinkAdded && event.Time >= ended.Time && event.Link.Child == link.Child && event.Link.OwnerField != link.OwnerField
+			})
+		}
+	}
+	return false
+}

@@ -1,0 +1,81 @@
+package table
+
+import (
+	"bytes"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+// A value never changes its owner while an owner link exists, so a backup that has the link names the right one. Between the
+// end of the link and its next declaration, a write may move values to another owner. It then marks its row in formerOwnerRelation.
+
+// MovedRow is a row with that mark.
+type MovedRow struct {
+	Partition
+	// DeclaredAt is the result of FindDeclarationTime for its table at the last move. A backup with a later one follows the move.
+	DeclaredAt txn.Time
+}
+
+// recordMovedValues precedes the replacement of old by next.
+func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
+	if ctx.IsBeforeVersion3 || !old.Exists() {
+		return nil
+	}
+	var endedAt txn.Time
+	for _, event := range ctx.Catalog.ListEndedOwnerLinks(t.Definition.GetIdentity()) {
+		if field := event.Link.OwnerField; !bytes.Equal(getEncodedField(t.padRow(old.Row), field), getEncodedField(next.Row, field)) {
+			endedAt = event.Time
+		}
+	}
+	if endedAt == 0 {
+		return nil
+	}
+	if exists, err := hasOlderBackup(ctx, endedAt); !exists || err != nil {
+		return err
+	}
+	if isMoved, err := t.keepsValues(ctx, old, next); !isMoved || err != nil {
+		return err
+	}
+	moved := Partition{t.Definition.GetIdentity(), string(next.Key.PartitionValue())}
+	return ctx.Store.Put(moved.buildKey(next.Key.GetHome(), movedRowElement), row.Row{}.AppendInt(int64(ctx.Catalog.FindDeclarationTime(moved.Table))))
+}
+
+// keepsValues reports whether next has a personal value of old, or a row that belongs to old has any.
+func (t *Table) keepsValues(ctx *eval.Context, old, next Stored) (isKept bool, err error) {
+	oldReferences := slices.Collect(old.Row.IterateReferences())
+	for reference := range next.Row.IterateReferences() {
+		if slices.Contains(oldReferences, reference) {
+			return true, nil
+		}
+	}
+	id := t.decodeAll(ctx, old)[t.keyColumns[0]]
+	err = visitOwnedSpans(ctx, ctx.Catalog, t.Definition, old.Key.GetHome(), id, nil, func(definition *catalog.Table, span txn.Span) error {
+		if isKept || definition.ID == t.Definition.ID {
+			return nil
+		}
+		return ctx.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
+			isKept = stored.HasReference()
+			return !isKept, ctx.ChargeRow()
+		})
+	})
+	return isKept, err
+}
+
+// SelectMovedRows returns those of rows, in home, that recordMovedValues has marked.
+func SelectMovedRows(ctx *eval.Context, home txn.Home, rows []Partition) (moved []MovedRow, err error) {
+	for _, p := range rows {
+		if ctx.Catalog.ListEndedOwnerLinks(p.Table) == nil {
+			continue
+		}
+		if stored, err := getRow(ctx, p.buildKey(home, movedRowElement), 0); err != nil {
+			return nil, err
+		} else if stored != nil {
+			moved = append(moved, MovedRow{p, txn.Time(getField(stored, 0).Int)})
+		}
+	}
+	return moved, nil
+}
