@@ -166,6 +166,17 @@ func (s Span) Overlaps(other Span) bool {
 	return bytes.Compare(s.Start, other.End) < 0 && bytes.Compare(other.Start, s.End) < 0
 }
 
+// Intersect returns the keys that are in both s and other.
+func (s Span) Intersect(other Span) Span {
+	if bytes.Compare(s.Start, other.Start) < 0 {
+		s.Start = other.Start
+	}
+	if bytes.Compare(other.End, s.End) < 0 {
+		s.End = other.End
+	}
+	return s
+}
+
 // IsEmpty reports whether s contains no key.
 func (s Span) IsEmpty() bool { return bytes.Compare(s.Start, s.End) >= 0 }
 

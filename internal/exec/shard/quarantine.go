@@ -2,6 +2,7 @@ package shard
 
 import (
 	"bytes"
+	"iter"
 	"math"
 	"slices"
 
@@ -9,8 +10,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// maxListedKeyCount is the number of keys above which a transaction is quarantined by one span for
-// each relation that it writes, so that a bulk write does not make every Quarantine large.
+// maxListedKeyCount is the number of keys above which a transaction's keys are summarized in BulkWrites, so that a
+// bulk write does not make every Quarantine large.
 const maxListedKeyCount = 4096
 
 // Quarantine is the part of one node's buckets that is pending behind overdue cross-border
@@ -23,6 +24,9 @@ type Quarantine struct {
 	// Writes is what they may write. A key has mode Add if all of them only add to it, and its bounds
 	// are then the sums of theirs. Unlike in a record's footprint, such a key may lie in a span.
 	Writes txn.Footprint
+	// BulkWrites has only spans, which cover the written keys that Writes omits. Only a read at the
+	// owner tells whether a key in them is written.
+	BulkWrites txn.Footprint
 }
 
 // BuildQuarantine returns nil unless a transaction is blocked: it is undecided with a position time
@@ -78,30 +82,48 @@ func (e *Engine) buildQuarantineOf(blocked []*transaction) *Quarantine {
 	q := &Quarantine{Since: txn.NoDeadline}
 	for _, t := range blocked {
 		q.Since, q.Positions = min(q.Since, t.position.Time), append(q.Positions, t.position)
-		e.homes[t.getHome()].appendPendingWrites(&q.Writes, t)
+		e.homes[t.getHome()].appendPendingWrites(q, t)
 	}
 	slices.SortFunc(q.Positions, txn.Position.Compare)
 	q.Positions = slices.Compact(q.Positions)
 	q.Writes = txn.Footprint{Keys: mergeKeyAccesses(q.Writes.Keys), Spans: mergeSpanAccesses(q.Writes.Spans)}
+	q.BulkWrites.Spans = mergeSpanAccesses(q.BulkWrites.Spans)
+	for _, t := range blocked {
+		if t.coveringSpans != nil || len(t.keys) > maxListedKeyCount {
+			q.excludeAddsBehind(t)
+		}
+	}
 	return q
 }
 
-// appendPendingWrites appends the keys and spans in which readers on this node wait for t.
-func (e *homeEngine) appendPendingWrites(writes *txn.Footprint, t *transaction) {
+// excludeAddsBehind changes the mode of the listed adds whose keys t writes without listing them. A read of such a key
+// waits in any case, so it cannot show that a further add would.
+func (q *Quarantine) excludeAddsBehind(t *transaction) {
+	footprint := &t.record.Footprint
+	for i, listed := range q.Writes.Keys {
+		index, isDeclared := footprint.FindKey(listed.Key)
+		if isDeclared && footprint.Keys[index].Mode != txn.Read && (t.keys[index].chain == nil || len(t.keys) > maxListedKeyCount) {
+			q.Writes.Keys[i] = txn.KeyAccess{Key: listed.Key, Mode: txn.Write}
+		}
+	}
+}
+
+// appendPendingWrites adds to q the keys and spans in which readers on this node wait for t.
+func (e *homeEngine) appendPendingWrites(q *Quarantine, t *transaction) {
 	var spans []txn.SpanAccess
 	for i, access := range t.record.Footprint.Keys {
 		switch {
 		case t.keys[i].chain == nil:
 		case len(t.keys) <= maxListedKeyCount:
-			writes.Keys = append(writes.Keys, access)
+			q.Writes.Keys = append(q.Writes.Keys, access)
 		default:
 			spans = coverKey(spans, access.Key)
 		}
 	}
-	writes.Spans = append(writes.Spans, spans...)
-	for _, access := range t.listSpans() {
+	q.BulkWrites.Spans = append(append(q.BulkWrites.Spans, spans...), t.coveringSpans...)
+	for _, access := range t.record.Footprint.Spans {
 		if access.Mode == txn.Write && e.ownsPartOf(access.Span) {
-			writes.Spans = append(writes.Spans, access)
+			q.Writes.Spans = append(q.Writes.Spans, access)
 		}
 	}
 }
@@ -165,7 +187,7 @@ func (q *Quarantine) FindAddBounds(key txn.Key) []txn.AddBound {
 }
 
 // FindConflict returns a key at which a transaction with footprint would wait for a blocked one, or
-// nil. It assumes that no bounded add of footprint is ambiguous.
+// nil. It assumes that no bounded add of footprint is ambiguous, and ignores BulkWrites.
 func (q *Quarantine) FindConflict(footprint *txn.Footprint) txn.Key {
 	keys, spans := q.Writes.Keys, q.Writes.Spans
 	for _, access := range footprint.Keys {
@@ -187,14 +209,36 @@ func (q *Quarantine) FindConflict(footprint *txn.Footprint) txn.Key {
 	return nil
 }
 
+// IterateBulkOverlaps yields the parts of footprint that lie in BulkWrites, apart from the keys that Writes lists. A span
+// whose End is nil is the single key Start.
+func (q *Quarantine) IterateBulkOverlaps(footprint *txn.Footprint) iter.Seq[txn.Span] {
+	return func(yield func(txn.Span) bool) {
+		for _, bulk := range q.BulkWrites.Spans {
+			start, _ := footprint.FindKey(bulk.Start)
+			end, _ := footprint.FindKey(bulk.End)
+			for _, access := range footprint.Keys[start:end] {
+				if _, isListed := q.Writes.FindKey(access.Key); !isListed && !yield(txn.Span{Start: access.Key}) {
+					return
+				}
+			}
+			for _, access := range footprint.Spans {
+				if access.Overlaps(bulk.Span) && !yield(access.Intersect(bulk.Span)) {
+					return
+				}
+			}
+		}
+	}
+}
+
 // Encode appends q.
 func (q *Quarantine) Encode(w *codec.Writer) {
 	w.PutInt(int64(q.Since))
 	codec.PutList(w, q.Positions, txn.Position.Encode)
 	q.Writes.Encode(w)
+	q.BulkWrites.Encode(w)
 }
 
 // DecodeQuarantine consumes a Quarantine.
 func DecodeQuarantine(r *codec.Reader) *Quarantine {
-	return &Quarantine{Since: txn.Time(r.GetInt()), Positions: codec.GetList(r, txn.DecodePosition), Writes: txn.DecodeFootprint(r)}
+	return &Quarantine{Since: txn.Time(r.GetInt()), Positions: codec.GetList(r, txn.DecodePosition), Writes: txn.DecodeFootprint(r), BulkWrites: txn.DecodeFootprint(r)}
 }

@@ -2,6 +2,7 @@ package shard_test
 
 import (
 	"math"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -83,6 +84,12 @@ func TestQuarantineSummarizesABulkWrite(t *testing.T) {
 	h.seal(eu, record, nil)
 	quarantine := h.engine.BuildQuarantine(h.now, nil)
 	require.Empty(t, quarantine.Writes.Keys)
-	require.NotNil(t, quarantine.FindConflict(buildKeyFootprint(txn.NewKey(eu, 1).AppendInt(keyCount), txn.Read)))
-	require.Nil(t, quarantine.FindConflict(buildKeyFootprint(txn.NewKey(eu, 1).AppendInt(keyCount+1), txn.Read)))
+	last, next := txn.NewKey(eu, 1).AppendInt(keyCount), txn.NewKey(eu, 1).AppendInt(keyCount+1)
+	listOverlaps := func(footprint *txn.Footprint) []txn.Span {
+		require.Nil(t, quarantine.FindConflict(footprint))
+		return slices.Collect(quarantine.IterateBulkOverlaps(footprint))
+	}
+	require.Equal(t, []txn.Span{{Start: last}}, listOverlaps(buildKeyFootprint(last, txn.Read)))
+	require.Equal(t, []txn.Span{{Start: last, End: last.GetSuccessor()}}, listOverlaps(buildSpanFootprint(last, next.GetPrefixEnd())))
+	require.Empty(t, listOverlaps(buildKeyFootprint(next, txn.Read)))
 }

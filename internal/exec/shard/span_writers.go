@@ -27,7 +27,8 @@ func (w *spanWriter) mayWrite(span txn.Span) bool {
 	if span.End == nil {
 		return isDeclared && footprint.Keys[index].Mode != txn.Read
 	}
-	return index < len(footprint.Keys) && span.Contains(footprint.Keys[index].Key)
+	end, _ := footprint.FindKey(span.End)
+	return index < end && slices.ContainsFunc(footprint.Keys[index:end], func(access txn.KeyAccess) bool { return access.Mode != txn.Read })
 }
 
 // spanWriters holds the span writers of one home by relation, in the order of their installation. It has no empty list.

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -60,7 +61,7 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 		conflict = quarantine.Parts[i].FindConflict(footprint)
 	}
 	if conflict == nil {
-		return nil
+		return s.awaitBulkWrites(quarantine, footprint)
 	}
 	s.releaseSlot()
 	// An unreachable home is the more specific reason.
@@ -68,13 +69,59 @@ func (s *session) checkQuarantine(footprint *txn.Footprint, ambiguousKey txn.Key
 		return err
 	}
 	if g.isHiddenByCut(quarantine) {
-		g.Attempts.WithLabelValues(pathNames[g.getPath(footprint.CollectHomes())], "quarantined").Inc()
-		return g.newQuarantineError(conflict.GetHome())
+		return g.refuseQuarantined(footprint.CollectHomes(), conflict)
 	}
 	if err := s.poll(func() bool { return g.Executor.GetQuarantine() != quarantine }, func(time.Duration) error { return nil }); err != nil {
 		return err
 	}
 	return errRestart
+}
+
+// awaitBulkWrites reads the parts of footprint that a quarantined bulk write may write. Like any read, it waits for
+// such a write, or returns 55P03.
+func (s *session) awaitBulkWrites(quarantine *executor.ZoneQuarantine, footprint *txn.Footprint) error {
+	g := s.gateway
+	for _, part := range quarantine.Parts {
+		for span := range part.IterateBulkOverlaps(footprint) {
+			if err := s.awaitPendingWrites(span); sqlerr.HasCode(err, sqlerr.LockNotAvailable) {
+				homes := footprint.CollectHomes()
+				if err := s.awaitHomes(homes); err != nil {
+					return err
+				}
+				return g.refuseQuarantined(homes, span.Start)
+			} else if err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// awaitPendingWrites returns once no transaction below the frontier may still write in span.
+func (s *session) awaitPendingWrites(span txn.Span) error {
+	g := s.gateway
+	owners := []txn.NodeID{g.getOwner(span.Start)}
+	if span.End != nil {
+		owners = g.Topology.ListSpanOwners(g.Self, span)
+	}
+	for _, owner := range owners {
+		request := shard.ReadRequest{Span: span, Mode: shard.ReadWaiting, Limit: maxPageRowCount}
+		for request.Span.Start != nil {
+			request.Position = g.getFrontier(span.Start.GetHome()).GetLastPosition()
+			page, err := (&source{session: s}).awaitPage(owner, &request)
+			if err = cmp.Or(err, s.checkDeadline()); err != nil {
+				return err
+			}
+			request.Span.Start = page.Resume
+		}
+	}
+	return nil
+}
+
+// refuseQuarantined counts the refusal of a record that names homes, and returns its error.
+func (g *Gateway) refuseQuarantined(homes txn.HomeSet, conflict txn.Key) error {
+	g.Attempts.WithLabelValues(pathNames[g.getPath(homes)], "quarantined").Inc()
+	return g.newQuarantineError(conflict.GetHome())
 }
 
 // isHiddenByCut reports whether waiting for quarantine to end is pointless. A leader election in

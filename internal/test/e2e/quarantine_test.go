@@ -11,6 +11,31 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
+func countPendingInFirstZone(t *testing.T, cluster *devtest.Cluster) (count float64) {
+	for _, node := range cluster.ReadManifest().Nodes {
+		if node.Zone == "eu-a" {
+			count += readMetric(t, node, "domicile_pending_transactions")
+		}
+	}
+	return count
+}
+
+// cutDuringPayment cuts eu off with a transaction in doubt there, which runs request and credits account 1 of br.
+func cutDuringPayment(t *testing.T, cluster *devtest.Cluster, payer client, request string) {
+	// The cut must follow the payment's submission and precede its certificate. The delay is the slack.
+	require.NoError(t, cluster.Delay(t.Context(), "br", 400*time.Millisecond))
+	payer.query("UPDATE accounts SET balance = 0 WHERE home = 'br' AND id = 1")
+	payer.query("SET statement_timeout = '3s'")
+	paymentErrors := make(chan error, 1)
+	go func() {
+		_, err := payer.queryAvailable(request + "; UPDATE accounts SET balance = balance + 60 WHERE home = 'br' AND id = 1")
+		paymentErrors <- err
+	}()
+	waitUntil(t, "the payment is sequenced in eu", func() bool { return countPendingInFirstZone(t, cluster) > 0 })
+	require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
+	require.Equal(t, "40003", getCode(<-paymentErrors))
+}
+
 // A cut leaves a payment of eu in doubt. It debits account 1 with a bounded add and overwrites account
 // 2. Transactions that would wait for it are refused at every gateway of a zone with two nodes.
 func TestQuarantineRefusesOnlyWhatWouldWaitForATransactionInDoubt(t *testing.T) {
@@ -25,23 +50,7 @@ func TestQuarantineRefusesOnlyWhatWouldWaitForATransactionInDoubt(t *testing.T) 
 	formatDebit := func(id, amount int) string {
 		return fmt.Sprintf("UPDATE accounts SET balance = balance - %d WHERE home = 'eu' AND id = %d AND balance >= %[1]d", amount, id)
 	}
-	// The cut must follow the payment's submission and precede its certificate. The delay is the slack.
-	require.NoError(t, cluster.Delay(t.Context(), "br", 400*time.Millisecond))
-	payer.query("UPDATE accounts SET balance = 0 WHERE home = 'br' AND id = 1")
-	payer.query("SET statement_timeout = '3s'")
-	paymentErrors := make(chan error, 1)
-	go func() {
-		_, err := payer.queryAvailable(formatDebit(1, 60) + "; UPDATE accounts SET balance = 0 WHERE home = 'eu' AND id = 2;" +
-			"INSERT INTO accounts VALUES ('eu', 21, 0); UPDATE accounts SET balance = balance + 60 WHERE home = 'br' AND id = 1")
-		paymentErrors <- err
-	}()
-	nodes := []devcluster.Node{cluster.GetNode("eu-a-1"), cluster.GetNode("eu-a-2")}
-	countPending := func() float64 {
-		return readMetric(t, nodes[0], "domicile_pending_transactions") + readMetric(t, nodes[1], "domicile_pending_transactions")
-	}
-	waitUntil(t, "the payment is sequenced in eu", func() bool { return countPending() > 0 })
-	require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
-	require.Equal(t, "40003", getCode(<-paymentErrors))
+	cutDuringPayment(t, cluster, payer, formatDebit(1, 60)+"; UPDATE accounts SET balance = 0 WHERE home = 'eu' AND id = 2; INSERT INTO accounts VALUES ('eu', 21, 0)")
 
 	for _, c := range gateways {
 		c.requireCode("55P03", "SELECT balance FROM accounts WHERE home = 'eu' AND id = 1")
@@ -57,7 +66,7 @@ func TestQuarantineRefusesOnlyWhatWouldWaitForATransactionInDoubt(t *testing.T) 
 	}
 	// The two debits that committed have made a smaller one ambiguous.
 	gateways[1].requireCode("55P03", formatDebit(1, 11))
-	waitUntil(t, "only the payment is pending", func() bool { return countPending() <= float64(len(nodes)) })
+	waitUntil(t, "only the payment is pending", func() bool { return countPendingInFirstZone(t, cluster) <= float64(len(gateways)) })
 
 	require.NoError(t, cluster.Heal(t.Context()))
 	waitUntil(t, "the quarantine has ended", func() bool {
