@@ -7,6 +7,7 @@ import (
 	"fmt"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // Code is a five-character SQLSTATE.
@@ -23,6 +24,8 @@ type Error struct {
 	Constraint string
 	// Routine is the name of the PostgreSQL function by which drivers recognize the error. It is not encoded.
 	Routine string
+	// UnavailableHomes is set in a 55R01 that an unreachable log caused. It is not encoded.
+	UnavailableHomes txn.HomeSet
 	// Position is the 1-based character offset in the client's statement, or 0.
 	Position int32
 	// IsRaised marks an error of RAISE or ASSERT. Its Code is the routine's choice, and so says

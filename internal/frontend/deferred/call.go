@@ -62,6 +62,9 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 	switch {
 	case sql.IsEntryGone(err):
 		return stepDuplicated
+	case sqlerr.HasCode(err, sqlerr.LockNotAvailable) || sqlerr.HasCode(err, sqlerr.HomeUnavailable):
+		q.pacer.recordBlocked(entry.Key)
+		return stepRetried
 	case err != nil:
 		return stepRetried
 	}

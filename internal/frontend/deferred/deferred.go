@@ -4,6 +4,7 @@ package deferred
 import (
 	"context"
 	"sync"
+	"time"
 
 	"github.com/prometheus/client_golang/prometheus"
 
@@ -25,6 +26,8 @@ type Gateway interface {
 	IsCaughtUp() bool
 	// IsHomeCurrent reports whether the log of home is reaching this node.
 	IsHomeCurrent(home txn.Home) bool
+	// GetFrontierTime returns the time through which this node has the log of its own home.
+	GetFrontierTime() txn.Time
 	// IsRestoring reports whether the region's rows may belong to an unfinished restore.
 	IsRestoring() bool
 	// ScanOwnBuckets calls visit with each page of the rows of span that this node stores.
@@ -68,6 +71,8 @@ type Config struct {
 	Zone   int
 	// Homes has the homes that a call may await. Each has a queue.
 	Homes txn.HomeSet
+	// WaitForTick is clock.WaitForTick, or one for a test's clock.
+	WaitForTick func(ctx context.Context, interval time.Duration) bool
 	// Steps counts this node's attempts. Its label is "outcome".
 	Steps *prometheus.CounterVec
 }
@@ -81,7 +86,10 @@ func RunQueues(ctx context.Context, config Config) {
 	var workers sync.WaitGroup
 	pacer := newCallPacer()
 	for home := range config.Homes.All() {
-		workers.Go(func() { runCallQueue(ctx, &config, pacer, home) })
+		calls := &homeCalls{config: &config, pacer: pacer, awaited: home}
+		for _, isBacklog := range []bool{false, true} {
+			workers.Go(func() { runCallQueue(ctx, calls, isBacklog) })
+		}
 	}
 	workers.Wait()
 }

@@ -42,6 +42,7 @@ type callPacer struct {
 // callRecord is what the earlier attempts of this node have shown about a call.
 type callRecord struct {
 	isExpensive  bool
+	wasBlocked   bool
 	timeoutCount int
 	retryAt      time.Time
 }
@@ -83,6 +84,18 @@ func (p *callPacer) recordTimeout(key txn.Key) bool {
 	record.retryAt = time.Now().Add(retryDelay << min(record.timeoutCount, maxTimeoutCount))
 	p.records.Put(string(key), record, 1)
 	return record.timeoutCount < maxTimeoutCount
+}
+
+// recordBlocked notes that the call at key has found a row, table, lock or home unavailable.
+func (p *callPacer) recordBlocked(key txn.Key) {
+	record, _ := p.records.GetBytes(key)
+	record.wasBlocked = true
+	p.records.Put(string(key), record, 1)
+}
+
+func (p *callPacer) wasBlocked(key txn.Key) bool {
+	record, _ := p.records.GetBytes(key)
+	return record.wasBlocked
 }
 
 // isPostponed reports whether the call at key is backing off, or would get no turn.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"errors"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/cespare/xxhash/v2"
@@ -19,30 +20,49 @@ const (
 	// queuePollInterval is the interval of the passes over a queue. A pass reads only this node's
 	// memory and disk, so an idle cluster sends and logs nothing for it.
 	queuePollInterval = 200 * time.Millisecond
-	// maxRunningCallCount bounds the calls that one node runs from one queue.
+	// maxRunningCallCount bounds the calls that one callQueue runs.
 	maxRunningCallCount = 128
 	// takeoverDelay is how long the oldest call of a zone's share may wait before the next zone runs that
 	// share. The third zone waits twice as long.
 	takeoverDelay = 2 * time.Second
 	// retryDelay is how long a call waits after a transient error.
 	retryDelay = time.Second
+	// backlogAge is the age at the start of a complete pass from which a call belongs to the backlog without a
+	// callRecord. It exceeds the time for which an entry normally stays pending, or waits for a takeover.
+	backlogAge = 10 * time.Second
 )
 
 var errHomeNotCurrent = errors.New("a home of the queue is not current")
 
-// callQueue is one node's part in running the calls of its region that await one home. Each node sees
-// the entries in its own buckets, and the three zones divide those by a hash of the key. Correctness
-// does not depend on that division.
-type callQueue struct {
+// homeCalls is the calls of a region that await one home. Those that were blocked, or have outlasted a pass, form its
+// backlog. That has a callQueue of its own, so that no new call waits for their retries.
+type homeCalls struct {
 	config  *Config
 	pacer   *callPacer
 	awaited txn.Home
+	// running holds the keys of the running calls.
+	running sync.Map
+	// backlogEnd is the txn.Time below which every entry belongs to the backlog.
+	backlogEnd atomic.Int64
+	// hasBacklog is set if a pass has seen an entry of the backlog since the backlog's own last pass started.
+	hasBacklog atomic.Bool
+}
+
+func (c *homeCalls) isInBacklog(entry Entry) bool {
+	return int64(entry.Position.Time) < c.backlogEnd.Load() || c.pacer.wasBlocked(entry.Key)
+}
+
+// callQueue is one node's part in running either the backlog of a homeCalls or its other calls. Each node sees
+// the entries in its own buckets, and the three zones divide those by a hash of the key. Correctness
+// does not depend on either division.
+type callQueue struct {
+	*homeCalls
+	isBacklog bool
 	// heads is indexed by the zone whose share it describes.
 	heads [placement.ZonesPerRegion]shareHead
 
-	// slots has an element for each running call, and running holds their keys.
+	// slots has an element for each running call.
 	slots   chan struct{}
-	running sync.Map
 	workers sync.WaitGroup
 }
 
@@ -52,14 +72,20 @@ type shareHead struct {
 	since time.Time
 }
 
-// runCallQueue runs the calls that await a home, whenever that home is reachable, until ctx ends.
-func runCallQueue(ctx context.Context, config *Config, pacer *callPacer, awaited txn.Home) {
-	q := &callQueue{config: config, pacer: pacer, awaited: awaited, slots: make(chan struct{}, maxRunningCallCount)}
+// runCallQueue runs one part of calls, whenever their home is reachable, until ctx ends.
+func runCallQueue(ctx context.Context, calls *homeCalls, isBacklog bool) {
+	q := &callQueue{homeCalls: calls, isBacklog: isBacklog, slots: make(chan struct{}, maxRunningCallCount)}
 	defer q.workers.Wait()
-	for clock.WaitForTick(ctx, queuePollInterval) {
+	for q.config.WaitForTick(ctx, queuePollInterval) {
+		if isBacklog && !q.hasBacklog.Swap(false) {
+			continue
+		}
+		startedAt := q.config.Gateway.GetFrontierTime()
 		if !q.isRunnable() || q.runPass(ctx) != nil {
 			// The other zones could probably not work either, so their time starts again.
 			clear(q.heads[:])
+		} else if !isBacklog {
+			q.backlogEnd.Store(int64(startedAt.Add(-backlogAge)))
 		}
 	}
 }
@@ -74,6 +100,13 @@ func (q *callQueue) runPass(ctx context.Context) error {
 	var isSeen, isTaken [placement.ZonesPerRegion]bool
 	return q.config.Gateway.ScanOwnBuckets(ctx, sql.NewCallQueueSpan(q.config.Region, q.awaited), func(entries []Entry) error {
 		for _, entry := range entries {
+			isInBacklog := q.isInBacklog(entry)
+			if isInBacklog {
+				q.hasBacklog.Store(true)
+			}
+			if isInBacklog != q.isBacklog {
+				continue
+			}
 			share := int(xxhash.Sum64(entry.Key) % placement.ZonesPerRegion)
 			if !isSeen[share] {
 				isSeen[share], isTaken[share] = true, q.observeHead(share, entry.Key)
@@ -116,7 +149,7 @@ func (q *callQueue) startCall(ctx context.Context, entry Entry) error {
 	q.workers.Go(func() {
 		step := q.advanceCall(ctx, entry)
 		q.config.Steps.WithLabelValues(string(step)).Inc()
-		if step == stepRetried {
+		if step == stepRetried && q.isInBacklog(entry) == q.isBacklog {
 			clock.SleepUnlessDone(ctx, retryDelay)
 		}
 		q.running.Delete(string(entry.Key))

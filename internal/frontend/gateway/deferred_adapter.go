@@ -4,6 +4,7 @@ import (
 	"context"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
@@ -18,7 +19,7 @@ const deferredLockTimeout = time.Second
 func (g *Gateway) runDeferredCalls(ctx context.Context) {
 	deferred.RunQueues(ctx, deferred.Config{
 		Gateway: deferredGateway{g}, Region: g.region, Zone: g.Topology.GetLocation(g.Self).Zone,
-		Homes: g.Topology.GetHomes(), Steps: g.DeferredSteps,
+		Homes: g.Topology.GetHomes(), Steps: g.DeferredSteps, WaitForTick: clock.WaitForTick,
 	})
 }
 
@@ -26,6 +27,8 @@ func (g *Gateway) runDeferredCalls(ctx context.Context) {
 type deferredGateway struct{ *Gateway }
 
 func (g deferredGateway) IsCaughtUp() bool { return g.Executor.IsCaughtUp() }
+
+func (g deferredGateway) GetFrontierTime() txn.Time { return g.getFrontier(g.region).Time }
 
 func (g deferredGateway) IsRestoring() bool { return g.isRestoring() }
 
@@ -99,11 +102,11 @@ func (s *deferredSession) FindHomes() (txn.HomeSet, error) {
 	if err == nil && guess.erases {
 		err = s.prepared.appendErasureCheck()
 	}
-	if call, world := s.prepared.bound[1], s.gateway.Topology.GetWorld(); sqlerr.HasCode(err, sqlerr.HomeUnavailable) &&
-		call != nil && call.Prepared.TakesAdvisoryLock && !s.gateway.IsHomeCurrent(world) {
-		// The call moves to the queue for the home of the locks, where it delays no local call.
-		return txn.NewHomeSet(world), nil
-	} else if err != nil {
+	if err != nil {
+		if homes := sqlerr.Convert(err).UnavailableHomes & s.gateway.Topology.GetHomes().Without(s.gateway.region); homes != 0 {
+			// The call moves to the queue of that home, where it delays no local call.
+			return homes, nil
+		}
 		return 0, err
 	}
 	return guess.recorder.GetAccesses().CollectTakenHomes(), nil

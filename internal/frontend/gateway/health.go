@@ -93,7 +93,9 @@ func (g *Gateway) canReachMajority() bool {
 }
 
 func (g *Gateway) newUnavailableError(home txn.Home) error {
-	return sqlerr.New(sqlerr.HomeUnavailable, "home %q is unreachable or has no quorum", g.Topology.GetHomeName(home))
+	failure := sqlerr.New(sqlerr.HomeUnavailable, "home %q is unreachable or has no quorum", g.Topology.GetHomeName(home))
+	failure.UnavailableHomes = txn.NewHomeSet(home)
+	return failure
 }
 
 // poll waits until isDone returns true. Between calls it asks shouldFail for an error, given the
