@@ -1,7 +1,9 @@
-# F128: `transaction_status` gives no outcome after a cut past retention (open)
+# F128: `transaction_status` gives no outcome after a cut past retention
 
 - **Found by** the `histories` tester.
 - **Symptom:** It failed for a write to `world`, and global writes stayed `pending`.
-- **Cause:** Not traced. [transaction-status.md](transaction-status.md) predicts it.
-- **Fix:** Not attempted.
-- **Test:** the expected failure `F128` in `knownissues`.
+- **Cause:** Only the submitting region kept the outcome of a record that names no region, and a copy of `world` replaced its replay.
+- **Fix:** Every region keeps the outcomes of records that name only `world`, and a new flag in the ID says so.
+  The global half is not a bug: on a real cluster the status became `aborted` after 74 s, as documented. The expected failure had waited only 10 s after the heal.
+- **Tests:** `e2e.TestStatusOfAWorldWriteOutlastsACutPastRetention`. The simulation no longer excuses a forgotten outcome.
+- **Cost:** About 0.8 µs for each such record on each node, by the earlier `BenchmarkRecord`.

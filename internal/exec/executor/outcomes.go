@@ -15,7 +15,7 @@ import (
 // outcomeState is the evidence for domicile.transaction_status.
 type outcomeState struct {
 	// journal covers the records that this region's gateways submitted and this node executed, and those of
-	// txnstatus.Ticket.IsKeptAtHomes.
+	// txnstatus.Ticket.IsKeptAtHomes and IsKeptEverywhere.
 	journal *txnstatus.Journal
 	// global holds the outcomes of global transactions until this node's home has entered their eras.
 	global []shard.Outcome
@@ -23,7 +23,8 @@ type outcomeState struct {
 
 // NewTicket returns the ticket of a record that was passed to Submit in region.
 func NewTicket(record *txn.Record, region txn.Home) txnstatus.Ticket {
-	ticket := txnstatus.Ticket{Header: record.Header, IsKeptAtHomes: !record.Homes.Contains(region)}
+	isForeign := !record.Homes.Contains(region)
+	ticket := txnstatus.Ticket{Header: record.Header, IsKeptAtHomes: isForeign, IsKeptEverywhere: isForeign}
 	if ticket.Buckets = []txn.Bucket{shard.SelectExecutingBucket(&record.Footprint)}; !record.IsCrossBorder() {
 		ticket.Position = txn.Position{}
 	}
@@ -53,7 +54,8 @@ func (x *Executor) keepsOutcome(header *txn.Header) bool {
 		return false
 	}
 	region := topology.GetLocation(origin).Region
-	return region == x.location.Region || header.Homes.Contains(x.location.Region) && !header.Homes.Contains(region)
+	return region == x.location.Region || header.Homes.Contains(x.location.Region) && !header.Homes.Contains(region) ||
+		header.Homes == txn.NewHomeSet(topology.GetWorld())
 }
 
 func (x *Executor) recordOutcome(record *txn.Record, position txn.Position, isCommitted bool) {

@@ -28,12 +28,15 @@ type Ticket struct {
 	// IsKeptAtHomes means that the regions among Homes keep the outcome too. That holds for a record that does not name
 	// its origin's region, since a copy of rows may replace its replay there. Tickets of earlier releases lack it.
 	IsKeptAtHomes bool
+	// IsKeptEverywhere extends that to all regions if Homes is only world, which has no region of its own.
+	IsKeptEverywhere bool
 }
 
 const (
 	committedFlag = 1 << iota
 	mayEraseFlag
 	keptAtHomesFlag
+	keptEverywhereFlag
 )
 
 // Encode appends t.
@@ -55,6 +58,9 @@ func (t *Ticket) Encode(w *codec.Writer) {
 	if t.IsKeptAtHomes {
 		flags |= keptAtHomesFlag
 	}
+	if t.IsKeptEverywhere {
+		flags |= keptEverywhereFlag
+	}
 	w.PutByte(flags)
 }
 
@@ -68,7 +74,7 @@ func decodeTicket(r *codec.Reader) Ticket {
 	}}
 	flags := r.GetByte()
 	ticket.IsCommitted, ticket.MayErase = flags&committedFlag != 0, flags&mayEraseFlag != 0
-	ticket.IsKeptAtHomes = flags&keptAtHomesFlag != 0
+	ticket.IsKeptAtHomes, ticket.IsKeptEverywhere = flags&keptAtHomesFlag != 0, flags&keptEverywhereFlag != 0
 	return ticket
 }
 
@@ -76,6 +82,9 @@ func decodeTicket(r *codec.Reader) Ticket {
 func (t *Ticket) ListOtherKeepers(regions txn.HomeSet) txn.HomeSet {
 	if !t.IsKeptAtHomes {
 		return 0
+	}
+	if t.IsKeptEverywhere && t.Homes&regions.With(txn.Global) == 0 {
+		return regions
 	}
 	return t.Homes & regions
 }

@@ -72,7 +72,7 @@ func (s *simulation) checkTickets(serial *serialState) error {
 		if state == txnstatus.Pending && (wasExecuted || !history.ticket.Homes.Contains(txn.Global)) {
 			return fmt.Errorf("the status of record %v is still pending", id)
 		}
-		if state == txnstatus.Forgotten && history.ticket.Homes&s.topology.GetRegions() != 0 {
+		if state == txnstatus.Forgotten {
 			return fmt.Errorf("no region keeps the outcome of record %v", id)
 		}
 		for answer := range history.answers {
