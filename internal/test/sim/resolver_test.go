@@ -39,7 +39,7 @@ func TestRestartedResolversMatchSerialExecution(t *testing.T) {
 func TestPlantedResolverDefectsAreCaught(t *testing.T) {
 	t.Parallel()
 	// A stale read may change the writes of a record, or only its results.
-	const wrongWriteSet = "write set|IsResolved:true}, and serial execution gives"
+	const wrongWriteSet = "write set|IsResolved:true[^}]*}, and serial execution gives"
 	for name, test := range map[string]struct {
 		defect   sim.Defect
 		expected string
