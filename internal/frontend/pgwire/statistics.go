@@ -25,7 +25,7 @@ func (c *connection) classifyPipeline() requeststats.Class {
 
 // recordRequest counts a call of the session that began at start and returned err.
 func (c *connection) recordRequest(class requeststats.Class, statementCount int, start time.Duration, err error) {
-	c.statistics.Record(class, statementCount, requeststats.ReadClock()-start)
+	c.statistics.Record(class, statementCount, requeststats.ReadClock()-start, err)
 	if err != nil {
 		c.failedClass = class
 	}

@@ -54,7 +54,7 @@ func GetBucketLimit(index int) time.Duration { return firstBucketLimit << index 
 type Stripe struct {
 	classes [ClassCount]struct {
 		statementCount, nanoseconds atomic.Uint64
-		buckets                     [BucketCount]atomic.Uint64
+		buckets, failedBuckets      [BucketCount]atomic.Uint64
 	}
 }
 
@@ -63,12 +63,16 @@ var clockOrigin = time.Now()
 // ReadClock returns the start time for Record. It reads only the monotonic clock.
 func ReadClock() time.Duration { return time.Since(clockOrigin) }
 
-// Record counts a request that took duration, whether or not it failed.
-func (s *Stripe) Record(class Class, statementCount int, duration time.Duration) {
+// Record counts a request that took duration and returned err.
+func (s *Stripe) Record(class Class, statementCount int, duration time.Duration, err error) {
 	counters := &s.classes[class]
 	counters.statementCount.Add(uint64(statementCount))
 	counters.nanoseconds.Add(uint64(duration))
-	counters.buckets[min(bits.Len64(uint64(duration/firstBucketLimit)), BucketCount-1)].Add(1)
+	buckets := &counters.buckets
+	if err != nil {
+		buckets = &counters.failedBuckets
+	}
+	buckets[min(bits.Len64(uint64(duration/firstBucketLimit)), BucketCount-1)].Add(1)
 }
 
 type errorSeries struct {
@@ -116,7 +120,8 @@ func (c *Counters) CountErrors() (total uint64) {
 type Totals struct {
 	StatementCount uint64
 	Duration       time.Duration
-	Buckets        [BucketCount]uint64
+	// Buckets counts the requests that succeeded, and FailedBuckets the others.
+	Buckets, FailedBuckets [BucketCount]uint64
 }
 
 // SumClass returns the totals of class.
@@ -127,6 +132,7 @@ func (c *Counters) SumClass(class Class) (totals Totals) {
 		totals.Duration += time.Duration(counters.nanoseconds.Load())
 		for bucket := range counters.buckets {
 			totals.Buckets[bucket] += counters.buckets[bucket].Load()
+			totals.FailedBuckets[bucket] += counters.failedBuckets[bucket].Load()
 		}
 	}
 	return totals
@@ -151,7 +157,7 @@ func (c *Counters) Collect(metrics chan<- prometheus.Metric) {
 		totals, cumulative := c.SumClass(class), map[float64]uint64{}
 		var requestCount uint64
 		for bucket, count := range totals.Buckets {
-			if requestCount += count; bucket < BucketCount-1 {
+			if requestCount += count + totals.FailedBuckets[bucket]; bucket < BucketCount-1 {
 				cumulative[GetBucketLimit(bucket).Seconds()] = requestCount
 			}
 		}

@@ -14,7 +14,7 @@ import (
 func TestDurationsFallInTheirBuckets(t *testing.T) {
 	var counters Counters
 	for _, duration := range []time.Duration{0, GetBucketLimit(0) - 1, GetBucketLimit(0), GetBucketLimit(5) - 1, time.Hour} {
-		counters.AssignStripe().Record(Write, 2, duration)
+		counters.AssignStripe().Record(Write, 2, duration, nil)
 	}
 	totals := counters.SumClass(Write)
 	require.Equal(t, [BucketCount]uint64{0: 2, 1: 1, 5: 1, BucketCount - 1: 1}, totals.Buckets)
@@ -38,7 +38,7 @@ func TestErrorSeriesAreBounded(t *testing.T) {
 
 func TestRecordAllocatesNothing(t *testing.T) {
 	stripe := new(Counters).AssignStripe()
-	require.Zero(t, testing.AllocsPerRun(100, func() { stripe.Record(Read, 1, ReadClock()) }))
+	require.Zero(t, testing.AllocsPerRun(100, func() { stripe.Record(Read, 1, ReadClock(), nil) }))
 }
 
 func BenchmarkRecord(b *testing.B) {
@@ -46,7 +46,7 @@ func BenchmarkRecord(b *testing.B) {
 	b.RunParallel(func(iterations *testing.PB) {
 		for stripe := counters.AssignStripe(); iterations.Next(); {
 			start := ReadClock()
-			stripe.Record(Read, 1, ReadClock()-start)
+			stripe.Record(Read, 1, ReadClock()-start, nil)
 		}
 	})
 }

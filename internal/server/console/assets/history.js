@@ -1,8 +1,9 @@
-/** @import {Cluster, ClusterNode} from "./types.js" */
+/** @import {ClusterNode} from "./types.js" */
 
 /**
- * The rates of one region or of the cluster, per second. The arrays are latency histograms.
- * @typedef {{reads: number[], writes: number[], errors: number}} Rates
+ * The rates of one region or of the cluster, per second. The arrays are latency histograms of the requests that
+ * succeeded. isPartial is set if the rates of a node are missing.
+ * @typedef {{reads: number[], writes: number[], errors: number, isPartial: boolean}} Rates
  * @typedef {{time: number, byRegion: Map<string, Rates>}} Sample The key "" is the whole cluster.
  */
 
@@ -16,24 +17,29 @@ export class History {
   #previousNodes = new Map();
 
   /**
-   * @param {Cluster} cluster
+   * @param {ClusterNode[]} nodes empty after a failed poll, which leaves a gap
    * @param {number} time in milliseconds
    * @returns {void}
    */
-  addSample(cluster, time) {
+  addSample(nodes, time) {
     /** @type {Map<string, Rates>} */
     const byRegion = new Map();
-    for (const node of cluster.nodes) {
+    /** @type {Set<string>} */
+    const partialKeys = new Set();
+    for (const node of nodes) {
       const previous = this.#previousNodes.get(node.name);
       // A node that has restarted counts from 0 again, and an unreachable one has no counts.
-      if (!node.requests || !previous?.requests || node.uptime_seconds <= previous.uptime_seconds) continue;
+      if (!node.requests || !previous?.requests || node.uptime_seconds <= previous.uptime_seconds) {
+        partialKeys.add(node.region).add("");
+        continue;
+      }
       const [after, before, seconds] = [node.requests, previous.requests, node.uptime_seconds - previous.uptime_seconds];
       /** @type {(histogram: number[], className: string) => void} */
       const addRates = (histogram, className) => after[className].forEach((count, bucket) => {
         histogram[bucket] = (histogram[bucket] ?? 0) + Math.max(count - before[className][bucket], 0) / seconds;
       });
       for (const key of [node.region, ""]) {
-        const rates = byRegion.get(key) ?? { reads: [], writes: [], errors: 0 };
+        const rates = byRegion.get(key) ?? { reads: [], writes: [], errors: 0, isPartial: false };
         addRates(rates.reads, "read");
         addRates(rates.writes, "write");
         addRates(rates.writes, "commit");
@@ -41,7 +47,8 @@ export class History {
         byRegion.set(key, rates);
       }
     }
-    this.#previousNodes = new Map(cluster.nodes.map((node) => [node.name, node]));
+    for (const [key, rates] of byRegion) rates.isPartial = partialKeys.has(key);
+    this.#previousNodes = new Map(nodes.map((node) => [node.name, node]));
     this.samples = [...this.samples.filter((sample) => time - sample.time < historyMilliseconds), { time, byRegion }];
   }
 }

@@ -20,17 +20,17 @@ let selectedName = "";
  */
 function renderPlots(cluster) {
   const times = history.samples.map((sample) => sample.time);
+  const ratesList = history.samples.map((sample) => sample.byRegion.get(regionSelect.value));
+  const isPartial = ratesList.map((rates) => rates?.isPartial ?? false);
   /** @type {(name: string, measure: (rates: Rates) => number) => import("./plot.js").Series} */
-  const createSeries = (name, measure) => ({
-    name, values: history.samples.map((sample) => sample.byRegion.get(regionSelect.value)).map((rates) => (rates ? measure(rates) : NaN)),
-  });
-  renderPlot(getElement("throughput"), times, [
+  const createSeries = (name, measure) => ({ name, values: ratesList.map((rates) => (rates ? measure(rates) : NaN)) });
+  renderPlot(getElement("throughput"), times, isPartial, [
     createSeries("reads", (rates) => sumBuckets(rates.reads)),
     createSeries("writes", (rates) => sumBuckets(rates.writes)),
     createSeries("errors", (rates) => rates.errors),
   ], formatCount);
   for (const [id, kind] of /** @type {const} */ ([["read-latency", "reads"], ["write-latency", "writes"]])) {
-    renderPlot(getElement(id), times, [50, 99].map((percent) =>
+    renderPlot(getElement(id), times, isPartial, [50, 99].map((percent) =>
       createSeries(`p${percent}`, (rates) => estimateQuantile(rates[kind], cluster.latency_limits_seconds, percent / 100))), formatDuration);
   }
 }
@@ -73,10 +73,11 @@ async function pollCluster() {
   let isStale = false;
   try {
     newest = await fetchCluster();
-    history.addSample(newest, performance.now());
+    history.addSample(newest.nodes, performance.now());
     renderCluster(newest);
   } catch (error) {
     isStale = true;
+    history.addSample([], performance.now());
     renderHealth("Disconnected", [`This node does not answer (${error}). Any other node serves the console too.`]);
   }
   document.querySelector("main")?.classList.toggle("stale", isStale);
@@ -84,8 +85,13 @@ async function pollCluster() {
 }
 
 regionSelect.addEventListener("change", () => newest && renderPlots(newest));
-getElement("regions").addEventListener("click", (event) => {
-  selectedName = /** @type {HTMLElement} */ (event.target).dataset.name ?? selectedName;
-  if (newest) renderRegions(newest, selectedName);
-});
+// A poll replaces the buttons, and one between the press and the release prevents the click. A keyboard gives only the click.
+for (const eventType of ["pointerdown", "click"]) {
+  getElement("regions").addEventListener(eventType, (event) => {
+    const { name } = /** @type {HTMLElement} */ (event.target).dataset;
+    if (!newest || !name || name === selectedName) return;
+    selectedName = name;
+    renderRegions(newest, selectedName);
+  });
+}
 pollCluster();

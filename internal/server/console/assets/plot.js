@@ -32,11 +32,12 @@ function roundUpAxis(highest) {
  * Replaces the content of container by a line plot, with the newest values in its legend.
  * @param {HTMLElement} container
  * @param {number[]} times in milliseconds, parallel to the values of each series
+ * @param {boolean[]} isPartial parallel to times. It marks the values that omit a node, whose lines are dashed
  * @param {Series[]} seriesList
  * @param {(value: number) => string} formatValue
  * @returns {void}
  */
-export function renderPlot(container, times, seriesList, formatValue) {
+export function renderPlot(container, times, isPartial, seriesList, formatValue) {
   const end = times.at(-1) ?? 0;
   const span = Math.max(end - (times[0] ?? end), minSpanMilliseconds);
   const axisTop = roundUpAxis(Math.max(0, ...seriesList.flatMap((series) => series.values).filter(Number.isFinite)) || 1);
@@ -56,15 +57,19 @@ export function renderPlot(container, times, seriesList, formatValue) {
   );
   const legend = createElement("div", "legend");
   for (const [index, { name, values }] of seriesList.entries()) {
-    const commands = values.map((value, i) => {
-      const point = `${width - right - (end - times[i]) / span * (width - left - right)},${getY(value / axisTop)}`;
-      if (!Number.isFinite(value)) return "";
-      // The line of length 0 draws an isolated value as a dot.
-      return Number.isFinite(values[i - 1]) ? `L${point}` : `M${point}h0`;
-    });
-    plot.append(createShape("path", { class: `series-${index}`, d: commands.join("") }));
+    for (const isDashed of [false, true]) {
+      const isDrawn = values.map((value, i) => Number.isFinite(value) && isPartial[i] === isDashed);
+      const commands = values.map((value, i) => {
+        const point = `${width - right - (end - times[i]) / span * (width - left - right)},${getY(value / axisTop)}`;
+        if (!isDrawn[i]) return "";
+        // The line of length 0 draws an isolated value as a dot.
+        return isDrawn[i - 1] ? `L${point}` : `M${point}h0`;
+      });
+      plot.append(createShape("path", { class: `series-${index}`, d: commands.join(""), "stroke-dasharray": isDashed ? "1 4" : "none" }));
+    }
     const newest = values.at(-1) ?? NaN;
     legend.append(createElement("span", `series-${index}`, `${name} `, createElement("b", "", Number.isFinite(newest) ? formatValue(newest) : "–")));
   }
+  if (isPartial.at(-1)) legend.append(createElement("div", "note", "partial: nodes are missing"));
   container.replaceChildren(legend, plot);
 }

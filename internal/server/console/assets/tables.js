@@ -56,14 +56,18 @@ export function renderRegions(cluster, selectedName) {
   renderTable("regions", ["Region", "Zones", "", "", "Serving", "Connections"], cluster.regions, (region) => {
     const nodes = cluster.nodes.filter((node) => node.region === region.name);
     const servingCount = nodes.filter((node) => node.state === "ready" || node.state === "degraded").length;
+    // A node that does not answer this one may still serve its own clients.
+    const unknownCount = nodes.filter((node) => node.state === "unreachable").length;
+    /** @type {(text: string) => string} */
+    const formatSum = (text) => (unknownCount === nodes.length ? "unknown" : unknownCount > 0 ? `≥ ${text}` : text);
     const zoneCells = [...new Set(nodes.map((node) => node.zone))].map((zone) => {
       const members = nodes.filter((node) => node.zone === zone);
       const buttons = members.map((node) => createButton(node, members.length > maxNamedNodeCount));
       return createCell(createElement("div", "note", zone), createElement("div", "nodes", ...buttons));
     });
     return [
-      ...zoneCells, createElement("td", servingCount < nodes.length ? "warning" : "", `${servingCount}/${nodes.length}`),
-      createCell(region.links.length > 0 ? formatCount(nodes.reduce((sum, node) => sum + node.connections, 0)) : "–"),
+      ...zoneCells, createElement("td", servingCount < nodes.length ? "warning" : "", formatSum(`${servingCount}/${nodes.length}`)),
+      createCell(formatSum(formatCount(nodes.reduce((sum, node) => sum + node.connections, 0)))),
     ];
   });
   document.getElementById(focusedID)?.focus({ preventScroll: true });
