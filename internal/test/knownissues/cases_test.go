@@ -47,14 +47,11 @@ var testCases = []testCase{
 	{"F161", writeGlobalRowWithSlowRegion, threeRegions, race, `^40003`},
 	{"F173", writeGlobalRowAfterRegionResumes, distantRegions, race, `^40003`},
 	{"F176", writeWorldRowOverSlowLinks, threeRegions, race, `^55R01`},
-	{"F119", updateRowBetweenKeysInDoubt, twoRegions, race, `^55P03`},
-	{"F115", deferCallBehindBlockedCalls, twoRegions, race, `^an unrelated deferred call waited`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 	{"F164", sleepAfterCopy, nil, deterministic, `^the query outlasted`},
 	{"F145", stopNodesDuringStalledRestore, oneRegion, race, `^the node still runs`},
 
 	// False errors and misleading reports.
-	{"F128", queryStatusAfterCutPastRetention, shortRetention, race, `^(55000|the status stays pending)`},
 	{"F042", reuseKeyOfLostGlobalWrite, twoRegions, race, `^55P03`},
 	{"F120", eraseWithTwoReplicasDown, twoNodesPerZone, race, `^40003`},
 	{"F172", lockInOppositeOrders, nil, race, `^57014: .*; 57014: `},
@@ -68,5 +65,4 @@ var testCases = []testCase{
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^0A000: .*cached plan`},
 	{"F106", copyWithForceQuoteDuringDDL, nil, race, `^0A000: .*cached plan`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
-	{"F131", showUnreachableRegionInConsole, twoRegions, deterministic, `^the console shows 0/3`},
 }

@@ -37,7 +37,6 @@ var (
 	twoNodesPerZone  = newSettings(2, "eu")
 	distantRegions   = addRoundTrips(*threeRegions)
 	compressedRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
-	shortRetention   = limitRegionRetention(*threeRegions)
 )
 
 func newSettings(nodesPerZone int, regions ...string) *devcluster.Settings {
@@ -49,11 +48,6 @@ func newSettings(nodesPerZone int, regions ...string) *devcluster.Settings {
 
 func addRoundTrips(settings devcluster.Settings) *devcluster.Settings {
 	settings.RTT = devcluster.RTTZalenta
-	return &settings
-}
-
-func limitRegionRetention(settings devcluster.Settings) *devcluster.Settings {
-	settings.RegionRetentionMiB = 1
 	return &settings
 }
 

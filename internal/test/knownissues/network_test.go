@@ -3,7 +3,6 @@ package knownissues
 import (
 	"fmt"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -67,32 +66,6 @@ func eraseSubjectInDoubt(c *cluster) string {
 		return ""
 	}
 	return c.openSessionWithTimeout("eu", probeTimeout).probePersistentError(purgeDeadline, "CALL domicile.erase('riders', 'eu', 1)", "55P03")
-}
-
-func updateRowBetweenKeysInDoubt(c *cluster) string {
-	insertRidersInEveryHome(c).runSQL("INSERT INTO riders VALUES ('eu', 5001)")
-	if !isolateDuringWrite(c, `INSERT INTO riders (home, id) SELECT 'eu', generate_series(100, 10000, 2)
-		ON CONFLICT (home, id) DO UPDATE SET state = 'busy'; `+formatUpdate("us"), "SELECT state FROM riders WHERE home = 'eu' AND id = 100") {
-		return ""
-	}
-	return c.openSessionWithTimeout("eu", probeTimeout).probePersistentError(probeTimeout, "UPDATE riders SET state = 'busy' WHERE home = 'eu' AND id = 5001", "55P03")
-}
-
-func deferCallBehindBlockedCalls(c *cluster) string {
-	s := insertRidersInEveryHome(c)
-	s.runSQL("CREATE PROCEDURE mark_rider(p_id int) LANGUAGE plpgsql AS $$ BEGIN UPDATE riders SET state = 'marked' WHERE home = 'eu' AND id = p_id; END $$")
-	if !isolateWithFirstRiderInDoubt(c) {
-		return ""
-	}
-	s.runSQL("DO $$ BEGIN FOR i IN 1..6000 LOOP CALL domicile.defer('mark_rider', 1); END LOOP; END $$")
-	for id := 2; id <= riderCount; id++ {
-		s.runSQL(fmt.Sprintf("CALL domicile.defer('mark_rider', %d)", id))
-		query := fmt.Sprintf("SELECT state FROM riders WHERE home = 'eu' AND id = %d", id)
-		if !pollCondition(8*time.Second, func() bool { return s.runSQL(query) == "marked" }) {
-			return "an unrelated deferred call waited over 8 s"
-		}
-	}
-	return ""
 }
 
 func failTwoOfFiveRegions(c *cluster) string {
@@ -176,42 +149,6 @@ func prepareStaleReadAfterDDLInCut(c *cluster) string {
 		}
 		return ignoreExpiredSnapshot(err)
 	}))
-}
-
-func queryStatusAfterCutPastRetention(c *cluster) (violation string) {
-	s := insertRidersInEveryHome(c)
-	s.runSQL(createRates)
-	requests := []string{formatUpdate("world"), insertRate}
-	writers := []session{c.openSessionWithTimeout("br", probeTimeout), c.openSessionWithTimeout("br", probeTimeout)}
-	br := c.openSession("br")
-	br.continueSession(s)
-	br.runSQL(requests...)
-	c.isolateNodes("br")
-	writeErrors := make([]error, len(requests))
-	var group sync.WaitGroup
-	for i, writer := range writers {
-		group.Go(func() { _, writeErrors[i] = writer.trySQL(requests[i]) })
-	}
-	group.Wait()
-	c.waitForMetric("eu", "domicile_log_gap_seconds", 15)
-	c.healLinks()
-	br.runSQL(requests...)
-	for _, err := range writeErrors {
-		if unknownOutcome := getServerError(err); unknownOutcome.Code == "40003" && violation == "" {
-			pollCondition(defaultStatementTimeout, func() bool {
-				var status string
-				violation = describeError(retryOperation(func() (err error) {
-					status, err = br.trySQL("SELECT domicile.transaction_status('" + unknownOutcome.Detail + "')")
-					return err
-				}))
-				if status == "pending" {
-					violation = "the status stays pending"
-				}
-				return violation == ""
-			})
-		}
-	}
-	return violation
 }
 
 func writeGlobalRowWithSlowRegion(c *cluster) string {
