@@ -6,3 +6,10 @@
 - **Fix:** the transaction ends with a write that only a successful dry run declares. After a failed one it cannot commit, and gets no entry. If it fails only in replay, a later entry cancels the first before the call is listed as failed. An entry whose gateway stops before the outcome still applies until it is settled, since the erasure may have been visible.
 - **Test:** `TestDeferredErasureSurvivesARestoreUnlessItFailed`, which no longer waits for the settlement, and `TestLaterAttemptCancelsATentativeErasure`.
 - **Cost:** one more key in each deferred erasure, and a second sync if an attempt fails.
+
+## Why the rest has no fix
+
+The ledger and the log are separate stores. Lose the region just before the commit, or just after it: the backup has the same bytes in both
+runs, and the log is gone. In the second run a client may have seen the call's writes, so the restore must apply the erasure, and therefore does
+in the first too. Only hiding every write of a committed call until a second ledger entry would separate them, and a backup that cannot be
+reached would then block those rows. This is an argument: nothing was built.

@@ -5,3 +5,9 @@
 - **Cause:** The zeros of the UUID counted as entropy, but not in the comparison. A `COPY` in a block runs on its snapshot. The others are not traced, have no test, and were not tried again after `bd2cc5f`.
 - **Fix:** A UUID keeps its zeros, and a match has no more entropy than the shared value has characters. The others were not attempted.
 - **Test:** `TestPaddingZerosDoNotMakeARepetition`, and the expected failure `F130` in `knownissues`.
+
+## Overlapping backups (fixed)
+
+- **Cause:** each started its exports on all nodes at once, and could win only some. A node also forgot a finished job when the next one started.
+- **Fix:** the first node decides before the others are asked, and a job keeps its result for its lease. That costs two more round trips.
+- **Test:** `TestBackupThatTheFirstNodeRefusesOccupiesNoOtherNode` and `TestFinishedJobKeepsItsResultAfterAnotherHasStarted`. Six races on a real cluster did not show the bug, so the causes come from the code.

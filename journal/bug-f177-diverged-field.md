@@ -3,6 +3,6 @@
 - **Found by** the `restores` tester.
 - **Symptom:** erasing rider 1 destroyed the backed-up value of every card with `level` 1.
 - **Cause:** a link names its column by field number, and the restored cluster assigned a number that the newer backup had used.
-- **Fix:** a restore records each table's field count in the catalog's history. In a backup of another history, a later column is found by its name. Skipping the used numbers was rejected: a repeated migration would then miss the rows that only the newer backup has. **Still open:** a cluster that an earlier release restored has no such record.
-- **Test:** `TestErasureTellsTheHistoriesOfRestoredClustersApart`.
-- **Cost:** one catalog row for each restore, and a column name for each link of a pending erasure.
+- **Fix:** a restore records each table's field count in the catalog's history. In a backup of another history, a later column is found by its name. Skipping the used numbers was rejected: a repeated migration would then miss the rows that only the newer backup has. A restore by an earlier release left no such record, so the columns of that release's tables are found by name in every inherited backup.
+- **Test:** `TestErasureTellsTheHistoriesOfRestoredClustersApart` and `TestOwnerColumnOfAVersion2TableIsFoundByNameInAnInheritedBackup`.
+- **Cost:** one catalog row for each restore, and a column name for each link of a pending erasure. If such a column was renamed and declared after the backup, erasures find its rows only through the cluster's present and former ones.

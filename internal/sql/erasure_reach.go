@@ -54,13 +54,16 @@ type reachedLink struct {
 	ownerColumn string
 	// earlierRestores holds the restores that precede that column.
 	earlierRestores []catalog.RestorePoint
+	// predatesHistory means that earlierRestores may lack a restore by a release before program version 3.
+	predatesHistory bool
 }
 
 // resolveOwnerField returns false if the backup at backupTime, whose catalog is c, lacks the column of link. If the backup
 // has assigned OwnerField independently, only the name identifies that column.
-func (link reachedLink) resolveOwnerField(c *catalog.Catalog, backupTime txn.Time) (int, bool) {
+func (link reachedLink) resolveOwnerField(c *catalog.Catalog, backupTime txn.Time, isInherited bool) (int, bool) {
 	backupRestores := c.ListEarlierRestores(link.DroppedLink)
-	isDiverged := slices.ContainsFunc(link.earlierRestores, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) }) ||
+	isDiverged := isInherited && link.predatesHistory ||
+		slices.ContainsFunc(link.earlierRestores, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) }) ||
 		slices.ContainsFunc(backupRestores, func(p catalog.RestorePoint) bool { return !slices.Contains(link.earlierRestores, p) })
 	child := c.FindTableByIdentity(link.Child)
 	if !isDiverged || child == nil || link.ownerColumn == "" {
@@ -96,7 +99,7 @@ func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLi
 		parents = append(parents, root.Table)
 	}
 	addLink := func(link catalog.DroppedLink, removedAt txn.Time, ownerColumn string) {
-		links = append(links, reachedLink{link, removedAt, c.FindDeclarationTime(link.Child), c.IsResumed(link), ownerColumn, c.ListEarlierRestores(link)})
+		links = append(links, reachedLink{link, removedAt, c.FindDeclarationTime(link.Child), c.IsResumed(link), ownerColumn, c.ListEarlierRestores(link), c.PredatesHistory(link.Child)})
 		if !slices.Contains(parents, link.Child) {
 			parents = append(parents, link.Child)
 		}
@@ -160,14 +163,14 @@ func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
 
 // ListLinks returns the links that the erasure follows in a backup with the catalog c and a position at backupTime.
 // unchanged omits those that were declared after the backup: their rows may have taken values to another owner before that.
-// resumed holds those of the omitted links for which only MovedRows have.
-func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time) (links, unchanged, resumed []catalog.DroppedLink) {
+// resumed holds those of the omitted links for which only MovedRows have. isInherited means that an earlier cluster took the backup.
+func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time, isInherited bool) (links, unchanged, resumed []catalog.DroppedLink) {
 	named := c.FindTable("", e.name)
 	for _, link := range e.links {
 		if e.isBeforeVersion3 && named != nil && link.Parent == e.roots[0].Table && c.FindTableByIdentity(link.Parent) == nil {
 			link.Parent = named.GetIdentity()
 		}
-		field, exists := link.resolveOwnerField(c, backupTime)
+		field, exists := link.resolveOwnerField(c, backupTime, isInherited)
 		if !exists || link.removedAt != 0 && backupTime > link.removedAt {
 			continue
 		}
@@ -194,6 +197,7 @@ func (e ErasureReach) encode() string {
 		w.PutBool(link.isResumed)
 		w.PutString(link.ownerColumn)
 		codec.PutList(w, link.earlierRestores, encodeRestorePoint)
+		w.PutBool(link.predatesHistory)
 	})
 	encodePartitions(e.roots, &w)
 	encodePartitions(e.OwnedRows, &w)
@@ -221,7 +225,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach = ErasureReach{name: e.SubjectTable, id: value.Decode(&r), sparedTables: codec.GetList(&r, decodeIdentity)}
 	reach.links = codec.GetList(&r, func(r *codec.Reader) reachedLink {
 		link := catalog.DroppedLink{Child: decodeIdentity(r), Parent: decodeIdentity(r), OwnerField: int(r.GetInt())}
-		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetBool(), r.GetString(), codec.GetList(r, decodeRestorePoint)}
+		return reachedLink{link, txn.Time(r.GetInt()), txn.Time(r.GetInt()), r.GetBool(), r.GetString(), codec.GetList(r, decodeRestorePoint), r.GetBool()}
 	})
 	reach.roots, reach.OwnedRows = decodePartitions(&r), decodePartitions(&r)
 	reach.MovedRows = codec.GetList(&r, func(r *codec.Reader) table.MovedRow {

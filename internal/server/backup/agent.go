@@ -34,8 +34,8 @@ import (
 const (
 	pollInterval = 20 * time.Millisecond
 	eraTimeout   = 30 * time.Second
-	// listTimeout and deleteTimeout end the wait for a stalled volume before the client gives up.
-	listTimeout, deleteTimeout = 20 * time.Second, 40 * time.Second
+	// listTimeout and changeTimeout end the wait for a stalled volume before the client gives up.
+	listTimeout, changeTimeout = 20 * time.Second, 40 * time.Second
 )
 
 // Config is what an Agent needs from its node.
@@ -116,7 +116,7 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case List:
 		return a.listBackups()
 	case Create:
-		err = a.createBackup(request)
+		err = changeVolume(func() error { return a.createBackup(request) })
 	case Register:
 		response.Token, err = a.registerBackup(request.Name, request.ID)
 	case RecordFields:
@@ -136,11 +136,13 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 	case AdvanceSequences:
 		err = a.advanceSequences(request.SequenceBounds)
 	case FindSequenceBounds:
-		err = a.jobs.startJob(request, a.findSequenceBounds)
+		err = a.jobs.startReadingJob(request, a.findSequenceBounds)
 	case Complete:
-		err = a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })
+		err = changeVolume(func() error {
+			return a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })
+		})
 	case Delete:
-		_, err = callWithTimeout(deleteTimeout, func() (struct{}, error) { return struct{}{}, a.deleteBackup(request) })
+		err = changeVolume(func() error { return a.deleteBackup(request) })
 	case BeginRestore:
 		_, response.Token, err = a.Gateway.WriteWithValues(txn.Position{}, sql.NewRestoreBeginning(request.JobID), nil)
 	case AwaitToken:
@@ -173,7 +175,7 @@ func (a *Agent) useBackup(request *Request, use func(*archive.Backup) error) err
 }
 
 func (a *Agent) startJob(request *Request, run func(context.Context, *job, *archive.Backup) error) error {
-	return a.jobs.startJob(request, func(ctx context.Context, j *job) error {
+	return a.jobs.startReadingJob(request, func(ctx context.Context, j *job) error {
 		return a.useBackup(request, func(b *archive.Backup) error { return run(ctx, j, b) })
 	})
 }

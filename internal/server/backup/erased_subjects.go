@@ -102,7 +102,7 @@ func (s *erasedSubjects) precedesBackup(entry archive.Erasure) bool {
 
 // listUnrecorded returns what entry, an erasure of home, adds to s.
 func (s *erasedSubjects) listUnrecorded(entry archive.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
-	keys, links := s.translateErasure(sql.DecodeErasure(entry.Row), home)
+	keys, links := s.translateErasure(sql.DecodeErasure(entry.Row), home, entry.IsFromSuccessor)
 	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }), links
 }
 

@@ -97,13 +97,23 @@ func (a *Agent) startExport(request *Request) (response Response, err error) {
 	if err == nil {
 		err = a.jobs.startJob(request, func(ctx context.Context, j *job) error {
 			defer releaseAll()
-			return a.useBackup(request, func(b *archive.Backup) error {
-				err := runExports(ctx, j, b, exports)
-				if err != nil {
-					_ = b.Abandon() // the purge repeats it after stalledBackupTimeout
-				}
+			var b *archive.Backup
+			if err := j.callExportVolume(func() (err error) {
+				b, err = a.directory.Open(request.Name, request.ID)
 				return err
+			}); err != nil {
+				return err
+			}
+			err := runExports(ctx, j, b, exports)
+			// After an error, the purge abandons the backup once stalledBackupTimeout has passed.
+			_ = j.callExportVolume(func() error {
+				defer b.Close()
+				if err == nil {
+					return nil
+				}
+				return b.Abandon()
 			})
+			return err
 		})
 	}
 	if response.Parts = listParts(agents); err != nil {
@@ -297,10 +307,13 @@ func (e *export) writeCatalogLocked() error {
 		builder.Add(archive.Row{Key: key, Row: stored})
 		return true, nil
 	})
-	if err == nil {
-		_, err = builder.Write(e.Self)
+	if err != nil {
+		return err
 	}
-	return err
+	return e.job.callExportVolume(func() error {
+		_, err := builder.Write(e.Self)
+		return err
+	})
 }
 
 // exportHome writes the rows of the snapshot.
@@ -368,8 +381,11 @@ func (e *export) writeRowsLocked(rows []archive.Row) error {
 			}
 			rows = rows[len(batch):]
 		}
-		segment, err := builder.Write(e.Self)
-		if err != nil {
+		var segment archive.Segment
+		if err := e.job.callExportVolume(func() (err error) {
+			segment, err = builder.Write(e.Self)
+			return err
+		}); err != nil {
 			return err
 		}
 		e.segments = append(e.segments, segment)

@@ -24,8 +24,10 @@ type job struct {
 	// seals receives the argument of SetSeal.
 	seals    chan txn.Seal
 	rowCount atomic.Int64
+	// isAbandoned is set canceledCallTimeout after the cancellation.
+	isAbandoned atomic.Bool
 
-	// The remaining fields belong to the job's goroutine until done is closed.
+	// The remaining fields belong to the job's goroutine until done is closed. After an error only err is valid.
 	done           chan struct{}
 	err            error
 	token          txn.Position
@@ -44,10 +46,12 @@ func (j *job) isDone() bool {
 	}
 }
 
-// jobRunner runs one job at a time, and keeps the last one for its result.
+// jobRunner runs one job at a time, and keeps the result of each until its lease ends.
 type jobRunner struct {
-	mutex     sync.Mutex
-	last      *job
+	mutex sync.Mutex
+	last  *job
+	// leased maps job IDs to jobs.
+	leased    sync.Map
 	isStopped bool
 }
 
@@ -64,7 +68,12 @@ func (r *jobRunner) startJob(request *Request, run func(context.Context, *job) e
 	}
 	ctx, cancel := context.WithCancelCause(context.Background())
 	j := &job{request: request, cancel: cancel, seals: make(chan txn.Seal, 1), done: make(chan struct{})}
-	j.lease = time.AfterFunc(jobLease, func() { cancel(fmt.Errorf("the client has been silent for %v", jobLease)) })
+	j.lease = time.AfterFunc(jobLease, func() {
+		cancel(fmt.Errorf("the client has been silent for %v", jobLease))
+		r.leased.CompareAndDelete(request.JobID, j)
+	})
+	context.AfterFunc(ctx, func() { time.AfterFunc(canceledCallTimeout, func() { j.isAbandoned.Store(true) }) })
+	r.leased.Store(request.JobID, j)
 	r.last = j
 	go func() {
 		defer close(j.done)
@@ -74,10 +83,18 @@ func (r *jobRunner) startJob(request *Request, run func(context.Context, *job) e
 	return nil
 }
 
+// startReadingJob is startJob for a job that holds nothing of the node's store, so that it may be left running as a whole.
+func (r *jobRunner) startReadingJob(request *Request, run func(context.Context, *job) error) error {
+	return r.startJob(request, func(ctx context.Context, j *job) error { return j.callVolume(func() error { return run(ctx, j) }) })
+}
+
 func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	r.mutex.Lock()
 	j := r.last
 	r.mutex.Unlock()
+	if leased, exists := r.leased.Load(request.JobID); exists {
+		j = leased.(*job)
+	}
 	if j == nil || j.request.JobID != request.JobID {
 		return Response{}, errors.New("the node has no such job: it may have restarted")
 	}
@@ -94,11 +111,13 @@ func (r *jobRunner) controlJob(request *Request) (Response, error) {
 	}
 	if j.lease.Reset(jobLease); !j.isDone() {
 		return Response{RowCount: j.rowCount.Load()}, nil
+	} else if j.err != nil {
+		return Response{}, j.err
 	}
 	return Response{
 		IsDone: true, RowCount: j.rowCount.Load(), Token: j.token, Segments: j.segments,
 		UnfilledFields: j.unfilledFields, MissingValues: j.missingValues, SequenceBounds: j.sequenceBounds,
-	}, j.err
+	}, nil
 }
 
 // stop cancels the job in progress and waits for it.

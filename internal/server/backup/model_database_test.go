@@ -104,7 +104,7 @@ func (d *modelDatabase) purgeBackups() {
 		}
 		require.NoError(d.t, d.store.Put(key, nil))
 		for _, b := range d.backups {
-			keys, links := b.translateErasure(sql.DecodeErasure(stored), 0)
+			keys, links := b.translateErasure(sql.DecodeErasure(stored), 0, false)
 			for _, key := range keys {
 				b.erasedKeys[string(key)] = true
 			}

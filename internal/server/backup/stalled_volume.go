@@ -9,6 +9,9 @@ import (
 // obsolescenceInterval is how often callUnlessObsolete tests whether its result is still needed.
 const obsolescenceInterval = time.Second
 
+// canceledCallTimeout is how long a canceled job waits for its call on the backup directory.
+const canceledCallTimeout = 5 * time.Second
+
 var errVolumeStalled = errors.New("the backup directory does not respond")
 
 // callUnlessObsolete returns the result of call, which uses the backup directory. No system call on a stalled volume can be
@@ -39,4 +42,22 @@ func callWithTimeout[T any](timeout time.Duration, call func() (T, error)) (T, e
 	ctx, cancel := context.WithTimeout(context.Background(), timeout)
 	defer cancel()
 	return callUnlessObsolete(ctx, nil, call)
+}
+
+// callVolume runs call, which uses the backup directory. It leaves call running once j is abandoned.
+func (j *job) callVolume(call func() error) error {
+	_, err := callUnlessObsolete(context.Background(), j.isAbandoned.Load, func() (struct{}, error) { return struct{}{}, call() })
+	return err
+}
+
+// callExportVolume also cancels j if call lasts stalledBackupTimeout, since an export holds values in memory and delays the purge.
+func (j *job) callExportVolume(call func() error) error {
+	defer time.AfterFunc(stalledBackupTimeout, func() { j.cancel(errVolumeStalled) }).Stop()
+	return j.callVolume(call)
+}
+
+// changeVolume runs the part of a command that changes the backup directory.
+func changeVolume(change func() error) error {
+	_, err := callWithTimeout(changeTimeout, func() (struct{}, error) { return struct{}{}, change() })
+	return err
 }

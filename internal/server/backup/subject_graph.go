@@ -43,7 +43,7 @@ func (g *subjectGraph) getRelation(identity catalog.TableIdentity) txn.RelationI
 func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNull() }
 
 // translateErasure returns the subject keys that an erasure of home erases, and the links that g lacks for it.
-func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (keys []txn.Key, links []catalog.Link) {
+func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home, isFromSuccessor bool) (keys []txn.Key, links []catalog.Link) {
 	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
 	reach := erasure.DecodeReach()
 	if !reach.AppliesTo(g.catalog, g.seal.Time) {
@@ -61,7 +61,7 @@ func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home) (key
 		}
 		keys = append(keys, key)
 	}
-	followed, unchanged, resumed := reach.ListLinks(g.catalog, g.seal.Time)
+	followed, unchanged, resumed := reach.ListLinks(g.catalog, g.seal.Time, isFromSuccessor)
 	trusted := g.selectOwnLinks(append(resumed, unchanged...))
 	for _, owned := range reach.OwnedRows {
 		addOwnedRow(owned, trusted)

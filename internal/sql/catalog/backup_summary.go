@@ -14,12 +14,17 @@ import (
 // backup's name, and ends with a BackupSummary. Package backup defines the fields in between.
 const BackupRelation txn.RelationID = 34
 
+// restoreTimeField is the field that is 0 unless the backup is inherited.
+const restoreTimeField = 3
+
 // BackupSummaryField is the first field of the summary.
 const BackupSummaryField = 5
 
 // BackupSummary is what transactions know of a backup.
 type BackupSummary struct {
 	Name, ID string
+	// isInherited means that an earlier cluster took the backup.
+	isInherited bool
 	// StartedAt is no later than the backup's position, and equals its time if the backup is inherited. It is 0 if the row predates program version 3.
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
@@ -43,13 +48,21 @@ type BackupTable struct {
 	HasSubjects bool `json:",omitempty"`
 	// DeclaredAt is the result of FindDeclarationTime.
 	DeclaredAt txn.Time `json:",omitempty"`
+	// OwnerColumn is the name of the column of its owner link, or "".
+	OwnerColumn string `json:",omitempty"`
 }
 
 // ListBackupTables returns the tables of a backup that has the catalog c.
 func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 	for _, t := range c.sortedTables {
-		hasSubjects := c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t)
-		tables = append(tables, BackupTable{t.GetSummary(), t.FieldCount, t.HasPersonalColumn(), hasSubjects, c.FindDeclarationTime(t.GetIdentity())})
+		backedUp := BackupTable{
+			TableSummary: t.GetSummary(), FieldCount: t.FieldCount, HasPersonalColumn: t.HasPersonalColumn(),
+			HasSubjects: c.appendLinks(nil, t) == nil && c.ErasesPersonalColumn(t), DeclaredAt: c.FindDeclarationTime(t.GetIdentity()),
+		}
+		if owner, ownerColumn := c.FindOwner(t); owner != nil {
+			backedUp.OwnerColumn = t.Columns[ownerColumn].Name
+		}
+		tables = append(tables, backedUp)
 	}
 	return tables
 }
@@ -92,8 +105,10 @@ func DecodeBackupSummary(stored row.Row) BackupSummary {
 	var name, field row.Field
 	stored.DecodeNext(&name).DecodeNext(&field)
 	summary := BackupSummary{Name: string(name.Bytes), ID: string(field.Bytes), tables: stored}
-	for range BackupSummaryField {
-		summary.tables = summary.tables.DecodeNext(&field)
+	for number := range BackupSummaryField {
+		if summary.tables = summary.tables.DecodeNext(&field); number == restoreTimeField {
+			summary.isInherited = field.Int != 0
+		}
 	}
 	if rest := summary.tables.DecodeNext(&field); field.Tag == row.TagInt {
 		summary.StartedAt, summary.tables = txn.Time(field.Int), rest
@@ -158,7 +173,8 @@ func (c *Catalog) LacksOwnerColumn(b BackupSummary, t *Table) bool {
 	earlier := c.ListEarlierRestores(link)
 	isDiverged := slices.ContainsFunc(earlier, func(p RestorePoint) bool { return p.BackupTime < b.StartedAt && b.StartedAt < p.RestoredAt })
 	hasField := slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
-		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField
+		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField &&
+			(!b.isInherited || !c.PredatesHistory(link.Child) || found.OwnerColumn == t.Columns[ownerColumn].Name)
 	})
 	return (isDiverged || !hasField) && c.hasBackedUpValues(b, t)
 }

@@ -3,7 +3,6 @@ package knownissues
 import (
 	"fmt"
 	"path/filepath"
-	"syscall"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -133,25 +132,6 @@ func restoreAfterUncommittedErasure(c *cluster) string {
 	successor.runCommand("restore", name, "--dir", successor.GetDirectory())
 	if successor.openSession("eu").runSQL(query) == "0" {
 		return "the restore applied an erasure that never committed"
-	}
-	return ""
-}
-
-func stopNodesDuringStalledRestore(c *cluster) string {
-	insertRiders(c.openSession("eu"))
-	name := c.createBackup()
-	successor := c.startSuccessor()
-	// Opening a FIFO without a writer blocks, like a call on a stalled volume.
-	require.NoError(c.t, syscall.Mkfifo(c.getBackupPath("eu", name, "erasures-stalled"), 0o600))
-	restore := c.newCommand(c.t.Context(), "restore", name, "--dir", successor.GetDirectory())
-	require.NoError(c.t, restore.Start())
-	c.t.Cleanup(func() { _ = restore.Wait() })
-	time.Sleep(probeTimeout)
-	pid := successor.GetNode("eu-a").PID
-	require.Positive(c.t, pid)
-	require.NoError(c.t, syscall.Kill(pid, syscall.SIGTERM))
-	if !pollCondition(30*time.Second, func() bool { return successor.GetNode("eu-a").PID == 0 }) {
-		return "the node still runs 30 s after SIGTERM"
 	}
 	return ""
 }

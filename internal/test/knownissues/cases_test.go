@@ -49,7 +49,6 @@ var testCases = []testCase{
 	{"F176", writeWorldRowOverSlowLinks, threeRegions, race, `^55R01`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 	{"F164", sleepAfterCopy, nil, deterministic, `^the query outlasted`},
-	{"F145", stopNodesDuringStalledRestore, oneRegion, race, `^the node still runs`},
 
 	// False errors and misleading reports.
 	{"F042", reuseKeyOfLostGlobalWrite, twoRegions, race, `^55P03`},

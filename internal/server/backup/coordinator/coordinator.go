@@ -102,6 +102,17 @@ func (s clientSet) runCommand(ctx context.Context, command backup.Command, reque
 	return responses, group.Wait()
 }
 
+// runExclusiveCommand is runCommand for a command that a node accepts from only one of two coordinators. The first node
+// decides between them, so that they do not both fail.
+func (s clientSet) runExclusiveCommand(ctx context.Context, command backup.Command, request backup.Request) ([]backup.Response, error) {
+	first, err := s[:1].runCommand(ctx, command, request)
+	if err != nil {
+		return nil, err
+	}
+	others, err := s[1:].runCommand(ctx, command, request)
+	return append(first, others...), err
+}
+
 // cancelJobs also runs after ctx has ended. The lease of a node that it cannot reach has the same effect.
 func (s clientSet) cancelJobs(ctx context.Context, request backup.Request) {
 	_, _ = s.runCommand(context.WithoutCancel(ctx), backup.Cancel, request)

@@ -45,7 +45,7 @@ func (c *Cluster) CreateBackup(ctx context.Context, name string, maxRowsPerSecon
 		return Backup{}, err
 	}
 	// The directories come first: a registered backup without one holds back the purge.
-	if _, err := leaders.runCommand(ctx, backup.Create, request); err != nil {
+	if _, err := leaders.runExclusiveCommand(ctx, backup.Create, request); err != nil {
 		return Backup{}, errors.Join(err, c.deleteOwnBackup(ctx, request, false))
 	}
 	if err := c.writeBackup(ctx, zones, leaders, request); err != nil {
@@ -107,7 +107,7 @@ func recordUnfilledFields(ctx context.Context, leaders clientSet, request backup
 
 // startExports returns the lowest seal at which every node can write its rows.
 func startExports(ctx context.Context, zones []clientSet, request backup.Request) (seal txn.Seal, err error) {
-	responses, err := slices.Concat(zones...).runCommand(ctx, backup.Export, request)
+	responses, err := slices.Concat(zones...).runExclusiveCommand(ctx, backup.Export, request)
 	for _, response := range responses {
 		seal = txn.MaxSeal(seal, response.Seal)
 	}
