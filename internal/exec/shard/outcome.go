@@ -40,7 +40,7 @@ type Outcome struct {
 }
 
 // isResponder reports whether this node reports the outcome of t. One writer in the gateway's zone
-// does. Unless that is the gateway's own node, so does its replica in the next zone: only a responder
+// does. Unless that is the gateway's own node, so do its replicas in the other zones: only a responder
 // encodes results, so they could not be requested once that writer has turned out to be down.
 func (e *nodeState) isResponder(t *transaction) bool {
 	return !t.record.IsResolved && (t.exchange == nil || t.exchange.responder == e.Self) && e.servedOrigins[t.record.ID.Origin]
@@ -50,7 +50,7 @@ func (e *exchanger) listServedOrigins() map[txn.NodeID]bool {
 	origins := map[txn.NodeID]bool{}
 	for origin := range e.iteratePeers {
 		localOrigin := e.findLocalReplica(origin.node)
-		origins[origin.node] = localOrigin == origin.node || localOrigin != e.Self && origin.replicas[0] == localOrigin
+		origins[origin.node] = localOrigin == origin.node || localOrigin != e.Self
 	}
 	return origins
 }
