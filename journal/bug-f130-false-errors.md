@@ -11,3 +11,9 @@
 - **Cause:** each started its exports on all nodes at once, and could win only some. A node also forgot a finished job when the next one started.
 - **Fix:** the first node decides before the others are asked, and a job keeps its result for its lease. That costs two more round trips.
 - **Test:** `TestBackupThatTheFirstNodeRefusesOccupiesNoOtherNode` and `TestFinishedJobKeepsItsResultAfterAnotherHasStarted`. Six races on a real cluster did not show the bug, so the causes come from the code.
+
+## A stale read in a cut (partly fixed)
+
+- **Cause:** a restarted node lacks the versions at the cut-off home's position, and an erasure removes its values from them. The read then took a newer snapshot, which needs that home.
+- **Fix:** it first asks the other zones for those versions. If no zone has them, no right answer exists: NULL in place of an erased value would show part of a later transaction.
+- **Test:** `TestStaleReadInACutUsesTheVersionsOfAnotherZoneAfterARestart`.

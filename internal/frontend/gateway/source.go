@@ -284,6 +284,9 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 		if err != nil {
 			return page, err
 		}
+		if page.Status == shard.ReadTooOld && request.Mode == shard.ReadWithoutWaiting {
+			page = s.readFromReplicas(owner, request, page)
+		}
 		switch page.Status {
 		case shard.ReadServed:
 			src.newest = txn.MaxPosition(src.newest, page.Position)

@@ -1,0 +1,17 @@
+package gateway
+
+import (
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+)
+
+// readFromReplicas returns the answer of a replica that still has the versions for request, or else tooOld, which is
+// owner's. A node that restarts keeps only the newest versions, and a higher snapshot may need another region.
+func (s *session) readFromReplicas(owner txn.NodeID, request *shard.ReadRequest, tooOld shard.ReadResult) shard.ReadResult {
+	for _, replica := range s.gateway.Topology.ListBucketReplicas(owner) {
+		if page, err := s.sendRead(replica, request); err == nil && (page.Status == shard.ReadServed || page.Status == shard.ReadBlocked) {
+			return page
+		}
+	}
+	return tooOld
+}
