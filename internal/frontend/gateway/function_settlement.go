@@ -23,14 +23,14 @@ const (
 // write sequences t, and leaves the session with the function calls of the execution that counts.
 func (s *session) write(t *transaction) ([]*sql.Result, error) {
 	if !s.ownsFunctionLog(t) {
-		return s.runAttempts(t)
+		return s.runTrackedAttempts(t)
 	}
 	var restoreSequences func()
 	if t.restoreSequences != nil && s.functions != nil {
 		restoreSequences = s.functions.sequences.SaveValues()
 	}
 	t.reachedCallCount = 0
-	results, err := s.runAttempts(t)
+	results, err := s.runTrackedAttempts(t)
 	hasDiverged := s.verification.hasDiverged || t.reachedCallCount < len(s.listFunctionCalls())
 	s.verification = callVerification{}
 	if t.hasSettledCalls && (err != nil || !hasDiverged) {

@@ -93,11 +93,14 @@ type Gateway struct {
 
 	mutex    sync.Mutex
 	sessions map[*session]struct{}
+	// internalWriters holds the gateway's own sessions that are in runTrackedAttempts.
+	internalWriters map[*session]struct{}
 }
 
 // New returns a Gateway.
 func New(config Config) *Gateway {
 	g := &Gateway{Config: config, region: config.Topology.GetLocation(config.Self).Region, sessions: map[*session]struct{}{}}
+	g.internalWriters = map[*session]struct{}{}
 	g.schemaChanges = g.newSchemaCoordinator()
 	g.sequences = sequence.NewAllocator(config.Topology, g.region)
 	g.Reservations = reservation.Table{Self: g.Self, NodeCount: g.Topology.GetNodeCount(), Send: g.Send, Now: g.Now,

@@ -17,9 +17,9 @@ import (
 // maxGuessLag is how far behind the clock the rows of a reconnaissance are taken to be.
 const maxGuessLag = 500 * time.Millisecond
 
-// beginCopy notes that the client's current call, which writes, has a stored personal value.
+// beginCopy notes that the current call, which writes, has a stored personal value.
 func (s *session) beginCopy() {
-	if s.isClient && s.copyFloor.Load() == nil {
+	if s.copyFloor.Load() == nil {
 		s.copyFloor.Store(new(s.gateway.getCopyFloor()))
 	}
 }
@@ -40,7 +40,33 @@ func (s *session) markCopiedValues(request *executor.Submission, latest *guess) 
 	}
 }
 
-// finishCopy is called when the client's call has ended with err.
+// runTrackedAttempts is runAttempts, as one call for the purposes of beginCopy if s has no client.
+func (s *session) runTrackedAttempts(t *transaction) ([]*sql.Result, error) {
+	if s.isClient || !s.gateway.tryAddInternalWriter(s) {
+		return s.runAttempts(t)
+	}
+	defer s.gateway.removeInternalWriter(s)
+	results, err := s.runAttempts(t)
+	s.finishCopy(err)
+	return results, err
+}
+
+// tryAddInternalWriter returns false if an enclosing write has added s.
+func (g *Gateway) tryAddInternalWriter(s *session) bool {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	_, isPresent := g.internalWriters[s]
+	g.internalWriters[s] = struct{}{}
+	return !isPresent
+}
+
+func (g *Gateway) removeInternalWriter(s *session) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	delete(g.internalWriters, s)
+}
+
+// finishCopy is called when the call has ended with err.
 func (s *session) finishCopy(err error) {
 	floor := s.copyFloor.Load()
 	if floor == nil {
@@ -58,9 +84,11 @@ func (s *session) finishCopy(err error) {
 func (g *Gateway) FindOldestCopy() (oldest txn.Seal) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	for s := range g.sessions {
-		if floor := s.copyFloor.Load(); floor != nil && (oldest == txn.Seal{} || floor.Less(oldest)) {
-			oldest = *floor
+	for _, sessions := range []map[*session]struct{}{g.sessions, g.internalWriters} {
+		for s := range sessions {
+			if floor := s.copyFloor.Load(); floor != nil && (oldest == txn.Seal{} || floor.Less(oldest)) {
+				oldest = *floor
+			}
 		}
 	}
 	return oldest
