@@ -1,4 +1,9 @@
 package message
 
-// PurgeReport is the one kind that a node's purge tracker handles.
-const PurgeReport Kind = 108
+// The kinds of package purge.
+const (
+	PurgeReport    Kind = 108
+	WriteReport    Kind = 213
+	ReferenceQuery Kind = 214
+	ReferenceReply Kind = 215
+)

@@ -54,6 +54,7 @@ type Config struct {
 	// These are the fields of shard.Config.
 	WorkLimits        shard.WorkLimits
 	EstimateStepCount func(program []byte) int
+	ReportWrites      func(report []byte)
 	// TransferPageKeyCount is hometransfer.Config.PageKeyCount.
 	TransferPageKeyCount int
 }
@@ -122,7 +123,7 @@ func (x *Executor) initialize(now txn.Time, config Config) error {
 			CacheBytes: config.CacheBytes, UnsavedBytes: config.UnsavedBytes, OutboxBytes: config.OutboxBytes, LargeInputBytes: config.LargeInputBytes,
 			PendingBytes: config.PendingBytes,
 		},
-		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount,
+		WorkLimits: config.WorkLimits, Driver: x.driver, EstimateStepCount: config.EstimateStepCount, ReportWrites: config.ReportWrites,
 		Evaluate: func(global workspace.Source, store kv.Store, program []byte, encodeResults bool) ([]byte, bool, error) {
 			return config.Evaluate(global.(*globallog.Snapshot), store, program, encodeResults)
 		},

@@ -48,3 +48,16 @@ func (x *Executor) RequestCheckpoint() { x.recovery.isCheckpointRequested = true
 func (x *Executor) SetErasureObserver(observe shard.ErasureObserver) {
 	x.shards.SetErasureObserver(observe)
 }
+
+// ListCopiesInDoubt is shard.Engine.ListCopiesInDoubt.
+func (x *Executor) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position][]byte {
+	return x.shards.ListCopiesInDoubt(maxTime)
+}
+
+// RemovePendingValues is shard.Engine.RemovePendingValues.
+func (x *Executor) RemovePendingValues(position txn.Position, dead purge.ReferenceSet) {
+	x.shards.RemovePendingValues(position, dead)
+}
+
+// IsCheckpointOfOwnHistory reports whether a replica of the region's log has the last batches of the restored checkpoint.
+func (x *Executor) IsCheckpointOfOwnHistory() bool { return x.mayFollowLogs() }

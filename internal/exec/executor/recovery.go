@@ -51,6 +51,7 @@ type recoveryState struct {
 	previousDuration time.Duration
 	// firstReachedAt is when the node first reached a target, or 0.
 	firstReachedAt txn.Time
+	scope          targetScope
 	// backlogLimit is the target with which the node has caught up.
 	backlogLimit   []txn.Seal
 	readinessTimer periodicTimer
@@ -130,9 +131,10 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 		}
 		reply := new(atomic.Pointer[readclient.ReadIndex])
 		r.reply, r.target = reply, nil
-		x.config.Reads.RequestIndex(now, x.config.Topology.GetHomes(), func(index readclient.ReadIndex) { reply.Store(&index) })
+		x.config.Reads.RequestIndex(now, r.scope.selectHomes(x.config.Topology, x.location.Region), func(index readclient.ReadIndex) { reply.Store(&index) })
 	case r.reply.Load() != nil:
-		*r = recoveryState{target: *r.reply.Load(), targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt, previousDuration: r.previousDuration}
+		target := r.scope.acceptIndex(now, *r.reply.Load())
+		*r = recoveryState{target: target, targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt, previousDuration: r.previousDuration, scope: r.scope}
 	}
 	return nil
 }

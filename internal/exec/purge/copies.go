@@ -57,6 +57,20 @@ func FindCopy(section personal.Values, position txn.Position) (Copy, bool) {
 	return Copy{From: txn.DecodeSeal(&r), To: position.GetSeal()}, isFound
 }
 
+// RemoveCopiedValues returns section without the values in dead. If no value remains, it delays no erasure any more.
+func RemoveCopiedValues(section personal.Values, dead ReferenceSet) (kept personal.Values) {
+	hasValue := false
+	for reference, value := range section.All() {
+		if !dead[reference] {
+			kept, hasValue = kept.Append(reference, value), hasValue || reference != copyFloorReference
+		}
+	}
+	if !hasValue {
+		return nil
+	}
+	return kept
+}
+
 // copyQueue holds the copies that some node may still store.
 type copyQueue struct {
 	copies []Copy

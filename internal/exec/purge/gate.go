@@ -8,8 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// logWarningInterval is the time between warnings while the log files cannot be deleted. While two replicas
-// of some rows are down, those files are the second copy of their values, so the node must keep them and wait.
+// logWarningInterval is the time between warnings while the log files can be neither deleted nor scrubbed.
 const logWarningInterval = time.Minute
 
 // gate keeps a node that was down or isolated from serving until it has purged. Only Tick uses the fields
@@ -76,7 +75,7 @@ func (g *gate) update(now txn.Time, state LocalState) {
 		if frontier.Time >= g.returnedAt {
 			g.config.RequestCheckpoint()
 		}
-	case state.OldestSegment > g.staleSegment:
+	case state.OldestSegment > g.staleSegment || !state.HasCorruptLogs && state.LogsScrubbedThrough >= g.returnedAt:
 		g.config.Logger.Info("this node has purged what was erased while it was away")
 		g.isClosed.Store(false)
 	case now.HasElapsed(max(g.returnedAt, g.warnedAt), logWarningInterval):
@@ -84,6 +83,9 @@ func (g *gate) update(now txn.Time, state LocalState) {
 		g.config.Logger.Warn("this node refuses clients until its log can drop old personal sections; start the region's other nodes, with empty disks if need be")
 	}
 }
+
+// IsPurgingAfterAbsence reports whether the node has yet to purge after a long absence.
+func (t *Tracker) IsPurgingAfterAbsence() bool { return t.gate.isClosed.Load() }
 
 // MustPurgeFirst reports whether the node has to refuse clients, because it has returned from a long
 // absence and may still store values that were erased meanwhile. While it remains isolated it cannot

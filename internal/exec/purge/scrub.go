@@ -1,51 +1,78 @@
 package purge
 
 import (
-	"context"
+	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
+// ReferenceSet is a set of references.
+type ReferenceSet map[txn.Reference]bool
+
+// SealRange is the positions that Through covers and Above does not. The zero value is empty.
+type SealRange struct{ Above, Through txn.Seal }
+
+// OwnerMarker deletes from dead each reference that the buckets of owner have or may still store. It returns the
+// records through seal for whose values that is complete.
+type OwnerMarker func(owner txn.NodeID, seal txn.Seal, dead ReferenceSet) SealRange
+
 // LogScrubber removes dead values from personal log files that cannot be deleted. While two replicas of some rows
 // are down, those files are the only copy of the rows' live values outside one zone.
 type LogScrubber struct {
+	Self     txn.NodeID
+	Topology *placement.Topology
 	// ScrubSections is logserver.Runner.ScrubSections.
 	ScrubSections func(through txn.Seal, scrub func(header *txn.Header, section []byte) []byte) error
-	// CoversRecord reports whether VisitReferences sees all rows that a record may have written.
-	CoversRecord func(*txn.Header) bool
-	// VisitReferences calls visit with every reference that a row of the home has at seal.
-	VisitReferences func(ctx context.Context, seal txn.Seal, visit func(txn.Reference)) error
 }
 
-// mayScrubRecord excludes the records of origin 0. Those are no transactions: their personal section is a
-// command of package hometransfer, and holds no personal value.
-func (s LogScrubber) mayScrubRecord(header *txn.Header) bool {
-	return header.ID.Origin != 0 && s.CoversRecord(header)
+// isTransaction excludes the records of origin 0. Their personal section is a command of package hometransfer, and
+// holds no personal value.
+func isTransaction(header *txn.Header) bool { return header.ID.Origin != 0 }
+
+// isMarked reports whether the ranges of all owners of a record's buckets contain it. A value never leaves its bucket.
+func (s LogScrubber) isMarked(header *txn.Header, ranges map[txn.NodeID]SealRange) bool {
+	for owner, marked := range ranges {
+		isOwned := func(bucket txn.Bucket) bool { return s.Topology.GetBucketOwner(s.Self, bucket) == owner }
+		isContained := marked.Through.Covers(header.Position) && !marked.Above.Covers(header.Position)
+		if !isContained && (len(header.Buckets) == 0 || slices.ContainsFunc(header.Buckets, isOwned)) {
+			return false
+		}
+	}
+	return true
 }
 
-// RemoveDeadValues empties each value of the records through seal that no row refers to at seal. No later transaction can
+// RemoveDeadValues empties each value of the records through seal that mark proves dead. No later transaction can
 // store it, unless its own record has the value too. The references stay, so a replay stores the empty values, which
 // read as erased, until it reaches the transactions that removed them.
-func (s LogScrubber) RemoveDeadValues(ctx context.Context, seal txn.Seal) error {
-	dead := map[txn.Reference]bool{}
+//
+// It returns a seal such that it has kept no value that was dead there.
+func (s LogScrubber) RemoveDeadValues(seal txn.Seal, mark OwnerMarker) (scrubbedThrough txn.Seal, _ error) {
+	dead := ReferenceSet{}
 	err := s.ScrubSections(seal, func(header *txn.Header, section []byte) []byte {
-		isCovered := s.mayScrubRecord(header)
 		for reference, value := range personal.Values(section).All() {
-			if isCovered && len(value) > 0 {
+			if isTransaction(header) && len(value) > 0 && reference != copyFloorReference {
 				dead[reference] = true
 			}
 		}
 		return section
 	})
-	if err == nil && len(dead) > 0 {
-		err = s.VisitReferences(ctx, seal, func(reference txn.Reference) { delete(dead, reference) })
-	}
 	if err != nil || len(dead) == 0 {
-		return err
+		return seal, err
 	}
-	return s.ScrubSections(seal, func(header *txn.Header, section []byte) []byte {
-		if !s.mayScrubRecord(header) {
+	location, ranges, scrubbedThrough := s.Topology.GetLocation(s.Self), map[txn.NodeID]SealRange{}, seal
+	for _, owner := range s.Topology.ListZoneNodes(location.Region, location.Zone) {
+		ranges[owner] = mark(owner, seal, dead)
+		if scrubbedThrough = txn.MinSeal(scrubbedThrough, ranges[owner].Through); ranges[owner].Above != (txn.Seal{}) {
+			scrubbedThrough = txn.Seal{}
+		}
+	}
+	if len(dead) == 0 {
+		return scrubbedThrough, nil
+	}
+	return scrubbedThrough, s.ScrubSections(seal, func(header *txn.Header, section []byte) []byte {
+		if !isTransaction(header) || !s.isMarked(header, ranges) {
 			return section
 		}
 		var scrubbed personal.Values

@@ -1,11 +1,11 @@
 package purge
 
 import (
-	"context"
 	"testing"
 
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
@@ -22,17 +22,17 @@ func TestScrubEmptiesOnlyDeadValuesOfTransactions(t *testing.T) {
 	scrubber := LogScrubber{
 		ScrubSections: func(_ txn.Seal, scrub func(*txn.Header, []byte) []byte) error {
 			for id, section := range sections {
-				sections[id] = scrub(&txn.Header{ID: id}, section)
+				sections[id] = scrub(&txn.Header{ID: id, Position: txn.Position{Time: 1}}, section)
 			}
 			return nil
 		},
-		CoversRecord: func(*txn.Header) bool { return true },
-		VisitReferences: func(_ context.Context, _ txn.Seal, visit func(txn.Reference)) error {
-			visit(live)
-			return nil
-		},
+		Self: 1, Topology: placement.NewUniformTopology([]string{"eu"}, 1, 1),
 	}
-	require.NoError(t, scrubber.RemoveDeadValues(t.Context(), txn.Seal{}))
+	_, err := scrubber.RemoveDeadValues(txn.Seal{Time: 1}, func(_ txn.NodeID, seal txn.Seal, dead ReferenceSet) SealRange {
+		delete(dead, live)
+		return SealRange{Through: seal}
+	})
+	require.NoError(t, err)
 	require.Equal(t, []byte(personal.Values{}.Append(live, []byte("live")).Append(dead, nil)), sections[transactionID])
 	require.Equal(t, command, sections[commandID])
 }

@@ -29,6 +29,8 @@ type LocalState struct {
 	Checkpoint Point
 	// LogsPurgedThrough is the seal through which no log file holds a personal section.
 	LogsPurgedThrough txn.Seal
+	// LogsScrubbedThrough is the time of the last result of LogScrubber.RemoveDeadValues.
+	LogsScrubbedThrough txn.Time
 	// LogsStartSeal is where the logs of the node's home ended when the process started.
 	LogsStartSeal txn.Seal
 	// OldestSegment and NewestSegment are those of raftlog.PersonalSegments.
@@ -174,6 +176,13 @@ func (t *Tracker) ListNodeStatuses() []NodeStatus {
 		statuses[i].Name = t.config.GetNodeName(node)
 	}
 	return statuses
+}
+
+// IsSilent reports whether node, which is in this region, has not reported recently.
+func (t *Tracker) IsSilent(now txn.Time, node txn.NodeID) bool {
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return now.Sub(t.statuses[slices.Index(t.nodes, node)].ReportedAt) >= silenceTimeout
 }
 
 // ListPendingNodes returns the names of the nodes that the purge of an erasure may be waiting for.

@@ -62,6 +62,8 @@ type Config struct {
 	Driver
 	// EstimateStepCount returns the expected cost of a program, in the steps of package eval. If nil, every program is short.
 	EstimateStepCount func(program []byte) int
+	// ReportWrites, if set, receives the encoded purge.WriteReports of the region's home, in its turns.
+	ReportWrites func(report []byte)
 	// OnExecuted, if set, learns of every record that this node executes. record has only Reported and the Header
 	// without Buckets, and must not be retained.
 	OnExecuted func(record *txn.Record, position txn.Position, isCommitted bool)

@@ -52,7 +52,8 @@ type homeEngine struct {
 	transfer     transferState
 	fetcher
 	prefetchBuffers
-	valueBuffer personal.Values
+	valueBuffer   personal.Values
+	writeReporter writeReporter
 
 	// output is what the current turn will put in the mailbox.
 	output homeOutput
@@ -127,6 +128,7 @@ func (e *homeEngine) run() error {
 	if err := e.runReady(); err != nil {
 		return err
 	}
+	e.reportWrites()
 	e.retryParkedReads(e.now)
 	e.reuseFinished()
 	// This would keep the rows of the last transactions in memory.

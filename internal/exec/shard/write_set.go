@@ -190,6 +190,7 @@ func (e *homeEngine) applyWrites(t *transaction, writes *writeSet, end int) (err
 	for _, span := range writes.erasedSpans {
 		if span.Start.GetHome() == e.home && e.Topology.MayHoldPersonal(e.Self, e.home) {
 			e.rows.erasePersonal(span, t.position)
+			e.writeReporter.hasErasure = true
 		}
 	}
 	return nil
@@ -223,8 +224,12 @@ func (e *homeEngine) applyEffect(t *transaction, key txn.Key, state *keyState, e
 // writeRow stores a row that t wrote, with the values that it refers to if this is its home.
 func (e *homeEngine) writeRow(t *transaction, key txn.Key, hash versionlog.Hash, value row.Row, values *personal.Index) error {
 	// The version that it supersedes must be in memory, because the next checkpoint overwrites it.
-	if _, err := e.rows.load(key, hash); err != nil {
+	superseded, err := e.rows.load(key, hash)
+	if err != nil {
 		return err
+	}
+	if e.isReportingWrites() && (value.HasReference() || superseded.GetVersion().Row.HasReference()) {
+		e.writeReporter.next.AddWrite(key, t.position, value)
 	}
 	version := storage.Version{Position: t.position, Row: value, Personal: e.valueBuffer}
 	if e.Topology.MayHoldPersonal(e.Self, key.GetHome()) {

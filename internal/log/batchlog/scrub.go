@@ -8,6 +8,7 @@ import (
 )
 
 // ScrubEntry returns the personal section of entry, with scrub applied to the section of each record at or below through.
+// The Position of header has the seal of the record's final position.
 func ScrubEntry(entry raftlog.Entry, through txn.Seal, scrub func(header *txn.Header, section []byte) []byte) ([]byte, error) {
 	batches, err := decodeEntry(entry)
 	if err != nil || raftlog.IsPurged(entry.Personal) {
@@ -23,7 +24,9 @@ func ScrubEntry(entry raftlog.Entry, through txn.Seal, scrub func(header *txn.He
 		if err != nil {
 			return nil, err
 		}
-		sections[i] = r.GetBytes()
+		if sections[i] = r.GetBytes(); !header.IsCrossBorder() {
+			header.Position = batch.Seal.GetLastPosition()
+		}
 		if through.Covers(header.Position) {
 			sections[i] = scrub(&header, sections[i])
 		}

@@ -3,7 +3,6 @@ package node
 import (
 	"context"
 	"errors"
-	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
@@ -11,20 +10,26 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// A node that restarts without a quorum cannot catch up, and so answers no read. It still executes and checkpoints the
-// committed part of its log, and a value that is dead in that checkpoint never returns. A value never leaves its bucket,
-// so the checkpoint decides for the records whose buckets are all on this node.
-
 const scrubPageBytes = 256 << 10
 
 var errCheckpointChanged = errors.New("this node has replaced its checkpoint")
 
-func (n *node) ownsAllBuckets(header *txn.Header) bool {
-	if len(header.Buckets) == 0 {
-		location := n.topology.GetLocation(n.self)
-		return len(n.topology.ListZoneNodes(location.Region, location.Zone)) == 1
+// scanCheckpoint implements purge.QueryConfig.ScanCheckpoint.
+func (n *node) scanCheckpoint(ctx context.Context, requester txn.NodeID, maxSeal txn.Seal, visit func(txn.Reference)) txn.Seal {
+	seal := n.getCheckpointedSeal()
+	isOwnHistory := requester == n.self
+	n.executor.View(func(x *executor.Executor) { isOwnHistory = isOwnHistory || x.IsCheckpointOfOwnHistory() })
+	if seal == (txn.Seal{}) || !isOwnHistory {
+		return txn.Seal{}
 	}
-	return !slices.ContainsFunc(header.Buckets, func(bucket txn.Bucket) bool { return n.topology.GetBucketOwner(n.self, bucket) != n.self })
+	err := n.visitCheckpointedReferences(ctx, seal, maxSeal, visit)
+	if err == nil {
+		return seal
+	}
+	if !errors.Is(err, errCheckpointChanged) {
+		n.logger.Warn("failed to scan the checkpoint for live personal values", "error", err)
+	}
+	return txn.Seal{}
 }
 
 // getCheckpointedSeal returns a seal through which each record of the node's home is executed or pending in the
@@ -34,9 +39,9 @@ func (n *node) getCheckpointedSeal() (seal txn.Seal) {
 	return seal
 }
 
-// visitCheckpointedReferences is purge.LogScrubber.VisitReferences for this node's buckets, at a checkpoint that covers
-// seal. Transactions that await other nodes stay pending, so it includes the values that those may store.
-func (n *node) visitCheckpointedReferences(ctx context.Context, seal txn.Seal, visit func(txn.Reference)) error {
+// visitCheckpointedReferences visits a checkpoint between seal and maxSeal, with the values that its pending transactions
+// may store. A recovery from the requester's zone could lose the transactions above maxSeal, and so revive a value.
+func (n *node) visitCheckpointedReferences(ctx context.Context, seal, maxSeal txn.Seal, visit func(txn.Reference)) error {
 	snapshotCount := n.executor.GetSnapshotCount()
 	watcher, err := n.store.Watch(storage.WatchOptions{KeepsSnapshot: true})
 	if err != nil {
@@ -50,7 +55,7 @@ func (n *node) visitCheckpointedReferences(ctx context.Context, seal txn.Seal, v
 	isCurrent := func() bool {
 		return !n.getCheckpointedSeal().Less(seal) && watcher.IsCurrent(n.store) && n.executor.GetSnapshotCount() == snapshotCount
 	}
-	if watcher.GetCheckpointCount() > 0 || string(state) == storage.IncompleteState {
+	if watcher.GetCheckpointCount() > 0 || string(state) == storage.IncompleteState || maxSeal.Less(n.getCheckpointedSeal()) {
 		return errCheckpointChanged
 	}
 	if err := shard.VisitPendingReferences(personalState, visit); err != nil {

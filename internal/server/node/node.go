@@ -78,6 +78,7 @@ type node struct {
 	reads     *readclient.Client
 	gateway   *gateway.Gateway
 	purge     *purge.Tracker
+	scrub     logScrub
 	backups   *backup.Agent
 	statuses  *status.Collector
 	// forwarded serves the statements of other gateways.
@@ -169,6 +170,8 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return n.backups.Run(ctx) })
 	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
+	group.Go(func() error { return n.scrub.queries.AnswerQueries(ctx) })
+	group.Go(func() error { return n.scrubCopiesInDoubt(ctx) })
 	group.Go(func() error { return n.logRejoinWaits(ctx) })
 	if n.isPrimary {
 		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)
@@ -218,6 +221,10 @@ func (n *node) deliver(m message.Message) {
 		n.logMalformedMessage(m, n.purge.Receive(executor.ReadClock(), m))
 	case m.Kind == message.ErasurePrepareRequest || m.Kind == message.ErasureRecordRequest || m.Kind == message.ErasureRecordReply:
 		n.logMalformedMessage(m, n.backups.Receive(m))
+	case m.Kind == message.WriteReport:
+		n.logMalformedMessage(m, n.scrub.writes.Receive(m))
+	case m.Kind == message.ReferenceQuery || m.Kind == message.ReferenceReply:
+		n.logMalformedMessage(m, n.scrub.queries.Receive(m))
 	case m.Kind == message.StatusRequest || m.Kind == message.StatusReply:
 		n.logMalformedMessage(m, n.statuses.Receive(m))
 	case m.Kind.IsForLogServer() && m.From == n.self:
@@ -263,6 +270,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		return err
 	}
 	n.router = relay.NewRouter(n.self, n.topology, n.transport.Send)
+	n.initializeScrub()
 	engine := sql.NewEngine(n.topology.GetRegionNames())
 	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
@@ -270,7 +278,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
 		Evaluate: newSQLEvaluator(engine), EstimateStepCount: sql.EstimateStepCount, Send: n.router.Send, Random: newRandom(), Logger: n.logger,
 		FindOldestSnapshot: func() txn.Time { return n.gateway.FindOldestSnapshot() }, Reads: n.reads,
-		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)),
+		ListDroppedRelations: newDroppedRelationLister(engine), CacheBytes: int(n.memory.getShare(rowCachePercent)), ReportWrites: n.newWriteReportSender(),
 	})
 	if err != nil {
 		return fmt.Errorf("restore the checkpoint in %s: %w", directory, err)

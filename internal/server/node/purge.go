@@ -2,8 +2,6 @@ package node
 
 import (
 	"cmp"
-	"context"
-	"errors"
 	"math"
 	"time"
 
@@ -32,10 +30,7 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 	config := purge.Config{
 		Self: n.self, Topology: n.topology, Deadline: n.getPurgeDeadline(), Send: n.transport.Send, Logger: n.logger,
 		ReadLocalState: n.readPurgeState, FindOldestCopy: n.gateway.FindOldestCopy,
-		ReadFrontier: func() (frontier txn.Seal) {
-			n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(n.topology.GetLocation(n.self).Region) })
-			return frontier
-		},
+		ReadFrontier:      n.readHomeFrontier,
 		RequestCheckpoint: func() { n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() }) },
 		GetNodeName:       func(id txn.NodeID) string { return n.host.directory.GetHost(id).Name },
 		ListRetiredHosts:  n.host.coordinator.ListUnpurgedNodes,
@@ -58,56 +53,17 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 	return tracker
 }
 
+func (n *node) readHomeFrontier() (frontier txn.Seal) {
+	n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(n.topology.GetLocation(n.self).Region) })
+	return frontier
+}
+
 func (n *node) readPurgeState() purge.LocalState {
 	logs := n.logs.GetPurgeStatus()
 	state := purge.LocalState{
 		LogsPurgedThrough: logs.PurgedThrough, LogsStartSeal: logs.StartSeal, OldestSegment: logs.Oldest, NewestSegment: logs.Newest,
-		HasCorruptLogs: logs.Oldest == 0,
+		HasCorruptLogs: logs.Oldest == 0, LogsScrubbedThrough: txn.Time(n.scrub.scrubbedThrough.Load()),
 	}
 	n.executor.View(func(x *executor.Executor) { state.Checkpoint, state.IsCaughtUp = x.GetPurgePoint(), x.IsCaughtUp() })
 	return state
-}
-
-// scrubOverdueLogs runs until ctx ends. It scrubs the personal log files while the oldest has outlived the
-// retention for a node that is down.
-func (n *node) scrubOverdueLogs(ctx context.Context) error {
-	deadline, region := n.getPurgeDeadline(), n.topology.GetLocation(n.self).Region
-	var oldestSegment uint32
-	for oldestSince := time.Now(); ; {
-		select {
-		case <-ctx.Done():
-			return nil
-		case <-time.After(deadline.GetMaxCheckpointInterval()):
-		}
-		if files := n.logs.GetPurgeStatus(); files.Oldest != oldestSegment || files.Newest == 0 {
-			oldestSegment, oldestSince = files.Oldest, time.Now()
-		}
-		if time.Since(oldestSince) < deadline.GetMaxAbsence()+deadline.GetSegmentAge() {
-			continue
-		}
-		var frontier txn.Seal
-		n.executor.View(func(x *executor.Executor) { frontier = x.GetFrontier(region) })
-		err := n.scrubLogs(ctx, frontier)
-		if err != nil && ctx.Err() == nil {
-			n.logger.Warn("failed to remove dead values from the personal log", "error", err)
-		}
-	}
-}
-
-// scrubLogs takes the live values from the whole zone if it can read that, and otherwise from this node's checkpoint.
-func (n *node) scrubLogs(ctx context.Context, seal txn.Seal) (zoneErr error) {
-	scrubber := purge.LogScrubber{ScrubSections: n.logs.ScrubSections, CoversRecord: func(*txn.Header) bool { return true }}
-	if n.executor.IsCaughtUp() {
-		scrubber.VisitReferences = n.gateway.VisitReferences
-		zoneErr = scrubber.RemoveDeadValues(ctx, seal)
-		if zoneErr == nil {
-			return nil
-		}
-	}
-	scrubber.CoversRecord, scrubber.VisitReferences = n.ownsAllBuckets, n.visitCheckpointedReferences
-	err := scrubber.RemoveDeadValues(ctx, n.getCheckpointedSeal())
-	if errors.Is(err, errCheckpointChanged) {
-		return zoneErr
-	}
-	return errors.Join(zoneErr, err)
 }

@@ -23,10 +23,9 @@ var testCases = []testCase{
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
-	{"F100", isolateNodesAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
-	{"F101", restartNodeWithTwoReplicasDown, twoNodesPerZone, race, `^an erased value remains on eu-c`},
+	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F055", eraseAfterLateLinkAndDrop, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F058", eraseSourceOfCopyInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
+	{"F058", eraseSourceOfResentValueInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F047", writeBeforeReceivingMigration, threeRegions, race, `^the value crossed a border$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
@@ -52,7 +51,6 @@ var testCases = []testCase{
 
 	// False errors and misleading reports.
 	{"F042", reuseKeyOfLostGlobalWrite, twoRegions, race, `^55P03`},
-	{"F120", eraseWithTwoReplicasDown, twoNodesPerZone, race, `^40003`},
 	{"F172", lockInOppositeOrders, nil, race, `^57014: .*; 57014: `},
 	{"F125", callFunctionWithVoidParameter, nil, deterministic, `^42883: .*void`},
 	{"F125", describeTableColumn, nil, deterministic, `no table OID$`},

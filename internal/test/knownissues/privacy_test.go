@@ -125,39 +125,22 @@ func eraseWhileNodeIsDown(c *cluster) string {
 	return probePurge(c, "eu-c", canary)
 }
 
-func isolateNodesAfterErasure(c *cluster) string {
-	s := c.openSession("eu-a")
+func restartIsolatedNodeAfterErasure(c *cluster) string {
+	s := c.openSession("eu-a-1")
+	c.applyToNodes(c.Kill, "eu-c")
 	insertRiders(s)
-	logNode, otherNode := c.findLogNode("eu-a")
 	eraseRiders(s)
-	s.runSQL("SELECT count(name) FROM riders WHERE home = 'eu'")
-	c.isolateNodes(logNode)
-	c.isolateNodes(otherNode)
-	return probePurge(c, logNode, canary)
+	c.isolateNodes("eu-a-1")
+	c.applyToNodes(c.Kill, "eu-a-1")
+	c.applyToNodes(c.Start, "eu-a-1")
+	return probePurge(c, "eu-a-1", canary)
 }
 
-func restartNodeWithTwoReplicasDown(c *cluster) string {
-	insertRiders(c.openSession("eu-a"))
-	gateway, rowNodeA := c.findLogNode("eu-a")
-	_, rowNodeB := c.findLogNode("eu-b")
-	returningNode, _ := c.findLogNode("eu-c")
-	c.applyToNodes(c.Kill, returningNode)
-	eraseRiders(c.openSession(gateway))
-	c.applyToNodes(c.Kill, rowNodeA, rowNodeB)
-	time.Sleep(purgeDeadline)
-	c.applyToNodes(c.Start, returningNode)
-	return probePurge(c, returningNode, canary)
-}
-
-func eraseSourceOfCopyInDoubt(c *cluster) string {
+func eraseSourceOfResentValueInDoubt(c *cluster) string {
 	s := c.openSession("eu")
 	insertRiders(s)
 	s.runSQL(`CREATE TABLE cards (home region, id bigint, rider_id bigint, holder personal.text, PRIMARY KEY (home, id),
-			CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders);
-		CREATE PROCEDURE issue_card(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN
-			INSERT INTO cards SELECT home, id + 100, id, name FROM riders WHERE home = 'eu' AND id = p_id;
-			INSERT INTO riders VALUES ('us', p_id);
-		END $$`)
+			CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders)`)
 	// The delay gives a cross-border copy a later position than an erasure that is sent just after it.
 	require.NoError(c.t, c.Delay(c.t.Context(), "us", 100*time.Millisecond))
 	var writers, erasers [8]session
@@ -165,12 +148,16 @@ func eraseSourceOfCopyInDoubt(c *cluster) string {
 		writers[i], erasers[i] = c.openSessionWithTimeout("eu", probeTimeout), c.openSessionWithTimeout("eu", probeTimeout)
 	}
 	time.Sleep(3 * time.Second)
-	s.runSQL("CALL issue_card(0)")
+	s.runSQL("INSERT INTO riders VALUES ('us', 0), ('eu', 0)")
+	for i, writer := range writers {
+		name := writer.runSQL("BEGIN", fmt.Sprintf("SELECT name FROM riders WHERE home = 'eu' AND id = %d", i+1))
+		writer.runSQL(fmt.Sprintf("INSERT INTO cards VALUES ('eu', 100 + %d, %[1]d, '%s'); INSERT INTO riders VALUES ('us', %[1]d)", i+1, name))
+	}
 	c.isolateNodes("eu")
 	var copyErrors, erasureErrors [len(writers)]error
 	var group sync.WaitGroup
 	for i := range writers {
-		group.Go(func() { _, copyErrors[i] = writers[i].trySQL(fmt.Sprintf("CALL issue_card(%d)", i+1)) })
+		group.Go(func() { _, copyErrors[i] = writers[i].trySQL("COMMIT") })
 		group.Go(func() {
 			time.Sleep(time.Duration(i+1) * 6 * time.Millisecond)
 			_, erasureErrors[i] = erasers[i].trySQL(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", i+1))

@@ -1,7 +1,6 @@
 package knownissues
 
 import (
-	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -87,16 +86,4 @@ func rebootZoneWhileAnotherIsDown(c *cluster) string {
 		return "eu commits nothing through eu-a 30 s after its reboot"
 	}
 	return ""
-}
-
-func eraseWithTwoReplicasDown(c *cluster) (violation string) {
-	s := c.openSession("eu-a-1")
-	insertRiders(s)
-	eraser := c.openSessionWithTimeout("eu-a-1", probeTimeout)
-	c.applyToNodes(c.Kill, "eu-a-2", "eu-b-2")
-	time.Sleep(probeTimeout)
-	for id := 1; id <= riderCount && violation == ""; id++ {
-		violation = eraser.probeSQL(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id))
-	}
-	return violation
 }

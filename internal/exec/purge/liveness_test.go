@@ -1,0 +1,127 @@
+package purge
+
+import (
+	"cmp"
+	"context"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/assert"
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// In twoNodeZones, nodes 1, 3 and 5 own the even buckets.
+var (
+	twoNodeZones    = placement.NewUniformTopology([]string{"eu"}, 1, 2)
+	loggedReference = txn.Reference{Owner: txn.ID{Origin: 1, Serial: 1}}
+)
+
+// isScrubbed reports whether a scrub at time 100 empties loggedReference in a record of buckets at time 10.
+func isScrubbed(t *testing.T, mark OwnerMarker, buckets ...txn.Bucket) bool {
+	header := txn.Header{ID: loggedReference.Owner, Position: txn.Position{Time: 10}, Buckets: buckets}
+	section := personal.Values{}.Append(loggedReference, []byte("value"))
+	scrubber := LogScrubber{Self: 1, Topology: twoNodeZones, ScrubSections: func(_ txn.Seal, scrub func(*txn.Header, []byte) []byte) error {
+		section = scrub(&header, section)
+		return nil
+	}}
+	_, err := scrubber.RemoveDeadValues(txn.Seal{Time: 100}, mark)
+	require.NoError(t, err)
+	value, _ := section.Find(loggedReference)
+	return len(value) == 0
+}
+
+func TestWriteHistoryProvesAValueDeadOnlyIfItIsComplete(t *testing.T) {
+	// Report number n covers the times up to 10*n.
+	newReport := func(number uint64, id int64, written row.Row) WriteReport {
+		end := txn.Time(10 * number)
+		report := WriteReport{Number: number, Floor: txn.Seal{Time: end - 10}, ExecutedThrough: txn.Seal{Time: end}}
+		report.AddWrite(txn.NewKey(0, 1).AppendInt(id), txn.Position{Time: end}, written)
+		return report
+	}
+	holder := row.Row(nil).AppendReference(loggedReference)
+	insertion, erasure, duplication := newReport(1, 1, holder), newReport(2, 1, nil), newReport(2, 2, holder)
+	restarted, pending, late := erasure, erasure, newReport(11, 1, nil)
+	restarted.StartedAt, pending.ExecutedThrough.Time, late.Number = 1, 15, 2
+	for name, test := range map[string]struct {
+		reports    []WriteReport
+		buckets    []txn.Bucket
+		maxBytes   int
+		isScrubbed bool
+	}{
+		"erased":                  {reports: []WriteReport{insertion, erasure}, isScrubbed: true},
+		"both holders erased":     {reports: []WriteReport{insertion, duplication, newReport(3, 1, nil), newReport(4, 2, nil)}, isScrubbed: true},
+		"live":                    {reports: []WriteReport{insertion}},
+		"second holder":           {reports: []WriteReport{insertion, duplication, newReport(3, 1, nil)}},
+		"lost report":             {reports: []WriteReport{insertion, newReport(3, 1, nil)}},
+		"restarted owner":         {reports: []WriteReport{insertion, restarted}},
+		"pending transaction":     {reports: []WriteReport{insertion, pending}},
+		"erasure above own log":   {reports: []WriteReport{insertion, late}},
+		"owner without reports":   {reports: []WriteReport{insertion, erasure}, buckets: []txn.Bucket{0}},
+		"insertion over maxBytes": {reports: []WriteReport{insertion, newReport(2, 2, nil)}, maxBytes: 2 * insertion.measureBytes()},
+	} {
+		history := NewWriteHistory([]txn.NodeID{1, 2}, cmp.Or(test.maxBytes, 1<<20))
+		for _, report := range test.reports {
+			require.NoError(t, history.Receive(message.Message{From: 2, Public: report.Encode()}))
+		}
+		require.Equal(t, test.isScrubbed, isScrubbed(t, history.MarkReferences, append(test.buckets, 1)...), name)
+	}
+}
+
+func TestCheckpointOfAnyReplicaProvesAValueDead(t *testing.T) {
+	// Node 2 is silent, node 4 refuses, and node 6 has the checkpoint.
+	for name, test := range map[string]struct {
+		checkpointTime     txn.Time
+		isLive, isScrubbed bool
+	}{
+		"dead":                     {checkpointTime: 20, isScrubbed: true},
+		"live":                     {checkpointTime: 20, isLive: true},
+		"checkpoint before record": {checkpointTime: 9},
+		"no checkpoint":            {},
+	} {
+		var nodes [7]*CheckpointQueries
+		for _, self := range twoNodeZones.ListRegionNodes(0) {
+			nodes[self] = NewCheckpointQueries(QueryConfig{
+				Topology: twoNodeZones, Timeout: time.Hour, IsSilent: func(node txn.NodeID) bool { return node == 2 },
+				ReadFrontier: func() txn.Seal { return txn.Seal{Time: 100} },
+				Send: func(m message.Message) {
+					m.From = self
+					assert.NoError(t, nodes[m.To].Receive(m))
+				},
+				ScanCheckpoint: func(_ context.Context, _ txn.NodeID, _ txn.Seal, visit func(txn.Reference)) txn.Seal {
+					if self != 6 {
+						return txn.Seal{}
+					}
+					if test.isLive {
+						visit(loggedReference)
+					}
+					return txn.Seal{Time: test.checkpointTime}
+				},
+			})
+			go func() { _ = nodes[self].AnswerQueries(t.Context()) }()
+		}
+		mark := func(owner txn.NodeID, seal txn.Seal, dead ReferenceSet) SealRange {
+			return nodes[1].MarkReferences(t.Context(), owner, seal, dead)
+		}
+		require.Equal(t, test.isScrubbed, isScrubbed(t, mark, 1), name)
+		require.False(t, isScrubbed(t, mark), "%s: the record has all buckets", name)
+	}
+}
+
+func TestReturningNodeServesOnceItHasScrubbedItsLogs(t *testing.T) {
+	old := txn.Seal{Time: startTime.Add(-time.Hour)}
+	n := newTestNode(t, LocalState{Checkpoint: Point{Through: old}, OldestSegment: 5, NewestSegment: 6, IsCaughtUp: true, LogsScrubbedThrough: old.Time})
+	for range 5 {
+		n.frontier.Time, n.state.Checkpoint.Through.Time = n.now, n.now
+		n.runRound()
+		require.True(t, n.mustPurgeFirst())
+	}
+	n.state.LogsScrubbedThrough = n.now
+	n.runRound()
+	require.False(t, n.mustPurgeFirst())
+}

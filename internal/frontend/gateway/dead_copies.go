@@ -1,0 +1,48 @@
+package gateway
+
+import (
+	"context"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/sql"
+)
+
+// FindDeadCopies returns the new values of a cross-border record that its replay cannot store, whether it commits or not.
+// Those derive from a value that no row of its footprint has at its position. A value derives only from others of its home.
+func (g *Gateway) FindDeadCopies(ctx context.Context, encodedRecord []byte) (purge.ReferenceSet, error) {
+	record, err := txn.DecodeRecord(encodedRecord)
+	if err != nil {
+		return nil, err
+	}
+	missing, err := sql.DecodeDerivations(&record)
+	var spans []txn.Span
+	for _, access := range record.Footprint.Keys {
+		spans = append(spans, txn.Span{Start: access.Key})
+	}
+	for _, access := range record.Footprint.Spans {
+		spans = append(spans, access.Span)
+	}
+	markFound := func(rows []shard.KeyVersion) {
+		for _, found := range rows {
+			for reference := range found.Row.IterateReferences() {
+				delete(missing.Sources, reference)
+			}
+		}
+	}
+	s, p := g.startInternalSession(), &snapshot{floor: record.Position.GetPredecessor(), isFixed: true}
+	for i := 0; i < len(spans) && len(missing.Sources) > 0 && err == nil; i++ {
+		switch span := spans[i]; {
+		case span.Start.GetHome() != g.region:
+		case span.End == nil:
+			err = s.scanOwnerAtFloor(ctx, g.getOwner(span.Start), span, p, markFound)
+		default:
+			err = s.scanAtFloor(ctx, span, p, markFound)
+		}
+	}
+	if err != nil {
+		return nil, err
+	}
+	return missing.CollectDependents(), nil
+}
