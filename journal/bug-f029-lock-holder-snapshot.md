@@ -11,6 +11,6 @@
 
 - **Found by:** the `sessions` tester.
 - **Cause:** `advanceSnapshot` took the snapshot to be unread, and `canReopen` to be read, so any DDL gave 40001.
-- **Fix:** If the catalog has changed, an earlier statement's query of it counts as a read of a row: the lock succeeds, and the snapshot stays.
-- **Test:** `TestValidRequestsGetNoSpuriousError`.
-- **Cost:** This undoes the fix for that case. As in `bd2cc5f`, such a block reads its older snapshot, and a write that depends on it gets 40001 at `COMMIT`.
+- **Fix:** Keeping the old snapshot brought the bug back. Now the block's earlier statements run again on the new snapshot. If their results are the same, it moves there. Otherwise the lock succeeds, and the next read, or error of a name, is 40001.
+- **Test:** `TestValidRequestsGetNoSpuriousError`. Its subtest required the outdated answer, and now requires the new one or 40001.
+- **Cost:** Those statements run twice. A block whose catalog query has another result after the DDL must be retried.

@@ -15,3 +15,11 @@
 - **Fix:** That description confirms its era in every mode. Each compilation of the `INSERT` checks that its columns still have their indexes, and otherwise gives 40001.
 - **Test:** `TestCopyUsesTheColumnOrderOfTheTableThatItWrites`.
 - **Cost:** One more round trip between zones for a `COPY FROM` outside mode `fresh`. An auto-commit `COPY` can get 40001 where PostgreSQL would block the DDL.
+
+## A region wrote before it received an acknowledged migration
+
+- **Symptom:** eu replaced a shared column by a personal one while br was cut off. br then wrote it, and the value went abroad at the heal.
+- **Cause:** DDL needs only a majority, and a cut-off region must keep committing.
+- **Fix:** DDL that makes a column or parameter personal is compared, by name and by index, with every catalog that another region may still use. If it is shared in one, the DDL needs that region (55R01), and is acknowledged once that region's log has entered its era. Until then its status is `pending`.
+- **Test:** `TestReclassificationNeedsEveryRegion`. No test cuts a region between the commit and the acknowledgement.
+- **Cost:** Such DDL fails in a cut, and takes half a round trip longer. That includes dropping a shared column whose index a personal one takes.

@@ -1,10 +1,14 @@
 package sql
 
 import (
+	"slices"
+
 	"github.com/cespare/xxhash/v2"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -27,6 +31,15 @@ func (e *expectation) invalidateDigest() { e.digest, e.isDigestOutdated = 0, tru
 // from the last Run, a reconnaissance, and must not have been passed to Reveal.
 func (t *Transaction) ExpectResult(call *Call, result *Result) {
 	call.expectation, t.isInteractive = t.newResultExpectation(call, result), true
+}
+
+// ReproducesResults restarts t, a Fork, and reports whether each of calls has in c the result that ExpectResult has received.
+func (t *Transaction) ReproducesResults(c *catalog.Catalog, store kv.Store, calls []*Call) bool {
+	t.Restart()
+	return !slices.ContainsFunc(calls, func(call *Call) bool {
+		result, err := t.Run(c, store, t.CopyCall(call), Reconnaissance)
+		return err != nil || t.newResultExpectation(call, result).plainDigest != call.plainDigest
+	})
 }
 
 func (t *Transaction) newResultExpectation(call *Call, result *Result) expectation {

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"cmp"
 	"crypto/sha256"
 	"encoding/binary"
 	"errors"
@@ -21,11 +22,15 @@ import (
 // A homed transaction sees a global claim only in its era. So a global transaction first reserves the key in the gateway's
 // home, with a row that has a third field: the number of such transactions that may commit. In a claim that field is 0, and a
 // fourth identifies the role. The claims of earlier releases have no role, and belong to all.
+// A homed transaction that meets a reservation has it revoked by a row of the same form in home Global. That row fails the
+// global claims whose expiry is not after its own.
 
 const (
 	idempotencyKeyConstraint = "domicile.idempotency_key"
 	// keyOwnerConstraint replaces it for another role's claim, which may be that of an unrelated write.
 	keyOwnerConstraint = "domicile.key_owner"
+	// keyReservationConstraint marks the 55P03 of a key that a transaction of the other kind may still claim.
+	keyReservationConstraint = "domicile.key_reservation"
 	// The argument hash of the routines is the hash of the key, followed by that of the role.
 	keyHashLength  = 16
 	roleHashLength = 8
@@ -72,6 +77,24 @@ func (claim IdempotencyClaim) NewReservationChange(change int64) InternalCall {
 	return InternalCall{"CALL domicile.reserve_key($1, $2, $3, $4)", append(claim.listArguments(), value.NewInt(change))}
 }
 
+// NewReservationRevocation returns the global call after which the key's earlier reservations no longer count. It fails with
+// 23505 if a global transaction has claimed the key.
+func (claim IdempotencyClaim) NewReservationRevocation() InternalCall {
+	return InternalCall{"CALL domicile.revoke_key_reservations($1, $2, $3)", claim.listArguments()}
+}
+
+// IsKeyReservedError reports whether err says that another transaction with the idempotency key may still commit.
+func IsKeyReservedError(err error) bool { return violatesConstraint(err, keyReservationConstraint) }
+
+// IsClaimError reports whether err is the failure of IdempotencyClaim.NewWrite.
+func IsClaimError(err error) bool { return IsDuplicateTransaction(err) || IsKeyReservedError(err) }
+
+func newKeyReservedError() error {
+	failure := sqlerr.New(sqlerr.LockNotAvailable, "another transaction with this domicile.idempotency_key may still commit")
+	failure.Constraint = keyReservationConstraint
+	return failure
+}
+
 // IsDuplicateTransaction reports whether err says that the transaction's idempotency key is claimed, by any role.
 func IsDuplicateTransaction(err error) bool {
 	return violatesConstraint(err, idempotencyKeyConstraint) || violatesConstraint(err, keyOwnerConstraint)
@@ -93,6 +116,10 @@ var idempotencyRoutines = []plpgsql.SystemRoutine{
 	{
 		Definition: defineSystemRoutine("claim_global_key", value.Void, claimParameters...),
 		Effects:    plan.Effects{WritesGlobal: true}, Run: claimGlobalKey, IsInternal: true,
+	},
+	{
+		Definition: defineSystemRoutine("revoke_key_reservations", value.Void, claimParameters...),
+		Effects:    plan.Effects{WritesGlobal: true}, Run: revokeKeyReservations, IsInternal: true,
 	},
 	{
 		Definition: defineSystemRoutine("reserve_key", value.Void, append(slices.Clip(claimParameters), defineInput("change", value.Int8))...),
@@ -132,13 +159,23 @@ func checkUnclaimed(c *eval.Context, arguments []value.Value, home txn.Home) (ro
 	return nil, failure
 }
 
-// readKeyReservation is checkUnclaimed for both the gateway's home and home Global.
+// readKeyReservation is checkUnclaimed for both the gateway's home and home Global. It omits a revoked reservation.
 func readKeyReservation(c *eval.Context, arguments []value.Value) (row.Row, error) {
 	reservation, err := checkUnclaimed(c, arguments, c.Home)
-	if err == nil {
-		_, err = checkUnclaimed(c, arguments, txn.Global)
+	if err != nil {
+		return nil, err
+	}
+	revocation, err := checkUnclaimed(c, arguments, txn.Global)
+	if decodeExpiry(reservation) <= decodeExpiry(revocation) {
+		return nil, err
 	}
 	return reservation, err
+}
+
+// decodeExpiry returns 0 for an absent row.
+func decodeExpiry(stored row.Row) (expiry int64) {
+	decodeIntegers(stored, &expiry)
+	return expiry
 }
 
 func checkKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -181,7 +218,7 @@ func claimKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	if err != nil {
 		return value.Null, err
 	} else if reservation != nil {
-		return value.Null, sqlerr.New(sqlerr.LockNotAvailable, "a global transaction with this domicile.idempotency_key may still commit")
+		return value.Null, newKeyReservedError()
 	}
 	return value.Null, putClaim(c, arguments, c.Home)
 }
@@ -194,23 +231,41 @@ func decodeClaim(stored row.Row) (reservationCount, roleHash int64) {
 	return fields[2].Int, fields[3].Int
 }
 
+// isClaimRevoked reports whether a global transaction with the claim in arguments can no longer commit. It fails if the key
+// has a global claim.
+func isClaimRevoked(c *eval.Context, arguments []value.Value) (bool, error) {
+	revocation, err := checkUnclaimed(c, arguments, txn.Global)
+	return revocation != nil && arguments[2].GetInt() <= decodeExpiry(revocation), err
+}
+
 func reserveKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	reservation, err := readKeyReservation(c, arguments)
 	if err != nil {
 		return value.Null, err
 	}
+	// The row may no longer count a revoked reservation, so removing that one must not lower the count.
+	if isRevoked, err := isClaimRevoked(c, arguments); err != nil || isRevoked {
+		return value.Null, err
+	}
 	var next row.Row
 	count, _ := decodeClaim(reservation)
 	if count += arguments[3].GetInt(); count > 0 {
-		next = row.Row{}.AppendInt(arguments[2].GetInt()).AppendInt(0).AppendInt(count)
+		next = row.Row{}.AppendInt(max(arguments[2].GetInt(), decodeExpiry(reservation))).AppendInt(0).AppendInt(count)
 	}
 	return value.Null, putSystemRow(c, buildClaimKey(c.Home, arguments[0]), next)
 }
 
+func revokeKeyReservations(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	if isRevoked, err := isClaimRevoked(c, arguments); err != nil || isRevoked {
+		return value.Null, err
+	}
+	return value.Null, putSystemRow(c, buildClaimKey(txn.Global, arguments[0]), row.Row{}.AppendInt(arguments[2].GetInt()).AppendInt(0).AppendInt(1))
+}
+
 // claimGlobalKey also deletes expired claims, since a transaction of their own would open an era.
 func claimGlobalKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	if _, err := checkUnclaimed(c, arguments, txn.Global); err != nil {
-		return value.Null, err
+	if isRevoked, err := isClaimRevoked(c, arguments); err != nil || isRevoked {
+		return value.Null, cmp.Or(err, newKeyReservedError())
 	}
 	var expired []txn.Key
 	relation, own := txn.NewPrefixSpan(txn.NewKey(txn.Global, idempotencyKeyRelation)), buildClaimKey(txn.Global, arguments[0])

@@ -24,7 +24,7 @@ func (c clientSession) Describe(statement *Statement) error {
 		}
 	}
 	if t := c.interactive; t != nil && err != nil {
-		return c.expectCatalogError(t, statement, err)
+		return c.expectCatalogError(t, statement, t.convertOutdatedError(err))
 	}
 	return err
 }
@@ -43,11 +43,13 @@ func (c clientSession) Execute(calls []Call) ([]*sql.Result, error) {
 		}
 		c.finishCopy(err)
 	}
-	if failure := c.settleFunctions(err); err == nil && failure != nil {
-		results, err = nil, failure
+	c.mayReclassify = c.mayReclassify || sql.IsDuplicateTransaction(err) && hasDefinition(calls)
+	failure := c.settleFunctions(c.confirmReclassification(err))
+	if err == nil && failure != nil {
+		results = nil
 	}
 	c.releaseLocks()
-	return results, err
+	return results, failure
 }
 
 // Commit implements Session.
@@ -61,7 +63,7 @@ func (c clientSession) Commit() error {
 		c.session.Rollback()
 	}
 	c.finishCopy(err)
-	return c.settleFunctions(err)
+	return c.settleFunctions(c.confirmReclassification(err))
 }
 
 // Rollback implements Session.

@@ -119,6 +119,9 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 	}
 	t.calls, t.bound = slices.Concat([]Call{call}, t.calls), slices.Concat([]*sql.Call{nil}, t.bound)
 	results, err := s.write(t)
+	if !t.isGlobal && sql.IsKeyReservedError(err) && s.tryRevokeReservations(claim) {
+		results, err = s.write(t)
+	}
 	if t.isGlobal && sql.IsDuplicateTransaction(err) {
 		// This acknowledges the original, whose era may not have started.
 		err = cmp.Or(s.awaitOwnFrontier(s.token), err)

@@ -26,8 +26,6 @@ type interactiveTransaction struct {
 	// readMode is the one that chose the snapshot.
 	readMode ReadMode
 	writes   bool
-	// keepsCatalog is set during a call that follows a query of the catalog, unless a write or a savepoint precedes it.
-	keepsCatalog bool
 	// hasCatalogError is set by an error that the catalog may have caused and that ROLLBACK TO may undo.
 	hasCatalogError bool
 	// writesGlobalRows excludes DDL.
@@ -61,7 +59,7 @@ func (s *session) commitInteractive() error {
 	}
 	if t.schema != nil && t.isGlobal {
 		s.deadline = time.Time{}
-		_, err := t.schema.Commit()
+		_, err := s.commitSchemaChange(t)
 		return err
 	}
 	// The dry run builds its own store.

@@ -10,7 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
-// maxUnusedReservationCount bounds Gateway.unusedReservations. A further one lasts until its key expires.
+// maxUnusedReservationCount bounds Gateway.unusedReservations. A further one lasts until it is revoked.
 const maxUnusedReservationCount = 4096
 
 // unusedReservation is the reservation of an idempotency key by a global transaction that cannot commit.
@@ -37,6 +37,13 @@ func (s *session) reserveKey(t *transaction) error {
 		s.gateway.enqueueReservation(&unusedReservation{t.globalClaim, token, ticket, txnstatus.Committed})
 	}
 	return cmp.Or(s.hideUnknownOutcome(s.gateway.region, err), s.checkDeadline())
+}
+
+// tryRevokeReservations reports whether the global transactions that have reserved the key of claim are decided at the
+// session's token. Their gateways may have failed.
+func (s *session) tryRevokeReservations(claim sql.IdempotencyClaim) bool {
+	_, err := s.writeSideEffects(txn.Global, claim.NewReservationRevocation())
+	return err == nil || sql.IsDuplicateTransaction(err)
 }
 
 // releaseKey undoes reserveKey after a definite failure of t, also if that is the statement's timeout.

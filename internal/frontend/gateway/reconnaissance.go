@@ -179,7 +179,7 @@ func (s *session) classifyFailure(t *transaction, failure error) error {
 			return failure
 		}
 	}
-	if t.isGlobal && t.isInteractive && !sql.IsDuplicateTransaction(failure) {
+	if t.isGlobal && t.isInteractive && !sql.IsClaimError(failure) {
 		return newConflictError()
 	} else if t.isGlobal {
 		// The dry run saw one whole era, so its error is real. DDL that fails is never logged, since

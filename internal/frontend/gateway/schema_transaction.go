@@ -24,10 +24,21 @@ func (t *transaction) leavesPendingWork(index int, failure error) bool {
 	return c != nil && c.Stage == nil && len(c.ListPendingTables()) > 0 && (index == len(t.calls)-1 || catalog.FindUnfilledTable(failure) != "")
 }
 
+func hasDefinition(calls []Call) bool {
+	return slices.ContainsFunc(calls, func(call Call) bool { return call.Statement.Parsed.Kind == parser.DDL })
+}
+
+func (s *session) commitSchemaChange(t *interactiveTransaction) ([]*sql.Result, error) {
+	if err := s.prepareReclassification(t.source.era, t.getCatalog(t.source.era)); err != nil {
+		return nil, err
+	}
+	return t.schema.Commit()
+}
+
 // refuseGlobalRecord returns the error of a dry run that has found that t cannot be one global record.
 func (t *transaction) refuseGlobalRecord() error {
 	switch {
-	case !slices.ContainsFunc(t.calls, func(call Call) bool { return call.Statement.Parsed.Kind == parser.DDL }):
+	case !hasDefinition(t.calls):
 		return globallog.NewHomedAccessError()
 	case t.isInteractive:
 		return newConflictError()
@@ -75,7 +86,7 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	}
 	bound := slices.Clone(t.bound)
 	s.deadline = time.Time{}
-	sequenced, err := t.schema.Commit()
+	sequenced, err := s.commitSchemaChange(t)
 	if sequenced == nil {
 		if err != nil {
 			results = nil

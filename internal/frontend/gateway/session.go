@@ -45,6 +45,8 @@ type session struct {
 	isClient, hasSlot bool
 	// runsDeferredCall marks the one kind of the gateway's own sessions that may take advisory locks.
 	runsDeferredCall bool
+	// mayReclassify is set if confirmReclassification must check the call in progress.
+	mayReclassify bool
 	// backoffEnd is zero unless the last call was refused with 53000.
 	backoffEnd time.Time
 

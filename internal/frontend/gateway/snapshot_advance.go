@@ -3,13 +3,17 @@ package gateway
 import (
 	"errors"
 
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // advanceSnapshot makes the rest of the running execution see the writes up to position, which the token covers, or
-// returns errRestart. If the execution has already read rows, or a catalog that has changed since, that happens only if isRequired is set.
+// returns errRestart. If the execution has already read rows, that happens only if isRequired is set.
 func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error {
 	src := s.source
 	p := src.snapshot
@@ -20,7 +24,7 @@ func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error 
 			return errRestart
 		}
 		return nil
-	case s.settings.ReadMode == ReadStale || p.covered == 0 || !p.position.Less(position) || src.hasReadRows && !isRequired:
+	case s.settings.ReadMode == ReadStale || p.covered == 0 || !p.position.Less(position) || src.hasReadRows && !isRequired || src.isOutdated:
 		return nil
 	case !p.isFixed:
 		return errRestart
@@ -30,9 +34,6 @@ func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error 
 	case err != nil:
 		return err
 	case era.getCatalogPosition() != src.era.getCatalogPosition():
-		if !isRequired && s.interactive.keepsCatalog {
-			return nil
-		}
 		// The statement must be compiled again.
 		return errRestart
 	case src.hasReadRows:
@@ -46,31 +47,32 @@ func (s *session) advanceSnapshot(position txn.Position, isRequired bool) error 
 
 // noteRowRead precedes each read that starts at key.
 func (src *source) noteRowRead(key txn.Key) error {
-	if key.GetHome() == txn.Global && key.GetRelation() == catalog.RelationID {
-		return nil
+	if key.GetHome() != txn.Global || key.GetRelation() != catalog.RelationID {
+		src.hasReadRows = true
 	}
-	if src.hasReadRows = true; src.isOutdated {
+	if src.isOutdated {
 		return newConflictError()
 	}
 	return nil
 }
 
 // runRestartableCall is runClientCall. If a function needs newer definitions than those of t's snapshot, it repeats
-// call on a new snapshot, or returns 40001 if t has used the old one.
+// call on a new snapshot, or returns 40001 if t has written or has a savepoint. If an earlier query of the catalog has
+// another result there, t keeps its snapshot and can read nothing more.
 func (s *session) runRestartableCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
-	t.keepsCatalog = t.source.newest != txn.Position{} && !t.writes && !t.sql.HasSavepoint()
-	if t.source.hasReadRows || !t.canReopen() {
+	hasQueriedCatalog := t.source.newest != txn.Position{} && !t.writes && !t.sql.HasSavepoint()
+	if t.source.hasReadRows || !t.canReopen() && !hasQueriedCatalog {
 		result, err := s.runClientCall(t, call)
-		if t.keepsCatalog = false; errors.Is(err, errRestart) {
+		if errors.Is(err, errRestart) {
 			err = newConflictError()
 		}
-		return result, err
+		return result, t.convertOutdatedError(err)
 	}
 	for {
 		before, restoreAttempt, callCount := *t, t.sql.SaveAttempt(), len(s.listFunctionCalls())
 		result, err := s.runClientCall(t, call)
 		if !errors.Is(err, errRestart) {
-			return result, err
+			return result, t.convertOutdatedError(err)
 		}
 		*t = before
 		restoreAttempt()
@@ -78,5 +80,36 @@ func (s *session) runRestartableCall(t *interactiveTransaction, call Call) (*sql
 		if err := s.openSnapshot(t, nil); err != nil {
 			return nil, err
 		}
+		if hasQueriedCatalog && !s.reproducesResults(t) {
+			*t = before
+			t.source.isOutdated = true
+		}
 	}
+}
+
+// reproducesResults reports whether the calls of t, which have not written, have their earlier results on its snapshot.
+func (s *session) reproducesResults(t *interactiveTransaction) bool {
+	var expected []functionCall
+	for _, call := range t.calls {
+		expected = append(expected, call.functionCalls...)
+	}
+	repeatFunction := func(call *eval.GatewayCall) (value.Value, error) {
+		if len(expected) == 0 || expected[0].key != newFunctionCall(call).key {
+			return value.Null, errChangedEffects
+		}
+		original := expected[0]
+		expected = expected[1:]
+		return original.result, original.failure
+	}
+	// After a writeRefusal, t.calls is incomplete.
+	recorder := workspace.NewRecorder(t.source, s.gateway.region, t.referenceOwner)
+	return t.writeRefusal == nil && t.sql.Fork(s.checkInterrupt, repeatFunction).ReproducesResults(t.source.era.catalog, recorder, t.bound) && len(expected) == 0
+}
+
+// convertOutdatedError returns 40001 instead of an error that the definitions of an outdated snapshot may have caused.
+func (t *interactiveTransaction) convertOutdatedError(err error) error {
+	if err != nil && t.source != nil && t.source.isOutdated && sqlerr.Convert(err).Code[:2] == "42" {
+		return newConflictError()
+	}
+	return err
 }

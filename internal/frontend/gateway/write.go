@@ -83,6 +83,11 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		if err := s.awaitGlobalHistory(t); err != nil {
 			return nil, err
 		}
+		if t.isGlobal && !t.isInternal {
+			if err := s.prepareReclassification(guess.era, t.getCatalog(guess.era)); err != nil {
+				return nil, err
+			}
+		}
 		if err := s.awaitHomes(homes); err != nil {
 			return nil, err
 		}
@@ -169,7 +174,7 @@ func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *w
 	if err != nil && outcome.Status == shard.StatusCommitted {
 		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")
 	}
-	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsDuplicateTransaction(err) {
+	if err != nil && t.isInteractive && !sqlerr.HasCode(err, sqlerr.ProgramLimitExceeded) && !sql.IsClaimError(err) {
 		// The client saw the statement succeed.
 		return nil, newConflictError()
 	}

@@ -32,11 +32,22 @@ func TestValidRequestsGetNoSpuriousError(t *testing.T) {
 	})
 
 	t.Run("a lock after a catalog query and DDL", func(t *testing.T) {
-		session := connect(t, cluster, "eu-a")
-		tableCount := session.query("BEGIN READ ONLY; SELECT count(*) FROM pg_tables")
-		connect(t, cluster, "eu-b").query("CREATE TABLE unrelated (id int)")
-		session.query("SELECT pg_advisory_xact_lock(8)")
-		session.requireRows(tableCount, "SELECT count(*) FROM pg_tables")
+		const lock = "SELECT pg_advisory_xact_lock(8)"
+		session, holder := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-b")
+		for index, test := range []struct{ before, after, expectedRows, expectedCode string }{
+			{"SELECT 'jobs'::regclass::oid, random(), current_setting('timezone') FROM pg_tables WHERE tablename = 'jobs'", "SELECT id FROM added0", "1", "<nil>"},
+			{"SELECT count(*) FROM pg_tables", "SELECT pg_advisory_xact_lock(9)", "", "<nil>"},
+			{"SELECT count(*) FROM pg_tables", "SELECT count(*) FROM pg_tables", "", "40001"},
+			{"SELECT count(*) FROM pg_tables", "SELECT count(*) FROM jobs", "", "40001"},
+			{"SELECT to_regclass('added4')", "SELECT id FROM added4", "", "40001"},
+		} {
+			session.query("BEGIN READ ONLY;" + test.before)
+			holder.query(fmt.Sprintf("%s; CREATE TABLE added%d (id int); INSERT INTO added%[2]d VALUES (1); INSERT INTO jobs VALUES (0)", lock, index))
+			session.query(lock)
+			rows, err := session.tryQuery(test.after)
+			require.Equal(t, []string{test.expectedRows, test.expectedCode}, []string{rows, getCode(err)}, test)
+			session.query("ROLLBACK")
+		}
 	})
 
 	t.Run("a stronger read mode after SAVEPOINT", func(t *testing.T) {

@@ -1,0 +1,47 @@
+package e2e
+
+import (
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestReclassificationNeedsEveryRegion(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us", "br"}}})
+	eu, br := connect(t, cluster, "eu-a"), connect(t, cluster, "br-a")
+	br.query(`CREATE TABLE members (home region, id int, name text, PRIMARY KEY (home, id)); CREATE TABLE versions (home region, id int, PRIMARY KEY (home, id));
+		CREATE PROCEDURE greet_member(name text) LANGUAGE sql AS 'SELECT 1'`)
+	eu.continueSession(br)
+	const recreate = "DROP TABLE members; CREATE TABLE members (home region, id int, name personal.text, PRIMARY KEY (home, id))"
+
+	require.NoError(t, cluster.Cut(t.Context(), "br", ""))
+	waitUntil(t, "br is unavailable", func() bool {
+		_, err := eu.tryQuery("SELECT FROM members WHERE home = 'br'")
+		return getCode(err) == "55R01"
+	})
+	eu.query("ALTER TABLE members ADD phone personal.text; CREATE TABLE guests (home region, id int, name personal.text, PRIMARY KEY (home, id))")
+	eu.query("DROP PROCEDURE greet_member")
+	for _, text := range []string{
+		recreate,
+		"BEGIN; SAVEPOINT a;" + recreate + "; COMMIT",
+		"INSERT INTO versions VALUES ('eu', 1);" + recreate,
+		"ALTER TABLE members RENAME TO former; ALTER TABLE guests RENAME TO members",
+		"ALTER TABLE members DROP name", // phone takes its index
+		"CREATE PROCEDURE greet_member(name personal.text) LANGUAGE sql AS 'SELECT 1'",
+	} {
+		_, err := eu.tryQuery(text)
+		require.Equal(t, "55R01", getCode(err), text)
+	}
+
+	require.NoError(t, cluster.Heal(t.Context()))
+	require.NoError(t, cluster.Delay(t.Context(), "br", 100*time.Millisecond))
+	if _, err := eu.queryAvailable(recreate); err != nil {
+		require.Equal(t, "committed", eu.awaitFinalStatus(getTicket(err)))
+	}
+	br.requireCode("42703", "SELECT phone FROM members WHERE home = 'br'")
+}
