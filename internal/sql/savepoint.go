@@ -42,6 +42,11 @@ func NewSavepointRollback(index int) InternalCall {
 	return newIntegerCall("CALL domicile.roll_back_to_savepoint($1)", int64(index))
 }
 
+// IsSavepointRollback reports whether p is the statement of NewSavepointRollback.
+func (p *Prepared) IsSavepointRollback() bool {
+	return p.Statement.IsInternal && p.Statement.Text == NewSavepointRollback(0).Text
+}
+
 // HasSavepoint reports whether the calls so far have left a savepoint.
 func (t *Transaction) HasSavepoint() bool { return t.attempt.savepoints.GetDepth() > 0 }
 

@@ -67,6 +67,7 @@ var schemaChangeRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("verify_catalog", value.Void, plan.Effects{}, verifyCatalog, "version"),
 	defineInternalRoutine("note_homed_writes", value.Void, plan.Effects{}, noteHomedWrites),
 	defineInternalRoutine("complete_table", value.Void, stepEffects, completeTable, "table_id"),
+	defineInternalRoutine("complete_table_with_seed", value.Void, stepEffects, completeTable, "table_id", "seed"),
 	defineInternalRoutine("clear_dropped_fields", value.Bytea, homedEffects, clearDroppedFields, "table_id"),
 }
 
@@ -240,14 +241,20 @@ func noteHomedWrites(c *eval.Context, _ []value.Value) (value.Value, error) {
 }
 
 // NewTableCompletion returns the call that does all pending work of a table in the running transaction.
-func NewTableCompletion(id txn.RelationID) InternalCall {
-	return newIntegerCall("CALL domicile.complete_table($1)", int64(id))
+// Its random numbers depend only on seed.
+func NewTableCompletion(id txn.RelationID, seed int64) InternalCall {
+	return newIntegerCall("CALL domicile.complete_table_with_seed($1, $2)", int64(id), seed)
 }
 
 func completeTable(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	t := c.Catalog.GetTable(txn.RelationID(arguments[0].GetInt()))
 	if t == nil {
 		return value.Null, newCatalogConflictError()
+	}
+	if len(arguments) > 1 { // earlier releases passed no seed
+		random := c.Random
+		defer func() { c.Random = random }()
+		c.SetSeed(uint64(arguments[1].GetInt()))
 	}
 	return value.Null, ddl.CompleteTable(c, t)
 }

@@ -62,6 +62,18 @@ type functionLog struct {
 	hasFailed bool
 }
 
+func (l *functionLog) addSpareResults(calls []functionCall) {
+	if l.spareResults == nil {
+		l.spareResults = map[spareKey][]value.Value{}
+	}
+	for _, call := range slices.Backward(calls) {
+		if call.isReusable {
+			key := call.getSpareKey()
+			l.spareResults[key] = append(l.spareResults[key], call.result)
+		}
+	}
+}
+
 func (l *functionLog) takeSpareResult(key spareKey) (result value.Value, exists bool) {
 	results := l.spareResults[key]
 	if len(results) == 0 {
@@ -84,15 +96,7 @@ func (s *session) rewindFunctions(keptCount int) {
 	if keptCount >= len(s.listFunctionCalls()) {
 		return
 	}
-	if f.spareResults == nil {
-		f.spareResults = map[spareKey][]value.Value{}
-	}
-	for _, call := range slices.Backward(f.calls[keptCount:]) {
-		if call.isReusable {
-			key := call.getSpareKey()
-			f.spareResults[key] = append(f.spareResults[key], call.result)
-		}
-	}
+	f.addSpareResults(f.calls[keptCount:])
 	f.calls, f.hasFailed = f.calls[:keptCount], false
 	f.restoreSequences()
 	f.locks.RewindCounts()

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/frontend/schemachange"
+	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
@@ -134,6 +135,15 @@ func (t schemaTransaction) RunInternalCall(internal sql.InternalCall) error {
 		_, err = t.runRecoverableCall(t.open, call)
 	}
 	return err
+}
+
+func (t schemaTransaction) ReuseDraws(callIndex int) {
+	if calls := slices.Clone(t.open.calls[callIndex].functionCalls); len(calls) > 0 {
+		for i := range calls {
+			calls[i].resetID = sequence.ResetID{} // it belongs to an earlier request
+		}
+		t.functions.addSpareResults(calls)
+	}
 }
 
 func (t schemaTransaction) EnforceResets() error {

@@ -24,6 +24,8 @@ type Transaction interface {
 	CountSavepoints() int
 	// RunInternalCall runs call as the next of the transaction.
 	RunInternalCall(call sql.InternalCall) error
+	// ReuseDraws makes the next call draw the same values as the undone call at callIndex in ListCalls.
+	ReuseDraws(callIndex int)
 	// EnforceResets makes the calls of setval take effect. WriteGlobalRecord and WriteHomedRecord include it.
 	EnforceResets() error
 	// WriteGlobalRecord sequences the calls in the global log.
@@ -42,11 +44,14 @@ type Change struct {
 	// examined is the last statement that was added to usedTables. COPY repeats one for each row.
 	examined            *sql.Prepared
 	hasNotedHomedWrites bool
+	// completions lists those that have succeeded. undoneCompletions has by table the one that the next must repeat.
+	completions       []completion
+	undoneCompletions map[txn.RelationID]completion
 }
 
 // BeginChange precedes the first DDL of t.
 func (c *Coordinator) BeginChange(t Transaction) *Change {
-	change := &Change{coordinator: c, transaction: t, usedTables: map[txn.RelationID]bool{}}
+	change := &Change{coordinator: c, transaction: t, usedTables: map[txn.RelationID]bool{}, undoneCompletions: map[txn.RelationID]completion{}}
 	for _, earlier := range t.ListCalls() {
 		change.addUsedTables(earlier.Prepared.ListTables())
 	}
@@ -90,6 +95,9 @@ func (c *Change) ExamineStatement(prepared *sql.Prepared) error {
 
 // RunStatement returns the result of run, which runs prepared, a statement other than DDL, in the transaction.
 func (c *Change) RunStatement(prepared *sql.Prepared, run func() (*sql.Result, error)) (*sql.Result, error) {
+	if prepared.Statement.IsInternal {
+		defer c.noteSavepointChange(prepared.IsSavepointRollback())
+	}
 	if !prepared.CallsSessionFunction() {
 		return run()
 	}
@@ -176,7 +184,7 @@ func (c *Change) completeUsedTables() error {
 		for _, id := range listInvolved(pending[index]) {
 			used[id] = true
 		}
-		if err := c.transaction.RunInternalCall(sql.NewTableCompletion(pending[index].ID)); err != nil {
+		if err := c.completeTable(pending[index].ID); err != nil {
 			return err
 		}
 	}

@@ -129,6 +129,10 @@ func (b *tableBuilder) setIdentity(command columnCommand) error {
 			command.column.Identity = catalog.Identity(option.GetDefElem().Arg.GetInteger().GetIval())
 		}
 	}
+	earlierColumns := b.ctx.Catalog.FindTable(b.table.Schema, b.table.Name).Columns
+	if !b.ctx.IsBeforeVersion3 && !slices.ContainsFunc(earlierColumns, func(column catalog.Column) bool { return column.Field == command.column.Field }) {
+		return nil // PostgreSQL ignores the options, since the column owns its sequence only after the statement that adds it
+	}
 	return b.putSequence(new(*sequence), options)
 }
 
