@@ -6,9 +6,9 @@
 
 **Cause.** `SHOW` ran before the implicit commit.
 
-**Fix.** The token is overwritten in the output buffer when its transaction ends. One that the client has received before the
-commit cannot cover it.
+**Fix.** The token is overwritten in the output buffer when its transaction ends. The buffer used to be sent at 32 KiB, so it now
+holds up to 16 MiB behind a token. Beyond that, a write that commits in the same request gets 54000.
 
-**Test.** `TestSessionStatementsInAWholeTransaction` in `e2e`.
+**Test.** `TestSessionStatementsInAWholeTransaction` and `TestSessionStateBesideOtherSessions` in `e2e`.
 
-**Cost.** None.
+**Cost.** Up to 16 MiB of output for such a connection, as for a pipeline.

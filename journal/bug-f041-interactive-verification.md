@@ -10,4 +10,5 @@ Found by the `concurrency` tester. `TestStagedMigrationIsOneTransaction` shows t
 | `ADD PRIMARY KEY`, a read and `ROLLBACK TO` always gave 40001 | The steps copied the rows, and the record's undone copy met them | The commit completes the table in the record |
 | An `UPDATE` whose function changed its row succeeded, and `COMMIT` always gave 40001 | Only the replay checked for 27000 | A run on a snapshot checks its own writes |
 
-**Still open.** A rolled-back 22023 of `SET ROLE` is not verified: the expected failure `F041` in `knownissues`.
+**A sixth.** A rolled-back 22023 or 42501 of `SET ROLE` was not verified. The record now has a query of that role, by a hash of its
+name, so unrelated DDL causes no conflict. The test is `TestSessionStateBesideOtherSessions`.

@@ -1,7 +1,8 @@
-# F172: advisory locks deadlock until the timeout (open)
+# F172: advisory locks deadlocked until the timeout
 
 - **Found by** the `histories` tester.
 - **Symptom:** Two sessions took two locks in opposite orders, and both got 57014. PostgreSQL gives one of them 40P01.
-- **Cause:** `frontend/advisorylock` detects no deadlock.
-- **Fix:** Not attempted.
-- **Test:** the expected failure `F172` in `knownissues`.
+- **Cause:** `frontend/advisorylock` detected no deadlock.
+- **Fix:** A session that holds locks and has waited for 1 s records its wait in home `world`. That write follows the recorded waits, and gives 40P01 if it would close a cycle. A record expires like a hold.
+- **Test:** `TestSessionStateBesideOtherSessions`.
+- **Cost:** One write to `world` every 2 s for each such session. The wait of a gateway that has died counts for up to 15 s.

@@ -74,8 +74,12 @@ func (h LockHolder) HasConflict(stored row.Row) bool { return h.hasConflictAt(st
 
 func (h LockHolder) hasConflictAt(stored row.Row, now int64) bool {
 	return slices.ContainsFunc(DecodeLockHolders(stored), func(other LockHolder) bool {
-		return other.RenewalID >= now && other.Session != h.Session && (other.IsExclusive || h.IsExclusive)
+		return other.RenewalID >= now && other.excludesHolder(h)
 	})
+}
+
+func (h LockHolder) excludesHolder(other LockHolder) bool {
+	return other.Session != h.Session && (other.IsExclusive || h.IsExclusive)
 }
 
 // NewLockUpdate returns the query that reports whether action has succeeded for holder.

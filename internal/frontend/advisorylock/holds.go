@@ -84,19 +84,6 @@ func (l *Locks) tryAcquire(id lockID) (bool, error) {
 	return values[0].GetBool(), nil
 }
 
-// awaitLockRelease watches this zone's copy of the lock, so that waiting writes nothing.
-func (l *Locks) awaitLockRelease(id lockID, start time.Time) error {
-	holder := sql.LockHolder{Session: l.id, IsExclusive: id.isExclusive}
-	for {
-		if err := l.session.PauseLockWait(lockPollInterval, start); err != nil {
-			return err
-		}
-		if stored, err := l.session.GuessRow(id.BuildKey(l.world)); err != nil || !holder.HasConflict(stored) {
-			return err
-		}
-	}
-}
-
 func (l *Locks) addHold(h *hold) {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()

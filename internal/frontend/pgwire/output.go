@@ -62,9 +62,11 @@ type output struct {
 	descriptionStart, descriptionEnd int
 	// tokenOffsets locates the session tokens in buffer that SHOW has returned during the current transaction.
 	tokenOffsets []int
+	// hasSentToken is set if flushIfFull has sent such a token during the request in progress.
+	hasSentToken bool
 }
 
-// markToken notes that the last row has token, unless that row has been sent.
+// markToken notes that the last rows have token.
 func (o *output) markToken(token txn.Position) {
 	if offset := bytes.LastIndex(o.buffer, []byte(token.String())); offset >= 0 {
 		o.tokenOffsets = append(o.tokenOffsets, offset)
@@ -100,8 +102,10 @@ func (o *output) flushBuffer() {
 	o.describedPortal = nil
 }
 
+// flushIfFull holds back a marked token for longer, since a commit may follow in the same request.
 func (o *output) flushIfFull() {
-	if len(o.buffer) >= flushThreshold {
+	if hasToken := len(o.tokenOffsets) > 0; len(o.buffer) >= flushThreshold && (!hasToken || len(o.buffer) >= maxPipelineBytes) {
+		o.hasSentToken = o.hasSentToken || hasToken
 		o.flushBuffer()
 	}
 }
@@ -134,6 +138,7 @@ func (o *output) endMessage(offset int) {
 func (o *output) appendEmptyMessage(messageType byte) { o.endMessage(o.beginMessage(messageType)) }
 
 func (o *output) appendReadyForQuery(status transactionStatus) {
+	o.hasSentToken = false
 	offset := o.beginMessage(typeReadyForQuery)
 	o.buffer = append(o.buffer, "ITE"[status])
 	o.endMessage(offset)

@@ -154,8 +154,13 @@ func (c *connection) runPipeline() error {
 		c.transaction.copyDuration += max(requeststats.ReadClock()-start, 1)
 	}
 	c.output.updateTokens(c.session.GetToken())
+	if t := &c.transaction; !t.isInteractive {
+		c.output.tokenOffsets = nil // they are final
+	} else if !t.hasWrite {
+		t.hasWrite = slices.ContainsFunc(p.calls[:len(results)], func(call gateway.Call) bool { return mayWrite(call.Statement) })
+	}
 	calls, entries, segments, changes, staged := p.calls, p.entries, p.segments, p.statementChanges, c.output
-	c.output = output{writer: staged.writer, buffer: p.spareBuffer, hasFailed: staged.hasFailed}
+	c.output = output{writer: staged.writer, buffer: p.spareBuffer, hasFailed: staged.hasFailed, hasSentToken: staged.hasSentToken}
 	*p = pipeline{spareBuffer: recycleBuffer(staged.buffer)}
 
 	succeededCount, stagedEnd := len(entries), len(staged.buffer)

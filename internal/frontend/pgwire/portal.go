@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/frontend/gateway"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
@@ -88,7 +89,8 @@ func (c *connection) executePortal(p *portal, rowLimit uint32) error {
 		return err
 	}
 	c.startPortalResult(p, result, rowLimit)
-	if show := s.Parsed.Node.GetVariableShowStmt(); show != nil && getSettingIndex(show.Name) == sessionTokenIndex && (c.transaction.isInteractive || len(c.pipeline.calls) > 0) {
+	show := s.Parsed.Node.GetVariableShowStmt()
+	if show != nil && (show.Name == "all" || getSettingIndex(show.Name) == sessionTokenIndex) && (c.transaction.isInteractive || len(c.pipeline.calls) > 0) {
 		c.output.markToken(c.session.GetToken())
 	}
 	return nil
@@ -165,7 +167,7 @@ func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
 	}
 	for _, row := range rows {
 		c.output.appendRow(typeDataRow, row, p.result.Columns, p.formats, c.settings.effective.TimeZone)
-		if len(c.pipeline.calls) == 0 {
+		if len(c.pipeline.calls) == 0 && p.statement.Parsed.Kind != parser.Show {
 			c.output.flushIfFull()
 		}
 	}

@@ -1,7 +1,10 @@
 package pgwire
 
 import (
+	"cmp"
+
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // noRole is the value of the setting "role" that selects the session's user.
@@ -18,12 +21,22 @@ func (c *connection) checkRoleChange(role string) error {
 		return err
 	}
 	if roles.FindRole(role) == nil {
-		return sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, role)
+		return c.expectRoleRefusal(role, sqlerr.New(sqlerr.InvalidParameterValue, `role "%s" does not exist`, role))
 	}
 	requested := c.settings.login
 	requested.Role = role
-	_, err = roles.ResolvePrincipal(requested.Encode())
-	return err
+	if _, err = roles.ResolvePrincipal(requested.Encode()); err != nil {
+		return c.expectRoleRefusal(role, err)
+	}
+	return nil
+}
+
+// expectRoleRefusal returns refusal. If ROLLBACK TO can undo that, the commit verifies the state of role.
+func (c *connection) expectRoleRefusal(role string, refusal error) error {
+	if len(c.transaction.savepoints) == 0 {
+		return refusal
+	}
+	return cmp.Or(c.runInternalCall(sql.NewRoleQuery(role)), refusal)
 }
 
 // encodePrincipal returns the value of gateway.Settings.Role.

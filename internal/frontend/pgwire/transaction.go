@@ -30,6 +30,8 @@ type transaction struct {
 	// needed before the commit, so a block that arrives whole is a one-shot transaction too.
 	isInteractive         bool
 	isMultiStatementQuery bool
+	// hasWrite is set once an interactive transaction has run a statement that may write.
+	hasWrite bool
 	// copyDuration is the time for which the gateway has run the rows of COPY FROM.
 	copyDuration time.Duration
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
@@ -65,6 +67,13 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 		}
 		return err
 	}
+	if c.transaction.hasWrite && c.output.hasSentToken {
+		if c.rollBackTransaction(); isImplicit {
+			c.output.retractCommandComplete()
+		}
+		return sqlerr.New(sqlerr.ProgramLimitExceeded, "more than %d bytes of output lie between SHOW domicile.session_token and the commit", maxPipelineBytes).
+			WithHint("Send SHOW after the commit.")
+	}
 	if c.transaction.isInteractive {
 		if c.settings.setTimeoutExemption(isImplicit && c.transaction.copyDuration > 0); c.settings.effective.StatementTimeout > 0 {
 			c.settings.effective.StatementTimeout += copyCommitFactor * c.transaction.copyDuration
@@ -99,7 +108,7 @@ func (c *connection) resetTransaction() {
 		c.settings.clearIdempotencyKey()
 	}
 	c.output.updateTokens(c.session.GetToken())
-	c.transaction, c.output.tokenOffsets = transaction{}, nil
+	c.transaction, c.output.tokenOffsets, c.output.hasSentToken = transaction{}, nil, false
 	clear(c.portals)
 	c.consumeArrivalMark()
 }

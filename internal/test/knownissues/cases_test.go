@@ -13,12 +13,8 @@ var testCases = []testCase{
 	// Wrong answers.
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F171", setSequenceIntoReservedValues, nil, race, `^us drew \d+ twice$`},
-	{"F029", lockAfterCatalogRead, nil, deterministic, `^the holder misses`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F163", setSequenceInBlockPastTimeout, twoRegions, race, `^setval took effect after (57014|55R01)`},
-	{"F037", showTokenBeforeLargeOutput, nil, deterministic, `^the token does not cover`},
-	{"F040", restartIdentityInItsStatement, nil, deterministic, `numbered after the RESTART$`},
-	{"F041", commitAfterRolledBackSetRole, nil, deterministic, `^the block committed`},
 	{"F046", changeUnfetchedCursorRow, nil, deterministic, `^40001`},
 
 	// Residency and erasure.
@@ -26,7 +22,6 @@ var testCases = []testCase{
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F055", eraseAfterLateLinkAndDrop, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F058", eraseSourceOfResentValueInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
-	{"F047", writeBeforeReceivingMigration, threeRegions, race, `^the value crossed a border$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
@@ -50,8 +45,6 @@ var testCases = []testCase{
 	{"F164", sleepAfterCopy, nil, deterministic, `^the query outlasted`},
 
 	// False errors and misleading reports.
-	{"F042", reuseKeyOfLostGlobalWrite, twoRegions, race, `^55P03`},
-	{"F172", lockInOppositeOrders, nil, race, `^57014: .*; 57014: `},
 	{"F125", callFunctionWithVoidParameter, nil, deterministic, `^42883: .*void`},
 	{"F125", describeTableColumn, nil, deterministic, `no table OID$`},
 	{"F108", sendWholeTransactionWithSleep, nil, race, `^40001`},

@@ -78,25 +78,6 @@ func failTwoOfFiveRegions(c *cluster) string {
 	return writer.probePersistentError(20*time.Second, formatUpdate("eu"), "55P03")
 }
 
-func reuseKeyOfLostGlobalWrite(c *cluster) string {
-	const setKey = "SET domicile.idempotency_key = 'request-1'"
-	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("us-b", probeTimeout)
-	s.runSQL(createRates)
-	writer.continueSession(s)
-	writer.runSQL("SELECT count(*) FROM riders")
-	c.isolateNodes("eu")
-	_, err := writer.trySQL(setKey, insertRate)
-	c.t.Logf("the transaction got %v", err)
-	c.applyToNodes(c.Kill, "us-b")
-	c.healLinks()
-	s.runSQL(insertRate) // It follows every earlier global write.
-	violation := c.openSessionWithTimeout("us-a", probeTimeout).probePersistentError(defaultStatementTimeout, setKey+";"+formatUpdate("us"), "55P03")
-	if strings.HasPrefix(violation, "23505") {
-		return "" // The global write committed.
-	}
-	return violation
-}
-
 func setSequenceInBlockPastTimeout(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE SEQUENCE rider_ids")

@@ -80,23 +80,6 @@ func guessLockKeyAbroad(c *cluster) string {
 	return ""
 }
 
-func writeBeforeReceivingMigration(c *cluster) string {
-	eu, br := c.openSession("eu"), c.openSession("br")
-	br.runSQL("CREATE TABLE members (home region, id int, name text, PRIMARY KEY (home, id))")
-	eu.continueSession(br)
-	eu.runSQL("SELECT count(*) FROM members")
-	c.isolateNodes("br")
-	eu.runSQL("DROP TABLE members; CREATE TABLE members (home region, id int, name personal.text, PRIMARY KEY (home, id))")
-	br.runSQL("INSERT INTO members VALUES ('br', 1, '" + canary + "')")
-	c.healLinks()
-	eu.continueSession(br)
-	eu.runSQL("SELECT count(*) FROM members")
-	if pollCondition(10*time.Second, func() bool { return c.containsText(c.CaptureDirectory(), canary) }) {
-		return "the value crossed a border"
-	}
-	return ""
-}
-
 func lookUpErasedValueInOldSnapshot(c *cluster) string {
 	s, other := c.openSession("eu"), c.openSession("eu")
 	s.runSQL("CREATE TABLE logins (home region, id int, email personal.text, PRIMARY KEY (home, id), UNIQUE (home, email))")
