@@ -9,19 +9,11 @@ import (
 	"log/slog"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
-)
-
-const (
-	// SuspensionLifetime is how long a virtual node stays stopped after the last call of Host.Suspend. It
-	// outlasts the check and the transaction that follow.
-	SuspensionLifetime = 15 * time.Second
-	// suspensionTimeout exceeds the longest drain of a suspended node.
-	suspensionTimeout      = time.Minute
-	suspensionPollInterval = 20 * time.Millisecond
 )
 
 // ErrRetryable marks a refusal that may end by itself.
@@ -35,8 +27,8 @@ var errPlacementChanged = fmt.Errorf("%w: another change came first", ErrRetryab
 // Host is the process in which a Coordinator runs.
 type Host interface {
 	BuildReport() Report
-	// Suspend starts an orderly stop of those of assignments that are the process's own.
-	Suspend(assignments []Assignment)
+	// Suspend starts an orderly stop of those of assignments that are the process's own. They start again after duration.
+	Suspend(assignments []Assignment, duration time.Duration)
 	// ReadPlacement returns a committed value of the region's placement row, or nil.
 	ReadPlacement() ([]byte, error)
 	// SwapPlacement stores next if the row has expectedVersion, and returns the row's value afterwards.
@@ -57,6 +49,8 @@ type Coordinator struct {
 	Logger       *slog.Logger
 
 	mutex sync.Mutex // serializes the changes of this process
+	// reservedUntil is nil unless a coordinator has reserved this process.
+	reservedUntil atomic.Pointer[time.Time]
 }
 
 // GetPlacement returns the newest known Placement of the process's region.
@@ -92,17 +86,15 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 		}
 	}
 	moves := current.listMoves(next)
-	if err := c.checkRedundancy(ctx, moves); err != nil {
+	if err := c.checkRedundancy(ctx, moves, false); err != nil {
 		return err
 	}
-	// A stop hands the leadership of the logs over, which an incarnation cannot do once it is superseded.
-	hasSuspended := c.suspendVirtualNodes(ctx, slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil }))
-	if hasSuspended {
-		if err := c.checkRedundancy(ctx, moves); err != nil {
-			return err
-		}
+	running := slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil })
+	if err = c.prepareMoves(ctx, moves, running); err == nil {
+		err = c.commitPlacement(next)
 	}
-	if err := c.commitPlacement(next); err != nil {
+	// The step carries the placement, so a virtual node that has moved does not start again.
+	if c.sendMoveStep(context.WithoutCancel(ctx), stepRelease, running); err != nil {
 		return err
 	}
 	c.Logger.Info("changed the placement", "version", next.Version, "moved_virtual_nodes", len(moves))
@@ -128,9 +120,9 @@ func (c *Coordinator) listAffectedMembers(current *Placement, change Change) ([]
 // checkRedundancy fails unless the logs and buckets of moves survive without them. Together with the
 // compare-and-swap this keeps two replicas from being emptied at once: a later change sees the new
 // incarnation, and waits until that is complete.
-func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment) error {
+func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment, ignoresReservations bool) error {
 	for _, move := range moves {
-		if err := c.requireComplete(ctx, c.Topology.ListBucketReplicas(move.VirtualNode)); err != nil {
+		if err := c.requireComplete(ctx, c.Topology.ListBucketReplicas(move.VirtualNode), ignoresReservations); err != nil {
 			return err
 		}
 	}
@@ -139,7 +131,7 @@ func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment) e
 
 // requireComplete fails unless all of virtualNodes have caught up and vote, by placements that include those
 // of every answer.
-func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID) error {
+func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID, ignoresReservations bool) error {
 	var hosts []Member
 	for _, id := range virtualNodes {
 		hosts = append(hosts, c.Directory.GetHost(id))
@@ -148,35 +140,20 @@ func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.No
 	current := c.Directory.current.Load()
 	for i, id := range virtualNodes {
 		a := *current.placements[c.Topology.GetLocation(id).Region].getAssignment(id)
-		if problem := reports[a.Host].findProblem(a); problem != "" {
+		problem := reports[a.Host].findProblem(a)
+		if problem == "" && reports[a.Host].IsReserved && !ignoresReservations {
+			problem = "another change is about to stop it"
+		}
+		if problem != "" {
 			return fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
 		}
 	}
 	return nil
 }
 
-// suspendVirtualNodes returns once they have stopped or do not answer, and reports whether there were any.
-func (c *Coordinator) suspendVirtualNodes(ctx context.Context, assignments []Assignment) bool {
-	var hosts []Member
-	for _, a := range assignments {
-		hosts = append(hosts, c.Directory.GetHost(a.VirtualNode))
-	}
-	ctx, cancel := context.WithTimeout(ctx, suspensionTimeout)
-	defer cancel()
-	for {
-		reports := c.collectReports(ctx, hosts, assignments)
-		if !slices.ContainsFunc(assignments, func(a Assignment) bool {
-			return reports[a.Host] != nil && reports[a.Host].findProblem(a) != problemNotRunning
-		}) {
-			return len(assignments) > 0
-		}
-		time.Sleep(suspensionPollInterval)
-	}
-}
-
 func (c *Coordinator) commitPlacement(next *Placement) error {
 	encoded := encodeJSON(next)
-	stored, err := c.Host.SwapPlacement(next.Version-1, encoded)
+	stored, err := c.swapPlacement(next.Version-1, encoded)
 	if err != nil {
 		return fmt.Errorf("%w: %w", ErrRetryable, err)
 	}
@@ -187,6 +164,26 @@ func (c *Coordinator) commitPlacement(next *Placement) error {
 		return errPlacementChanged
 	}
 	return nil
+}
+
+// swapPlacement is Host.SwapPlacement, but first raises the version of a row that is behind expectedVersion. A recovery
+// leaves it so if it loses changes that a process has stored.
+func (c *Coordinator) swapPlacement(expectedVersion uint32, next []byte) ([]byte, error) {
+	stored, err := c.Host.SwapPlacement(expectedVersion, next)
+	var old Placement
+	if err == nil && len(stored) > 0 {
+		err = json.Unmarshal(stored, &old)
+	}
+	if err != nil || old.Version >= expectedVersion {
+		return stored, err
+	}
+	// The data stays, so that a later call resumes after an interruption.
+	for version := old.Version; version < expectedVersion; version++ {
+		if _, err := c.Host.SwapPlacement(version, stored); err != nil {
+			return nil, err
+		}
+	}
+	return c.Host.SwapPlacement(expectedVersion, next)
 }
 
 // refreshPlacement adopts a change whose coordinator failed before it told anyone.

@@ -41,6 +41,7 @@ type testProcess struct {
 func (p *testProcess) BuildReport() Report {
 	report := Report{Name: p.Self.Name}
 	if p.isSuspended.Swap(false) {
+		p.reservedUntil.Store(nil)
 		return report
 	}
 	for _, a := range p.GetPlacement().ListAssignments(p.Self.ID) {
@@ -53,7 +54,9 @@ func (p *testProcess) BuildReport() Report {
 	return report
 }
 
-func (p *testProcess) Suspend([]Assignment) { p.isSuspended.Store(true) }
+func (p *testProcess) Suspend(_ []Assignment, duration time.Duration) {
+	p.isSuspended.Store(duration > 0)
+}
 
 func (p *testProcess) ReadPlacement() ([]byte, error) {
 	p.row.mutex.Lock()

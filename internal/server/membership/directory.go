@@ -2,6 +2,7 @@ package membership
 
 import (
 	"bytes"
+	"cmp"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -104,7 +105,26 @@ func OpenDirectory(cluster *config.Cluster, own config.Node) (*Directory, error)
 		return nil, fmt.Errorf("%s: %w", d.path, err)
 	}
 	d.current.Store(d.buildView(placements))
-	return d, nil
+	return d, d.CheckIdentity()
+}
+
+// CheckIdentity fails if the cluster file contradicts what the known placements say of this process. It would
+// otherwise take the virtual nodes of another member, and delete its own files as retired.
+func (d *Directory) CheckIdentity() error {
+	self, err := NewMember(d.cluster, d.name)
+	if err != nil {
+		return err
+	}
+	own := d.GetPlacement(d.region)
+	known := cmp.Or(own.FindMemberByName(self.Name), own.FindMember(self.ID))
+	for _, p := range d.current.Load().placements {
+		known = cmp.Or(known, p.FindMemberByName(self.Name))
+	}
+	if known != nil && (known.Name != self.Name || known.GetKey() != self.GetKey() || known.Zone != self.Zone) {
+		return fmt.Errorf("the cluster file gives node %s id %d in zone %s of region %s, but node %s joined with id %d in zone %s of region %s: "+
+			"these cannot change, and a new node needs an unused name and id", self.Name, self.ID, self.Zone, self.Region, known.Name, known.ID, known.Zone, known.Region)
+	}
+	return nil
 }
 
 // DescribeLayout returns a text that differs between two cluster files if they number homes, partitions or virtual nodes differently.

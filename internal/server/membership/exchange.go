@@ -1,6 +1,7 @@
 package membership
 
 import (
+	"cmp"
 	"context"
 	"crypto/tls"
 	"encoding/json"
@@ -27,6 +28,8 @@ type Report struct {
 	AppliedVersion uint32 `json:"applied_version"`
 	// Running lists the virtual nodes that have started, and have not stopped.
 	Running []VirtualNodeReport `json:"running"`
+	// IsReserved means that a coordinator is about to suspend some of them.
+	IsReserved bool `json:"reserved,omitempty"`
 }
 
 // VirtualNodeReport describes one running virtual node.
@@ -53,8 +56,9 @@ const problemNotRunning = "it is not running"
 
 type exchangeRequest struct {
 	Placements json.RawMessage `json:"placements,omitempty"`
-	// Suspend is the argument of Host.Suspend.
-	Suspend []Assignment `json:"suspend,omitempty"`
+	// Moves is the virtual nodes that Step is for.
+	Moves []Assignment `json:"moves,omitempty"`
+	Step  moveStep     `json:"step,omitempty"`
 	// Probe, unless 0, is a member of the same region with which the receiver tries an exchange before it replies.
 	Probe txn.NodeID `json:"probe,omitempty"`
 }
@@ -124,18 +128,20 @@ func (c *Coordinator) answerExchange(source Member, request exchangeRequest) *ex
 		}
 		return nil
 	}
-	if !c.isForeign(source) && len(request.Suspend) > 0 {
-		c.Host.Suspend(request.Suspend)
+	if !c.isForeign(source) {
+		c.applyMoveStep(request.Step, request.Moves)
 	}
 	isProbeAnswered := !c.isForeign(source) && request.Probe != 0 && c.probeMember(request.Probe)
+	report := c.Host.BuildReport()
+	report.IsReserved = c.isReserved()
 	// The placements are read last, so they are as new as the report.
-	return &exchangeReply{IsProbeAnswered: isProbeAnswered, Report: c.Host.BuildReport(), Placements: c.Directory.GetRoutes().Placements}
+	return &exchangeReply{IsProbeAnswered: isProbeAnswered, Report: report, Placements: c.Directory.GetRoutes().Placements}
 }
 
-// collectReports is collectReplies for callers that need only the reports.
-func (c *Coordinator) collectReports(ctx context.Context, members []Member, suspend []Assignment) map[txn.NodeID]*Report {
+// collectReports is collectReplies for callers that need only the reports. request may be nil.
+func (c *Coordinator) collectReports(ctx context.Context, members []Member, request *exchangeRequest) map[txn.NodeID]*Report {
 	reports := map[txn.NodeID]*Report{}
-	for id, reply := range c.collectReplies(ctx, members, exchangeRequest{Suspend: suspend}) {
+	for id, reply := range c.collectReplies(ctx, members, *cmp.Or(request, &exchangeRequest{})) {
 		reports[id] = &reply.Report
 	}
 	return reports

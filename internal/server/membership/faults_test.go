@@ -66,7 +66,7 @@ func TestRegionsReconnectAfterAddingOneIDDuringACut(t *testing.T) {
 		require.Equal(t, expected, directory.GetRoutes().ByVirtualNode[index])
 	}
 	// The shared ID gives the node of us no authority in eu.
-	reports := processes["us-a-2"].collectReports(t.Context(), []Member{processes["eu-b-1"].Self}, []Assignment{{VirtualNode: 2, Host: 2}})
+	reports := processes["us-a-2"].collectReports(t.Context(), []Member{processes["eu-b-1"].Self}, &exchangeRequest{Step: stepSuspend, Moves: []Assignment{{VirtualNode: 2, Host: 2}}})
 	require.NotEmpty(t, reports[2].Running)
 }
 

@@ -177,6 +177,9 @@ func (h *host) followPlacement(ctx context.Context, group *errgroup.Group) error
 // have left, and starts the missing ones.
 func (h *host) reconcile(ctx context.Context, group *errgroup.Group) error {
 	current := h.coordinator.GetPlacement()
+	if err := h.directory.CheckIdentity(); err != nil {
+		return err
+	}
 	assigned := current.ListAssignments(h.coordinator.Self.ID)
 	expected := h.selectUnsuspended(assigned)
 	h.stopNodes(expected)

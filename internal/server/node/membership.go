@@ -55,14 +55,14 @@ func (h *host) checkReady() error {
 	return nil
 }
 
-// Suspend makes reconcile stop the virtual nodes that are about to move.
-func (h *host) Suspend(assignments []membership.Assignment) {
+// Suspend makes reconcile stop the virtual nodes that are about to move, and start them again after duration.
+func (h *host) Suspend(assignments []membership.Assignment, duration time.Duration) {
 	own := h.coordinator.GetPlacement().ListAssignments(h.coordinator.Self.ID)
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	for _, a := range assignments {
 		if slices.Contains(own, a) {
-			h.suspendedUntil[a] = time.Now().Add(membership.SuspensionLifetime)
+			h.suspendedUntil[a] = time.Now().Add(duration)
 		}
 	}
 	select {

@@ -32,6 +32,10 @@ func TestStatusOfAWorldWriteOutlastsACutPastRetention(t *testing.T) {
 	require.ErrorAs(t, writeErr, &unknownOutcome)
 	waitUntil(t, "the logs have dropped batches that br lacks", func() bool { return readMetric(t, cluster.GetNode("eu"), "domicile_log_gap_seconds") > 15 })
 	require.NoError(t, cluster.Heal(t.Context()))
+	waitUntil(t, "br has copied world", func() bool {
+		_, err := br.tryQuery("INSERT INTO accounts VALUES ('world', 2, 0) ON CONFLICT DO NOTHING")
+		return err == nil
+	})
 
 	var status string
 	waitUntil(t, "the status is final", func() bool {
