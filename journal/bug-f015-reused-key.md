@@ -3,7 +3,7 @@
 - **Found by** the `known` tester, from the manual's limits.
 - **Symptom:** after the restore of an older backup, `max(id) + 1` was the key of another person in a newer one. Erasing the new person destroyed that one's backed-up name.
 - **Cause:** nothing tells a person who is entered again from another with the same key. An earlier fix compared their values, and leaked.
-- **Fix:** the restore lists the keys that only newer backups have, and an insertion marks its key as reused. `domicile.erase` then gets 55000, and `domicile.erase_reused_key` takes the caller's answer. Refusing the insertion was rejected, since entering the lost rows again is the usual repair. **Still open:** the keys of a backup that is adopted only at the take-over, and a key that is deleted and reused without a restore.
+- **Fix:** the restore lists the keys that only newer backups have, and an insertion marks its key as reused. `domicile.erase` then gets 55000, and `domicile.erase_reused_key` takes the caller's answer. Refusing the insertion was rejected, since entering the lost rows again is the usual repair.
 - **Test:** `TestErasureOfAReusedKeyNamesItsHolder`. `TestErasureAfterAnOlderRestoreReachesItsSubjectInANewerBackup` now says that its person 4 is one subject.
 - **Cost:** the restore reads the newer backups twice. Until those are deleted, an insertion into such a table reads one more key, and erasing a re-entered person needs the new call.
 
@@ -16,3 +16,13 @@
 ## The same mistake as in F011's fix
 
 - **Regression:** a deferred erasure of a reused key failed for good with 55000, and its live values stayed. It now erases the current holder, and stays pending on the newer backups. Test: `TestDeferredErasureOfAReusedKeyErasesItsCurrentHolder`.
+
+## Backups that the take-over adopts
+
+- **Fix:** the take-over lists their keys too, by looking each up in the cluster. Test: `TestErasureOfAReusedKeySparesItsHolderInAnAdoptedBackup`. Cost: one transaction for every 1,000 of their subjects.
+- **Still open:** a key that clients insert before the take-over.
+
+## Still open: a key that is deleted and reused
+
+No fix was built. A tombstone for each deleted subject would let the erasure ask. It would also refuse the erasures of every application that saves
+a row by deleting and inserting it, which the released manual allows, and `TRUNCATE` and `DROP TABLE` cannot write one for each key.

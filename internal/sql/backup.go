@@ -35,6 +35,7 @@ func IsBackedUp(c *catalog.Catalog, relation txn.RelationID) bool {
 var (
 	globalWrite       = plan.Effects{WritesGlobal: true}
 	restoreParameters = []catalog.Parameter{defineInput("id", value.Text), defineInput("writes", value.Bytea)}
+	keyLossParameters = []catalog.Parameter{defineInput("summary", value.Bytea), defineInput("backup_time", value.Int8), defineInput("keys", value.Bytea)}
 	keyParameters     = []catalog.Parameter{defineInput("key", value.Bytea), defineInput("stored", value.Bytea)}
 )
 
@@ -53,6 +54,8 @@ var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine("restore_fields", value.Void, restoreParameters...), Effects: plan.Effects{WritesHomed: true}, Run: restoreFields, IsInternal: true},
 	{Definition: defineSystemRoutine("restore_global_fields", value.Void, restoreParameters...), Effects: globalWrite, Run: restoreFields, IsInternal: true},
 	{Definition: defineSystemRoutine("end_restore", value.Void, restoreParameters...), Effects: globalWrite, Run: endRestore, IsInternal: true},
+	{Definition: defineSystemRoutine("add_key_loss", value.Void, keyLossParameters[:2]...), Effects: globalWrite, Run: addKeyLoss, IsInternal: true},
+	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: markLostKeys, IsInternal: true},
 }
 
 // runBackupCommand is for superusers. It cannot run in a sequenced transaction, since it acts on one node.

@@ -137,6 +137,8 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = a.advanceSequences(request.SequenceBounds)
 	case FindSequenceBounds:
 		err = a.jobs.startReadingJob(request, a.findSequenceBounds)
+	case MarkLostKeys:
+		err = a.jobs.startReadingJob(request, a.markAdoptedKeys)
 	case Complete:
 		err = changeVolume(func() error {
 			return a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })

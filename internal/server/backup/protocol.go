@@ -63,6 +63,8 @@ const (
 	// FindSequenceBounds returns Response.SequenceBounds: the values that the backups in Newer have drawn from the sequences
 	// of the backup Name, or from those of the cluster if Name is "".
 	FindSequenceBounds Command = "find_sequence_bounds"
+	// MarkLostKeys lists the subjects that the backups in Newer have and the cluster lacks.
+	MarkLostKeys Command = "mark_lost_keys"
 	// Import writes the region's rows to the cluster, with its counters past SequenceBounds.
 	Import Command = "import"
 	// EndRestore writes the global rows, installs the catalog and registers Inherited.

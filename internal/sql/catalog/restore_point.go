@@ -3,6 +3,7 @@ package catalog
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -38,4 +39,16 @@ func (c *Catalog) ListEarlierRestores(link DroppedLink) (points []RestorePoint) 
 		}
 	}
 	return points
+}
+
+// AddKeyLoss adds an event KeysLost to the last restore of c, which store holds. It does nothing if the history has no restore.
+func (c *Catalog) AddKeyLoss(store kv.Store, t TableSummary, backupTime txn.Time) error {
+	change := c.NewChange()
+	for _, event := range c.history {
+		if event.Kind == BackupRestored {
+			change.events = []HistoryEvent{{Kind: KeysLost, Time: event.Time, Table: t, BackupTimes: []txn.Time{backupTime}}}
+		}
+	}
+	_, err := change.Save(store)
+	return err
 }

@@ -86,3 +86,21 @@ func (t *Table) markKeyReused(ctx *eval.Context, key txn.Key) error {
 	}
 	return err
 }
+
+// MarkKeyLost records that the backup at backupTime has the subject of rowKey in the table with identity, unless the cluster has it.
+func MarkKeyLost(ctx *eval.Context, identity catalog.TableIdentity, backupTime txn.Time, rowKey txn.Key) error {
+	key := BuildLostKey(identity, rowKey)
+	stored, err := ctx.Store.Get(key, kv.ForWrite)
+	if err != nil {
+		return err
+	}
+	if stored == nil {
+		if t := ctx.Catalog.FindTableByIdentity(identity); t != nil {
+			if live, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), t.ID), rowKey.PartitionValue()...), 0); live != nil || err != nil {
+				return err
+			}
+		}
+		stored = LostKey{}.Encode()
+	}
+	return ctx.Store.Put(key, slices.Clip(stored).AppendInt(int64(backupTime)))
+}

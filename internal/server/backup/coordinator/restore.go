@@ -79,6 +79,11 @@ func (c *Cluster) TakeOver(ctx context.Context) error {
 		if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
 			return err
 		}
+		if len(adopted) > 0 {
+			if _, err := c.runJobs(ctx, regions, backup.MarkLostKeys, &request, "listing the keys of newer backups"); err != nil {
+				return err
+			}
+		}
 		if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
 			return err
 		}

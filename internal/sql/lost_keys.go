@@ -1,0 +1,47 @@
+package sql
+
+import (
+	"encoding/json"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// A take-over lists the lost keys of the backups that followed the restore with these calls. See table.LostKey.
+
+func encodeKeyLoss(t catalog.TableSummary, backupTime txn.Time) []value.Value {
+	encoded, _ := json.Marshal(t) // it has only numbers and strings
+	return []value.Value{value.NewBytea(encoded), value.NewInt(int64(backupTime))}
+}
+
+// NewKeyLoss returns the call that makes the cluster look up the lost keys of t, a table of the backup at backupTime.
+func NewKeyLoss(t catalog.TableSummary, backupTime txn.Time) InternalCall {
+	return InternalCall{"CALL domicile.add_key_loss($1, $2)", encodeKeyLoss(t, backupTime)}
+}
+
+func addKeyLoss(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	var t catalog.TableSummary
+	if err := json.Unmarshal(arguments[0].GetBytes(), &t); err != nil {
+		return value.Null, err
+	}
+	return value.Null, c.Catalog.AddKeyLoss(c.Store, t, txn.Time(arguments[1].GetInt()))
+}
+
+// NewLostKeyMarking returns the call of table.MarkKeyLost for each of rowKeys, which have one home.
+func NewLostKeyMarking(t catalog.TableSummary, backupTime txn.Time, rowKeys []txn.Key) InternalCall {
+	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3)", append(encodeKeyLoss(t, backupTime), encodeKeyList(rowKeys))}
+}
+
+func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	var t catalog.TableSummary
+	r := codec.NewReader(arguments[2].GetBytes())
+	rowKeys, err := codec.GetList(&r, txn.DecodeKey), json.Unmarshal(arguments[0].GetBytes(), &t)
+	for i := 0; i < len(rowKeys) && err == nil; i++ {
+		err = table.MarkKeyLost(c, t.TableIdentity, txn.Time(arguments[1].GetInt()), rowKeys[i])
+	}
+	return value.Null, err
+}
