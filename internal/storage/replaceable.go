@@ -53,6 +53,11 @@ func OpenReplaceable(options Options) (*ReplaceableStore, error) {
 			return nil, fmt.Errorf("storage: finish an interrupted reset: %w", err)
 		}
 	}
+	if _, err := options.FS.Stat(s.getPath(salvageMarkerName)); err == nil {
+		if err := s.removeRows(); err != nil {
+			return nil, fmt.Errorf("storage: finish an interrupted removal of the rows: %w", err)
+		}
+	}
 	if err := s.claimSubdirectories(); err != nil {
 		return nil, err
 	}
@@ -150,13 +155,7 @@ func (s *ReplaceableStore) LoadState() (state, personalState []byte, err error) 
 // Reset deletes all files and leaves an empty store. After a crash the store is unchanged or empty.
 // After an error only Close may be called.
 func (s *ReplaceableStore) Reset() error {
-	if err := s.Close(); err != nil {
-		s.options.Logger.Warn("failed to close the store that is being deleted", "error", err)
-	}
-	marker, err := s.options.FS.Create(s.getPath(resetMarkerName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(marker.Sync(), marker.Close(), s.syncDirectory())
-	}
+	err := s.closeAndMark(resetMarkerName)
 	if err == nil {
 		err = s.removeSubdirectories()
 	}
@@ -166,6 +165,22 @@ func (s *ReplaceableStore) Reset() error {
 	if err != nil {
 		return fmt.Errorf("storage: reset: %w", err)
 	}
+	return s.openEmptiedStore()
+}
+
+// closeAndMark closes the store, and durably creates the file markerName.
+func (s *ReplaceableStore) closeAndMark(markerName string) error {
+	if err := s.Close(); err != nil {
+		s.options.Logger.Warn("failed to close the store that is being deleted", "error", err)
+	}
+	marker, err := s.options.FS.Create(s.getPath(markerName), vfs.WriteCategoryUnspecified)
+	if err == nil {
+		err = errors.Join(marker.Sync(), marker.Close(), s.syncDirectory())
+	}
+	return err
+}
+
+func (s *ReplaceableStore) openEmptiedStore() error {
 	store, err := Open(s.options)
 	if err == nil {
 		s.store.Store(store)

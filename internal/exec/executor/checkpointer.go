@@ -23,7 +23,8 @@ type checkpointer struct {
 	interval time.Duration
 	dueAt    time.Time
 	// retry fires soon after a checkpoint that could not start, because large write sets wait for it.
-	retry <-chan time.Time
+	retry   <-chan time.Time
+	rebuild rebuildProgress
 }
 
 func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *checkpointer {
@@ -53,8 +54,10 @@ func (c *checkpointer) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			c.endpoint.Tick(ReadClock(), c.getRole())
-			err = c.writeCheckpointIfDue()
+			if err = c.tickRebuild(ReadClock()); !c.isReadingLog() {
+				c.endpoint.Tick(ReadClock(), c.getRole())
+			}
+			err = errors.Join(err, c.writeCheckpointIfDue())
 		case <-c.retry:
 			err = c.writeCheckpointIfDue()
 		case m := <-c.runner.snapshotInbox:
@@ -76,6 +79,7 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	r := c.runner
 	var checkpoint *Checkpoint
 	r.Update(func(x *Executor, _ txn.Time) {
+		x.shards.SetRebuildSource(c.endpoint.IsRebuildSource(ReadClock()))
 		// A failed Executor may have stopped in the middle of a transaction.
 		if r.failure == nil && !x.isAwaitingSnapshot() && (time.Now().After(c.dueAt) || x.IsCheckpointUrgent() || x.recovery.isCheckpointRequested) {
 			checkpoint = x.TakeCheckpoint()
@@ -105,6 +109,12 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 }
 
 func (c *checkpointer) stepTransfer(m message.Message) error {
+	if m.Kind == message.SliceBatches {
+		c.receiveLoggedValues(ReadClock(), m)
+	}
+	if m.Kind == message.SliceBatches || c.isReadingLog() {
+		return nil
+	}
 	isInstalled, err := c.endpoint.Step(ReadClock(), c.getRole(), m)
 	if err != nil {
 		return fmt.Errorf("snapshot transfer with node %d: %w", m.From, err)
@@ -124,5 +134,8 @@ func (c *checkpointer) stepTransfer(m message.Message) error {
 		return fmt.Errorf("load the snapshot from node %d: %w", m.From, err)
 	}
 	c.runner.snapshotCount.Add(1)
+	if c.rebuild.source != 0 {
+		c.endRebuild()
+	}
 	return nil
 }

@@ -48,6 +48,7 @@ type Runner struct {
 	checkpointCount atomic.Uint64
 	snapshotCount   atomic.Uint64
 	maxRoundTrip    atomic.Int64
+	rebuildRequest  atomic.Pointer[RebuildRequest]
 }
 
 // NewRunner returns a Runner of executor.
@@ -66,7 +67,7 @@ func (r *Runner) Deliver(m message.Message) {
 		return
 	}
 	inbox := r.inbox
-	if m.Kind.IsForSnapshotTransfer() {
+	if m.Kind.IsForSnapshotTransfer() || m.Kind == message.SliceBatches && r.IsRebuilding() {
 		inbox = r.snapshotInbox
 	}
 	select {

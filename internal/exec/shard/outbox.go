@@ -38,9 +38,10 @@ type checkpointNotice struct {
 type outboxState struct {
 	outbox outboxChunks
 	// outboxValues holds the personal values of the few entries that have any.
-	outboxValues map[txn.Position]personal.Values
-	sweptAt      txn.Time
-	sweepCount   int
+	outboxValues    map[txn.Position]personal.Values
+	sweptAt         txn.Time
+	sweepCount      int
+	isRebuildSource bool
 }
 
 func (e *exchanger) retainInputs(t *transaction) {
@@ -132,7 +133,8 @@ func (e *exchanger) maintainOutbox(now txn.Time) {
 	isSmall := len(e.outbox.chunks) < outboxSweepPeriod
 	// The oldest go first, so a node that installs a recent snapshot finds the inputs that follow it.
 	e.outbox.sweep(func(chunkIndex int) bool { return isSmall || (chunkIndex+e.sweepCount)%outboxSweepPeriod == 0 }, func(entry *outboxEntry) bool {
-		return slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
+		return e.isRebuildSource && e.outbox.measureBytes() <= laggingOutboxFactor*e.OutboxBytes ||
+			slices.ContainsFunc(entry.writers, func(index int) bool { return e.isRetainedFor(index, &entry.inputs) })
 	})
 	e.largeInputs.updateRetained(&e.outbox, e.isRecoverable)
 }

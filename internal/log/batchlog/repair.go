@@ -3,6 +3,7 @@ package batchlog
 import (
 	"fmt"
 	"slices"
+	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/feed"
@@ -156,3 +157,11 @@ func (r *Repair) IsBacklogged() bool { return r.log.group.IsBacklogged() }
 
 // IsSynced is raftlog.Group.IsSynced.
 func (l *Log) IsSynced() bool { return l.group.IsSynced() }
+
+// FindFirstPersonalSequence returns the batch from which the log holds all personal sections.
+func (l *Log) FindFirstPersonalSequence() uint64 {
+	if count := sort.Search(len(l.positions), func(i int) bool { return l.positions[i].index > l.group.GetPurgedIndex() }); count > 0 {
+		return l.positions[count-1].lastSequence + 1
+	}
+	return l.truncatedSequence + 1
+}

@@ -104,3 +104,6 @@ func (s *Store) trackRemoval(job *Job) {
 		return len(removal.segments) == 0 || removal.isDone.Load()
 	})
 }
+
+// GetPurgedIndex returns the entry through which personal sections are no longer read from the files.
+func (g *Group) GetPurgedIndex() uint64 { return g.log.purgedIndex }

@@ -52,6 +52,8 @@ type ReplicaReport struct {
 	// The replica can send the batches from FirstSequence through CommittedSequence.
 	FirstSequence     uint64 `json:"first_sequence"`
 	CommittedSequence uint64 `json:"committed_sequence"`
+	// FirstPersonalSequence is the first of them that has its personal sections.
+	FirstPersonalSequence uint64 `json:"first_personal_sequence"`
 	// End is the seal of the last batch, committed or not. LastBatches ends with that batch, and is not empty.
 	End         txn.Seal           `json:"end"`
 	LastBatches []batchlog.BatchID `json:"last_batches"`
@@ -73,6 +75,12 @@ type ExecutorReport struct {
 	Replicas      map[txn.NodeID]string `json:"replicas"`
 	NeedsSnapshot bool                  `json:"needs_snapshot"`
 	Streams       []StreamReport        `json:"streams"`
+	// ZoneNodes is the virtual nodes of its zone, in the order of their buckets.
+	ZoneNodes    []txn.NodeID `json:"zone_nodes"`
+	IsReady      bool         `json:"ready"`
+	IsRebuilding bool         `json:"rebuilding"`
+	// HasValues is set if it may have files with personal values.
+	HasValues bool `json:"has_values"`
 }
 
 // StreamReport is an executor.StreamProgress.
@@ -111,6 +119,7 @@ type RecoveryHost interface {
 	// AdoptClusterID gives an empty disk the cluster ID of the remaining nodes.
 	AdoptClusterID() error
 	StartRepair(LogRepair) error
+	StartRebuild(Rebuild) error
 	AcceptLoss(AcceptedLoss)
 }
 
@@ -127,6 +136,7 @@ func RegisterRecoveryHandlers(mux *http.ServeMux, host RecoveryHost) {
 	mux.HandleFunc("GET "+RecoveryPath, serveReport)
 	mux.HandleFunc("POST "+adoptionPath, newPostHandler(func(context.Context, struct{}) error { return host.AdoptClusterID() }, serveReport))
 	mux.HandleFunc("POST "+repairPath, newPostHandler(func(_ context.Context, repair LogRepair) error { return host.StartRepair(repair) }, serveReport))
+	mux.HandleFunc("POST "+rebuildPath, newPostHandler(func(_ context.Context, rebuild Rebuild) error { return host.StartRebuild(rebuild) }, serveReport))
 	mux.HandleFunc("POST "+RecoveryPath, newPostHandler(func(_ context.Context, loss AcceptedLoss) error {
 		if len(loss.Regions) == 0 {
 			return errors.New("regions is empty")

@@ -102,6 +102,19 @@ func (c *Client) ApplyRecovery(ctx context.Context, plan *RecoveryPlan, checkPla
 			return err
 		}
 	}
+	if err := c.resumeLogs(ctx, plan); err != nil || len(plan.rebuilds) == 0 {
+		return err
+	}
+	if plan, err = c.waitForPlan(ctx, plan.Regions, plan.participants); err != nil {
+		return err
+	}
+	if err := checkPlan(plan); err != nil || len(plan.rebuilds) == 0 {
+		return err
+	}
+	return c.applyRebuilds(ctx, plan)
+}
+
+func (c *Client) resumeLogs(ctx context.Context, plan *RecoveryPlan) error {
 	reports, err := c.callRecoveryPath(ctx, plan.participants, RecoveryPath, plan.AcceptedLoss)
 	for deadline := time.Now().Add(electionTimeout); err == nil; {
 		waiting := selectReplicas(listReplicas(reports), plan.isAwaited)

@@ -76,7 +76,7 @@ func (p *RecoveryPlan) hasSnapshotSource(e ExecutorReport) bool {
 	return false
 }
 
-// addLostCheckpoint adds an obstacle if no replica of e can send the snapshot that it waits for.
+// addLostCheckpoint adds rebuilds, or else an obstacle, if no replica of e can send the snapshot that it waits for.
 func (p *RecoveryPlan) addLostCheckpoint(e ExecutorReport) {
 	waiting, silent := []string{e.Node}, []string(nil)
 	for id, name := range e.Replicas {
@@ -89,9 +89,13 @@ func (p *RecoveryPlan) addLostCheckpoint(e ExecutorReport) {
 			return
 		}
 	}
+	if silent == nil && p.tryAddRebuilds(e) {
+		return
+	}
 	slices.Sort(waiting)
 	slices.Sort(silent)
-	advice := "Keep their data directories, and restore a backup into a new cluster."
+	advice := "Keep their data directories. To copy the rows, start all nodes of the region, and a connected zone of another region " +
+		"that has as many virtual nodes. Otherwise restore a backup into a new cluster."
 	if silent != nil {
 		advice = fmt.Sprintf("Start %s with its data, or restore a backup into a new cluster.", strings.Join(silent, " or "))
 	}

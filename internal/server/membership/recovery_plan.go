@@ -15,7 +15,7 @@ import (
 // RecoveryPlan is an AcceptedLoss with its consequences, as sentences for the operator.
 type RecoveryPlan struct {
 	AcceptedLoss
-	// IsNeeded is set if a log has no leader and a replica that waits, or if there are Obstacles.
+	// IsNeeded is set if a log has no leader and a replica that waits, or if there are rebuilds or Obstacles.
 	IsNeeded bool
 	// Losses says what may be lost, and Forks which regions may have mirrored batches that are lost.
 	// Obstacles must be removed before the plan is applied.
@@ -26,6 +26,9 @@ type RecoveryPlan struct {
 	participants []string
 	// executors is those of the participants that have the cluster ID.
 	executors []ExecutorReport
+	replicas  []ReplicaReport
+	// rebuilds follow the recovery of the logs.
+	rebuilds []Rebuild
 	// continuedLogs has the longest copy of each log that no mirror can extend. forkedMirrors will refuse its next batch.
 	continuedLogs, forkedMirrors []ReplicaReport
 	// blockedLogs has the longest copy of each cross-region log that still awaits a silent voter of another region.
@@ -116,7 +119,8 @@ func listReplicas(reports []RecoveryReport) []ReplicaReport {
 func buildRecoveryPlan(cluster *config.Cluster, regions []string, reports []RecoveryReport) *RecoveryPlan {
 	p := &RecoveryPlan{AcceptedLoss: AcceptedLoss{Regions: regions}, cluster: cluster}
 	if p.addParticipants(reports); len(p.Obstacles) == 0 {
-		p.addGroups(listReplicas(reports))
+		p.replicas = listReplicas(reports)
+		p.addGroups(p.replicas)
 		p.addExecutorObstacles()
 	}
 	p.IsNeeded = p.IsNeeded || len(p.Obstacles) > 0

@@ -45,6 +45,7 @@ func (n *node) buildReplicaReport(extent *logserver.ReplicaExtent) membership.Re
 		IsCrossRegion: extent.IsCrossRegion, IsRejoining: extent.IsRejoining(true), HasLeader: extent.Leader != 0,
 		LastTerm: extent.LastTerm, LastIndex: extent.LastIndex, IsSynced: extent.IsSynced, FirstSequence: extent.FirstSequence, CommittedSequence: extent.LastSequence,
 		End: extent.AppendedSeal, LastBatches: extent.LastBatches, Checkpoints: map[string]uint64{}, ForkedSources: extent.ForkedSources, CanPad: extent.CanPad,
+		FirstPersonalSequence: extent.FirstPersonalSequence,
 	}
 	for _, id := range extent.Voters {
 		report.Voters = append(report.Voters, n.host.directory.GetHost(id).Name)
@@ -61,8 +62,11 @@ func (n *node) buildExecutorReport() membership.ExecutorReport {
 	for _, id := range n.topology.ListBucketReplicas(n.self) {
 		report.Replicas[id] = n.host.directory.GetHost(id).Name
 	}
+	location := n.topology.GetLocation(n.self)
+	hasValues, err := n.store.HasValueFiles()
+	report.ZoneNodes, report.HasValues, report.IsRebuilding = n.topology.ListZoneNodes(location.Region, location.Zone), hasValues || err != nil, n.executor.IsRebuilding()
 	n.executor.View(func(x *executor.Executor) {
-		report.NeedsSnapshot = x.GetSnapshotRole() == snapshot.Receiver
+		report.NeedsSnapshot, report.IsReady = x.GetSnapshotRole() == snapshot.Receiver, x.IsReady()
 		for _, progress := range x.ListStreamProgress() {
 			report.Streams = append(report.Streams, membership.StreamReport{
 				Home: n.topology.GetHomeName(progress.Stream.Home), Partition: int(progress.Stream.Partition),
@@ -91,6 +95,20 @@ func (h *host) StartRepair(repair membership.LogRepair) error {
 		}
 	}
 	return fmt.Errorf("node %s runs no replica of partition %d of home %q", h.own.Name, repair.Partition, repair.Home)
+}
+
+// StartRebuild passes rebuild to its virtual node.
+func (h *host) StartRebuild(rebuild membership.Rebuild) error {
+	request := executor.RebuildRequest{Source: rebuild.Source}
+	for _, log := range rebuild.Logs {
+		request.Logs = append(request.Logs, executor.LogSuffix(log))
+	}
+	for _, n := range h.listNodes() {
+		if n.self == rebuild.VirtualNode && n.isAssembled.Load() {
+			return n.executor.StartRebuild(request)
+		}
+	}
+	return fmt.Errorf("node %s does not run virtual node %d", h.own.Name, rebuild.VirtualNode)
 }
 
 // AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.

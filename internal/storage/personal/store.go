@@ -99,16 +99,24 @@ func OpenStore(fs vfs.FS, directory string, rows *lsm.Store, checkpointNumber ui
 	return s, nil
 }
 
-// openStamp fails unless the files belong with checkpointNumber. Recovery would otherwise zero live values.
-func (s *Store) openStamp(checkpointNumber uint64) (err error) {
+// readStamp opens or creates s.stamp. A new one reads as zeros.
+func (s *Store) readStamp() (stamp [stampBytes]byte, err error) {
 	if err := s.fs.MkdirAll(s.directory, 0o700); err != nil {
-		return err
+		return stamp, err
 	}
 	if s.stamp, err = s.fs.OpenReadWrite(s.fs.PathJoin(s.directory, stampFileName), vfs.WriteCategoryUnspecified); err != nil {
-		return err
+		return stamp, err
 	}
-	var stamp [stampBytes]byte
 	if _, err := s.stamp.ReadAt(stamp[:], 0); err != nil && !errors.Is(err, io.EOF) {
+		return stamp, err
+	}
+	return stamp, nil
+}
+
+// openStamp fails unless the files belong with checkpointNumber. Recovery would otherwise zero live values.
+func (s *Store) openStamp(checkpointNumber uint64) error {
+	stamp, err := s.readStamp()
+	if err != nil {
 		return err
 	}
 	versionCopy, version, finished := binary.BigEndian.Uint32(stamp[:]), binary.BigEndian.Uint32(stamp[4:]), binary.BigEndian.Uint64(stamp[8:])

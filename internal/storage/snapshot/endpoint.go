@@ -17,6 +17,7 @@ import (
 	"cmp"
 	"log/slog"
 	"math/rand/v2"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
@@ -65,7 +66,9 @@ type Config struct {
 type Endpoint struct {
 	config   Config
 	replicas []txn.NodeID
-	// outgoing is parallel to replicas. An element is nil if there is no transfer to that node.
+	// receivers holds replicas, and then the nodes that may rebuild from this one.
+	receivers []txn.NodeID
+	// outgoing is parallel to receivers. An element is nil if there is no transfer to that node.
 	outgoing []*outgoingTransfer
 	// At most one of incoming and repair is set, and only while the role is Receiver.
 	incoming *incomingTransfer
@@ -74,6 +77,9 @@ type Endpoint struct {
 	repairable RepairableStore
 	// attemptCount selects the next source.
 	attemptCount int
+	// rebuild is set from StartRebuild until its checkpoint is installed.
+	rebuild            *rebuildState
+	rebuildRequestedAt txn.Time
 }
 
 // NewEndpoint returns an Endpoint with no transfer in progress.
@@ -81,7 +87,8 @@ func NewEndpoint(config Config) *Endpoint {
 	config.ChunkBytes = cmp.Or(config.ChunkBytes, defaultChunkBytes)
 	replicas := config.Topology.ListBucketReplicas(config.Self)
 	repairable, _ := config.Store.(RepairableStore)
-	return &Endpoint{config: config, replicas: replicas, repairable: repairable, outgoing: make([]*outgoingTransfer, len(replicas))}
+	receivers := slices.Concat(replicas, config.listRebuildPeers())
+	return &Endpoint{config: config, replicas: replicas, receivers: receivers, repairable: repairable, outgoing: make([]*outgoingTransfer, len(receivers))}
 }
 
 // WriteCheckpoint stores a checkpoint of this node's executor.
@@ -92,7 +99,7 @@ func (e *Endpoint) WriteCheckpoint(checkpoint storage.Checkpoint) error {
 	}
 	for i, transfer := range e.outgoing {
 		if transfer != nil && !transfer.noteChanges(checkpoint.Rows) {
-			e.config.Logger.Warn("abandoned a snapshot transfer that is slower than the writes", "receiver", e.replicas[i])
+			e.config.Logger.Warn("abandoned a snapshot transfer that is slower than the writes", "receiver", e.receivers[i])
 			e.outgoing[i] = nil
 		}
 	}

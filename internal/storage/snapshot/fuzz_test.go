@@ -13,7 +13,7 @@ func FuzzChunk(f *testing.F) {
 		codectest.AdaptMessage(func(m message.Message) {
 			r := codec.NewReader(m.Public)
 			decodeChunkID(&r)
-			_, _ = decodeChunk(&r, m.Personal)
+			_, _ = decodeChunk(&r, m.Personal, false)
 		}),
 	)
 }

@@ -40,7 +40,8 @@ func (e *Endpoint) tickIncoming(now txn.Time) {
 	case t != nil && !now.HasElapsed(t.requestedAt, requestInterval):
 	case t != nil && !t.isRefused && !now.HasElapsed(t.advancedAt, t.timeout):
 		e.requestChunk(now)
-	case e.isStoreCorrupt() && e.attemptCount%attemptsPerRepair == 0:
+	case e.rebuild != nil && !now.HasElapsed(e.rebuild.rejectedAt, rebuildRetryInterval):
+	case e.rebuild == nil && e.isStoreCorrupt() && e.attemptCount%attemptsPerRepair == 0:
 		e.incoming = nil
 		e.startRepair(now)
 	default:
@@ -56,6 +57,9 @@ func (e *Endpoint) startTransfer(now txn.Time) {
 	e.repair, e.incoming = nil, &incomingTransfer{
 		source: e.replicas[e.attemptCount%len(e.replicas)], next: chunkID{transfer: e.config.Random.Uint64()}, advancedAt: now,
 		timeout: e.getFirstReplyTimeout(),
+	}
+	if e.rebuild != nil {
+		e.incoming.source = e.rebuild.Source
 	}
 	e.attemptCount++
 	e.requestChunk(now)
@@ -77,7 +81,7 @@ func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bo
 	if t.isRefused = m.Kind == message.SnapshotRefusal; t.isRefused {
 		return false, nil
 	}
-	received, err := decodeChunk(&r, m.Personal)
+	received, err := decodeChunk(&r, m.Personal, e.rebuild != nil)
 	if err != nil {
 		e.config.Logger.Warn("dropped a malformed snapshot chunk", "from", m.From, "error", err)
 		return false, nil
@@ -95,19 +99,27 @@ func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bo
 		t.hasReset = true
 		e.config.Logger.Info("receiving a snapshot", "source", t.source)
 		clear(e.outgoing)
-		if err := e.config.Store.Reset(); err != nil {
+		if err := e.resetStore(); err != nil {
 			return false, err
 		}
 	}
 	t.rowCount += len(received.rows)
 	t.state, t.personalState = append(t.state, received.state...), append(t.personalState, received.personalState...)
 	checkpoint := storage.Checkpoint{Rows: received.rows, State: []byte(storage.IncompleteState)}
-	if received.isLast {
+	if e.rebuild != nil {
+		if err := e.rebuild.addValues(e.config.Topology.GetLocation(e.config.Self).Region, received.rows); err != nil {
+			e.incoming = nil
+			return false, err
+		}
+	} else if received.isLast {
 		checkpoint.State, checkpoint.PersonalState = t.state, t.personalState
 	}
 	if err := e.config.Store.WriteCheckpoint(checkpoint); err != nil {
 		e.incoming = nil
 		return false, err
+	}
+	if received.isLast && e.rebuild != nil {
+		return e.finishRebuild(now, t.state)
 	}
 	if received.isLast {
 		e.config.Logger.Info("installed a snapshot", "source", t.source, "row_count", t.rowCount, "chunk_count", t.next.number)

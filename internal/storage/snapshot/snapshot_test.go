@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/require"
 
+	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -168,13 +169,20 @@ func TestReceiverKeepsItsFilesUntilASourceCanReplaceThem(t *testing.T) {
 	require.Equal(t, h.listRows(3), h.listRows(receiver))
 }
 
-func TestRequestFromAnotherRegionIsIgnored(t *testing.T) {
+// The harness checks the public part of each message.
+func TestNodeOfAnotherRegionGetsNoPersonalValue(t *testing.T) {
 	h := newHarness(t, 0)
 	h.writeCheckpoint(50)
-	h.endpoints[receiver].Tick(h.now, snapshot.Receiver)
-	request := h.inFlight[0]
-	request.From, h.inFlight = 4, nil
-	_, err := h.endpoints[request.To].Step(h.now, snapshot.Source, request)
-	require.NoError(t, err)
-	require.Empty(t, h.inFlight)
+	var received []byte
+	for number := range uint64(100) {
+		var request codec.Writer
+		request.PutFixed64(1)
+		request.PutUint(number)
+		request.PutBool(false)
+		_, err := h.endpoints[2].Step(h.now, snapshot.Source, message.Message{From: 4, Kind: message.SnapshotRequest, Public: request})
+		require.NoError(t, err)
+		require.Empty(t, h.inFlight[number].Personal)
+		received = append(received, h.inFlight[number].Public...)
+	}
+	require.Contains(t, string(received), "0 0 0 0 ", "the transfer has not reached the state")
 }

@@ -32,6 +32,8 @@ type outgoingTransfer struct {
 	id          chunkID
 	reply       message.Message
 	requestedAt txn.Time
+	// isRebuild is set if the receiver is in another region, and so gets no personal value.
+	isRebuild bool
 
 	// unverified is the rows that the source must read before it sends any.
 	unverified  txn.Span
@@ -55,13 +57,16 @@ func (t *outgoingTransfer) noteChanges(rows []storage.KeyVersion) bool {
 
 func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) error {
 	r := codec.NewReader(m.Public)
-	id, isReceiverCorrupt, index := decodeChunkID(&r), r.GetBool(), slices.Index(e.replicas, m.From)
+	id, isReceiverCorrupt, index := decodeChunkID(&r), r.GetBool(), slices.Index(e.receivers, m.From)
 	if r.Finish() != nil || index < 0 {
 		e.config.Logger.Warn("dropped a snapshot request that is malformed or not from a replica", "from", m.From)
 		return nil
 	}
 	refusal := message.Message{To: m.From, Kind: message.SnapshotRefusal, Public: id.encode()}
-	t := e.outgoing[index]
+	t, isRebuild := e.outgoing[index], index >= len(e.replicas)
+	if isRebuild {
+		e.rebuildRequestedAt = now
+	}
 	isKnown := t != nil && t.id.transfer == id.transfer
 	switch {
 	case role != Source || !isKnown && id.number > 0:
@@ -73,8 +78,8 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 			e.config.Send(refusal)
 			return err
 		}
-		t = &outgoingTransfer{cursor: txn.Key{0}, unverified: txn.Span{Start: endKey, End: endKey}}
-		if isReceiverCorrupt {
+		t = &outgoingTransfer{isRebuild: isRebuild, cursor: txn.Key{0}, unverified: txn.Span{Start: endKey, End: endKey}}
+		if isReceiverCorrupt || isRebuild {
 			t.unverified.Start = t.cursor
 		}
 	case id.number != t.id.number+1:
@@ -91,6 +96,9 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 		return err
 	}
 	e.outgoing[index], t.id, t.reply, t.requestedAt = t, id, next.encode(m.From, id), now
+	if isRebuild {
+		t.reply.Personal = nil
+	}
 	e.config.Send(t.reply)
 	return nil
 }
@@ -149,6 +157,9 @@ func (t *outgoingTransfer) buildChunk(store Store, maxBytes int) (next chunk, er
 		}
 		if t.hasState = true; !isComplete(t.state) {
 			return chunk{}, storage.ErrCorrupt
+		}
+		if t.isRebuild {
+			t.state, t.personalState = removePersonalState(t.state, t.personalState), nil
 		}
 	}
 	next.state, t.state = splitPrefix(t.state, maxBytes)

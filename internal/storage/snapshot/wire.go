@@ -52,7 +52,7 @@ func (c *chunk) encode(to txn.NodeID, id chunkID) message.Message {
 }
 
 // decodeChunk consumes the rest of a SnapshotChunk after its chunkID.
-func decodeChunk(public *codec.Reader, personalPart []byte) (chunk, error) {
+func decodeChunk(public *codec.Reader, personalPart []byte, isRebuild bool) (chunk, error) {
 	private := codec.NewReader(personalPart)
 	c := chunk{rows: codec.GetList(public, func(r *codec.Reader) storage.KeyVersion {
 		return storage.KeyVersion{
@@ -60,5 +60,8 @@ func decodeChunk(public *codec.Reader, personalPart []byte) (chunk, error) {
 		}
 	})}
 	c.state, c.personalState, c.isLast, c.isVerifying = public.GetBytes(), private.GetBytes(), public.GetBool(), public.GetBool()
+	if isRebuild {
+		return c, public.Finish()
+	}
 	return c, errors.Join(public.Finish(), private.Finish())
 }

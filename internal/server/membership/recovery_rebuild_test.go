@@ -1,0 +1,52 @@
+package membership
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// listReportsWithLostCheckpoints returns six nodes whose logs work, and of which those of eu need a snapshot.
+func listReportsWithLostCheckpoints() (reports []RecoveryReport) {
+	names := []string{"eu-a", "eu-b", "eu-c", "us-a", "us-b", "us-c"}
+	for i, name := range names {
+		report, id := newRecoveryReport(name, 100), txn.NodeID(i+1)
+		log := &report.Replicas[0]
+		log.VirtualNode, log.IsRejoining, log.HasLeader, log.FirstSequence, log.FirstPersonalSequence = id, false, true, 1, uint64(9-i)
+		executor := ExecutorReport{
+			Node: name, Region: report.Region, VirtualNode: id, ZoneNodes: []txn.NodeID{id}, Replicas: map[txn.NodeID]string{},
+			NeedsSnapshot: i < 3, IsReady: i >= 3, HasValues: true, Streams: []StreamReport{{Home: "eu", Sequence: 100, Seal: log.End}},
+		}
+		for _, offset := range []int{1, 2} {
+			other := i/3*3 + (i+offset)%3
+			executor.Replicas[txn.NodeID(other+1)] = names[other]
+		}
+		report.Executors = []ExecutorReport{executor}
+		reports = append(reports, report)
+	}
+	return reports
+}
+
+func TestRebuildLeavesANodeWithoutValuesToTakeASnapshot(t *testing.T) {
+	reports := listReportsWithLostCheckpoints()
+	reports[0].Executors[0].HasValues, reports[3].Executors[0].IsReady = false, false
+	plan, logs := buildPlanForEU(reports...), []LogSuffix{{Replica: 3, FirstSequence: 7}}
+	require.True(t, plan.IsNeeded)
+	require.Empty(t, plan.Obstacles)
+	require.Equal(t, []Rebuild{{VirtualNode: 2, Source: 5, Logs: logs, node: "eu-b"}, {VirtualNode: 3, Source: 5, Logs: logs, node: "eu-c"}}, plan.rebuilds)
+}
+
+func TestRebuildNeedsAllReplicasAndACurrentSourceOfEqualSize(t *testing.T) {
+	lagging, larger := listReportsWithLostCheckpoints()[:4], listReportsWithLostCheckpoints()
+	lagging[3].Executors[0].Streams[0].Seal.Time = 0
+	for _, report := range larger[3:] {
+		report.Executors[0].ZoneNodes = []txn.NodeID{4, 5}
+	}
+	for _, reports := range [][]RecoveryReport{lagging, larger, listReportsWithLostCheckpoints()[1:]} {
+		plan := buildPlanForEU(reports...)
+		require.Empty(t, plan.rebuilds)
+		require.Contains(t, plan.Obstacles[0], "No running node has a usable checkpoint")
+	}
+}

@@ -1,0 +1,253 @@
+package personal
+
+import (
+	"bytes"
+	"crypto/rand"
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+	"strings"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage/lsm"
+)
+
+// Without the rows, nothing says which slots are used, or by which key and generation. But an entry names its references,
+// so a new copy of the rows supplies the key. The checksum then gives the generation, which must be one that the store has had.
+
+const (
+	// salvageFileFormat takes a bound on the file's generations, and a random text.
+	salvageFileFormat = "%d-%s" + salvageFileSuffix
+	salvageFileSuffix = ".salvage"
+	salvageIndexName  = "salvage-index"
+	// minGenerationBound allows for a damaged stamp.
+	minGenerationBound = 1 << 20
+	// slotAlignment divides every result of computeSlotBytes.
+	slotAlignment = minSlotBytes / 4
+)
+
+// HasValueFiles reports whether directory has files from which a Salvage could take values.
+func HasValueFiles(fs vfs.FS, directory string) (bool, error) {
+	names, err := fs.List(directory)
+	return slices.ContainsFunc(names, func(name string) bool { return isSlotFile(name) || strings.HasSuffix(name, salvageFileSuffix) }), err
+}
+
+func isSlotFile(name string) bool { return strings.HasSuffix(name, ".values") }
+
+// SetFilesAside leaves the closed Store in directory empty, and keeps its files for OpenSalvage. It may be repeated after a crash.
+func SetFilesAside(fs vfs.FS, directory string) (err error) {
+	s := &Store{fs: fs, directory: directory}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	stamp, err := s.readStamp()
+	if err != nil {
+		return err
+	}
+	maxGeneration := max(2*uint64(binary.BigEndian.Uint32(stamp[stampBytes-4:])), minGenerationBound)
+	names, err := fs.List(directory)
+	for _, name := range names {
+		if isSlotFile(name) {
+			err = errors.Join(err, fs.Rename(fs.PathJoin(directory, name), fs.PathJoin(directory, fmt.Sprintf(salvageFileFormat, maxGeneration, rand.Text()))))
+		}
+	}
+	if err = errors.Join(err, filesync.SyncDirectory(fs, directory)); err != nil {
+		return err
+	}
+	return s.writeStamp(0)
+}
+
+// Salvage finds values in the files of SetFilesAside. It needs one goroutine.
+type Salvage struct {
+	fs        vfs.FS
+	directory string
+	files     []salvageFile
+	// index maps a reference and a serial number to a slotExtent. It holds no value.
+	index      *lsm.Store
+	entryCount uint64
+	lastSlot   salvagedSlot
+}
+
+type salvageFile struct {
+	name          string
+	handle        vfs.File
+	maxGeneration uint64
+}
+
+// slotExtent locates the header and the contents of an entry.
+type slotExtent struct{ fileIndex, offset, length uint64 }
+
+// OpenSalvage reads the files that are set aside in options.Directory, and indexes them in a subdirectory.
+func OpenSalvage(options lsm.Options) (*Salvage, error) {
+	s := &Salvage{fs: options.FS, directory: options.Directory}
+	options.Directory = s.getPath(salvageIndexName)
+	names, err := s.fs.List(s.directory)
+	if err = errors.Join(err, s.fs.RemoveAll(options.Directory)); err != nil {
+		return nil, err
+	}
+	if s.index, err = lsm.Open(options, storeFormatVersion); err != nil {
+		return nil, err
+	}
+	for _, name := range names {
+		if !strings.HasSuffix(name, salvageFileSuffix) {
+			continue
+		}
+		if err := s.addFile(name); err != nil {
+			return nil, fmt.Errorf("index %s: %w", name, errors.Join(err, s.Close()))
+		}
+	}
+	return s, nil
+}
+
+func (s *Salvage) getPath(name string) string { return s.fs.PathJoin(s.directory, name) }
+
+func newIndexPrefix(reference txn.Reference) codec.Writer {
+	w := codec.Writer{0}
+	reference.Encode(&w)
+	return w
+}
+
+func (s *Salvage) addFile(name string) (err error) {
+	f := salvageFile{name: name}
+	if _, err = fmt.Sscanf(name, "%d-", &f.maxGeneration); err != nil {
+		return err
+	}
+	if f.handle, err = s.fs.Open(s.getPath(name)); err != nil {
+		return err
+	}
+	s.files = append(s.files, f)
+	data, err := io.ReadAll(f.handle)
+	if err != nil {
+		return err
+	}
+	var batch lsm.Batch
+	for offset := 0; offset+slotHeaderBytes < len(data); offset += slotAlignment {
+		contentBytes := int(binary.BigEndian.Uint32(data[offset+4:]))
+		length := slotHeaderBytes + contentBytes
+		if contentBytes == 0 || offset+length > len(data) || offset%computeSlotBytes(contentBytes) != 0 {
+			continue
+		}
+		values, _ := f.listValues(data[offset:][:length])
+		if !values.isWellFormed() {
+			continue
+		}
+		var extent codec.Writer
+		for _, field := range []int{len(s.files) - 1, offset, length} {
+			extent.PutUint(uint64(field))
+		}
+		for reference := range values.All() {
+			s.entryCount++
+			batch.Set(binary.BigEndian.AppendUint64(newIndexPrefix(reference), s.entryCount), extent)
+		}
+		offset += computeSlotBytes(contentBytes) - slotAlignment
+	}
+	return s.index.Commit(&batch)
+}
+
+// isWellFormed reports whether All reads the whole of v.
+func (v Values) isWellFormed() bool {
+	r := codec.NewReader(v)
+	for len(r.GetRemaining()) > 0 {
+		txn.DecodeReference(&r)
+		r.GetBytes()
+	}
+	return r.Err() == nil
+}
+
+// listValues returns the values of an encoded slot, which holds a row's entry or the state. That is a list of Values.
+func (f *salvageFile) listValues(encoded []byte) (values Values, isState bool) {
+	r := codec.NewReader(encoded[slotHeaderBytes:])
+	for len(r.GetRemaining()) > 0 {
+		if list := Values(r.GetBytes()); list.isWellFormed() {
+			values = append(values, list...)
+		}
+	}
+	if r.Err() == nil && f.isEntryOf(nil, encoded) {
+		return values, true
+	}
+	return encoded[slotHeaderBytes:], false
+}
+
+// checksumTableIndexes maps the high byte of each element of checksumTable, which is unique, to its index.
+var checksumTableIndexes = func() (indexes [256]byte) {
+	for index, element := range checksumTable {
+		indexes[element>>24] = byte(index)
+	}
+	return indexes
+}()
+
+// isEntryOf inverts computeChecksum.
+func (f *salvageFile) isEntryOf(key, encoded []byte) bool {
+	state := ^binary.BigEndian.Uint32(encoded)
+	for _, data := range [...][]byte{encoded[4:], key} {
+		for _, next := range slices.Backward(data) {
+			index := checksumTableIndexes[state>>24]
+			state = (state^checksumTable[index])<<8 | uint32(index^next)
+		}
+	}
+	return uint64(^state) <= f.maxGeneration
+}
+
+// FindValue returns the value of reference, which the row at key holds, or nil. It needs an entry that is valid for key, a valid
+// state, or two entries that agree, since any number of rows may share a reference.
+func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found []byte, _ error) {
+	prefix := txn.Key(newIndexPrefix(reference))
+	var unverified []byte
+	err := s.index.Scan(prefix, prefix.GetPrefixEnd(), false, func(_, encodedExtent []byte) (bool, error) {
+		r := codec.NewReader(encodedExtent)
+		slot, err := s.readSlot(slotExtent{fileIndex: r.GetUint(), offset: r.GetUint(), length: r.GetUint()})
+		if err != nil {
+			return false, err
+		}
+		value, _ := slot.values.Find(reference)
+		if !IsLost(value) && (slot.isState || bytes.Equal(value, unverified) || s.files[slot.extent.fileIndex].isEntryOf(key, slot.encoded)) {
+			found = value
+		}
+		unverified = value
+		return found == nil, nil
+	})
+	return found, err
+}
+
+// salvagedSlot is the decoded slot at extent.
+type salvagedSlot struct {
+	extent  slotExtent
+	encoded []byte
+	values  Index
+	isState bool
+}
+
+// readSlot caches its last result, because the state may hold the values of many rows.
+func (s *Salvage) readSlot(extent slotExtent) (*salvagedSlot, error) {
+	if s.lastSlot.extent != extent {
+		f, encoded := &s.files[extent.fileIndex], make([]byte, extent.length)
+		if _, err := f.handle.ReadAt(encoded, int64(extent.offset)); err != nil {
+			return nil, err
+		}
+		values, isState := f.listValues(encoded)
+		s.lastSlot = salvagedSlot{extent: extent, encoded: encoded, values: NewIndex([]Values{values}), isState: isState}
+	}
+	return &s.lastSlot, nil
+}
+
+// Close keeps the files.
+func (s *Salvage) Close() error {
+	err := s.index.Close()
+	for _, f := range s.files {
+		err = errors.Join(err, f.handle.Close())
+	}
+	return err
+}
+
+// RemoveFiles closes s, and durably deletes its files.
+func (s *Salvage) RemoveFiles() error {
+	err := errors.Join(s.Close(), s.fs.RemoveAll(s.getPath(salvageIndexName)))
+	for _, f := range s.files {
+		err = errors.Join(err, s.fs.Remove(s.getPath(f.name)))
+	}
+	return errors.Join(err, filesync.SyncDirectory(s.fs, s.directory))
+}
