@@ -40,6 +40,8 @@ type testNode struct {
 	wakeAt      txn.Time
 	clockOffset time.Duration
 	isCutOff    bool
+	// isCutFromRegion leaves the node its wide-area links.
+	isCutFromRegion bool
 	// dropsRaftMessages stalls the node's replicas but not its executor.
 	dropsRaftMessages bool
 	// subscribers and checkpoint are parallel to testCluster.streams. The checkpoint survives crashes.
@@ -237,7 +239,7 @@ func (c *testCluster) send(from *testNode, m message.Message) {
 		c.schedule(0, func() { c.deliver(to, m) })
 		return
 	}
-	if from.isCutOff || to.isCutOff || c.drawFault() {
+	if from.isCutOff || to.isCutOff || delay == zoneDelay && (from.isCutFromRegion || to.isCutFromRegion) || c.drawFault() {
 		return
 	}
 	c.schedule(delay+c.drawFaultDelay(), func() { c.deliver(to, m) })

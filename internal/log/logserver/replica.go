@@ -112,7 +112,9 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 		Rand: config.Rand, Send: config.Send,
 	}
 	if r.isCrossRegion {
-		setCrossRegionTiming(&group, config.Topology, r.stream, config.Topology.GetLocation(config.Self))
+		location := config.Topology.GetLocation(config.Self)
+		setCrossRegionTiming(&group, config.Topology, r.stream, location)
+		group.RegionVoters = slices.DeleteFunc(slices.Clone(r.voters), func(voter txn.NodeID) bool { return config.Topology.GetLocation(voter).Region != location.Region })
 	}
 	if !r.isCrossRegion {
 		group.Witnesses = listWitnesses(config.Topology, config.Self)

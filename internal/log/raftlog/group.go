@@ -54,6 +54,8 @@ type GroupConfig struct {
 	GetCampaignDelay func(lastLeader txn.NodeID) time.Duration
 	// QuorumTimeout, unless 0, is how long a leader keeps sending without hearing a quorum.
 	QuorumTimeout time.Duration
+	// RegionVoters lists the voters in this replica's region, if the group spans regions.
+	RegionVoters []txn.NodeID
 	// Witnesses lists nodes outside the group that record this replica's promises.
 	Witnesses []txn.NodeID
 	Rand      *rand.Rand

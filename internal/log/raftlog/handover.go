@@ -51,6 +51,8 @@ type handoverState struct {
 	probedAt, handedOverAt txn.Time
 	// wereRepliesOverdue is areRepliesOverdue as of the last round.
 	wereRepliesOverdue bool
+	// wasCutFromRegion is isCutFromRegion as of the last round.
+	wasCutFromRegion bool
 	// isResigning is set by the first call of Resign, and hasResigned by one that hands over.
 	isResigning, hasResigned bool
 }
@@ -85,6 +87,9 @@ func (g *Group) tickHandover(now txn.Time) {
 		}
 	}
 
+	if g.tryHandOverAcrossCut() {
+		return
+	}
 	successor := g.findSuccessor()
 	// While a delay grows, the replies are overdue, and arrive further apart than their lifetime. Those rounds are slow too.
 	isAwaitingReplies := state.wereRepliesOverdue || state.slowRounds > 0 && g.role == raft.StateLeader && g.measureQuorumRoundTrip() == 0
@@ -96,6 +101,27 @@ func (g *Group) tickHandover(now txn.Time) {
 		state.slowRounds, state.handedOverAt = 0, now
 		g.handOver(successor, "the leader is slow")
 	}
+}
+
+// isCutFromRegion reports whether no other voter of GroupConfig.RegionVoters answers. The gateways in their zones may then
+// have no path to this replica, since a detour between two nodes of one region never leaves it.
+func (g *Group) isCutFromRegion() bool {
+	return g.config.RegionVoters != nil &&
+		!slices.ContainsFunc(g.handover.distances, func(d peerDistance) bool { return slices.Contains(g.config.RegionVoters, d.peer) })
+}
+
+// tryHandOverAcrossCut ends the term of a leader that is cut from its region in two consecutive rounds. It keeps its
+// quorum through the other regions, so no election would replace it.
+func (g *Group) tryHandOverAcrossCut() bool {
+	wasCut := g.handover.wasCutFromRegion
+	if g.handover.wasCutFromRegion = g.isCutFromRegion(); !wasCut || !g.handover.wasCutFromRegion || g.node.BasicStatus().RaftState != raft.StateLeader {
+		return false
+	}
+	successor, _ := g.findEligiblePeer()
+	if successor != 0 {
+		g.handOver(successor, "the other zones of the region do not answer")
+	}
+	return successor != 0
 }
 
 // IsHandoverPending reports whether this leader will soon be replaced unless its links recover: it has a better
@@ -152,7 +178,7 @@ func (g *Group) receiveDistanceProbe(m message.Message) error {
 		return fmt.Errorf("probe for group %#x: %w", g.config.ID, err)
 	}
 	var quorumRoundTrip time.Duration
-	if g.mayLead() && g.diskTimer.remainingRecovery == 0 {
+	if g.mayLead() && g.diskTimer.remainingRecovery == 0 && !g.isCutFromRegion() {
 		quorumRoundTrip = g.measureQuorumRoundTrip()
 	}
 	var w codec.Writer
