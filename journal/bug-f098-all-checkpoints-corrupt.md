@@ -1,18 +1,24 @@
-# F098: a region whose three checkpoints are corrupt waited, and `recover` said that nothing did
+# F098: a region whose three checkpoints were corrupt waited forever
 
 **Found by** the `known` tester, from a limit in the manual.
 
 **Symptom.** With a table file of `rows/` damaged in all three zones, the region served nothing. `recover` exited 0 with "No log waits for lost data".
 
-**Cause.** Snapshots come only from the same region, and `recover` looked only at logs.
+**Cause.** Snapshots came only from the same region, and `recover` looked only at logs.
 
-**Partly fixed.** `recover` names the nodes and exits 1. All three [keep their files](bug-f141-repair-destroys-values.md), and damage in `personal/` alone repairs itself.
+**Fix.** `recover` rebuilds all nodes of the region from the checkpoints of one zone abroad.
 
-**Remains.** With damaged `rows/` the region stays down until a backup is restored. Two ways to take the rows from another region were examined, and neither was built:
+- Intact nodes are rebuilt too, since the new checkpoints lack the inputs that they await. The sources keep their outboxes meanwhile.
+- A checkpoint is accepted only once it has finished every record of the home, because it has no personal section for a pending one.
+- Each zone keeps its own values. An entry in `personal/` names its references, and the copied row gives its key. The checksum, run backwards, then gives its generation, which
+  must be at most twice the store's last, or 2^20. That passes about 1 in 4,000 corrupt entries, and more in a store that is over two months old. Newer values come from the log.
 
-- Its checkpoint is not portable. The outbox, the outcomes, the frozen views and the state of copies are those of its own nodes, and its zones may have another size.
-- The copy between regions runs in executors that follow their own log, which here cannot start.
+The copy that serves regions past retention was rejected: it runs in executors that follow their own log.
 
-Both would also give up every personal value of the home, although nearly all are intact on its disks.
+**Tests.** `TestRecoverRebuildsARegionFromTheRowsOfAnother`, `TestValuesSurviveTheRemovalOfTheRowsAndACrashDuringIt`, and the unit tests in `*rebuild_test.go`.
+`TestNodeOfAnotherRegionGetsNoPersonalValue` replaces a test that such a node gets nothing.
 
-**Test.** `TestRecoverReportsARegionWithoutAUsableCheckpoint`.
+**Remains.** No other region may have zones of the same size. A value that moved to another key after the last checkpoint fails the check, and is lost. An intact node that restarts before
+its transfer keeps its old checkpoint, whose count of copies between regions can then differ from its peers'.
+
+**Cost.** None outside a rebuild. During one, `personal/` takes twice its space, and a source's outbox up to 256 MiB.

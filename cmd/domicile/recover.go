@@ -21,6 +21,7 @@ func newRecoverCommand() *cobra.Command {
 		Long: "Continue a region whose logs wait for data that cannot return.\n" +
 			"Each log continues from the longest copy on the running nodes, without the region's other nodes.\n" +
 			"It first takes back the later commits that another region has mirrored, without their personal values.\n" +
+			"A region without a usable checkpoint copies the rows of another, and keeps its own personal values.\n" +
 			"The command states what may be lost, and changes nothing without --accept-data-loss.",
 		Args: requireArguments(1, 1),
 		RunE: func(command *cobra.Command, arguments []string) error {
@@ -60,7 +61,7 @@ func (o recoverOptions) recoverRegions(command *cobra.Command, regions []string)
 		return nil
 	})
 	if err == nil {
-		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after the times above.\n", strings.Join(regions, ", "))
+		fmt.Fprintf(output, "The logs of %s have resumed. Repeat the erasures that were acknowledged after any time above.\n", strings.Join(regions, ", "))
 	}
 	return err
 }

@@ -7,7 +7,6 @@ var testCases = []testCase{
 	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F147", drawBackedUpKeyAfterRecover, oneRegion, race, `^the sequence reused the key`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
-	{"F098", corruptAllCheckpoints, twoRegions, race, noCheckpointPattern},
 	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
 
 	// Wrong answers.

@@ -1,13 +1,10 @@
 package knownissues
 
 import (
-	"os"
 	"path/filepath"
 	"regexp"
 	"strings"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 const (
@@ -29,27 +26,6 @@ func probeRecover(c *cluster, refusalPattern string) (violation string) {
 		return c.isNodeReady("eu-b-1") || strings.Contains(output, "have resumed") || strings.Contains(output, "move rows/ and personal/")
 	})
 	return violation
-}
-
-func corruptAllCheckpoints(c *cluster) string {
-	insertRiders(c.openSession("eu"))
-	time.Sleep(25 * time.Second) // The logs are truncated.
-	c.waitForCheckpoints("eu-a", "eu-b", "eu-c")
-	c.applyToNodes(c.Kill, "eu")
-	for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {
-		paths, err := filepath.Glob(filepath.Join(c.GetNode(zone).DataDirectory, "rows", "*.sst"))
-		require.NoError(c.t, err)
-		require.NotEmpty(c.t, paths)
-		for _, path := range paths {
-			file, err := os.OpenFile(path, os.O_WRONLY, 0)
-			require.NoError(c.t, err)
-			_, err = file.WriteAt([]byte("corrupt"), 20)
-			require.NoError(c.t, err)
-			require.NoError(c.t, file.Close())
-		}
-	}
-	c.applyToNodes(c.Start, "eu")
-	return probeRecover(c, noCheckpointPattern)
 }
 
 func recoverFromZoneWithNodeDown(c *cluster) string {
