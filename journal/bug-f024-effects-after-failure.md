@@ -15,4 +15,10 @@
 - **Fix:** It is published before the next draw from its sequence, the release of a lock, or the commit. A dry run that has reached it on guessed rows is first repeated on a fresh snapshot. Retries reuse the publication and its draws. Whether it moves forward is decided before that snapshot, so the loser of two concurrent seed scripts rewinds nothing.
 - **Test:** `TestSetvalPrecedesDrawsUnlocksAndCommit`. In `TestLocksAndStatusAfterAnUnknownOutcome`, the subtest that waited for a late `setval` now requires it with the commit.
 - **Cost:** A second dry run, and a global write between it and the commit, so more retries under contention. A staged change repeats its backfill if it must start again.
-- **Remains:** A `setval` that the snapshot reaches has run even if a conflicting write commits before its transaction, which then fails or skips it. Closing that needs one commit across the global log and a home's.
+
+## A setval that the final attempt does not reach (partly fixed)
+
+- **Symptom:** A conflicting write made the transaction fail or skip a `setval` that a discarded attempt had published. The sequence stayed rewound.
+- **Fix:** Regions retain their earlier counters, and one more global write makes those current again before the client gets its answer.
+- **Test:** `TestSetvalRepeatsNoValueByItself`.
+- **Remains:** Other sessions see the call until then. It stays if another session has called `setval` since, if a draw has followed a forward call, or after a timeout or fault. Closing that needs one commit across the global log and a home's.

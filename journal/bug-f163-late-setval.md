@@ -13,12 +13,9 @@
 - **Cause:** The wait for the outcome was per session.
 - **Fix:** It is per sequence.
 - **Test:** `TestSetvalPrecedesDrawsUnlocksAndCommit`.
-- **Remains:** Since `setval` precedes the commit, a request that writes, or that draws or releases a lock early after it, also gets 57014 or 55R01 while its `setval` may still apply.
 
-## Open: a contended transaction with two calls of setval gets 57014
+## The same in a block or a write
 
-- **Found by:** the `replay` tester.
-- **Symptom:** `setval(s, 1, false); UPDATE t SET n = nextval(s); setval(s, 100000)` in one string, beside 10 inserts a second, gets 57014 with regions br and au. With eu and au it commits after 9.7 s. Without the inserts it takes 1.7 s.
-- **Cause (by reading):** Each retry needs more draws, gets `ErrSupersededReset` and repeats both global writes, so its guess is stale again.
-- **Fix:** None tried. `bd2cc5f` commits after 6 s, but gave duplicate numbers for this form, so the error is the safer result.
-- **Test:** None.
+- **Fix:** Every statement whose `setval` has an unknown outcome gets 40003. If the statement has failed, its ID is `pending` until the `setval` is decided, and then `aborted`. As in PostgreSQL, that does not undo the `setval`.
+- **Test:** `TestSetvalRepeatsNoValueByItself`. `TestLocksAndStatusAfterAnUnknownOutcome` now requires no row after this 40003 too.
+- **Cost:** The client must ask for the status before it retries.

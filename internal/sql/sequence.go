@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"slices"
 	"sort"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -12,27 +13,40 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A sequence has one counter in each region, and a row in home Global once setval has been called:
+// A sequence has one row in each region, and a row in home Global once setval has been called:
 //
-//	in a region, counterRelation   (generation, number of values reserved)
-//	in Global, counterRelation     (generation, value, 1 if that value counts as drawn[, 0, SkippedCount after the last forward setval])
+//	in a region, counterRelation   a list of regionCounter, the newest first
+//	in Global, counterRelation     a Reservation whose Index and DrawnCount are 0
+
+// MaxRetainedCounterCount bounds the counters in a region's row. The older ones serve the retries of transactions that
+// have called setval.
+const MaxRetainedCounterCount = 16
 
 // Reservation is consecutive values of one region's share of a sequence.
 type Reservation struct {
-	// Generation counts the calls of setval that restarted the regions. Base and SkippedCount are from the last, if there was one.
+	// Generation counts the calls of setval. Base and SkippedCount are from the last that restarted all regions, if there was one.
 	Generation, Base, SkippedCount int64
-	// Index is the number of values that the region had reserved before in this generation.
-	Index int64
-	// Floor, unless it is 0, is the number of values from Base that a forward setval has skipped. Such a call keeps the
-	// generation, so the regions beyond its value repeat none of theirs.
+	// Index is the number of values that the region had reserved before. DrawnCount is a lower bound of those up to the
+	// highest that a session has drawn.
+	Index, DrawnCount int64
+	// Floor, unless it is 0, is the number of values from Base that a forward setval has skipped. The regions beyond its value
+	// keep their counters, and so repeat none of their values.
 	Floor int64
+	// counterGenerations is a row with GetCounterGeneration of each region, or is empty if all equal Generation.
+	counterGenerations string
 }
+
+// regionCounter counts the values that a region has reserved since the setval with generation.
+type regionCounter struct{ generation, reservedCount, drawnCount int64 }
 
 var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("reserve_values", value.Bytea, homedEffects, reserveValues, "counter_id", "count"),
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
 	defineInternalRoutine("reserve_values_from", value.Bytea, homedEffects, reserveValues, "counter_id", "count", "generation", "min_index"),
-	defineInternalRoutine("advance_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count", "generation", "floor_count"),
+	defineInternalRoutine("advance_counter", value.Void, globalEffects, advanceCounter,
+		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "restarted_regions"),
+	defineInternalRoutine("reserve_retained_values", value.Int8, homedEffects, reserveRetainedValues, "counter_id", "count", "generation", "min_index"),
+	defineInternalRoutine("restore_counter", value.Void, globalEffects, restoreCounter, "counter_id", "generation", "region_count", "data"),
 }
 
 // BuildCounterKey returns the key of the row of a sequence in home.
@@ -43,35 +57,66 @@ func BuildCounterKey(home txn.Home, counterID int64) txn.Key {
 // IsCounterRow reports whether key is a result of BuildCounterKey.
 func IsCounterRow(key txn.Key) bool { return key.GetRelation() == counterRelation }
 
-// CountReservedValues returns the number of values of r's generation that counter, a region's row or nil, has reserved.
-func (r Reservation) CountReservedValues(counter row.Row) int64 {
-	var generation, count int64
-	decodeIntegers(counter, &generation, &count)
-	if generation != r.Generation {
-		return 0
+// GetCounterGeneration returns the Generation in which the current counter of region started.
+func (r Reservation) GetCounterGeneration(region txn.Home) int64 {
+	generation := r.Generation
+	for home, rest := txn.Home(0), row.Row(r.counterGenerations); home <= region && len(rest) > 0; home++ {
+		rest = decodeIntegers(rest, &generation)
 	}
-	return count
+	return generation
 }
 
-// EncodeCounter returns the row of a region that has reserved count values of r's generation.
-func (r Reservation) EncodeCounter(count int64) row.Row {
-	return row.Row{}.AppendInt(r.Generation).AppendInt(count)
+// decodeCounters also returns the index of the counter with generation, or -1. Earlier releases wrote one counter, without drawnCount.
+func decodeCounters(stored row.Row, generation int64) (counters []regionCounter, index int) {
+	for len(stored) > 0 {
+		var counter regionCounter
+		stored = decodeIntegers(stored, &counter.generation, &counter.reservedCount, &counter.drawnCount)
+		counters = append(counters, counter)
+	}
+	return counters, slices.IndexFunc(counters, func(counter regionCounter) bool { return counter.generation == generation })
+}
+
+func encodeCounters(counters []regionCounter) (stored row.Row) {
+	for _, counter := range counters[:min(len(counters), MaxRetainedCounterCount)] {
+		stored = stored.AppendInt(counter.generation).AppendInt(counter.reservedCount).AppendInt(counter.drawnCount)
+	}
+	return stored
+}
+
+// reserveValues returns the index, at least minIndex, of the first of count values. Its caller draws that one at once.
+func (c *regionCounter) reserveValues(count, minIndex int64) int64 {
+	index := max(c.reservedCount, minIndex)
+	if c.reservedCount = index + count; count > 0 {
+		c.drawnCount = index + 1
+	}
+	return index
+}
+
+// CountReservedValues returns the number of current values that stored, the row of region or nil, has reserved.
+func (r Reservation) CountReservedValues(region txn.Home, stored row.Row) int64 {
+	if counters, index := decodeCounters(stored, r.GetCounterGeneration(region)); index >= 0 {
+		return counters[index].reservedCount
+	}
+	return 0
+}
+
+// EncodeCounter returns the row in which region has reserved count current values.
+func (r Reservation) EncodeCounter(region txn.Home, count int64) row.Row {
+	return row.Row{}.AppendInt(r.GetCounterGeneration(region)).AppendInt(count)
 }
 
 // DecodeReservation decodes the result of NewReservation, or the row in home Global.
 func DecodeReservation(stored row.Row) (r Reservation) {
-	if rest := decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index); len(rest) > 0 {
-		decodeIntegers(rest, &r.Floor)
-	}
+	r.counterGenerations = string(decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index, &r.Floor, &r.DrawnCount))
 	return r
 }
 
-func (r Reservation) encode() row.Row {
+func (r Reservation) encode(isBeforeVersion3 bool) row.Row {
 	encoded := row.Row{}.AppendInt(r.Generation).AppendInt(r.Base).AppendInt(r.SkippedCount).AppendInt(r.Index)
-	if r.Floor != 0 {
-		return encoded.AppendInt(r.Floor)
+	if isBeforeVersion3 {
+		return encoded
 	}
-	return encoded
+	return append(encoded.AppendInt(r.Floor).AppendInt(r.DrawnCount), r.counterGenerations...)
 }
 
 // GetBase returns the value of sequence from which r counts.
@@ -92,19 +137,14 @@ func (r Reservation) FindFloorIndex(sequence *catalog.Sequence, region txn.Home,
 	}))
 }
 
-// NewReservationFrom is NewReservation, and skips the indexes below minIndex if the sequence is in generation.
-func NewReservationFrom(counterID, count, generation, minIndex int64) InternalCall {
-	return newIntegerCall("SELECT domicile.reserve_values_from($1, $2, $3, $4)", counterID, count, generation, minIndex)
-}
-
-// NewCounterAdvance returns the call that raises Reservation.Floor in generation, and is NewCounterReset in any other.
-func NewCounterAdvance(counterID, base int64, isDrawn bool, generation, floor int64) InternalCall {
-	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5)", counterID, base, value.NewBool(isDrawn).GetInt(), generation, floor)
-}
-
 // NewReservation returns the query that reserves count values in the gateway's home.
 func NewReservation(counterID, count int64) InternalCall {
 	return newIntegerCall("SELECT domicile.reserve_values($1, $2)", counterID, count)
+}
+
+// NewReservationFrom is NewReservation, and skips the indexes below minIndex if the current counter has generation.
+func NewReservationFrom(counterID, count, generation, minIndex int64) InternalCall {
+	return newIntegerCall("SELECT domicile.reserve_values_from($1, $2, $3, $4)", counterID, count, generation, minIndex)
 }
 
 func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -113,33 +153,41 @@ func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error
 		return value.Null, err
 	}
 	reservation, key := DecodeReservation(global), BuildCounterKey(c.Home, arguments[0].GetInt())
-	counter, err := c.Store.Get(key, kv.ForWrite)
-	if err != nil {
-		return value.Null, err
-	}
-	reservation.Index = reservation.CountReservedValues(counter)
-	if len(arguments) > 2 && arguments[2].GetInt() == reservation.Generation {
-		reservation.Index = max(reservation.Index, arguments[3].GetInt())
-	}
-	counter = reservation.EncodeCounter(reservation.Index + arguments[1].GetInt())
-	return value.NewBytea(reservation.encode()), putSystemRow(c, key, counter)
-}
-
-// NewCounterReset returns the call after which every region continues at or after base, or after it if isDrawn.
-func NewCounterReset(counterID, base int64, isDrawn bool) InternalCall {
-	return newIntegerCall("CALL domicile.set_counter($1, $2, $3)", counterID, base, value.NewBool(isDrawn).GetInt())
-}
-
-func setCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	key := BuildCounterKey(txn.Global, arguments[0].GetInt())
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if err != nil {
 		return value.Null, err
 	}
-	next := Reservation{Generation: DecodeReservation(stored).Generation + 1, Base: arguments[1].GetInt(), SkippedCount: arguments[2].GetInt()}
-	if current := DecodeReservation(stored); len(arguments) > 3 && arguments[3].GetInt() == current.Generation {
-		next = current
-		next.Floor = max(next.Floor, arguments[4].GetInt())
+	generation, minIndex := reservation.GetCounterGeneration(c.Home), int64(0)
+	if len(arguments) > 2 && arguments[2].GetInt() == generation {
+		minIndex = arguments[3].GetInt()
 	}
-	return value.Null, putSystemRow(c, key, next.encode())
+	counters, index := decodeCounters(stored, generation)
+	current := regionCounter{generation: generation}
+	if index >= 0 {
+		current = counters[index]
+		counters = slices.Delete(counters, index, index+1)
+	}
+	reservation.DrawnCount = current.drawnCount
+	reservation.Index = current.reserveValues(arguments[1].GetInt(), minIndex)
+	if stored = encodeCounters(slices.Insert(counters, 0, current)); c.IsBeforeVersion3 {
+		stored = reservation.EncodeCounter(c.Home, current.reservedCount)
+	}
+	return value.NewBytea(reservation.encode(c.IsBeforeVersion3)), putSystemRow(c, key, stored)
+}
+
+// NewRetainedReservation is NewReservationFrom for the counter with generation, which need not be current. The query returns
+// Reservation.Index, or NULL if that counter is no longer retained.
+func NewRetainedReservation(counterID, count, generation, minIndex int64) InternalCall {
+	return newIntegerCall("SELECT domicile.reserve_retained_values($1, $2, $3, $4)", counterID, count, generation, minIndex)
+}
+
+func reserveRetainedValues(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	key := BuildCounterKey(c.Home, arguments[0].GetInt())
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	counters, index := decodeCounters(stored, arguments[2].GetInt())
+	if err != nil || index < 0 {
+		return value.Null, err
+	}
+	firstIndex := counters[index].reserveValues(arguments[1].GetInt(), arguments[3].GetInt())
+	return value.NewInt(firstIndex), putSystemRow(c, key, encodeCounters(counters))
 }

@@ -30,6 +30,8 @@ type Ticket struct {
 	IsKeptAtHomes bool
 	// IsKeptEverywhere extends that to all regions if Homes is only world, which has no region of its own.
 	IsKeptEverywhere bool
+	// IsSideEffect means that the record holds the calls of setval of a statement that has failed.
+	IsSideEffect bool
 }
 
 const (
@@ -37,6 +39,7 @@ const (
 	mayEraseFlag
 	keptAtHomesFlag
 	keptEverywhereFlag
+	sideEffectFlag
 )
 
 // Encode appends t.
@@ -61,6 +64,9 @@ func (t *Ticket) Encode(w *codec.Writer) {
 	if t.IsKeptEverywhere {
 		flags |= keptEverywhereFlag
 	}
+	if t.IsSideEffect {
+		flags |= sideEffectFlag
+	}
 	w.PutByte(flags)
 }
 
@@ -75,6 +81,7 @@ func decodeTicket(r *codec.Reader) Ticket {
 	flags := r.GetByte()
 	ticket.IsCommitted, ticket.MayErase = flags&committedFlag != 0, flags&mayEraseFlag != 0
 	ticket.IsKeptAtHomes, ticket.IsKeptEverywhere = flags&keptAtHomesFlag != 0, flags&keptEverywhereFlag != 0
+	ticket.IsSideEffect = flags&sideEffectFlag != 0
 	return ticket
 }
 

@@ -3,6 +3,7 @@ package gateway
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -60,6 +61,8 @@ type functionLog struct {
 	restoreSequences, restoreSettings func()
 	// hasFailed means that a function has failed since the last rewind.
 	hasFailed bool
+	// resetTicket, unless it is nil, names a write of setval whose outcome is unknown.
+	resetTicket *txnstatus.Ticket
 }
 
 func (l *functionLog) addSpareResults(calls []functionCall) {

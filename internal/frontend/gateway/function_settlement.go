@@ -1,7 +1,6 @@
 package gateway
 
 import (
-	"cmp"
 	"math"
 	"sync/atomic"
 	"time"
@@ -55,17 +54,13 @@ func (s *session) settleFunctions(failure error) error {
 	if s.source = nil; f == nil {
 		return failure
 	}
-	err := f.sequences.PublishResets()
-	if s.interactive != nil {
-		err = s.hideUnknownOutcome(txn.Global, err)
-	}
-	f.sequences.ClearResets()
+	err := s.settleResets(failure)
 	f.functionLog = functionLog{}
 	f.locks.SettleCounts()
 	if ticket := findTicket(failure); ticket != nil && f.locks.HasHolds() {
 		s.trackPendingWrite(ticket)
 	}
-	return cmp.Or(failure, err)
+	return err
 }
 
 // trackPendingWrite adds the write of ticket to the session's pendingWrites.

@@ -80,8 +80,8 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	if t.sql.GetCatalog().HasPendingDraws() {
 		// The values for a new column follow the transaction's calls of setval.
 		t.hasSettledCalls = true
-		if err := s.settleFunctions(nil); err != nil {
-			return nil, s.hideUnknownOutcome(txn.Global, err)
+		if err := s.settleFunctions(functionSession{s}.PublishResets()); err != nil {
+			return nil, err
 		}
 	}
 	bound := slices.Clone(t.bound)

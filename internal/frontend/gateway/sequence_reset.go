@@ -1,15 +1,17 @@
 package gateway
 
 import (
+	"cmp"
 	"errors"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/frontend/sequence"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
-// A setval cannot be undone, so it is published as late as possible, and only by an execution on a snapshot. That is
+// Other sessions see a setval before its transaction commits, so it is published as late as possible, and only by an execution on a snapshot. That is
 // before the first of: a draw from its sequence, the release of a lock, the commit, and the end of the request.
 
 // errGuessedReset ends a dry run that would publish a setval that it has reached on guessed rows.
@@ -25,6 +27,7 @@ func (s functionSession) CheckCallsReached() error {
 func (s functionSession) WriteResets(counterIDs []int64, calls []sql.InternalCall) error {
 	_, err := s.writeSideEffects(txn.Global, calls...)
 	if f, ticket := s.functions, findTicket(err); ticket != nil {
+		f.resetTicket = ticket
 		if s.trackPendingWrite(ticket); f.pendingResets == nil {
 			f.pendingResets = map[int64]*advisorylock.PendingWrites{}
 		}
@@ -57,6 +60,28 @@ func (s *session) convertResetError(err error) error {
 		return newConflictError()
 	}
 	return errRestart
+}
+
+// settleResets ends the calls of setval of a request whose error is failure, and returns the error for the client. That is
+// 40003 if one of them may still take effect.
+func (s *session) settleResets(failure error) error {
+	f := s.functions
+	defer f.sequences.ClearResets()
+	err := f.sequences.PublishResets()
+	switch ticket := f.resetTicket; {
+	case failure == nil && err != nil && s.interactive == nil:
+		return err // the calls are the transaction's only write
+	case ticket != nil && findTicket(failure) == nil:
+		sideEffect := *ticket
+		sideEffect.IsSideEffect = true
+		return sideEffect.NewError("the statement has failed, but its setval may still take effect")
+	case err == nil && (failure == nil || eval.FindRecoverableError(failure) != nil):
+		// Any other error does not tell how far the transaction would have run.
+		if err := f.sequences.UndoUnreachedResets(); err != nil {
+			s.gateway.Logger.Warn("cannot undo the setval of a discarded attempt", "error", err)
+		}
+	}
+	return cmp.Or(failure, err)
 }
 
 // awaitPendingResets returns once no earlier setval of the session can still change the sequence with counterID.

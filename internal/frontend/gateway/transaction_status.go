@@ -66,7 +66,9 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	if !isEffective || s.gateway.isClassificationPending(position) || waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
 		return "pending", nil
 	}
-	s.observe(position)
+	if s.observe(position); ticket.IsSideEffect {
+		return "aborted", nil
+	}
 	return "committed", s.advanceSnapshot(position, true)
 }
 

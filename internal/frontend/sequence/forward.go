@@ -3,13 +3,15 @@ package sequence
 import (
 	"math/big"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
 // A setval that moves its own region forward is meant to skip values. If it restarted every region from its value, those
-// whose ranges lie beyond would repeat theirs. So it only raises sql.Reservation.Floor.
+// whose ranges lie beyond would repeat theirs. So it only raises sql.Reservation.Floor. Within the region's last reservation,
+// only one gateway knows which way a setval moves. Such a call also restarts that region, and no other.
 
 func (a *Allocator) findFloorIndex(sequence *catalog.Sequence, r sql.Reservation) int64 {
 	return r.FindFloorIndex(sequence, a.region, a.topology.GetRegions().Count())
@@ -17,12 +19,15 @@ func (a *Allocator) findFloorIndex(sequence *catalog.Sequence, r sql.Reservation
 
 // applyReset discards the values of r that precede reset, the row of sequence in home Global.
 func (a *Allocator) applyReset(r *reservedValues, sequence *catalog.Sequence, reset sql.Reservation) {
-	if r.Generation < reset.Generation {
-		r.Reservation, r.remainingCount = reset, 0
-	} else if r.Generation == reset.Generation && r.Floor < reset.Floor {
-		r.Floor = reset.Floor
-		a.skipToFloor(r, sequence)
+	if r.Generation >= reset.Generation {
+		return
 	}
+	if r.GetCounterGeneration(a.region) != reset.GetCounterGeneration(a.region) {
+		r.remainingCount = 0
+	}
+	reset.Index = r.Index
+	r.Reservation = reset
+	a.skipToFloor(r, sequence)
 }
 
 func (a *Allocator) skipToFloor(r *reservedValues, sequence *catalog.Sequence) {
@@ -41,36 +46,45 @@ func countSkippedValues(sequence *catalog.Sequence, r *sql.Reservation, base int
 	return count.Int64()
 }
 
-// findForwardStart returns the state of sequence if a setval to base moves this region forward, and otherwise nil.
-// followsDraw means that the previous call has drawn the result of currval: values that gateways have reserved after that one
-// then do not count.
-func (s *State) findForwardStart(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (*sql.Reservation, error) {
-	a := s.allocator
-	if earlier, isUnpublished := s.findLastReset(sequence.CounterID); isUnpublished && earlier.start == nil {
-		return nil, nil
-	}
+// resetPlan says how a setval changes its sequence.
+type resetPlan struct {
+	// start is the state of the sequence before the call.
+	start sql.Reservation
+	// advance is nil if the call restarts all regions.
+	advance *sql.CounterAdvance
+}
+
+// planReset returns the plan of a setval to base. followsDraw means that the previous call has drawn the result of currval:
+// values that gateways have reserved after that one then do not count.
+func (s *State) planReset(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (resetPlan, error) {
+	a, regionCount := s.allocator, s.allocator.topology.GetRegions().Count()
 	values, err := s.session.RunSideEffect(a.region, sql.NewReservation(sequence.CounterID, 0))
 	if err != nil {
-		return nil, err
+		return resetPlan{}, err
 	}
 	start := sql.DecodeReservation(values[0].GetBytes())
-	usedCount := max(start.Floor, start.SkippedCount, 1)
-	last, exists := sequence.FindValue(a.region, a.topology.GetRegions().Count(), start.GetBase(sequence), start.SkippedCount, max(start.Index-1, 0))
-	if followsDraw {
-		last, exists = s.currentValues[sequence.CounterID], true
+	start.Base = start.GetBase(sequence)
+	floor := countSkippedValues(sequence, &start, base, isDrawn)
+	skipsValues := func(count int64) bool {
+		last, exists := sequence.FindValue(a.region, regionCount, start.Base, start.SkippedCount, max(count-1, 0))
+		return exists && (count == 0 || floor >= countSkippedValues(sequence, &start, last, true))
 	}
-	if start.Index > 0 {
-		usedCount = max(usedCount, countSkippedValues(sequence, &start, last, true))
+	advance := &sql.CounterAdvance{Base: start.Base, Floor: floor, RegionCount: regionCount}
+	switch {
+	case floor < max(start.Floor, start.SkippedCount, 1):
+		advance = nil
+	case followsDraw && floor >= countSkippedValues(sequence, &start, s.currentValues[sequence.CounterID], true), skipsValues(start.Index):
+	case skipsValues(start.DrawnCount):
+		advance.RestartedRegions = txn.NewHomeSet(a.region)
+	default:
+		advance = nil
 	}
-	if !exists || countSkippedValues(sequence, &start, base, isDrawn) < usedCount {
-		return nil, nil
-	}
-	return &start, nil
+	return resetPlan{start, advance}, nil
 }
 
 func (r resetCall) newCall() sql.InternalCall {
-	if r.start == nil {
-		return sql.NewCounterReset(r.sequence.CounterID, r.base, r.isDrawn)
+	if r.advance == nil {
+		return sql.NewCounterReset(r.counterID, r.base, r.isDrawn)
 	}
-	return sql.NewCounterAdvance(r.sequence.CounterID, r.base, r.isDrawn, r.start.Generation, countSkippedValues(r.sequence, r.start, r.base, r.isDrawn))
+	return r.advance.NewCall(r.counterID, r.base, r.isDrawn)
 }

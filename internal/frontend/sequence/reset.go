@@ -26,28 +26,25 @@ type ResetID struct {
 // resetCall is a call of setval in the current attempt.
 type resetCall struct {
 	ResetID
-	// start is the state of sequence before the call. It is nil if the call moves back.
-	start    *sql.Reservation
+	resetPlan
 	sequence *catalog.Sequence
 }
 
 // resetHistory is what all attempts of one request share. Its maps are nil until the first setval.
 type resetHistory struct {
-	// starts holds the results of findForwardStart since the last publication. The first result precedes the snapshot on
+	// plans holds the results of planReset since the last publication. The first result precedes the snapshot on
 	// which the call is reached, so a call that moved forward then does not rewind the draws of a concurrent transaction.
-	starts map[ResetID]*sql.Reservation
+	plans map[ResetID]resetPlan
 	// outcomes has the error, or nil, of each call that PublishResets has handled.
 	outcomes map[ResetID]error
-	// latest has the last of those calls by CounterID.
-	latest map[int64]ResetID
-	// rewoundCounterIDs has the CounterID of each of those calls that moved back.
-	rewoundCounterIDs []int64
+	// publications has by CounterID those of the calls that it has sent, in order.
+	publications map[int64][]*publication
 	// restartCount counts the uses of ErrSupersededReset.
 	restartCount int32
 }
 
 // PrepareReset checks a setval to base, and returns the function that adds it to the current attempt. It changes the
-// sequence only with PublishResets. followsDraw is as in findForwardStart.
+// sequence only with PublishResets. followsDraw is as in planReset.
 func (s *State) PrepareReset(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (apply func(), err error) {
 	if err := s.session.CheckWritable(); err != nil {
 		return nil, err
@@ -56,18 +53,20 @@ func (s *State) PrepareReset(sequence *catalog.Sequence, base int64, isDrawn, fo
 		return nil, sqlerr.New(sqlerr.NumericValueOutOfRange, `setval: value %d is out of bounds for sequence "%s" (%d..%d)`, base, sequence.Name, sequence.Min, sequence.Max)
 	}
 	h, id := &s.history, ResetID{sequence.CounterID, base, s.GetResetID(sequence).number + 1, s.history.restartCount, isDrawn}
-	if h.starts == nil {
-		h.starts, h.outcomes, h.latest = map[ResetID]*sql.Reservation{}, map[ResetID]error{}, map[int64]ResetID{}
+	if h.plans == nil {
+		h.plans, h.outcomes, h.publications = map[ResetID]resetPlan{}, map[ResetID]error{}, map[int64][]*publication{}
 	}
-	start, isKnown := h.starts[id]
+	plan, isKnown := h.plans[id]
 	if !isKnown && !h.hasOutcome(id) {
-		if start, err = s.findForwardStart(sequence, base, isDrawn, followsDraw); err != nil {
+		if earlier, isUnpublished := s.findLastReset(id.counterID); isUnpublished && earlier.advance == nil {
+			plan = earlier.resetPlan
+		} else if plan, err = s.planReset(sequence, base, isDrawn, followsDraw); err != nil {
 			return nil, err
 		}
-		h.starts[id] = start
+		h.plans[id] = plan
 	}
 	return func() {
-		if s.resets[id.counterID] = append(s.resets[id.counterID], resetCall{id, start, sequence}); isDrawn {
+		if s.resets[id.counterID] = append(s.resets[id.counterID], resetCall{id, plan, sequence}); isDrawn {
 			s.SetCurrentValue(sequence, base)
 		}
 	}, nil
@@ -122,10 +121,7 @@ func (s *State) PublishResets() error {
 	h, err := &s.history, s.session.WriteResets(counterIDs, calls)
 	for _, counterID := range counterIDs {
 		last, _ := s.findLastReset(counterID)
-		h.latest[counterID] = last.ResetID
-		if last.start == nil {
-			h.rewoundCounterIDs = append(h.rewoundCounterIDs, counterID)
-		}
+		h.publications[counterID] = append(h.publications[counterID], &publication{last, reservedValues{Reservation: last.start}})
 		for _, call := range slices.Backward(s.resets[counterID]) {
 			if h.hasOutcome(call.ResetID) {
 				break
@@ -133,7 +129,7 @@ func (s *State) PublishResets() error {
 			h.outcomes[call.ResetID] = err
 		}
 	}
-	clear(h.starts)
+	clear(h.plans)
 	return err
 }
 
@@ -154,21 +150,11 @@ func (s *State) enforceReset(counterID int64) error {
 		return nil
 	case isUnpublished:
 		return s.PublishResets()
-	case s.history.latest[counterID] != last.ResetID:
+	case s.findPublicationIndex(last.ResetID) < len(s.history.publications[counterID])-1:
 		s.history.restartCount++
 		return ErrSupersededReset
 	}
 	return s.history.outcomes[last.ResetID]
-}
-
-// checkDrawOrder returns 40001 for a draw that precedes the attempt's first setval of sequence, if a discarded attempt has
-// already moved sequence back. The draw could repeat a value of the same transaction.
-func (s *State) checkDrawOrder(sequence *catalog.Sequence) error {
-	if len(s.resets[sequence.CounterID]) > 0 || !slices.Contains(s.history.rewoundCounterIDs, sequence.CounterID) {
-		return nil
-	}
-	return sqlerr.New(sqlerr.SerializationFailure, `a retry needs more values of sequence "%s", which the transaction's setval has already moved back`, sequence.Name).
-		WithHint("The setval remains in effect. Call setval in a request of its own.")
 }
 
 // ClearResets ends a request.

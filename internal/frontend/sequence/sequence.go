@@ -100,11 +100,11 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 	if err := s.session.CheckWritable(); err != nil {
 		return value.Null, err
 	}
-	if err := s.checkDrawOrder(sequence); err != nil {
-		return value.Null, err
-	}
-	if err := s.enforceReset(sequence.CounterID); err != nil {
-		return value.Null, err
+	unreached := s.listUnreachedPublications(sequence.CounterID)
+	if len(unreached) == 0 {
+		if err := s.enforceReset(sequence.CounterID); err != nil {
+			return value.Null, err
+		}
 	}
 	key := sql.BuildCounterKey(txn.Global, sequence.CounterID)
 	reset, err := s.session.ReadGlobalRow(key)
@@ -119,8 +119,13 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 	if err := s.lockReservedValues(r); err != nil {
 		return value.Null, err
 	}
-	defer func() { <-r.semaphore }()
-	for a.applyReset(r, sequence, sql.DecodeReservation(reset)); r.remainingCount == 0; {
+	defer func(semaphore chan struct{}) { <-semaphore }(r.semaphore)
+	if len(unreached) == 0 {
+		a.applyReset(r, sequence, sql.DecodeReservation(reset))
+	} else if r, err = s.reserveEarlierValues(r, sequence, sql.DecodeReservation(reset), unreached); err != nil {
+		return value.Null, err
+	}
+	for r.remainingCount == 0 {
 		if err := s.reserveValues(r, sequence); err != nil {
 			return value.Null, err
 		}
@@ -158,16 +163,20 @@ func (s *State) lockReservedValues(r *reservedValues) error {
 	}
 }
 
-func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) error {
+// chooseCount returns the size of the next reservation.
+func (r *reservedValues) chooseCount(sequence *catalog.Sequence) int64 {
 	if time.Since(r.reservedAt) < rapidDrawInterval {
 		r.rapidCount = min(r.rapidCount+1, rapidDrawCount+bits.Len(maxReservedCount))
 	} else {
 		r.rapidCount = max(r.rapidCount-2, 0)
 	}
 	const reservationsPerRange = 16
-	count := max(min(int64(1)<<max(r.rapidCount-rapidDrawCount, 0), maxReservedCount, sequence.RangeLength/reservationsPerRange), 1)
-	a := s.allocator
-	values, err := s.session.RunSideEffect(a.region, sql.NewReservationFrom(sequence.CounterID, count, r.Generation, a.findFloorIndex(sequence, r.Reservation)))
+	return max(min(int64(1)<<max(r.rapidCount-rapidDrawCount, 0), maxReservedCount, sequence.RangeLength/reservationsPerRange), 1)
+}
+
+func (s *State) reserveValues(r *reservedValues, sequence *catalog.Sequence) error {
+	a, count := s.allocator, r.chooseCount(sequence)
+	values, err := s.session.RunSideEffect(a.region, sql.NewReservationFrom(sequence.CounterID, count, r.GetCounterGeneration(a.region), a.findFloorIndex(sequence, r.Reservation)))
 	if err != nil {
 		return err
 	}

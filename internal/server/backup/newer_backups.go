@@ -108,7 +108,7 @@ func (s *sequenceState) listBounds(newer *sequenceState) (bounds []SequenceBound
 	newerSequences := newer.catalog.ListSequences()
 	for _, sequence := range s.catalog.ListSequences() {
 		reset := s.getReset(sequence)
-		if last, exists := s.findLastValue(sequence, reset.CountReservedValues(newer.getCounter(s.region, sequence))); exists {
+		if last, exists := s.findLastValue(sequence, reset.CountReservedValues(s.region, newer.getCounter(s.region, sequence))); exists {
 			bounds = append(bounds, SequenceBound{sequence.CounterID, last, s.region})
 		}
 		for _, other := range newerSequences {
@@ -117,7 +117,7 @@ func (s *sequenceState) listBounds(newer *sequenceState) (bounds []SequenceBound
 				continue
 			}
 			// A setval or RESTART skips the keys of loaded rows, and may have given values to other regions.
-			usedCount := max(otherReset.CountReservedValues(newer.getCounter(s.region, other)), otherReset.FindFloorIndex(other, s.region, s.regionCount))
+			usedCount := max(otherReset.CountReservedValues(s.region, newer.getCounter(s.region, other)), otherReset.FindFloorIndex(other, s.region, s.regionCount))
 			last, exists := newer.findLastValue(other, usedCount)
 			if !exists {
 				last = otherReset.Base - (1-otherReset.SkippedCount)*other.Increment
@@ -182,8 +182,8 @@ func (m *importer) importCounters(ctx context.Context, b *archive.Backup, counte
 	}
 	for _, sequence := range s.catalog.ListSequences() {
 		key, reset := string(sql.BuildCounterKey(m.region, sequence.CounterID)), s.getReset(sequence)
-		if count := s.countSkippedValues(sequence, m.job.request.SequenceBounds); count > reset.CountReservedValues(counters[key]) {
-			counters[key] = reset.EncodeCounter(count)
+		if count := s.countSkippedValues(sequence, m.job.request.SequenceBounds); count > reset.CountReservedValues(m.region, counters[key]) {
+			counters[key] = reset.EncodeCounter(m.region, count)
 		}
 	}
 	for _, key := range slices.Sorted(maps.Keys(counters)) {

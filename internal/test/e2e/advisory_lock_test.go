@@ -123,8 +123,8 @@ func TestLocksAndStatusAfterAnUnknownOutcome(t *testing.T) {
 			if err == nil {
 				timeoutMilliseconds = max(timeoutMilliseconds/2, 1)
 				return false
-			} else if ticket == "" {
-				require.Regexp(t, "SQLSTATE (57014|55R01)", err.Error())
+			} else if ticket == "" || strings.Contains(err.Error(), "its setval may still take effect") {
+				require.Regexp(t, "SQLSTATE (57014|55R01|40003)", err.Error())
 				writer.query("SELECT nextval('tickets')") // waits for the outcome of the setval
 				observer.requireRows("0", rowQuery)
 				timeoutMilliseconds += 150

@@ -1,7 +1,9 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -12,24 +14,91 @@ import (
 func TestRetryDrawsNoValueThatItsOwnSetvalRewound(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
-	for _, test := range []struct{ name, base, write, expectedCode, expectedRows string }{
-		{"more draws before a rewind", "1", "INSERT INTO pending VALUES (4)", "40001", "0|0"},
-		{"the same draws before a rewind", "1", "UPDATE pending SET id = id + 10", "", "3|3"},
-		{"more draws before a forward setval", "900000", "INSERT INTO pending VALUES (4)", "", "4|4"},
+	for _, test := range []struct{ name, prefix, base, write, expectedRows string }{
+		{"more draws before a rewind", "", "1", "INSERT INTO pending VALUES (4)", "4|4|4|3"},
+		{"the same draws before a rewind", "", "1", "UPDATE pending SET id = id + 10", "3|3|3|3"},
+		{"more draws before a forward setval", "", "900000", "INSERT INTO pending VALUES (4)", "4|4|900002|900003"},
+		{"more draws between two rewinds", "SELECT setval('numbers', 1, false);", "1", "INSERT INTO pending VALUES (4)", "4|4|4|3"},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			session := connect(t, cluster, "eu-a")
 			session.query("DROP TABLE IF EXISTS pending, invoices; DROP SEQUENCE IF EXISTS numbers")
 			session.query("CREATE SEQUENCE numbers; CREATE TABLE pending (id int); CREATE TABLE invoices (number int); INSERT INTO pending VALUES (1), (2), (3)")
 			// The draw after setval publishes it before the barrier.
-			_, err := session.queryAcrossWrite(cluster, "INSERT INTO invoices SELECT nextval('numbers') FROM pending;"+
+			_, err := session.queryAcrossWrite(cluster, test.prefix+"INSERT INTO invoices SELECT nextval('numbers') FROM pending;"+
 				"SELECT setval('numbers', "+test.base+"), nextval('numbers');"+barrierStatement, test.write)
-			session.requireRows(test.expectedRows, "SELECT count(*), count(DISTINCT number) FROM invoices")
-			if test.expectedCode == "" {
-				require.NoError(t, err)
-			} else {
-				require.ErrorContains(t, err, "SQLSTATE "+test.expectedCode)
-			}
+			require.NoError(t, err)
+			session.requireRows(test.expectedRows, "SELECT count(*), count(DISTINCT number), max(number), nextval('numbers') FROM invoices")
 		})
 	}
+}
+
+func TestSetvalRepeatsNoValueByItself(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}}})
+	// openSessions creates a sequence, from which us draws its first value.
+	openSessions := func(t *testing.T) (eu, us client) {
+		eu, us = connect(t, cluster, "eu-a"), connect(t, cluster, "us-a")
+		eu.query("DROP TABLE IF EXISTS seeds; DROP SEQUENCE IF EXISTS numbers")
+		eu.query("CREATE SEQUENCE numbers; CREATE TABLE seeds (id int PRIMARY KEY)")
+		us.continueSession(eu)
+		us.requireRows("1000000001", "SELECT nextval('numbers')")
+		return eu, us
+	}
+
+	t.Run("within a gateway's reservation", func(t *testing.T) {
+		eu, us := openSessions(t)
+		drawer := connect(t, cluster, "eu-b")
+		for index := range 2 {
+			// Rapid draws make the gateway reserve more values than it uses.
+			base := drawer.query("SELECT max(nextval('numbers')) + 1 FROM generate_series(1, 100)")
+			eu.query("SELECT setval('numbers', " + base + ")")
+			us.continueSession(eu)
+			us.requireRows(fmt.Sprint(1000000002+index), "SELECT nextval('numbers')")
+			eu.requireRows("1", "SELECT nextval('numbers') - "+base)
+			drawer.requireRows("2", "SELECT nextval('numbers') - "+base)
+		}
+	})
+
+	for name, test := range map[string]struct{ text, expectedCode string }{
+		"after a statement that a concurrent write makes fail": {"INSERT INTO seeds VALUES (1); SELECT setval('numbers', 1), nextval('numbers');", "23505"},
+		"a forward call before an unlock": {
+			"INSERT INTO seeds VALUES (1); SELECT pg_advisory_lock(1), setval('numbers', 1500000000), pg_advisory_unlock(1), pg_sleep(0.01);", "23505",
+		},
+		"in a branch that a concurrent write skips": {
+			"INSERT INTO seeds VALUES (2); SELECT setval('numbers', 1), nextval('numbers') WHERE NOT EXISTS (SELECT FROM seeds WHERE id = 1);", "<nil>",
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			eu, us := openSessions(t)
+			eu.query("SELECT nextval('numbers') FROM generate_series(1, 3)")
+			_, err := eu.queryAcrossWrite(cluster, test.text+barrierStatement, "INSERT INTO seeds VALUES (1)")
+			require.Equal(t, test.expectedCode, getCode(err))
+			us.continueSession(eu)
+			eu.requireRows("4", "SELECT nextval('numbers')")
+			us.requireRows("1000000002", "SELECT nextval('numbers')")
+		})
+	}
+
+	t.Run("after a timeout", func(t *testing.T) {
+		eu, _ := openSessions(t)
+		observer := connect(t, cluster, "eu-b")
+		require.NoError(t, cluster.Delay(t.Context(), "us", 200*time.Millisecond))
+		for index, suffix := range []string{"BEGIN; INSERT INTO seeds VALUES (1);", "INSERT INTO seeds VALUES (1);"} {
+			base, ticket := (index+1)*1000, ""
+			isAppliedQuery := fmt.Sprint("SELECT nextval('numbers') > ", base)
+			waitUntil(t, "a setval has an unknown outcome", func() bool {
+				eu.requireRows("f", isAppliedQuery)
+				eu.query("SET statement_timeout = 300")
+				_, err := eu.tryQuery(fmt.Sprintf("SELECT setval('numbers', %d), nextval('numbers'); %s", base, suffix))
+				require.Error(t, err)
+				eu.query("ROLLBACK; RESET statement_timeout")
+				ticket = getTicket(err)
+				return ticket != ""
+			})
+			require.Equal(t, "aborted", observer.awaitFinalStatus(ticket))
+			eu.requireRows(observer.query(isAppliedQuery), isAppliedQuery)
+		}
+		observer.requireRows("0", "SELECT count(*) FROM seeds")
+	})
 }

@@ -11,9 +11,7 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
-	{"F171", setSequenceIntoReservedValues, nil, race, `^us drew \d+ twice$`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
-	{"F163", setSequenceInBlockPastTimeout, twoRegions, race, `^setval took effect after (57014|55R01)`},
 	{"F046", changeUnfetchedCursorRow, nil, deterministic, `^40001`},
 
 	// Residency and erasure.

@@ -78,17 +78,6 @@ func failTwoOfFiveRegions(c *cluster) string {
 	return writer.probePersistentError(20*time.Second, formatUpdate("eu"), "55P03")
 }
 
-func setSequenceInBlockPastTimeout(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE SEQUENCE rider_ids")
-	require.NoError(c.t, c.Delay(c.t.Context(), "us", 200*time.Millisecond))
-	_, err := s.trySQL("BEGIN", "SELECT 1", "SET LOCAL statement_timeout = '300ms'", "SELECT setval('rider_ids', 100000)", "COMMIT")
-	if err != nil && s.runSQL("SELECT nextval('rider_ids') > 100000") == "t" {
-		return "setval took effect after " + describeError(err)
-	}
-	return ""
-}
-
 // openStaleSessionAfterDDL returns a session of eu in mode stale, after ddl has committed while br is cut off.
 func openStaleSessionAfterDDL(c *cluster, ddl string) session {
 	c.t.Helper()

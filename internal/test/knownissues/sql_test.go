@@ -48,21 +48,6 @@ func probeCommit(c *cluster, concurrentRequest string, requests ...string) strin
 	}, "40001"))
 }
 
-func setSequenceIntoReservedValues(c *cluster) string {
-	eu, us := c.openSession("eu"), c.openSession("us")
-	eu.runSQL("CREATE SEQUENCE invoice_numbers")
-	us.continueSession(eu)
-	firstValue := us.runSQL("SELECT nextval('invoice_numbers')")
-	// Rapid draws make the gateway reserve more values than it uses.
-	euValue := c.openSession("eu-b").runSQL("SELECT max(nextval('invoice_numbers')) FROM generate_series(1, 100)")
-	eu.runSQL("SELECT setval('invoice_numbers', " + euValue + " + 1)")
-	us.continueSession(eu)
-	if us.runSQL("SELECT nextval('invoice_numbers')") == firstValue {
-		return "us drew " + firstValue + " twice"
-	}
-	return ""
-}
-
 func setSequenceBeforeConflict(c *cluster) string {
 	const query = "SELECT nextval('seed_ids') > 100000"
 	s, other := c.openSession("eu"), c.openSession("eu")

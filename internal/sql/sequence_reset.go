@@ -1,0 +1,90 @@
+package sql
+
+import (
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// updateGlobalCounter replaces the row in home Global of the sequence with counterID by the result of update.
+func updateGlobalCounter(c *eval.Context, counterID value.Value, update func(Reservation) Reservation) (value.Value, error) {
+	key := BuildCounterKey(txn.Global, counterID.GetInt())
+	stored, err := c.Store.Get(key, kv.ForWrite)
+	if err != nil {
+		return value.Null, err
+	}
+	return value.Null, putSystemRow(c, key, update(DecodeReservation(stored)).encode(c.IsBeforeVersion3))
+}
+
+// startGeneration returns r with another Generation, in which only restartedRegions have new counters.
+func (r Reservation) startGeneration(generation, regionCount int64, restartedRegions txn.HomeSet) Reservation {
+	var generations row.Row
+	for region := range txn.Home(regionCount) {
+		if restartedRegions.Contains(region) {
+			generations = generations.AppendInt(generation)
+		} else {
+			generations = generations.AppendInt(r.GetCounterGeneration(region))
+		}
+	}
+	r.Generation, r.counterGenerations = generation, string(generations)
+	return r
+}
+
+// NewCounterReset returns the call after which every region continues at or after base, or after it if isDrawn.
+func NewCounterReset(counterID, base int64, isDrawn bool) InternalCall {
+	return newIntegerCall("CALL domicile.set_counter($1, $2, $3)", counterID, base, value.NewBool(isDrawn).GetInt())
+}
+
+func setCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation { return current.restartAllRegions(arguments) })
+}
+
+// restartAllRegions takes the arguments of NewCounterReset.
+func (r Reservation) restartAllRegions(arguments []value.Value) Reservation {
+	return Reservation{Generation: r.Generation + 1, Base: arguments[1].GetInt(), SkippedCount: arguments[2].GetInt()}
+}
+
+// CounterAdvance is a setval that moves no region back, other than perhaps the gateway's.
+type CounterAdvance struct {
+	// Base and Floor are as in Reservation.
+	Base, Floor int64
+	RegionCount int
+	// RestartedRegions start again at Floor.
+	RestartedRegions txn.HomeSet
+}
+
+// NewCall returns the call that performs a. It is NewCounterReset if the sequence no longer counts from a.Base.
+func (a CounterAdvance) NewCall(counterID, base int64, isDrawn bool) InternalCall {
+	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7)",
+		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.RestartedRegions))
+}
+
+func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation {
+		if current.Generation > 0 && current.Base != arguments[3].GetInt() {
+			return current.restartAllRegions(arguments)
+		}
+		current.Base, current.Floor = arguments[3].GetInt(), max(current.Floor, arguments[4].GetInt())
+		return current.startGeneration(current.Generation+1, arguments[5].GetInt(), txn.HomeSet(arguments[6].GetInt()))
+	})
+}
+
+// NewCounterRestoration returns the call after which every region continues where it was in earlier, whose Base must be set.
+// It does nothing unless the sequence has generation.
+func NewCounterRestoration(counterID, generation int64, regionCount int, earlier Reservation) InternalCall {
+	call := newIntegerCall("CALL domicile.restore_counter($1, $2, $3, $4)", counterID, generation, int64(regionCount))
+	earlier.Index, earlier.DrawnCount = 0, 0
+	call.Arguments = append(call.Arguments, value.NewBytea(earlier.encode(false)))
+	return call
+}
+
+func restoreCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation {
+		if current.Generation != arguments[1].GetInt() {
+			return current
+		}
+		return DecodeReservation(arguments[3].GetBytes()).startGeneration(current.Generation+1, arguments[2].GetInt(), 0)
+	})
+}

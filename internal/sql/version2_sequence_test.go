@@ -1,0 +1,33 @@
+package sql
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+)
+
+func TestVersion2KeepsTheRowsOfASequence(t *testing.T) {
+	d := newTestDatabase(t)
+	x := d.gateway.acquireExecution(d.loadCatalog(), d.store, eval.Reconnaissance)
+	x.IsBeforeVersion3 = true
+	for _, base := range []int64{50, 70} {
+		_, err := setCounter(&x.Context, NewCounterReset(1, base, true).Arguments)
+		require.NoError(t, err)
+		for range 2 {
+			_, err = reserveValues(&x.Context, NewReservation(1, 3).Arguments)
+			require.NoError(t, err)
+		}
+	}
+	for home, expected := range map[txn.Home]row.Row{
+		0:          row.Row{}.AppendInt(2).AppendInt(6),
+		txn.Global: row.Row{}.AppendInt(2).AppendInt(70).AppendInt(1).AppendInt(0),
+	} {
+		stored, err := d.store.Get(BuildCounterKey(home, 1), 0)
+		require.NoError(t, err)
+		require.Equal(t, expected, stored)
+	}
+}
