@@ -14,3 +14,6 @@ dropped.
 **Cost.** An index match below the erasure barrier reads its row once more. After `DROP COLUMN` of a personal column, an older transaction gets 40001 for the
 table's other personal columns too. For up to 60 s, an older snapshot's index lookup still tells an erased value from most others, because it gets 40001 and not
 an empty result.
+
+**Why that remains.** The lookup of the erased value can return its row, which discloses it; no row, which is wrong for the snapshot; or an error. Only an error
+for every value would hide it, so any erasure would abort every open transaction that uses the index.
