@@ -10,6 +10,11 @@ exited 0. No node had those rows any more.
 **Fix.** It is given only if a running replica has one that the recovered logs continue. Otherwise `recover` says to keep the files, and refuses. It also refuses
 while all running replicas of some buckets wait for a snapshot.
 
-The region cannot be revived in that state: one node's rows are seconds ahead of the other's, the batches between are lost, and a checkpoint has no earlier versions. Serving them would show halves of transactions.
+One node's rows are then seconds ahead of the other's, so the region needs the batches between. With several regions a mirror returns them. With one, the next node of the zone now spools their
+public sections while the replica is silent, and `recover` takes them from there. Keeping an older checkpoint instead was rejected: it would lose those commits, and need the personal values that they replaced.
 
-**Test.** `TestRecoveryPlanLeavesNoExecutorBeyondALog`.
+**Tests.** `TestRecoveryPlanLeavesNoExecutorBeyondALog`, `TestRecoverTakesBackTheBatchesThatANodeOfTheLastZoneMissed`. `TestRecoverLeavesNoNodeBeyondTheLogOfWorld` now stops all of zone c, so that no spool exists.
+
+**Remains.** Executors do not wait for the spool, which starts after 1 s, is bounded and is not synced. If it ends before them, `recover` still refuses: the expected failure `F143` in `knownissues`.
+
+**Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk.

@@ -53,13 +53,15 @@ type Repair struct {
 	// lastBatches has consecutive sequences. It is valid while the replica has term and lastIndex.
 	lastBatches     []BatchID
 	term, lastIndex uint64
+	holdsPersonal   bool
 }
 
 // StartRepair must be called only on the replica with the longest log, after an operator has given up the lost ones.
-func (l *Log) StartRepair() (*Repair, error) {
+// holdsPersonal is set for the log of a region's home.
+func (l *Log) StartRepair(holdsPersonal bool) (*Repair, error) {
 	lastBatches, err := l.ListLastBatches()
 	status := l.group.GetStatus()
-	return &Repair{log: l, lastBatches: lastBatches, term: status.Term, lastIndex: status.LastIndex}, err
+	return &Repair{log: l, lastBatches: lastBatches, term: status.Term, lastIndex: status.LastIndex, holdsPersonal: holdsPersonal}, err
 }
 
 // GetFirstSequence returns the first batch that the log may lack, or hold in a version that never committed.
@@ -88,7 +90,10 @@ func (r *Repair) AddBatches(deliveries []feed.Delivery) error {
 			}
 			firstIndex = ids[offset].entryIndex
 		}
-		sections := feed.EncodePersonal(slices.Repeat([][]byte{[]byte(txn.LostSection)}, len(batch.Entries)))
+		var sections []byte
+		if r.holdsPersonal {
+			sections = feed.EncodePersonal(slices.Repeat([][]byte{[]byte(txn.LostSection)}, len(batch.Entries)))
+		}
 		public, personal, err := encodeEntry([]feed.EncodedBatch{{Public: encoded, Personal: sections}}, 0)
 		if err != nil {
 			return err
@@ -145,7 +150,7 @@ func (l *Log) Pad(lastSequence uint64, minSeal txn.Seal) error {
 		encoded := feed.EncodeBatch(&batch, nil).Public
 		deliveries, tail = append(deliveries, feed.Delivery{Batch: batch, Encoded: encoded}), NewTail(&batch, encoded)
 	}
-	repair, err := l.StartRepair()
+	repair, err := l.StartRepair(false)
 	if err != nil || repair.IsObsolete() {
 		return err
 	}

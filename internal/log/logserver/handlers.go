@@ -1,6 +1,7 @@
 package logserver
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -54,6 +55,8 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleSubscribe(now, m)
 	case message.MirrorBatches:
 		return s.handleMirrorBatches(now, m)
+	case message.ReplicaHeartbeat:
+		return s.handleReplicaHeartbeat(now, m)
 	case message.Progress:
 		return s.handleProgress(m)
 	case message.BatchVerificationRequest:
@@ -119,6 +122,10 @@ func (s *Server) handleSubscribe(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
+	if p := s.findSpool(request.Stream); p != nil && !request.IsSliced {
+		p.publisher.Receive(now, request)
+		return nil
+	}
 	r := s.findReplica(newGroupID(request.Stream, s.config.Topology.IsCrossRegion(request.Stream.Home) && !request.IsSliced))
 	if r == nil {
 		return fmt.Errorf("node %d does not store stream %v", s.config.Self, request.Stream)
@@ -132,7 +139,10 @@ func (s *Server) handleMirrorBatches(now txn.Time, m message.Message) error {
 	if err != nil {
 		return err
 	}
-	if r := s.findReplica(newGroupID(stream, false)); r != nil && r.repair != nil {
+	if p := s.findSpool(stream); p != nil {
+		return p.receiveBatches(now, m, cmp.Or(s.config.Retention.MaxBytes, defaultRetentionBytes))
+	}
+	if r := s.findReplica(newGroupID(stream, s.config.Topology.IsCrossRegion(stream.Home))); r != nil && r.repair != nil && r.repair.source == m.From {
 		return r.receiveRepairBatches(now, m)
 	}
 	r, err := s.findMirror(stream)

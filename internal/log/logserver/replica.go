@@ -61,6 +61,8 @@ type replica struct {
 	// reportedPromise is in the last report to the witnesses. isPromiseIdle is set if it was in the one before too.
 	reportedPromise raftlog.Promise
 	isPromiseIdle   bool
+	// heartbeatSequence is for the next ReplicaHeartbeat.
+	heartbeatSequence uint64
 	// repair is nil unless one is in progress. forkedSources lists the sources whose batches have not continued the log.
 	repair        *repair
 	forkedSources []txn.NodeID

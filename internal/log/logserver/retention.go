@@ -14,6 +14,8 @@ import (
 // needs that long to report it, or it could find the log truncated again.
 const minRetentionAge = 10 * time.Second
 
+const defaultRetentionBytes = 1 << 30
+
 // Retention bounds what each log keeps for an executor that is down or slow, which otherwise takes a
 // snapshot. Both limits count from when the two other zones had checkpointed a batch. A zero field
 // takes its default.
@@ -53,7 +55,7 @@ type checkpointTracker struct {
 }
 
 func newCheckpointTracker(topology *placement.Topology, region txn.Home, limits Retention) *checkpointTracker {
-	limits.MaxAge, limits.MaxBytes = cmp.Or(limits.MaxAge, 2*time.Minute), cmp.Or(limits.MaxBytes, 1<<30)
+	limits.MaxAge, limits.MaxBytes = cmp.Or(limits.MaxAge, 2*time.Minute), cmp.Or(limits.MaxBytes, defaultRetentionBytes)
 	t := &checkpointTracker{limits: limits, topology: topology, sequences: map[txn.NodeID]uint64{}}
 	for _, executor := range topology.ListRegionNodes(region) {
 		t.sequences[executor] = 0

@@ -67,6 +67,9 @@ type Server struct {
 
 	witnesses          []txn.NodeID
 	promisesReportedAt txn.Time
+
+	spools           []*spool
+	heartbeatsSentAt txn.Time
 }
 
 // New recovers the node's logs from config.Directory, or creates them. It sets corrupt files aside.
@@ -89,11 +92,20 @@ func New(now txn.Time, config Config) (*Server, error) {
 			s.purge.startSeal = txn.MaxSeal(s.purge.startSeal, r.log.GetHighestAppendedSeal())
 		}
 	}
+	if err := s.openSpools(now); err != nil {
+		return nil, errors.Join(err, s.Close())
+	}
 	return s, nil
 }
 
 // Close releases the files. No job may be running. Everything acknowledged is durable without it.
-func (s *Server) Close() error { return s.store.Close() }
+func (s *Server) Close() error {
+	err := s.store.Close()
+	for _, p := range s.spools {
+		err = errors.Join(err, p.file.closeHandle())
+	}
+	return err
+}
 
 // Step handles a message whose Kind.IsForLogServer. An error means that the message was refused; the
 // server remains usable.
@@ -123,7 +135,7 @@ func (s *Server) Tick(now txn.Time) error {
 			r.purgePersonalSections(now, s.config.Retention.MaxPersonalAge)
 		}
 	}
-	return nil
+	return s.tickSpools(now)
 }
 
 // GetNextDeadline returns the time at which Tick next has work. It may be in the past.
@@ -131,6 +143,11 @@ func (s *Server) GetNextDeadline() txn.Time {
 	deadline := min(s.truncatedAt.GetNextMultiple(truncationInterval), s.promisesReportedAt.GetNextMultiple(promiseReportInterval))
 	for _, r := range s.replicas {
 		deadline = min(deadline, r.log.GetNextDeadline(), r.publisher.GetNextDeadline())
+	}
+	for _, p := range s.spools {
+		if deadline = min(deadline, p.publisher.GetNextDeadline()); p.subscriber != nil {
+			deadline = min(deadline, p.subscriber.GetNextDeadline())
+		}
 	}
 	return deadline
 }

@@ -29,6 +29,8 @@ type RecoveryReport struct {
 	IsStarting bool             `json:"starting"`
 	Replicas   []ReplicaReport  `json:"replicas"`
 	Executors  []ExecutorReport `json:"executors"`
+	// Spools describes the batches that the process keeps for log replicas of its zone that are down.
+	Spools []ReplicaReport `json:"spools"`
 	// Hosts lists the nodes of Region that run a virtual node.
 	Hosts []string `json:"hosts"`
 }

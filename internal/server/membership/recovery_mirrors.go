@@ -26,10 +26,10 @@ func (p *RecoveryPlan) hasSilentCheckpointBeyond(mirror, log ReplicaReport) bool
 	return false
 }
 
-// canRepair reports whether the mirror r, which has a batch that log lacks, can send that batch and all before it.
+// canRepair reports whether the mirror or spool r, which has a batch that log lacks, can send that batch and all before it.
 func (r ReplicaReport) canRepair(log ReplicaReport) bool {
 	isCommitted := r.HasLeader || r.CommittedSequence > log.getLastSequence() || r.CommittedSequence == r.getLastSequence()
-	return !log.IsCrossRegion && isCommitted && r.FirstSequence <= min(log.getLastSequence()+1, r.getLastSequence()) &&
+	return isCommitted && r.FirstSequence <= min(log.getLastSequence()+1, r.getLastSequence()) &&
 		!slices.Contains(log.ForkedSources, r.VirtualNode)
 }
 
@@ -42,7 +42,11 @@ func (p *RecoveryPlan) compareMirrors(longest ReplicaReport, replicas []ReplicaR
 		}
 	}
 	isAhead := func(mirror ReplicaReport) bool { return slices.ContainsFunc(mirror.LastBatches, longest.lacksBatch) }
-	if sources := selectReplicas(mirrors, func(r ReplicaReport) bool { return isAhead(r) && r.canRepair(longest) }); len(sources) > 0 {
+	copies := selectReplicas(p.spools, longest.hasStreamOf)
+	if !longest.IsCrossRegion {
+		copies = append(copies, mirrors...)
+	}
+	if sources := selectReplicas(copies, func(r ReplicaReport) bool { return isAhead(r) && r.canRepair(longest) }); len(sources) > 0 {
 		source := slices.MaxFunc(sources, func(a, b ReplicaReport) int { return cmp.Compare(a.CommittedSequence, b.CommittedSequence) })
 		p.repairs = append(p.repairs, LogRepair{Home: longest.Home, Partition: longest.Partition, Source: source.VirtualNode, FirstSequence: source.FirstSequence, node: longest.Node})
 		appendOnce(&p.Losses, "%s Region %s returns the commits and erasures through %s, but their personal values are lost. Every later commit and erasure is lost.",

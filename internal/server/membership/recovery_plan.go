@@ -27,6 +27,7 @@ type RecoveryPlan struct {
 	// executors is those of the participants that have the cluster ID.
 	executors []ExecutorReport
 	replicas  []ReplicaReport
+	spools    []ReplicaReport
 	// rebuilds follow the recovery of the logs.
 	rebuilds []Rebuild
 	// continuedLogs has the longest copy of each log that no mirror can extend. forkedMirrors will refuse its next batch.
@@ -133,7 +134,7 @@ func (p *RecoveryPlan) addParticipants(reports []RecoveryReport) {
 	for _, report := range reports {
 		p.participants, holders[report.ClusterID] = append(p.participants, report.Node), append(holders[report.ClusterID], report.Node)
 		if report.ClusterID != "" {
-			p.executors = append(p.executors, report.Executors...)
+			p.executors, p.spools = append(p.executors, report.Executors...), append(p.spools, report.Spools...)
 		}
 	}
 	for _, node := range p.cluster.Nodes {

@@ -31,6 +31,9 @@ func (h *host) BuildRecoveryReport() (membership.RecoveryReport, error) {
 		for i := range extents {
 			report.Replicas = append(report.Replicas, n.buildReplicaReport(&extents[i]))
 		}
+		for _, extent := range n.logs.ListSpools() {
+			report.Spools = append(report.Spools, n.buildReplicaReport(&extent))
+		}
 		report.Executors = append(report.Executors, n.buildExecutorReport())
 	}
 	for _, a := range current.Assignments {

@@ -103,14 +103,14 @@ func TestRecoverReportsARegionWithoutAUsableCheckpoint(t *testing.T) {
 	})
 }
 
-// The second node of each zone has the log of world. The first nodes survive, and have executed more of it than eu-c-2 has.
+// The second node of each zone has the log of world. The first nodes survive, and two have executed more of it than zone c has.
 func TestRecoverLeavesNoNodeBeyondTheLogOfWorld(t *testing.T) {
 	t.Parallel()
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2}})
 	session := connect(t, cluster, "eu-a-1")
 	session.query("CREATE TABLE accounts (home region, id int, balance int, PRIMARY KEY (home, id))")
 	session.query("INSERT INTO accounts SELECT 'world', id, 0 FROM generate_series(1, 100) id")
-	applyFault(t, cluster.Kill, "eu-c-2")
+	applyFault(t, cluster.Kill, "eu-c")
 	session.query("UPDATE accounts SET balance = 1 WHERE home = 'world'")
 	applyFault(t, cluster.Wipe, "eu-a-2")
 	applyFault(t, cluster.Wipe, "eu-b-2")

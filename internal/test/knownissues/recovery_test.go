@@ -35,6 +35,8 @@ func recoverFromZoneWithNodeDown(c *cluster) string {
 	time.Sleep(25 * time.Second) // The logs are truncated.
 	c.applyToNodes(c.Kill, logNode)
 	s.runSQL("UPDATE riders SET state = 'busy' WHERE home = 'eu'")
+	time.Sleep(400 * time.Millisecond) // otherNode has executed the update, and has not started its spool.
+	c.applyToNodes(c.Pause, "eu-a", "eu-b")
 	c.waitForCheckpoints(otherNode)
 	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
 	c.applyToNodes(c.Start, "eu")
