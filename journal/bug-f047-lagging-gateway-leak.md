@@ -21,5 +21,5 @@
 - **Symptom:** eu replaced a shared column by a personal one while br was cut off. br then wrote it, and the value went abroad at the heal.
 - **Cause:** DDL needs only a majority, and a cut-off region must keep committing.
 - **Fix:** DDL that makes a column or parameter personal is compared, by name and by index, with every catalog that another region may still use. If it is shared in one, the DDL needs that region (55R01), and is acknowledged once that region's log has entered its era. Until then its status is `pending`.
-- **Test:** `TestReclassificationNeedsEveryRegion`. No test cuts a region between the commit and the acknowledgement.
+- **Test:** `TestReclassificationNeedsEveryRegion`.
 - **Cost:** Such DDL fails in a cut, and takes half a round trip longer. That includes dropping a shared column whose index a personal one takes.

@@ -89,7 +89,7 @@ func (s *session) confirmDuplicate(claim sql.IdempotencyClaim, failure error) er
 	span := sql.NewClaimedErasureSpan(g.region, claims[0].Row)
 	erasures, err := reader.readSystemRows(span, s.token)
 	if len(erasures) > 0 {
-		err = s.awaitErasureRecord(span, shard.Outcome{Position: erasures[0].Position})
+		err = s.awaitErasureRecord(span, shard.Outcome{ID: txn.ID{Origin: g.Self}, Position: erasures[0].Position})
 	}
 	return cmp.Or(err, failure)
 }

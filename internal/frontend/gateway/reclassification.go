@@ -72,7 +72,8 @@ func (s *session) confirmReclassification(failure error) error {
 	mayReclassify := s.mayReclassify
 	s.mayReclassify = false
 	if mayReclassify && (failure == nil || sql.IsDuplicateTransaction(failure)) && s.awaitClassification(s.token) != nil {
-		return newLostResultsError(shard.Outcome{Position: s.token}, "the transaction committed, but a region does not yet know which values it has made personal")
+		outcome := shard.Outcome{ID: txn.ID{Origin: s.gateway.Self}, Position: s.token}
+		return newLostResultsError(outcome, "the transaction committed, but a region does not yet know which values it has made personal")
 	}
 	return failure
 }

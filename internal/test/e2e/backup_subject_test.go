@@ -135,6 +135,16 @@ func TestDuplicateErasureWaitsForTheLedger(t *testing.T) {
 	require.NoError(t, os.Rename(c.getBackupPath("eu"), c.getBackupPath("unmounted")))
 	require.Equal(t, "40003", sendWithKey("erasure", erasure))
 	require.Equal(t, "40003", sendWithKey("erasure", erasure))
+	resender := connect(t, c.Cluster, "eu-a")
+	waitUntil(t, "a resend gets the ID of a pending transaction", func() bool {
+		resender.query("SET statement_timeout = '2s'; SET domicile.idempotency_key = 'erasure'")
+		_, err := resender.tryQuery(erasure)
+		if resender.query("RESET statement_timeout"); getTicket(err) == "" {
+			return false
+		}
+		resender.requireRows("pending", buildStatusQuery(getTicket(err)))
+		return true
+	})
 	require.Equal(t, "40003", sendWithKey("erasure", "BEGIN", update))
 	require.Empty(t, sendWithKey("update", update))
 	require.Equal(t, "23505", sendWithKey("update", update))

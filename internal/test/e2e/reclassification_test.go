@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -44,4 +45,29 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 		require.Equal(t, "committed", eu.awaitFinalStatus(getTicket(err)))
 	}
 	br.requireCode("42703", "SELECT phone FROM members WHERE home = 'br'")
+
+	// The cut must follow the commit, and precede the arrival of br's next seal.
+	observer, ticket, attempt := connect(t, cluster, "eu-a"), "", 0
+	waitUntil(t, "a cut precedes an acknowledgement", func() bool {
+		require.NoError(t, cluster.Heal(t.Context()))
+		require.NoError(t, cluster.Delay(t.Context(), "br", 250*time.Millisecond))
+		attempt++
+		table := fmt.Sprint("drivers", attempt)
+		eu.query("CREATE TABLE " + table + " (home region, id int, name text, PRIMARY KEY (home, id))")
+		failures := make(chan error, 1)
+		go func() {
+			_, err := eu.queryAvailable("ALTER TABLE " + table + " DROP name, ADD phone personal.text")
+			failures <- err
+		}()
+		waitUntil(t, "the DDL has committed", func() bool {
+			_, err := observer.tryQuery("SELECT phone FROM " + table + " WHERE home = 'eu'")
+			return err == nil
+		})
+		require.NoError(t, cluster.Cut(t.Context(), "br", ""))
+		ticket = getTicket(<-failures)
+		return ticket != ""
+	})
+	eu.requireRows("pending", buildStatusQuery(ticket))
+	require.NoError(t, cluster.Heal(t.Context()))
+	require.Equal(t, "committed", eu.awaitFinalStatus(ticket))
 }
