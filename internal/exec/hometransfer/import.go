@@ -48,9 +48,13 @@ func (r *timeRange) contains(t txn.Time) bool { return r.first <= t && t <= r.la
 // IsDetached reports whether the caller must append no batch of home.
 func (e *Endpoint) IsDetached(home txn.Home) bool { return e.detached.Contains(home) }
 
-// MayHaveMissed reports whether a record of this region's gateways may have executed without this node,
+// MayHaveMissed reports whether a record may have executed without this node,
 // because a copy took the place of its replay. That never happens to one that names the region's home.
 func (e *Endpoint) MayHaveMissed(header *txn.Header) bool {
+	if world := e.Topology.GetWorld(); header.Homes == txn.NewHomeSet(world) && e.Topology.GetLocation(header.ID.Origin).Region != e.region {
+		// e.missed covers only the records of this region's gateways.
+		return header.Expiry <= e.importedSeals[world].Time.Add(txn.MaxRecordLifetime)
+	}
 	return e.missed.contains(header.Expiry) && header.Homes&^e.Topology.GetHomes().Without(e.region) == 0
 }
 
