@@ -57,8 +57,19 @@ func (e *Entry) getPayload(offset, length uint32) []byte {
 	return unsafe.Slice((*byte)(unsafe.Add(unsafe.Pointer(e), headerSize+int(offset))), length)
 }
 
-// GetKey returns the key. Like a row, it keeps the whole segment in memory.
-func (e *Entry) GetKey() txn.Key { return e.getPayload(0, e.keyLength) }
+// GetKey returns the key. Like a row, it may keep the whole segment in memory.
+func (e *Entry) GetKey() txn.Key { return e.detachPayload(e.getPayload(0, e.keyLength)) }
+
+// maxAttachedPersonalBytes bounds the personal values that a holder of their row or key keeps in memory. No limit on reads counts them.
+const maxAttachedPersonalBytes = 1 << 10
+
+// detachPayload returns payload, a part of e, or a copy of it if e has large personal values.
+func (e *Entry) detachPayload(payload []byte) []byte {
+	if e.personalLength > maxAttachedPersonalBytes {
+		return slices.Clone(payload)
+	}
+	return payload
+}
 
 // GetDataLength returns the length of the row and its personal values.
 func (e *Entry) GetDataLength() int { return int(e.rowLength) + int(e.personalLength) }
@@ -87,7 +98,7 @@ func (e *Entry) getUnerasedVersion() storage.Version {
 // GetVersion returns the version, with a copy of its personal values unless they have been erased.
 func (e *Entry) GetVersion() storage.Version {
 	version := e.getUnerasedVersion()
-	version.Personal = slices.Clone(version.Personal)
+	version.Row, version.Personal = e.detachPayload(version.Row), slices.Clone(version.Personal)
 	return version
 }
 
