@@ -325,8 +325,12 @@ func (c *connection) finishExchange(err error) error {
 	case c.transaction.status == statusIdle:
 		err = c.commitTransaction(true)
 	default:
-		err = c.drainPipeline()
+		if err = c.drainPipeline(); err == nil {
+			err = c.chargeSimpleStatements()
+		}
 	}
+	c.releaseParseMemory()
+	c.statementMemory.simpleStatements = nil
 	if err != nil {
 		c.reportError(err)
 	}
@@ -374,7 +378,7 @@ func (c *connection) sendNotice(notice *sqlerr.Error) {
 func (c *connection) handleQuery(text string) error {
 	c.setStatement("", nil)
 	delete(c.portals, "")
-	parsed, err := parser.Parse(text)
+	parsed, err := c.parseQuery(text)
 	if err != nil {
 		c.transaction.endsIdempotencyKey = true
 		return err
@@ -400,5 +404,9 @@ func (c *connection) runSimpleStatement(parsed *parser.Statement) error {
 	if err := c.enforcePipelineBounds(); err != nil {
 		return err
 	}
-	return c.executePortal(&portal{statement: newStatement(parsed, nil), isSimpleQuery: true}, 0)
+	s := newStatement(parsed, nil)
+	if len(parsed.Text) > maxUntrackedQueryLength {
+		c.statementMemory.simpleStatements = append(c.statementMemory.simpleStatements, s)
+	}
+	return c.executePortal(&portal{statement: s, isSimpleQuery: true}, 0)
 }

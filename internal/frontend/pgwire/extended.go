@@ -103,7 +103,8 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 	case len(c.statements) >= maxStatementCount:
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "a session can have at most %d prepared statements", maxStatementCount)
 	}
-	parsed, err := parser.Parse(m.Query)
+	defer c.releaseParseMemory()
+	parsed, err := c.parseQuery(m.Query)
 	if err != nil {
 		return err
 	}
@@ -119,7 +120,7 @@ func (c *connection) handleParse(m *pgproto3.Parse) error {
 	} else if err == nil {
 		err = c.prepareCursorStatement(s)
 	}
-	if err == nil {
+	if c.releaseParseMemory(); err == nil {
 		err = c.chargeStatement(s, m.Name, len(m.Query))
 	}
 	if err != nil {

@@ -256,10 +256,12 @@ type testServer struct {
 	address, url string
 }
 
-func startTestServer(t testing.TB) *testServer {
+func startTestServer(t testing.TB) *testServer { return startServerWithPool(t, nil) }
+
+func startServerWithPool(t testing.TB, pool *memory.Pool) *testServer {
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	require.NoError(t, err)
-	fake, address := &fakeGateway{blocked: make(chan struct{}, 1), pool: memory.NewPool(statementPoolBytes)}, listener.Addr().String()
+	fake, address := &fakeGateway{blocked: make(chan struct{}, 1), pool: pool}, listener.Addr().String()
 	server := NewServer(fake, slog.New(slog.NewTextHandler(fake, &slog.HandlerOptions{Level: slog.LevelDebug})))
 	server.MaxSessionCount = testSessionLimit
 	served := make(chan error)

@@ -44,7 +44,7 @@ func (c *connection) noteFailedMessage(message pgproto3.FrontendMessage) {
 	}
 	switch m := message.(type) {
 	case *pgproto3.Parse:
-		parsed, err := parser.Parse(m.Query)
+		parsed, err := c.parseQuery(m.Query)
 		if c.noteFailedQuery(parsed); err != nil {
 			c.transaction.endsIdempotencyKey = true
 		}

@@ -22,6 +22,9 @@ type statementMemory struct {
 	unchargedBytes int
 	// closed holds the tracked statements that have lost their name. A portal or the pipeline may still hold them.
 	closed []*statement
+	// parseReservation covers the last parse, and simpleStatements holds the long statements of the running simple query.
+	parseReservation []memory.Object
+	simpleStatements []*statement
 }
 
 // statementCharge is zero for a statement that is not tracked. Otherwise one of its fields is set.
@@ -85,7 +88,9 @@ func (c *connection) releaseClosedStatements() {
 		isBound[p.statement] = true
 	}
 	c.statementMemory.closed = slices.DeleteFunc(c.statementMemory.closed, func(s *statement) bool {
-		if isBound[s] || isBound[s.cursorQuery] {
+		// A transaction retains the statements that it has run.
+		isRetained := c.transaction.isInteractive && s.Parsed != nil && len(s.Parsed.Text) > maxUntrackedQueryLength
+		if isBound[s] || isBound[s.cursorQuery] || isRetained {
 			return false
 		}
 		c.releaseStatement(s)
@@ -102,6 +107,7 @@ func (c *connection) releaseStatement(s *statement) {
 
 // releaseAllStatements is for the end of the connection.
 func (c *connection) releaseAllStatements() {
+	c.releaseParseMemory()
 	for _, s := range slices.AppendSeq(c.statementMemory.closed, maps.Values(c.statements)) {
 		c.releaseStatement(s)
 	}

@@ -19,7 +19,7 @@ const statementPoolBytes, largeLiteralBytes = 4 << 20, 256 << 10
 var largeStatement = "INSERT INTO t VALUES (1, '" + strings.Repeat("a", largeLiteralBytes) + "')"
 
 func startBudgetedServer(t *testing.T) (url string, pool *memory.Pool) {
-	server := startTestServer(t)
+	server := startServerWithPool(t, memory.NewPool(statementPoolBytes))
 	return server.url, server.fake.pool
 }
 

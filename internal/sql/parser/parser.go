@@ -23,6 +23,9 @@ const (
 	// MaxParameterCount is the highest parameter number that a client may use, as in PostgreSQL.
 	MaxParameterCount = 65535
 
+	// maxTreeLiteralCount bounds the literals of a tree that the Statement of a query keeps in memory.
+	maxTreeLiteralCount = 256
+
 	cacheCapacity = 2 << 20
 	// cacheEntryOverhead is the cost of an entry beyond its text length.
 	cacheEntryOverhead = 128
@@ -164,6 +167,9 @@ func buildStatement(text string, tokens []Token, node *pg_query.Node) (*Statemen
 		err = liftLiterals(statement, text, tokens)
 	default:
 		statement.Text = renderTokens(text, tokens, nil)
+	}
+	if statement.Kind == Query && len(statement.Literals) > maxTreeLiteralCount {
+		statement.Node = nil
 	}
 	return statement, err
 }
