@@ -72,7 +72,9 @@ func NewEmpty() *Catalog {
 	return &Catalog{nextID: FirstRelationID, roles: newPredefinedRoles(), sequences: map[qualifiedName]*Sequence{}, tables: map[txn.RelationID]*Table{}, routines: map[qualifiedName]*Routine{}}
 }
 
-func (c *Catalog) buildLookupMaps() {
+// buildLookupMaps derives the members of c from those of base, whose tables it has with the same names and keys. changed
+// holds the tables of c that base lacks or has another copy of, in the order of their IDs.
+func (c *Catalog) buildLookupMaps(base *Catalog, changed []*Table) {
 	c.keyLosses, c.endedOwnerLinks = nil, map[TableIdentity][]HistoryEvent{}
 	for _, event := range c.history {
 		if event.Kind == KeysLost {
@@ -81,12 +83,14 @@ func (c *Catalog) buildLookupMaps() {
 			c.endedOwnerLinks[link.Child] = append(c.endedOwnerLinks[link.Child], event)
 		}
 	}
-	c.sortedTables = slices.SortedFunc(maps.Values(c.tables), func(a, b *Table) int { return cmp.Compare(a.ID, b.ID) })
-	c.relations = map[qualifiedName]*Table{}
-	c.indexOwners = map[txn.RelationID]*Table{}
-	c.children = map[txn.RelationID][]*Table{}
-	c.identities = map[TableIdentity]*Table{}
-	for _, table := range c.sortedTables {
+	c.sortedTables = slices.Clone(base.sortedTables)
+	c.relations, c.indexOwners = cloneMap(base.relations), cloneMap(base.indexOwners)
+	c.children, c.identities = map[txn.RelationID][]*Table{}, cloneMap(base.identities)
+	for parent, children := range base.children {
+		c.children[parent] = slices.Clone(children)
+	}
+	for _, table := range changed {
+		c.sortedTables = putSorted(c.sortedTables, table)
 		c.identities[table.GetIdentity()] = table
 		c.relations[qualifyName(table.Schema, table.Name)] = table
 		if table.HasPrimaryKey() {
@@ -97,11 +101,33 @@ func (c *Catalog) buildLookupMaps() {
 			c.indexOwners[index.ID] = table
 		}
 		for _, key := range table.ForeignKeys {
-			if !slices.Contains(c.children[key.Parent], table) {
-				c.children[key.Parent] = append(c.children[key.Parent], table)
-			}
+			c.children[key.Parent] = putSorted(c.children[key.Parent], table)
 		}
 	}
+}
+
+func (c *Catalog) rebuildLookupMaps() {
+	c.buildLookupMaps(&Catalog{}, slices.SortedFunc(maps.Values(c.tables), compareIDs))
+}
+
+func compareIDs(a, b *Table) int { return cmp.Compare(a.ID, b.ID) }
+
+// putSorted inserts table into sorted, or replaces the element with its ID.
+func putSorted(sorted []*Table, table *Table) []*Table {
+	index, isFound := slices.BinarySearchFunc(sorted, table, compareIDs)
+	if !isFound {
+		return slices.Insert(sorted, index, table)
+	}
+	sorted[index] = table
+	return sorted
+}
+
+// cloneMap is maps.Clone, except that its result is never nil.
+func cloneMap[K comparable](original map[K]*Table) map[K]*Table {
+	if original == nil {
+		return map[K]*Table{}
+	}
+	return maps.Clone(original)
 }
 
 // FindTable returns the named table, or nil. An empty schema means PublicSchema, here and below.

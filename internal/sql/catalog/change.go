@@ -124,7 +124,15 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),
 		routines:  applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),
 	}
-	next.buildLookupMaps()
+	var changed []*Table
+	for _, id := range slices.Sorted(maps.Keys(ch.tables)) {
+		if previous := ch.base.tables[id]; ch.tables[id] == nil || previous != nil && previous != ch.tables[id] {
+			next.rebuildLookupMaps() // a name or a key may be gone
+			return next, writes
+		}
+		changed = append(changed, next.tables[id])
+	}
+	next.buildLookupMaps(ch.base, changed)
 	return next, writes
 }
 

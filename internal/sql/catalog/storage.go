@@ -119,7 +119,7 @@ func Load(store kv.Store) (*Catalog, error) {
 	if err != nil {
 		return nil, err
 	}
-	if c.buildLookupMaps(); state.Stage != nil {
+	if c.rebuildLookupMaps(); state.Stage != nil {
 		return loadStage(store, c, state.Stage)
 	}
 	return c, nil

@@ -56,13 +56,13 @@ func (c *Catalog) ListErasedTables(root *Table) []*Table {
 
 // listDescendants returns root and the tables that reach it through the foreign keys that isFollowed accepts.
 func (c *Catalog) listDescendants(root *Table, isFollowed func(child *Table, key ForeignKey) bool) []*Table {
-	reached := []*Table{root}
+	reached, isReached := []*Table{root}, map[txn.RelationID]bool{root.ID: true}
 	for i := 0; i < len(reached); i++ {
 		parent := reached[i].ID
 		for _, child := range c.children[parent] {
 			isLinked := slices.ContainsFunc(child.ForeignKeys, func(key ForeignKey) bool { return key.Parent == parent && isFollowed(child, key) })
-			if isLinked && !ContainsTable(reached, child.ID) {
-				reached = append(reached, child)
+			if isLinked && !isReached[child.ID] {
+				reached, isReached[child.ID] = append(reached, child), true
 			}
 		}
 	}

@@ -5,6 +5,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // The end of a foreign key's name declares whether it names the table's data subject.
@@ -42,10 +43,16 @@ func (c *Catalog) ErasesPersonalColumn(t *Table) bool {
 // ListUndeclaredKeys returns the keys through which an erasure of a row of subject may miss values.
 func (c *Catalog) ListUndeclaredKeys(subject *Table) (keys []UndeclaredKey) {
 	candidates := c.listDescendants(subject, func(child *Table, key ForeignKey) bool { return key.NamesSubject() || c.isUndeclared(child, key) })
-	reached := c.ListErasedTables(subject)
+	isReached := map[txn.RelationID]bool{}
+	for _, t := range c.ListErasedTables(subject) {
+		isReached[t.ID] = true
+	}
 	for _, t := range candidates {
+		if isReached[t.ID] {
+			continue
+		}
 		erased := c.ListErasedTables(t)
-		if ContainsTable(reached, t.ID) || ContainsTable(erased, subject.ID) || !slices.ContainsFunc(erased, (*Table).HasPersonalColumn) {
+		if ContainsTable(erased, subject.ID) || !slices.ContainsFunc(erased, (*Table).HasPersonalColumn) {
 			continue
 		}
 		for _, key := range t.ForeignKeys {

@@ -24,6 +24,9 @@ func (e *execution) checkErasability(before *catalog.Catalog) error {
 // checkSubjectsKept requires that erasing a row of any remaining table reaches the personal columns that it did before.
 func checkSubjectsKept(before, after *catalog.Catalog) error {
 	for _, previous := range before.ListTables() {
+		if len(before.ListChildren(previous.ID)) == 0 {
+			continue
+		}
 		subject := after.GetTable(previous.ID)
 		if subject == nil {
 			continue
@@ -77,7 +80,7 @@ func checkKeysDeclared(before, after *catalog.Catalog) error {
 // to any other table, such as one of cities, needs a declaration only if the user erases a row of that table.
 func listAmbiguousKeys(c *catalog.Catalog) (keys []catalog.UndeclaredKey) {
 	for _, subject := range c.ListTables() {
-		if !c.ErasesPersonalColumn(subject) {
+		if len(c.ListChildren(subject.ID)) == 0 || !c.ErasesPersonalColumn(subject) {
 			continue
 		}
 		for _, key := range c.ListUndeclaredKeys(subject) {
