@@ -32,6 +32,7 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 		CREATE TABLE contacts (home region, id serial, label text, phone personal.text, fee numeric(5,2), PRIMARY KEY (home, id));
 		CREATE TABLE notes (id serial, home region, contact_id int DEFAULT 9, label text, phone personal.text,
 			PRIMARY KEY (home, contact_id, id), FOREIGN KEY (home, contact_id) REFERENCES contacts);
+		CREATE TABLE fares (home region, id serial, amount int, PRIMARY KEY (home, id));
 		CREATE TABLE riders (home region, id int CHECK (id >= 0), phone personal.text, seen_at personal.timestamptz, PRIMARY KEY (home, id))`)
 	us.continueSession(eu)
 	us.query("INSERT INTO trips VALUES ('us', 1000000)")
@@ -71,6 +72,21 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 		i.requireOutput("eu", true, "imported 0 rows", "--name", "notes")
 		i.writeFile(content + "eu,work,canary-2\neu,mobile,canary-1\n")
 		i.requireOutput("eu", false, "line 3002 differs", "--name", "notes")
+	})
+
+	t.Run("a committed chunk whose home is corrected is not sent again", func(t *testing.T) {
+		c, content := connect(t, cluster, "eu"), formatNumberedLines("home,amount", "eu,%d", 3000)
+		original := strings.Replace(content, "eu,0", "us,0", 1)
+		i := newImporter(t, cluster, "fares", original)
+		i.requireOutput("eu", true, "imported 3000 rows")
+		// The second expression gives the entries of version 1.
+		for _, digest := range []string{"digest", "right(digest, 34)"} {
+			c.query("UPDATE domicile_imports SET digest = " + digest)
+			i.writeFile(content)
+			i.requireOutput("eu", false, "line 2: the chunk that starts there differs")
+			i.writeFile(original)
+			i.requireOutput("eu", true, "imported 0 rows")
+		}
 	})
 
 	t.Run("a value over its length is found before any row is sent", func(t *testing.T) {

@@ -166,7 +166,7 @@ func (f *file) readChunks(visit func(*chunk) error) error {
 			return nil
 		}
 		finished, digest := pending, sha256.Sum256(append(sharedData, formatColumnList(f.columns)...))
-		finished.digest, pending, sharedData = ledgerVersion+hex.EncodeToString(digest[:16]), newChunk(), sharedData[:0]
+		finished.digest, pending, sharedData = chunkDigestVersion+hex.EncodeToString(digest[:16]), newChunk(), sharedData[:0]
 		return visit(finished)
 	}
 	for isFirst := true; ; isFirst = false {

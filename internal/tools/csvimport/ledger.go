@@ -2,8 +2,11 @@ package csvimport
 
 import (
 	"context"
+	"crypto/sha256"
 	"fmt"
+	"maps"
 	"slices"
+	"strings"
 
 	"github.com/jackc/pgx/v5"
 
@@ -11,8 +14,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/builtin"
 )
 
-// ledgerVersion starts each digest. It covers the table's definition, the chunk boundaries and the hash.
-const ledgerVersion = "1:"
+// The column digest holds a file ID, which starts with ledgerVersion, and then a chunk's digest. Version 1 had no file ID.
+// chunkDigestVersion covers the chunk boundaries and the hash.
+const ledgerVersion, chunkDigestVersion = "2:", "1:"
 
 // ledger is the rows of table domicile_imports for one import. A chunk's transaction inserts its
 // entry, so the primary key lets each chunk commit at most once, and the entry proves that it has.
@@ -21,6 +25,8 @@ type ledger struct {
 	schema     string
 	tableOID   uint32
 	importName string
+	// fileID tells the files of one name apart. It is the hash of the first version of the file, so corrections keep it.
+	fileID string
 }
 
 // digestsByLine maps the first line of each chunk to its digest.
@@ -50,39 +56,48 @@ func (l ledger) createTable(ctx context.Context, connection *pgx.Conn) error {
 // formatInsert returns the statement that inserts the entry of c. It gives 23502 unless condition holds.
 func (l ledger) formatInsert(c *chunk, condition string) string {
 	return fmt.Sprintf("INSERT INTO %s VALUES (%s, CASE WHEN %s THEN %d END, %s, %d, %d, '%s')",
-		l.getTableName(), builtin.QuoteLiteral(c.home), condition, l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines), c.digest)
+		l.getTableName(), builtin.QuoteLiteral(c.home), condition, l.tableOID, builtin.QuoteLiteral(l.importName), c.lines[0], len(c.lines), l.fileID+c.digest)
 }
 
 // hasEntry reports whether c has committed.
 func (l ledger) hasEntry(ctx context.Context, connection *pgx.Conn, c *chunk) (exists bool, err error) {
-	err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+l.getTableName()+" WHERE home = $1 AND table_oid = $2 AND name = $3 AND first_line = $4 AND digest = $5)",
-		c.home, l.tableOID, l.importName, c.lines[0], c.digest).Scan(&exists)
+	err = connection.QueryRow(ctx, "SELECT EXISTS (SELECT FROM "+l.getTableName()+" WHERE home = $1 AND table_oid = $2 AND name = $3 AND first_line = $4 AND digest LIKE $5)",
+		c.home, l.tableOID, l.importName, c.lines[0], "%"+c.digest).Scan(&exists)
 	return exists, err
 }
 
-// loadEntries returns the committed chunks. It fails if one is not among expected, the file's chunks. Once
-// a chunk of the file has committed, it ignores entries outside homes: another region has begun its own file with this name meanwhile.
-func (l ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine, homes map[string]bool) (digestsByLine, error) {
+func computeFileID(digests digestsByLine) string {
+	hash := sha256.Sum256([]byte(strings.Join(slices.Sorted(maps.Values(digests)), "")))
+	return fmt.Sprintf("%s%x/", ledgerVersion, hash[:8])
+}
+
+// loadEntries returns the committed chunks, and sets l.fileID. It fails if one is not among expected, the file's chunks. Once a chunk
+// of the file has committed, it ignores the entries of other files outside homes: another region has begun its own file with this name meanwhile.
+func (l *ledger) loadEntries(ctx context.Context, connection *pgx.Conn, expected digestsByLine, homes map[string]bool) (digestsByLine, error) {
 	rows, _ := connection.Query(ctx, "SELECT home, first_line, digest FROM "+l.getTableName()+" WHERE table_oid = $1 AND name = $2", l.tableOID, l.importName)
-	committed := digestsByLine{}
-	var differingLines, foreignLines []int
+	l.fileID = computeFileID(expected)
+	committed, isOwnFileID, foreignLines := digestsByLine{}, map[string]bool{}, map[string][]int{}
+	var differingLines []int
 	var line int
-	var home, digest string
-	if _, err := pgx.ForEachRow(rows, []any{&home, &line, &digest}, func() error {
-		switch {
+	var home, entry string
+	if _, err := pgx.ForEachRow(rows, []any{&home, &line, &entry}, func() error {
+		fileID := entry[:strings.Index(entry, "/")+1]
+		switch digest := entry[len(fileID):]; {
 		case digest == expected[line]:
-			committed[line] = digest
+			committed[line], isOwnFileID[fileID], l.fileID = digest, true, fileID
 		case homes[home]:
 			differingLines = append(differingLines, line)
 		default:
-			foreignLines = append(foreignLines, line)
+			foreignLines[fileID] = append(foreignLines[fileID], line)
 		}
 		return nil
 	}); err != nil {
 		return nil, err
 	}
-	if len(committed) == 0 {
-		differingLines = append(differingLines, foreignLines...)
+	for fileID, lines := range foreignLines {
+		if len(committed) == 0 || isOwnFileID[fileID] {
+			differingLines = append(differingLines, lines...)
+		}
 	}
 	if len(differingLines) > 0 {
 		return nil, fmt.Errorf("line %d: the chunk that starts there differs from the one that import %q has committed; "+
