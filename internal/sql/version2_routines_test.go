@@ -50,3 +50,13 @@ func TestVersion2KeepsTheQuotesOfADefault(t *testing.T) {
 	assert.Contains(t, d.replayAsVersion2(query), "> 't'")
 	assert.Contains(t, d.sequenceScript(query), "> true")
 }
+
+func TestVersion2KeepsTheOrderOfConditions(t *testing.T) {
+	const query = "SELECT n FROM inverses WHERE insert_inverse(n) AND n > 0"
+	d := newTestDatabase(t)
+	d.mustExecute(`CREATE TABLE inverses (n int);
+		CREATE FUNCTION insert_inverse(n int) RETURNS bool LANGUAGE sql AS 'INSERT INTO inverses VALUES (1 / n) RETURNING true'`)
+	d.mustExecute("INSERT INTO inverses VALUES (0), (1)")
+	assert.Contains(t, d.replayAsVersion2(query), "22012")
+	assert.Contains(t, d.sequenceScript(query), "> 1")
+}

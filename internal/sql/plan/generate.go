@@ -245,6 +245,7 @@ type filter []eval.Expr
 // generateFilter tests shared conjuncts first, and those with subqueries last among them. The personal
 // conjuncts form one branch, so that only rows that pass the others need their values, and other
 // regions learn one bit. Volatile conjuncts follow that branch, so that they have no effect for a row that it rejects.
+// A call of a routine with side effects is always last, as PostgreSQL's order by cost has it.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
@@ -252,7 +253,7 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 		switch {
 		case conjunct.isPersonal():
 			personal = append(personal, conjunct)
-		case conjunct.isVolatile && defersVolatile:
+		case conjunct.isVolatile && defersVolatile, !b.scope.IsBeforeVersion3 && conjunct.contains(isCallWithSideEffects):
 			volatile = append(volatile, conjunct)
 		case conjunct.hasSubquery():
 			nested = append(nested, conjunct)
@@ -264,6 +265,10 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 		nested = append(nested, b.newBranch(newLogical(opAnd, personal...)))
 	}
 	return b.generateAll(slices.Concat(simple, nested, volatile))
+}
+
+func isCallWithSideEffects(e *expr) bool {
+	return e.op == opRoutine && (e.routine.Effects.HasWrites() || e.routine.Effects.CallsSessionFunction)
 }
 
 func (f filter) accepts(c *eval.Context) (bool, error) {

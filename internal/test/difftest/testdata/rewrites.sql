@@ -102,3 +102,13 @@ UPDATE voxels SET b = b + 202 WHERE a IN (SELECT generate_series(2, 2000)) AND b
 CREATE TABLE quoted_defaults (a bool DEFAULT 'true', b bool DEFAULT '0', c bool DEFAULT ' Yes', d int DEFAULT '05', e int DEFAULT '-1', f bigint DEFAULT '0', g smallint DEFAULT '1', h numeric(5,2) DEFAULT '1.5', i numeric DEFAULT '2', j float8 DEFAULT '1.50', k numeric DEFAULT '-0.5')
 SELECT column_name, column_default FROM information_schema.columns WHERE table_name = 'quoted_defaults'
 SELECT adnum, pg_get_expr(adbin, adrelid) FROM pg_attrdef WHERE adrelid = 'quoted_defaults'::regclass
+
+-- A routine that writes runs only for the rows that the plain conditions accept.
+CREATE TABLE charged_digits (id int)
+CREATE FUNCTION charge_digit(k int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN INSERT INTO charged_digits VALUES (k); RETURN true; END'
+SELECT id FROM digits WHERE charge_digit(id) AND word = 'two'
+UPDATE digits SET word = word WHERE NOT charge_digit(id + 10) AND word <> 'two' AND length(word) = id
+SELECT a.id FROM digits a JOIN digits b ON charge_digit(a.id + b.id + 20) AND a.word > b.word
+SELECT word FROM digits GROUP BY word HAVING charge_digit(max(id) + 30) AND min(id) = 2
+SELECT id FROM (SELECT * FROM digits WHERE charge_digit(id + 40)) s WHERE word = 'two'
+SELECT * FROM charged_digits
