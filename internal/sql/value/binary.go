@@ -46,15 +46,25 @@ func (v Value) AppendBinary(buffer []byte, t Type) []byte {
 	return append(buffer, v.data...)
 }
 
+// inferElementKind returns the representation of the elements of the array v, or Text if all are NULL.
+func (v Value) inferElementKind() Kind {
+	for _, element := range v.ListElements() {
+		if !element.IsNull() {
+			return element.GetKind()
+		}
+	}
+	return Text
+}
+
 // appendBinaryRecord labels each field with the type of its representation, such as bigint for any
 // integer, since a record does not keep the static types of its fields.
 func appendBinaryRecord(buffer []byte, fields []Value) []byte {
 	buffer = binary.BigEndian.AppendUint32(buffer, uint32(len(fields)))
 	for _, field := range fields {
-		if field.isArray() {
-			field = NewText(field.FormatText(nil)) // an array does not keep the type of its elements either
-		}
 		fieldType := NewType(field.GetKind())
+		if fieldType.Kind == Array {
+			fieldType.Kind += field.inferElementKind()
+		}
 		buffer = appendLengthAndBinary(binary.BigEndian.AppendUint32(buffer, fieldType.OID()), field, fieldType)
 	}
 	return buffer
