@@ -1,7 +1,8 @@
-# F084: parsing is outside the memory budget (open)
+# F084: parsing was outside the memory budget
 
 - **Found by** the `stress` tester.
 - **Symptom:** 32 concurrent `INSERT` statements of 0.7 MB took a gateway with `memory_mib` 1,024 past 2,300 MiB.
 - **Cause:** Parsing and compilation take about 200 bytes for each byte of text, and precede `chargeStatement`.
-- **Fix:** Not attempted.
-- **Test:** the expected failure `F084` in `knownissues`.
+- **Fix:** A connection reserves 400 bytes for each token before it parses a text that needs over 8 MiB. Tokens inside strings do not count, so a large JSON literal still fits. The statements above 4 KiB that a block has run stay charged until it ends, and one with many literals drops its syntax tree. The gateway of that load now peaks at 639 MiB.
+- **Test:** `parse_memory_test.go` in `pgwire` and in `parser`.
+- **Cost:** With the smallest budget, a query string of over about 1,200,000 tokens gets 53200. Replicas compile a logged statement outside the budget.

@@ -13,6 +13,10 @@ import (
 // maxRetainedValueBytes bounds transaction.values.
 const maxRetainedValueBytes = 4 << 20
 
+// maxGatheredValueBytes bounds the personal values of the rows that a transaction reads by key in one turn. They enter
+// the version log, which is cleaned only between turns, and no limit on reads counts them.
+const maxGatheredValueBytes = 16 << 20
+
 // seekKeyCount is the number of keys that take as long to read as the start of a scan.
 const seekKeyCount = 8
 
@@ -24,7 +28,7 @@ func (e *homeEngine) gatherKeys(t *transaction) (*transaction, error) {
 	if e.hasManyKeys(t) {
 		defer e.countSlicedGrowth(e.measureUnsaved())
 	}
-	for ; t.nextKey < len(t.keys); t.nextKey++ {
+	for valueBytes := 0; t.nextKey < len(t.keys); t.nextKey++ {
 		state, access := &t.keys[t.nextKey], &t.record.Footprint.Keys[t.nextKey]
 		if state.owner != e.Self {
 			continue
@@ -37,6 +41,10 @@ func (e *homeEngine) gatherKeys(t *transaction) (*transaction, error) {
 		}
 		if t.nextKey >= t.keySliceEnd && e.hasManyKeys(t) {
 			e.fetchKeySlice(t)
+			return nil, nil
+		}
+		if valueBytes > maxGatheredValueBytes {
+			e.awaitSlice(t, nil)
 			return nil, nil
 		}
 		if blocker := e.findSpanWriter(txn.Span{Start: access.Key}, position); blocker != nil {
@@ -54,6 +62,7 @@ func (e *homeEngine) gatherKeys(t *transaction) (*transaction, error) {
 			input := e.rows.readResolved(newest, position)
 			t.inputs.Keys[t.nextKey] = workspace.KeyInput{Row: input.Row}
 			t.retainValues(input.Personal)
+			valueBytes += len(input.Personal)
 			if !state.isMeasured {
 				state.isMeasured = true
 				t.localSize.AddKeyRow(access.Mode, len(input.Row))
