@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
+	"github.com/domicile-db/domicile/internal/sql/pgcatalog"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/plpgsql"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -184,6 +185,11 @@ func wrapPlan(query *plan.Plan) code {
 		return wrapped
 	}
 	wrapped.setColumns(query.Columns)
+	for i, source := range query.Sources {
+		if source.Number > 0 {
+			wrapped.columns[i].TableOID, wrapped.columns[i].Number = pgcatalog.GetRelationOID(source.Table), uint16(source.Number)
+		}
+	}
 	wrapped.run = func(x *execution) (int64, error) { return query.Run(&x.Context, x.emit) }
 	return wrapped
 }

@@ -13,7 +13,13 @@ import (
 type Column struct {
 	Name string
 	Type value.Type
+	// TableOID and Number identify the column of a table that is returned unchanged, or are 0.
+	TableOID uint32
+	Number   uint16
 }
+
+// IsCompatible reports whether a client that was told c can decode other. TRUNCATE and other DDL may change the source.
+func (c Column) IsCompatible(other Column) bool { return c.Name == other.Name && c.Type == other.Type }
 
 // Prepared is a compiled statement. It is immutable and goroutine-safe.
 type Prepared struct {

@@ -117,7 +117,7 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 			return nil, newChangedPlanError()
 		}
 	}
-	if !statement.AllowsNewColumns && !slices.Equal(prepared.Columns, previous.Columns) {
+	if !statement.AllowsNewColumns && !slices.EqualFunc(prepared.Columns, previous.Columns, sql.Column.IsCompatible) {
 		return nil, newChangedPlanError()
 	}
 	return prepared, nil

@@ -130,7 +130,7 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 		s.addForeignKeys(table)
 	}
 	for _, sequence := range c.ListSequences() {
-		s.addClass(&class{oid: getRelationOID(sequence.ID), schema: sequence.Schema, name: sequence.Name, kind: sequenceKind, sequence: sequence})
+		s.addClass(&class{oid: GetRelationOID(sequence.ID), schema: sequence.Schema, name: sequence.Name, kind: sequenceKind, sequence: sequence})
 	}
 	for _, definition := range c.ListRoutines() {
 		r := &routine{s.allocateOID("routine", definition.Schema, definition.Name), definition}
@@ -146,7 +146,8 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 	return s
 }
 
-func getRelationOID(id txn.RelationID) uint32 { return firstRelationOID + uint32(id) }
+// GetRelationOID returns the OID of a table, an index or a sequence.
+func GetRelationOID(id txn.RelationID) uint32 { return firstRelationOID + uint32(id) }
 
 // allocateOID returns an unused OID that depends only on identity, unless two hashes collide.
 func (s *snapshot) allocateOID(identity ...any) uint32 {
@@ -184,7 +185,7 @@ func listAttributeNumbers(ordinals []int) []int {
 // addTable leaves out the indexes and constraints that a schema change has not published yet.
 func (s *snapshot) addTable(table *catalog.Table) {
 	owner := s.addClass(&class{
-		oid: getRelationOID(table.ID), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
+		oid: GetRelationOID(table.ID), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
 	})
 	addIndex := func(oid uint32, name string, ordinals []int, isUnique bool, constraintKind string) {
 		index := s.addClass(&class{
@@ -207,7 +208,7 @@ func (s *snapshot) addTable(table *catalog.Table) {
 			constraintKind = uniqueKind
 		}
 		if !index.IsBuilding {
-			addIndex(getRelationOID(index.ID), index.Name, index.Columns, index.IsUnique, constraintKind)
+			addIndex(GetRelationOID(index.ID), index.Name, index.Columns, index.IsUnique, constraintKind)
 		}
 	}
 	for _, check := range table.Checks {
@@ -225,13 +226,13 @@ func (s *snapshot) addForeignKeys(table *catalog.Table) {
 		if key.IsValidating {
 			continue
 		}
-		index := getObject[class](s, getRelationOID(key.ParentIndex))
+		index := getObject[class](s, GetRelationOID(key.ParentIndex))
 		if key.ParentIndex == 0 {
 			parent := s.catalog.GetTable(key.Parent)
 			index = s.findClass(parent.Schema, parent.PrimaryKeyName)
 		}
 		s.addConstraint(&constraint{
-			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, getRelationOID(table.ID)), keyNumbers: listAttributeNumbers(key.Columns),
+			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, GetRelationOID(table.ID)), keyNumbers: listAttributeNumbers(key.Columns),
 			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid,
 		})
 	}

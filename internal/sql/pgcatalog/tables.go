@@ -223,7 +223,7 @@ func listSequenceRows(s *snapshot) (rows []fields) {
 // listDependencyRows lists only the columns that own sequences.
 func listDependencyRows(s *snapshot) (rows []fields) {
 	for _, c := range s.listClasses(sequenceKind) {
-		owner := getObject[class](s, getRelationOID(c.sequence.OwnerTable))
+		owner := getObject[class](s, GetRelationOID(c.sequence.OwnerTable))
 		if owner == nil {
 			continue
 		}

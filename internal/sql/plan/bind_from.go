@@ -171,6 +171,7 @@ func (b *compiler) newDerivedRelation(q *query) (*relation, []*expr) {
 		columns[i] = Column{output.name, exprs[i].typ}
 	}
 	r := b.newRelation("", columns)
+	r.isQueryResult = true
 	for i, derived := range r.columns {
 		derived.origins = exprs[i : i+1]
 	}

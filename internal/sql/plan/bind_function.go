@@ -73,6 +73,9 @@ func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 		abort(sqlerr.WrongObjectType, "aggregate syntax specified, but %s is not an aggregate function", call.name)
 	}
 	for i, argument := range node.Args {
+		if b.isVoidParameter(argument) {
+			continue
+		}
 		name := ""
 		if sequence := parser.FindSequenceArgument(node); i == 0 && sequence != nil {
 			argument = sequence
@@ -89,6 +92,12 @@ func (b *compiler) bindArguments(node *pg_query.FuncCall) *functionCall {
 		call.args[0] = newConstant(call.args[0].constant, call.args[0].typ)
 	}
 	return call
+}
+
+// isVoidParameter reports whether node is the placeholder that JDBC sends for an output of a function.
+func (b *compiler) isVoidParameter(node *pg_query.Node) bool {
+	number := int(node.GetParamRef().GetNumber())
+	return number >= 1 && number <= len(b.scope.Parameters) && b.scope.Parameters[number-1].Kind == value.Void && !b.scope.IsBeforeVersion3
 }
 
 // settingFunctions have Effects.UsesSettings.

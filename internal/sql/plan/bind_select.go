@@ -95,6 +95,7 @@ func (b *compiler) bindQuery(statement *pg_query.SelectStmt) *query {
 		columns[i] = Column{target.name, target.expr.typ}
 	}
 	q.outputs = b.newRelation("", columns)
+	q.outputs.isQueryResult = true
 	for i, output := range q.outputs.columns {
 		output.origins = []*expr{q.targets[i].expr}
 	}

@@ -87,8 +87,9 @@ type compiler struct {
 	resolvesPersonal bool
 	subplans         []*operator
 	locality         localityBuilder
-	// conversions becomes Plan.conversions.
+	// conversions and sources become the fields of Plan with those names.
 	conversions []*expr
+	sources     []ColumnSource
 }
 
 // compile calls bind until the types of the parameters are stable, and then calls the function
@@ -141,6 +142,8 @@ type relation struct {
 	definition *catalog.Table
 	// isInternal marks the registers of aggregates and intermediate values, which no name refers to.
 	isInternal bool
+	// isQueryResult means that each column has the value of its only origin.
+	isQueryResult bool
 }
 
 // column is one register.

@@ -20,6 +20,8 @@ type Plan struct {
 	// ReturnsRows is set for SELECT, and for a write with RETURNING.
 	ReturnsRows bool
 	Columns     []Column
+	// Sources is parallel to Columns, except in a plan of CompileArguments.
+	Sources []ColumnSource
 	// ReturnsPersonal means that a column has a personal type.
 	ReturnsPersonal bool
 	// IsInterleaved marks a loop's SELECT with a volatile call. It reads a snapshot, so its Emit may write.
@@ -130,7 +132,7 @@ func compilePlan(scope *Scope, bind func(*compiler) func() *Plan) (*Plan, error)
 		build := bind(b)
 		return func() *Plan {
 			p := build()
-			p.conversions = b.generateConversions()
+			p.conversions, p.Sources = b.generateConversions(), b.sources
 			b.summary.UsesPersonal = b.summary.UsesPersonal || p.ReturnsPersonal
 			p.Summary, p.layout, p.subplans, p.IsInterleaved = b.summary, b.getLayout(), b.subplans, b.isInterleaved
 			p.Locality = b.locality.getLocality(p.Effects)

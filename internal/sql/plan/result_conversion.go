@@ -10,8 +10,9 @@ import (
 // convertResult gives the result columns of a statement their final types.
 func (b *compiler) convertResult(outputs []namedExpr, into []Column) ([]*expr, []Column) {
 	exprs, columns := make([]*expr, len(outputs)), make([]Column, len(outputs))
-	b.conversions = nil
+	b.conversions, b.sources = nil, make([]ColumnSource, len(outputs))
 	for i, output := range outputs {
+		b.sources[i] = findColumnSource(output.expr)
 		switch {
 		case i >= len(into) || into[i].Type.Kind == value.Unknown:
 			exprs[i] = b.resolveUnknown(output.expr)

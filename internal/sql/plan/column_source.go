@@ -1,0 +1,21 @@
+package plan
+
+import "github.com/domicile-db/domicile/internal/base/txn"
+
+// ColumnSource is the column of a table that a result column returns unchanged. It is zero for any other result column.
+type ColumnSource struct {
+	Table txn.RelationID
+	// Number is the column's ordinal plus 1.
+	Number int
+}
+
+func findColumnSource(e *expr) ColumnSource {
+	for ; e.op == opColumn && e.typ == e.column.Type; e = e.column.origins[0] {
+		if r := e.column.relation; r.definition != nil {
+			return ColumnSource{r.definition.ID, e.column.getOrdinal() + 1}
+		} else if !r.isQueryResult {
+			break
+		}
+	}
+	return ColumnSource{}
+}
