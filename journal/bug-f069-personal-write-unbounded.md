@@ -10,7 +10,10 @@ at each restart. F086 is the same with values that the rows already had.
 the record absent. A size class in the reference would let replay count instead, but would publish the sizes. Backfill steps count personal bytes when they
 choose their rows.
 
+A write of at most four rows was not measured. A point read now reports the size of its row's values, and the home's gateway skips the measurement only if those sizes
+prove the limit. **Still open** from abroad, where the gateway knows no sizes: measuring would make every such cross-border write wait for reads in the other home.
+
 **Tests.** `TestLimitsOfPersonalValues`.
 
-**Cost.** A write of over four rows with stored values reads them once more. From abroad its position is 1 ms plus 10 µs for each value later, and it may write
+**Cost.** A write with stored values that has over four such rows, or scans a range, reads them once more. From abroad its position is 1 ms plus 10 µs for each value later, and it may write
 200,000 values. The measurement precedes the position, so values that grow in between are not counted.

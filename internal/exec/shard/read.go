@@ -76,6 +76,8 @@ type ReadResult struct {
 	Position txn.Position
 	// Provenance is set in mode ReadGuessing. In another node's answer to ReadAtFrontier, only its Frontier is.
 	Provenance workspace.Provenance
+	// ValueBytes is the size of the personal values of the row of a point read, even without WithPersonal.
+	ValueBytes int
 	// blocker is the transaction at Position, if Status is ReadBlocked.
 	blocker *transaction
 }
@@ -330,7 +332,7 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 	}
 	p.keyCount++
 	if found.Row != nil {
-		if !p.request.WithPersonal {
+		if p.result.ValueBytes += len(found.Personal); !p.request.WithPersonal {
 			found.Personal = nil
 		}
 		p.byteCount += len(found.Key) + len(found.Row) + len(found.Personal)

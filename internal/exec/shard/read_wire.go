@@ -79,6 +79,7 @@ func (reply *readReply) appendResult(read *remoteRead, result *ReadResult) {
 	result.Position.Encode(w)
 	w.PutBytes(result.Resume)
 	encodeProvenance(w, &result.Provenance)
+	w.PutUint(uint64(result.ValueBytes))
 	w.PutCount(len(result.Rows))
 	for i := range result.Rows {
 		w.PutBytes(result.Rows[i].Key)
@@ -104,7 +105,7 @@ func DecodeReadReply(m message.Message, receive func(id uint64, result ReadResul
 	for len(public.GetRemaining()) > 0 {
 		id := public.GetFixed64()
 		result := ReadResult{Status: ReadStatus(public.GetByte()), Position: txn.DecodePosition(&public), Resume: public.GetBytes()}
-		result.Provenance = decodeProvenance(&public)
+		result.Provenance, result.ValueBytes = decodeProvenance(&public), int(public.GetUint())
 		result.Rows = make([]storage.KeyVersion, public.GetCount())
 		for i := range result.Rows {
 			result.Rows[i] = storage.KeyVersion{Key: txn.DecodeKey(&public), Version: storage.Version{Row: public.GetBytes(), Personal: personal.GetBytes()}}

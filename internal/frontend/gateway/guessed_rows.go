@@ -19,6 +19,8 @@ type guessedRows struct {
 	byteCount        int
 	// readSize counts every row that was read from a shard, as often as it was read.
 	readSize txn.InputSize
+	// valueBytes sums the personal values of the rows that were read by key. A scan does not report those of its rows.
+	valueBytes int
 	// hasPendingWrite is set if a read has ignored a pending write other than a bounded add.
 	hasPendingWrite bool
 	// pendingKey is the key of the first such point read, or nil.
@@ -69,6 +71,11 @@ func (g *guessedRows) scanFromGuessedRow(scan workspace.ScanFunc, span txn.Span,
 	return err
 }
 
+// areValuesWithin reports whether the rows that were read in this region's home are known to hold at most maxBytes of personal values.
+func (g *guessedRows) areValuesWithin(maxBytes int) bool {
+	return g != nil && g.readSize.SpanRowCount == 0 && g.valueBytes <= maxBytes
+}
+
 func (g *guessedRows) isObserving() bool { return g != nil && g.observations != nil }
 
 // stopObserving is for an attempt that turns out not to be resolvable.
@@ -93,7 +100,9 @@ func (g *guessedRows) notePage(key txn.Key, page *shard.ReadResult) {
 
 // observePoint takes an owner's answer to a point read.
 func (g *guessedRows) observePoint(key txn.Key, page *shard.ReadResult) {
-	g.notePage(key, page)
+	if g.notePage(key, page); g != nil {
+		g.valueBytes += page.ValueBytes
+	}
 	if !g.isObserving() || page.Status != shard.ReadServed {
 		return
 	}

@@ -6,7 +6,6 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/sql"
 )
@@ -18,7 +17,7 @@ const (
 	// maxHeldValueBytes bounds the personal values of the rows that one transaction writes in one home.
 	maxHeldValueBytes = 64 << 20
 	// A write of at most maxUnmeasuredRowCount rows with stored values is not measured, unless it stores one of them
-	// more than maxUnmeasuredHolderCount times.
+	// more than maxUnmeasuredHolderCount times, or its reads in this region's home leave their sizes in doubt.
 	maxUnmeasuredRowCount, maxUnmeasuredHolderCount = 4, 2
 	// maxForeignValueCount bounds the values that another home must find before the position of a record.
 	maxForeignValueCount = 200_000
@@ -32,23 +31,26 @@ func newValueLimitError() error {
 		WithHint("Divide the rows among several transactions.")
 }
 
-// limitHeldValues returns 54000 if held exceeds the limit in this region's home. It adds the values of other homes to
+// limitHeldValues returns 54000 if the values that latest writes exceed the limit in this region's home. It adds the values of other homes to
 // request.Copies, so that those measure them.
-func (s *session) limitHeldValues(t *transaction, request *executor.Submission, held *workspace.HeldValues) error {
+func (s *session) limitHeldValues(t *transaction, request *executor.Submission, latest *guess) error {
+	held := latest.recorder.GetHeldValues()
 	if t.restoredValues != nil || sql.IsPassStep(t.getHintKey()) {
 		return nil // these choose their rows by size, and must accept a single row of any size
 	}
 	if held.NewBytes > maxHeldValueBytes {
 		return newValueLimitError()
 	}
-	if held.RowCount <= maxUnmeasuredRowCount && !slices.ContainsFunc(held.Stored, func(c txn.ValueCopy) bool { return c.HolderCount > maxUnmeasuredHolderCount }) {
+	hasFewRows := held.RowCount <= maxUnmeasuredRowCount &&
+		!slices.ContainsFunc(held.Stored, func(c txn.ValueCopy) bool { return c.HolderCount > maxUnmeasuredHolderCount })
+	if len(held.Stored) == 0 || hasFewRows && latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount) {
 		return nil
 	}
 	var local []txn.ValueCopy
 	for _, stored := range held.Stored {
 		if stored.Key.GetHome() == s.gateway.region {
 			local = append(local, stored)
-		} else {
+		} else if !hasFewRows {
 			request.Copies = append(request.Copies, stored)
 		}
 	}

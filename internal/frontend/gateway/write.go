@@ -50,7 +50,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			request.Record.Footprint = s.declareFootprint(t, &footprint, &guess)
 			homes = request.Record.Footprint.CollectHomes()
 		}
-		if err := s.limitHeldValues(t, request, guess.recorder.GetHeldValues()); err != nil {
+		if err := s.limitHeldValues(t, request, &guess); err != nil {
 			return nil, err
 		}
 		if guess.erases && homes.Count() > 1 {

@@ -57,6 +57,21 @@ func TestLimitsOfPersonalValues(t *testing.T) {
 			c.query("UPDATE trips SET visits = 1 WHERE id <= 8")
 		}
 	})
+	t.Run("the kept values of a few rows count", func(t *testing.T) {
+		const columnCount = 18
+		c, columns := openSession(t, "eu"), ""
+		for i := range columnCount {
+			columns += fmt.Sprintf(", picture_%d personal.text", i)
+		}
+		c.query("CREATE TABLE albums (id int PRIMARY KEY, visits int" + columns + ")")
+		for id := range 4 {
+			c.query(fmt.Sprintf("INSERT INTO albums VALUES (%d, 0%s)", id, strings.Repeat(", repeat('x', 1000000)", columnCount)))
+		}
+		c.requireCode("54000", "UPDATE albums SET visits = 1")
+		c.requireCode("54000", "UPDATE albums SET visits = 1 WHERE id IN (0, 1, 2, 3)")
+		c.requireCode("54000", "DO $$ BEGIN FOR i IN 0..3 LOOP UPDATE albums SET visits = visits + 1 WHERE id = i; END LOOP; END $$")
+		c.query("UPDATE albums SET visits = 1 WHERE id = 0")
+	})
 	t.Run("a backfill divides its rows by their values", func(t *testing.T) {
 		c := openSession(t, "eu")
 		c.query("ALTER TABLE trips ADD COLUMN rank float8 DEFAULT random()")
