@@ -163,8 +163,8 @@ func (o *output) appendRowDescription(columns []sql.Column, formats formatCodes)
 	offset := o.beginMessage(typeRowDescription)
 	buffer := binary.BigEndian.AppendUint16(o.buffer, uint16(len(columns)))
 	for index, column := range columns {
-		// The name's terminator is followed by a table OID and a column number of zero.
-		buffer = append(append(buffer, column.Name...), 0, 0, 0, 0, 0, 0, 0)
+		buffer = binary.BigEndian.AppendUint32(append(append(buffer, column.Name...), 0), column.TableOID)
+		buffer = binary.BigEndian.AppendUint16(buffer, column.Number)
 		buffer = binary.BigEndian.AppendUint32(buffer, column.Type.OID())
 		buffer = binary.BigEndian.AppendUint16(buffer, uint16(column.Type.GetSize()))
 		buffer = binary.BigEndian.AppendUint32(buffer, uint32(column.Type.GetTypmod()))

@@ -29,6 +29,7 @@ var suites = map[string]func(*comparison){
 	"cursors":        compareCursors,
 	"settings":       compareSettings,
 	"literals":       compareRepeatedLiterals,
+	"protocol":       compareProtocolDetails,
 	"rewrites":       compareRewrites,
 	"migrations":     compareMigrations,
 	"schema changes": compareSchemaChanges,
