@@ -1,4 +1,4 @@
-# Smaller differences from PostgreSQL (partly fixed)
+# Smaller differences from PostgreSQL
 
 **Found by.** The `sql`, `clients` and `drivers` testers. Programs before version 3 keep the old results.
 
@@ -19,13 +19,12 @@
 | `COPY` dropped the backslash of `\.` in a field | It was an ordinary escape | 22P04 |
 | A resent migration got 42P01, not 23505 | It compiled before its key was checked | A missing name checks the key |
 | A cancel during a long parse was lost | Each call of the gateway reset it | It lasts until the request is answered |
-
-**Not fixed.** A change of a row that a cursor has not fetched gives 40001, since a digest covers the whole result.
+| A change of a row that a cursor had not fetched gave 40001 | The digest covered the whole result | It covers the fetched rows, unless the client has seen the end or an argument became personal at `COMMIT` |
 
 **Test.** The suites `rewrites` and `migrations` in `difftest`, `interruption_test.go` and the scripts in `pgwire`, and
-`TestSessionStatementsInAWholeTransaction` in `e2e`.
+`TestSessionStatementsInAWholeTransaction` and `TestCommitVerifiesOnlyTheFetchedRows` in `e2e`.
 
-**Cost.** Those two aggregates hold their distinct inputs until the group is complete.
+**Cost.** Those two aggregates hold their distinct inputs until the group is complete. A block keeps 8 bytes for each row of an unfinished cursor.
 
 **Regression.** The `protocol` tester found that after a failed `COPY FROM`, a cancel of the idle session failed its next
 statement: the leftover CopyData or CopyDone counted as the start of a request. They no longer do

@@ -22,6 +22,8 @@ type expectation struct {
 	plainDigest uint64
 	// isDigestOutdated means that each dry run computes digest again, provided that it reproduces plainDigest.
 	isDigestOutdated bool
+	// partial may be nil.
+	partial *partialResult
 }
 
 // invalidateDigest discards digest, which may be a hash of a value that has become personal.
@@ -31,6 +33,8 @@ func (e *expectation) invalidateDigest() { e.digest, e.isDigestOutdated = 0, tru
 // from the last Run, a reconnaissance, and must not have been passed to Reveal.
 func (t *Transaction) ExpectResult(call *Call, result *Result) {
 	call.expectation, t.isInteractive = t.newResultExpectation(call, result), true
+	call.partial = newPartialResult(call, result)
+	result.partial = call.partial
 }
 
 // ReproducesResults restarts t, a Fork, and reports whether each of calls has in c the result that ExpectResult has received.

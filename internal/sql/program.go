@@ -24,7 +24,7 @@ import (
 //	the number of calls, and for each:
 //	    statement index << 3 | has time zone << 2 | has principal << 1 | has digest
 //	    its descriptor, if the index is that of a statement not seen before
-//	    the digest, if it has one
+//	    the digest, if it has one (see partialDigestMarker)
 //	    the principal of this and later calls, if it has one
 //	    the time zone of this and later calls, if it has one
 //	    one value for each parameter
@@ -82,7 +82,7 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 			w.PutBytes(source)
 		}
 		if call.hasDigest {
-			w.PutFixed64(call.digest)
+			call.encodeDigest(&w)
 		}
 		if call.role != role {
 			role = call.role
@@ -169,9 +169,9 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		if err != nil {
 			return err
 		}
-		hasDigest, digest := header&callHasDigest != 0, uint64(0)
+		hasDigest, digest := header&callHasDigest != 0, expectedDigest{}
 		if hasDigest {
-			digest = r.GetFixed64()
+			digest = x.decodeDigest(&r)
 		}
 		if header&callHasPrincipal != 0 {
 			x.Role = r.GetString()
@@ -280,11 +280,11 @@ func (e *Engine) findFingerprinted(c *catalog.Catalog, source descriptor) (*comp
 
 // verifyDigest returns 40001 unless the statement that just ran, and returned err, gave the result
 // that the client saw. That is an error only for a call that was passed to ExpectFailure.
-func (x *execution) verifyDigest(digest uint64, tagCount int64, err error) error {
-	if err == nil && digest == computeDigest(x.statement.formatTag(tagCount, &x.definition), x.encodedRows, x.Notices) {
+func (x *execution) verifyDigest(expected expectedDigest, tagCount int64, err error) error {
+	if err == nil && x.matchesDigest(expected, tagCount) {
 		return nil
 	}
-	if matchesFailureDigest(err, digest) {
+	if matchesFailureDigest(err, expected.digest) {
 		return nil // ROLLBACK TO follows
 	}
 	if _, isSQL := errors.AsType[*sqlerr.Error](err); err != nil && !isSQL {

@@ -24,6 +24,8 @@ type Result struct {
 	PersonalOrigins []PersonalOrigin
 
 	tagCount int64
+	// partial may be nil.
+	partial *partialResult
 	// oracle is nil unless the transaction has copied a value to another partition.
 	oracle *eval.Oracle
 }

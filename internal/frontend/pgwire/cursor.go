@@ -71,6 +71,7 @@ func (c *connection) declareCursor(p *portal) (*sql.Result, error) {
 	if err := c.startCursor(cursor); err != nil {
 		return nil, err
 	}
+	cursor.result.MarkFetched(0, true)
 	c.portals[name] = cursor
 	return &sql.Result{Tag: "DECLARE CURSOR"}, nil
 }
@@ -110,6 +111,7 @@ func (c *connection) runFetch(node *pg_query.FetchStmt, formats formatCodes) (*s
 		}
 	}
 	cursor.sentRowCount += len(rows)
+	cursor.result.MarkFetched(cursor.sentRowCount, int64(len(rows)) == node.HowMany)
 	return result, nil
 }
 

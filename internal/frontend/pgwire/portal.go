@@ -172,6 +172,7 @@ func (c *connection) sendPortalRows(p *portal, rowLimit uint32) {
 		}
 	}
 	p.sentRowCount += len(rows)
+	p.result.MarkFetched(p.sentRowCount, isSuspended)
 	if isSuspended {
 		p.markSuspended()
 		c.output.appendEmptyMessage(typePortalSuspended)
