@@ -12,7 +12,6 @@ var testCases = []testCase{
 	// Wrong answers.
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
-	{"F046", changeUnfetchedCursorRow, nil, deterministic, `^40001`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
@@ -26,11 +25,9 @@ var testCases = []testCase{
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
-	{"F084", parseLargeInsert, oneRegion, race, `^the node used \d+ MiB`},
-	{"F086", readPersonalValuesInWrite, oneRegion, race, `^the node used \d+ MiB`},
 	{"F085", restartNodeBehindGlobalLog, compressedRegion, race, `^the node used \d+ MiB`},
 	{"F033", copyWideRows, oneRegion, race, `^the node used \d+ MiB`},
-	{"F069", rewriteFourWideRows, oneRegion, deterministic, `passed the limit`},
+	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F159", runBlockWithForeignClockAhead, threeRegions, race, `^(57014|55R01)`},
 	{"F169", writeAcrossSkewedRegions, threeRegions, race, `^(40003|57014|55R01)`},
@@ -42,8 +39,6 @@ var testCases = []testCase{
 	{"F164", sleepAfterCopy, nil, deterministic, `^the query outlasted`},
 
 	// False errors and misleading reports.
-	{"F125", callFunctionWithVoidParameter, nil, deterministic, `^42883: .*void`},
-	{"F125", describeTableColumn, nil, deterministic, `no table OID$`},
 	{"F108", sendWholeTransactionWithSleep, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F129", loadTableDuringUnrelatedDDL, nil, deterministic, `^40001`},

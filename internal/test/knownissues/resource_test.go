@@ -26,12 +26,6 @@ func probePeakMemory(c *cluster) string {
 	return ""
 }
 
-// probeRequestMemory is probePeakMemory after eu-a has run request.
-func probeRequestMemory(c *cluster, request string) string {
-	require.Regexp(c.t, `^(53200|54000|$)`, c.openSession("eu-a").probeSQL(request), "the request must commit or exceed a limit")
-	return probePeakMemory(c)
-}
-
 func restartNodeBehindGlobalLog(c *cluster) string {
 	s := c.openSession("eu-b")
 	s.runSQL("CREATE TABLE global.documents (id int PRIMARY KEY, body text); INSERT INTO global.documents SELECT generate_series(1, 8)")
@@ -47,11 +41,6 @@ func restartNodeBehindGlobalLog(c *cluster) string {
 	return probePeakMemory(c)
 }
 
-func parseLargeInsert(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE samples (a int PRIMARY KEY, b int, c int, d int, e int)")
-	return probeRequestMemory(c, "INSERT INTO samples VALUES "+formatList("(%d,1,1,1,1)", ",", 300000))
-}
-
 func copyWideRows(c *cluster) string {
 	s, rows := c.openSession("eu-a"), formatList("%d"+strings.Repeat(",", 100), "\n", 100000)
 	s.runSQL("CREATE TABLE samples (id int PRIMARY KEY, " + formatList("column_%d int", ",", 100) + ")")
@@ -62,30 +51,15 @@ func copyWideRows(c *cluster) string {
 	return probePeakMemory(c)
 }
 
-func readPersonalValuesInWrite(c *cluster) string {
-	const rowCount, batchSize = 600, 10
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE photos (id int PRIMARY KEY, size int, picture personal.text); CREATE TABLE totals (size bigint)")
-	for id := 0; id < rowCount; id += batchSize {
-		s.runSQL(fmt.Sprintf("INSERT INTO photos SELECT g, 1, repeat('x', 1000000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
-	}
-	if !pollCondition(20*time.Second, func() bool {
-		const resetPeak = "5" // See clear_refs in proc(5).
-		require.NoError(c.t, os.WriteFile(fmt.Sprintf("/proc/%d/clear_refs", c.GetNode("eu-a").PID), []byte(resetPeak), 0))
-		return probePeakMemory(c) == ""
-	}) {
-		return "" // The peak could not be attributed to the reads.
-	}
-	return probeRequestMemory(c, "INSERT INTO totals SELECT sum(size) FROM photos WHERE id IN ("+formatList("%d", ",", rowCount)+")")
-}
-
 func rewriteFourWideRows(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE albums (id int PRIMARY KEY, title text, " + formatList("picture_%d personal.text", ",", 18) + ")")
 	for id := range 4 {
 		s.runSQL(fmt.Sprintf("INSERT INTO albums VALUES (%d, 'old', %s)", id, formatList("repeat('%02d', 500000)", ",", 18)))
 	}
-	switch violation := s.probeSQL("UPDATE albums SET title = 'new'"); {
+	abroad := c.openSession("us")
+	abroad.continueSession(s)
+	switch violation := abroad.probeSQL("UPDATE albums SET title = 'new'"); {
 	case violation == "":
 		return "a write of 72 MB passed the limit of 64 MiB"
 	case strings.HasPrefix(violation, "54000"):

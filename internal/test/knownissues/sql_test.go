@@ -64,14 +64,6 @@ func setSequenceBeforeConflict(c *cluster) string {
 	return ""
 }
 
-func changeUnfetchedCursorRow(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE pages (id int PRIMARY KEY, n int)")
-	s.runSQL("INSERT INTO pages SELECT id, 0 FROM generate_series(1, 100) id")
-	return probeCommit(c, "UPDATE pages SET n = n + 1 WHERE id = 100",
-		"DECLARE page CURSOR FOR SELECT * FROM pages ORDER BY id", "FETCH 1 FROM page", "UPDATE pages SET n = 1 WHERE id = 1")
-}
-
 func repeatWriteAfterDeallocation(c *cluster) string {
 	const setKey, insert = "SET domicile.idempotency_key = 'debit-1'", "INSERT INTO debits VALUES (100)"
 	s := c.openSession("eu")
@@ -148,30 +140,6 @@ func writeAfterRolledBackGlobalWrite(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE entries (id int PRIMARY KEY); CREATE TABLE global.fees (id int PRIMARY KEY)")
 	return s.probeSQL("BEGIN; SAVEPOINT a; INSERT INTO global.fees VALUES (1); ROLLBACK TO a; INSERT INTO entries VALUES (1); COMMIT")
-}
-
-// JDBC sends this statement for {? = call add_one(?)}.
-func callFunctionWithVoidParameter(c *cluster) string {
-	const voidOID, int4OID = 2278, 23
-	s := c.openSession("eu")
-	s.runSQL("CREATE FUNCTION add_one(operand int) RETURNS int LANGUAGE sql AS 'SELECT operand + 1'")
-	return describeError(retryOperation(func() error {
-		return s.ExecParams(c.t.Context(), "SELECT * FROM add_one($1, $2) AS result", [][]byte{nil, []byte("4")}, []uint32{voidOID, int4OID}, nil, nil).Read().Err
-	}))
-}
-
-func describeTableColumn(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE products (id int PRIMARY KEY)")
-	var description *pgconn.StatementDescription
-	require.NoError(c.t, retryOperation(func() (err error) {
-		description, err = s.Prepare(c.t.Context(), "", "SELECT id FROM products", nil)
-		return err
-	}))
-	if description.Fields[0].TableOID == 0 {
-		return "RowDescription has no table OID"
-	}
-	return ""
 }
 
 func loadTableDuringUnrelatedDDL(c *cluster) string {

@@ -15,8 +15,10 @@ import (
 )
 
 // The column digest holds a file ID, which starts with ledgerVersion, and then a chunk's digest. Version 1 had no file ID.
-// chunkDigestVersion covers the chunk boundaries and the hash.
-const ledgerVersion, chunkDigestVersion = "2:", "1:"
+const ledgerVersion = "2:"
+
+// chunkDigestVersion starts a chunk's digest. It covers the chunk boundaries and the hash.
+const chunkDigestVersion = "1:"
 
 // ledger is the rows of table domicile_imports for one import. A chunk's transaction inserts its
 // entry, so the primary key lets each chunk commit at most once, and the entry proves that it has.
