@@ -72,15 +72,12 @@ func (p *Import) hashRecords(zone *time.Location) (map[rowHash][]int, error) {
 // verifiedLine replaces the line of a row that this run has sent or that has no personal value. It sorts first.
 const verifiedLine = 0
 
-// formatPageQuery returns the query for the file's columns and then keyColumns. With a key, it returns one page, which
+// formatPageQuery returns the query for the file's columns and then keyColumns. It returns one page, which
 // follows the key in the parameters unless isFirstPage.
 func (f *file) formatPageQuery(keyColumns []column, isFirstPage bool) string {
 	query := fmt.Sprintf("SELECT %s FROM %s t WHERE true", formatColumnList(slices.Concat(f.columns, keyColumns)), f.target.formatName())
 	for _, index := range f.listColumnIndexes(func(c column) bool { return c.isHome }) {
 		query += fmt.Sprintf(" AND %s = %s", formatColumnList(f.columns[index:index+1]), builtin.QuoteLiteral(f.target.gatewayRegion))
-	}
-	if len(keyColumns) == 0 {
-		return query
 	}
 	if !isFirstPage {
 		parameters := make([]string, len(keyColumns))
@@ -92,7 +89,7 @@ func (f *file) formatPageQuery(keyColumns []column, isFirstPage bool) string {
 	return fmt.Sprintf("%s ORDER BY %s LIMIT %d", query, formatColumnList(keyColumns), f.chunkLineCount)
 }
 
-// scanTable calls visit for each stored row of the gateway's home.
+// scanTable calls visit for each stored row of the gateway's home. A table with personal columns has a primary key.
 func (f *file) scanTable(ctx context.Context, s *session, visit func(rowHash)) error {
 	keyColumns := slices.DeleteFunc(slices.Clone(f.target.columns), func(c column) bool { return !c.isKey || c.isHome })
 	slices.SortFunc(keyColumns, func(a, b column) int { return cmp.Compare(a.keyPosition, b.keyPosition) })
@@ -109,7 +106,7 @@ func (f *file) scanTable(ctx context.Context, s *session, visit func(rowHash)) e
 			visit(f.hashRow(row))
 			lastKey = row[len(f.columns):]
 		}
-		if len(keyColumns) == 0 || len(rows) < f.chunkLineCount {
+		if len(rows) < f.chunkLineCount {
 			return nil
 		}
 	}
