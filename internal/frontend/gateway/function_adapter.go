@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -32,7 +33,18 @@ func (s functionSession) ReadGlobalRow(key txn.Key) (row.Row, error) {
 	return era.global.Get(key, 0)
 }
 
+const sequenceAdvancePollInterval = 50 * time.Millisecond
+
 func (s functionSession) RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error) {
+	for g, startedAt := s.gateway, s.gateway.Now(); home == g.region && g.IsAdvancingSequences != nil && g.IsAdvancingSequences(); {
+		if g.measureSince(startedAt) > internalTimeout {
+			return nil, sqlerr.New(sqlerr.HomeUnavailable, "after 'domicile recover', the sequences of region %q wait until its newest backup is read", g.Topology.GetHomeName(home)).
+				WithHint("Run 'domicile backup list'. Mount the backups again, or delete them.")
+		}
+		if err := s.pause(sequenceAdvancePollInterval); err != nil {
+			return nil, err
+		}
+	}
 	return s.runSideEffect(home, call)
 }
 

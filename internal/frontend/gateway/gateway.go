@@ -50,6 +50,8 @@ type Config struct {
 	Purge *purge.Tracker
 	// RunBackupCommand implements domicile.backup_command. It must be set before the Gateway is used.
 	RunBackupCommand func(request string) (string, error)
+	// IsAdvancingSequences, if not nil, reports whether the region's counters may be below the values in a backup.
+	IsAdvancingSequences func() bool
 	// PrepareErasures stores erasures in the backups of their home. It must be set before the Gateway is used.
 	PrepareErasures func(ctx context.Context, erasures TentativeErasures) error
 	// RecordErasures stores the pending erasures in span that have position in the backups of their home. It must

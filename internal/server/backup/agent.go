@@ -14,6 +14,7 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -73,6 +74,8 @@ type Agent struct {
 	recordRequests errgroup.Group
 	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel that the reply closes.
 	awaitedReplies sync.Map
+	// pendingRecoveryCount counts the calls of NoteRecovery that no advance of the sequences has followed.
+	pendingRecoveryCount atomic.Int64
 }
 
 // NewAgent returns an Agent. The caller must call Run.
@@ -90,6 +93,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer repairer.Wait()
 	repairer.Go(func() { a.repairSummaries(ctx) })
 	repairer.Go(func() { a.repairRegistry(ctx) })
+	repairer.Go(func() { a.repairSequences(ctx) })
 	a.purger.run(ctx)
 	a.jobs.stop()
 	return nil

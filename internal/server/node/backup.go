@@ -14,6 +14,7 @@ func (n *node) newBackupAgent() *backup.Agent {
 		GetClusterID: func() string { return n.host.directory.GetRoutes().ClusterID.String() },
 	})
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures
+	n.gateway.IsAdvancingSequences = agent.IsAdvancingSequences
 	n.purge.AddHolder(agent.GetPurgePoint)
 	return agent
 }

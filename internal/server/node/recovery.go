@@ -124,6 +124,9 @@ func (h *host) AcceptLoss(loss membership.AcceptedLoss) {
 	}
 	for _, n := range h.listNodes() {
 		if n.isAssembled.Load() {
+			if slices.Contains(loss.Regions, h.own.Region) {
+				n.backups.NoteRecovery()
+			}
 			n.logs.AcceptLoss(abandoned, slices.Contains(loss.Regions, h.own.Region))
 		}
 	}

@@ -83,23 +83,6 @@ func eraseInRecreatedTable(c *cluster) string {
 	return probeFormerSubject(c, "DROP TABLE riders; "+createRiders)
 }
 
-func drawBackedUpKeyAfterRecover(c *cluster) string {
-	s := c.openSession("eu-c")
-	s.runSQL("CREATE TABLE riders (id bigserial PRIMARY KEY, name personal.text)")
-	c.waitForCheckpoints("eu-c")
-	c.applyToNodes(c.Kill, "eu-c")
-	id := c.openSession("eu-a").runSQL("INSERT INTO riders (name) VALUES ('" + canary + "') RETURNING id")
-	c.createBackup()
-	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
-	c.applyToNodes(c.Start, "eu")
-	require.Empty(c.t, probeRecover(c, noCheckpointPattern))
-	time.Sleep(2 * purgeDeadline) // The purge registers the backup again.
-	if c.openSession("eu-c").runSQL("INSERT INTO riders (name) VALUES ('another person') RETURNING id") == id {
-		return "the sequence reused the key of a backed-up subject"
-	}
-	return ""
-}
-
 func eraseAfterLateLinkAndDrop(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL(createRiders + ";" + createCards)

@@ -5,7 +5,6 @@ var testCases = []testCase{
 	// Lost data.
 	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
-	{"F147", drawBackedUpKeyAfterRecover, oneRegion, race, `^the sequence reused the key`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
 
