@@ -18,4 +18,7 @@ row has arrived.
 
 **Regression.** The `protocol` tester got 53200 for 100,000 rows of 100 NULL columns, which `bd2cc5f` commits. Each row was charged
 for the text of the `INSERT` that all rows share, 121 MiB in all. A row is now charged as in a block
-(`TestCopyRowsAreNotChargedForTheirSharedText`). The gateway's peak memory stays higher than in a block.
+(`TestCopyRowsAreNotChargedForTheirSharedText`).
+
+**Memory.** That `COPY` then took 1 GiB with `memory_mib` 512, because each field was kept twice, in 32 bytes. A queued row now stays as
+the client wrote it, and is decoded when it is bound, which gave 701 MiB (`TestQueuedCopyRowIsAboutAsLargeAsItsInput`). Each field is parsed two to four times.

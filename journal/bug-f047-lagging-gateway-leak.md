@@ -12,9 +12,9 @@
 - **Found by:** the `replay` tester.
 - **Symptom:** A migration recreated a table in another column order. `COPY` then stored a phone number in a shared column, and sent it abroad: at a lagging gateway in mode `session` or `stale`, or in any mode if the migration committed before the data arrived.
 - **Cause:** The columns came from a description of `SELECT *`, which confirmed its era only in mode `fresh`. The generated `INSERT` named them, and compiled in any later catalog.
-- **Fix:** That description confirms its era in every mode. Each compilation of the `INSERT` checks that its columns still have their indexes, and otherwise gives 40001.
+- **Fix:** That description confirms its era in every mode. Each compilation of the `INSERT` checks that its columns still have their indexes, and otherwise the `COPY` [starts again](bug-f108-whole-transaction-conflicts.md).
 - **Test:** `TestCopyUsesTheColumnOrderOfTheTableThatItWrites`.
-- **Cost:** One more round trip between zones for a `COPY FROM` outside mode `fresh`. An auto-commit `COPY` can get 40001 where PostgreSQL would block the DDL.
+- **Cost:** One more round trip between zones for a `COPY FROM` outside mode `fresh`. A `COPY` in a block can get 40001 where PostgreSQL would block the DDL.
 
 ## A region wrote before it received an acknowledged migration
 

@@ -23,3 +23,7 @@ These and `DISCARD PLANS` change nothing, so they run ahead too (`TestStatements
 `COPY`'s exemption from the timeout. One request has one timeout, so this part of the fix is undone: a query after a `COPY` and a
 `SET` or `SHOW` makes the transaction interactive again (`TestTimeoutOfASegmentAfterCopy`). Not fixed: a query that directly
 follows a `COPY` in one request is exempt, as on `bd2cc5f`.
+
+**A `COPY` whose columns DDL changes.** It got 40001, and one with a column list rounded its values to the old type. The queued rows are now
+read again for the new columns, as a client's retry would. A personal field that would become shared gets 42501
+(`TestCopyUsesTheColumnOrderOfTheTableThatItWrites`).

@@ -2,9 +2,17 @@
 
 - **Found by** the `leads` tester.
 - **Symptom:** A personal UUID that ends in 1 got 42501 beside ID 1. A `COPY` of over 60 s got 72000, as did a short transaction during a rolling restart. Two overlapping backups both failed. In a cut, a `stale` read got 55P03 after an erasure or a restart.
-- **Cause:** The zeros of the UUID counted as entropy, but not in the comparison. A `COPY` in a block runs on its snapshot. The others are not traced, have no test, and were not tried again after `bd2cc5f`.
-- **Fix:** A UUID keeps its zeros, and a match has no more entropy than the shared value has characters. The others were not attempted.
+- **Cause:** The zeros of the UUID counted as entropy, but not in the comparison. A `COPY` in a block runs on its snapshot.
+- **Fix:** A UUID keeps its zeros, and a match has no more entropy than the shared value has characters.
 - **Test:** `TestPaddingZerosDoNotMakeARepetition`, and the expected failure `F130` in `knownissues`.
+
+## 72000 (partly fixed)
+
+- **Cause:** a `COPY` in a block took its snapshot after 16,384 rows. A restarted node has only the newest versions, and an open transaction asked no other.
+- **Fix:** a `COPY` that is the first query of its block takes the snapshot after its last row. An open transaction asks the other zones.
+- **Test:** `TestCopyThatStartsABlockTakesItsSnapshotAfterTheLastRow` and `TestOpenSnapshotSurvivesTheRestartOfAnotherNode`.
+- **Cost:** such a `COPY` reports a violated constraint only after its last row.
+- **Remains:** after another query, the limit of 60 s on a snapshot applies.
 
 ## Overlapping backups (fixed)
 

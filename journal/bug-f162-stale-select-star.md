@@ -3,6 +3,6 @@
 - **Found by:** the `histories` tester.
 - **Symptom:** An unprepared read of the cut-off home failed until the heal.
 - **Cause:** Its plan in that home's era was compared with one that the client had never seen.
-- **Fix:** That of [F106](bug-f106-unprepared-cached-plan.md). A statement that is prepared after the DDL has been told the new columns, and still gets 0A000.
-- **Test:** `TestTransactionNeedsOnlyTheHomesThatItUses`.
+- **Fix:** That of [F106](bug-f106-unprepared-cached-plan.md). A statement that is prepared after the DDL has been told the new columns. It reads the old rows by the new definition if that only adds columns, and no staged change has written them. Otherwise it waits for a current snapshot, and gets 55R01 in a cut.
+- **Test:** `TestTransactionNeedsOnlyTheHomesThatItUses` and `TestStaleReadOfACutOffHomeAfterDDL`.
 - **Cost:** None.

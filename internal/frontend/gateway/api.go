@@ -57,12 +57,16 @@ type Statement struct {
 	// execution fails with 0A000 if the result types would change, unless AllowsNewColumns is set.
 	Prepared         *sql.Prepared
 	AllowsNewColumns bool
+	// RequiredColumns, if it is set, replaces that rule: the result may also have columns with other names.
+	RequiredColumns []sql.Column
 	// DescribesWrite marks a query whose columns become the targets of a write. Describe then uses all DDL that the
 	// region has acknowledged, in every read mode.
 	DescribesWrite bool
 	// ColumnQuery is the described query from which the statement has its target columns, or nil. The statement fails
-	// with 40001 in a catalog in which those are no longer the query's first columns.
+	// with ErrChangedColumns in a catalog in which those are no longer the query's first columns.
 	ColumnQuery *Statement
+	// DecodeArguments returns the values in Call.EncodedArguments.
+	DecodeArguments func(encoded string) []value.Value
 
 	isDescribed bool
 	// forwardingSkipCount is the number of executions that still fetch rows after an owner has declined one.
@@ -73,7 +77,9 @@ type Statement struct {
 type Call struct {
 	Statement *Statement
 	Arguments []value.Value
-	Portal    eval.Portal
+	// EncodedArguments, unless it is "", replaces Arguments. It is smaller, and is decoded whenever the call is bound.
+	EncodedArguments string
+	Portal           eval.Portal
 	// Settings, if it is set, has the Role and the TimeZone of this call. All or none of the calls of an Execute have
 	// it, and only if they are a whole transaction that writes.
 	Settings *Settings

@@ -3,7 +3,15 @@ package gateway
 import (
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/value"
 )
+
+func (c *Call) getArguments() []value.Value {
+	if c.EncodedArguments != "" {
+		return c.Statement.DecodeArguments(c.EncodedArguments)
+	}
+	return c.Arguments
+}
 
 // bindArguments binds call, one of pipeline, to t.
 func (s *session) bindArguments(t *sql.Transaction, c *catalog.Catalog, prepared *sql.Prepared, call Call, pipeline []Call) (*sql.Call, error) {
@@ -16,7 +24,7 @@ func (s *session) bindArguments(t *sql.Transaction, c *catalog.Catalog, prepared
 		t.SetRole(call.Settings.Role)
 		t.SetTimeZone(call.Settings.TimeZone)
 	}
-	bound, err := t.Bind(prepared, call.Arguments)
+	bound, err := t.Bind(prepared, call.getArguments())
 	if err == nil {
 		bound.Portal = call.Portal
 	}
@@ -30,7 +38,7 @@ func (s *session) checkLockKeys(t *sql.Transaction, c *catalog.Catalog, pipeline
 	for i, call := range pipeline {
 		// A call that does not compile or bind reports its error in its turn.
 		if prepared, err := s.compile(c, call.Statement); err == nil {
-			bound[i], _ = lookahead.Bind(prepared, call.Arguments)
+			bound[i], _ = lookahead.Bind(prepared, call.getArguments())
 		}
 	}
 	if err := t.CheckLockKeys(bound); err != nil {

@@ -223,7 +223,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		t.sql.ExpectResult(bound, result)
 	}
 	if t.isInteractive {
-		call.Arguments = nil // it is never bound again
+		call.Arguments, call.EncodedArguments = nil, "" // it is never bound again
 	}
 	call.functionCalls = slices.Clone(s.listFunctionCalls()[earlierCallCount:])
 	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)

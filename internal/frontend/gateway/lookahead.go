@@ -35,7 +35,7 @@ func (s *session) startTrial(t *transaction) *trial {
 func (r *trial) runCalls() {
 	r.sql.Restart()
 	for i, bound := range r.original.bound {
-		call, err := r.sql.Bind(bound.Prepared, r.original.calls[i].Arguments)
+		call, err := r.sql.Bind(bound.Prepared, r.original.calls[i].getArguments())
 		if err == nil {
 			// What a call has touched before an error is as good a guess as any.
 			_, _ = r.sql.Run(r.era.catalog, r.recorder, call, sql.Reconnaissance)

@@ -82,7 +82,7 @@ func MeasureValues(values []value.Value) (byteCount int) {
 
 // measureCall returns the memory of call once it is bound.
 func measureCall(call Call) int {
-	byteCount := callOverheadBytes + MeasureValues(call.Arguments)
+	byteCount := callOverheadBytes + MeasureValues(call.getArguments())
 	for _, literal := range call.Statement.Parsed.Literals {
 		byteCount += value.Null.GetSize() + len(literal.Text)
 	}

@@ -104,10 +104,12 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 	if previous != nil && previous.IsCurrent(c) {
 		return previous, nil
 	}
-	prepared, err := s.gateway.Engine.Prepare(c, statement.Parsed, statement.ParameterOIDs)
-	if err == nil && statement.ColumnQuery != nil {
-		err = s.checkColumnOrder(c, statement.ColumnQuery)
+	if statement.ColumnQuery != nil {
+		if err := s.checkColumnOrder(c, statement.ColumnQuery); err != nil {
+			return nil, err
+		}
 	}
+	prepared, err := s.gateway.Engine.Prepare(c, statement.Parsed, statement.ParameterOIDs)
 	if err != nil || !statement.isDescribed {
 		return prepared, err
 	}
@@ -117,21 +119,41 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 			return nil, newChangedPlanError()
 		}
 	}
-	if !statement.AllowsNewColumns && !slices.EqualFunc(prepared.Columns, previous.Columns, sql.Column.IsCompatible) {
+	columns, expected := prepared.Columns, previous.Columns
+	if statement.RequiredColumns != nil {
+		columns, expected = RemoveAddedColumns(statement, columns, slices.Clone(columns)), statement.RequiredColumns
+	}
+	if !statement.AllowsNewColumns && !slices.EqualFunc(columns, expected, sql.Column.IsCompatible) {
 		return nil, newChangedPlanError()
 	}
 	return prepared, nil
 }
 
-// checkColumnOrder returns 40001 unless each described column of query has the same name and index in c.
+// RemoveAddedColumns deletes from fields, which is parallel to columns, those whose names are not in statement.RequiredColumns.
+func RemoveAddedColumns[T any](statement *Statement, columns []sql.Column, fields []T) []T {
+	kept, required := fields[:0], statement.RequiredColumns
+	for index, column := range columns {
+		hasSameName := func(other sql.Column) bool { return other.Name == column.Name }
+		if len(kept) < len(required) && hasSameName(required[len(kept)]) || slices.ContainsFunc(required, hasSameName) {
+			kept = append(kept, fields[index])
+		}
+	}
+	return kept
+}
+
+// ErrChangedColumns is the error of a statement whose ColumnQuery is outdated. Outside Begin nothing has been applied, and
+// the caller can execute the calls again with new statements.
+var ErrChangedColumns error = sqlerr.New(sqlerr.SerializationFailure, "a concurrent schema change has changed the columns of COPY")
+
+// checkColumnOrder returns ErrChangedColumns unless each described column of query has the same name, type and index in c.
 func (s *session) checkColumnOrder(c *catalog.Catalog, query *Statement) error {
 	current, err := s.gateway.Engine.Prepare(c, query.Parsed, nil)
 	if err != nil {
 		return err
 	}
 	for index, column := range query.Prepared.Columns {
-		if index >= len(current.Columns) || current.Columns[index].Name != column.Name {
-			return sqlerr.New(sqlerr.SerializationFailure, "a concurrent schema change has moved column %q", column.Name)
+		if index >= len(current.Columns) || !current.Columns[index].IsCompatible(column) {
+			return ErrChangedColumns
 		}
 	}
 	return nil

@@ -85,7 +85,7 @@ func (r *runningCalls) bindCopy(fork *sql.Transaction, index int) *sql.Call {
 	if prepared == nil {
 		return nil
 	}
-	call, _ := fork.Bind(prepared, r.calls[index].Arguments)
+	call, _ := fork.Bind(prepared, r.calls[index].getArguments())
 	return call
 }
 

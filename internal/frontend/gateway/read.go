@@ -32,33 +32,39 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		if err != nil {
 			return nil, err
 		}
-		p.covered, p.plans = 0, p.inlinePlans[:0]
-		for _, call := range calls {
-			prepared, err := s.prepare(era.catalog, call.Statement)
-			if err != nil {
-				s.observe(era.getCatalogPosition())
-				return nil, err
-			}
-			p.plans = append(p.plans, prepared)
-		}
-		if !s.settings.IsReadOnly && slices.ContainsFunc(p.plans, mayWrite) {
-			if p.ceiling != (txn.Position{}) {
-				// A lagging home holds the snapshot below the definitions that only read, so the next one waits.
-				*p = snapshot{}
+		// A lagging home may hold the snapshot below the definitions by which the calls were described and classified.
+		isLowered, originalCatalog := p.ceiling != (txn.Position{}), era.catalog
+		if err = s.preparePlans(era, p, calls); isLowered && err != nil && IsChangedPlanError(err) {
+			if era = s.extendEra(era, p, calls); era == nil {
+				*p = snapshot{} // this one waits
 				continue
 			}
+		} else if err != nil {
+			s.observe(era.getCatalogPosition())
+			return nil, err
+		}
+		p.refusesWrites = !s.settings.IsReadOnly && slices.ContainsFunc(p.plans, mayWrite)
+		if p.refusesWrites && !isLowered {
 			s.minimumEra = max(s.minimumEra, era.number)
 			return nil, errMayWrite
+		} else if p.refusesWrites && s.interactive != nil {
+			*p = snapshot{}
+			continue
 		}
 		if err := s.awaitReadIndex(p); err != nil {
 			return nil, err
 		}
-		results, newest, err := s.forwardReads(era, p, calls)
+		results, newest, err := []*sql.Result(nil), txn.Position{}, errNotForwarded
+		if era.catalog == originalCatalog && !p.refusesWrites {
+			results, newest, err = s.forwardReads(era, p, calls)
+		}
 		if errors.Is(err, errNotForwarded) {
 			results, newest, err = s.readOnSnapshot(era, p, calls)
 		}
 		switch {
 		case errors.Is(err, errRestart):
+		case p.refusesWrites && sqlerr.HasCode(err, sqlerr.ReadOnlySQLTransaction):
+			*p = snapshot{}
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
 			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there. In mode
 			// stale a lagging home could hold every snapshot below the erasure, so this one waits.
@@ -73,6 +79,19 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, err
 		}
 	}
+}
+
+// preparePlans starts an execution of calls in era on p.
+func (s *session) preparePlans(era *eraState, p *snapshot, calls []Call) error {
+	p.covered, p.plans = 0, p.inlinePlans[:0]
+	for _, call := range calls {
+		prepared, err := s.prepare(era.catalog, call.Statement)
+		if err != nil {
+			return err
+		}
+		p.plans = append(p.plans, prepared)
+	}
+	return nil
 }
 
 // observeDefinitions raises the token to the DDL that an execution in era has used on p.
@@ -141,7 +160,7 @@ func (s *session) runReads(x *readExecution, calls []Call) ([]*sql.Result, error
 	s.restartExecution(store)
 	results := make([]*sql.Result, 0, len(calls))
 	mode := sql.ReadOnly
-	if s.settings.IsReadOnly {
+	if s.settings.IsReadOnly || src.snapshot.refusesWrites {
 		mode = sql.ReadOnlyTransaction
 	}
 	for i, call := range calls {

@@ -32,6 +32,8 @@ type snapshot struct {
 	hasBarrier bool
 	// isFixed is set if a client has seen results, so that no restart is possible.
 	isFixed bool
+	// refusesWrites is set if plans may write, unlike those of the current era. A write that is reached ends the snapshot.
+	refusesWrites bool
 	// plans is the statements that are running.
 	plans       []*sql.Prepared
 	inlinePlans [1]*sql.Prepared

@@ -284,7 +284,7 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 		if err != nil {
 			return page, err
 		}
-		if page.Status == shard.ReadTooOld && request.Mode == shard.ReadWithoutWaiting {
+		if page.Status == shard.ReadTooOld && (request.Mode == shard.ReadWithoutWaiting || src.snapshot.isFixed) {
 			page = s.readFromReplicas(owner, request, page)
 		}
 		switch page.Status {

@@ -3,7 +3,6 @@ package pgwire
 import (
 	"bufio"
 	"errors"
-	"fmt"
 	"io"
 	"slices"
 	"strconv"
@@ -36,21 +35,20 @@ func (c *connection) runCopy(parsed *parser.Statement) (*sql.Result, error) {
 	if err != nil {
 		return nil, err
 	}
-	query, err := c.describeGeneratedStatement(queryText, nil, node.IsFrom)
+	if node.IsFrom {
+		return c.copyIntoTable(node, format)
+	}
+	query, err := c.prepareGeneratedStatement(queryText, nil)
 	if err == nil {
 		err = format.bindColumns(node, query.Prepared.Columns)
 	}
 	if err != nil {
 		return nil, err
 	}
-	if node.IsFrom {
-		return c.copyIntoTable(formatTableName(node.Relation), &query.Statement, format)
-	}
 	if !query.Prepared.ReturnsRows || len(query.Prepared.ParameterTypes) > 0 {
 		return nil, sqlerr.NewUnsupported("COPY of a query that has parameters or returns no rows")
 	}
-	// The client learns the columns with the rows. Only FORCE_QUOTE depends on their indexes.
-	query.AllowsNewColumns = !slices.Contains(format.columnOptions, forceQuote)
+	query.AllowsNewColumns = true // the client learns them with the rows
 	c.enqueueCall(gateway.Call{Statement: &query.Statement}, &portal{statement: query, copyFormat: format}, 0)
 	return nil, nil
 }
@@ -106,41 +104,31 @@ func (c *connection) describeGeneratedStatement(text string, parameterOIDs []uin
 	return nil, &withoutPosition
 }
 
-func (c *connection) copyIntoTable(table string, columnQuery *gateway.Statement, format *copyFormat) (*sql.Result, error) {
-	if c.settings.effective.IsReadOnly {
-		return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute COPY FROM in a read-only transaction")
-	}
-	columns := columnQuery.Prepared.Columns
-	names, parameters := make([]string, len(columns)), make([]string, len(columns))
-	for index, column := range columns {
-		names[index], parameters[index] = parser.QuoteIdentifier(column.Name), "$"+strconv.Itoa(index+1)
-	}
-	var lastInsert *statement
-	rest := fmt.Sprintf("(%s) OVERRIDING SYSTEM VALUE VALUES (%s)", strings.Join(names, ", "), strings.Join(parameters, ", "))
-	insert, err := c.prepareCopyRow(table, sql.CopyRowAlias, rest, columnQuery)
-	if err == nil {
-		lastInsert, err = c.prepareCopyRow(table, sql.LastCopyRowAlias, rest, columnQuery)
-	}
+func (c *connection) copyIntoTable(node *pg_query.CopyStmt, format *copyFormat) (*sql.Result, error) {
+	target, err := c.prepareCopyTarget(node, *format, c.settings.effective.TimeZone)
 	if err != nil {
 		return nil, err
-	} else if !slices.Equal(insert.getParameterTypes(), lastInsert.getParameterTypes()) {
-		return c.copyIntoTable(table, columnQuery, format) // the table has changed between the two
+	} else if c.settings.effective.IsReadOnly {
+		return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot execute COPY FROM in a read-only transaction")
 	}
-	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(columns))})
+	c.output.appendMessage(&pgproto3.CopyInResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(target.columns))})
 	c.output.flushBuffer()
 
-	decoder := copyDecoder{format: format, input: bufio.NewReader(format.decodeInput(&copyDataReader{connection: c}))}
-	if err := decoder.readHeader(columns); err != nil {
+	decoder := copyDecoder{format: &target.format, input: bufio.NewReader(format.decodeInput(&copyDataReader{connection: c}))}
+	if err := decoder.readHeader(target.columns); err != nil {
 		return nil, err
 	}
-	types := listInputTypes(insert, columns)
 	var size copySize
+	arguments := make([]value.Value, len(target.columns))
 	for rowCount := 0; ; rowCount++ {
-		arguments, err := c.readCopyArguments(&decoder, columns, types)
+		row, err := decoder.readEncodedRow()
+		if err == nil {
+			err = target.decodeRow(row, arguments)
+		}
 		switch {
 		case errors.Is(err, io.EOF):
 			if rowCount > 0 { // only admitCopyRow runs the queued rows, and a row follows it
-				c.pipeline.calls[len(c.pipeline.calls)-1].Statement = &lastInsert.Statement
+				c.pipeline.calls[len(c.pipeline.calls)-1].Statement = target.lastInsert
 			}
 			// The data may have an end marker before the CopyDone.
 			_, err = decoder.input.WriteTo(io.Discard)
@@ -150,55 +138,12 @@ func (c *connection) copyIntoTable(table string, columnQuery *gateway.Statement,
 		case err != nil:
 			return nil, sql.AddCopyRowDetail(err, rowCount+1)
 		}
-		if err := c.admitCopyRow(&size, arguments); err != nil {
+		if err := c.admitCopyRow(&size, row, arguments); err != nil {
 			return nil, err
 		}
-		c.enqueueCall(gateway.Call{Statement: &insert.Statement, Arguments: arguments}, nil, 0)
-		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber = rowCount + 1
+		c.enqueueCall(gateway.Call{Statement: target.insert, EncodedArguments: row}, nil, 0)
+		c.pipeline.entries[len(c.pipeline.entries)-1].copyRowNumber, c.pipeline.copyTarget = rowCount+1, target
 	}
-}
-
-// prepareCopyRow returns the INSERT into table with alias, which rest completes.
-func (c *connection) prepareCopyRow(table, alias, rest string, columnQuery *gateway.Statement) (*statement, error) {
-	parsed, err := parser.Parse(fmt.Sprintf("INSERT INTO %s AS %q %s", table, alias, rest))
-	if err != nil {
-		return nil, err
-	}
-	insert := newStatement(new(*parsed[0]), nil) // the original is shared with clients
-	insert.Parsed.IsCopyRow, insert.ColumnQuery = true, columnQuery
-	return insert, c.describeStatement(insert)
-}
-
-// listInputTypes returns the parameter types of insert, with the modifiers that give the intervals in columns their unit.
-func listInputTypes(insert *statement, columns []sql.Column) []value.Type {
-	types := slices.Clone(insert.getParameterTypes())
-	for index, column := range columns {
-		if kind := types[index].Kind; kind == column.Type.Kind && (kind == value.Interval || kind.IsArray() && kind.GetElement() == value.Interval) {
-			types[index].Modifier = column.Type.Modifier
-		}
-	}
-	return types
-}
-
-// readCopyArguments returns the values of the next row, or io.EOF.
-func (c *connection) readCopyArguments(decoder *copyDecoder, columns []sql.Column, types []value.Type) ([]value.Value, error) {
-	fields, err := decoder.readRow()
-	if err == nil {
-		err = decoder.format.checkDecodedFields(fields)
-	}
-	if err != nil {
-		return nil, err
-	}
-	if len(fields) != len(columns) {
-		return nil, sqlerr.New(sqlerr.BadCopyFileFormat, "row has %d fields, expected %d", len(fields), len(columns))
-	}
-	arguments := make([]value.Value, len(fields))
-	for index, field := range fields {
-		if arguments[index], err = decodeArgument(field, decoder.format.code, types[index], c.settings.effective.TimeZone); err != nil {
-			return nil, addErrorDetail(err, "The value is for column %q.", columns[index].Name)
-		}
-	}
-	return arguments, nil
 }
 
 // copyDataReader reads the concatenation of a client's CopyData messages, up to CopyDone.
@@ -247,6 +192,7 @@ func (r *copyDataReader) receiveData() ([]byte, error) {
 func (c *connection) sendCopyRows(format *copyFormat, result *sql.Result) {
 	o, zone := &c.output, c.settings.effective.TimeZone
 	o.appendMessage(&pgproto3.CopyOutResponse{OverallFormat: byte(format.code), ColumnFormatCodes: format.listColumnCodes(len(result.Columns))})
+	format.rebindForceQuote(result.Columns)
 	rows, isBinary := result.Rows, format.code == pgproto3.BinaryFormat
 	if format.hasHeader {
 		names := make([]value.Value, len(result.Columns))

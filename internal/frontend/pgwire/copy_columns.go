@@ -40,12 +40,14 @@ func (f *copyFormat) bindColumns(node *pg_query.CopyStmt, columns []sql.Column) 
 			return sqlerr.NewUnsupported("COPY option %q in this direction", name)
 		case argument.GetAStar() == nil && argument.GetList() == nil:
 			return sqlerr.New(sqlerr.InvalidParameterValue, "argument to option %q must be a list of column names", name)
+		case option == forceQuote:
+			f.quotedColumns = argument
 		}
 		for index := 0; index < len(columns) && argument.GetAStar() != nil; index++ {
 			f.columnOptions[index] |= option
 		}
 		for _, item := range argument.GetList().GetItems() {
-			index := slices.IndexFunc(columns, func(column sql.Column) bool { return column.Name == item.GetString_().GetSval() })
+			index := findNamedColumn(columns, item)
 			if index < 0 {
 				return sqlerr.New(sqlerr.InvalidColumnReference, "column %q of option %q is not referenced by COPY", item.GetString_().GetSval(), name)
 			}
@@ -53,6 +55,22 @@ func (f *copyFormat) bindColumns(node *pg_query.CopyStmt, columns []sql.Column) 
 		}
 	}
 	return nil
+}
+
+func findNamedColumn(columns []sql.Column, name *pg_query.Node) int {
+	return slices.IndexFunc(columns, func(column sql.Column) bool { return column.Name == name.GetString_().GetSval() })
+}
+
+// rebindForceQuote applies FORCE_QUOTE to the columns of the result, which DDL may have changed since bindColumns.
+func (f *copyFormat) rebindForceQuote(columns []sql.Column) {
+	if f.columnOptions = make([]columnOptions, len(columns)); f.quotedColumns.GetAStar() != nil {
+		f.columnOptions = slices.Repeat([]columnOptions{forceQuote}, len(columns))
+	}
+	for _, name := range f.quotedColumns.GetList().GetItems() {
+		if index := findNamedColumn(columns, name); index >= 0 {
+			f.columnOptions[index] = forceQuote
+		}
+	}
 }
 
 // checkHeader implements HEADER MATCH. It does not quote fields, which are values if the header is missing.

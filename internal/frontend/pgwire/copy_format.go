@@ -32,6 +32,8 @@ type copyFormat struct {
 	// charmap is nil for UTF-8.
 	charmap       *charmap.Charmap
 	columnOptions []columnOptions
+	// quotedColumns is the argument of FORCE_QUOTE, or nil.
+	quotedColumns *pg_query.Node
 }
 
 // copyOptionFormats lists, for each supported option, the formats that it applies to.

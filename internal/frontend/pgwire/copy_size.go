@@ -15,19 +15,25 @@ type copySize struct {
 	rowCount int
 	// valueBytes is at most what the rows write.
 	valueBytes int
-	// chargedBytes is pipeline.argumentBytes when it was last charged to the session.
+	// chargedBytes is pipeline.heldRowBytes when it was last charged to the session.
 	chargedBytes int
 }
 
-// admitCopyRow precedes the queueing of each row. A COPY that is sent with its whole transaction stays queued however
-// long it is, so that the gateway can retry it. The limits of a transaction and the session's memory bound it instead.
-func (c *connection) admitCopyRow(size *copySize, arguments []value.Value) (err error) {
+// admitCopyRow precedes the queueing of each row, whose values are arguments. A COPY that is the first query of its
+// transaction stays queued however long it is, so that the gateway can retry it, and no snapshot ages while its rows
+// arrive. The limits of a transaction and the session's memory bound it instead.
+func (c *connection) admitCopyRow(size *copySize, row string, arguments []value.Value) (err error) {
 	const chargeIntervalBytes = 1 << 20
-	if t := &c.transaction; t.isInteractive || t.status != statusIdle && !t.isMultiStatementQuery {
-		return c.enforcePipelineBounds()
+	rowBytes := copyRowOverheadBytes + max(len(row), gateway.MeasureValues(arguments))
+	if c.transaction.isInteractive {
+		if err = c.enforcePipelineBounds(); err == nil {
+			c.pipeline.argumentBytes += rowBytes
+		}
+		return err
 	}
 	size.rowCount++
-	c.pipeline.exemptCallCount, c.pipeline.exemptBytes = size.rowCount, c.pipeline.argumentBytes+gateway.MeasureValues(arguments)
+	c.pipeline.heldRowCount = size.rowCount
+	c.pipeline.heldRowBytes += rowBytes
 	for _, argument := range arguments {
 		if kind := argument.GetKind(); kind.IsText() || kind == value.Bytea || kind == value.JSONB {
 			size.valueBytes += argument.GetSize() - value.Null.GetSize()
@@ -36,8 +42,8 @@ func (c *connection) admitCopyRow(size *copySize, arguments []value.Value) (err 
 	if size.rowCount > eval.MaxRowCount || size.valueBytes > eval.MaxWrittenBytes {
 		err = sqlerr.New(sqlerr.ProgramLimitExceeded, "COPY writes more than %d rows or %d MiB", eval.MaxRowCount, eval.MaxWrittenBytes>>20).
 			WithHint("Divide the rows among several transactions.")
-	} else if c.pipeline.argumentBytes-size.chargedBytes >= chargeIntervalBytes {
-		size.chargedBytes, err = c.pipeline.argumentBytes, c.reportHeldMemory()
+	} else if c.pipeline.heldRowBytes-size.chargedBytes >= chargeIntervalBytes {
+		size.chargedBytes, err = c.pipeline.heldRowBytes, c.reportHeldMemory()
 	}
 	if err != nil {
 		c.pipeline = pipeline{} // it holds only these rows, and running them would take more memory

@@ -15,9 +15,11 @@ func TestCopyRowsAreNotChargedForTheirSharedText(t *testing.T) {
 	const rowCount, columnCount = 1000, 100
 	insert := &gateway.Statement{Parsed: &parser.Statement{Text: strings.Repeat(`"column", $1, `, columnCount)}}
 	arguments := make([]value.Value, columnCount)
-	var c connection
+	c, row := connection{session: &fakeSession{}}, strings.Repeat("\x00", columnCount)
+	var size copySize
 	for range rowCount {
-		c.enqueueCall(gateway.Call{Statement: insert, Arguments: arguments}, nil, 0)
+		require.NoError(t, c.admitCopyRow(&size, row, arguments))
+		c.enqueueCall(gateway.Call{Statement: insert, EncodedArguments: row}, nil, 0)
 	}
-	require.InEpsilon(t, rowCount*gateway.MeasureValues(arguments), c.pipeline.argumentBytes, 0.05)
+	require.InEpsilon(t, rowCount*gateway.MeasureValues(arguments), c.pipeline.argumentBytes+c.pipeline.heldRowBytes, 0.05)
 }

@@ -30,6 +30,8 @@ type statement struct {
 	// bindCount and hasSentColumns tell whether the client may rely on the columns.
 	bindCount      int
 	hasSentColumns bool
+	// hasRun is set by the first result from the gateway.
+	hasRun bool
 }
 
 func newStatement(parsed *parser.Statement, parameterOIDs []uint32) *statement {
@@ -53,6 +55,8 @@ func (s *statement) getParameterTypes() []value.Type {
 
 func (s *statement) getColumns() (columns []sql.Column, returnsRows bool) {
 	switch {
+	case s.RequiredColumns != nil:
+		return s.RequiredColumns, true
 	case s.Prepared != nil:
 		return s.Prepared.Columns, s.Prepared.ReturnsRows
 	case s.Parsed != nil && s.Parsed.Kind == parser.Show:
@@ -213,13 +217,18 @@ func checkFormats(codes formatCodes, valueCount int, subject string) error {
 }
 
 // decodeArgument converts data, which is nil for NULL. Its error never quotes a personal value.
-func decodeArgument(data []byte, format int16, t value.Type, zone *time.Location) (argument value.Value, err error) {
-	switch {
-	case data == nil:
+func decodeArgument(data []byte, format int16, t value.Type, zone *time.Location) (value.Value, error) {
+	if data == nil {
 		return value.Null, nil
-	case format == pgproto3.BinaryFormat:
-		argument, err = value.ParseBinary(t, data)
-	default:
+	}
+	return decodeValue(data, format, t, zone)
+}
+
+// decodeValue is decodeArgument for a value that is not NULL. A text shares the memory of data if that is a string.
+func decodeValue[T string | []byte](data T, format int16, t value.Type, zone *time.Location) (argument value.Value, err error) {
+	if format == pgproto3.BinaryFormat {
+		argument, err = value.ParseBinary(t, []byte(data))
+	} else {
 		argument, err = value.ParseColumnText(t, string(data), zone)
 	}
 	if err != nil && t.IsPersonal {

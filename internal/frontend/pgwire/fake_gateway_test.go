@@ -170,7 +170,9 @@ func (s *fakeSession) runCall(call gateway.Call) (*sql.Result, error) {
 
 func (s *fakeSession) insertRow(call gateway.Call) (*sql.Result, error) {
 	row := make([]value.Value, len(fakeColumns))
-	copy(row, call.Arguments)
+	if copy(row, call.Arguments); call.EncodedArguments != "" {
+		copy(row, call.Statement.DecodeArguments(call.EncodedArguments))
+	}
 	for index, literal := range call.Statement.Parsed.Literals {
 		var err error
 		if row[index], err = value.ParseText(fakeColumns[index].Type, literal.Text, nil); err != nil {

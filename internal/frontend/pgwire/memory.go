@@ -6,6 +6,9 @@ import "github.com/domicile-db/domicile/internal/frontend/gateway"
 // calls, and the arguments and rows of portals. It returns 53200 if that has grown beyond the node's budget.
 func (c *connection) reportHeldMemory() error {
 	byteCount := c.pipeline.argumentBytes
+	if !c.transaction.isInteractive {
+		byteCount += c.pipeline.heldRowBytes // an interactive transaction is charged for each row that it runs
+	}
 	for _, p := range c.portals {
 		byteCount += p.measureMemory()
 	}

@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/prefetch"
@@ -29,10 +30,13 @@ type pipeline struct {
 	// statementChanges lists the Parse and Close messages that followed a queued call.
 	statementChanges []statementChange
 	argumentBytes    int
-	// exemptCallCount and exemptBytes are the part of a COPY that does not count against the bounds.
-	exemptCallCount, exemptBytes int
-	hasDDL, hasCopy              bool
-	spareBuffer                  []byte
+	// heldRowCount and heldRowBytes measure the rows of a COPY that is the first query of its transaction. They do not
+	// count against the bounds.
+	heldRowCount, heldRowBytes int
+	// copyTarget is that of the queued rows of COPY FROM, or nil.
+	copyTarget      *copyTarget
+	hasDDL, hasCopy bool
+	spareBuffer     []byte
 }
 
 type pipelineEntry struct {
@@ -68,9 +72,7 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
 	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL
 	p.hasCopy = p.hasCopy || target == nil || target.copyFormat != nil
-	if target == nil {
-		p.argumentBytes += copyRowOverheadBytes
-	} else {
+	if target != nil {
 		p.argumentBytes += len(call.Statement.Parsed.Text)
 	}
 	for _, literal := range call.Statement.Parsed.Literals {
@@ -97,7 +99,7 @@ func (c *connection) setStatement(name string, prepared *statement) {
 // enforcePipelineBounds limits the memory that a client can occupy by not sending Sync.
 func (c *connection) enforcePipelineBounds() error {
 	p := &c.pipeline
-	if max(len(p.calls)-p.exemptCallCount, len(p.statementChanges)) >= maxPipelineLength || p.argumentBytes-p.exemptBytes+len(c.output.buffer) >= maxPipelineBytes {
+	if max(len(p.calls)-p.heldRowCount, len(p.statementChanges)) >= maxPipelineLength || p.argumentBytes+len(c.output.buffer) >= maxPipelineBytes {
 		if err := c.drainPipeline(); err != nil {
 			return err
 		}
@@ -132,7 +134,13 @@ func (c *connection) executeCalls(calls []gateway.Call, hasCopy bool) ([]*sql.Re
 	c.settings.setTimeoutExemption(hasCopy)
 	defer c.settings.setTimeoutExemption(false)
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
-	return c.session.Execute(calls)
+	results, err := c.session.Execute(calls)
+	if errors.Is(err, gateway.ErrChangedColumns) && !c.transaction.isInteractive {
+		if err = c.retargetCopy(); err == nil {
+			return c.executeCalls(calls, hasCopy)
+		}
+	}
+	return results, err
 }
 
 // runPipeline runs the queued calls, as a whole transaction unless an interactive one is open, and
@@ -212,8 +220,10 @@ func (c *connection) sendResult(entry pipelineEntry, result *sql.Result) {
 	for _, notice := range result.Notices {
 		c.sendNotice(notice)
 	}
-	switch {
-	case entry.portal == nil:
+	if entry.portal == nil {
+		return
+	}
+	switch entry.portal.statement.removeAddedColumns(result); {
 	case entry.portal.isCursor:
 		entry.portal.result = result
 	case entry.portal.copyFormat != nil:

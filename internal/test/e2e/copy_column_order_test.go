@@ -47,7 +47,11 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, Capture: true}})
 
 	for _, test := range []struct{ name, text, migration, expectedCode, expectedRows string }{
-		{"reordered columns", copyAll, reorder, "40001", ""},
+		{"reordered columns", copyAll, reorder, "", "2|1"},
+		{"reordered columns in a whole block", "BEGIN; " + copyAll + "; CREATE INDEX ON transfers (payer); COMMIT", reorder, "", "2|1"},
+		{"another column count", copyAll, "ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers ADD payer int", "22P04", ""},
+		{"a type that refuses its field", copyAll, "DROP TABLE transfers; CREATE TABLE transfers (payee uuid, payer int)", "22P02", ""},
+		{"a moved column with an option", copyAll + " (FORMAT csv, DELIMITER E'\\t', FORCE_NULL (payer))", reorder, "22P04", ""},
 		{"reordered columns in a block", "BEGIN; SELECT 1; " + copyAll + "; COMMIT", reorder, "40001", ""},
 		{"a column list", "COPY transfers (payer, payee) FROM STDIN", reorder, "", "1|2"},
 		{"an added column", copyAll, "ALTER TABLE transfers ADD COLUMN note text", "", "1|2"},
@@ -59,6 +63,24 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 			migrator.requireRows(test.expectedRows, "SELECT payer, payee FROM transfers")
 		})
 	}
+
+	t.Run("a new type reads the original text", func(t *testing.T) {
+		migrator, loader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")
+		loader.query("CREATE TABLE prices (amount real)")
+		require.Empty(t, loader.copyAcrossMigration("COPY prices (amount) FROM STDIN", "1234567.89\n", func() {
+			migrator.query("DROP TABLE prices; CREATE TABLE prices (amount numeric)")
+		}))
+		migrator.requireRows("1234567.89", "SELECT amount FROM prices")
+	})
+
+	t.Run("a personal field does not become shared", func(t *testing.T) {
+		migrator, loader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")
+		loader.query("CREATE TABLE people (home region, id int, phone personal.text, city text, PRIMARY KEY (home, id))")
+		require.Equal(t, "42501", loader.copyAcrossMigration("COPY people FROM STDIN", "eu\t1\t555\tRome\n", func() {
+			migrator.query("DROP TABLE people; CREATE TABLE people (home region, id int, city text, phone personal.text, PRIMARY KEY (home, id))")
+		}))
+		migrator.requireRows("", "SELECT id FROM people")
+	})
 
 	for _, mode := range []string{"session", "stale"} {
 		t.Run("a lagging gateway in mode "+mode, func(t *testing.T) {

@@ -25,7 +25,6 @@ var testCases = []testCase{
 
 	// Memory and availability.
 	{"F085", restartNodeBehindGlobalLog, compressedRegion, race, `^the node used \d+ MiB`},
-	{"F033", copyWideRows, oneRegion, race, `^the node used \d+ MiB`},
 	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F159", runBlockWithForeignClockAhead, threeRegions, race, `^(57014|55R01)`},
@@ -43,7 +42,5 @@ var testCases = []testCase{
 	{"F129", loadTableDuringUnrelatedDDL, nil, deterministic, `^40001`},
 	{"F139", writeAfterRolledBackGlobalWrite, nil, deterministic, `^0A000: .*global`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
-	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^0A000: .*cached plan`},
-	{"F106", copyWithForceQuoteDuringDDL, nil, race, `^0A000: .*cached plan`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
 }

@@ -109,18 +109,6 @@ func callReplacedFunctionInCut(c *cluster) string {
 	}, "55R01"))
 }
 
-func prepareStaleReadAfterDDLInCut(c *cluster) string {
-	insertRidersInEveryHome(c)
-	s := openStaleSessionAfterDDL(c, "ALTER TABLE riders ADD rating int")
-	return describeError(retryOperation(func() error {
-		_, err := s.Prepare(c.t.Context(), "", "SELECT * FROM riders WHERE home = 'br'", nil)
-		if err == nil {
-			err = s.ExecPrepared(c.t.Context(), "", nil, nil, nil).Read().Err
-		}
-		return ignoreExpiredSnapshot(err)
-	}))
-}
-
 func writeGlobalRowWithSlowRegion(c *cluster) string {
 	c.openSession("eu").runSQL(createRates)
 	require.NoError(c.t, c.Delay(c.t.Context(), "br", 3*time.Second))

@@ -41,16 +41,6 @@ func restartNodeBehindGlobalLog(c *cluster) string {
 	return probePeakMemory(c)
 }
 
-func copyWideRows(c *cluster) string {
-	s, rows := c.openSession("eu-a"), formatList("%d"+strings.Repeat(",", 100), "\n", 100000)
-	s.runSQL("CREATE TABLE samples (id int PRIMARY KEY, " + formatList("column_%d int", ",", 100) + ")")
-	_, err := s.CopyFrom(c.t.Context(), strings.NewReader(rows), "COPY samples FROM STDIN (FORMAT csv)")
-	if err != nil {
-		require.Contains(c.t, append([]string{"53200"}, transientCodes...), getServerError(err).Code, "%v", err)
-	}
-	return probePeakMemory(c)
-}
-
 func rewriteFourWideRows(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE albums (id int PRIMARY KEY, title text, " + formatList("picture_%d personal.text", ",", 18) + ")")

@@ -101,21 +101,6 @@ func sendWholeTransactionWithSleep(c *cluster) (violation string) {
 	return violation
 }
 
-func copyWithForceQuoteDuringDDL(c *cluster) (violation string) {
-	s, other := c.openSession("eu"), c.openSession("us")
-	other.runSQL("CREATE TABLE exports (id int PRIMARY KEY)")
-	s.continueSession(other)
-	columnCount := 0
-	defer repeatInBackground(func() {
-		columnCount++
-		_, _ = other.trySQL(fmt.Sprintf("ALTER TABLE exports ADD column_%d int", columnCount))
-	})()
-	for deadline := time.Now().Add(10 * time.Second); violation == "" && time.Now().Before(deadline); {
-		violation = s.probeSQL("COPY (SELECT * FROM exports) TO STDOUT (FORMAT csv, FORCE_QUOTE (id))")
-	}
-	return violation
-}
-
 func readResultBeforeSync(c *cluster) string {
 	const update = "UPDATE totals SET n = n + 1 RETURNING n"
 	s, other := c.openSession("eu"), c.openSession("eu")
