@@ -7,12 +7,12 @@
 **Cause.** A fork showed only in entries that both sides still held. Snapshots of the log and of the rows were accepted unchecked.
 
 **Fix.** A log's snapshot lists its *outages*: the seal times that it skipped between two leaders, or filled from a mirror without personal values. A replica whose last committed batch
-lies in one refuses the snapshot and stops. So does a node whose [checkpoint](bug-f168-diverged-regions-serve.md) ends in one, even if it has no log replica. Until it has followed a leader,
+lies in one refuses the snapshot and stops. So does a node whose [checkpoint](bug-f168-diverged-regions-serve.md) ends in one, even if it has no log replica, or was only cut off. Until it has followed a leader,
 a replica purges no personal section on the word of other zones. A fork in entries that the returning replica has truncated is found by their terms.
 
 A marker entry written by `recover` was rejected: it needs a durable extra step, and misses forks without an operator.
 
-**Tests.** `TestGivenUpReplicaRefusesASnapshot`, `TestReplicaStopsAtAForkThatItHasTruncated`.
+**Tests.** `TestGivenUpReplicaRefusesASnapshot`, `TestReplicaStopsAtAForkThatItHasTruncated`, `TestRunningNodeTakesNoSnapshotBeforeTheLogHasVerifiedItsRows`.
 
 **Cost.** Up to 4 KiB in each log's snapshot, in log format 3.
 

@@ -25,6 +25,8 @@ type checkpointVerification struct {
 	// A node without a quorum must still execute and purge the erasures that it has. So it follows a log that is not
 	// confirmed, until the first final result. The batches that it has reached by then need one too.
 	hasProvisionalResult, hasFinalResult bool
+	// snapshotCause is set if the node takes a snapshot after the verification.
+	snapshotCause error
 }
 
 func (x *Executor) isCheckpointVerified() bool { return len(x.verification.unverified) == 0 }
@@ -40,6 +42,14 @@ func (x *Executor) requireVerification() {
 		if f.sequence > 0 && !x.isAwaitingSnapshot() && !slices.Contains(x.verification.unverified, batch) {
 			x.verification.unverified = append(x.verification.unverified, batch)
 		}
+	}
+}
+
+// requireSnapshotAfterVerification also covers a node that was running, and unreachable, when a recovery gave it up.
+func (x *Executor) requireSnapshotAfterVerification(cause error) {
+	if x.verification.snapshotCause == nil {
+		x.verification.snapshotCause = cause
+		x.requireVerification()
 	}
 }
 

@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
 
@@ -45,4 +46,35 @@ func TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint(t *testing.T) {
 	require.ErrorIs(t, deliverResult(logserver.BatchVerification{Batch: batch, IsFinal: true}), errForkedCheckpoint)
 	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true}))
 	require.True(t, x.isCheckpointVerified())
+}
+
+// truncatedSource is a log that starts at batch 100.
+type truncatedSource struct{ feed.Source }
+
+func (truncatedSource) GetSourceState() feed.SourceState {
+	return feed.SourceState{FirstSequence: 100, LastSequence: 100}
+}
+
+func TestRunningNodeTakesNoSnapshotBeforeTheLogHasVerifiedItsRows(t *testing.T) {
+	var requests []message.Message
+	x, err := New(testStartTime, newTestConfig(func(m message.Message) { requests = append(requests, m) }))
+	require.NoError(t, err)
+	f, batch := x.followers.find(txn.Stream{}), logserver.SealedBatch{StreamSequence: logserver.StreamSequence{Sequence: 7}, SealTime: testStartTime}
+	f.sequence, f.seal.Time = batch.Sequence, batch.SealTime
+	f.subscriber.Tick(testStartTime)
+	requests[0].From = 1
+	request, err := feed.DecodeRequest(requests[0])
+	require.NoError(t, err)
+	publisher := feed.NewPublisher(x.config.Topology, f.stream, truncatedSource{}, func(m message.Message) {
+		m.From = 1
+		require.NoError(t, x.Step(testStartTime, m))
+	})
+	publisher.Receive(testStartTime, request)
+	require.NoError(t, publisher.Tick(testStartTime))
+	require.NoError(t, x.Tick(testStartTime))
+	require.False(t, x.isAwaitingSnapshot())
+
+	require.NoError(t, x.Step(testStartTime, logserver.NewBatchVerificationReply(1, logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true})))
+	require.NoError(t, x.Tick(testStartTime))
+	require.True(t, x.isAwaitingSnapshot())
 }

@@ -114,9 +114,9 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 		return nil
 	}
 	deliveries, err := f.subscriber.Receive(now, m)
-	if isTruncated := errors.Is(err, feed.ErrTruncated); isTruncated && x.isCheckpointVerified() {
-		return x.RequireSnapshot(err)
-	} else if err != nil && !isTruncated {
+	if errors.Is(err, feed.ErrTruncated) {
+		x.requireSnapshotAfterVerification(err)
+	} else if err != nil {
 		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
 	}
 	for i := 0; i < len(deliveries) && !x.isAwaitingSnapshot(); i++ {

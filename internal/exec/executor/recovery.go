@@ -114,8 +114,10 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 	switch {
 	case !x.isCheckpointVerified():
 		x.requestVerification(now)
+	case x.verification.snapshotCause != nil:
+		return x.RequireSnapshot(x.verification.snapshotCause)
 	case x.shards.HasLostInputs():
-		return x.RequireSnapshot(errLostInputs)
+		x.requireSnapshotAfterVerification(errLostInputs)
 	case r.role == snapshot.Source:
 		x.tickReadiness(now)
 	case r.role != snapshot.Idle || !x.isClockUsable():

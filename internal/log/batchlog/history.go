@@ -79,15 +79,18 @@ func decodeOutage(r *codec.Reader) outage {
 // IsHistoryConfirmed reports whether raftlog.Group.HasAppliedLeaderEntry has been true since the start.
 func (l *Log) IsHistoryConfirmed() bool { return l.isHistoryConfirmed }
 
+// HasAppliedLeaderEntry is raftlog.Group.HasAppliedLeaderEntry.
+func (l *Log) HasAppliedLeaderEntry() bool { return l.group.HasAppliedLeaderEntry() }
+
 // VerifyBatch reports whether a checkpoint that ends with the batch of sequence and sealTime may continue with this sequencer's
 // log, or be replaced by a later one. isKnown is false while the replica lacks that batch.
 //
-// Before IsHistoryConfirmed the replica may be the one that has forked. isValid then only says that its own batches fit.
+// Without HasAppliedLeaderEntry the replica may be the one that has forked. isValid then only says that its own batches fit.
 func (l *Log) VerifyBatch(sequence uint64, sealTime txn.Time) (isValid, isKnown bool) {
 	switch {
 	case sequence > l.tail.Sequence && sealTime > l.tail.Seal.Time:
 		status := l.group.GetStatus()
-		return true, !l.isHistoryConfirmed && status.AppliedIndex == status.CommitIndex
+		return true, !l.HasAppliedLeaderEntry() && status.AppliedIndex == status.CommitIndex
 	case sequence > l.tail.Sequence:
 		return false, true
 	case sequence < l.truncatedSequence:

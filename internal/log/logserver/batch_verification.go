@@ -29,7 +29,7 @@ func NewBatchVerificationRequest(to txn.NodeID, batch SealedBatch) message.Messa
 	return message.Message{To: to, Kind: message.BatchVerificationRequest, Public: batch.encode()}
 }
 
-// BatchVerification is the result of batchlog.Log.VerifyBatch. IsFinal is batchlog.Log.IsHistoryConfirmed.
+// BatchVerification is the result of batchlog.Log.VerifyBatch. IsFinal is batchlog.Log.HasAppliedLeaderEntry.
 type BatchVerification struct {
 	Batch            SealedBatch
 	IsValid, IsFinal bool
@@ -61,7 +61,7 @@ func (s *Server) handleBatchVerificationRequest(m message.Message) error {
 		return err
 	}
 	if isValid, isKnown := r.log.VerifyBatch(batch.Sequence, batch.SealTime); isKnown {
-		s.config.Send(NewBatchVerificationReply(m.From, BatchVerification{Batch: batch, IsValid: isValid, IsFinal: r.log.IsHistoryConfirmed()}))
+		s.config.Send(NewBatchVerificationReply(m.From, BatchVerification{Batch: batch, IsValid: isValid, IsFinal: r.log.HasAppliedLeaderEntry()}))
 	}
 	return nil
 }
