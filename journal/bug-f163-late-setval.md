@@ -19,3 +19,4 @@
 - **Fix:** Every statement whose `setval` has an unknown outcome gets 40003. If the statement has failed, its ID is `pending` until the `setval` is decided, and then `aborted`. As in PostgreSQL, that does not undo the `setval`.
 - **Test:** `TestSetvalRepeatsNoValueByItself`. `TestLocksAndStatusAfterAnUnknownOutcome` now requires no row after this 40003 too.
 - **Cost:** The client must ask for the status before it retries.
+- **Regression:** A migration that added a `serial` column panicked in a session that had called no such function. The suite `migrations` in `difftest` showed it.

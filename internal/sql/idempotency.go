@@ -267,24 +267,32 @@ func claimGlobalKey(c *eval.Context, arguments []value.Value) (value.Value, erro
 	if isRevoked, err := isClaimRevoked(c, arguments); err != nil || isRevoked {
 		return value.Null, cmp.Or(err, newKeyReservedError())
 	}
+	if err := sweepGlobalRows(c, buildClaimKey(txn.Global, arguments[0]), txn.Time(arguments[1].GetInt())); err != nil {
+		return value.Null, err
+	}
+	return value.Null, putClaim(c, arguments, txn.Global)
+}
+
+// sweepGlobalRows deletes the expired ones of the globalSweepRowCount rows from start, cyclically within its relation.
+func sweepGlobalRows(c *eval.Context, start txn.Key, now txn.Time) error {
 	var expired []txn.Key
-	relation, own := txn.NewPrefixSpan(txn.NewKey(txn.Global, idempotencyKeyRelation)), buildClaimKey(txn.Global, arguments[0])
+	relation := txn.NewPrefixSpan(txn.NewKey(txn.Global, start.GetRelation()))
 	remainingCount := globalSweepRowCount
-	for _, span := range [...]txn.Span{{Start: own, End: relation.End}, {Start: relation.Start, End: own}} {
+	for _, span := range [...]txn.Span{{Start: start, End: relation.End}, {Start: relation.Start, End: start}} {
 		err := c.Store.Scan(span, 0, func(key txn.Key, stored row.Row) (bool, error) {
-			if remainingCount--; remainingCount >= 0 && IsExpired(stored, txn.Time(arguments[1].GetInt())) {
+			if remainingCount--; remainingCount >= 0 && IsExpired(stored, now) {
 				expired = append(expired, key)
 			}
 			return remainingCount > 0, nil
 		})
 		if err != nil {
-			return value.Null, err
+			return err
 		}
 	}
 	for _, key := range expired {
 		if err := putSystemRow(c, key, nil); err != nil {
-			return value.Null, err
+			return err
 		}
 	}
-	return value.Null, putClaim(c, arguments, txn.Global)
+	return nil
 }

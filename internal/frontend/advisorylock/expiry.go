@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/row"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
@@ -22,9 +21,8 @@ type sighting struct {
 	lastSweepNumber int
 }
 
-// ObserveLock takes the row of a lock and a monotonic time from after it was read. It returns the calls that end its
-// expired holds.
-func (w *ExpiryWatcher) ObserveLock(key txn.Key, stored row.Row, now time.Time) (removals []sql.InternalCall) {
+// ObserveLock takes the row of a lock and a monotonic time from after it was read. It returns its expired holds.
+func (w *ExpiryWatcher) ObserveLock(stored row.Row, now time.Time) (expired []sql.LockHolder) {
 	if w.sightings == nil {
 		w.sightings = map[sql.LockHolder]sighting{}
 	}
@@ -34,10 +32,10 @@ func (w *ExpiryWatcher) ObserveLock(key txn.Key, stored row.Row, now time.Time) 
 			firstTime = earlier.firstTime
 		}
 		if w.sightings[holder] = (sighting{firstTime, w.sweepNumber}); now.Sub(firstTime) >= lockLifetime {
-			removals = append(removals, sql.NewLockExpiry(key, holder))
+			expired = append(expired, holder)
 		}
 	}
-	return removals
+	return expired
 }
 
 // FinishSweep forgets the holds that have not been observed since its last call.

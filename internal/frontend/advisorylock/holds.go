@@ -17,7 +17,7 @@ const (
 	// lockLifetime is how long a hold outlasts its last renewal, and so its gateway.
 	lockLifetime = 15 * time.Second
 	// lockValidity is how long after a renewal began the session may rely on it. The rest of
-	// lockLifetime covers the records in flight.
+	// lockLifetime covers the homed records in flight.
 	lockValidity        = 9 * time.Second
 	lockRenewalInterval = 2 * time.Second
 	lockPollInterval    = 20 * time.Millisecond
@@ -50,6 +50,14 @@ func (w *PendingWrites) Finish(position txn.Position, previous *PendingWrites) {
 
 // HasHolds reports whether the session holds any lock.
 func (l *Locks) HasHolds() bool { return len(l.holds) > 0 }
+
+// ListTickets returns sql.LockHolder.Ticket of each hold.
+func (l *Locks) ListTickets() (tickets []int64) {
+	for _, h := range l.holds {
+		tickets = append(tickets, h.ticket)
+	}
+	return tickets
+}
 
 // CheckLease fails once another session could take one of the locks before this one's work commits.
 func (l *Locks) CheckLease() error {

@@ -44,16 +44,16 @@ func TestAcquisitionExpiresNoHoldByItsOwnClock(t *testing.T) {
 
 func TestHoldExpiresOnlyAfterItWasSeenUnrenewedForItsLifetime(t *testing.T) {
 	var watcher ExpiryWatcher
-	key, start := sql.LockName{}.BuildKey(1), time.Now()
-	sweep := func(renewalID int64, elapsed time.Duration) []sql.InternalCall {
+	start := time.Now()
+	sweep := func(renewalID int64, elapsed time.Duration) []sql.LockHolder {
 		defer watcher.FinishSweep()
-		return watcher.ObserveLock(key, row.Row{}.AppendInt(1).AppendInt(2).AppendInt(1).AppendInt(renewalID), start.Add(elapsed))
+		return watcher.ObserveLock(row.Row{}.AppendInt(1).AppendInt(2).AppendInt(1).AppendInt(renewalID), start.Add(elapsed))
 	}
 	require.Empty(t, sweep(9, 0))
 	require.Empty(t, sweep(9, lockLifetime-time.Millisecond))
 	require.Empty(t, sweep(8, lockLifetime))
 	require.Empty(t, sweep(8, 2*lockLifetime-time.Millisecond))
-	expected := sql.NewLockExpiry(key, sql.LockHolder{Session: 1, Ticket: 2, IsExclusive: true, RenewalID: 8})
-	require.Equal(t, []sql.InternalCall{expected}, sweep(8, 2*lockLifetime))
+	expected := sql.LockHolder{Session: 1, Ticket: 2, IsExclusive: true, RenewalID: 8}
+	require.Equal(t, []sql.LockHolder{expected}, sweep(8, 2*lockLifetime))
 	require.Len(t, watcher.sightings, 1)
 }

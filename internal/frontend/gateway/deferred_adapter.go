@@ -123,7 +123,13 @@ func (s *deferredSession) ReleaseLocks() {
 	}
 }
 
-func (s *deferredSession) AwaitHomes(homes txn.HomeSet) error { return s.awaitHomes(homes) }
+// AwaitHomes also fails if a lock or a sequence of the attempt has stalled, since that log may appear healthy.
+func (s *deferredSession) AwaitHomes(homes txn.HomeSet) error {
+	for home := range s.stalledHomes.All() {
+		return s.gateway.newUnavailableError(home)
+	}
+	return s.awaitHomes(homes)
+}
 
 func (s *deferredSession) RestartTimeout() { s.startCall() }
 

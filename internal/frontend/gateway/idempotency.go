@@ -91,6 +91,10 @@ func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
 		return err
 	}
 	reader := s.newNestedSession(s.settings.StatementTimeout)
+	if t := s.interactive; t != nil && t.source != nil {
+		// The snapshot may include an original that the region has not acknowledged.
+		reader.token = t.source.snapshot.position
+	}
 	if _, err = reader.Execute([]Call{call}); sql.IsDuplicateTransaction(err) {
 		s.observe(reader.token)
 	}

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"context"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
@@ -19,13 +20,20 @@ func (g *Gateway) expireAdvisoryLocks(ctx context.Context) {
 	var watcher advisorylock.ExpiryWatcher
 	for clock.SleepUnlessDone(ctx, lockSweepInterval) {
 		// After an error the next sweep tries again.
-		err := g.scanOwnBuckets(ctx, sql.NewLockSpan(g.Topology.GetWorld()), func(rows []shard.KeyVersion) (err error) {
+		err := g.scanOwnBuckets(ctx, sql.NewLockSpan(g.Topology.GetWorld()), func(rows []shard.KeyVersion) error {
 			var removals []sql.InternalCall
+			var tickets []int64
 			for _, found := range rows {
-				removals = append(removals, watcher.ObserveLock(found.Key, found.Row, g.Now())...)
+				for _, holder := range watcher.ObserveLock(found.Row, g.Now()) {
+					removals, tickets = append(removals, sql.NewLockExpiry(found.Key, holder)), append(tickets, holder.Ticket)
+				}
 			}
-			if removals != nil {
-				_, _, err = g.queryInternal(txn.Position{}, internalTimeout, removals...)
+			if removals == nil {
+				return nil
+			}
+			token, err := g.fenceHolds(tickets)
+			if err == nil {
+				_, _, err = g.queryInternal(token, internalTimeout, removals...)
 			}
 			return err
 		})
@@ -33,4 +41,55 @@ func (g *Gateway) expireAdvisoryLocks(ctx context.Context) {
 			watcher.FinishSweep()
 		}
 	}
+}
+
+// fenceHolds returns a position after every global record that can commit under a hold with one of tickets.
+func (g *Gateway) fenceHolds(tickets []int64) (txn.Position, error) {
+	era, err := g.loadDeliveredEra(g.getNewestEra())
+	if err != nil {
+		return txn.Position{}, err
+	}
+	var token txn.Position
+	var fences []sql.InternalCall
+	now, _ := g.readTimeBounds()
+	for _, ticket := range tickets {
+		key := sql.BuildLockFenceKey(ticket)
+		if stored, _ := era.global.Get(key, 0); stored == nil { // a snapshot is in memory
+			fences = append(fences, sql.NewLockFence(ticket, now))
+		}
+		token = era.global.GetModifiedAt(key.GetRelation())
+	}
+	if fences != nil {
+		_, token, err = g.queryInternal(token, internalTimeout, fences...)
+	}
+	return token, err
+}
+
+// listLockTickets returns the tickets of the holds under which the session writes.
+func (s *session) listLockTickets() []int64 {
+	if s.functions == nil {
+		return s.inheritedLockTickets
+	}
+	return s.functions.locks.ListTickets()
+}
+
+// listRecordCalls returns the calls of t's record. A global one ends with a check of the session's holds.
+func (s *session) listRecordCalls(t *transaction, era *eraState) ([]*sql.Call, error) {
+	if !t.isGlobal {
+		return t.bound, nil
+	}
+	tickets := s.listLockTickets()
+	if len(tickets) == 0 {
+		return t.bound, nil
+	}
+	check, err := parseInternalCall(sql.NewLockFenceCheck(tickets))
+	if err != nil {
+		return nil, err
+	}
+	prepared, err := s.prepareInTransaction(t, era, check.Statement)
+	if err != nil {
+		return nil, err
+	}
+	bound, err := t.sql.Bind(prepared, check.Arguments)
+	return append(slices.Clip(t.bound), bound), err
 }

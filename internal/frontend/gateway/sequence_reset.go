@@ -39,6 +39,9 @@ func (s functionSession) WriteResets(counterIDs []int64, calls []sql.InternalCal
 }
 
 func (s functionSession) PublishResets() error {
+	if s.functions == nil {
+		return nil
+	}
 	return s.convertResetError(s.functions.sequences.PublishResets())
 }
 

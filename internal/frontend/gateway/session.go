@@ -47,6 +47,10 @@ type session struct {
 	runsDeferredCall bool
 	// mayReclassify is set if confirmReclassification must check the call in progress.
 	mayReclassify bool
+	// inheritedLockTickets is set in a session that writes the side effects of another.
+	inheritedLockTickets []int64
+	// stalledHomes has the homes in which a side effect has exceeded maxSideEffectDuration.
+	stalledHomes txn.HomeSet
 	// backoffEnd is zero unless the last call was refused with 53000.
 	backoffEnd time.Time
 

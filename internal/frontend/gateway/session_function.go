@@ -22,6 +22,9 @@ const maxLoggedDrawCount = 1 << 16
 // maxOtherCallCount bounds the calls of all other functions in one call of a client.
 const maxOtherCallCount = 1 << 17
 
+// maxSideEffectDuration exceeds the latency of a write to any healthy log.
+const maxSideEffectDuration = 2 * time.Second
+
 // functionState is what a session keeps for the functions of eval.GatewayCall. Most sessions have none.
 type functionState struct {
 	functionLog
@@ -220,13 +223,20 @@ func (s *session) writeSideEffects(home txn.Home, calls ...sql.InternalCall) ([]
 	}
 	writer := newSession(s.gateway, &Settings{StatementTimeout: s.limitTimeout(internalTimeout)})
 	writer.token = txn.MaxPosition(s.token, txn.Position{Era: s.minimumEra})
+	if home == txn.Global {
+		writer.inheritedLockTickets = s.listLockTickets()
+	}
 	writer.startCall()
 	s.sideEffectSession.Store(writer)
 	defer s.sideEffectSession.Store(nil)
 	if err := s.checkDeadline(); err != nil {
 		return nil, err
 	}
+	start := s.gateway.Now()
 	values, token, err := writer.writeInternalCalls(calls...)
+	if s.gateway.measureSince(start) > maxSideEffectDuration {
+		s.stalledHomes = s.stalledHomes.With(home)
+	}
 	s.observe(token)
 	return values, err
 }

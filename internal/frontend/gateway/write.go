@@ -37,9 +37,13 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		} else if isChanged {
 			continue
 		}
+		recordCalls, err := s.listRecordCalls(t, guess.era)
+		if err != nil {
+			return nil, err
+		}
 		token := txn.MaxPosition(s.token, txn.Position{Era: s.minimumEra})
 		request := &executor.Submission{Token: token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
-		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(t.bound)}
+		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(recordCalls)}
 		request.SetPersonalValues(guess.recorder.IterateStoredValues)
 		s.markCopiedValues(request, &guess)
 		request.Section = append(request.Section, t.restoredValues...)
@@ -141,7 +145,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			if err := s.awaitAcknowledgement(outcome, &request.Record.Footprint, homes, guess.erases); err != nil {
 				return nil, err
 			}
-			return s.finishWrite(t, outcome, guess.recorder)
+			return s.finishWrite(t, recordCalls, outcome, guess.recorder)
 		}
 	}
 }
@@ -169,8 +173,9 @@ func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard
 }
 
 // finishWrite returns the client's results for a final outcome.
-func (s *session) finishWrite(t *transaction, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
-	results, err := t.sql.DecodeResults(t.bound, outcome.Results)
+func (s *session) finishWrite(t *transaction, recordCalls []*sql.Call, outcome shard.Outcome, recorder *workspace.Recorder) ([]*sql.Result, error) {
+	results, err := t.sql.DecodeResults(recordCalls, outcome.Results)
+	results = results[:min(len(results), len(t.bound))]
 	if err != nil && outcome.Status == shard.StatusCommitted {
 		return nil, newLostResultsError(outcome, "the transaction committed, but its results cannot be decoded")
 	}
