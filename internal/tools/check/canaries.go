@@ -7,6 +7,17 @@ import (
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
+// listForeignCanaries returns the texts that no file of node may ever hold.
+func listForeignCanaries(manifest *devcluster.Manifest, node devcluster.Node) []string {
+	canaries := []string{history.RefusedCanary}
+	for _, home := range manifest.ListRegions() {
+		if home != node.Region {
+			canaries = append(canaries, history.CanaryPrefix+home+"-")
+		}
+	}
+	return canaries
+}
+
 // checkCanaries searches the files of a stopped cluster for personal values outside their home. A
 // search that could find nothing would prove nothing, so it must also find each region's own values on
 // its nodes, and a shared value on every node and on the links.
@@ -24,11 +35,8 @@ func checkCanaries(report verify.Report, manifest *devcluster.Manifest, captureD
 	for _, node := range manifest.Nodes {
 		search(node.LogFile, history.CanaryPrefix, false)
 		search(node.DataDirectory, history.SharedMarker, true)
-		search(node.DataDirectory, history.RefusedCanary, false)
-		for _, home := range manifest.ListRegions() {
-			if home != node.Region {
-				search(node.DataDirectory, history.CanaryPrefix+home+"-", false)
-			}
+		for _, canary := range listForeignCanaries(manifest, node) {
+			search(node.DataDirectory, canary, false)
 		}
 	}
 	for _, home := range manifest.ListRegions() {

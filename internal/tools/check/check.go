@@ -42,6 +42,8 @@ type Options struct {
 	Faults []string
 	// Log gets a line for each fault and phase, and the counts of outcomes.
 	Log io.Writer
+	// sharesProcessors omits verify.Refusals, since a node without CPU time causes refusals too.
+	sharesProcessors bool
 	// dropsSessionTokens is client.Config.DropsSessionTokens.
 	dropsSessionTokens bool
 }
@@ -55,6 +57,8 @@ type run struct {
 	cluster        *devcluster.Cluster
 	waitUntilReady func(context.Context) error
 	permits        []history.ErrorPermit
+	outages        []history.Outage
+	erasureProbes  []client.ErasureProbe
 	corruptions    []corruption
 	manifest       *devcluster.Manifest
 	workload       *client.Workload
@@ -89,6 +93,9 @@ func Run(ctx context.Context, cluster *devcluster.Cluster, options Options) (ver
 		if err := restoreFiles(); err != nil {
 			return nil, err
 		}
+	}
+	if !r.sharesProcessors {
+		r.report.CheckRefusals(h)
 	}
 	checkCanaries(r.report, manifest, cluster.CaptureDirectory())
 	checkPurge(r.report, manifest, evidence)
@@ -125,7 +132,7 @@ func (r *run) runClients(ctx context.Context, injectFaults func(context.Context)
 	}
 	h = r.workload.Stop()
 	r.report.CheckNoError(verify.Recovery, "read the logs of nodes with a corrupted file", r.permitRepairs())
-	h.LongestFault, h.ErrorPermits = r.longestFault, r.permits
+	h.LongestFault, h.ErrorPermits, h.Outages = r.longestFault, r.permits, r.outages
 	if isRecovered {
 		r.report.CheckNoError(verify.Recovery, "resolve unknown outcomes", callWithTimeout(ctx, r.workload.ResolveUnknownOutcomes))
 		r.report.CheckNoError(verify.Recovery, "wait for deferred calls", callWithTimeout(ctx, r.workload.WaitForDeferredCalls))
@@ -174,6 +181,7 @@ func (r *run) runSchedule(ctx context.Context) error {
 		if err := errors.Join(ctx.Err(), r.restartCrashedNodes(ctx, nil)); err != nil {
 			return err
 		}
+		r.startOutage(ctx, f)
 		r.logEvent(f.Description)
 		if f.RestoreFiles != nil {
 			r.fileRestorers = append(r.fileRestorers, f.RestoreFiles)
@@ -188,7 +196,7 @@ func (r *run) runSchedule(ctx context.Context) error {
 			return fmt.Errorf("%s: %w", f.Description, err)
 		}
 		clock.SleepUnlessDone(ctx, f.Duration)
-		isAvailable := r.checkAvailability(ctx, f)
+		isAvailable := r.checkAvailability(ctx, f) && r.checkFilesDuringFault(ctx, f)
 		if err := errors.Join(r.restartCrashedNodes(ctx, f.Impaired), f.Repair(ctx, r.cluster)); err != nil {
 			return fmt.Errorf("repair after %s: %w", f.Description, err)
 		}

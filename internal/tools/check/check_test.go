@@ -34,7 +34,7 @@ func TestFixedSchedulesKeepEveryPromise(t *testing.T) {
 		t.Run(strings.Join(test.faults, ","), func(t *testing.T) {
 			test.settings.Capture, test.settings.CheckpointInterval, test.settings.PurgeDeadline = true, 2*time.Second, time.Minute
 			cluster := devtest.Start(t, devtest.Options{Settings: test.settings, AddedNodeCount: fault.EstimateAddedNodes(13*time.Second, len(test.faults))})
-			report, err := Run(t.Context(), cluster.Cluster, Options{Seed: 1, Duration: 13 * time.Second, Faults: test.faults, Log: t.Output()})
+			report, err := Run(t.Context(), cluster.Cluster, Options{Seed: 1, Duration: 13 * time.Second, Faults: test.faults, Log: t.Output(), sharesProcessors: true})
 			require.NoError(t, err)
 			report.Print(t.Output())
 			require.Empty(t, report.ListViolated())

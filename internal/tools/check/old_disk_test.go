@@ -27,7 +27,7 @@ func requirePromisesUnderFault(t *testing.T, kind string) {
 	require.Contains(t, fault.ListKinds(), kind)
 	settings := devcluster.Settings{Regions: []string{"eu", "us"}, Capture: true, CheckpointInterval: 2 * time.Second, PurgeDeadline: time.Minute}
 	cluster := devtest.Start(t, devtest.Options{Settings: settings})
-	report, err := Run(t.Context(), cluster.Cluster, Options{Seed: 1, Duration: time.Millisecond, Faults: []string{kind}, Log: t.Output()})
+	report, err := Run(t.Context(), cluster.Cluster, Options{Seed: 1, Duration: time.Millisecond, Faults: []string{kind}, Log: t.Output(), sharesProcessors: true})
 	require.NoError(t, err)
 	report.Print(t.Output())
 	require.Empty(t, report.ListViolated())

@@ -106,6 +106,7 @@ func (r *run) checkRecovery(ctx context.Context) bool {
 	if isRecovered {
 		r.logEvent("all nodes commit")
 		r.revokePermits(codeCatchingUp)
+		r.endOutages()
 	}
 	return isRecovered
 }

@@ -17,7 +17,7 @@ const (
 // runDDL changes the schema under the other clients, and checks the change through another gateway.
 func (c *client) runDDL(ctx context.Context) {
 	id := c.allocateID()
-	switch c.random.IntN(5) {
+	switch c.random.IntN(6) {
 	case 0:
 		if c.runDefinition(ctx, history.KindChange, "", formatRoutines(id)) {
 			c.moveToAnotherGateway(ctx)
@@ -46,6 +46,8 @@ func (c *client) runDDL(ctx context.Context) {
 		c.alterItems(ctx, id)
 	case 4:
 		c.runMigration(ctx, id)
+	case 5:
+		c.runFailingMigration(ctx, id)
 	}
 	c.sleepUpTo(maxDDLDelay)
 }
@@ -73,6 +75,20 @@ func (c *client) runMigration(ctx context.Context, id int64) {
 		c.compareValue(ctx, "SELECT sum(id)::bigint FROM "+name, id)
 		c.runDefinition(ctx, history.KindDrop, name, "DROP TABLE "+name)
 	}
+}
+
+// runFailingMigration adds a cascading foreign key to rows that other clients delete. One row has no parent, so the
+// key never exists, and must delete nothing.
+func (c *client) runFailingMigration(ctx context.Context, id int64) {
+	name, home := fmt.Sprint(tablePrefix, id), c.chooseHome()
+	script := fmt.Sprintf("CREATE TABLE %s (home region, id bigint, PRIMARY KEY (home, id)); INSERT INTO %[1]s SELECT '%s', generate_series(-1, %d)", name, home, itemsPerHome-1)
+	if !c.runDefinition(ctx, history.KindCreate, name, script) {
+		return
+	}
+	o := &history.Operation{Kind: history.KindChange, Form: history.FormStatement, IsGlobal: true, ExpectedCode: "23503"}
+	c.runOperation(ctx, o, newStatement("ALTER TABLE "+name+" ADD FOREIGN KEY (home, id) REFERENCES items ON DELETE CASCADE"))
+	c.compareValue(ctx, "SELECT count(*) FROM "+name, itemsPerHome+1)
+	c.runDefinition(ctx, history.KindDrop, name, "DROP TABLE "+name)
 }
 
 // runDefinition runs DDL, and reports whether it committed in a session that can be continued.

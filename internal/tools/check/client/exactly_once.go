@@ -28,6 +28,11 @@ func (c *client) runIdempotentAppend(ctx context.Context) {
 		return via.runPipeline(ctx, t.statements...)
 	}
 	c.recordOperation(ctx, t.operation, func(ctx context.Context) error {
+		if c.drawPercent(20) {
+			if err := c.failKeyedWrite(ctx, setKey); err != nil {
+				return uncommittedError{err}
+			}
+		}
 		err := send(ctx, c.connection)
 		var first history.Operation
 		if recordOutcome(&first, err); first.Outcome == history.Refused || err == nil && !c.drawPercent(20) {
@@ -46,10 +51,21 @@ func (c *client) runIdempotentAppend(ctx context.Context) {
 		}
 		return err
 	})
-	// A statement that does not compile leaves the key set.
-	if t.operation.Outcome != history.Committed {
-		c.disconnect()
+}
+
+// failKeyedWrite sends a write that fails after setKey, and then one without a key, as the next user of a pooled
+// connection would. If that one claimed the key, the key's own write would be lost.
+func (c *client) failKeyedWrite(ctx context.Context, setKey string) error {
+	if err := c.connection.runText(ctx, setKey); err != nil {
+		return err
 	}
+	value := choose(c.random, "'text'", "missing_column", "1 / 0")
+	if err := c.connection.runText(ctx, fmt.Sprintf("INSERT INTO probes VALUES ('%s', %s)", c.region, value)); !hasCode(err, "22P02", "42703", "22012") {
+		return err
+	}
+	// Its outcome is not that of the append.
+	_ = c.connection.runStatements(ctx, c.newProbeStatement(c.region))
+	return nil
 }
 
 // runDeferredAppend appends to a local list, and defers an append to a list of any home.

@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/tools/check/history"
 )
@@ -56,4 +57,36 @@ func (w *Workload) WaitForPurge(ctx context.Context) (evidence PurgeEvidence, er
 		}
 	}
 	return evidence, nil
+}
+
+// ErasureProbe is an erased subject that no other client uses.
+type ErasureProbe struct {
+	Home, Canary string
+	id           int64
+}
+
+// ProbeErasure stores a new subject through gateway, and erases it.
+func (w *Workload) ProbeErasure(ctx context.Context, gateway Gateway) (probe ErasureProbe, err error) {
+	err = w.retryAfterAnyError(ctx, gateway, func(c *connection) error {
+		id := w.allocateID()
+		probe = ErasureProbe{Home: gateway.Region, Canary: fmt.Sprintf("%s%s-%d-probe", history.CanaryPrefix, gateway.Region, id), id: id}
+		return c.runStatements(ctx, newStatement("INSERT INTO erasure_probes VALUES ($1, $2, $3)", probe.Home, id, probe.Canary),
+			newStatement(fmt.Sprintf("CALL domicile.erase('erasure_probes', '%s', %d)", probe.Home, id)))
+	})
+	return probe, err
+}
+
+// ListPurgedCanaries returns the values of those of probes whose erasures gateway reports as purged.
+func (w *Workload) ListPurgedCanaries(ctx context.Context, gateway Gateway, probes []ErasureProbe) (canaries []string, err error) {
+	query := newStatement("SELECT subject_id FROM domicile.erasures WHERE subject_table = 'erasure_probes' AND purged_at IS NOT NULL")
+	query.consume = func(rows [][]string) error {
+		for _, probe := range probes {
+			if slices.ContainsFunc(rows, func(row []string) bool { return row[0] == fmt.Sprint(probe.id) }) {
+				canaries = append(canaries, probe.Canary)
+			}
+		}
+		return nil
+	}
+	err = w.retryAfterAnyError(ctx, gateway, func(c *connection) error { return c.runStatements(ctx, query) })
+	return canaries, err
 }

@@ -39,6 +39,20 @@ BEGIN
     RETURN true;
 END $$;
 
+-- The key of the new row depends on a contended counter, so the gateway often retries the call.
+CREATE OR REPLACE FUNCTION draw_id(p_home region) RETURNS bigint LANGUAGE plpgsql AS $$
+DECLARE
+    v_number bigint;
+    v_id bigint;
+BEGIN
+    UPDATE counters SET draw_count = draw_count + 1 WHERE home = p_home AND id = 0 RETURNING draw_count INTO v_number;
+    INSERT INTO draws (home, draw_number) VALUES (p_home, v_number) RETURNING id INTO v_id;
+    IF v_number % 2 = 0 THEN
+        INSERT INTO draws (home, draw_number) VALUES (p_home, -v_number) RETURNING id INTO v_id;
+    END IF;
+    RETURN v_id;
+END $$;
+
 CREATE OR REPLACE FUNCTION get_version() RETURNS bigint LANGUAGE plpgsql AS $$
 BEGIN
     RETURN {version};

@@ -15,5 +15,9 @@ CREATE TABLE copies (
     FOREIGN KEY (home, subject_id) REFERENCES subjects (home, id)
 );
 
+CREATE TABLE counters (home region, id bigint, draw_count bigint NOT NULL, PRIMARY KEY (home, id));
+CREATE TABLE draws (home region, draw_number bigint, id bigserial, PRIMARY KEY (home, draw_number));
+
+CREATE TABLE erasure_probes (home region, id bigint, secret personal.text, PRIMARY KEY (home, id));
 CREATE TABLE probes (home region, id bigint, marker text, PRIMARY KEY (home, id));
 CREATE TABLE global.global_probes (id bigint PRIMARY KEY);

@@ -54,6 +54,7 @@ func (w *Workload) Setup(ctx context.Context) error {
 			w.history.OpeningBalances[history.FormatKey(home, id)] = balance
 			fmt.Fprintf(&rows, "INSERT INTO accounts VALUES ('%s', %d, %d);", home, id, balance)
 		}
+		fmt.Fprintf(&rows, "INSERT INTO counters VALUES ('%s', 0, 0);", home)
 		for id := range subjectsPerHome {
 			fmt.Fprintf(&rows, "INSERT INTO subjects VALUES ('%s', %d, NULL); INSERT INTO copies VALUES ('%[1]s', %[2]d, 0, NULL);", home, id)
 		}

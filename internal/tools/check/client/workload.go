@@ -126,6 +126,7 @@ func (w *Workload) Start(ctx context.Context) {
 			start(c, (*client).runBankOperation)
 		}
 		start(mixed, (*client).runItemOperation)
+		start(mixed, (*client).drawSequenceValue)
 		for _, c := range []client{local, local, mixed} {
 			start(c, (*client).runSecretOperation)
 		}

@@ -28,6 +28,7 @@ var kinds = []kind{
 	{name: "cut-region", build: func(t targets) Fault { return newRegionCut(t.node.Region) }},
 	{name: "lose-region", build: buildRegionLoss},
 	{name: "cut-link", build: buildLinkCut},
+	{name: "cut-zone-from-region", build: buildPartialCut},
 	{name: "cut-one-way", build: buildOneWayCut},
 	{name: "cut-two-regions", build: func(t targets) Fault {
 		return combineFaults(t, newRegionCut(t.node.Region), newRegionCut(t.foreign.Region))
@@ -131,6 +132,11 @@ func buildLinkCut(t targets) Fault {
 	f := newCut(t.node.Region, t.foreign.Region)
 	f.Isolated = []string{t.node.Region}
 	return f
+}
+
+// buildPartialCut cuts a zone from the rest of its own region, or from one other region.
+func buildPartialCut(t targets) Fault {
+	return newCut(t.node.Zone, []string{t.node.Region, t.foreign.Region}[t.random.IntN(2)], t.node.Zone)
 }
 
 // impairLinks marks the nodes or the region of selector, whose links to everything else f disturbs.

@@ -144,6 +144,8 @@ type Operation struct {
 	// HasWrite is set for an operation of KindReadSecrets that also writes.
 	HasWrite bool `json:"has_write,omitempty"`
 	Parent   int  `json:"parent,omitempty"`
+	// ExpectedCode is set for an operation that must not commit. It is its SQLSTATE without a fault.
+	ExpectedCode string `json:"expected_code,omitempty"`
 	// Session is shared by operations on one connection, or on connections that passed the token on.
 	Session  int64  `json:"session"`
 	Node     string `json:"node"`
@@ -193,11 +195,21 @@ type ErrorPermit struct {
 	End   time.Duration `json:"end_ns"`
 }
 
+// Outage lasts from the start of a fault until every node is ready again.
+type Outage struct {
+	// ImpairedZones maps each zone with a node that need not serve to its region.
+	ImpairedZones   map[string]string `json:"impaired_zones"`
+	IsolatedRegions []string          `json:"isolated_regions"`
+	Start           time.Duration     `json:"start_ns"`
+	End             time.Duration     `json:"end_ns"`
+}
+
 // History is a whole run. The operations of one session are in their order.
 type History struct {
 	OpeningBalances map[string]int64 `json:"opening_balances"`
 	LongestFault    time.Duration    `json:"longest_fault_ns"`
 	ErrorPermits    []ErrorPermit    `json:"error_permits"`
+	Outages         []Outage         `json:"outages"`
 	// Final is nil if the cluster did not recover.
 	Final      *FinalState  `json:"final"`
 	Operations []*Operation `json:"-"`

@@ -24,6 +24,7 @@ const (
 	FreshReads   Promise = "fresh-reads"
 	Atomicity    Promise = "atomicity"
 	Errors       Promise = "errors"
+	Refusals     Promise = "refusals"
 	Residency    Promise = "residency"
 	Erasure      Promise = "erasure"
 	Purge        Promise = "purge"
@@ -35,7 +36,7 @@ const (
 
 // Promises lists the promises in the order of a Report.
 var Promises = []Promise{
-	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Residency, Erasure, Purge, Restore, Availability, Recovery, Replicas,
+	Saved, Serializable, Bank, Indexes, Sessions, FreshReads, Atomicity, Errors, Refusals, Residency, Erasure, Purge, Restore, Availability, Recovery, Replicas,
 }
 
 // maxExampleCount bounds the violations of one promise that a Report describes.

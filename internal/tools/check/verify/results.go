@@ -14,7 +14,7 @@ const longFaultDuration = 30 * time.Second
 // isExpectedError reports whether a correct database may answer o with its code while nodes fail.
 func isExpectedError(h *history.History, o *history.Operation) bool {
 	switch o.Code {
-	case "55R01", "55P03", "53000", "57014", history.CodeDisconnected:
+	case o.ExpectedCode, "55R01", "55P03", "53000", "57014", history.CodeDisconnected:
 		return true
 	case "57P01", "57P03":
 		return slices.ContainsFunc(h.ErrorPermits, func(permit history.ErrorPermit) bool {
@@ -38,6 +38,9 @@ func isExpectedError(h *history.History, o *history.Operation) bool {
 
 func (r Report) checkErrors(h *history.History) {
 	for _, o := range h.Operations {
+		if o.ExpectedCode != "" {
+			r.Check(Errors, o.Outcome != history.Committed, "%v committed, expected %s", o, o.ExpectedCode)
+		}
 		if o.Outcome != history.Committed && o.Form != history.FormDeferred {
 			r.Check(Errors, isExpectedError(h, o), "%v failed with %s: %s", o, o.Code, o.Message)
 			for i := 1; i < len(o.Statuses); i++ {
