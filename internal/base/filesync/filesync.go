@@ -6,6 +6,7 @@ import (
 	"io"
 	"os"
 	"path/filepath"
+	"syscall"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 )
@@ -22,7 +23,8 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 }
 
 // RemoveDirectory removes path, if it exists, with all that it contains. If path is a symbolic link to a directory, it
-// durably empties that first, since no purge would find its files afterwards. The caller syncs the parent of path.
+// durably empties that first, since no purge would find its files afterwards. A mount point is only emptied.
+// The caller syncs the parent of path.
 func RemoveDirectory(fileSystem vfs.FS, path string) error {
 	if info, err := fileSystem.Stat(path); err != nil && !errors.Is(err, os.ErrNotExist) {
 		return err
@@ -35,7 +37,10 @@ func RemoveDirectory(fileSystem vfs.FS, path string) error {
 			return err
 		}
 	}
-	return fileSystem.RemoveAll(path)
+	if err := fileSystem.RemoveAll(path); !errors.Is(err, syscall.EBUSY) {
+		return err
+	}
+	return nil
 }
 
 // SyncRoot is SyncDirectory for the directory of root.

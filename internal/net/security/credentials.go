@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"net/url"
+	"path"
 	"os"
 	"slices"
 	"time"
@@ -87,7 +88,8 @@ func (c *Credentials) GetExpiry() time.Time {
 	return slices.MinFunc([]time.Time{c.peer.Leaf.NotAfter, c.Server.Leaf.NotAfter, c.authorityExpiry}, time.Time.Compare)
 }
 
-// NewPeerConfig returns the configuration for either end of a connection with the node expected.
+// NewPeerConfig returns the configuration for either end of a connection with the node expected. An empty Name
+// stands for any node of its Region.
 func (c *Credentials) NewPeerConfig(expected Identity) *tls.Config {
 	config := c.NewAnyPeerConfig()
 	config.VerifyConnection = func(state tls.ConnectionState) error { return c.verifyPeer(state.PeerCertificates, expected) }
@@ -121,6 +123,9 @@ func (c *Credentials) buildChains(leaf *x509.Certificate) ([][]*x509.Certificate
 func (c *Credentials) verifyPeer(chain []*x509.Certificate, expected Identity) error {
 	if err := c.verifyChain(chain); err != nil {
 		return err
+	}
+	if expected.Name == "" && len(chain[0].URIs) == 1 {
+		expected.Name = path.Base(chain[0].URIs[0].Path)
 	}
 	if actual, expectedURI := chain[0].URIs, expected.listURIs()[0]; len(actual) != 1 || actual[0].String() != expectedURI.String() {
 		return fmt.Errorf("the certificate is for %v, expected [%v]: node %q of region %q", actual, expectedURI, expected.Name, expected.Region)

@@ -8,6 +8,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math/rand/v2"
 	"net/http"
 	"slices"
 	"strings"
@@ -137,7 +138,8 @@ func (c *Client) ApplyChange(ctx context.Context, change Change) (*Status, error
 			c.reportProgress(err.Error())
 		}
 		select {
-		case <-time.After(clientPollInterval):
+		// Two commands that refuse each other must not repeat in step.
+		case <-time.After(clientPollInterval + rand.N(clientPollInterval)):
 		case <-ctx.Done():
 			return nil, fmt.Errorf("%w; repeat the command to continue: %s", context.Cause(ctx), c.lastProgress)
 		}

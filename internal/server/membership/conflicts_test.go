@@ -112,3 +112,38 @@ func TestMemberKeepsItsIdentity(t *testing.T) {
 		require.ErrorContains(t, err, "node eu-a-2 joined with id 7 in zone a of region eu", name)
 	}
 }
+
+func TestMoveKeepsTheCrossRegionQuorum(t *testing.T) {
+	processes := startProcesses(t, "eu", "us", "br")
+	for _, p := range processes {
+		p.isUnreachable.Store(p.Self.Region == "br")
+	}
+	// This move never finishes, so five of the nine voters remain.
+	require.NoError(t, replaceHost(t, processes, "eu-b-1", "eu-a"))
+	require.ErrorContains(t, replaceHost(t, processes, "us-b-1", "us-a"), "4 voters, and it needs 5")
+	processes["br-a-1"].isUnreachable.Store(false)
+	require.NoError(t, replaceHost(t, processes, "us-b-1", "us-a"))
+}
+
+func TestForeignCopyWithoutAMoveIsNotRefused(t *testing.T) {
+	processes := startProcesses(t, "eu", "us")
+	own := processes["eu-c-1"]
+	withSpare, err := own.GetPlacement().planChange(Change{Join: &processes["eu-a-2"].Self, IsSpare: true}, reachAll)
+	require.NoError(t, err)
+	require.NoError(t, own.Directory.Merge(encodeJSON([]*Placement{withSpare}), true))
+	require.Zero(t, own.GetPlacement().Version)
+}
+
+func TestUnknownForeignNodeMayIntroduceItself(t *testing.T) {
+	processes := startProcesses(t, "eu", "us")
+	uninformed := processes["us-a-1"]
+	for _, name := range []string{"eu-a-2", "us-b-2"} {
+		uninformed.editClusterFile(t, name, func(node *config.Node) { node.ID, node.Name = node.ID+100, "unused-"+name })
+	}
+	uninformed.isUnreachable.Store(true)
+	require.NoError(t, replaceHost(t, processes, "eu-b-1", "eu-a"))
+	uninformed.isUnreachable.Store(false)
+	require.Nil(t, processes["us-b-2"].exchange(t.Context(), uninformed.Self, exchangeRequest{}), "an unknown node has no authority in the own region")
+	require.NotNil(t, processes["eu-a-2"].exchange(t.Context(), uninformed.Self, exchangeRequest{}))
+	require.Equal(t, "eu-a-2", uninformed.Directory.GetHost(1).Name)
+}

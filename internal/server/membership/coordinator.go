@@ -42,7 +42,7 @@ type Coordinator struct {
 	Topology  *placement.Topology
 	Directory *Directory
 	Host      Host
-	// NewTLSConfig is nil without TLS. Its result must accept only the certificate of the Member.
+	// NewTLSConfig is nil without TLS. Its result must accept only the certificate of the Member, or any of its region if it has no Name.
 	NewTLSConfig func(Member) *tls.Config
 	// RebuildAfter is how long a node may be dead before its virtual nodes move. If negative, they never do.
 	RebuildAfter time.Duration
@@ -129,26 +129,48 @@ func (c *Coordinator) checkRedundancy(ctx context.Context, moves []Assignment, i
 	return nil
 }
 
-// requireComplete fails unless all of virtualNodes have caught up and vote, by placements that include those
-// of every answer.
+// requireComplete fails unless all of virtualNodes have caught up and vote.
 func (c *Coordinator) requireComplete(ctx context.Context, virtualNodes []txn.NodeID, ignoresReservations bool) error {
-	var hosts []Member
+	states := c.collectReplicaStates(ctx, virtualNodes)
 	for _, id := range virtualNodes {
-		hosts = append(hosts, c.Directory.GetHost(id))
-	}
-	reports := c.collectReports(ctx, hosts, nil)
-	current := c.Directory.current.Load()
-	for i, id := range virtualNodes {
-		a := *current.placements[c.Topology.GetLocation(id).Region].getAssignment(id)
-		problem := reports[a.Host].findProblem(a)
-		if problem == "" && reports[a.Host].IsReserved && !ignoresReservations {
+		problem := states[id].problem
+		if problem == "" && states[id].isReserved && !ignoresReservations {
 			problem = "another change is about to stop it"
 		}
 		if problem != "" {
-			return fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, hosts[i].Name, problem)
+			return fmt.Errorf("%w: the move needs virtual node %d on %s, but %s", ErrRetryable, id, c.Directory.GetHost(id).Name, problem)
 		}
 	}
 	return nil
+}
+
+// replicaState is what a Report says of one virtual node.
+type replicaState struct {
+	problem    string
+	isReserved bool
+}
+
+// collectReplicaStates judges virtualNodes by placements that include those of every answer.
+func (c *Coordinator) collectReplicaStates(ctx context.Context, virtualNodes []txn.NodeID) map[txn.NodeID]replicaState {
+	hostsByRegion := make([][]Member, c.Topology.GetRegions().Count())
+	for _, id := range virtualNodes {
+		region := c.Topology.GetLocation(id).Region
+		hostsByRegion[region] = append(hostsByRegion[region], c.Directory.GetHost(id))
+	}
+	reportsByRegion := make([]map[txn.NodeID]*Report, len(hostsByRegion))
+	var calls sync.WaitGroup
+	for region, hosts := range hostsByRegion {
+		calls.Go(func() { reportsByRegion[region] = c.collectReports(ctx, hosts, nil) })
+	}
+	calls.Wait()
+	current, states := c.Directory.current.Load(), map[txn.NodeID]replicaState{}
+	for _, id := range virtualNodes {
+		region := c.Topology.GetLocation(id).Region
+		a := *current.placements[region].getAssignment(id)
+		report := reportsByRegion[region][a.Host]
+		states[id] = replicaState{problem: report.findProblem(a), isReserved: report != nil && report.IsReserved}
+	}
+	return states
 }
 
 func (c *Coordinator) commitPlacement(next *Placement) error {

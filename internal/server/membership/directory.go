@@ -183,6 +183,10 @@ func (d *Directory) Merge(encoded []byte, isForeign bool) error {
 	if !isForeign || index < 0 {
 		return d.adoptPlacements(received...)
 	}
+	if slices.Equal(received[index].Assignments, own.Assignments) {
+		// No incarnation is superseded. After a recovery, the sender's mirror may be the only source of that placement.
+		return d.adoptPlacements(slices.DeleteFunc(received, func(p *Placement) bool { return p != nil && p.Region == own.Region })...)
+	}
 	d.mutex.Lock()
 	defer d.mutex.Unlock()
 	if known := d.foreignCopy.Load(); known == nil || known.Version < received[index].Version {

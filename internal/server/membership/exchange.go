@@ -115,6 +115,11 @@ func (c *Coordinator) buildTLSConfig(member Member) *tls.Config {
 // ServeExchange answers a connection whose preamble names no virtual node as its destination.
 func (c *Coordinator) ServeExchange(connection net.Conn, preamble transport.Preamble) {
 	source, isKnown := c.Directory.FindHost(preamble.Source, preamble.SourceVirtualNode)
+	if !isKnown && c.Topology.HasNode(preamble.SourceVirtualNode) {
+		// Another region may have added the node since this process last heard from it.
+		source.Region = c.Directory.GetHost(preamble.SourceVirtualNode).Region
+		isKnown = c.isForeign(source)
+	}
 	if !isKnown || preamble.Destination != c.Self.ID || connection.SetDeadline(time.Now().Add(exchangeTimeout)) != nil {
 		return
 	}

@@ -2,15 +2,19 @@ package membership
 
 import (
 	"context"
+	"maps"
 	"math/rand/v2"
 	"slices"
+	"sync"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 const (
-	monitorInterval = time.Second
+	monitorInterval         = time.Second
+	foreignExchangeInterval = 5 * time.Second
 	// rebuildRetryInterval is the time between attempts, and warnings, while a dead node cannot be rebuilt.
 	rebuildRetryInterval = 10 * time.Second
 	// DefaultRebuildAfter outlasts a reboot.
@@ -20,6 +24,13 @@ const (
 // Run exchanges placements with a few members of the region each second, until ctx ends. It records
 // who has deleted retired files, and rebuilds a member that stays silent.
 func (c *Coordinator) Run(ctx context.Context) {
+	var background sync.WaitGroup
+	defer background.Wait()
+	background.Go(func() {
+		for clock.SleepUnlessDone(ctx, foreignExchangeInterval) {
+			c.exchangeWithOtherRegion(ctx)
+		}
+	})
 	rebuildAt := map[txn.NodeID]time.Time{}
 	for ctx.Err() == nil {
 		// The read fails while this process has no gateway. The exchanges then bring the placement.
@@ -41,6 +52,15 @@ func (c *Coordinator) Run(ctx context.Context) {
 		case <-ctx.Done():
 		case <-time.After(monitorInterval):
 		}
+	}
+}
+
+// exchangeWithOtherRegion sends the placements to a random node abroad. Peer connections carry them too, but a region
+// that has missed the replacement of every node that it knows accepts none.
+func (c *Coordinator) exchangeWithOtherRegion(ctx context.Context) {
+	members := slices.DeleteFunc(slices.Collect(maps.Values(c.Directory.current.Load().members)), func(m Member) bool { return m.Region == c.Self.Region || m.IsRemoved })
+	if len(members) > 0 {
+		c.exchange(ctx, members[rand.N(len(members))], exchangeRequest{})
 	}
 }
 

@@ -2,6 +2,7 @@ package membership
 
 import (
 	"context"
+	"fmt"
 	"slices"
 	"time"
 
@@ -37,8 +38,42 @@ func (c *Coordinator) prepareMoves(ctx context.Context, moves, running []Assignm
 	if err := c.checkRedundancy(ctx, moves, false); err != nil {
 		return err
 	}
+	if err := c.checkCrossRegionQuorums(ctx, running); err != nil {
+		return err
+	}
 	c.suspendVirtualNodes(ctx, running)
 	return c.checkRedundancy(ctx, moves, true)
+}
+
+// checkCrossRegionQuorums fails if the global log or that of home world has a quorum, and would lose it without running.
+// A moved voter catches up only from a quorum. A region that is cut off has none to lose.
+func (c *Coordinator) checkCrossRegionQuorums(ctx context.Context, running []Assignment) error {
+	isMoved := func(id txn.NodeID) bool {
+		return slices.ContainsFunc(running, func(a Assignment) bool { return a.VirtualNode == id })
+	}
+	votersByHome := map[txn.Home][]txn.NodeID{}
+	var allVoters []txn.NodeID
+	for _, home := range []txn.Home{txn.Global, c.Topology.GetWorld()} {
+		if voters := c.Topology.ListSequencers(txn.Stream{Home: home}); slices.ContainsFunc(voters, isMoved) {
+			votersByHome[home], allVoters = voters, append(allVoters, voters...)
+		}
+	}
+	states := c.collectReplicaStates(ctx, allVoters)
+	for home, voters := range votersByHome {
+		completeCount, remainingCount := 0, 0
+		for _, id := range voters {
+			if states[id].problem != "" {
+				continue
+			}
+			if completeCount++; !isMoved(id) && !states[id].isReserved {
+				remainingCount++
+			}
+		}
+		if quorum := len(voters)/2 + 1; completeCount >= quorum && remainingCount < quorum {
+			return fmt.Errorf("%w: the move would leave the log of %s %d voters, and it needs %d", ErrRetryable, c.Topology.GetHomeName(home), remainingCount, quorum)
+		}
+	}
+	return nil
 }
 
 // suspendVirtualNodes returns once they have stopped or do not answer.

@@ -1,0 +1,8 @@
+# F195: moves in two regions cost `world` its quorum
+
+- **Found by** the `membership` tester.
+- **Symptom:** With br cut off, one replacement each in eu and us stopped `world` and global writes until the heal.
+- **Cause:** A change checked only the two regional replicas. Four of nine voters remained, and new voters catch up only from a quorum.
+- **Fix:** After reserving its nodes, a change counts the complete and unreserved voters of both cross-region logs. It waits if they have a quorum now and would lose it.
+- **Test:** `membership.TestMoveKeepsTheCrossRegionQuorum`.
+- **Cost:** One wide-area exchange for each change, or 3 s if a voter is unreachable.
