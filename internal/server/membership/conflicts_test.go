@@ -120,6 +120,7 @@ func TestMoveKeepsTheCrossRegionQuorum(t *testing.T) {
 	}
 	// This move never finishes, so five of the nine voters remain.
 	require.NoError(t, replaceHost(t, processes, "eu-b-1", "eu-a"))
+	require.NoError(t, processes["eu-c-1"].refreshPlacement())
 	require.ErrorContains(t, replaceHost(t, processes, "us-b-1", "us-a"), "4 voters, and it needs 5")
 	processes["br-a-1"].isUnreachable.Store(false)
 	require.NoError(t, replaceHost(t, processes, "us-b-1", "us-a"))
