@@ -9,7 +9,7 @@ import (
 
 // AwaitStageEnd waits until the staged change that blocked a statement of s has ended.
 func (c *Coordinator) AwaitStageEnd(s Session) error {
-	for start := time.Now(); ; {
+	for start, visibleAt := time.Now(), time.Now(); ; {
 		if err := s.PausePolling(); err != nil {
 			return err
 		}
@@ -23,7 +23,9 @@ func (c *Coordinator) AwaitStageEnd(s Session) error {
 			return nil
 		}
 		isHidden := !c.Gateway.IsHomeCurrent(txn.Global) || stage.HasHomedRecord && c.Gateway.CheckReachable(stage.GetDecisionHome(c.Topology.GetWorld())) != nil
-		if isHidden && time.Since(start) >= c.UnavailableAfter {
+		if !isHidden {
+			visibleAt = time.Now()
+		} else if time.Since(visibleAt) >= c.UnavailableAfter {
 			return sqlerr.New(sqlerr.LockNotAvailable, "the statement awaits a schema change of region %q whose outcome a cut has hidden", c.Topology.GetHomeName(stage.Home))
 		}
 		if err := s.CheckLockTimeout(start); err != nil {
