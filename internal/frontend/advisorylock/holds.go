@@ -163,16 +163,12 @@ func (l *Locks) releaseHolds(isUnused func(lockID) bool) {
 	l.session.AwaitDetached(func() { l.releaseAfter(token, pending, released...) })
 }
 
-// releaseAfter sequences the release of holds after token and pending, which may be nil, and renews them until then. A
-// release that fails is not an error, since the holds expire.
+// releaseAfter sequences the release of holds after token and pending, which may be nil. If that takes long or fails, the
+// holds expire, as those of a lost gateway do.
 func (l *Locks) releaseAfter(token txn.Position, pending *PendingWrites, holds ...*hold) {
-	for pending != nil {
-		select {
-		case <-pending.Done:
-			token, pending = txn.MaxPosition(token, pending.Position), nil
-		case <-time.After(lockRenewalInterval):
-			l.renewHolds(holds)
-		}
+	if pending != nil {
+		<-pending.Done
+		token = txn.MaxPosition(token, pending.Position)
 	}
 	_, _ = l.session.QueryInternal(token, releaseTimeout, l.listUpdates(sql.ReleaseLock, holds...)...)
 }

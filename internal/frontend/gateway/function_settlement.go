@@ -96,6 +96,7 @@ func (g *Gateway) awaitFinalAnswer(ticket *txnstatus.Ticket) txnstatus.Answer {
 		if answer, err := s.fetchAnswer(ticket); err == nil && answer.State != txnstatus.Pending || s.sleep(outcomePollInterval) != nil {
 			return answer
 		}
+		s.advanceGlobalLog(ticket)
 	}
 }
 

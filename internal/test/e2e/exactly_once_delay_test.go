@@ -49,3 +49,22 @@ func TestDeferredCallOutlastsAStalledSideEffect(t *testing.T) {
 		return rows == "failed"
 	}, 50*time.Second, time.Second)
 }
+
+func TestLockOfAClosedSessionOutlastsNoLostWrite(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us", "br"}}})
+	successor, id := connect(t, cluster, "eu-a"), 0
+	successor.query("CREATE TABLE global.fares (id int PRIMARY KEY)")
+	// The write must be submitted before its gateway notices the cut. The timeout outlasts its record, but not the lease.
+	waitUntil(t, "a holder's write is lost", func() bool {
+		id++
+		holder, lock := connect(t, cluster, "br-a"), fmt.Sprintf("SELECT pg_advisory_lock(%d)", id)
+		holder.query(lock + "; SET statement_timeout = 8500")
+		require.NoError(t, cluster.Cut(t.Context(), "br", ""))
+		_, err := holder.tryQuery(fmt.Sprintf("INSERT INTO global.fares VALUES (%d)", id))
+		require.NoError(t, cluster.Heal(t.Context()))
+		require.NoError(t, holder.Close(t.Context()))
+		successor.query(lock)
+		return getTicket(err) != ""
+	})
+}
