@@ -173,7 +173,7 @@ func (u *submitter) completeHeader(now txn.Time, request *Submission) bool {
 		return true
 	}
 	record.Homes, record.Buckets = record.Footprint.CollectHomes(), record.Footprint.CollectBuckets()
-	transferTime := transferTimePerMiB * time.Duration(len(record.Program)+len(request.Section)) >> 20
+	transferTime := transferTimePerMiB * time.Duration(record.MeasureMaxLength()+len(request.Section)) >> 20
 	arrival := status.estimateArrival(now, record.Homes).Add(transferTime + request.estimateCopyTime())
 	record.Expiry = arrival.Add(localLifetime)
 	if request.IsHomeSequenced || record.Homes == txn.NewHomeSet(u.region) {
