@@ -1,7 +1,8 @@
-# F173: resuming a paused region stalls the others' global writes (open)
+# F173: resuming a paused region stalled the others' global writes
 
 - **Found by** the `histories` tester.
 - **Symptom:** After br had been paused for 20 s, global writes in eu and us got 40003 for about 30 s.
-- **Cause:** `receiveClockReply` accepts replies of any age, so one era is scheduled `maxEraLead` ahead, and every later one follows it.
-- **Fix:** Not attempted.
-- **Test:** the expected failure `F173` in `knownissues`.
+- **Cause:** The replies to the probes that had waited in br's sockets replaced all samples. One era was scheduled `maxEraLead` ahead, and every later one followed it.
+- **Fix:** That of [F161](bug-f161-slow-region-global-writes.md). The lead has its own samples, which a late reply does not displace.
+- **Test:** `TestUnusableRegionDelaysNoEra/paused`.
+- **Cost:** None.

@@ -15,8 +15,9 @@ const (
 	delaySampleCount   = 16
 	// minClockStep is the change of the clock between two probes that counts as a step.
 	minClockStep = 2 * time.Second
-	// maxNewestRoundTrip bounds the effect of one sample, which may include a stall of this node.
-	maxNewestRoundTrip = 2 * time.Second
+	// maxUsableRoundTrip bounds the round trip that eras allow for. A longer one includes a pause of either node, or
+	// leads to a home that lags too far for gateways to send it records.
+	maxUsableRoundTrip = 2 * time.Second
 	// minRoundTripRise is how far a sample must exceed twice the fastest one to count as a rise.
 	minRoundTripRise = 50 * time.Millisecond
 )
@@ -46,7 +47,9 @@ type delaySummary struct {
 }
 
 type delayEstimator struct {
-	homes      []delayEstimate
+	homes []delayEstimate
+	// usable is homes without the samples above maxUsableRoundTrip.
+	usable     []delayEstimate
 	timer      periodicTimer
 	probeCount int
 	// world holds the samples of worldLeader alone, whose clock may be ahead of that of its region's leader.
@@ -57,7 +60,8 @@ type delayEstimator struct {
 }
 
 func newDelayEstimator(topology *placement.Topology) delayEstimator {
-	return delayEstimator{homes: make([]delayEstimate, topology.GetRegions().Count())}
+	regionCount := topology.GetRegions().Count()
+	return delayEstimator{homes: make([]delayEstimate, regionCount), usable: make([]delayEstimate, regionCount)}
 }
 
 func (e *delayEstimate) addSample(sample delaySample) {
@@ -116,6 +120,7 @@ func (x *Executor) probeClocks(now txn.Time) {
 	// Samples from before a step would put positions and expiries as far from the logs' time.
 	if probedAt := x.delays.timer.firedAt; probedAt != 0 && now.Sub(probedAt).Abs() >= minClockStep {
 		clear(x.delays.homes)
+		clear(x.delays.usable)
 		x.delays.world, x.delays.steppedAt = delayEstimate{}, now
 	}
 	if !x.isClockUsable() || !x.delays.timer.fire(now, clockProbeInterval) {
@@ -150,7 +155,8 @@ func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 	if err != nil || sentAt < x.delays.steppedAt || sentAt > now {
 		return err
 	}
-	estimate := &x.delays.homes[x.config.Topology.GetLocation(m.From).Region]
+	region := x.config.Topology.GetLocation(m.From).Region
+	estimate := &x.delays.homes[region]
 	sample := delaySample{arrival: receivedAt.Sub(sentAt), roundTrip: now.Sub(sentAt)}
 	if m.From == x.delays.worldLeader {
 		x.delays.world.addSample(sample)
@@ -158,6 +164,9 @@ func (x *Executor) receiveClockReply(now txn.Time, m message.Message) error {
 	// A slow follower's sample would show a rise, which causes its next probe, and so delay all positions in its home.
 	if x.isRegionLeader(now, m.From) || !isRise(estimate.getNewestRoundTrip(), now.Sub(sentAt)) {
 		estimate.addSample(sample)
+		if sample.roundTrip <= maxUsableRoundTrip {
+			x.delays.usable[region].addSample(sample)
+		}
 	}
 	return nil
 }
@@ -173,7 +182,7 @@ func (x *Executor) isRegionLeader(now txn.Time, node txn.NodeID) bool {
 	return node == x.followers.byHome[x.config.Topology.GetWorld()][0].leader && (!health.IsKnown || health.Silence >= removalSilence)
 }
 
-// GetMaxRoundTrip returns the highest measured round trip to any region. The estimates take 3 s to follow a
+// GetMaxRoundTrip returns the highest round trip to any region, of those up to maxUsableRoundTrip. The estimates take 3 s to follow a
 // rise. If the newest samples of most regions show one, this node's own links are slow, and it counts at once:
 // an era scheduled by the old value would start before any region knows it (journal/slow-region.md).
 func (x *Executor) GetMaxRoundTrip() time.Duration {
@@ -181,12 +190,12 @@ func (x *Executor) GetMaxRoundTrip() time.Duration {
 	newest := make([]time.Duration, 0, txn.MaxRegionCount)
 	for home := range x.delays.homes {
 		e := &x.delays.homes[home]
-		if highest = max(highest, e.roundTrip); e.sampleCount > 0 && txn.Home(home) != x.location.Region {
+		if highest = max(highest, x.delays.usable[home].roundTrip); e.sampleCount > 0 && txn.Home(home) != x.location.Region {
 			newest = append(newest, e.getNewestRoundTrip())
 		}
 	}
 	if slices.Sort(newest); len(newest) > 0 {
-		highest = max(highest, min(newest[(len(newest)-1)/2], maxNewestRoundTrip))
+		highest = max(highest, min(newest[(len(newest)-1)/2], maxUsableRoundTrip))
 	}
 	return highest
 }

@@ -20,9 +20,10 @@ const (
 	unavailableAfter = 1500 * time.Millisecond
 	pollInterval     = 10 * time.Millisecond
 
-	// The log of home world seals rarely while it is idle, and a seal arrives after a wide-area commit.
+	// The log of home world seals rarely while it is idle.
 	maxWorldSilence = 500 * time.Millisecond
-	maxWorldLag     = 2 * time.Second
+	// Its seals cross the wide area three times, and those of a region once: to a quorum, back, and to this node.
+	maxWorldLag = 3 * maxLag
 	// worldUnavailableAfter outlasts an election across regions.
 	worldUnavailableAfter = 5 * time.Second
 )

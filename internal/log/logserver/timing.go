@@ -10,8 +10,8 @@ import (
 )
 
 // A fence waits for an election in the global log if the cut-off region led it, and a transaction waits
-// for one in home world. These values keep such an election short, and need
-// a round trip below fencingTiming.MinElectionTimeout to a quorum.
+// for one in home world. These values keep such an election short. A replica extends them for a round trip to a quorum of up to
+// twice fencingTiming.MaxElectionTimeout.
 var fencingTiming = raftlog.Timing{
 	HeartbeatInterval:  100 * time.Millisecond,
 	MinElectionTimeout: 800 * time.Millisecond, MaxElectionTimeout: time.Second,

@@ -50,8 +50,17 @@ func (g *Group) startElectionTimer(now txn.Time) {
 	}
 }
 
+// measureExcessRoundTrip returns the part of the round trip to a quorum that the timeouts of a cross-region group do not
+// allow for. Without it a candidate would time out before its votes arrive, and a voter before the winner's first entry.
+func (g *Group) measureExcessRoundTrip() time.Duration {
+	if g.config.QuorumTimeout == 0 {
+		return 0
+	}
+	return max(min(g.measureQuorumRoundTrip(), 2*g.config.MaxElectionTimeout)-g.config.MinElectionTimeout/2, 0)
+}
+
 func (g *Group) resetElectionTimer() {
-	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout
+	g.timer.silence, g.timer.timeout = 0, g.config.MinElectionTimeout+g.measureExcessRoundTrip()
 	if g.config.GetCampaignDelay != nil {
 		g.timer.timeout += g.config.GetCampaignDelay(cmp.Or(g.timer.lastLeader, g.config.PreferredLeader))
 	}
@@ -140,6 +149,10 @@ func (g *Group) getElectionDeadline() txn.Time {
 func (g *Group) observeRole(state *raft.SoftState) {
 	if state.RaftState == raft.StateCandidate || g.role == raft.StateLeader {
 		g.resetElectionTimer()
+	}
+	if state.RaftState == raft.StateLeader {
+		// The first responses take a whole round trip.
+		g.quorumTimer.announcedStall = max(g.quorumTimer.announcedStall, g.measureExcessRoundTrip())
 	}
 	// A rejoining replica ends the term, and the group is best served by the same leader at once.
 	if g.timer.handoverDelay > 0 {

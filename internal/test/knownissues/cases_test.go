@@ -30,9 +30,6 @@ var testCases = []testCase{
 	{"F159", runBlockWithForeignClockAhead, threeRegions, race, `^(57014|55R01)`},
 	{"F169", writeAcrossSkewedRegions, threeRegions, race, `^(40003|57014|55R01)`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
-	{"F161", writeGlobalRowWithSlowRegion, threeRegions, race, `^40003`},
-	{"F173", writeGlobalRowAfterRegionResumes, distantRegions, race, `^40003`},
-	{"F176", writeWorldRowOverSlowLinks, threeRegions, race, `^55R01`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 	{"F164", sleepAfterCopy, nil, deterministic, `^the query outlasted`},
 

@@ -35,7 +35,6 @@ var (
 	threeRegions     = newSettings(1, "eu", "us", "br")
 	fiveRegions      = newSettings(1, "eu", "us", "in", "br", "jp")
 	twoNodesPerZone  = newSettings(2, "eu")
-	distantRegions   = addRoundTrips(*threeRegions)
 	compressedRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
 )
 
@@ -44,11 +43,6 @@ func newSettings(nodesPerZone int, regions ...string) *devcluster.Settings {
 		Regions: regions, NodesPerZone: nodesPerZone, Capture: true,
 		MemoryMiB: memoryMiB, PurgeDeadline: purgeDeadline, CheckpointInterval: 2 * time.Second,
 	}
-}
-
-func addRoundTrips(settings devcluster.Settings) *devcluster.Settings {
-	settings.RTT = devcluster.RTTZalenta
-	return &settings
 }
 
 // cluster is a running cluster whose methods fail t if a set-up step fails.

@@ -5,8 +5,6 @@ import (
 	"strings"
 	"time"
 
-	"github.com/stretchr/testify/require"
-
 	"github.com/domicile-db/domicile/internal/base/clock"
 )
 
@@ -15,9 +13,6 @@ const (
 	probeTimeout = 5 * time.Second
 	// defaultStatementTimeout is that of the product.
 	defaultStatementTimeout = 10 * time.Second
-
-	createRates = "CREATE TABLE global.rates (id int)"
-	insertRate  = "INSERT INTO global.rates VALUES (1)"
 )
 
 // insertRidersInEveryHome is insertRiders with a rider 1 in each other home. It returns a session in eu.
@@ -107,40 +102,6 @@ func callReplacedFunctionInCut(c *cluster) string {
 		_, err := s.trySQL("SELECT get_state()")
 		return ignoreExpiredSnapshot(err)
 	}, "55R01"))
-}
-
-func writeGlobalRowWithSlowRegion(c *cluster) string {
-	c.openSession("eu").runSQL(createRates)
-	require.NoError(c.t, c.Delay(c.t.Context(), "br", 3*time.Second))
-	time.Sleep(20 * time.Second) // The nodes measure the new round trip.
-	return c.openSessionWithTimeout("eu", defaultStatementTimeout).probeSQL(insertRate)
-}
-
-func writeWorldRowOverSlowLinks(c *cluster) string {
-	s := insertRidersInEveryHome(c)
-	for _, region := range c.GetSettings().Regions {
-		require.NoError(c.t, c.Delay(c.t.Context(), region, 500*time.Millisecond))
-	}
-	time.Sleep(15 * time.Second) // The nodes measure the new round trips.
-	s.runSQL("RESET statement_timeout")
-	return s.probePersistentError(probeTimeout, formatUpdate("world"), "55R01")
-}
-
-func writeGlobalRowAfterRegionResumes(c *cluster) (violation string) {
-	c.openSession("eu").runSQL(createRates)
-	s := c.openSessionWithTimeout("eu", defaultStatementTimeout)
-	for range 8 {
-		writer := c.openSessionWithTimeout("us", time.Second)
-		defer repeatInBackground(func() { _, _ = writer.trySQL(insertRate) })()
-	}
-	for round := 0; round < 3 && violation == ""; round++ {
-		c.applyToNodes(c.Pause, "br")
-		time.Sleep(20 * time.Second)
-		c.applyToNodes(c.Resume, "br")
-		time.Sleep(3 * time.Second)
-		violation = s.probeSQL(insertRate)
-	}
-	return violation
 }
 
 // restartWithClockOffset restarts a region with the clocks of two zones wrong by offset.

@@ -113,6 +113,7 @@ func (s *simulation) checkSeals() {
 		sequence, sealTime := newest.LastSequence, newest.Seal.Time
 		latest := s.now.Add(maxSealError)
 		if stream == txn.GlobalStream {
+			s.summary.MaxEraLead = max(s.summary.MaxEraLead, sealTime.Sub(s.now))
 			// A measured round trip may include the delay of a reordered message in each direction.
 			delay := s.network.wideAreaDelay + 110*time.Millisecond
 			switch s.options.Scenario {

@@ -105,6 +105,10 @@ type Options struct {
 	SlowRegionOffset txn.Home
 	// HasLateEra adds a global write at the start of that fault.
 	HasLateEra bool
+	// PausesSlowRegion pauses the processes of that region for the duration of the fault.
+	PausesSlowRegion bool
+	// SlowsAllRegions instead slows every wide-area link until the end of the load, and restarts the cross-region logs' leaders.
+	SlowsAllRegions bool
 	// These are the fields of shard.Limits.
 	UnsavedBytes, LargeInputBytes, PendingBytes int
 	// InputLimit is that of every record.
@@ -163,7 +167,9 @@ type Summary struct {
 	ClockFaultCount int
 	MoveCount       int
 	Latencies       []LatencySample
-	SQL             SQLSummary
+	// MaxEraLead is the longest time until the start of the newest era at any check of the seals.
+	MaxEraLead time.Duration
+	SQL        SQLSummary
 }
 
 type simulation struct {

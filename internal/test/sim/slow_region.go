@@ -1,9 +1,11 @@
 package sim
 
 import (
+	"fmt"
 	"slices"
 	"time"
 
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
@@ -47,12 +49,19 @@ func (s *simulation) injectSlowRegion() {
 		s.scheduleUnlessDraining(cutCheckInterval, s.injectSlowRegion)
 		return
 	}
+	if s.options.SlowsAllRegions {
+		s.injectSlowElection()
+		return
+	}
 	leaderRegion := s.findLeader(txn.GlobalStream).region
 	slow := (leaderRegion + s.options.SlowRegionOffset) % txn.Home(s.options.RegionCount)
 	others, delay := s.topology.GetRegions().Without(slow), healthyDuration+s.drawDuration(time.Second)
 	faultAt := s.now.Add(delay)
 	s.scheduleUnlessDraining(delay, func() { s.network.slowRegions = txn.NewHomeSet(slow) })
 	s.scheduleUnlessDraining(delay+slowDuration, func() { s.network.slowRegions = 0 })
+	if s.options.PausesSlowRegion {
+		s.scheduleUnlessDraining(delay, func() { s.pauseRegion(slow) })
+	}
 	if s.options.HasLateEra {
 		s.scheduleUnlessDraining(delay, func() { s.startGlobalWrite(s.findLeader(txn.GlobalStream), nil) })
 	}
@@ -62,6 +71,52 @@ func (s *simulation) injectSlowRegion() {
 			s.scheduleUnlessDraining(offset, func() { s.startGlobalWrite(s.pickNode(), nil) })
 		}
 	}
+}
+
+// injectSlowElection requires the cross-region logs to elect leaders over slow links, and gateways to use those.
+func (s *simulation) injectSlowElection() {
+	const restartDelay, electionTimeout, stableDuration = 5 * time.Second, 15 * time.Second, 4 * time.Second
+	world := txn.Stream{Home: s.topology.GetWorld()}
+	// A lost batch would add a slow round trip to the lag.
+	s.network.slowRegions, s.network.disorderRate = s.topology.GetRegions(), 0
+	var lastGlobalSequence uint64
+	s.schedule(restartDelay, func() {
+		newest, _ := s.findNewestBatch(txn.GlobalStream)
+		lastGlobalSequence = newest.LastSequence
+		s.restartNodes([]txn.NodeID{s.findLeader(txn.GlobalStream).id, s.findLeader(world).id}, electionTimeout+stableDuration)
+	})
+	for offset := time.Duration(0); offset < stableDuration; offset += time.Second {
+		s.schedule(restartDelay+electionTimeout+offset, func() {
+			if newest, _ := s.findNewestBatch(txn.GlobalStream); newest.LastSequence <= lastGlobalSequence {
+				s.check(fmt.Errorf("the global log has had no leader for %v", electionTimeout))
+			}
+			s.checkWorldCurrent()
+		})
+	}
+	s.schedule(restartDelay+electionTimeout+stableDuration, func() { s.network.slowRegions = 0 })
+}
+
+func (s *simulation) checkWorldCurrent() {
+	for _, n := range s.nodes {
+		if world := s.topology.GetWorld(); n.executor != nil && !n.host.gateway.IsHomeCurrent(world) {
+			s.check(fmt.Errorf("node %d refuses home world: %+v", n.id, n.executor.GetHomeHealth(n.readClock(s.now), world)))
+		}
+	}
+}
+
+// pauseRegion pauses the nodes of region for most of slowDuration. Their connections buffer the first messages and then
+// time out, so the first replies after the pause are all old.
+func (s *simulation) pauseRegion(region txn.Home) {
+	const bufferedDuration, reconnectDelay = 4 * time.Second, 2 * time.Second
+	for _, id := range s.topology.ListRegionNodes(region) {
+		s.nodes[id-1].pauseProcess(slowDuration - reconnectDelay)
+	}
+	s.scheduleUnlessDraining(bufferedDuration, func() {
+		s.network.isBlocked = func(m message.Message) bool {
+			return s.nodes[m.To-1].region == region && s.nodes[m.From-1].region != region
+		}
+	})
+	s.scheduleUnlessDraining(slowDuration, func() { s.network.isBlocked = nil })
 }
 
 // startGlobalWrite submits a write to a global table through n. onCommit may be nil.
