@@ -18,3 +18,8 @@
 - A restore returned erased values if the backup fell between a swap and the drop, or preceded a rename and a swap. One rule replaces the special cases: every earlier holder of one of the table's names is ambiguous while a backup has it under a name that the erasure does not select.
 - **Test:** `TestErasureReachesExactlyItsSubjectInABackup`. **Cost:** more refusals, also for unrelated tables, until those backups are deleted.
 - A [later design](erasure-identity.md) replaced these rules.
+
+## Gaps that the `identity` tester found
+
+- A table that was replaced and then got a key to the subject was missed. The tables below the erased one now get the same classification. Test: `TestErasureReachesExactlyItsSubjectInABackup`.
+- After a restore to before a copy, the newer backup kept the value. See [F192](bug-f192-reused-name-in-newer-backup.md).

@@ -16,3 +16,7 @@
 
 - The history lacks them, so an erasure missed a table that its own had replaced. If the history does not explain what became of a backup's table, each newer table of that release [may have replaced it](erasure-identity.md), and its erasures get 55000. Test: `TestErasureDetectsASwapThatVersion2HasRun`.
 - **Cost:** an unrelated table of data subjects that the earlier release dropped causes that error too, until the backups that have it are deleted.
+
+## Gaps that the `identity` tester found
+
+- A second copy after the upgrade hid the first, so the rule now covers every predecessor. Until a registration is rewritten, a name in it that the cluster does not know gets 55000, also with `'both'`. Test: `TestErasureDetectsACopyOfVersion2AfterASecondCopy`.

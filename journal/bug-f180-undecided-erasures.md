@@ -9,3 +9,7 @@
 | After a rename of its table, `erase_reused_key` could not decide an erasure | Tables were compared by name | It compares their identities | `TestDeferredErasureStaysPendingOnAnUndecidedBackup` |
 
 **Cost:** none. The work is still quadratic, with one scan for up to 256 decisions.
+
+## Gaps that the `identity` tester found
+
+- An erasure could not be decided once its table was dropped and created again. Tables that were dropped under the decision's name now count. Test: `TestErasureInARecreatedTableDecidesAnUndecidedOne`.

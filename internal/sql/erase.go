@@ -64,14 +64,18 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 	for _, t := range tables.ambiguous {
 		reach.sparedTables = append(reach.sparedTables, t.TableIdentity)
 	}
+	tables.classifyChildren(c.Catalog, backups)
+	if reach.addLinks(tables.certainLinks); holder == bothHolders {
+		reach.addLinks(tables.ambiguousLinks)
+	}
 	reach.holder = holder
-	isKeyReused, err := reach.resolveLostKeys(c, erased, home)
+	isKeyReused, err := reach.resolveLostKeys(c, tables, home)
 	if err != nil || holder == formerHolder {
 		return reach, err
 	}
-	if holder == "" && (isKeyReused || tables.ambiguous != nil) {
+	if holder == "" && (isKeyReused || tables.ambiguousBackups != nil) || holder == bothHolders && tables.hasUnknownTable {
 		var formerBackups []catalog.BackupSummary
-		if isKeyReused {
+		if isKeyReused && holder == "" {
 			reach.holder, formerBackups = currentHolder, catalog.SelectBackups(backups, reach.formerBackupTimes)
 		}
 		if !c.IsDeferredCall {

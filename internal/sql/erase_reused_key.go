@@ -6,7 +6,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -43,7 +42,10 @@ func (e *ErasureReach) mergeEarlierCall(c *eval.Context, key txn.Key) error {
 		e.holder = bothHolders
 	}
 	e.roots, e.OwnedRows = mergeLists(e.roots, earlier.roots), mergeLists(e.OwnedRows, earlier.OwnedRows)
-	e.links, e.MovedRows = listLinksTo(c.Catalog, e.roots), mergeLists(e.MovedRows, earlier.MovedRows)
+	e.MovedRows = mergeLists(e.MovedRows, earlier.MovedRows)
+	e.links = append(e.links, slices.DeleteFunc(earlier.links, func(link reachedLink) bool {
+		return slices.ContainsFunc(e.links, func(other reachedLink) bool { return other.DroppedLink == link.DroppedLink })
+	})...)
 	return nil
 }
 
@@ -57,17 +59,21 @@ func mergeLists[T comparable](list, added []T) []T {
 }
 
 // resolveLostKeys adds to e the backups that have a lost subject with its ID in one of tables, and reports whether the
-// cluster has reused that key. A key ceases to be lost once its former holder is erased.
-func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSummary, home txn.Home) (isReused bool, err error) {
+// cluster may have reused that key. A key ceases to be lost once its former holder is erased.
+func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, home txn.Home) (isReused bool, err error) {
 	if !c.Catalog.HasKeyLosses() {
 		return false, nil
 	}
-	erasedCount := len(tables)
-	if t := c.Catalog.FindTableByIdentity(tables[0].TableIdentity); t != nil && t.Subject != t.ID {
-		tables = append(slices.Clip(tables), c.Catalog.GetTable(t.Subject).GetSummary())
+	searched := slices.Clone(tables.certain)
+	if e.holder != currentHolder {
+		searched = append(searched, tables.ambiguous...)
+	}
+	erasedCount := len(searched)
+	if t := c.Catalog.FindTableByIdentity(searched[0].TableIdentity); t != nil && t.Subject != t.ID {
+		searched = append(searched, c.Catalog.GetTable(t.Subject).GetSummary())
 	}
 	var erasedKeys []txn.Key
-	for index, t := range tables {
+	for index, t := range searched {
 		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
 		if err != nil {
 			return false, err
@@ -78,8 +84,18 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables []catalog.TableSu
 				erasedKeys = append(erasedKeys, key.Key)
 			}
 		}
+		if root, exists := e.findSubject(t); exists && keys != nil && containsTable(tables.ambiguous, t.TableIdentity) {
+			// An insertion into the successor of t leaves no mark.
+			if isReused = true; e.holder == formerHolder {
+				e.roots = append(e.roots, root)
+			}
+		}
 	}
-	erasesFormerHolder := e.holder != currentHolder && (e.holder != "" || !isReused)
+	if !isReused && e.holder == currentHolder {
+		// The key has only one holder, so the answer concerns only the tables.
+		e.keyLosses, e.formerBackupTimes = nil, nil
+	}
+	erasesFormerHolder := !isReused || e.holder == formerHolder || e.holder == bothHolders
 	for i := 0; i < len(erasedKeys) && erasesFormerHolder && err == nil; i++ {
 		err = putSystemRow(c, erasedKeys[i], nil)
 	}

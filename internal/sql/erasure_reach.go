@@ -92,6 +92,12 @@ func newErasureReach(c *catalog.Catalog, name string, tables []catalog.TableSumm
 	return reach
 }
 
+func (e *ErasureReach) addLinks(links []catalog.DroppedLink) {
+	for _, link := range links {
+		e.links = append(e.links, reachedLink{DroppedLink: link})
+	}
+}
+
 // listLinksTo returns the present and the removed links that lead to the tables of roots.
 func listLinksTo(c *catalog.Catalog, roots []table.Partition) (links []reachedLink) {
 	var parents []catalog.TableIdentity

@@ -20,6 +20,11 @@ type erasedTables struct {
 	// ambiguous holds the tables that the named one may have replaced since one of ambiguousBackups. Each has its last name.
 	ambiguous        []catalog.TableSummary
 	ambiguousBackups []catalog.BackupSummary
+	// The links lead from a replaced table to its successor, which belongs to the subject. ambiguousChildren holds those of the second list.
+	certainLinks, ambiguousLinks []catalog.DroppedLink
+	ambiguousChildren            []catalog.TableSummary
+	// hasUnknownTable means that one of ambiguousBackups has a table that its summary does not identify yet.
+	hasUnknownTable bool
 }
 
 // classifyTables returns the tables of an erasure of id in named, which the caller has given as name.
@@ -31,13 +36,16 @@ func classifyTables(c *catalog.Catalog, backups []catalog.BackupSummary, name st
 	var candidates []candidate
 	tables, predecessors := erasedTables{certain: []catalog.TableSummary{named}}, c.FindPossiblePredecessors(named)
 	for _, backup := range backups {
+		if backup.StartedAt == 0 && slices.ContainsFunc(c.ListCachedTables(backup), func(t catalog.BackupTable) bool { return !c.IsNameKnown(t.Name) }) {
+			tables.hasUnknownTable, tables.ambiguousBackups = true, append(tables.ambiguousBackups, backup)
+		}
 		for _, backedUp := range listReplaceableTables(c, backup, name, named, predecessors) {
 			last, isLive := findLastSummary(c, backedUp)
 			switch _, isKey := convertErasedID(id, last); {
 			case !isKey || last.Kind == catalog.HomedInRegion && last.Home != home:
 			case isLive && backedUp.Name == last.Name:
 				// The cluster keeps this table beside the named one, and so does a restore.
-			case backedUp.Name == name && last.Name == name:
+			case isDroppedUnderName(c, backup, backedUp, name, named):
 				tables.certain = appendNewTable(tables.certain, last)
 			default:
 				candidates = append(candidates, candidate{last, backup})
@@ -53,14 +61,34 @@ func classifyTables(c *catalog.Catalog, backups []catalog.BackupSummary, name st
 	return tables
 }
 
-// listReplaceableTables returns the tables of backup that named may have replaced, with their names in backup.
+// isDroppedUnderName reports whether t, a table of backup, had name there and at its drop. If c lacks that drop, it assumes
+// so unless backup shows that t came after named.
+func isDroppedUnderName(c *catalog.Catalog, backup catalog.BackupSummary, t catalog.TableSummary, name string, named catalog.TableSummary) bool {
+	if t.Name != name || c.FindTableByIdentity(t.TableIdentity) != nil {
+		return false
+	} else if dropped, exists := c.FindDroppedTable(t.TableIdentity); exists {
+		return dropped.Name == name
+	}
+	predecessors := c.FindPossiblePredecessors(named)
+	return !slices.ContainsFunc(c.ListCachedTables(backup), func(other catalog.BackupTable) bool {
+		return predecessors[other.TableIdentity] || other.TableIdentity == t.TableIdentity && hasPredecessor(other, predecessors)
+	})
+}
+
+func hasPredecessor(t catalog.BackupTable, predecessors map[catalog.TableIdentity]bool) bool {
+	return slices.ContainsFunc(t.Predecessors, func(identity catalog.TableIdentity) bool { return predecessors[identity] })
+}
+
+// listReplaceableTables returns the tables of backup that named may have replaced, or that may have replaced it in an
+// earlier cluster, with their names in backup.
 func listReplaceableTables(c *catalog.Catalog, backup catalog.BackupSummary, name string, named catalog.TableSummary, predecessors map[catalog.TableIdentity]bool) (tables []catalog.TableSummary) {
 	backedUp := c.ListCachedTables(backup)
 	if backup.StartedAt == 0 {
 		return listUnidentifiedTables(c, backedUp, name, named, predecessors)
 	}
 	for _, t := range backedUp {
-		if predecessors[t.TableIdentity] || t.Name == name || mayBeReplacedBeforeHistory(c, backedUp, t, named) {
+		if predecessors[t.TableIdentity] || t.Name == name || backup.IsInherited && hasPredecessor(t, predecessors) ||
+			mayBeReplacedBeforeHistory(c, backedUp, t, predecessors) {
 			tables = append(tables, t.TableSummary)
 		}
 	}
@@ -87,14 +115,19 @@ func listDroppedPredecessors(c *catalog.Catalog, predecessors map[catalog.TableI
 	return tables
 }
 
-// mayBeReplacedBeforeHistory reports whether DDL that the history lacks may have replaced t, one of backedUp, by named.
-func mayBeReplacedBeforeHistory(c *catalog.Catalog, backedUp []catalog.BackupTable, t catalog.BackupTable, named catalog.TableSummary) bool {
-	if !t.HasSubjects || t.OriginalID >= named.OriginalID || !c.PredatesHistory(named.TableIdentity) || c.IsNameRecorded(t.TableSummary) {
-		return false
+// mayBeReplacedBeforeHistory reports whether DDL that the history lacks may have replaced t, one of backedUp, by one of successors.
+func mayBeReplacedBeforeHistory(c *catalog.Catalog, backedUp []catalog.BackupTable, t catalog.BackupTable, successors map[catalog.TableIdentity]bool) bool {
+	for successor := range successors {
+		if !t.HasSubjects || t.OriginalID >= successor.OriginalID || !c.PredatesHistory(successor) || c.IsNameRecorded(t.TableSummary) {
+			continue
+		}
+		if c.FindTableByIdentity(t.TableIdentity) == nil || !slices.ContainsFunc(backedUp, func(other catalog.BackupTable) bool {
+			return other.TableIdentity == successor && c.IsNameRecorded(other.TableSummary)
+		}) {
+			return true
+		}
 	}
-	return c.FindTableByIdentity(t.TableIdentity) == nil || !slices.ContainsFunc(backedUp, func(other catalog.BackupTable) bool {
-		return other.TableIdentity == named.TableIdentity && c.IsNameRecorded(other.TableSummary)
-	})
+	return false
 }
 
 // listUnidentifiedTables is listReplaceableTables for a summary without identities, which a node has yet to rewrite. The

@@ -69,3 +69,19 @@ func TestRenameInTheTransactionOfADropCausesNoAmbiguity(t *testing.T) {
 	d.mustExecute("CALL domicile.erase('riders', 'eu', 1)")
 	require.Equal(t, []string{"riders"}, d.listErasedBackupTables(backedUp))
 }
+
+func TestErasureDetectsACopyOfVersion2AfterASecondCopy(t *testing.T) {
+	d := newTestDatabase(t)
+	d.replayAsVersion2("CREATE TABLE riders (id int PRIMARY KEY, name personal.text)")
+	d.registerBackup("first", "id")
+	d.replayAsVersion2("CREATE TABLE users (id int PRIMARY KEY REFERENCES riders, name personal.text)")
+	d.replayAsVersion2("DROP TABLE riders CASCADE")
+	d.mustExecute("CREATE TABLE members (id int PRIMARY KEY REFERENCES users, name personal.text)")
+	d.mustExecute("DROP TABLE users CASCADE")
+	require.Contains(t, d.executeScript("CALL domicile.erase('members', 'eu', 1)"), "ERROR 55000")
+
+	// No answer can reach the table while the summary has only its name.
+	registration := row.Row{}.AppendString("first").AppendString("id").AppendInt(0).AppendInt(0).AppendInt(0).AppendString("riders")
+	require.NoError(t, d.store.Put(txn.NewKey(txn.Global, catalog.BackupRelation).AppendString("first"), registration))
+	require.Contains(t, d.executeScript("CALL domicile.erase_reused_key('members', 'eu', 1, 'both')"), "ERROR 55000")
+}

@@ -19,17 +19,20 @@ import (
 // newAmbiguityError returns the error of an erasure in name. formerBackups have a former holder of its key.
 func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, formerBackups []catalog.BackupSummary) error {
 	var details, tableNames []string
-	for _, t := range tables.ambiguous {
+	for _, t := range slices.Concat(tables.ambiguous, tables.ambiguousChildren) {
 		if c.FindTableByIdentity(t.TableIdentity) == nil {
 			t.Name = t.FormatUniqueName()
 		}
 		tableNames = append(tableNames, t.Name)
 	}
 	if tableNames != nil {
-		details = append(details, fmt.Sprintf("The backups %q have the tables %q, which it may have replaced.", listBackupNames(tables.ambiguousBackups), tableNames))
+		details = append(details, fmt.Sprintf("The backups %q have the tables %q, which may have the same subjects.", listBackupNames(tables.ambiguousBackups), tableNames))
+	}
+	if tables.hasUnknownTable {
+		details = append(details, fmt.Sprintf("The nodes have not read the backups %q since the upgrade. Repeat the call.", listBackupNames(tables.ambiguousBackups)))
 	}
 	if formerBackups != nil {
-		details = append(details, fmt.Sprintf("The backups %q have a subject with this key, which a restore lost. The key has been inserted again.", listBackupNames(formerBackups)))
+		details = append(details, fmt.Sprintf("The backups %q have a subject with this key, which a restore lost. The key may have been reused.", listBackupNames(formerBackups)))
 	}
 	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may name another data subject in a backup`, name).
 		WithDetail("%s", strings.Join(details, " ")).
@@ -40,6 +43,7 @@ func listBackupNames(backups []catalog.BackupSummary) (names []string) {
 	for _, backup := range backups {
 		names = append(names, backup.Name)
 	}
+	slices.Sort(names)
 	return slices.Compact(names)
 }
 
@@ -74,7 +78,8 @@ func listDecidedErasures(c *eval.Context, home txn.Home, purged []Erasure) (deci
 		return nil, nil
 	}
 	err = c.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		if earlier := DecodeErasure(stored); slices.ContainsFunc(decisions[earlier.SubjectID], earlier.isDecidedBy) {
+		earlier := DecodeErasure(stored)
+		if slices.ContainsFunc(decisions[earlier.SubjectID], func(decision Erasure) bool { return earlier.isDecidedBy(c.Catalog, decision) }) {
 			decided = append(decided, earlier)
 		}
 		return true, nil
@@ -82,6 +87,13 @@ func listDecidedErasures(c *eval.Context, home txn.Home, purged []Erasure) (deci
 	return decided, err
 }
 
-func (e Erasure) isDecidedBy(decision Erasure) bool {
-	return e.AcknowledgedAt <= decision.AcknowledgedAt && e.IsUndecided() && slices.Contains(decision.DecodeReach().roots, e.DecodeReach().roots[0])
+func (e Erasure) isDecidedBy(c *catalog.Catalog, decision Erasure) bool {
+	if e.AcknowledgedAt > decision.AcknowledgedAt || !e.IsUndecided() {
+		return false
+	}
+	tables := c.ListDroppedTables(decision.SubjectTable)
+	for _, root := range decision.DecodeReach().roots {
+		tables = append(tables, catalog.TableSummary{TableIdentity: root.Table})
+	}
+	return containsTable(tables, e.DecodeReach().roots[0].Table)
 }

@@ -60,3 +60,13 @@ func TestPurgeReportScansTheUndecidedErasuresOnce(t *testing.T) {
 	require.Equal(t, 1, scanCount)
 	require.Len(t, d.listKeys(span), 1)
 }
+
+func TestErasureInARecreatedTableDecidesAnUndecidedOne(t *testing.T) {
+	d := newUndecidedDatabase(t, 1)
+	d.mustExecute("DROP TABLE riders")
+	d.registerBackup("nightly", "first-id")
+	d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name personal.text)")
+	d.mustExecute("CALL domicile.erase_reused_key('riders', 'eu', 0, 'both')")
+	require.Equal(t, "CALL", d.executeInternal(NewPurgeReport(d.listKeys(NewPendingErasureSpan(0)))))
+	require.Empty(t, d.listKeys(NewPendingErasureSpan(0)))
+}

@@ -97,6 +97,18 @@ func (d *modelDatabase) createBackup() {
 	d.log = append(d.log, "-- backup "+name)
 }
 
+// restoreBackup replaces the database by a successor that has taken over all backups. It lists no lost keys, and
+// keeps the erased values as new data.
+func (d *modelDatabase) restoreBackup(index int) {
+	d.engine, d.store = sql.NewEngine(modelRegions), d.backups[index].store.Clone()
+	for i, b := range d.backups {
+		name := string(rune('a' + i))
+		stored := registration{name: name, id: name, restoredAt: txn.Seal{Time: d.getTime()}}.encode()
+		require.NoError(d.t, d.store.Put(buildRegistrationKey(name), catalog.AppendBackupSummary(stored, b.seal.Time, b.catalog.ListBackupTables())))
+	}
+	d.log = append(d.log, "-- restore "+string(rune('a'+index)))
+}
+
 func (d *modelDatabase) purgeBackups() {
 	for key, stored := range d.store.Clone().All() {
 		if !sql.NewPendingErasureSpan(0).Contains(key) {

@@ -2,7 +2,7 @@ package backup
 
 import (
 	"context"
-	"slices"
+	"reflect"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
@@ -38,7 +38,7 @@ func (a *Agent) repairSummaries(ctx context.Context) {
 func (a *Agent) repairSummary(ctx context.Context, entry registration, stored row.Row) bool {
 	repaired, _ := callUnlessObsolete(ctx, nil, func() (row.Row, error) { return a.encodeInherited(entry), nil }) // an empty row has no summary
 	expected := catalog.DecodeBackupSummary(repaired)
-	if expected.StartedAt == 0 || slices.Equal(expected.ListTables(), catalog.DecodeBackupSummary(stored).ListTables()) {
+	if expected.StartedAt == 0 || reflect.DeepEqual(expected.ListTables(), catalog.DecodeBackupSummary(stored).ListTables()) {
 		return expected.StartedAt != 0
 	}
 	_, err := a.updateRegistration(entry.name, func(current row.Row) row.Row {

@@ -23,6 +23,8 @@ type modelTable struct {
 	catalog.TableSummary
 	population            int
 	isDropped, isReplaced bool
+	// isLost means that only an earlier cluster had the table. It then counts as dropped under each of its backed-up names.
+	isLost bool
 }
 
 // tableModel migrates tables at random. It erases each subject in the newest table of its population, and answers 55000 truthfully.
@@ -32,6 +34,8 @@ type tableModel struct {
 	tables   []*modelTable
 	subjects map[uint64]modelSubject
 	holders  map[uint64]*modelTable
+	// snapshots holds the tables at each backup.
+	snapshots [][]modelTable
 	// isErased is keyed by backup, or nil for the live tables, and then by the serial of a value.
 	isErased map[*modelBackup]map[uint64]bool
 }
@@ -41,7 +45,7 @@ type tableModel struct {
 func (m *tableModel) pickFreeName(population int) string {
 	for _, index := range m.random.Perm(len(modelTableNames)) {
 		if name := modelTableNames[index]; !slices.ContainsFunc(m.tables, func(t *modelTable) bool {
-			return t.Name == name && (!t.isDropped || t.population != population && m.hasBackedUpName(t, func(found string) bool { return found == name }))
+			return (t.Name == name || t.isLost) && (!t.isDropped || t.population != population && m.hasBackedUpName(t, func(found string) bool { return found == name }))
 		}) {
 			return name
 		}
@@ -106,6 +110,11 @@ func (m *tableModel) replaceTable(t *modelTable, stagingName string) {
 func (m *tableModel) answerAmbiguity(named *modelTable, id int, detail string) {
 	same, holder := []*modelTable{named}, "both"
 	for _, t := range m.tables {
+		for _, name := range modelTableNames {
+			if renamed := (catalog.TableSummary{TableIdentity: t.TableIdentity, Name: name}); t.isLost && strings.Contains(detail, renamed.FormatUniqueName()+`"`) {
+				t.Name = name
+			}
+		}
 		if _, tableNames, _ := strings.Cut(detail, "tables"); !strings.Contains(tableNames, strconv.Quote(t.formatArgument())) {
 			continue
 		} else if t.population == named.population {
@@ -124,7 +133,7 @@ func (m *tableModel) answerAmbiguity(named *modelTable, id int, detail string) {
 
 func (t *modelTable) formatArgument() string {
 	if t.isDropped {
-		return fmt.Sprintf("%s#%d", t.Name, t.OriginalID)
+		return t.FormatUniqueName()
 	}
 	return t.Name
 }
@@ -148,6 +157,18 @@ func (m *tableModel) eraseSubject(named *modelTable, id int) {
 	})
 }
 
+func (m *tableModel) restoreTables(index int) {
+	m.restoreBackup(index)
+	delete(m.isErased, nil)
+	for i, t := range m.tables {
+		if i < len(m.snapshots[index]) {
+			*t = m.snapshots[index][i]
+		} else {
+			t.isDropped, t.isReplaced, t.isLost = true, true, true
+		}
+	}
+}
+
 func (m *tableModel) runStep() {
 	if len(m.tables) == 0 || m.random.IntN(10) == 0 {
 		if name := m.pickFreeName(len(m.tables)); name != "" {
@@ -159,6 +180,12 @@ func (m *tableModel) runStep() {
 	switch choice, name := m.random.IntN(14), m.pickFreeName(t.population); {
 	case choice < 2:
 		m.createBackup()
+		m.snapshots = append(m.snapshots, nil)
+		for _, t := range m.tables {
+			m.snapshots[len(m.backups)-1] = append(m.snapshots[len(m.backups)-1], *t)
+		}
+	case choice == 2 && m.backups != nil:
+		m.restoreTables(m.random.IntN(len(m.backups)))
 	case choice < 6:
 		if !t.isReplaced && m.backups != nil {
 			m.eraseSubject(t, id)
@@ -178,7 +205,7 @@ func (m *tableModel) runStep() {
 }
 
 func TestErasureRemovesExactlyItsSubjectAfterRandomMigrations(t *testing.T) {
-	for seed := range uint64(400) {
+	for seed := range uint64(800) {
 		m := &tableModel{
 			modelDatabase: newModelDatabase(t), random: rand.New(rand.NewPCG(seed, 0)),
 			subjects: map[uint64]modelSubject{}, holders: map[uint64]*modelTable{}, isErased: map[*modelBackup]map[uint64]bool{},

@@ -1,7 +1,9 @@
 package catalog
 
 import (
+	"cmp"
 	"encoding/json"
+	"maps"
 	"slices"
 	"sync"
 
@@ -23,8 +25,8 @@ const BackupSummaryField = 5
 // BackupSummary is what transactions know of a backup.
 type BackupSummary struct {
 	Name, ID string
-	// isInherited means that an earlier cluster took the backup.
-	isInherited bool
+	// IsInherited means that an earlier cluster took the backup.
+	IsInherited bool
 	// StartedAt is no later than the backup's position, and equals its time if the backup is inherited. It is 0 if the row predates program version 3.
 	StartedAt txn.Time
 	// tables is one field of JSON, or a field for each table's name if StartedAt is 0.
@@ -50,6 +52,8 @@ type BackupTable struct {
 	DeclaredAt txn.Time `json:",omitempty"`
 	// OwnerColumn is the name of the column of its owner link, or "".
 	OwnerColumn string `json:",omitempty"`
+	// Predecessors holds the other tables that FindPossiblePredecessors returns for it.
+	Predecessors []TableIdentity `json:",omitempty"`
 }
 
 // ListBackupTables returns the tables of a backup that has the catalog c.
@@ -62,6 +66,9 @@ func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 		if owner, ownerColumn := c.FindOwner(t); owner != nil {
 			backedUp.OwnerColumn = t.Columns[ownerColumn].Name
 		}
+		predecessors := c.FindPossiblePredecessors(backedUp.TableSummary)
+		delete(predecessors, backedUp.TableIdentity)
+		backedUp.Predecessors = slices.SortedFunc(maps.Keys(predecessors), func(a, b TableIdentity) int { return cmp.Compare(a.OriginalID, b.OriginalID) })
 		tables = append(tables, backedUp)
 	}
 	return tables
@@ -107,7 +114,7 @@ func DecodeBackupSummary(stored row.Row) BackupSummary {
 	summary := BackupSummary{Name: string(name.Bytes), ID: string(field.Bytes), tables: stored}
 	for number := range BackupSummaryField {
 		if summary.tables = summary.tables.DecodeNext(&field); number == restoreTimeField {
-			summary.isInherited = field.Int != 0
+			summary.IsInherited = field.Int != 0
 		}
 	}
 	if rest := summary.tables.DecodeNext(&field); field.Tag == row.TagInt {
@@ -174,7 +181,7 @@ func (c *Catalog) LacksOwnerColumn(b BackupSummary, t *Table) bool {
 	isDiverged := slices.ContainsFunc(earlier, func(p RestorePoint) bool { return p.BackupTime < b.StartedAt && b.StartedAt < p.RestoredAt })
 	hasField := slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
 		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField &&
-			(!b.isInherited || !c.PredatesHistory(link.Child) || found.OwnerColumn == t.Columns[ownerColumn].Name)
+			(!b.IsInherited || !c.PredatesHistory(link.Child) || found.OwnerColumn == t.Columns[ownerColumn].Name)
 	})
 	return (isDiverged || !hasField) && c.hasBackedUpValues(b, t)
 }

@@ -35,7 +35,9 @@ func FormatName(schema, name string) string {
 }
 
 // FormatUniqueName returns a name by which an erasure selects t, a dropped table, although others have had its Name.
-func (t TableSummary) FormatUniqueName() string { return fmt.Sprintf("%s#%d", t.Name, t.OriginalID) }
+func (t TableSummary) FormatUniqueName() string {
+	return fmt.Sprintf("%s#%d-%d", t.Name, t.OriginalID, t.CreatedAt)
+}
 
 // HasName reports whether name is the Name or the unique name of t.
 func (t TableSummary) HasName(name string) bool {
@@ -82,6 +84,9 @@ type HistoryEvent struct {
 	BackupTimes []txn.Time   `json:",omitempty"`
 	// OwnerColumn is the name of the column at Link.OwnerField.
 	OwnerColumn string `json:",omitempty"`
+	// IsParentDropped means that the drop of Link.Parent ended Link. HasValues means that Link.Child then reached a personal column.
+	IsParentDropped bool `json:",omitempty"`
+	HasValues       bool `json:",omitempty"`
 	// FieldCounts is keyed by original ID.
 	FieldCounts map[txn.RelationID]int `json:",omitempty"`
 }
@@ -159,7 +164,10 @@ func (ch *Change) RecordHistory(committed, before *Catalog, now txn.Time, isDecl
 	addLinkEvents := func(kind EventKind, identity TableIdentity, with, without *Catalog) {
 		for _, link := range with.listParentLinks(identity) {
 			if !slices.Contains(without.listParentLinks(identity), link) {
-				ch.events = append(ch.events, HistoryEvent{Kind: kind, Time: now, Link: link, OwnerColumn: with.FindOwnerColumnName(link)})
+				ch.events = append(ch.events, HistoryEvent{
+					Kind: kind, Time: now, Link: link, OwnerColumn: with.FindOwnerColumnName(link),
+					IsParentDropped: after.identities[link.Parent] == nil, HasValues: with.ErasesPersonalColumn(with.identities[identity]),
+				})
 			}
 		}
 	}

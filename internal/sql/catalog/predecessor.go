@@ -22,12 +22,12 @@ func (c *Catalog) ListDroppedTables(name string) (tables []TableSummary) {
 	return tables
 }
 
-// AppendPredecessors appends the dropped tables that the key prefix of one of tables has referenced, transitively. That
-// foreign key has declared that both have the same data subjects.
+// AppendPredecessors appends the dropped tables that the key prefix of one of tables has referenced until their drop, transitively.
+// That foreign key has declared that both have the same data subjects.
 func (c *Catalog) AppendPredecessors(tables []TableSummary) []TableSummary {
 	for i := 0; i < len(tables); i++ {
 		for _, event := range c.history {
-			if event.Kind != LinkRemoved || event.Link.Child != tables[i].TableIdentity || event.Link.OwnerField >= 0 {
+			if event.Kind != LinkRemoved || !event.IsParentDropped || event.Link.Child != tables[i].TableIdentity || event.Link.OwnerField >= 0 {
 				continue
 			}
 			if parent, isDropped := c.FindDroppedTable(event.Link.Parent); isDropped && !slices.Contains(tables, parent) {
@@ -39,13 +39,15 @@ func (c *Catalog) AppendPredecessors(tables []TableSummary) []TableSummary {
 }
 
 // FindPossiblePredecessors returns t and the tables that t may have replaced, transitively: those that had one of its
-// names before it, and those of AppendPredecessors.
+// names before it, and the dropped ones from which it may have copied values through its key prefix.
 func (c *Catalog) FindPossiblePredecessors(t TableSummary) map[TableIdentity]bool {
 	isFound, isInherited := map[TableIdentity]bool{t.TableIdentity: true}, map[string]bool{t.Name: true}
 	for _, event := range slices.Backward(c.history) {
 		switch identity, link := event.Table.TableIdentity, event.Link; {
-		case event.Kind == LinkRemoved && isFound[link.Child] && link.OwnerField < 0 && c.identities[link.Parent] == nil:
-			isFound[link.Parent] = true
+		case event.Kind == LinkRemoved || event.Kind == LinkWithdrawn:
+			if (event.IsParentDropped || event.HasValues) && isFound[link.Child] && link.OwnerField < 0 && c.identities[link.Parent] == nil {
+				isFound[link.Parent] = true
+			}
 		case event.Kind != TableRenamed && event.Kind != TableDropped:
 		case isInherited[event.Table.Name]:
 			isFound[identity] = true
@@ -62,4 +64,10 @@ func (c *Catalog) IsNameRecorded(t TableSummary) bool {
 	return live != nil && live.GetSummary().Name == t.Name || slices.ContainsFunc(c.history, func(event HistoryEvent) bool {
 		return (event.Kind == TableRenamed || event.Kind == TableDropped) && event.Table.TableIdentity == t.TableIdentity && event.Table.Name == t.Name
 	})
+}
+
+// IsNameKnown reports whether a table has name, a result of FormatName, in c or in its history.
+func (c *Catalog) IsNameKnown(name string) bool {
+	return slices.ContainsFunc(c.sortedTables, func(t *Table) bool { return FormatName(t.Schema, t.Name) == name }) ||
+		slices.ContainsFunc(c.history, func(event HistoryEvent) bool { return event.Table.Name == name })
 }

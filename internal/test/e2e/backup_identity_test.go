@@ -27,6 +27,7 @@ const (
 	shareTemporaryName = "ALTER TABLE $drivers RENAME TO $tmp; DROP TABLE $tmp; ALTER TABLE $riders RENAME TO $tmp;"
 	withdrawOwner      = "ALTER TABLE $cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject;"
 	redeclareOwner     = "ALTER TABLE $cards RENAME CONSTRAINT c_not_data_subject TO c_data_subject;"
+	linkDrivers        = "ALTER TABLE $drivers ADD CONSTRAINT rider_key FOREIGN KEY (home, id) REFERENCES $riders;"
 	loadNotes          = "CREATE TABLE $notes" + subjectColumns + "; INSERT INTO $notes VALUES ('eu', 8, 'a');"
 	linkNotes          = "ALTER TABLE $notes ADD FOREIGN KEY (home, id) REFERENCES $cards ON DELETE CASCADE;"
 	deleteCards        = "DELETE FROM $cards WHERE home = 'eu';"
@@ -83,6 +84,14 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 	{
 		"values of a child moved without a subject key", loadRiders + loadCards + loadNotes + addOwnerColumn + declareOwner + linkNotes,
 		withdrawOwner + reassignCard + redeclareOwner + eraseRider, "notes", "NULL",
+	},
+	{"recreated child", loadRiders + loadDrivers, "DROP TABLE $drivers;" + loadDrivers + linkDrivers + eraseRider, "drivers", ""},
+	{"recreated owned table", loadRiders + loadCards, "DROP TABLE $cards;" + loadCards + addOwnerColumn + declareOwner + eraseRider, "cards", ""},
+	{"swapped child", loadRiders + loadDrivers, "ALTER TABLE $drivers RENAME TO $old;" + loadDrivers + linkDrivers + eraseRiderInBoth, "drivers", ""},
+	{"child with a reused name", loadRiders + loadDrivers, "ALTER TABLE $drivers RENAME TO $old;" + loadDrivers + linkDrivers + eraseCurrentRider, "drivers", "a;b"},
+	{
+		"key prefix dropped before its parent", loadRiders + "CREATE TABLE $drivers (home region, id bigint, PRIMARY KEY (home, id));" + linkDrivers,
+		"ALTER TABLE $drivers DROP CONSTRAINT rider_key; DROP TABLE $riders; CALL domicile.erase('$drivers', 'eu', 1)", "riders", "a;b",
 	},
 	{"late parent, deleted rows", loadCards + addOwnerColumn, loadRiders + declareOwner + deleteRiders + eraseRider, "cards", ""},
 	{"late column, deleted rows", loadRiders + loadCards, addOwnerColumn + declareOwner + reassignCard + deleteRiders + eraseRider, "cards", ""},

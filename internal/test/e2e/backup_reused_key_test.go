@@ -14,6 +14,7 @@ func TestErasureOfAReusedKeyNamesItsHolder(t *testing.T) {
 	for id := 3; id <= 7; id++ {
 		c.insertPerson(id)
 	}
+	c.insertPerson(9)
 	c.writer.query(createGuests)
 	c.writer.query("INSERT INTO guests (name) VALUES ('canary-guest')")
 	c.runCommand("backup", "--name", "newer")
@@ -34,12 +35,13 @@ func TestErasureOfAReusedKeyNamesItsHolder(t *testing.T) {
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'current')")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'former')")
 	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 5, 'current'); CALL domicile.erase_reused_key('people', 'eu', 5, 'former')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 9, 'current')")
 	for _, id := range []int{1, 7, 8} {
 		c.erase(id)
 	}
 	c.writer.requireRows("NULL;canary-new-4;NULL;NULL", "SELECT name FROM people WHERE id >= 3 ORDER BY id")
 	c.waitForErasure(8, "t|")
-	c.requireBackupsPurged("canary-1-", "canary-new-3", "canary-4-", "canary-5-", "canary-new-5", "canary-7-")
+	c.requireBackupsPurged("canary-1-", "canary-new-3", "canary-4-", "canary-5-", "canary-new-5", "canary-7-", "canary-9-")
 	for _, canary := range []string{"canary-3-name", "canary-3-note", "canary-new-4", "canary-6-name", "canary-guest"} {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}

@@ -1,0 +1,8 @@
+# The answer `'current'` made an erasure skip a backup
+
+- **Found by** the `identity` tester. `bd2cc5f` does not have it.
+- **Symptom:** a restore returned an erased subject that only a newer backup had.
+- **Cause:** one argument answers about tables and about keys, and was applied to a lost key that had never been reused.
+- **Fix:** `'current'` spares those backups only for a reused key. A lost key in a possibly replaced table now appears in the error, and `'former'` reaches it.
+- **Test:** `TestErasureOfAReusedKeyNamesItsHolder`, for the first.
+- **Cost:** none.
