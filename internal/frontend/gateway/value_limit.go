@@ -43,7 +43,8 @@ func (s *session) limitHeldValues(t *transaction, request *executor.Submission, 
 	}
 	hasFewRows := held.RowCount <= maxUnmeasuredRowCount &&
 		!slices.ContainsFunc(held.Stored, func(c txn.ValueCopy) bool { return c.HolderCount > maxUnmeasuredHolderCount })
-	if len(held.Stored) == 0 || hasFewRows && latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount) {
+	// The write of one row cannot be divided, and a row has no size limit.
+	if hasFewRows && (held.RowCount <= 1 || latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount)) {
 		return nil
 	}
 	var local []txn.ValueCopy
