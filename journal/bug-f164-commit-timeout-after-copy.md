@@ -13,4 +13,5 @@ that, no large load in a block could commit. An auto-commit `COPY` remains exemp
 
 **Cost.** The commit of a load in a block can now get 57014 or 40003.
 
-**Still open.** A query that directly follows a `COPY` in one request has no timeout: the expected failure `F164` in `knownissues`.
+**A query after a `COPY` in one request** shared its exemption. Each such call now has its own timeout, and only a commit that
+includes `COPY FROM` is exempt (`TestTransactionFormsGetOnlyTheirErrors`).

@@ -27,6 +27,7 @@ var savepointRoutines = []plpgsql.SystemRoutine{
 		c.Copy = eval.Copy{} // one may have failed before its last row
 		return value.Null, c.Savepoints.RollBack(c, int(arguments[0].GetInt()))
 	}, "index"),
+	defineInternalRoutine("overlay_global_rows", value.Void, plan.Effects{}, overlayGlobalRows),
 }
 
 // NewSavepoint returns the call for SAVEPOINT.

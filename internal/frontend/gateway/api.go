@@ -80,11 +80,16 @@ type Call struct {
 	// EncodedArguments, unless it is "", replaces Arguments. It is smaller, and is decoded whenever the call is bound.
 	EncodedArguments string
 	Portal           eval.Portal
-	// Settings, if it is set, has the Role and the TimeZone of this call. All or none of the calls of an Execute have
-	// it, and only if they are a whole transaction that writes.
+	// Settings, if it is set, has the Role, the TimeZone and the StatementTimeout of this call, and its Access and LockTimeout
+	// unless Access is nil. All or none of the calls of an Execute have it. Role and TimeZone may differ from the
+	// session's only in a whole transaction that writes.
 	Settings *Settings
 
 	areLockKeysChecked bool
+	// hasTimedOut is set if a timeout in Settings has ended a dry run.
+	hasTimedOut bool
+	// original, if it is set, is the binding that a rebased transaction repeats.
+	original *sql.Call
 	// functionCalls is set once the call has run on the snapshot of an interactive or staged transaction.
 	functionCalls []functionCall
 }

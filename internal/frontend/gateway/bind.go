@@ -15,6 +15,9 @@ func (c *Call) getArguments() []value.Value {
 
 // bindArguments binds call, one of pipeline, to t.
 func (s *session) bindArguments(t *sql.Transaction, c *catalog.Catalog, prepared *sql.Prepared, call Call, pipeline []Call) (*sql.Call, error) {
+	if call.original != nil {
+		return call.original.Rebind(prepared)
+	}
 	if prepared.TakesAdvisoryLock && !call.areLockKeysChecked {
 		if err := s.checkLockKeys(t, c, pipeline); err != nil {
 			return nil, err

@@ -48,6 +48,10 @@ func (s *session) runBeforeError(calls []Call, failure error) ([]*sql.Result, er
 // addEarlierResults is for a failure of t that came without results. If the dry run stopped at a
 // later one of calls, the client's part of t, it returns the results of those before it.
 func (s *session) addEarlierResults(t *transaction, calls []Call, failure error) ([]*sql.Result, error) {
+	timedOutIndex := slices.IndexFunc(t.calls[len(t.calls)-len(calls):], func(call Call) bool { return call.hasTimedOut })
+	if timedOutIndex > 0 && s.checkDeadline() == nil {
+		return s.runBeforeError(calls[:timedOutIndex], failure)
+	}
 	index := slices.Index(t.bound[len(t.bound)-len(calls):], nil)
 	if index < 0 && (t.isGlobal || sqlerr.HasCode(failure, sqlerr.InsufficientPrivilege)) {
 		index = len(calls) - 1 // these failures come from the dry run

@@ -30,6 +30,10 @@ type interactiveTransaction struct {
 	hasCatalogError bool
 	// writesGlobalRows excludes DDL.
 	writesGlobalRows bool
+	// globalSavepointCount counts the savepoints that precede the first of those writes and still exist.
+	globalSavepointCount int
+	// hasUndoneGlobalWrites is set once ROLLBACK TO has undone all of them.
+	hasUndoneGlobalWrites bool
 	// schema is nil until the first DDL.
 	schema *schemachange.Change
 	// writeRefusal is why an earlier call could run only outside the log, if one could.
@@ -59,11 +63,17 @@ func (s *session) commitInteractive() error {
 	}
 	if t.schema != nil && t.isGlobal {
 		s.deadline = time.Time{}
-		_, err := s.commitSchemaChange(t)
-		return err
+		return s.commitWithRebase(t)
 	}
 	// The dry run builds its own store.
 	t.source, t.recorder = nil, nil
+	if t.hasUndoneGlobalWrites && !t.isGlobal {
+		call, err := parseInternalCall(sql.NewGlobalOverlay())
+		if err != nil {
+			return err
+		}
+		t.calls, t.bound = slices.Insert(t.calls, 0, call), slices.Insert(t.bound, 0, nil)
+	}
 	_, err := s.writeOnce(&t.transaction)
 	return err
 }
@@ -141,7 +151,9 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	results := make([]*sql.Result, 0, len(calls))
 	for i, call := range calls {
 		t.source.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(t.source.era), calls: calls[i:]}
+		restoreSettings := s.applyCallSettings(&calls[i])
 		result, err := s.runRestartableCall(t, call)
+		restoreSettings()
 		if err == nil {
 			// A value that an earlier statement computed is in no row that this one has read.
 			result.PersonalOrigins = result.ListPersonalOrigins(s.gateway.region)
@@ -186,14 +198,19 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 			return nil, err
 		}
 	}
-	if err := s.argumentMemory.Grow(measureCall(call)); err != nil {
-		return nil, err
+	if call.original == nil {
+		if err := s.argumentMemory.Grow(measureCall(call)); err != nil {
+			return nil, err
+		}
 	}
 	bound, err := s.bindArguments(t.sql, c, prepared, call, t.pipeline)
 	if err != nil {
 		return nil, err
 	}
 	t.writes, t.isGlobal = t.writes || writes, t.isGlobal || prepared.WritesGlobal
+	if !t.writesGlobalRows {
+		t.globalSavepointCount = t.sql.CountSavepoints()
+	}
 	t.writesGlobalRows = t.writesGlobalRows || prepared.WritesGlobal && prepared.Statement.Kind != parser.DDL
 	t.source.recordOrigins = writes
 
@@ -208,6 +225,7 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	if t.writesGlobalRows && t.schema == nil && prepared.Statement.IsInternal {
 		// ROLLBACK TO has only undone the homed writes of a refused call.
 		t.recorder.GetAccesses().KeepHomes(0)
+		t.noteSavepointChange(err == nil && prepared.IsSavepointRollback())
 	}
 	switch {
 	case t.writeRefusal != nil && t.writes:
@@ -223,11 +241,20 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		t.sql.ExpectResult(bound, result)
 	}
 	if t.isInteractive {
-		call.Arguments, call.EncodedArguments = nil, "" // it is never bound again
+		call.Arguments, call.EncodedArguments, call.Settings, call.original = nil, "", nil, nil // it is never bound again
 	}
 	call.functionCalls = slices.Clone(s.listFunctionCalls()[earlierCallCount:])
 	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)
 	return result, err
+}
+
+// noteSavepointChange follows SAVEPOINT, RELEASE and ROLLBACK TO in t, which has written global rows.
+func (t *interactiveTransaction) noteSavepointChange(isRollback bool) {
+	if count := t.sql.CountSavepoints(); count <= t.globalSavepointCount {
+		if t.globalSavepointCount = count; isRollback && t.schema == nil {
+			t.isGlobal, t.writesGlobalRows, t.hasUndoneGlobalWrites = false, false, true
+		}
+	}
 }
 
 // runWithoutWrites runs a call that may write or lock rows while t is READ ONLY. A replay would not refuse its

@@ -169,7 +169,9 @@ func (s *session) runReads(x *readExecution, calls []Call) ([]*sql.Result, error
 			return results, err
 		}
 		src.running = runningCalls{transaction: t, catalog: src.era.catalog, calls: calls[i:]}
+		restoreSettings := s.applyCallSettings(&calls[i])
 		result, err := t.Run(src.era.catalog, store, bound, mode)
+		restoreSettings()
 		if err == nil {
 			err = t.Reveal(result, store.Resolve)
 		}

@@ -109,7 +109,7 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 			return guess{}, err
 		}
 		prepared := t.bound[i].Prepared
-		if prepared.WritesGlobal && !t.isGlobal && !t.isStaged {
+		if prepared.WritesGlobal && !t.isGlobal && !t.isStaged && !t.isInteractive {
 			// A routine was replaced after the calls were classified.
 			t.isGlobal = true
 			return guess{}, errRestart
@@ -122,7 +122,10 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 		src.running = runningCalls{transaction: t.sql, catalog: t.getCatalog(era), calls: t.calls[i:], bound: t.bound[i:]}
 		s.verification.expected = t.calls[i].functionCalls
 		var guessedResult *sql.Result
+		restoreSettings := s.applyCallSettings(&t.calls[i])
 		guessedResult, failure = t.sql.Run(t.getCatalog(era), store, t.bound[i], mode)
+		restoreSettings()
+		t.calls[i].hasTimedOut = failure != nil && t.calls[i].Settings != nil && isTimeoutError(failure)
 		if failure == nil && !t.isInteractive {
 			// This stands for the real result, which cannot be refused.
 			failure = s.chargeResult(&result.recorder.Resolver, guessedResult)

@@ -68,7 +68,7 @@ func (s *statement) getColumns() (columns []sql.Column, returnsRows bool) {
 
 // describeStatement compiles s against the catalog that the queued calls leave.
 func (c *connection) describeStatement(s *statement) error {
-	if c.pipeline.hasDDL {
+	if c.pipeline.hasDDL && s.Parsed.Kind != parser.DDL { // DDL is checked only when it runs
 		if err := c.drainPipeline(); err != nil {
 			return err
 		}

@@ -45,7 +45,7 @@ type fakeGateway struct {
 	logs         strings.Builder
 	blocked      chan struct{} // receives when CALL block() starts
 	pool         *memory.Pool
-	// executionTimeout is the statement timeout of the last Execute.
+	// executionTimeout is the statement timeout of the last call of the last Execute.
 	executionTimeout atomic.Int64
 }
 
@@ -119,6 +119,9 @@ func (s *fakeSession) Describe(statement *gateway.Statement) error {
 func (s *fakeSession) Execute(calls []gateway.Call) ([]*sql.Result, error) {
 	s.recordEvent(fmt.Sprint("execute ", len(calls)))
 	s.gateway.executionTimeout.Store(int64(s.settings.StatementTimeout))
+	if own := calls[len(calls)-1].Settings; own != nil {
+		s.gateway.executionTimeout.Store(int64(own.StatementTimeout))
+	}
 	var results []*sql.Result
 	for _, call := range calls {
 		result, err := s.runCall(call)

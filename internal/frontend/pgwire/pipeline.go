@@ -1,6 +1,7 @@
 package pgwire
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 
@@ -71,7 +72,7 @@ func (c *connection) enqueueCall(call gateway.Call, target *portal, rowLimit uin
 	p.calls = append(p.calls, call)
 	p.entries = append(p.entries, pipelineEntry{portal: target, rowLimit: rowLimit, outputOffset: len(c.output.buffer)})
 	p.hasDDL = p.hasDDL || call.Statement.Parsed.Kind == parser.DDL
-	p.hasCopy = p.hasCopy || target == nil || target.copyFormat != nil
+	p.hasCopy = p.hasCopy || p.entries[len(p.entries)-1].isCopy()
 	if target != nil {
 		p.argumentBytes += len(call.Statement.Parsed.Text)
 	}
@@ -126,21 +127,35 @@ func (c *connection) checkCanceled() error {
 	return nil
 }
 
-// executeCalls passes queued calls to the gateway, with the settings in effect.
-func (c *connection) executeCalls(calls []gateway.Call, hasCopy bool) ([]*sql.Result, error) {
+// executeCalls passes the queued calls from index start to end to the gateway, with the settings in effect.
+func (c *connection) executeCalls(start, end int) ([]*sql.Result, error) {
 	if err := c.checkCanceled(); err != nil {
 		return nil, err
 	}
-	c.settings.setTimeoutExemption(hasCopy)
+	calls := c.pipeline.calls[start:end]
+	c.settings.setTimeoutExemption(c.pipeline.hasCopy && c.exemptCopyCalls(calls, c.pipeline.entries[start:end]))
 	defer c.settings.setTimeoutExemption(false)
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	results, err := c.session.Execute(calls)
-	if errors.Is(err, gateway.ErrChangedColumns) && !c.transaction.isInteractive {
-		if err = c.retargetCopy(); err == nil {
-			return c.executeCalls(calls, hasCopy)
+	for errors.Is(err, gateway.ErrChangedColumns) && !c.transaction.isInteractive {
+		if err = cmp.Or(c.checkCanceled(), c.retargetCopy()); err == nil {
+			results, err = c.session.Execute(calls)
 		}
 	}
 	return results, err
+}
+
+func (e pipelineEntry) isCopy() bool { return e.portal == nil || e.portal.copyFormat != nil }
+
+// exemptCopyCalls leaves statement_timeout only to those of calls that do not belong to a COPY. It reports whether the
+// request as a whole is exempt, as it is if its commit repeats the rows of COPY FROM.
+func (c *connection) exemptCopyCalls(calls []gateway.Call, entries []pipelineEntry) bool {
+	if calls[0].Settings == nil && !slices.ContainsFunc(entries, func(entry pipelineEntry) bool { return !entry.isCopy() }) {
+		return true
+	} else if calls[0].Settings == nil {
+		c.assignCallSettings(calls, entries, nil)
+	}
+	return entries[0].portal == nil
 }
 
 // runPipeline runs the queued calls, as a whole transaction unless an interactive one is open, and

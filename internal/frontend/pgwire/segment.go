@@ -36,7 +36,8 @@ func (c *connection) mayPrecedeQueuedCalls(parsed *parser.Statement) bool {
 		target := parsed.Node.GetDiscardStmt().Target
 		return target == pg_query.DiscardMode_DISCARD_PLANS || target == pg_query.DiscardMode_DISCARD_TEMP
 	default:
-		return parsed.Kind == parser.Show || parsed.Kind == parser.Deallocate || parsed.Node.GetVacuumStmt() != nil || parsed.Node.GetUnlistenStmt() != nil
+		return parsed.Kind == parser.Show || parsed.Kind == parser.Deallocate || parsed.Node.GetVacuumStmt() != nil ||
+			parsed.Node.GetUnlistenStmt() != nil || parsed.Node.GetClosePortalStmt() != nil
 	}
 }
 
@@ -54,18 +55,25 @@ func (c *connection) mayRaiseToken(node *pg_query.VariableSetStmt) bool {
 // settings are read or changed.
 func (c *connection) closeSegment() bool {
 	p, start := &c.pipeline, 0
-	if c.transaction.isInteractive || p.hasDDL {
+	if c.transaction.isInteractive {
 		return false
 	}
 	if len(p.segments) > 0 {
 		start = p.segments[len(p.segments)-1].end
 	}
+	if p.hasDDL && start < len(p.calls) && c.mayChangeSettings(p.calls[start:]) {
+		return false
+	}
 	closed := segment{end: len(p.calls), settings: c.settings.current, status: c.transaction.status}
-	for _, call := range p.calls[start:] {
+	for index, call := range p.calls[start:] {
+		if index > 0 && call.Statement == p.calls[start+index-1].Statement {
+			continue
+		}
 		// The client is not told the columns of this copy, so the call itself remains free to change them.
 		described := *call.Statement
-		c.settings.effective.ArrivalMark = c.getArrivalMark()
-		if described.Prepared == nil && c.session.Describe(&described) != nil || described.Prepared.UsesSettings {
+		if c.settings.effective.ArrivalMark = c.getArrivalMark(); p.hasDDL {
+			described.Prepared = nil // the catalog lacks the queued DDL
+		} else if described.Prepared == nil && c.session.Describe(&described) != nil || described.Prepared.ChangesSettings {
 			return false
 		}
 		closed.mayWrite = closed.mayWrite || mayWrite(&described)
@@ -95,20 +103,22 @@ func (c *connection) visitSegments(segments []segment, callCount int, visit func
 // executeSegments passes the queued calls to the gateway. It makes the transaction interactive if they cannot share settings.
 func (c *connection) executeSegments() (results []*sql.Result, err error) {
 	p := &c.pipeline
-	// A COPY is in the first segment. Later segments must not share its exemption from the timeout.
-	mayMerge := !p.hasCopy || len(p.segments) == 0 || p.segments[0].end == len(p.calls)
-	if mayMerge && hasOnlySettings(p.segments, c.settings.current) {
-		return c.executeCalls(p.calls, p.hasCopy)
+	if hasOnlySettings(p.segments, c.settings.current) && (len(p.segments) == 0 || !p.hasDDL) {
+		return c.executeCalls(0, len(p.calls))
 	}
-	if mayMerge && c.closeSegment() {
+	if c.closeSegment() {
 		if merged := c.mergeSegments(); merged != nil {
+			_ = c.visitSegments(p.segments, len(p.calls), func(start, end int) error {
+				c.assignCallSettings(p.calls[start:end], p.entries[start:end], segmentAccess{new(c.settings)})
+				return nil
+			})
 			defer c.settings.substituteValues(merged)()
-			return c.executeCalls(p.calls, p.hasCopy)
+			return c.executeCalls(0, len(p.calls))
 		}
 	}
 	c.beginInteractive()
 	err = c.visitSegments(p.segments, len(p.calls), func(start, end int) error {
-		segmentResults, err := c.executeCalls(p.calls[start:end], p.hasCopy && start == 0)
+		segmentResults, err := c.executeCalls(start, end)
 		results = append(results, segmentResults...)
 		return err
 	})
@@ -144,14 +154,21 @@ func (c *connection) mergeSegments() settingValues {
 			}
 		}
 	}
-	_ = c.visitSegments(p.segments, len(p.calls), func(start, end int) error {
-		settings := &gateway.Settings{Role: c.settings.effective.Role, TimeZone: c.settings.effective.TimeZone}
-		for index := start; index < end; index++ {
-			p.calls[index].Settings = settings
-		}
-		return nil
-	})
 	return merged
+}
+
+// assignCallSettings gives calls, which are within one segment, the settings in effect and access, which may be nil.
+func (c *connection) assignCallSettings(calls []gateway.Call, entries []pipelineEntry, access gateway.SettingAccess) {
+	settings := c.settings.effective
+	settings.Access = access
+	exempt := settings
+	exempt.StatementTimeout = 0
+	hasDDL := slices.ContainsFunc(calls, func(call gateway.Call) bool { return call.Statement.Parsed.Kind == parser.DDL })
+	for index, entry := range entries {
+		if calls[index].Settings = &settings; hasDDL || entry.isCopy() {
+			calls[index].Settings = &exempt
+		}
+	}
 }
 
 // isLongerTimeout compares two normalized timeouts, of which 0 is the longest.

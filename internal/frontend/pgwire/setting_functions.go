@@ -1,9 +1,19 @@
 package pgwire
 
-import "github.com/domicile-db/domicile/internal/base/sqlerr"
+import (
+	"slices"
+	"strings"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/frontend/gateway"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+)
 
 // GetSetting implements gateway.SettingAccess.
-func (c *connection) GetSetting(name string) (string, error) {
+func (c *connection) GetSetting(name string) (string, error) { return c.settings.GetSetting(name) }
+
+// GetSetting returns the result of current_setting.
+func (s *settingStore) GetSetting(name string) (string, error) {
 	index, err := findSetting(name)
 	if err != nil {
 		return "", err
@@ -12,7 +22,7 @@ func (c *connection) GetSetting(name string) (string, error) {
 		// The result may be logged, which the key must not be. The token changes while a statement runs.
 		return "", sqlerr.NewUnsupported("current_setting of %q", name).WithHint("Use SHOW.")
 	}
-	return c.settings.getValue(index), nil
+	return s.getValue(index), nil
 }
 
 // ChangeSetting implements gateway.SettingAccess.
@@ -33,4 +43,28 @@ func (c *connection) SaveSettings() (restore func()) {
 		s.current, s.onCommit = current, onCommit
 		s.deriveEffectiveSettings()
 	}
+}
+
+// segmentAccess is the gateway.SettingAccess of a segment, in which closeSegment has found no set_config.
+type segmentAccess struct{ *settingStore }
+
+func (segmentAccess) ChangeSetting(name, _ string, _ bool) error {
+	return sqlerr.NewUnsupported("set_config of %q through a definition that has changed, in a request that also has a session statement", name)
+}
+
+func (segmentAccess) SaveSettings() (restore func()) { return func() {} }
+
+// mayChangeSettings is for calls that cannot be compiled yet. It is false only if set_config occurs neither in their
+// texts nor in a routine or a column default.
+func (c *connection) mayChangeSettings(calls []gateway.Call) bool {
+	hasCall := func(text string) bool { return strings.Contains(strings.ToLower(text), "set_config") }
+	definitions, err := c.server.LoadCatalog()
+	return err != nil ||
+		slices.ContainsFunc(calls, func(call gateway.Call) bool {
+			return !call.Statement.Parsed.IsCopyRow && hasCall(call.Statement.Parsed.Text)
+		}) ||
+		slices.ContainsFunc(definitions.ListRoutines(), func(routine *catalog.Routine) bool { return hasCall(routine.Body) }) ||
+		slices.ContainsFunc(definitions.ListTables(), func(table *catalog.Table) bool {
+			return slices.ContainsFunc(table.Columns, func(column catalog.Column) bool { return hasCall(column.Default) })
+		})
 }

@@ -20,8 +20,9 @@ import (
 func (c *connection) runUtility(p *portal) (*sql.Result, error) {
 	parsed := p.statement.Parsed
 	node := parsed.Node
-	// COMMIT runs the queued calls itself, in one shot.
-	if node.GetTransactionStmt().GetKind() != pg_query.TransactionStmtKind_TRANS_STMT_COMMIT && (!c.mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
+	// COMMIT runs the queued calls itself, in one shot, and COPY TO joins them.
+	isCommit, isCopyTo := node.GetTransactionStmt().GetKind() == pg_query.TransactionStmtKind_TRANS_STMT_COMMIT, parsed.Kind == parser.Copy && !node.GetCopyStmt().IsFrom
+	if !isCommit && !isCopyTo && (!c.mayPrecedeQueuedCalls(parsed) || !c.closeSegment()) {
 		if err := c.drainPipeline(); err != nil {
 			return nil, err
 		}

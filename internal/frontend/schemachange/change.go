@@ -44,6 +44,8 @@ type Change struct {
 	// examined is the last statement that was added to usedTables. COPY repeats one for each row.
 	examined            *sql.Prepared
 	hasNotedHomedWrites bool
+	// assumedHomes is those of the statements that were passed to AssumeStatement.
+	assumedHomes txn.HomeSet
 	// completions lists those that have succeeded. undoneCompletions has by table the one that the next must repeat.
 	completions       []completion
 	undoneCompletions map[txn.RelationID]completion
@@ -93,6 +95,15 @@ func (c *Change) ExamineStatement(prepared *sql.Prepared) error {
 	return c.completeUsedTables()
 }
 
+// AssumeStatement is ExamineStatement for a statement that only the homed record runs, and that may use homes.
+func (c *Change) AssumeStatement(prepared *sql.Prepared, homes txn.HomeSet) error {
+	if c.HasExamined(prepared) {
+		return nil
+	}
+	c.assumedHomes |= homes
+	return c.ExamineStatement(prepared)
+}
+
 // RunStatement returns the result of run, which runs prepared, a statement other than DDL, in the transaction.
 func (c *Change) RunStatement(prepared *sql.Prepared, run func() (*sql.Result, error)) (*sql.Result, error) {
 	if prepared.Statement.IsInternal {
@@ -135,7 +146,7 @@ func (c *Change) runAfterPendingDraws(run func() (*sql.Result, error)) (*sql.Res
 }
 
 func (c *Change) collectHomes() txn.HomeSet {
-	return c.transaction.GetRecorder().GetAccesses().CollectHomes()
+	return c.transaction.GetRecorder().GetAccesses().CollectHomes() | c.assumedHomes
 }
 
 // addUsedTables adds tables, and those that a delete from them may reach.

@@ -100,12 +100,9 @@ func (b *compiler) isVoidParameter(node *pg_query.Node) bool {
 	return number >= 1 && number <= len(b.scope.Parameters) && b.scope.Parameters[number-1].Kind == value.Void && !b.scope.IsBeforeVersion3
 }
 
-// settingFunctions have Effects.UsesSettings.
-var settingFunctions = []string{"current_setting", "set_config", "pg_sleep", "pg_advisory_lock", "pg_advisory_lock_shared", "pg_advisory_xact_lock", "pg_advisory_xact_lock_shared"}
-
 // resolveCall returns either a call of a built-in scalar function or a routine.
 func (b *compiler) resolveCall(call *functionCall) (*expr, *Routine) {
-	b.summary.Merge(Effects{UsesSettings: isBuiltinSchema(call.schema) && slices.Contains(settingFunctions, call.name)})
+	b.summary.Merge(Effects{ChangesSettings: isBuiltinSchema(call.schema) && call.name == "set_config"})
 	if e := b.bindSessionFunction(call); e != nil {
 		return e, nil
 	}

@@ -146,8 +146,8 @@ type Effects struct {
 	DrawsSharedRandom bool
 	// CallsSessionFunction means a call of nextval, set_config or the like, of which TakesAdvisoryLock is one case.
 	CallsSessionFunction, TakesAdvisoryLock bool
-	// UsesSettings means a call that reads or changes a setting, or whose wait a setting bounds.
-	UsesSettings bool
+	// ChangesSettings means a call of set_config.
+	ChangesSettings bool
 	// MixesShared means a personal computation with a shared input. TestsPersonal means a public outcome,
 	// other than a branch or a disclosure, that depends on a personal value, as the nullness of NULLIF does.
 	MixesShared, TestsPersonal bool
@@ -165,7 +165,7 @@ func (e *Effects) Merge(other Effects) {
 	e.DrawsSharedRandom = e.DrawsSharedRandom || other.DrawsSharedRandom
 	e.CallsSessionFunction = e.CallsSessionFunction || other.CallsSessionFunction
 	e.TakesAdvisoryLock = e.TakesAdvisoryLock || other.TakesAdvisoryLock
-	e.UsesSettings = e.UsesSettings || other.UsesSettings
+	e.ChangesSettings = e.ChangesSettings || other.ChangesSettings
 	e.MixesShared = e.MixesShared || other.MixesShared
 	e.TestsPersonal = e.TestsPersonal || other.TestsPersonal
 	e.Erases = e.Erases || other.Erases

@@ -109,8 +109,8 @@ func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
 		})
 	}
 	workers.Wait()
-	block.requireCode("40001", "COMMIT")
-	block.requireRows("9", "SELECT count(*) FROM applied")
+	block.query("COMMIT")
+	block.requireRows("10", "SELECT count(*) FROM applied")
 
 	// A failed migration leaves its idempotency key free, and a committed one claims it.
 	const migration = "ALTER TABLE applied ADD CHECK (name <> '%s')"

@@ -31,13 +31,10 @@ var testCases = []testCase{
 	{"F169", writeAcrossSkewedRegions, threeRegions, race, `^(40003|57014|55R01)`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
-	{"F164", sleepAfterCopy, nil, deterministic, `^the query outlasted`},
 
 	// False errors and misleading reports.
-	{"F108", sendWholeTransactionWithSleep, nil, race, `^40001`},
+	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
-	{"F129", loadTableDuringUnrelatedDDL, nil, deterministic, `^40001`},
-	{"F139", writeAfterRolledBackGlobalWrite, nil, deterministic, `^0A000: .*global`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F130", copyForOverAMinute, oneRegion, race, `^72000`},
 }

@@ -79,23 +79,14 @@ func repeatWriteAfterDeallocation(c *cluster) string {
 	return s.probeSQL(setKey + ";" + insert)
 }
 
-func sleepAfterCopy(c *cluster) string {
-	// Load can make the COPY's own steps time out, so only a persistent 57014 shows that the query has a timeout.
-	violation := c.openSessionWithTimeout("eu", 3*time.Second).probePersistentError(time.Minute, "COPY (SELECT 1) TO STDOUT; SELECT pg_sleep(4)", "57014")
-	if strings.HasPrefix(violation, "57014") {
-		return ""
-	}
-	return cmp.Or(violation, "the query outlasted statement_timeout")
-}
-
-func sendWholeTransactionWithSleep(c *cluster) (violation string) {
+func sendWholeTransactionWithSavepoint(c *cluster) (violation string) {
 	const update = "UPDATE counters SET n = n + 1 RETURNING n"
 	s, other := c.openSession("eu"), c.openSession("eu")
 	s.runSQL("CREATE TABLE counters (id int PRIMARY KEY, n int)")
 	s.runSQL("INSERT INTO counters VALUES (1, 0)")
 	defer repeatInBackground(func() { _, _ = other.trySQL(update) })()
 	pollCondition(10*time.Second, func() bool {
-		violation = s.probeSQL(update+"; SELECT pg_sleep(0.2); SHOW timezone", "40001")
+		violation = s.probeSQL("BEGIN; SAVEPOINT a; "+update+"; SELECT pg_sleep(0.2); COMMIT", "40001")
 		return violation != ""
 	})
 	return violation
@@ -119,15 +110,4 @@ func readResultBeforeSync(c *cluster) string {
 		require.NoError(c.t, pipeline.Sync())
 		return cmp.Or(err, pipeline.Close())
 	}, "40001"))
-}
-
-func writeAfterRolledBackGlobalWrite(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE entries (id int PRIMARY KEY); CREATE TABLE global.fees (id int PRIMARY KEY)")
-	return s.probeSQL("BEGIN; SAVEPOINT a; INSERT INTO global.fees VALUES (1); ROLLBACK TO a; INSERT INTO entries VALUES (1); COMMIT")
-}
-
-func loadTableDuringUnrelatedDDL(c *cluster) string {
-	c.openSession("eu").runSQL("CREATE TABLE branches (id int PRIMARY KEY)")
-	return probeCommit(c, "DROP TABLE IF EXISTS unrelated; CREATE TABLE unrelated (id int)", "TRUNCATE branches", "INSERT INTO branches VALUES (1)")
 }
