@@ -37,17 +37,6 @@ func repeatInBackground(operation func()) (stop func()) {
 	}
 }
 
-// probeCommit returns the error of a block that runs requests, and commits after another session's concurrentRequest.
-func probeCommit(c *cluster, concurrentRequest string, requests ...string) string {
-	s, other := c.openSession("eu"), c.openSession("eu")
-	return describeError(retryOperation(func() error {
-		s.runSQL(append([]string{"BEGIN"}, requests...)...)
-		other.runSQL(concurrentRequest)
-		_, err := s.trySQL("COMMIT")
-		return err
-	}, "40001"))
-}
-
 func setSequenceBeforeConflict(c *cluster) string {
 	const query = "SELECT nextval('seed_ids') > 100000"
 	s, other := c.openSession("eu"), c.openSession("eu")
