@@ -29,3 +29,6 @@
 **Regression.** The `protocol` tester found that after a failed `COPY FROM`, a cancel of the idle session failed its next
 statement: the leftover CopyData or CopyDone counted as the start of a request. They no longer do
 (`TestIdleCancelAfterMessagesOfAFailedCopy`).
+
+The `expressions` tester found that `RETURN QUERY SELECT current_user` got 42804 for a column of type `name`, because that function returns `text` here.
+The two types now match (`rewrites`).

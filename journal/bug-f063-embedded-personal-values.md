@@ -11,6 +11,7 @@ and skipped values of over 128 letters and digits.
 **Fix.** Each text is also searched with its JSON escapes decoded. Only a valid reference is exempt. Long values are found by
 their ends and then compared whole: matching only a prefix would refuse texts that share a template. Values are also found in
 scripts without spaces, and in `bytea` that is not UTF-8. Later the escapes of URLs and HTML were added, since `ada%40example.com` passed too.
+The `expressions` tester found that JSON inside a URL still passed, since each decoder ran once. They now run up to three times in turn.
 A result of `current_setting` is always logged, so one that repeats a value gets 42501.
 
 **Test.** `TestEmbeddedPersonalValueIsNotStoredAsShared` and `repeated_spelling_test.go` in `sql`.

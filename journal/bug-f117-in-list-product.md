@@ -6,3 +6,4 @@
 - **Fix:** Above 4,096 combinations, the scan prunes each list after the first to the values that are stored under the current prefix. It stops looking once it has seen more rows than the list has values. Shortening the prefix instead would scan all rows of a large table's prefix. Programs before version 3 do not prune.
 - **Test:** `TestLongListsCostNoMoreThanTheirRows`, and the suite `rewrites` in `difftest`.
 - **Cost:** On a dense table such a statement reads up to one more row for each combination, and its footprint includes those rows.
+- **Regression:** The `expressions` tester found that those rows, at 10 kB each, took an update of 150 rows past the read limit. A scan now stops pruning after 16 bytes for each combination (`TestPruningReadsFewWideRowsThatNoListNames`).

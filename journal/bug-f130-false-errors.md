@@ -3,7 +3,8 @@
 - **Found by** the `leads` tester.
 - **Symptom:** A personal UUID that ends in 1 got 42501 beside ID 1. A `COPY` of over 60 s got 72000, as did a short transaction during a rolling restart. Two overlapping backups both failed. In a cut, a `stale` read got 55P03 after an erasure or a restart.
 - **Cause:** The zeros of the UUID counted as entropy, but not in the comparison. A `COPY` in a block runs on its snapshot.
-- **Fix:** A UUID keeps its zeros, and a match has no more entropy than the shared value has characters.
+- **Regression:** The first fix kept the zeros of any 32 letters and digits. The `expressions` tester found that a number padded to that length then went abroad.
+- **Fix:** A UUID that holds only a counter matches no shared value of under eight characters, and a match has no more entropy than the shared value has characters.
 - **Test:** `TestPaddingZerosDoNotMakeARepetition`, and the expected failure `F130` in `knownissues`.
 
 ## 72000 (partly fixed)

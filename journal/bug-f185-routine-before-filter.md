@@ -6,3 +6,4 @@
 - **Fix:** A condition that calls a routine with side effects runs last. Other routines keep their position, since stored queries may use one to guard a cast. Programs before version 3 keep the order.
 - **Test:** The suite `rewrites` in `difftest`, and `TestVersion2KeepsTheOrderOfConditions`.
 - **Cost:** None.
+- **Regression:** The `expressions` tester found that `try_charge(id) AND has_charge(id)` then charged nothing. A later routine or subquery now keeps its written position (`rewrites`).

@@ -22,6 +22,9 @@ func TestEncodedPersonalValueIsNotStoredAsShared(t *testing.T) {
 		{"+4915181726354", "tel=%2B4915181726354"},
 		{"o'brien@example.com", "<b>o&#39;brien@example.com</b>"},
 		{"4015181726354", "100%4015181726354"},
+		{"José Müller", "%7B%22name%22%3A%20%22Jos%5Cu00e9%20M%5Cu00fcller%22%7D"},
+		{"José Müller", "name=Jos%26eacute%3B+M%26uuml%3Bller"},
+		{"José Müller", "name=Jos%5Cu0026eacute%3B+M%5Cu0026uuml%3Bller"},
 	} {
 		assert.Contains(t, d.executeScript("UPDATE p SET card = $1, note = $2", c.personal, c.shared), repetitionRefusal, c.shared)
 	}
@@ -40,6 +43,12 @@ func TestPaddingZerosDoNotMakeARepetition(t *testing.T) {
 		"token = '00eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', note = 'token 00eebc99-9c0b-4ef8-bb6d-6bb9bd380a11'",
 		"token = '00eebc99-9c0b-4ef8-bb6d-6bb9bd380a11', data = '\\x00eebc999c0b4ef8bb6d6bb9bd380a11'",
 		"card = '01067', note = '01067'",
+		"card = '4111222233334444', note = '00000000000000004111222233334444'",
+		"card = '00000000000000004111222233334444', note = '4111222233334444'",
+		"card = '00000000000000000000000000123456', total = 123456",
+		"token = '00000000-0000-0000-4111-222233334444', note = '4111222233334444'",
+		"token = '00000000-0000-0000-0000-000000123456', note = '00000000000000000000000000123456'",
+		"card = '123456', token = '00000000-0000-0000-0000-000000123456', total = 123456",
 		"card = '0000123456', total = 123456",
 	} {
 		assert.Contains(t, d.executeScript("UPDATE p SET "+assignments), repetitionRefusal, assignments)

@@ -38,6 +38,8 @@ type Match struct {
 type personalSet struct {
 	// entropies is keyed by spelling.computeKey.
 	entropies map[string]int
+	// isSequentialUUID is set for the keys that only such UUIDs have. Short IDs equal them by chance.
+	isSequentialUUID map[string]bool
 	// embeddedKeys maps the folded text of each value that is searched inside others to its key.
 	embeddedKeys      map[string]string
 	hasEmbeddedLength [maxEmbeddedLength + 1]bool
@@ -60,6 +62,11 @@ func (p *personalSet) addSpelling(s spelling) {
 	key, entropy := s.computeKey(), s.estimateEntropy()
 	if key == "" {
 		return
+	}
+	if _, isKnown := p.entropies[key]; !s.isSequentialUUID() {
+		delete(p.isSequentialUUID, key)
+	} else if !isKnown {
+		p.isSequentialUUID[key] = true
 	}
 	p.entropies[key] = max(p.entropies[key], entropy)
 	if entropy < minEmbeddedEntropy {
@@ -136,7 +143,7 @@ func FindMatches(statements []Statement) (matches []Match) {
 	for _, statement := range statements {
 		personalCount += len(statement.Personal)
 	}
-	personal := personalSet{entropies: make(map[string]int, personalCount), embeddedKeys: make(map[string]string, personalCount)}
+	personal := personalSet{entropies: make(map[string]int, personalCount), embeddedKeys: make(map[string]string, personalCount), isSequentialUUID: map[string]bool{}}
 	spellings := make([]spelling, 0, 2)
 	for _, statement := range statements {
 		for _, v := range statement.Personal {
@@ -155,7 +162,7 @@ func FindMatches(statements []Statement) (matches []Match) {
 				for _, key := range [...]string{sharedKey, personal.findEmbeddedKey(s.text)} {
 					entropy, isPersonal := personal.entropies[key]
 					entropy = min(entropy, len(s.text)) // padding zeros that the shared value lacks are no evidence
-					if isFound = isFound || isPersonal; entropy < minEntropy {
+					if isFound = isFound || isPersonal; entropy < minEntropy || entropy < minEmbeddedEntropy && personal.isSequentialUUID[key] {
 						continue
 					}
 					if pairs == nil {

@@ -64,15 +64,22 @@ var decoders = []struct {
 	{"%", func(text string) string { return percentPattern.ReplaceAllStringFunc(text, decodePercentEscape) }},
 }
 
+// maxDecodingRoundCount bounds the passes over decoders. Three undo one layer of each, in any order.
+const maxDecodingRoundCount = 3
+
 // appendTextSpellings appends text, and the result of each of decoders that changes it further.
 func appendTextSpellings(list []spelling, text string) []spelling {
 	list = append(list, spelling{text: text})
-	for _, decoder := range decoders {
-		if !strings.Contains(text, decoder.prefix) {
+	unchangedCount := 0
+	for step := range maxDecodingRoundCount * len(decoders) {
+		decoder := decoders[step%len(decoders)]
+		if unchangedCount++; unchangedCount > len(decoders) {
+			break
+		} else if !strings.Contains(text, decoder.prefix) {
 			continue
 		}
 		if decoded := decoder.decode(text); decoded != text {
-			list, text = append(list, spelling{text: decoded}), decoded
+			list, text, unchangedCount = append(list, spelling{text: decoded}), decoded, 0
 		}
 	}
 	return list
@@ -156,18 +163,18 @@ func foldUnicodeText(text string) string {
 }
 
 // computeKey returns the same text for spellings that differ in case, punctuation, sign or padding zeros.
-// A decimal number keeps its point, and a UUID its zeros.
+// A decimal number keeps its point.
 func (s spelling) computeKey() string {
 	whole, fraction, hasPoint := strings.Cut(strings.Trim(s.text, " +-"), ".")
 	if hasPoint && isDigits(whole) && isDigits(fraction) {
 		return strings.TrimSuffix(strings.Trim(s.text, " +-0"), ".")
 	}
-	const uuidDigitCount = 32
-	folded := foldText(s.text)
-	if trimmed := strings.TrimLeft(folded, "0"); len(folded) != uuidDigitCount || trimmed == "" {
-		return trimmed
-	}
-	return folded
+	return strings.TrimLeft(foldText(s.text), "0")
+}
+
+// isSequentialUUID reports whether s is a UUID that holds only a counter.
+func (s spelling) isSequentialUUID() bool {
+	return strings.HasPrefix(s.text, "00000000-0000-0000-0000-")
 }
 
 // estimateEntropy returns roughly the decimal logarithm of the number of values that are as likely as s.

@@ -245,15 +245,19 @@ type filter []eval.Expr
 // generateFilter tests shared conjuncts first, and those with subqueries last among them. The personal
 // conjuncts form one branch, so that only rows that pass the others need their values, and other
 // regions learn one bit. Volatile conjuncts follow that branch, so that they have no effect for a row that it rejects.
-// A call of a routine with side effects is always last, as PostgreSQL's order by cost has it.
+// A call of a routine with side effects also follows the conjuncts without a routine or subquery, which PostgreSQL
+// finds cheaper. The others keep their written order around it.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
+	followsSideEffects := false
 	for _, conjunct := range conjuncts {
 		switch {
 		case conjunct.isPersonal():
 			personal = append(personal, conjunct)
-		case conjunct.isVolatile && defersVolatile, !b.scope.IsBeforeVersion3 && conjunct.contains(isCallWithSideEffects):
+		case !b.scope.IsBeforeVersion3 && conjunct.contains(isCallWithSideEffects):
+			volatile, followsSideEffects = append(volatile, conjunct), true
+		case conjunct.isVolatile && defersVolatile, followsSideEffects && (conjunct.hasSubquery() || conjunct.contains(isRoutineCall)):
 			volatile = append(volatile, conjunct)
 		case conjunct.hasSubquery():
 			nested = append(nested, conjunct)
@@ -267,8 +271,10 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	return b.generateAll(slices.Concat(simple, nested, volatile))
 }
 
+func isRoutineCall(e *expr) bool { return e.op == opRoutine }
+
 func isCallWithSideEffects(e *expr) bool {
-	return e.op == opRoutine && (e.routine.Effects.HasWrites() || e.routine.Effects.CallsSessionFunction)
+	return isRoutineCall(e) && (e.routine.Effects.HasWrites() || e.routine.Effects.CallsSessionFunction)
 }
 
 func (f filter) accepts(c *eval.Context) (bool, error) {

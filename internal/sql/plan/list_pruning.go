@@ -14,6 +14,13 @@ import (
 // maxUnprunedCombinationCount is part of the program format, since pruning changes the keys that a replay reads.
 const maxUnprunedCombinationCount = 4096
 
+// The rows that pruning reads count toward the limits of a write, although no list may name them. So a scan stops pruning
+// once it has read pruningBytesPerCombination for each combination, which is about what their keys take.
+const (
+	pruningBytesPerCombination = 16
+	maxCombinationCount        = 1 << 30
+)
+
 // listPruner reads the key columns of a scan.
 type listPruner struct {
 	reader      *table.Reader
@@ -31,23 +38,23 @@ func (b *compiler) newListPruner(path *accessPath) *listPruner {
 	return &listPruner{scanned.NewReader(path.index, keyColumns), keyColumns, len(scanned.Definition.Columns)}
 }
 
-// findFirstPrunedIndex returns the index of the first of lists that the scan prunes, or len(lists).
-func (s *tableScan) findFirstPrunedIndex(lists [][]value.Value) int {
+// findFirstPrunedIndex returns the index of the first of lists that the scan prunes, or len(lists), and the bytes that pruning may read.
+func (s *tableScan) findFirstPrunedIndex(lists [][]value.Value) (index, maxBytes int) {
 	firstIndex, combinationCount := len(lists), 1
 	for i, list := range lists {
 		if len(list) > 1 && (i > 0 || !s.hasHome) {
-			firstIndex, combinationCount = min(firstIndex, i+1), min(combinationCount*len(list), maxUnprunedCombinationCount+1)
+			firstIndex, combinationCount = min(firstIndex, i+1), min(combinationCount*len(list), maxCombinationCount)
 		}
 	}
 	if s.pruner == nil || combinationCount <= maxUnprunedCombinationCount {
-		return len(lists)
+		return len(lists), 0
 	}
-	return firstIndex
+	return firstIndex, combinationCount * pruningBytesPerCombination
 }
 
 // pruneList returns the elements of list that a row in keys has in the next key column. If there are more rows than
-// elements, it returns list.
-func (p *listPruner) pruneList(c *eval.Context, keys *table.Range, list []value.Value, isReverse bool) ([]value.Value, error) {
+// elements, or if they exhaust remainingBytes, it returns list.
+func (p *listPruner) pruneList(c *eval.Context, keys *table.Range, list []value.Value, isReverse bool, remainingBytes *int) ([]value.Value, error) {
 	if err := c.ChargeStep(); err != nil {
 		return nil, err
 	}
@@ -56,14 +63,15 @@ func (p *listPruner) pruneList(c *eval.Context, keys *table.Range, list []value.
 		compare = func(x, y value.Value) int { return value.Compare(y, x) }
 	}
 	row, rowCount, pruned := make([]value.Value, p.columnCount), 0, []value.Value(nil)
-	err := p.reader.Scan(c, keys, 0, row, func(table.Stored) (bool, error) {
+	err := p.reader.Scan(c, keys, 0, row, func(stored table.Stored) (bool, error) {
 		if index, isFound := slices.BinarySearchFunc(list, row[p.keyColumns[len(keys.Prefix)]], compare); isFound {
 			pruned = append(pruned, list[index])
 		}
 		rowCount++
-		return rowCount <= len(list), nil
+		*remainingBytes -= len(stored.Key) + len(stored.Row)
+		return rowCount <= len(list) && *remainingBytes > 0, nil
 	})
-	if err != nil || rowCount > len(list) {
+	if err != nil || rowCount > len(list) || *remainingBytes <= 0 {
 		return list, err
 	}
 	return sortKeyValues(pruned, isReverse), nil

@@ -74,8 +74,8 @@ func (b *compiler) checkReturnedKind(actual, expected value.Kind, index int) {
 	if actual == value.Unknown {
 		actual = value.Text
 	}
-	// The system catalogs show region as text.
-	isText := func(kind value.Kind) bool { return kind == value.Text || kind == value.Region }
+	// The system catalogs show region as text, and functions such as current_user return text instead of name.
+	isText := func(kind value.Kind) bool { return kind == value.Text || kind == value.Region || kind == value.Name }
 	if isRounding(actual, expected) || b.scope.RequiresExactTypes && actual != expected && (!isText(actual) || !isText(expected)) {
 		abortWith(sqlerr.New(sqlerr.DatatypeMismatch, "structure of query does not match function result type").
 			WithDetail("Returned type %s does not match expected type %s in column %d.", actual, expected, index+1))

@@ -277,13 +277,13 @@ func (s *tableScan) scanRows(c *eval.Context, next consumer) (err error) {
 		s.selectStore(c)
 		return consumerErr == nil, nil
 	}
-	firstPrunedIndex := s.findFirstPrunedIndex(lists)
+	firstPrunedIndex, pruningBytes := s.findFirstPrunedIndex(lists)
 	getList := func(index int) ([]value.Value, error) {
-		if index < firstPrunedIndex || len(lists[index]) <= 1 {
+		if index < firstPrunedIndex || len(lists[index]) <= 1 || pruningBytes <= 0 {
 			return lists[index], nil
 		}
 		home, prefix := s.splitHome(values[:index])
-		return s.pruner.pruneList(c, &table.Range{HasHome: s.hasHome, Home: home, Prefix: prefix}, lists[index], s.flags&kv.Reverse != 0)
+		return s.pruner.pruneList(c, &table.Range{HasHome: s.hasHome, Home: home, Prefix: prefix}, lists[index], s.flags&kv.Reverse != 0, &pruningBytes)
 	}
 	return visitCombinations(getList, values, 0, func() error {
 		keys.Home, keys.Prefix = s.splitHome(values)

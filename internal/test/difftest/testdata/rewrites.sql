@@ -111,4 +111,12 @@ UPDATE digits SET word = word WHERE NOT charge_digit(id + 10) AND word <> 'two' 
 SELECT a.id FROM digits a JOIN digits b ON charge_digit(a.id + b.id + 20) AND a.word > b.word
 SELECT word FROM digits GROUP BY word HAVING charge_digit(max(id) + 30) AND min(id) = 2
 SELECT id FROM (SELECT * FROM digits WHERE charge_digit(id + 40)) s WHERE word = 'two'
+CREATE FUNCTION is_digit_charged(k int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN RETURN EXISTS (SELECT FROM charged_digits WHERE id = k); END'
+UPDATE digits SET word = word WHERE charge_digit(id + 50) AND is_digit_charged(id + 50) AND word = 'two'
+SELECT id FROM digits WHERE NOT is_digit_charged(id + 60) AND charge_digit(id + 60) AND is_digit_charged(id + 60)
+SELECT id FROM digits a WHERE charge_digit(id + 70) AND (SELECT count(*) FROM digits b WHERE b.id < a.id) = 1
 SELECT * FROM charged_digits
+
+-- The session's functions have the type name.
+CREATE FUNCTION list_session_names() RETURNS TABLE (a name, b name, c name) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT current_user, current_database(), current_schema(); END'
+SELECT count(*) FROM list_session_names()
