@@ -26,7 +26,8 @@ func OpenOrSetAside(now txn.Time, config Config) (*Store, error) {
 	for _, name := range []string{PersonalDirectory, PublicDirectory} {
 		path := config.FS.PathJoin(config.Directory, name)
 		if err := errors.Join(config.FS.Rename(path, path+suffix), filesync.SyncDirectory(config.FS, config.Directory)); err != nil {
-			return nil, errors.Join(cause, err)
+			return nil, fmt.Errorf("%w, and it cannot be set aside: %w; if a directory is a mount point, move the files out of %s/ and %s/, "+
+				"start the node, and delete the latter once it has caught up", cause, err, PublicDirectory, PersonalDirectory)
 		}
 	}
 	config.getLogger().Error("set the corrupt log files aside; the node takes the logs from its peers",
