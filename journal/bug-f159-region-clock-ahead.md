@@ -1,7 +1,11 @@
-# F159: one region's wrong clocks stop other regions' blocks (open)
+# F159: one region's wrong clocks stopped other regions' work
 
 - **Found by** the `histories` tester.
-- **Symptom:** With two zones of br 1 h ahead, `BEGIN; UPDATE` of a local row in eu got 57014, also after the correction. Wrong clocks in the region that leads `world` stopped its writes too.
-- **Cause:** An interactive snapshot is the highest seal of all homes (`gateway/interactive.go`), and `world` is sealed by the clock of its leader's region.
-- **Fix:** Not attempted.
-- **Test:** the expected failure `F159` in `knownissues`.
+- **Symptom:** With two zones of br 1 h ahead, `BEGIN; UPDATE` of a local row in eu got 57014, also after the correction. Wrong clocks in the region that led `world` and the global log stopped those writes everywhere.
+- **Causes:** Nothing compared a region's median with those of the others, and a seal cannot be taken back. An interactive snapshot was the highest seal of all homes.
+- **Fix:** A majority of the regions that agree overrides a median that is over 1 s from theirs (`clock/majority.go`). Their samples count on the monotonic clock,
+  so a step is refused before the first seal. Where no majority exists, a snapshot ignores the homes that are over 100 ms ahead.
+- **Not chosen:** Handing over the cross-region logs. It would come after the first wrong seal, and would leave the region's own log ahead.
+- **Tests:** `TestWrongClocksOfOneRegionMoveNoLog`, `TestMajorityOfRegionsOverridesAWrongMedian`, `TestLogThatIsAheadStopsOnlyCommonWritesAndIsReported`.
+- **Cost:** From three regions up, each node probes each other region once a second. A region whose nodes all restart waits a round trip, or 2 s in a cut.
+  If most regions have the same wrong time, the others now follow them. What remains without a majority is [F169](bug-f169-clock-skew-cross-border.md).

@@ -1,5 +1,5 @@
 // Package clock gives a node the median of its region's three zone clocks, so that one wrong clock
-// affects nothing.
+// affects nothing. A majority of the regions overrides a median that is wrong.
 //
 // A Clock counts on the node's monotonic clock, and adds an offset that follows the median of the wall
 // clocks. So a step of the node's own wall clock does not reach it even for a moment. It is a state
@@ -63,6 +63,9 @@ type Clock struct {
 	// The offset was startOffset at monotonic time startedAt, and moves toward targetOffset.
 	startedAt                 txn.Time
 	startOffset, targetOffset time.Duration
+	// medianOffset is targetOffset before any override by other regions.
+	medianOffset time.Duration
+	majority     majorityState
 
 	// zones holds the wall clocks of the other zones, and reference the corrected clock of any
 	// verified node.
@@ -76,7 +79,8 @@ type Clock struct {
 
 // New returns a Clock in StateUnverified.
 func New(config Config) *Clock {
-	return &Clock{config: config, location: config.Topology.GetLocation(config.Self)}
+	regions := make([]estimate, config.Topology.GetRegions().Count())
+	return &Clock{config: config, location: config.Topology.GetLocation(config.Self), majority: majorityState{regions: regions}}
 }
 
 // Read returns the corrected time. It decreases only in a step.
@@ -91,6 +95,13 @@ func (c *Clock) Read() txn.Time {
 func (c *Clock) GetState() State {
 	c.mutex.RLock()
 	defer c.mutex.RUnlock()
+	return c.getStateLocked()
+}
+
+func (c *Clock) getStateLocked() State {
+	if c.state == StateVerified && !c.majority.isSettled {
+		return StateUnverified
+	}
 	return c.state
 }
 
@@ -123,18 +134,18 @@ func (c *Clock) updateTargetLocked(monotonic, wall txn.Time) {
 	offsets := append(make([]time.Duration, 0, len(c.zones)), own)
 	for i := range c.zones {
 		if c.zones[i].isFresh(monotonic) {
-			offsets = append(offsets, c.interpretSampleLocked(&c.zones[i], own))
+			offsets = append(offsets, c.zones[i].interpret(own, c.medianOffset, c.state == StateVerified))
 		}
 	}
 	isPair := len(offsets) == 2
 	switch {
 	case len(offsets) == len(c.zones):
 	case c.state == StateVerified:
-		offsets = append(offsets, c.targetOffset, c.targetOffset)
+		offsets = append(offsets, c.medianOffset, c.medianOffset)
 	case isPair && (offsets[0]-offsets[1]).Abs() <= maxSlew:
 		offsets = append(offsets, own)
 	case c.reference.isFresh(monotonic):
-		reference := c.interpretSampleLocked(&c.reference, own)
+		reference := c.reference.interpret(own, 0, false)
 		offsets = append(offsets, reference, reference)
 	default:
 		if isPair && c.disagreedAt == 0 {
@@ -147,5 +158,5 @@ func (c *Clock) updateTargetLocked(monotonic, wall txn.Time) {
 	}
 	offsets = offsets[:len(c.zones)]
 	slices.Sort(offsets)
-	c.setTargetLocked(monotonic, StateVerified, offsets[1])
+	c.followMedianLocked(monotonic, own, offsets[1])
 }

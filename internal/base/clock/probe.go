@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -14,6 +15,9 @@ const (
 	unverifiedProbeInterval = 50 * time.Millisecond
 	// sampleLifetime is how long a silent node's clock counts.
 	sampleLifetime = time.Second
+	// Other regions get one in regionProbeRatio probes, which go to each of their zones in turn.
+	regionProbeRatio     = 5
+	regionSampleLifetime = regionProbeRatio * sampleLifetime
 	// maxRoundTrip bounds the error of a sample to half of it.
 	maxRoundTrip = 2 * time.Second
 	// maxMidpointError is the uncertainty up to which a sample counts as its midpoint.
@@ -31,18 +35,22 @@ type estimate struct {
 }
 
 func (e *estimate) isFresh(monotonic txn.Time) bool {
-	return e.node != 0 && monotonic.Sub(e.heardAt) < sampleLifetime
+	return e.isHeardWithin(monotonic, sampleLifetime)
 }
 
-// interpretSampleLocked returns own if e cannot tell the two clocks apart, so that network delays do not
+func (e *estimate) isHeardWithin(monotonic txn.Time, lifetime time.Duration) bool {
+	return e.node != 0 && monotonic.Sub(e.heardAt) < lifetime
+}
+
+// interpret returns own if e cannot tell the two clocks apart, so that network delays do not
 // disturb a clock that is right. Otherwise a verified clock takes the offset within an inexact e that is
 // nearest to its correction, so that they do not disturb the correction of one that is wrong.
-func (c *Clock) interpretSampleLocked(e *estimate, own time.Duration) time.Duration {
+func (e *estimate) interpret(own, correction time.Duration, isVerified bool) time.Duration {
 	switch {
 	case (e.offset - own).Abs() <= e.uncertainty:
 		return own
-	case c.state == StateVerified && e.uncertainty > maxMidpointError:
-		return min(max(c.targetOffset, e.offset-e.uncertainty), e.offset+e.uncertainty)
+	case isVerified && e.uncertainty > maxMidpointError:
+		return min(max(correction, e.offset-e.uncertainty), e.offset+e.uncertainty)
 	default:
 		return e.offset
 	}
@@ -76,10 +84,10 @@ func (c *Clock) Tick() {
 }
 
 // selectProbeTargetsLocked returns one node of each other zone, trying the nodes of a silent zone in
-// turn. Until the clock is verified it adds one node of each other region.
+// turn. It adds one node of each other region, each time only while the clock is unverified or overridden.
 func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
-	interval, topology := probeInterval, c.config.Topology
-	if c.state != StateVerified {
+	interval, topology, isVerified := probeInterval, c.config.Topology, c.getStateLocked() == StateVerified
+	if !isVerified {
 		interval = unverifiedProbeInterval
 	}
 	if !monotonic.HasElapsed(c.probedAt, interval) {
@@ -94,9 +102,10 @@ func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 			targets = append(targets, selectNode(topology.ListZoneNodes(c.location.Region, zone)))
 		}
 	}
-	if c.state != StateVerified {
+	if !isVerified || c.majority.isOverridden || c.hasVotingRegions() && c.probeCount%regionProbeRatio == 0 {
 		for region := range topology.GetRegions().Without(c.location.Region).All() {
-			targets = append(targets, selectNode(topology.ListRegionNodes(region)))
+			nodes := topology.ListZoneNodes(region, c.probeCount%placement.ZonesPerRegion)
+			targets = append(targets, nodes[(c.location.Index+c.probeCount/placement.ZonesPerRegion)%len(nodes)])
 		}
 	}
 	c.probedAt = monotonic
@@ -112,9 +121,9 @@ func (c *Clock) Step(m message.Message) error {
 	r := codec.NewReader(m.Public)
 	nonce, sentAt := r.GetFixed64(), txn.Time(r.GetInt())
 	if m.Kind == message.ZoneClockReply {
-		peerWall, peerCorrected := txn.Time(r.GetInt()), txn.Time(r.GetInt())
+		peer := readings{wall: txn.Time(r.GetInt()), median: txn.Time(r.GetInt()), corrected: txn.Time(r.GetInt()), isOverridden: r.GetBool()}
 		if r.Finish() == nil && nonce == c.config.Nonce {
-			c.recordReply(m.From, sentAt, peerWall, peerCorrected)
+			c.recordReply(m.From, sentAt, peer)
 		}
 	} else if r.Finish() == nil {
 		c.sendReply(m)
@@ -122,31 +131,57 @@ func (c *Clock) Step(m message.Message) error {
 	return r.Finish()
 }
 
-// sendReply appends to the probe the wall clock, and the corrected clock if it is verified or else 0.
-func (c *Clock) sendReply(probe message.Message) {
-	var corrected txn.Time
-	if c.GetState() == StateVerified {
-		corrected = c.Read()
+// readings is the clocks of a node that answers a probe. median and corrected are 0 until they are verified.
+type readings struct {
+	wall, median, corrected txn.Time
+	isOverridden            bool
+}
+
+func (c *Clock) takeReadings() readings {
+	c.mutex.RLock()
+	defer c.mutex.RUnlock()
+	monotonic, wall := c.config.Source()
+	own := readings{wall: wall, isOverridden: c.majority.isOverridden}
+	if c.state == StateVerified {
+		own.median = monotonic.Add(c.medianOffset)
 	}
-	_, wall := c.config.Source()
+	if c.getStateLocked() == StateVerified {
+		own.corrected = monotonic.Add(c.getOffsetLocked(monotonic))
+	}
+	return own
+}
+
+// sendReply appends this node's readings to the probe.
+func (c *Clock) sendReply(probe message.Message) {
+	own := c.takeReadings()
 	w := append(make(codec.Writer, 0, 48), probe.Public...)
-	w.PutInt(int64(wall))
-	w.PutInt(int64(corrected))
+	w.PutInt(int64(own.wall))
+	w.PutInt(int64(own.median))
+	w.PutInt(int64(own.corrected))
+	w.PutBool(own.isOverridden)
 	c.config.Send(message.Message{To: probe.From, Kind: message.ZoneClockReply, Public: w})
 }
 
-func (c *Clock) recordReply(from txn.NodeID, sentAt, peerWall, peerCorrected txn.Time) {
+func (c *Clock) recordReply(from txn.NodeID, sentAt txn.Time, peer readings) {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	monotonic, wall := c.config.Source()
 	if sentAt > monotonic || monotonic.Sub(sentAt) > maxRoundTrip {
 		return
 	}
-	if location := c.config.Topology.GetLocation(from); location.Region == c.location.Region && location.Zone != c.location.Zone {
-		c.zones[location.Zone].addSample(from, sentAt, peerWall, monotonic)
+	location := c.config.Topology.GetLocation(from)
+	isLocal := location.Region == c.location.Region
+	if isLocal && location.Zone != c.location.Zone {
+		c.zones[location.Zone].addSample(from, sentAt, peer.wall, monotonic)
 	}
-	if peerCorrected != 0 {
-		c.reference.addSample(from, sentAt, peerCorrected, monotonic)
+	if !isLocal && peer.median != 0 {
+		c.majority.regions[location.Region].addSample(from, sentAt, peer.median, monotonic)
+	}
+	if peer.corrected != 0 {
+		c.reference.addSample(from, sentAt, peer.corrected, monotonic)
+		if isLocal && peer.isOverridden {
+			c.majority.overriddenPeer.addSample(from, sentAt, peer.corrected, monotonic)
+		}
 	}
 	c.updateTargetLocked(monotonic, wall)
 }

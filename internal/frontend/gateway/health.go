@@ -62,7 +62,9 @@ func (g *Gateway) areHomesAdmitted(homes txn.HomeSet) bool {
 func (g *Gateway) checkView(homes txn.HomeSet) error {
 	members := g.Executor.GetViewMembers()
 	for home := range (homes & g.Topology.GetRegions() &^ members).All() {
-		return g.newUnavailableError(home)
+		failure := sqlerr.New(sqlerr.HomeUnavailable, "home %q was unreachable from the other regions, which have not readmitted it yet", g.Topology.GetHomeName(home))
+		failure.UnavailableHomes = txn.NewHomeSet(home)
+		return failure
 	}
 	return nil
 }
@@ -142,6 +144,9 @@ func (s *session) awaitHomes(homes txn.HomeSet) error {
 	}
 	if homes != txn.NewHomeSet(g.region) {
 		if err := s.awaitAdmission(homes); err != nil {
+			return err
+		}
+		if err := s.awaitCommonClock(homes); err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,7 @@ func (s *session) commitInteractive() error {
 }
 
 // openSnapshot fixes t's snapshot. The client sees results before all homes are known, so in mode
-// fresh it is at or above the read index of every home. In mode stale only calls, the first
+// fresh it is at or above the read index of every home that is not ahead of the clock. In mode stale only calls, the first
 // request, is sure not to wait for another region.
 func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	g := s.gateway
@@ -92,9 +92,7 @@ func (s *session) openSnapshot(t *interactiveTransaction, calls []Call) error {
 	if err := src.loadSeals(homes); err != nil {
 		return err
 	}
-	for home := range homes.All() {
-		p.position = txn.MaxPosition(p.position, p.seals[home].GetLastPosition())
-	}
+	p.position = p.findHighestPosition(g.ReadClock(), g.region, homes)
 	if s.settings.ReadMode != ReadStale {
 		p.position = txn.MaxPosition(p.position, s.token)
 	} else {

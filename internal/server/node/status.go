@@ -45,7 +45,7 @@ func (n *node) checkHomes(homes txn.HomeSet) error {
 			return fmt.Errorf("the log of %s is not current", n.topology.GetHomeName(home))
 		}
 	}
-	return nil
+	return n.gateway.CheckClockSkew(homes.Without(txn.Global))
 }
 
 func (n *node) measureState() (status.State, string) {

@@ -27,8 +27,7 @@ var testCases = []testCase{
 	{"F085", restartNodeBehindGlobalLog, compressedRegion, race, `^the node used \d+ MiB`},
 	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
-	{"F159", runBlockWithForeignClockAhead, threeRegions, race, `^(57014|55R01)`},
-	{"F169", writeAcrossSkewedRegions, threeRegions, race, `^(40003|57014|55R01)`},
+	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 

@@ -112,19 +112,9 @@ func restartWithClockOffset(c *cluster, region string, offset time.Duration) {
 	time.Sleep(10 * time.Second) // The region need not become ready.
 }
 
-func runBlockWithForeignClockAhead(c *cluster) string {
-	insertRidersInEveryHome(c)
-	s := c.openSessionWithTimeout("eu", probeTimeout)
-	restartWithClockOffset(c, "br", time.Hour)
-	return describeError(retryOperation(func() error {
-		_, err := s.trySQL("BEGIN", formatUpdate("eu"), "ROLLBACK")
-		return err
-	}, "57014", "55R01"))
-}
-
 func writeAcrossSkewedRegions(c *cluster) string {
 	insertRidersInEveryHome(c)
 	s := c.openSessionWithTimeout("eu", defaultStatementTimeout)
-	restartWithClockOffset(c, "br", 6*time.Second)
-	return s.probeSQL("INSERT INTO riders VALUES ('eu', 100), ('br', 100)", "55R01", "57014")
+	restartWithClockOffset(c, "us", 6*time.Second)
+	return s.probePersistentError(probeTimeout, formatUpdate("eu", "us"), "55R01")
 }

@@ -70,17 +70,27 @@ func (s *simulation) injectClockFault(region txn.Home) {
 		clockError = time.Hour
 	}
 	zone := s.topology.ListZoneNodes(region, zoneIndex)
-	setError := func(clockError time.Duration) {
-		for _, id := range zone {
-			s.nodes[id-1].clockError = clockError
-		}
-	}
-	setError(clockError)
+	s.setClockError(zone, clockError)
 	s.summary.ClockFaultCount++
 	s.schedule(duration, func() {
-		setError(0)
+		s.setClockError(zone, 0)
 		s.schedule(clockFaultGap+s.drawDuration(time.Second), func() { s.injectClockFault(region) })
 	})
+}
+
+func (s *simulation) setClockError(ids []txn.NodeID, clockError time.Duration) {
+	for _, id := range ids {
+		s.nodes[id-1].clockError = clockError
+	}
+}
+
+// injectRegionClockFault steps all clocks of region, and later restarts it on those clocks.
+func (s *simulation) injectRegionClockFault(region txn.Home) {
+	ids := s.topology.ListRegionNodes(region)
+	s.setClockError(ids, s.options.RegionClockError)
+	s.summary.ClockFaultCount++
+	s.schedule(slowDuration/2, func() { s.restartNodes(ids, s.drawDuration(time.Second)) })
+	s.schedule(slowDuration, func() { s.setClockError(ids, 0) })
 }
 
 // sealChecker compares the seals of all logs with simulated time.

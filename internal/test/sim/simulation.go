@@ -107,6 +107,8 @@ type Options struct {
 	HasLateEra bool
 	// PausesSlowRegion pauses the processes of that region for the duration of the fault.
 	PausesSlowRegion bool
+	// RegionClockError is added to the clocks of all zones of that region, which restarts in the middle of the fault.
+	RegionClockError time.Duration
 	// SlowsAllRegions instead slows every wide-area link until the end of the load, and restarts the cross-region logs' leaders.
 	SlowsAllRegions bool
 	// These are the fields of shard.Limits.

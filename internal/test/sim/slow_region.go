@@ -62,6 +62,9 @@ func (s *simulation) injectSlowRegion() {
 	if s.options.PausesSlowRegion {
 		s.scheduleUnlessDraining(delay, func() { s.pauseRegion(slow) })
 	}
+	if s.options.RegionClockError != 0 {
+		s.scheduleUnlessDraining(delay, func() { s.injectRegionClockFault(slow) })
+	}
 	if s.options.HasLateEra {
 		s.scheduleUnlessDraining(delay, func() { s.startGlobalWrite(s.findLeader(txn.GlobalStream), nil) })
 	}
