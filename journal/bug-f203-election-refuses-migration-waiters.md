@@ -5,3 +5,4 @@
 - **Cause:** The threshold for a cut was compared with the whole wait, not with the silence.
 - **Fix:** It is compared with the time since the outcome was last reachable.
 - **Test:** `schemachange.TestOnlyALongSilenceEndsTheWaitForAStage`.
+- **Elsewhere:** The wait for the read index gave 55R01 for the same reason (`TestShortSilenceDoesNotEndALongWaitForTheReadIndex`).

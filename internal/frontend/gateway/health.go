@@ -183,7 +183,7 @@ func (s *session) awaitEra(era txn.Era) error {
 // fetchReadIndex returns the read index of homes.
 func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error) {
 	g := s.gateway
-	for start, mark := g.Now(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()); ; {
+	for currentAt, mark := g.Now(), cmp.Or(s.arrivalMark, g.Reads.TakeMark()); ; {
 		g.Reads.RequestIndexSince(g.ReadClock(), mark, homes, s.readIndexes.put)
 		s.arrivalMark = 0
 		index, err := s.readIndexes.receive(s)
@@ -197,7 +197,9 @@ func (s *session) fetchReadIndex(homes txn.HomeSet) (readclient.ReadIndex, error
 			return nil, err
 		}
 		// An overloaded node that still gets its home's batches only takes longer.
-		if g.measureSince(start) >= unavailableAfter && !g.IsHomeCurrent(g.region) {
+		if g.IsHomeCurrent(g.region) {
+			currentAt = g.Now()
+		} else if g.measureSince(currentAt) >= unavailableAfter {
 			return nil, g.newUnavailableError(g.region)
 		}
 		if err := s.checkDeadline(); err != nil {
