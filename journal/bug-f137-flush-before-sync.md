@@ -10,6 +10,9 @@
 sends Sync, as psycopg's `executemany(returning=True)` does, has an interactive transaction by definition: it may still add
 statements, so nothing can be committed for it.
 
+**Tried.** Reserving the rows from the Flush to the Sync. Beside three other writers of one row, 10 of 332 such calls then failed instead of
+718 of 719. It was not kept: a reservation expires and misses submitted writes, so 40001 remained, and the row's commits fell by half.
+
 **Test.** The scripts of `pgwire`.
 
 **Cost.** None.
