@@ -168,13 +168,25 @@ func listMoves(earlier, latest *Accesses) (moves []move) {
 			moves = appendMove(moves, group.role, others[i], keys[i], group.role == roleInsert)
 		}
 	}
-	for i := range min(len(earlier.spans), len(latest.spans)) {
-		if origin, destination := earlier.spans[i], latest.spans[i]; origin.Start.GetRelation() == destination.Start.GetRelation() {
+	earlierSpans, latestSpans := earlier.spans, latest.spans
+	if len(earlierSpans) != len(latestSpans) {
+		earlierSpans, latestSpans = earlier.listSpansMissingFrom(latest), latest.listSpansMissingFrom(earlier)
+	}
+	for i := range min(len(earlierSpans), len(latestSpans)) {
+		if origin, destination := earlierSpans[i], latestSpans[i]; origin.Start.GetRelation() == destination.Start.GetRelation() {
 			moves = appendMove(moves, roleScanStart, origin.Start, destination.Start, bytes.Equal(origin.End, destination.End))
 			moves = appendMove(moves, roleScanEnd, origin.End, destination.End, bytes.Equal(origin.Start, destination.Start))
 		}
 	}
 	return moves
+}
+
+func (a *Accesses) listSpansMissingFrom(other *Accesses) []txn.SpanAccess {
+	isShared := make(map[[2]string]bool, len(other.spans))
+	for _, access := range other.spans {
+		isShared[[2]string{string(access.Start), string(access.End)}] = true
+	}
+	return slices.DeleteFunc(slices.Clone(a.spans), func(access txn.SpanAccess) bool { return isShared[[2]string{string(access.Start), string(access.End)}] })
 }
 
 func (a *Accesses) groupKeys() map[accessGroup][]txn.Key {

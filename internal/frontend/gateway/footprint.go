@@ -60,7 +60,7 @@ func (s *session) declareFootprint(t *transaction, f *footprintState, guess *gue
 	}
 	f.runCount = 0
 	if hint != nil && hint.movement.IsScattered && (f.staleCount > 0 || hint.isLookaheadUseful.Load()) {
-		f.runCount = s.lookAhead(t, latest, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
+		f.runCount = s.lookAhead(t, guess, &f.declared, hint.selectLookahead(f.staleCount, isSlow))
 		hint.isLookaheadUseful.CompareAndSwap(false, f.runCount > 0)
 	}
 	isAnticipated := hint != nil && hint.movement.IsScattered && !hint.isLookaheadUseful.Load() && guess.rows.pendingKey != nil &&

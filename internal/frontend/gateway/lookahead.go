@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
@@ -43,18 +44,21 @@ func (r *trial) runCalls() {
 	}
 }
 
+// maxLookaheadDuration ends the lookahead of a slow statement, whose every run meets the keys of concurrent writes.
+const maxLookaheadDuration = 250 * time.Millisecond
+
 type lookaheadLimits struct{ runCount, keyCount int }
 
 // lookAhead extends declared by the accesses of several runs of t, each on the writes of the ones before. A consumer of a queue
 // needs the keys of a later run if concurrent consumers are sequenced before it, and no range holds just those.
-// It returns their number, or 0 if the later runs touch nothing new, or another home than latest does.
-func (s *session) lookAhead(t *transaction, latest, declared *workspace.Accesses, limits lookaheadLimits) int {
-	r := s.startTrial(t)
-	if r == nil || 2*latest.CountKeys() > limits.keyCount {
+// It returns their number, or 0 if the later runs touch nothing new, or another home than guess does.
+func (s *session) lookAhead(t *transaction, guess *guess, declared *workspace.Accesses, limits lookaheadLimits) int {
+	r, latest, startedAt := s.startTrial(t), guess.recorder.GetAccesses(), s.gateway.Now()
+	if r == nil || 2*latest.CountKeys() > limits.keyCount || 2*guess.duration > maxLookaheadDuration {
 		return 0
 	}
 	accesses, growingRunCount := r.recorder.GetAccesses(), 0
-	for ; growingRunCount < limits.runCount && accesses.CountKeys() < limits.keyCount; growingRunCount++ {
+	for ; growingRunCount < limits.runCount && accesses.CountKeys() < limits.keyCount && s.gateway.measureSince(startedAt) < maxLookaheadDuration; growingRunCount++ {
 		keyCount := accesses.CountKeys()
 		r.runCalls()
 		if accesses.CountKeys() == keyCount {
