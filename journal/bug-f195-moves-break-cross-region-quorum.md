@@ -4,5 +4,6 @@
 - **Symptom:** With br cut off, one replacement each in eu and us stopped `world` and global writes until the heal.
 - **Cause:** A change checked only the two regional replicas. Four of nine voters remained, and new voters catch up only from a quorum.
 - **Fix:** After reserving its nodes, a change counts the complete and unreserved voters of both cross-region logs. It waits if they have a quorum now and would lose it.
+- **Remains:** A region that reaches no quorum may still move its voter, as the manual promises. The `scrubs` tester showed that two which do so while a third is down have no quorum until that one returns.
 - **Test:** `membership.TestMoveKeepsTheCrossRegionQuorum`.
 - **Cost:** One wide-area exchange for each change, or 3 s if a voter is unreachable.

@@ -9,7 +9,7 @@ import (
 
 // The kinds of violation.
 const (
-	// lostCopy: the protocol, and not a wipe, has left a committed value on fewer than two disks that can be decrypted.
+	// lostCopy: the protocol, and not a disk fault, has left a committed value on fewer than two disks that can be decrypted.
 	lostCopy = "LOST COPY"
 	// lostKey: no disk has a key whose destruction nobody decided, so the owner could not be the last zone of a recovery.
 	lostKey = "LOST KEY"
@@ -36,9 +36,9 @@ func (m *model) exploreStates() *statespace.Space[state] {
 }
 
 func (m *model) listViolations(s state) (kinds []string) {
-	copyCount := s.wipedCopyCount
+	copyCount := 0
 	for zone, hasValue := range s.hasLiveValue {
-		if hasValue && (zone >= m.ownerCount || s.custodies[zone].isDecryptable()) {
+		if s.hasLostValue[zone] || hasValue && (zone >= m.ownerCount || s.custodies[zone].isDecryptable()) {
 			copyCount++
 		}
 	}
@@ -48,6 +48,10 @@ func (m *model) listViolations(s state) (kinds []string) {
 	key := &s.custodies[0]
 	if !key.isDecryptable() && !key.wasDestroyed {
 		kinds = append(kinds, lostKey)
+	}
+	// An older disk may hold the key and the erased value again, and its region waits for both other zones.
+	if s.diskCopy.wasRestored {
+		return kinds
 	}
 	// The loss of both siblings' disks loses the erasure itself.
 	if s.isPurgeReported && s.hasErasedValue[0] && key.isDecryptable() && min(s.wipeCounts[0], s.wipeCounts[1]) == 0 {

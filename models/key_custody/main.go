@@ -18,6 +18,7 @@ func main() {
 	var m model
 	flag.IntVar(&m.ownerCount, "owners", 1, "number of zones that have a key, 1 or 2")
 	flag.IntVar(&m.wipeLimit, "wipes", 2, "number of disks of holders that can be lost, at most 2, and 0 with -owners 2")
+	flag.BoolVar(&m.hasOlderDisk, "older-disk", false, "one of those disks can be replaced by an older copy instead")
 	flag.IntVar(&m.epochLimit, "epochs", 2, "number of readmissions of each owner, at most 100")
 	flag.StringVar((*string)(&m.mutation), "mut", "", fmt.Sprint("defect to plant, one of ", slices.Sorted(maps.Keys(violationByMutation))))
 	flag.Parse()

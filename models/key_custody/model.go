@@ -3,7 +3,9 @@ package main
 // model is one configuration.
 type model struct {
 	ownerCount, wipeLimit, epochLimit int
-	mutation                          mutation
+	// hasOlderDisk lets one of the wipeLimit faults be a restart on a diskCopy.
+	hasOlderDisk bool
+	mutation     mutation
 }
 
 // foreignZone numbers the foreign holder among the zones.
@@ -52,6 +54,7 @@ func (m *model) emitSuccessors(s state, emit emitFunc) {
 	if m.ownerCount == 1 {
 		m.emitPurge(s, emit)
 		m.emitWipes(s, emit)
+		m.emitOlderDisk(s, emit)
 	}
 }
 
@@ -112,8 +115,26 @@ func (m *model) emitPurge(s state, emit emitFunc) {
 	}
 }
 
+func (m *model) emitOlderDisk(s state, emit emitFunc) {
+	zone, held, copied := getSiblingZone(0, 1), &s.custodies[0].records[1], s.diskCopy
+	switch {
+	case !m.hasOlderDisk || copied.wasRestored || s.countDiskFaults() >= m.wipeLimit:
+	case copied.record.hasKey():
+		s.hasLostValue[zone] = s.hasLostValue[zone] || s.hasLiveValue[zone] && !copied.hasLiveValue
+		*held, s.hasLiveValue[zone], s.diskCopy = copied.record, copied.hasLiveValue, diskCopy{wasRestored: true}
+		if m.mutation != withOldRecord {
+			// The model assumes that the proofs of the log replicas detect the old disk.
+			*held = record{}
+		}
+		emit(s, step{"restarts on the copy of its disk", zone, zone})
+	case held.hasKey():
+		s.diskCopy = diskCopy{record: record{phase: held.phase, epoch: held.epoch}, hasLiveValue: s.hasLiveValue[zone]}
+		emit(s, step{"has its disk copied", zone, zone})
+	}
+}
+
 func (m *model) emitWipes(s state, emit emitFunc) {
-	if s.countWipes() >= m.wipeLimit {
+	if s.countDiskFaults() >= m.wipeLimit {
 		return
 	}
 	for holder := range holderCount {
@@ -127,9 +148,7 @@ func (m *model) emitWipes(s state, emit emitFunc) {
 			next.hasConfirmed = [holderCount]bool{}
 		}
 		if holder != foreignIndex {
-			if s.hasLiveValue[zone] {
-				next.wipedCopyCount++
-			}
+			next.hasLostValue[zone] = s.hasLostValue[zone] || s.hasLiveValue[zone]
 			next.hasLiveValue[zone], next.hasErasedValue[zone] = false, false
 		}
 		emit(next, step{"is wiped", zone, zone})

@@ -9,12 +9,13 @@ import (
 
 var (
 	oneOwner  = model{ownerCount: 1, wipeLimit: 2, epochLimit: 2}
+	olderDisk = model{ownerCount: 1, wipeLimit: 1, epochLimit: 1, hasOlderDisk: true}
 	twoOwners = model{ownerCount: 2, epochLimit: 1}
 )
 
 func TestProtocolLosesNothingAndNeverBlocks(t *testing.T) {
 	t.Parallel()
-	for _, m := range []model{oneOwner, twoOwners} {
+	for _, m := range []model{oneOwner, olderDisk, twoOwners} {
 		space := m.exploreStates()
 		for kind, index := range space.Violations {
 			t.Errorf("%s: %s", kind, space.FormatTrace(index, m.formatStep))
@@ -28,8 +29,11 @@ func TestEachRuleIsNeeded(t *testing.T) {
 	t.Parallel()
 	for planted, expected := range violationByMutation {
 		m := oneOwner
-		if planted == withoutBarrier {
+		switch planted {
+		case withoutBarrier:
 			m = twoOwners
+		case withOldRecord:
+			m = olderDisk
 		}
 		m.mutation = planted
 		require.Contains(t, m.exploreStates().Violations, expected, planted)

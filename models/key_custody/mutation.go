@@ -19,6 +19,8 @@ const (
 	withLocalKeyFenced    mutation = "local-key-fenced"
 	withoutBarrier        mutation = "no-barrier"
 	withUnknownKeyServed  mutation = "unknown-key-served"
+	withStaleRefusal      mutation = "stale-refusal"
+	withOldRecord         mutation = "old-record"
 	withNextKeyIgnored    mutation = "next-key-ignored"
 )
 
@@ -39,5 +41,7 @@ var violationByMutation = map[mutation]string{
 	withLocalKeyFenced:    falsePurge,
 	withoutBarrier:        lostCopy,
 	withUnknownKeyServed:  lostCopy,
+	withStaleRefusal:      lostCopy,
+	withOldRecord:         lostCopy,
 	withNextKeyIgnored:    falsePurge,
 }

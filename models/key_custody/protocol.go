@@ -15,6 +15,7 @@ func (m *model) emitDeposits(s state, owner int, emit emitFunc) {
 		case held.phase != phaseEmpty:
 		case key.hasLocalKey || key.deposit.isTarget[holder] && hasConsent:
 			nextKey.records[holder] = record{phase: phaseActive, epoch: key.epoch}
+			nextKey.isRefusalPending = false
 			emit(next, step{"deposits its key at", owner, zone})
 		default:
 			nextKey.deposit.isTarget[holder] = true
@@ -27,12 +28,18 @@ func (m *model) emitDeposits(s state, owner int, emit emitFunc) {
 	}
 }
 
-// emitAdmission covers an owner's handshake with a sibling, and its delayed handling of a grant.
+// emitAdmission covers an owner's handshake with a sibling, and its delayed handling of a grant or a refusal.
 func (m *model) emitAdmission(s state, owner, sibling int, emit emitFunc) {
 	key, zone := &s.custodies[owner], getSiblingZone(owner, sibling)
 	if next := s; key.epoch < key.grantedEpoch {
 		next.custodies[owner].epoch = key.grantedEpoch
+		next.custodies[owner].isRefusalPending = key.isRefusalPending && m.mutation == withStaleRefusal
 		emit(next, step{"stores its epoch", owner, owner})
+	}
+	if next := s; key.isRefusalPending {
+		next.custodies[owner] = custody{records: key.records, isReplaced: true}
+		next.hasLiveValue[owner], next.hasErasedValue[owner] = false, false
+		emit(next, step{"replaces its files and key", owner, owner})
 	}
 	held := &key.records[sibling]
 	if held.hasKey() && held.epoch < key.epoch {
@@ -45,9 +52,8 @@ func (m *model) emitAdmission(s state, owner, sibling int, emit emitFunc) {
 		emit(s, step{"records the next key of", zone, owner})
 		return
 	case held.phase >= phaseReleased || m.mutation == withEarlyReplacement && held.phase == phaseVerified:
-		*key = custody{records: key.records, isReplaced: true}
-		s.hasLiveValue[owner], s.hasErasedValue[owner] = false, false
-		emit(s, step{"replaces its files and key, refused by", owner, zone})
+		key.isRefusalPending = true
+		emit(s, step{"refuses", zone, owner})
 		return
 	case held.isFenced():
 		if int(held.epoch) >= m.epochLimit || m.mutation == withoutReadmission {

@@ -58,6 +58,8 @@ type custody struct {
 	// isReplaced means that the owner has deleted its personal files, and uses a new key.
 	isReplaced bool
 	deposit    deposit
+	// isRefusalPending means that the owner will replace its files, unless it first stores an epoch or makes a deposit.
+	isRefusalPending bool
 	// wasDestroyed is read only by the checks: a sibling has decided the destruction.
 	wasDestroyed bool
 }
@@ -77,13 +79,25 @@ type state struct {
 	hasConfirmed [holderCount]bool
 	// isPurgeReported means that purged_at is set without a report from owner 0.
 	isPurgeReported bool
-	// wipeCounts is indexed by the holder of owner 0. wipedCopyCount counts the wiped disks that had the live value.
-	wipeCounts     [holderCount]uint8
-	wipedCopyCount uint8
+	// wipeCounts is indexed by the holder of owner 0.
+	wipeCounts [holderCount]uint8
+	// hasLostValue marks the zones from which a disk fault has taken the live value.
+	hasLostValue [zoneCount]bool
+	diskCopy     diskCopy
 }
 
-func (s *state) countWipes() int {
-	return int(s.wipeCounts[0] + s.wipeCounts[1] + s.wipeCounts[foreignIndex])
+// diskCopy is an earlier state of the disk of owner 0's second sibling.
+type diskCopy struct {
+	record                    record
+	hasLiveValue, wasRestored bool
+}
+
+func (s *state) countDiskFaults() int {
+	count := int(s.wipeCounts[0] + s.wipeCounts[1] + s.wipeCounts[foreignIndex])
+	if s.diskCopy.wasRestored {
+		count++
+	}
+	return count
 }
 
 func getSiblingZone(owner, sibling int) int { return (owner + 1 + sibling) % zoneCount }
