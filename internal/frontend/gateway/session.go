@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -51,6 +52,8 @@ type session struct {
 	inheritedLockTickets []int64
 	// stalledHomes has the homes in which a side effect has exceeded maxSideEffectDuration.
 	stalledHomes txn.HomeSet
+	// flushHolder holds the rows of a transaction outside a block from its Flush to its Sync.
+	flushHolder *reservation.Holder
 	// backoffEnd is zero unless the last call was refused with 53000.
 	backoffEnd time.Time
 
@@ -230,7 +233,7 @@ func (s *session) executeCalls(calls []Call) ([]*sql.Result, error) {
 	}
 	defer s.releaseSlot()
 	if s.interactive != nil {
-		return s.executeInteractive(calls)
+		return s.executeWithReservation(calls)
 	}
 	for {
 		if results, err := s.executeWhole(calls); !errors.Is(err, errMayWrite) {

@@ -21,6 +21,9 @@ const cancelGrace = time.Second
 func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
 	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
+	if s.flushHolder != nil {
+		retries.priority, retries.holder, s.flushHolder = s.flushHolder.Priority, s.flushHolder, nil
+	}
 	defer s.finishRetries(&retries)
 	defer func() { s.staleGuessHomes = 0 }()
 	for {
