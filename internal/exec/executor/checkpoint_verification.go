@@ -71,7 +71,8 @@ func (x *Executor) receiveVerification(m message.Message) error {
 	case err != nil:
 		x.config.Logger.Warn("dropped a malformed message", "kind", m.Kind, "from", m.From, "error", err)
 	case index < 0:
-	case !result.IsFinal:
+	case !result.IsFinal || x.config.Topology.GetLocation(m.From).Zone == x.location.Zone:
+		// A replica that was paused and given up with this node still knows its old leader.
 		v.hasProvisionalResult = v.hasProvisionalResult || result.IsValid
 	case !result.IsValid:
 		return fmt.Errorf("the log on node %d has no batch %d with seal time %d in stream %v: %w", m.From, batch.Sequence, batch.SealTime, batch.Stream, errForkedCheckpoint)

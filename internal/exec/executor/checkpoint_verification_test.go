@@ -12,6 +12,12 @@ import (
 	"github.com/domicile-db/domicile/internal/log/logserver"
 )
 
+func newVerificationReply(from txn.NodeID, result logserver.BatchVerification) message.Message {
+	reply := logserver.NewBatchVerificationReply(1, result)
+	reply.From = from
+	return reply
+}
+
 // Without a subscription, the node neither applies a batch nor learns that it needs a snapshot.
 func TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint(t *testing.T) {
 	sentCounts := map[message.Kind]int{}
@@ -31,7 +37,7 @@ func TestNodeSubscribesOnlyAfterTheLogHasVerifiedItsCheckpoint(t *testing.T) {
 	require.Zero(t, sentCounts[message.Subscribe])
 	require.NotZero(t, sentCounts[message.BatchVerificationRequest])
 	deliverResult := func(result logserver.BatchVerification) error {
-		return x.Step(now, logserver.NewBatchVerificationReply(1, result))
+		return x.Step(now, newVerificationReply(2, result))
 	}
 	require.NoError(t, deliverResult(logserver.BatchVerification{Batch: batch}))
 	require.False(t, x.mayFollowLogs())
@@ -71,10 +77,11 @@ func TestRunningNodeTakesNoSnapshotBeforeTheLogHasVerifiedItsRows(t *testing.T) 
 	})
 	publisher.Receive(testStartTime, request)
 	require.NoError(t, publisher.Tick(testStartTime))
+	require.NoError(t, x.Step(testStartTime, newVerificationReply(x.config.Self, logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true})))
 	require.NoError(t, x.Tick(testStartTime))
 	require.False(t, x.isAwaitingSnapshot())
 
-	require.NoError(t, x.Step(testStartTime, logserver.NewBatchVerificationReply(1, logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true})))
+	require.NoError(t, x.Step(testStartTime, newVerificationReply(2, logserver.BatchVerification{Batch: batch, IsValid: true, IsFinal: true})))
 	require.NoError(t, x.Tick(testStartTime))
 	require.True(t, x.isAwaitingSnapshot())
 }
