@@ -53,7 +53,7 @@ func TestValuesSurviveTheRemovalOfTheRowsAndACrashDuringIt(t *testing.T) {
 		for key, version := range expected.versions {
 			for reference := range version.Row.IterateReferences() {
 				expectedValue, _ := version.Personal.Find(reference)
-				value, err := salvage.FindValue(txn.Key(key), reference)
+				value, _, err := salvage.FindValue(txn.Key(key), reference)
 				require.NoError(t, err)
 				require.Equal(t, expectedValue, value)
 			}
@@ -89,7 +89,7 @@ func TestSalvageVerifiesEachValue(t *testing.T) {
 	require.NoError(t, err)
 	values[corrupt] = ""
 	for slot, expected := range values {
-		value, err := salvage.FindValue(keys[0], txn.Reference{Slot: uint32(slot)})
+		value, _, err := salvage.FindValue(keys[0], txn.Reference{Slot: uint32(slot)})
 		require.NoError(t, err)
 		require.Equal(t, expected, string(value))
 	}

@@ -27,6 +27,8 @@ const (
 	// numberRecord counts the committed checkpoints, and stateRecord is the newest one's State.
 	numberRecord = "number"
 	stateRecord  = "state"
+	// lostValueRecord exists once a checkpoint has stored txn.LostValue.
+	lostValueRecord = "lost-value"
 
 	// RowsDirectory is the subdirectory of Options.Directory that holds the rows.
 	RowsDirectory     = "rows"
@@ -64,9 +66,10 @@ type Store struct {
 	cachedRows  *rangecache.Cache
 	cacheShares cacheShares
 
-	checkpointMutex  sync.Mutex
-	checkpointNumber uint64
-	watchers         []*Watcher
+	checkpointMutex   sync.Mutex
+	checkpointNumber  uint64
+	watchers          []*Watcher
+	mayHoldLostValues bool
 	// checkpointError is sticky: after a failed write only Open can tell which checkpoint is durable.
 	checkpointError error
 }
@@ -92,7 +95,9 @@ func Open(options Options) (*Store, error) {
 	}
 	s.cachedRows = rangecache.New(s.rows, 0)
 	s.balanceCaches()
-	if err = s.loadCheckpointNumber(); err == nil {
+	lostValue, err := s.rows.GetRecord(lostValueRecord)
+	s.mayHoldLostValues = lostValue != nil
+	if err = errors.Join(err, s.loadCheckpointNumber()); err == nil {
 		s.personal, err = personal.OpenStore(fs, fs.PathJoin(options.Directory, personalDirectory), s.rows, s.checkpointNumber)
 	}
 	if err != nil {
@@ -254,6 +259,10 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	}
 	batch.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
 	batch.SetRecord(stateRecord, checkpoint.State)
+	if !s.mayHoldLostValues && slices.ContainsFunc(checkpoint.Rows, hasLostValue) {
+		batch.SetRecord(lostValueRecord, []byte(txn.LostValue))
+		s.mayHoldLostValues = true
+	}
 
 	if err := update.Prepare(checkpoint.PersonalState, &batch); err != nil {
 		return err

@@ -193,8 +193,8 @@ func (f *salvageFile) isEntryOf(key, encoded []byte) bool {
 }
 
 // FindValue returns the value of reference, which the row at key holds, or nil. It needs an entry that is valid for key, a valid
-// state, or two entries that agree, since any number of rows may share a reference.
-func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found []byte, _ error) {
+// state, or two entries that agree, since any number of rows may share a reference. isUnverified is set if it has found only other entries.
+func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found []byte, isUnverified bool, _ error) {
 	prefix := txn.Key(newIndexPrefix(reference))
 	var unverified []byte
 	err := s.index.Scan(prefix, prefix.GetPrefixEnd(), false, func(_, encodedExtent []byte) (bool, error) {
@@ -207,10 +207,10 @@ func (s *Salvage) FindValue(key txn.Key, reference txn.Reference) (found []byte,
 		if !IsLost(value) && (slot.isState || bytes.Equal(value, unverified) || s.files[slot.extent.fileIndex].isEntryOf(key, slot.encoded)) {
 			found = value
 		}
-		unverified = value
+		unverified, isUnverified = value, isUnverified || !IsLost(value)
 		return found == nil, nil
 	})
-	return found, err
+	return found, isUnverified && found == nil, err
 }
 
 // salvagedSlot is the decoded slot at extent.

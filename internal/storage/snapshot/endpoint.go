@@ -80,6 +80,8 @@ type Endpoint struct {
 	// rebuild is set from StartRebuild until its checkpoint is installed.
 	rebuild            *rebuildState
 	rebuildRequestedAt txn.Time
+	// salvage is set from the first rows of a source that may lack values until its last.
+	salvage *salvageState
 }
 
 // NewEndpoint returns an Endpoint with no transfer in progress.

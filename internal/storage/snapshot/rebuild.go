@@ -18,11 +18,6 @@ import (
 // rebuildRetryInterval is the time after a rejected checkpoint at which a rebuild starts again.
 const rebuildRetryInterval = 2 * time.Second
 
-// SalvageableStore is implemented by storage.ReplaceableStore.
-type SalvageableStore interface {
-	ResetKeepingValues() (*personal.Salvage, error)
-}
-
 // Rebuild holds the parameters of a rebuild.
 type Rebuild struct {
 	// Source must satisfy IsRebuildPeer.
@@ -35,9 +30,6 @@ type Rebuild struct {
 
 type rebuildState struct {
 	Rebuild
-	// salvage is set from the first rows of a transfer until its last.
-	salvage    *personal.Salvage
-	lostCount  int
 	rejectedAt txn.Time
 }
 
@@ -83,23 +75,8 @@ func removePersonalState(state, personalState []byte) []byte {
 	return append(w, state...)
 }
 
-func (e *Endpoint) resetStore() (err error) {
-	r := e.rebuild
-	if r == nil {
-		return e.config.Store.Reset()
-	}
-	if r.salvage != nil {
-		if err := r.salvage.Close(); err != nil {
-			return err
-		}
-	}
-	r.lostCount = 0
-	r.salvage, err = e.config.Store.(SalvageableStore).ResetKeepingValues()
-	return err
-}
-
-// addValues gives each reference in the rows of home its value, or txn.LostValue.
-func (r *rebuildState) addValues(home txn.Home, rows []storage.KeyVersion) (err error) {
+// addLoggedValues gives each reference in the rows of home its value in the log, or txn.LostValue.
+func (r *rebuildState) addLoggedValues(home txn.Home, rows []storage.KeyVersion) {
 	for i := range rows {
 		stored := &rows[i]
 		if stored.Key.GetHome() != home {
@@ -108,40 +85,19 @@ func (r *rebuildState) addValues(home txn.Home, rows []storage.KeyVersion) (err 
 		for reference := range stored.Row.IterateReferences() {
 			value, _ := r.LoggedValues.Find(reference)
 			if personal.IsLost(value) {
-				if value, err = r.salvage.FindValue(stored.Key, reference); err != nil {
-					return err
-				}
-			}
-			if value == nil {
-				value, r.lostCount = []byte(txn.LostValue), r.lostCount+1
+				value = []byte(txn.LostValue)
 			}
 			stored.Personal = stored.Personal.Append(reference, value)
 		}
 	}
-	return nil
 }
 
-// finishRebuild stores the state of a transfer whose rows are durable.
-func (e *Endpoint) finishRebuild(now txn.Time, receivedState []byte) (isInstalled bool, _ error) {
-	r, reader := e.rebuild, codec.NewReader(receivedState)
+// convertCheckpoint takes the result of removePersonalState.
+func (r *rebuildState) convertCheckpoint(receivedState []byte) (checkpoint storage.Checkpoint, err error) {
+	reader := codec.NewReader(receivedState)
 	var emptyList codec.Writer
 	emptyList.PutBytes(nil)
-	personalState := slices.Repeat(emptyList, reader.GetCount())
-	state, err := r.ConvertState(reader.GetRemaining(), personalState)
-	if e.incoming = nil; err != nil {
-		e.config.Logger.Warn("cannot rebuild from this checkpoint, and waits for a later one", "source", r.Source, "reason", err)
-		r.rejectedAt = now
-		return false, nil
-	}
-	salvage := r.salvage
-	r.salvage = nil
-	if err := salvage.RemoveFiles(); err != nil {
-		return false, err
-	}
-	if err := e.config.Store.WriteCheckpoint(storage.Checkpoint{State: state, PersonalState: personalState}); err != nil {
-		return false, err
-	}
-	e.config.Logger.Warn("rebuilt the checkpoint from another region", "source", r.Source, "lost_value_count", r.lostCount)
-	e.rebuild, e.attemptCount = nil, 0
-	return true, nil
+	checkpoint.PersonalState = slices.Repeat(emptyList, reader.GetCount())
+	checkpoint.State, err = r.ConvertState(reader.GetRemaining(), checkpoint.PersonalState)
+	return checkpoint, err
 }

@@ -99,27 +99,26 @@ func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bo
 		t.hasReset = true
 		e.config.Logger.Info("receiving a snapshot", "source", t.source)
 		clear(e.outgoing)
-		if err := e.resetStore(); err != nil {
+		if err := e.resetStore(received.mayLackValues); err != nil {
 			return false, err
 		}
 	}
 	t.rowCount += len(received.rows)
 	t.state, t.personalState = append(t.state, received.state...), append(t.personalState, received.personalState...)
 	checkpoint := storage.Checkpoint{Rows: received.rows, State: []byte(storage.IncompleteState)}
-	if e.rebuild != nil {
-		if err := e.rebuild.addValues(e.config.Topology.GetLocation(e.config.Self).Region, received.rows); err != nil {
-			e.incoming = nil
-			return false, err
-		}
-	} else if received.isLast {
+	if err := e.completeValues(received.rows); err != nil {
+		e.incoming = nil
+		return false, err
+	}
+	if received.isLast && e.salvage == nil {
 		checkpoint.State, checkpoint.PersonalState = t.state, t.personalState
 	}
 	if err := e.config.Store.WriteCheckpoint(checkpoint); err != nil {
 		e.incoming = nil
 		return false, err
 	}
-	if received.isLast && e.rebuild != nil {
-		return e.finishRebuild(now, t.state)
+	if received.isLast && e.salvage != nil {
+		return e.finishSalvage(now, t)
 	}
 	if received.isLast {
 		e.config.Logger.Info("installed a snapshot", "source", t.source, "row_count", t.rowCount, "chunk_count", t.next.number)

@@ -95,6 +95,7 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 		e.config.Send(refusal)
 		return err
 	}
+	next.mayLackValues = e.mayHoldLostValues()
 	e.outgoing[index], t.id, t.reply, t.requestedAt = t, id, next.encode(m.From, id), now
 	if isRebuild {
 		t.reply.Personal = nil

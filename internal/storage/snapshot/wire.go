@@ -34,6 +34,8 @@ type chunk struct {
 	state, personalState []byte
 	// isVerifying marks the empty chunks of a source that is still reading its own rows.
 	isLast, isVerifying bool
+	// mayLackValues is SalvageableStore.MayHoldLostValues of the source.
+	mayLackValues bool
 }
 
 func (c *chunk) encode(to txn.NodeID, id chunkID) message.Message {
@@ -48,6 +50,7 @@ func (c *chunk) encode(to txn.NodeID, id chunkID) message.Message {
 	private.PutBytes(c.personalState)
 	public.PutBool(c.isLast)
 	public.PutBool(c.isVerifying)
+	public.PutBool(c.mayLackValues)
 	return message.Message{To: to, Kind: message.SnapshotChunk, Public: public, Personal: private}
 }
 
@@ -60,7 +63,7 @@ func decodeChunk(public *codec.Reader, personalPart []byte, isRebuild bool) (chu
 		}
 	})}
 	c.state, c.personalState, c.isLast, c.isVerifying = public.GetBytes(), private.GetBytes(), public.GetBool(), public.GetBool()
-	if isRebuild {
+	if c.mayLackValues = public.GetBool() || isRebuild; isRebuild {
 		return c, public.Finish()
 	}
 	return c, errors.Join(public.Finish(), private.Finish())

@@ -1,0 +1,157 @@
+package snapshot
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/storage"
+	"github.com/domicile-db/domicile/internal/storage/personal"
+)
+
+// If the source may lack personal values, the receiver's old files may hold their only copy. It then keeps those files
+// until the end of the transfer, and takes the missing values from them.
+
+// SalvageableStore is implemented by storage.ReplaceableStore.
+type SalvageableStore interface {
+	MayHoldLostValues() bool
+	ResetKeepingValues() (*personal.Salvage, error)
+}
+
+type salvageState struct {
+	*personal.Salvage
+	// unverified holds the keys of the rows whose values are in the old files only under other keys.
+	unverified map[txn.Reference][]txn.Key
+	lostCount  int
+}
+
+func (e *Endpoint) mayHoldLostValues() bool {
+	store, isSalvageable := e.config.Store.(SalvageableStore)
+	return isSalvageable && store.MayHoldLostValues()
+}
+
+func (e *Endpoint) resetStore(mayLackValues bool) error {
+	if previous := e.salvage; previous != nil {
+		e.salvage = nil
+		if err := previous.Close(); err != nil {
+			return err
+		}
+	}
+	store, isSalvageable := e.config.Store.(SalvageableStore)
+	if !mayLackValues || !isSalvageable {
+		return e.config.Store.Reset()
+	}
+	salvage, err := store.ResetKeepingValues()
+	if err == nil {
+		e.salvage = &salvageState{Salvage: salvage, unverified: map[txn.Reference][]txn.Key{}}
+	}
+	return err
+}
+
+// replaceLostValues replaces each txn.LostValue of stored by the result of findValue, unless that is nil.
+func replaceLostValues(stored *storage.KeyVersion, findValue func(txn.Key, txn.Reference) ([]byte, error)) error {
+	var values personal.Values
+	for reference, value := range stored.Personal.All() {
+		if string(value) == txn.LostValue {
+			if found, err := findValue(stored.Key, reference); err != nil {
+				return err
+			} else if found != nil {
+				value = found
+			}
+		}
+		values = values.Append(reference, value)
+	}
+	stored.Personal = values
+	return nil
+}
+
+func (s *salvageState) findOldValue(key txn.Key, reference txn.Reference) ([]byte, error) {
+	value, isUnverified, err := s.FindValue(key, reference)
+	if value == nil {
+		s.lostCount++
+	}
+	if isUnverified {
+		s.unverified[reference] = append(s.unverified[reference], slices.Clone(key))
+	}
+	return value, err
+}
+
+func (e *Endpoint) completeValues(rows []storage.KeyVersion) (err error) {
+	if e.rebuild != nil {
+		e.rebuild.addLoggedValues(e.getHome(), rows)
+	}
+	for i := 0; i < len(rows) && e.salvage != nil && err == nil; i++ {
+		err = replaceLostValues(&rows[i], e.salvage.findOldValue)
+	}
+	return err
+}
+
+func (e *Endpoint) getHome() txn.Home { return e.config.Topology.GetLocation(e.config.Self).Region }
+
+// completeCopies gives the rows that copied a value after the old checkpoint that of its earlier holder.
+func (e *Endpoint) completeCopies() error {
+	s, store := e.salvage, e.config.Store
+	if len(s.unverified) == 0 {
+		return nil
+	}
+	values, keys := map[txn.Reference][]byte{}, []string(nil)
+	err := store.Scan(txn.Span{Start: txn.NewKey(e.getHome(), 0), End: txn.NewKey(e.getHome()+1, 0)}, false, true, func(holder storage.KeyVersion) bool {
+		for reference, value := range holder.Personal.All() {
+			if copies := s.unverified[reference]; copies != nil && !personal.IsLost(value) {
+				for _, key := range copies {
+					keys = append(keys, string(key))
+				}
+				values[reference], s.lostCount = slices.Clone(value), s.lostCount-len(copies)
+				delete(s.unverified, reference)
+			}
+		}
+		return len(s.unverified) > 0
+	})
+	if err != nil {
+		return err
+	}
+	slices.Sort(keys)
+	checkpoint := storage.Checkpoint{State: []byte(storage.IncompleteState)}
+	deletions := checkpoint
+	for _, key := range slices.Compact(keys) {
+		stored := storage.KeyVersion{Key: txn.Key(key)}
+		if stored.Version, err = store.Get(stored.Key); err == nil {
+			err = replaceLostValues(&stored, func(_ txn.Key, reference txn.Reference) ([]byte, error) { return values[reference], nil })
+		}
+		if err != nil {
+			return err
+		}
+		checkpoint.Rows, deletions.Rows = append(checkpoint.Rows, stored), append(deletions.Rows, storage.KeyVersion{Key: stored.Key})
+	}
+	// A row that is only replaced would keep its stored txn.LostValue.
+	if err := store.WriteCheckpoint(deletions); err != nil {
+		return err
+	}
+	return store.WriteCheckpoint(checkpoint)
+}
+
+// finishSalvage stores the state of a transfer whose rows are durable.
+func (e *Endpoint) finishSalvage(now txn.Time, t *incomingTransfer) (isInstalled bool, err error) {
+	e.incoming = nil
+	checkpoint, salvage, description := storage.Checkpoint{State: t.state, PersonalState: t.personalState}, e.salvage, "installed a snapshot"
+	if r := e.rebuild; r != nil {
+		if checkpoint, err = r.convertCheckpoint(t.state); err != nil {
+			e.config.Logger.Warn("cannot rebuild from this checkpoint, and waits for a later one", "source", r.Source, "reason", err)
+			r.rejectedAt = now
+			return false, nil
+		}
+		description = "rebuilt the checkpoint from another region"
+	}
+	if err := e.completeCopies(); err != nil {
+		return false, err
+	}
+	e.salvage = nil
+	if err := salvage.RemoveFiles(); err != nil {
+		return false, err
+	}
+	if err := e.config.Store.WriteCheckpoint(checkpoint); err != nil {
+		return false, err
+	}
+	e.config.Logger.Warn(description, "source", t.source, "lost_value_count", salvage.lostCount)
+	e.rebuild, e.attemptCount = nil, 0
+	return true, nil
+}
