@@ -25,5 +25,5 @@ stored, which gives XX001 at once, and for which `domicile.resolve` is NULL.
 
 **Zones disagreed on the marker.** Found by the `recovery` tester: a node that had executed such a batch kept the real values, while its replica stored the marker
 and gave XX001. Reads, copies, backups and the repair of slots now treat the marker as a missing value, and use it only if no zone has the real one
-(`TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone`). So using a marked value needs all three zones. A snapshot still copies its source's markers, until
+(`TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone`). So using a marked value needs all three zones. A snapshot still copies its source's markers, unless the receiver has the values, until
 the values are computed again.

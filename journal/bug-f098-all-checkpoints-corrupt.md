@@ -18,7 +18,10 @@ The copy that serves regions past retention was rejected: it runs in executors t
 **Tests.** `TestRecoverRebuildsARegionFromTheRowsOfAnother`, `TestValuesSurviveTheRemovalOfTheRowsAndACrashDuringIt`, and the unit tests in `*rebuild_test.go`.
 `TestNodeOfAnotherRegionGetsNoPersonalValue` replaces a test that such a node gets nothing.
 
+**Follow-up.** The `forks` tester found that a node that restarted during a rebuild took a snapshot from a zone with lost values, and deleted their only copy. A store now records that it has held a lost value,
+and the receiver of its snapshot takes such values from its old files. Rows that copied a value after the old checkpoint get that of its holder. The test is `TestReceiverKeepsTheValuesThatItsSourceHasLost`.
+
 **Remains.** No other region may have zones of the same size. A value that moved to another key after the last checkpoint fails the check, and is lost. An intact node that restarts before
 its transfer keeps its old checkpoint, whose count of copies between regions can then differ from its peers'.
 
-**Cost.** None outside a rebuild. During one, `personal/` takes twice its space, and a source's outbox up to 256 MiB.
+**Cost.** A receiver whose source has held a lost value keeps its old personal files until the end of the transfer. During a rebuild, `personal/` takes twice its space, and a source's outbox up to 256 MiB.

@@ -16,5 +16,7 @@ public sections while the replica is silent, and `recover` takes them from there
 **Tests.** `TestRecoveryPlanLeavesNoExecutorBeyondALog`, `TestRecoverTakesBackTheBatchesThatANodeOfTheLastZoneMissed`. `TestRecoverLeavesNoNodeBeyondTheLogOfWorld` now stops all of zone c, so that no spool exists.
 
 **Remains.** Executors do not wait for the spool, which starts after 1 s, is bounded and is not synced. If it ends before them, `recover` still refuses: the expected failure `F143` in `knownissues`.
+So it does once the node has been down for `log_retention_s`, because the zone's other logs have then dropped what its checkpoint needs. The `forks` tester found that `recover` exited 0 there after the fix of F168.
+The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`).
 
 **Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk.

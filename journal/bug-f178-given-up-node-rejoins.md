@@ -18,3 +18,4 @@ A marker entry written by `recover` was rejected: it needs a durable extra step,
 
 **Not covered.** A recovery that an earlier release ran and truncated; commits within 1 s of the recovered log's next seal, which takes clocks that were ahead; and a node whose only
 lost entries are ones that it did not know to be committed. A log keeps 256 outages, and evicts short old ones.
+A node without a log replica that kept running, and returns within the retention, is stopped only by its digests, as diverged.

@@ -20,6 +20,24 @@ func (p *RecoveryPlan) getProgress(e ExecutorReport, log ReplicaReport) StreamRe
 	return e.Streams[index]
 }
 
+// markTruncatedExecutors sets NeedsSnapshot if an executor's region has dropped its next batch of some stream. The executor
+// reports that only once a leader has verified its checkpoint.
+func (p *RecoveryPlan) markTruncatedExecutors() {
+	for i := range p.executors {
+		e := &p.executors[i]
+		for _, progress := range e.Streams {
+			isCommitted, isHeld := false, false
+			for j := range p.replicas {
+				if log := &p.replicas[j]; !log.IsCrossRegion && log.Region == e.Region && log.Home == progress.Home && log.Partition == progress.Partition &&
+					log.CommittedSequence > progress.Sequence {
+					isCommitted, isHeld = true, isHeld || log.FirstSequence <= progress.Sequence+1
+				}
+			}
+			e.NeedsSnapshot = e.NeedsSnapshot || isCommitted && !isHeld
+		}
+	}
+}
+
 // findShortLog returns a log that ends before batches which e has taken, and for which empty ones cannot stand in, or nil.
 func (p *RecoveryPlan) findShortLog(e ExecutorReport) *ReplicaReport {
 	for _, log := range p.continuedLogs {

@@ -121,6 +121,7 @@ func buildRecoveryPlan(cluster *config.Cluster, regions []string, reports []Reco
 	p := &RecoveryPlan{AcceptedLoss: AcceptedLoss{Regions: regions}, cluster: cluster}
 	if p.addParticipants(reports); len(p.Obstacles) == 0 {
 		p.replicas = listReplicas(reports)
+		p.markTruncatedExecutors()
 		p.addGroups(p.replicas)
 		p.addExecutorObstacles()
 	}

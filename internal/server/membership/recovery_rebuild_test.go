@@ -50,3 +50,16 @@ func TestRebuildNeedsAllReplicasAndACurrentSourceOfEqualSize(t *testing.T) {
 		require.Contains(t, plan.Obstacles[0], "No running node has a usable checkpoint")
 	}
 }
+
+// Such a node reports that it needs a snapshot only once the log has a leader.
+func TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated(t *testing.T) {
+	for sequence, isLost := range map[uint64]bool{48: true, 49: false} {
+		reports := listReportsWithLostCheckpoints()[:3]
+		for _, report := range reports {
+			report.Replicas[0].FirstSequence = 50
+		}
+		reports[0].Replicas[0].FirstSequence, reports[0].Replicas[0].CommittedSequence = 1, 0
+		reports[2].Executors[0].NeedsSnapshot, reports[2].Executors[0].Streams[0].Sequence = false, sequence
+		require.Equal(t, isLost, len(buildPlanForEU(reports...).Obstacles) > 0)
+	}
+}

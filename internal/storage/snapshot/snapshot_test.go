@@ -186,3 +186,14 @@ func TestNodeOfAnotherRegionGetsNoPersonalValue(t *testing.T) {
 	}
 	require.Contains(t, string(received), "0 0 0 0 ", "the transfer has not reached the state")
 }
+
+func TestRequestFromANodeWithoutTheSameBucketsIsIgnored(t *testing.T) {
+	h := newHarness(t, 0)
+	h.writeCheckpoint(50)
+	h.endpoints[receiver].Tick(h.now, snapshot.Receiver)
+	request := h.inFlight[0]
+	request.From, h.inFlight = 7, nil
+	_, err := h.endpoints[request.To].Step(h.now, snapshot.Source, request)
+	require.NoError(t, err)
+	require.Empty(t, h.inFlight)
+}
