@@ -5,9 +5,7 @@ import (
 	"slices"
 	"strings"
 
-	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
@@ -50,6 +48,12 @@ func listBackupNames(backups []catalog.BackupSummary) (names []string) {
 // IsUndecided reports whether e, a pending erasure, had undecided backups at its commit.
 func (e Erasure) IsUndecided() bool { return len(e.DecodeReach().undecidedBackupIDs) > 0 }
 
+// IsDecision reports whether the purge of e, a pending erasure, decides the earlier undecided ones of its subject.
+func (e Erasure) IsDecision() bool {
+	holder := e.DecodeReach().holder
+	return (holder == currentHolder || holder == bothHolders) && !e.IsUndecided()
+}
+
 // listUndecidedBackups returns "backup:NAME" for each undecided backup of e that is still registered.
 func (e Erasure) listUndecidedBackups(c *eval.Context) (names []string, err error) {
 	undecided := e.DecodeReach().undecidedBackupIDs
@@ -65,26 +69,17 @@ func (e Erasure) listUndecidedBackups(c *eval.Context) (names []string, err erro
 	return names, err
 }
 
-// listDecidedErasures returns the undecided erasures of home that a later one in purged decides. It scans them at most once.
-func listDecidedErasures(c *eval.Context, home txn.Home, purged []Erasure) (decided []Erasure, err error) {
-	decisions, span := map[string][]Erasure{}, txn.Span{Start: NewPendingErasureSpan(home).Start}
+// listDecidedErasures returns the elements of undecided that a later erasure in purged decides.
+func listDecidedErasures(c *catalog.Catalog, undecided, purged []Erasure) []Erasure {
+	decisions := map[string][]Erasure{}
 	for _, e := range purged {
-		if holder := e.DecodeReach().holder; (holder == currentHolder || holder == bothHolders) && !e.IsUndecided() {
+		if e.IsDecision() {
 			decisions[e.SubjectID] = append(decisions[e.SubjectID], e)
-			span.End = txn.Key(max(string(span.End), string(e.buildKey(home, pendingErasureRelation))))
 		}
 	}
-	if len(decisions) == 0 {
-		return nil, nil
-	}
-	err = c.Store.Scan(span, 0, func(_ txn.Key, stored row.Row) (bool, error) {
-		earlier := DecodeErasure(stored)
-		if slices.ContainsFunc(decisions[earlier.SubjectID], func(decision Erasure) bool { return earlier.isDecidedBy(c.Catalog, decision) }) {
-			decided = append(decided, earlier)
-		}
-		return true, nil
+	return slices.DeleteFunc(undecided, func(earlier Erasure) bool {
+		return !slices.ContainsFunc(decisions[earlier.SubjectID], func(decision Erasure) bool { return earlier.isDecidedBy(c, decision) })
 	})
-	return decided, err
 }
 
 func (e Erasure) isDecidedBy(c *catalog.Catalog, decision Erasure) bool {

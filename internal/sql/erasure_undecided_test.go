@@ -41,7 +41,7 @@ func TestUndecidedErasureIgnoresANewBackupOfTheSameName(t *testing.T) {
 	require.Empty(t, d.listKeys(NewPendingErasureSpan(0)))
 }
 
-func TestPurgeReportScansTheUndecidedErasuresOnce(t *testing.T) {
+func TestPurgeReportDecidesErasuresWithoutAScan(t *testing.T) {
 	const erasureCount = 5
 	d, span := newUndecidedDatabase(t, erasureCount), NewPendingErasureSpan(0)
 	for id := range erasureCount - 1 {
@@ -57,7 +57,7 @@ func TestPurgeReportScansTheUndecidedErasuresOnce(t *testing.T) {
 			scanCount++
 		}
 	}
-	require.Equal(t, 1, scanCount)
+	require.Zero(t, scanCount)
 	require.Len(t, d.listKeys(span), 1)
 }
 

@@ -102,10 +102,10 @@ func checkErasures(c *eval.Context, _ []value.Value) (value.Value, error) {
 	return value.Null, putSystemRow(c, Erasure{AcknowledgedAt: c.Now}.buildKey(c.Home, pendingErasureRelation), nil)
 }
 
-// markPurged moves the pending erasures at the given keys, which have one home, and those that they decide to the purged
-// relation. It skips the undecided ones, and the rows that another gateway has moved already.
+// markPurged moves the pending erasures at the given keys, which have one home, to the purged relation. It skips
+// the undecided ones that no other of them decides, and the rows that another gateway has moved already.
 func markPurged(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	var purged []Erasure
+	var purged, undecided []Erasure
 	var home txn.Home
 	r := codec.NewReader(arguments[0].GetBytes())
 	for _, key := range codec.GetList(&r, txn.DecodeKey) {
@@ -116,17 +116,15 @@ func markPurged(c *eval.Context, arguments []value.Value) (value.Value, error) {
 			continue
 		}
 		erasure := DecodeErasure(stored)
-		if undecided, err := erasure.listUndecidedBackups(c); err != nil {
+		if backups, err := erasure.listUndecidedBackups(c); err != nil {
 			return value.Null, err
-		} else if undecided == nil {
+		} else if backups == nil {
 			purged, home = append(purged, erasure), key.GetHome()
+		} else {
+			undecided = append(undecided, erasure)
 		}
 	}
-	decided, err := listDecidedErasures(c, home, purged)
-	if err != nil {
-		return value.Null, err
-	}
-	for _, erasure := range append(decided, purged...) {
+	for _, erasure := range append(listDecidedErasures(c.Catalog, undecided, purged), purged...) {
 		erasure.PurgedAt = c.Now
 		if err := erasure.putRow(c, home, purgedErasureRelation); err != nil {
 			return value.Null, err

@@ -46,6 +46,8 @@ type ReadRequest struct {
 	Limit int
 	// WithPendingPrograms applies to a guessing read of one key.
 	WithPendingPrograms bool
+	// SkippedPositions names pending transactions that the read treats as if they wrote nothing.
+	SkippedPositions []txn.Position
 }
 
 // ReadStatus says whether a read was served.
@@ -211,7 +213,7 @@ func (e *homeEngine) buildResult(request *ReadRequest, stored *storedPage) (_ Re
 		}
 		page.result.Provenance = e.startProvenance(request.Span)
 	} else {
-		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition())); writer != nil {
+		if writer := e.findSpanWriter(request.Span, txn.MaxPosition(request.Position, request.Barrier.GetLastPosition()), request.SkippedPositions...); writer != nil {
 			page.markBlocked(writer)
 			// Going below a writer that lies above Position would not get past the barrier.
 			return page.result, request.Mode == ReadWithoutWaiting && !request.Position.Less(writer.position), true
@@ -311,7 +313,7 @@ func (p *pageBuilder) add(newest *versionlog.Entry, found storage.KeyVersion) bo
 		found.Version = newest.GetVersion()
 		found.Row = p.guessRow(p.rows.findChain(newest), found.Row)
 	default:
-		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil {
+		if blocker := p.rows.findChain(newest).findBlocker(p.request.Position); blocker != nil && !slices.Contains(p.request.SkippedPositions, blocker.position) {
 			// The reader may need only the rows so far.
 			if p.result.Resume = found.Key; p.keyCount == 0 {
 				p.markBlocked(blocker)

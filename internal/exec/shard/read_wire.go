@@ -28,6 +28,7 @@ func AppendReadRequest(w *codec.Writer, id uint64, request *ReadRequest) {
 	w.PutBool(request.WithPersonal)
 	w.PutCount(request.Limit)
 	w.PutBool(request.WithPendingPrograms)
+	codec.PutList(w, request.SkippedPositions, txn.Position.Encode)
 }
 
 // remoteRead is a request of another node, and the ID for its result.
@@ -41,6 +42,7 @@ func (e *Engine) decodeRemoteRead(r *codec.Reader) (remoteRead, error) {
 	read := remoteRead{id: r.GetFixed64(), request: ReadRequest{
 		Span: txn.Span{Start: txn.DecodeKey(r), End: r.GetBytes()}, Position: txn.DecodePosition(r), Barrier: txn.DecodeSeal(r),
 		Mode: ReadMode(r.GetByte()), IsReverse: r.GetBool(), WithPersonal: r.GetBool(), Limit: int(r.GetUint()), WithPendingPrograms: r.GetBool(),
+		SkippedPositions: codec.GetList(r, txn.DecodePosition),
 	}}
 	if r.Err() != nil {
 		return read, r.Err()

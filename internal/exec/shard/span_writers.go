@@ -95,13 +95,14 @@ func (e *homeEngine) removeSpanWriter(t *transaction) {
 
 // findSpanWriter returns the newest pending transaction at or below position that may write
 // anywhere in a span that overlaps span. If span.End is nil, span is the single key span.Start.
-func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position) *transaction {
+// It ignores the transactions at skipped.
+func (e *homeEngine) findSpanWriter(span txn.Span, position txn.Position, skipped ...txn.Position) *transaction {
 	writers := e.spanWriters
 	if len(writers) == 0 {
 		return nil
 	}
 	for _, w := range slices.Backward(writers[getRelationKey(span.Start)]) {
-		if !position.Less(w.writer.position) && w.mayWrite(span) {
+		if !position.Less(w.writer.position) && w.mayWrite(span) && !slices.Contains(skipped, w.writer.position) {
 			return w.writer
 		}
 	}

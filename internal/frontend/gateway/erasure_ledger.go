@@ -10,13 +10,12 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
-// ReadSystemRows returns the rows of span, which is in the gateway's home, at position or later.
-func (g *Gateway) ReadSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
-	return g.startInternalSession().readSystemRows(span, position)
-}
-
-func (s *session) readSystemRows(span txn.Span, position txn.Position) (rows []shard.KeyVersion, err error) {
-	err = s.scanAtFloor(context.Background(), span, &snapshot{floor: position}, func(page []shard.KeyVersion) { rows = append(rows, page...) })
+// readSystemRows returns all rows of span, which is in the gateway's home, at position or later.
+func (s *session) readSystemRows(span txn.Span, position txn.Position) ([]shard.KeyVersion, error) {
+	rows, skipped, err := s.readExecutedRows(span, position)
+	if len(skipped) > 0 {
+		return nil, s.gateway.newQuarantineError(span.Start.GetHome())
+	}
 	return rows, err
 }
 

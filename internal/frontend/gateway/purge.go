@@ -58,14 +58,20 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 	var writeDuration time.Duration
 	err := g.scanOwnBuckets(ctx, sql.NewPendingErasureSpan(g.region), func(rows []shard.KeyVersion) error {
 		var keys []txn.Key
+		var decisions []shard.KeyVersion
 		for _, found := range rows {
 			isCovered := confirmed.Covers(found.Position)
-			if isCovered {
+			if isCovered && sql.DecodeErasure(found.Row).IsDecision() {
+				decisions = append(decisions, found)
+			} else if isCovered {
 				keys = append(keys, found.Key)
 			}
 			if !isCovered || sql.DecodeErasure(found.Row).IsUndecided() {
 				backlog.Count, backlog.OldestAt = backlog.Count+1, cmp.Or(backlog.OldestAt, found.Position.Time)
 			}
+		}
+		if decisions != nil && canWrite {
+			keys = append(keys, g.listDecisionKeys(decisions, confirmed)...)
 		}
 		if keys != nil && canWrite {
 			// After an error the rows stay pending, and the next pass repeats the report.
@@ -81,4 +87,31 @@ func (g *Gateway) passOverErasures(ctx context.Context) time.Duration {
 		g.Purge.MarkBacklogIncomplete()
 	}
 	return g.measureSince(startedAt) - writeDuration
+}
+
+// listDecisionKeys returns the keys of decisions, and of the erasures that they may decide, which must be in the same report.
+// It leaves a decision to a later pass unless confirmed is known to cover all of those.
+func (g *Gateway) listDecisionKeys(decisions []shard.KeyVersion, confirmed purge.Point) (keys []txn.Key) {
+	rows, _, err := g.ReadPendingErasures(sql.NewPendingErasureSpan(g.region), g.getFrontier(g.region).GetLastPosition())
+	if err != nil {
+		return nil
+	}
+	undecided := map[string][]shard.KeyVersion{}
+	for _, found := range rows {
+		if erasure := sql.DecodeErasure(found.Row); erasure.IsUndecided() {
+			undecided[erasure.SubjectID] = append(undecided[erasure.SubjectID], found)
+		}
+	}
+	for _, found := range decisions {
+		decision, related, isCovered := sql.DecodeErasure(found.Row), []txn.Key{found.Key}, true
+		for _, other := range undecided[decision.SubjectID] {
+			if sql.DecodeErasure(other.Row).AcknowledgedAt <= decision.AcknowledgedAt {
+				related, isCovered = append(related, other.Key), isCovered && confirmed.Covers(other.Position)
+			}
+		}
+		if isCovered {
+			keys = append(keys, related...)
+		}
+	}
+	return keys
 }

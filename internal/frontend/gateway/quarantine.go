@@ -130,6 +130,13 @@ func (g *Gateway) isHiddenByCut(quarantine *executor.ZoneQuarantine) bool {
 	return g.ReadClock().Sub(quarantine.Since) >= unavailableAfter && g.isAnyHomeUnreachable()
 }
 
+// isBlockedByCut reports whether the transaction at position is quarantined until a heal.
+func (g *Gateway) isBlockedByCut(position txn.Position) bool {
+	quarantine := g.Executor.GetQuarantine()
+	return quarantine != nil && slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.ContainsPosition(position) }) &&
+		g.isHiddenByCut(quarantine)
+}
+
 func (g *Gateway) isAnyHomeUnreachable() bool {
 	for home := range g.Topology.GetHomes().All() {
 		if g.checkReachable(home) != nil {
@@ -147,8 +154,7 @@ func (g *Gateway) newQuarantineError(home txn.Home) error {
 // transaction whose outcome a cut has hidden.
 func (s *session) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.ReadRequest) (shard.ReadResult, error) {
 	g := s.gateway
-	quarantine := g.Executor.GetQuarantine()
-	if quarantine == nil || request.Mode != shard.ReadWaiting {
+	if g.Executor.GetQuarantine() == nil || request.Mode != shard.ReadWaiting {
 		return s.sendRead(owner, request)
 	}
 	request.Mode = shard.ReadWithoutWaiting
@@ -156,8 +162,7 @@ func (s *session) sendReadOutsideQuarantine(owner txn.NodeID, request *shard.Rea
 	if request.Mode = shard.ReadWaiting; err != nil || page.Status != shard.ReadBlocked {
 		return page, err
 	}
-	isQuarantined := slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.ContainsPosition(page.Position) })
-	if isQuarantined && g.isHiddenByCut(quarantine) {
+	if g.isBlockedByCut(page.Position) {
 		return page, g.newQuarantineError(request.Span.Start.GetHome())
 	}
 	return s.sendRead(owner, request)

@@ -34,6 +34,8 @@ type snapshot struct {
 	isFixed bool
 	// refusesWrites is set if plans may write, unlike those of the current era. A write that is reached ends the snapshot.
 	refusesWrites bool
+	// skippedErasures has the positions that skipQuarantinedErasure has passed over.
+	skippedErasures []txn.Position
 	// plans is the statements that are running.
 	plans       []*sql.Prepared
 	inlinePlans [1]*sql.Prepared

@@ -281,7 +281,9 @@ func (src *source) awaitPage(owner txn.NodeID, request *shard.ReadRequest) (shar
 	hadReachedRead := false
 	for {
 		page, err := s.sendReadOutsideQuarantine(owner, request)
-		if err != nil {
+		if src.skipQuarantinedErasure(request, &page) {
+			continue
+		} else if err != nil {
 			return page, err
 		}
 		if page.Status == shard.ReadTooOld && (request.Mode == shard.ReadWithoutWaiting || src.snapshot.isFixed) {

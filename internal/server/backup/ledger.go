@@ -44,27 +44,30 @@ func (a *Agent) listOwnBackups(era txn.Era) ([]registration, error) {
 	return slices.DeleteFunc(slices.Collect(maps.Values(listRegistrations(global))), func(entry registration) bool { return entry.isReadOnly }), nil
 }
 
-// readPendingErasures returns the rows of span at position or later, as the ledgers take them.
-func (a *Agent) readPendingErasures(span txn.Span, position txn.Position) ([]storage.KeyVersion, error) {
-	erasures, err := a.Gateway.ReadSystemRows(span, position)
+// readPendingErasures returns the rows of span at position or later, as the ledgers take them, and the positions of
+// the erasures that wait for a heal.
+func (a *Agent) readPendingErasures(span txn.Span, position txn.Position) ([]storage.KeyVersion, []txn.Position, error) {
+	erasures, skipped, err := a.Gateway.ReadPendingErasures(span, position)
 	if err != nil || len(erasures) == 0 {
-		return nil, err
+		return nil, skipped, err
 	}
 	_, c, err := a.Gateway.LoadEra(a.Runner.GetHomeEra())
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
 	for i := range erasures {
 		erasures[i].Row = sql.AddVersion1Reach(c, erasures[i].Row)
 	}
-	return erasures, nil
+	return erasures, skipped, nil
 }
 
 // recordOwnErasures is RecordErasures for this node's home. An erasure that is no longer pending has left every backup.
 func (a *Agent) recordOwnErasures(span txn.Span, position txn.Position) error {
-	erasures, err := a.readPendingErasures(span, position)
+	erasures, skipped, err := a.readPendingErasures(span, position)
 	if err != nil {
 		return err
+	} else if slices.Contains(skipped, position) {
+		return fmt.Errorf("the erasure at position %v has not executed in this zone", position)
 	}
 	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return erasure.Position.Less(position) })
 	return a.writeLedgers(erasures, position.Era)

@@ -64,7 +64,7 @@ type backupState struct {
 	loggedError string
 }
 
-// pendingErasures holds the erasures up to frontier that have no purged_at. frontier is zero if they could not be read.
+// pendingErasures holds the erasures up to frontier that have no purged_at. frontier is zero if rows may lack one.
 type pendingErasures struct {
 	rows     []storage.KeyVersion
 	frontier txn.Position
@@ -128,9 +128,10 @@ func (p *purger) runPass(ctx context.Context) {
 		return
 	}
 	// Without these rows, the erasures that the ledgers have already are purged all the same.
-	rows, readErr := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
+	rows, skipped, readErr := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), frontier.GetLastPosition())
 	pending := pendingErasures{rows: rows}
-	if readErr == nil {
+	point = point.Intersect(purge.NewPoint(point.Through, skipped))
+	if readErr == nil && len(skipped) == 0 {
 		pending.frontier = frontier.GetLastPosition()
 	}
 	isRecorded := true

@@ -23,7 +23,7 @@ func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
 		return nil, err
 	}
 	position, recordedThrough := index[a.region].GetLastPosition(), a.purger.advanceRecordedPosition(txn.Position{})
-	erasures, err := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), position)
+	erasures, skipped, err := a.readPendingErasures(sql.NewPendingErasureSpan(a.region), position)
 	erasures = slices.DeleteFunc(erasures, func(erasure storage.KeyVersion) bool { return !recordedThrough.Less(erasure.Position) })
 	if len(erasures) == 0 {
 		return nil, err
@@ -36,7 +36,9 @@ func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
 	select {
 	case err := <-results:
 		if err == nil {
-			a.purger.advanceRecordedPosition(position)
+			if len(skipped) == 0 {
+				a.purger.advanceRecordedPosition(position)
+			}
 			return nil, nil
 		}
 	case <-time.After(viewRecordTimeout):

@@ -22,6 +22,11 @@ func countPendingInFirstZone(t *testing.T, cluster *devtest.Cluster) (count floa
 
 // cutDuringPayment cuts eu off with a transaction in doubt there, which runs request and credits account 1 of br.
 func cutDuringPayment(t *testing.T, cluster *devtest.Cluster, payer client, request string) {
+	require.Equal(t, "40003", getCode(<-startPaymentAndCut(t, cluster, payer, request)))
+}
+
+// startPaymentAndCut is cutDuringPayment without the wait for the payment's error.
+func startPaymentAndCut(t *testing.T, cluster *devtest.Cluster, payer client, request string) <-chan error {
 	// The cut must follow the payment's submission and precede its certificate. The delay is the slack.
 	require.NoError(t, cluster.Delay(t.Context(), "br", 400*time.Millisecond))
 	payer.query("UPDATE accounts SET balance = 0 WHERE home = 'br' AND id = 1")
@@ -33,7 +38,7 @@ func cutDuringPayment(t *testing.T, cluster *devtest.Cluster, payer client, requ
 	}()
 	waitUntil(t, "the payment is sequenced in eu", func() bool { return countPendingInFirstZone(t, cluster) > 0 })
 	require.NoError(t, cluster.Cut(t.Context(), "eu", ""))
-	require.Equal(t, "40003", getCode(<-paymentErrors))
+	return paymentErrors
 }
 
 // A cut leaves a payment of eu in doubt. It debits account 1 with a bounded add and overwrites account
