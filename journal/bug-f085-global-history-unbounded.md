@@ -15,6 +15,10 @@ a cut-off region's log will be replayed in them, so at the bound gateways refuse
 A change now also counts the rows between it and the previous one, up to a leaf. `TestSupersededBytesTrackTheHeapAtAnyDistanceBetweenChanges` compares the estimate with the heap.
 That workload now gets 53200 after 13 updates of 2,000 rows instead of 229, at 256 MiB.
 
-**Not covered.** Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated. A single node that lags or restarts still reads the global log ahead of its other logs, and holds those eras until it has caught up.
+**A node that lags.** One that had missed 800 MB of such updates used 847 MiB after a restart, and 2,737 MiB after a pause. Pausing its subscription changed nothing, because the records are short and arrived in one message.
+It now queues them. While it is behind its own home, it replays one only if the history is below its bound, or no home has left the oldest era for 2 s. That also needed homes to advance to the end of each known era:
+they had waited for the era of their newest batch. `TestNodeBehindLargeGlobalWritesStaysWithinMemory` peaks at 375 to 426 MiB.
+
+**Not covered.** Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated: the heap was up to 1.7 times the estimate. Updating every 2,000th row during a cut ended with 53200 at 478 MiB of 512.
 
 **Cost.** In a long cut, DDL and global writes stop after 64 MiB of superseded rows or 15,000 small writes with the smallest memory, and proportionally later with more.

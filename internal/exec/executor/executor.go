@@ -270,6 +270,9 @@ func (x *Executor) Tick(now txn.Time) error {
 	if err := x.tickBacklog(now); err != nil {
 		return err
 	}
+	if err := x.replayGlobalBatches(now); err != nil {
+		return err
+	}
 	x.tickFollowers(now)
 	x.publishStatus()
 	x.tickDeparture(now)

@@ -54,6 +54,7 @@ type followerSet struct {
 	scheduleTimer periodicTimer
 	tickedAt      txn.Time
 	lateEra       lateEraState
+	globalReplay  globalReplay
 }
 
 // measureStall returns how long this process has been stalled since the last tick.
@@ -67,6 +68,7 @@ func (s *followerSet) exemptStall(now txn.Time) {
 	for _, f := range s.all {
 		f.heardAt = min(f.heardAt.Add(stall), max(f.heardAt, now))
 	}
+	s.globalReplay.advancedAt = min(s.globalReplay.advancedAt.Add(stall), now)
 	s.tickedAt = now
 }
 
@@ -118,6 +120,10 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 		x.requireSnapshotAfterVerification(err)
 	} else if err != nil {
 		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
+	}
+	if stream == txn.GlobalStream {
+		x.followers.globalReplay.queue = append(x.followers.globalReplay.queue, deliveries...)
+		return x.replayGlobalBatches(now)
 	}
 	for i := 0; i < len(deliveries) && !x.isAwaitingSnapshot(); i++ {
 		if err := x.appendDelivery(now, f, &deliveries[i]); err != nil {
@@ -203,7 +209,7 @@ func (x *Executor) tickFollowers(now txn.Time) {
 		f.isPaused = home != txn.Global && (x.isCheckpointOverdue() || x.shards.IsOutboxFull() || x.shards.IsBacklogged(f.stream) ||
 			x.isExecutionBehind(home) || home != x.location.Region && x.shards.IsFetchBehind(home))
 		if x.mayFollowLogs() {
-			f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f))
+			f.subscriber.SetPaused(now, f.isPaused || x.isHeld(f) || home == txn.Global && len(x.followers.globalReplay.queue) > 0)
 			f.subscriber.Tick(now)
 		}
 	}

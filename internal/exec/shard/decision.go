@@ -29,11 +29,24 @@ func (e *Engine) SetViews(views *commit.Views) {
 	}
 }
 
+// findFrontierInKnownEra returns the frontier of home's batches, or an earlier one if only the era of that is known.
+func (e *Engine) findFrontierInKnownEra(home txn.Home) txn.Seal {
+	link, frontier, newestEra := &e.links[home], e.evidence.GetFrontier(home), e.Eras.GetNewestEra()
+	if frontier.Era <= newestEra || len(link.eraEnds) == 0 {
+		link.eraEnds = nil
+		return frontier
+	}
+	for len(link.eraEnds) > 1 && link.eraEnds[1].Era <= newestEra {
+		link.eraEnds = link.eraEnds[1:]
+	}
+	return link.eraEnds[0]
+}
+
 // releaseCovered lets home advance as far as its batches and the known eras allow, and decides the distributed
 // transactions that this or a new certificate settles.
 func (e *Engine) releaseCovered(home txn.Home) {
 	link := &e.links[home]
-	frontier := e.limitFrontierByDecodings(home, e.evidence.GetFrontier(home))
+	frontier := e.limitFrontierByDecodings(home, e.findFrontierInKnownEra(home))
 	if link.released.Less(frontier) && frontier.Era <= e.Eras.GetNewestEra() {
 		link.released, link.needsTurn = frontier, true
 		for len(link.held) > 0 && frontier.Covers(link.held[0].position) {

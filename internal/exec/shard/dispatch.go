@@ -12,6 +12,8 @@ type homeLink struct {
 	seals []txn.Seal // by partition
 	// released is the seal up to which the home may advance its frontier. Its mailbox has had every record through it.
 	released txn.Seal
+	// eraEnds holds, in ascending order, the frontiers that were the last before an unknown era.
+	eraEnds []txn.Seal
 	// held is the distributed transactions that name the home and lie above released.
 	held transactionHeap
 	// uncertified is the released cross-border transactions that await the home's certificate.

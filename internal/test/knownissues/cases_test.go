@@ -24,7 +24,6 @@ var testCases = []testCase{
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
-	{"F085", restartNodeBehindGlobalLog, compressedRegion, race, `^the node used \d+ MiB`},
 	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},

@@ -2,45 +2,11 @@ package knownissues
 
 import (
 	"fmt"
-	"os"
-	"regexp"
-	"strconv"
 	"strings"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
 
 // probePeakMemory returns a violation if the resident size of eu-a has exceeded 1.5 times memory_mib.
-func probePeakMemory(c *cluster) string {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.GetNode("eu-a").PID))
-	require.NoError(c.t, err)
-	match := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)
-	require.NotNil(c.t, match, "eu-a has exited")
-	peakKiB, err := strconv.Atoi(string(match[1]))
-	require.NoError(c.t, err)
-	c.t.Logf("peak resident size of eu-a: %d MiB", peakKiB>>10)
-	if peakMiB := peakKiB >> 10; peakMiB > memoryMiB*3/2 {
-		return fmt.Sprintf("the node used %d MiB with memory_mib %d", peakMiB, memoryMiB)
-	}
-	return ""
-}
-
-func restartNodeBehindGlobalLog(c *cluster) string {
-	s := c.openSession("eu-b")
-	s.runSQL("CREATE TABLE global.documents (id int PRIMARY KEY, body text); INSERT INTO global.documents SELECT generate_series(1, 8)")
-	c.applyToNodes(c.Kill, "eu-a")
-	for version := range 99 {
-		c.waitUntil("the history of global tables is below its bound", func() bool {
-			violation := s.probeSQL(fmt.Sprintf("UPDATE global.documents SET body = repeat('%02d' || id, 333333)", version))
-			require.Regexp(c.t, `^(53200|$)`, violation)
-			return violation == ""
-		})
-	}
-	c.startAllNodes()
-	return probePeakMemory(c)
-}
-
 func rewriteFourWideRows(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE albums (id int PRIMARY KEY, title text, " + formatList("picture_%d personal.text", ",", 18) + ")")

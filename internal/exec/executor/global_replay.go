@@ -1,0 +1,51 @@
+package executor
+
+import (
+	"time"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/feed"
+)
+
+// A short global record may rewrite many rows, and an era stays in memory until every home has left it. So a node that
+// catches up replays the global log no faster than its homes follow.
+
+// globalReplayTimeout is how long the global log waits for homes that do not advance, as in a cut.
+const globalReplayTimeout = 2 * time.Second
+
+type globalReplay struct {
+	// queue holds the received batches that have not been replayed.
+	queue []feed.Delivery
+	// oldestEra has been the result of shard.Engine.FindOldestEra since advancedAt, not counting this node's stalls.
+	oldestEra  txn.Era
+	advancedAt txn.Time
+}
+
+// replayGlobalBatches replays the queue until a node that catches up must wait for its homes.
+func (x *Executor) replayGlobalBatches(now txn.Time) error {
+	r := &x.followers.globalReplay
+	for len(r.queue) > 0 && x.mayFollowLogs() && !x.isAwaitingSnapshot() && (!x.isBehindOwnHome(now) || x.tryAdmitEra(now)) {
+		delivery := r.queue[0]
+		r.queue[0], r.queue = feed.Delivery{}, r.queue[1:]
+		if err := x.appendDelivery(now, x.followers.find(txn.GlobalStream), &delivery); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+// isBehindOwnHome is false if the node serves its region, whose work must not wait for the replay of another home.
+func (x *Executor) isBehindOwnHome(now txn.Time) bool {
+	return !x.IsCaughtUp() || now.Sub(x.shards.GetFrontier(x.location.Region).Time) > globalReplayTimeout
+}
+
+// tryAdmitEra drops the eras that it can. It returns false if the history is still full, and waiting may shrink it.
+func (x *Executor) tryAdmitEra(now txn.Time) bool {
+	r := &x.followers.globalReplay
+	x.dropEras(now)
+	isFull := x.history.MeasureSupersededBytes() > getMaxEraBytes(x.shards)
+	if oldestEra := x.shards.FindOldestEra(); !isFull || oldestEra != r.oldestEra {
+		r.oldestEra, r.advancedAt = oldestEra, now
+	}
+	return !isFull || now.HasElapsed(r.advancedAt, globalReplayTimeout)
+}

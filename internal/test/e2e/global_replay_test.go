@@ -1,0 +1,46 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+// The node misses short records that supersede 900 MB of global rows.
+func TestNodeBehindLargeGlobalWritesStaysWithinMemory(t *testing.T) {
+	t.Parallel()
+	for name, isPaused := range map[string]bool{"restarted": false, "paused": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkGlobalReplayMemory(t, isPaused)
+		})
+	}
+}
+
+func checkGlobalReplayMemory(t *testing.T, isPaused bool) {
+	const memoryMiB, versionCount = 512, 112
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}})
+	writer := connect(t, cluster, "eu-b")
+	writer.query("CREATE TABLE global.documents (id int PRIMARY KEY, body text); INSERT INTO global.documents SELECT generate_series(1, 8)")
+	stop, start := cluster.Kill, cluster.Start
+	if isPaused {
+		stop, start = cluster.Pause, cluster.Resume
+	}
+	applyFault(t, stop, "eu-c")
+	for version := 1; version <= versionCount; version++ {
+		waitUntil(t, "the history of global tables is below its bound", func() bool {
+			_, err := writer.tryQuery(fmt.Sprintf("UPDATE global.documents SET body = repeat('%03d' || id, 250000)", version))
+			return err == nil
+		})
+	}
+	applyFault(t, start, "eu-c")
+	waitUntilHealthy(t, cluster.GetNode("eu-c"))
+	connect(t, cluster, "eu-c").requireRows(fmt.Sprint(versionCount), "SELECT substr(body, 1, 3) FROM global.documents WHERE id = 1")
+	peakMiB := readPeakMemoryMiB(t, cluster.GetNode("eu-c"))
+	t.Logf("peak resident size: %d MiB", peakMiB)
+	require.Less(t, peakMiB, memoryMiB*3/2)
+}
