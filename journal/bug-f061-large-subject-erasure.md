@@ -8,6 +8,9 @@
 part of a transaction: above a third of the sessions' budget it gets 53200, and its hint says to null some rows first. Dividing the erasure automatically would
 remove that bound, but a failed erasure would then be partly applied.
 
+**Tried and failed.** Without the reservation for the version log, the erasure of 400 MB committed in 8 s at `memory_mib` 512. But the peak memory rose from about 560 MiB to
+1,978 MiB on its gateway and 1,490 MiB on the other nodes, so a slightly larger subject would exhaust all three zones, again at each replay. The refusal stays.
+
 **Tests.** `TestErasureIsExemptFromTheWriteLimit`.
 
 **Cost.** Every zone holds a large erasure's rows in memory. The limit of 1,000,000 rows stays.
