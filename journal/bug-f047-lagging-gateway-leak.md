@@ -23,3 +23,12 @@
 - **Fix:** DDL that makes a column or parameter personal is compared, by name and by index, with every catalog that another region may still use. If it is shared in one, the DDL needs that region (55R01), and is acknowledged once that region's log has entered its era. Until then its status is `pending`.
 - **Test:** `TestReclassificationNeedsEveryRegion`.
 - **Cost:** Such DDL fails in a cut, and takes half a round trip longer. That includes dropping a shared column whose index a personal one takes.
+
+## A resend acknowledged the migration early
+
+- **Found by:** the `sequences` tester.
+- **Symptom:** After its 40003, the migration was resent in the cut. It succeeded without a key, and got 23505 with one if its first write was not DDL.
+- **Cause:** Only inputs that the DDL itself made personal were checked, and only duplicates whose failing request had DDL.
+- **Fix:** DDL is checked for all personal inputs of the tables and routines that it names, even if it changes nothing. A duplicate is checked if its claim is global or staged.
+- **Test:** `TestReclassificationNeedsEveryRegion`.
+- **Cost:** While such a change is unacknowledged, other DDL on its table gets 55R01, and the duplicate of any global or staged transaction gets 40003.

@@ -98,7 +98,7 @@ func (s *session) checkUnclaimed(claim sql.IdempotencyClaim) error {
 	if _, err = reader.Execute([]Call{call}); sql.IsDuplicateTransaction(err) {
 		s.observe(reader.token)
 	}
-	return s.confirmDuplicate(claim, err)
+	return s.confirmClaimClassification(claim, s.confirmDuplicate(claim, err))
 }
 
 // writeOnce sequences a client's transaction, behind the claim of its idempotency key if it has one.
@@ -132,7 +132,7 @@ func (s *session) writeOnce(t *transaction) ([]*sql.Result, error) {
 	} else if t.isKeyReserved && err != nil && findTicket(err) == nil {
 		s.releaseKey(t)
 	}
-	return results[min(1, len(results)):], s.confirmDuplicate(claim, err)
+	return results[min(1, len(results)):], s.confirmClaimClassification(claim, s.confirmDuplicate(claim, err))
 }
 
 // newErasureScopeError refuses t, which erases and touches more than one home.

@@ -1,12 +1,14 @@
 package gateway
 
 import (
+	"cmp"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 // A region classifies arguments by the catalog of its own era. So DDL that makes the name of a shared column or parameter
@@ -34,14 +36,23 @@ func (g *Gateway) listOutdatedRegions(era *eraState, inputs catalog.InputSet) tx
 	return 0
 }
 
-// prepareReclassification precedes the commit of a transaction that replaces the catalog of era by next.
-func (s *session) prepareReclassification(era *eraState, next *catalog.Catalog) error {
-	if next.Version == era.catalog.Version {
+// prepareReclassification precedes the commit of t, which started with the catalog of era. DDL on an object vouches for all
+// its personal inputs, since it may repeat a change that is not acknowledged yet.
+func (s *session) prepareReclassification(era *eraState, t *transaction) error {
+	if !hasDefinition(t.calls) {
 		return nil
 	}
-	inputs := next.ListInputs(true)
-	for name := range era.catalog.ListInputs(true) {
-		delete(inputs, name)
+	names := map[string]bool{}
+	for _, call := range t.calls {
+		if parsed := call.Statement.Parsed; parsed.Kind == parser.DDL {
+			parser.CollectNames(parsed.Node, names)
+		}
+	}
+	inputs := t.getCatalog(era).ListInputs(true)
+	for input := range era.catalog.ListInputs(true) {
+		if !names[input.GetObjectName()] {
+			delete(inputs, input)
+		}
 	}
 	regions := s.gateway.listOutdatedRegions(era, inputs)
 	if regions == 0 {
@@ -76,6 +87,33 @@ func (s *session) confirmReclassification(failure error) error {
 		return newLostResultsError(outcome, "the transaction committed, but a region does not yet know which values it has made personal")
 	}
 	return failure
+}
+
+// confirmClaimClassification is confirmReclassification for failure, the result of a use of claim. The resend may not have
+// reached its DDL, so only the claim tells whether the original may have had any.
+func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure error) error {
+	if !sql.IsDuplicateTransaction(failure) {
+		return failure
+	}
+	g := s.gateway
+	era, err := s.loadEra(max(g.Executor.GetHomeEra(), s.token.Era))
+	if err != nil || g.listOutdatedRegions(era, era.catalog.ListInputs(true)) == 0 {
+		return cmp.Or(err, failure)
+	}
+	claims, err := s.newNestedSession(internalTimeout).readSystemRows(txn.NewPrefixSpan(claim.BuildKey(g.region)), s.token)
+	if err != nil {
+		return err
+	}
+	// A global transaction has at most a reservation there, which has no start time.
+	if len(claims) > 0 && sql.DecodeClaimStartTime(claims[0].Row) != 0 {
+		original, err := g.loadDeliveredEra(claims[0].Position.Era)
+		if err != nil || !original.catalog.MayStageTransaction(g.region, sql.DecodeClaimStartTime(claims[0].Row)) {
+			return failure
+		}
+	}
+	s.observe(era.getCatalogPosition())
+	s.mayReclassify = true
+	return s.confirmReclassification(failure)
 }
 
 // isClassificationPending reports whether the era of position began with DDL that confirmReclassification would not acknowledge.

@@ -29,7 +29,7 @@ func hasDefinition(calls []Call) bool {
 }
 
 func (s *session) commitSchemaChange(t *interactiveTransaction) ([]*sql.Result, error) {
-	if err := s.prepareReclassification(t.source.era, t.getCatalog(t.source.era)); err != nil {
+	if err := s.prepareReclassification(t.source.era, &t.transaction); err != nil {
 		return nil, err
 	}
 	return t.schema.Commit()

@@ -88,7 +88,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			return nil, err
 		}
 		if t.isGlobal && !t.isInternal {
-			if err := s.prepareReclassification(guess.era, t.getCatalog(guess.era)); err != nil {
+			if err := s.prepareReclassification(guess.era, t); err != nil {
 				return nil, err
 			}
 		}

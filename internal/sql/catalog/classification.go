@@ -7,6 +7,9 @@ type inputName struct {
 	index                int
 }
 
+// GetObjectName returns the unqualified name of the table or routine.
+func (n inputName) GetObjectName() string { return n.object }
+
 // InputSet is a set of columns and parameters. It compares catalogs by the names that statements use.
 type InputSet map[inputName]bool
 

@@ -46,28 +46,47 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 	}
 	br.requireCode("42703", "SELECT phone FROM members WHERE home = 'br'")
 
-	// The cut must follow the commit, and precede the arrival of br's next seal.
-	observer, ticket, attempt := connect(t, cluster, "eu-a"), "", 0
-	waitUntil(t, "a cut precedes an acknowledgement", func() bool {
-		require.NoError(t, cluster.Heal(t.Context()))
-		require.NoError(t, cluster.Delay(t.Context(), "br", 250*time.Millisecond))
-		attempt++
-		table := fmt.Sprint("drivers", attempt)
-		eu.query("CREATE TABLE " + table + " (home region, id int, name text, PRIMARY KEY (home, id))")
-		failures := make(chan error, 1)
-		go func() {
-			_, err := eu.queryAvailable("ALTER TABLE " + table + " DROP name, ADD phone personal.text")
-			failures <- err
-		}()
-		waitUntil(t, "the DDL has committed", func() bool {
-			_, err := observer.tryQuery("SELECT phone FROM " + table + " WHERE home = 'eu'")
-			return err == nil
+	for kind, firstWrite := range map[string]string{"global": "", "staged": "INSERT INTO versions VALUES ('eu', 2) ON CONFLICT DO NOTHING;"} {
+		// The cut must follow the commit, and precede the arrival of br's next seal.
+		observer, attempt := connect(t, cluster, "eu-a"), 0
+		var ticket, table, setKey string
+		waitUntil(t, "a cut precedes an acknowledgement", func() bool {
+			require.NoError(t, cluster.Heal(t.Context()))
+			require.NoError(t, cluster.Delay(t.Context(), "br", 250*time.Millisecond))
+			attempt++
+			table = fmt.Sprint(kind, attempt)
+			setKey = "SET domicile.idempotency_key = '" + table + "';"
+			eu.query("CREATE TABLE " + table + " (home region, id int, name text, PRIMARY KEY (home, id))")
+			failures := make(chan error, 1)
+			go func() {
+				_, err := eu.queryAvailable(setKey + firstWrite + "ALTER TABLE " + table + " DROP name, ADD phone personal.text")
+				failures <- err
+			}()
+			waitUntil(t, "the DDL has committed", func() bool {
+				_, err := observer.tryQuery("SELECT phone FROM " + table + " WHERE home = 'eu'")
+				return err == nil
+			})
+			require.NoError(t, cluster.Cut(t.Context(), "br", ""))
+			ticket = getTicket(<-failures)
+			return ticket != ""
 		})
-		require.NoError(t, cluster.Cut(t.Context(), "br", ""))
-		ticket = getTicket(<-failures)
-		return ticket != ""
-	})
-	eu.requireRows("pending", buildStatusQuery(ticket))
-	require.NoError(t, cluster.Heal(t.Context()))
-	require.Equal(t, "committed", eu.awaitFinalStatus(ticket))
+		eu.requireRows("pending", buildStatusQuery(ticket))
+
+		observer.query(setKey + "BEGIN")
+		_, err := observer.tryQuery("INSERT INTO versions VALUES ('eu', 3)")
+		require.Equal(t, "40003", getCode(err), "the resend of the %s change with its key", kind)
+		observer.query("ROLLBACK")
+		for _, action := range []string{"DROP phone, ADD phone personal.text", "ADD IF NOT EXISTS phone personal.text"} {
+			_, err := observer.tryQuery("ALTER TABLE " + table + " " + action)
+			require.Equal(t, "55R01", getCode(err), action)
+		}
+		observer.query("CREATE TABLE unrelated_" + kind + " (id int)")
+		unrelatedWrite := "SET domicile.idempotency_key = '" + kind + "'; INSERT INTO unrelated_" + kind + " VALUES (1)"
+		observer.query(unrelatedWrite)
+		observer.requireCode("23505", unrelatedWrite)
+
+		require.NoError(t, cluster.Heal(t.Context()))
+		require.Equal(t, "committed", eu.awaitFinalStatus(ticket))
+		observer.requireCode("23505", setKey+"INSERT INTO versions VALUES ('eu', 3)")
+	}
 }
