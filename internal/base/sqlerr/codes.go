@@ -49,6 +49,7 @@ const (
 	InvalidSchemaName            Code = "3F000"
 	SerializationFailure         Code = "40001"
 	StatementCompletionUnknown   Code = "40003"
+	DeadlockDetected             Code = "40P01"
 	InsufficientPrivilege        Code = "42501"
 	SyntaxError                  Code = "42601"
 	DuplicateColumn              Code = "42701"

@@ -11,12 +11,8 @@ import (
 	"github.com/domicile-db/domicile/internal/sql"
 )
 
-const (
-	// deadlockTimeout is the duration after which a wait is checked for a deadlock, as in PostgreSQL.
-	deadlockTimeout = time.Second
-
-	deadlockDetected sqlerr.Code = "40P01"
-)
+// deadlockTimeout is the duration after which a wait is checked for a deadlock, as in PostgreSQL.
+const deadlockTimeout = time.Second
 
 // awaitLockRelease watches this zone's copy of the lock. Only a long wait of a session that holds other locks writes anything.
 func (l *Locks) awaitLockRelease(id lockID, start time.Time) error {
@@ -46,7 +42,7 @@ func (l *Locks) detectDeadlock(ctx context.Context, name sql.LockName, waiter sq
 	for isWaiting := true; isWaiting; isWaiting = clock.SleepUnlessDone(ctx, lockRenewalInterval) {
 		waiter.RenewalID = rand.Int64()
 		if values, err := l.session.QueryInternal(txn.Position{}, releaseTimeout, sql.NewLockWait(name, waiter)); err == nil && !values[0].GetBool() {
-			return sqlerr.New(deadlockDetected, "deadlock detected")
+			return sqlerr.New(sqlerr.DeadlockDetected, "deadlock detected")
 		}
 	}
 	// After a failure the record expires.

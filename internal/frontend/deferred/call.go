@@ -93,7 +93,7 @@ func isTransient(err error) bool {
 		return true
 	}
 	switch failure.Code {
-	case sqlerr.HomeUnavailable, sqlerr.LockNotAvailable, sqlerr.SerializationFailure, sqlerr.StatementCompletionUnknown,
+	case sqlerr.HomeUnavailable, sqlerr.LockNotAvailable, sqlerr.SerializationFailure, sqlerr.StatementCompletionUnknown, sqlerr.DeadlockDetected,
 		sqlerr.InsufficientResources, sqlerr.QueryCanceled, sqlerr.AdminShutdown, sqlerr.CannotConnectNow, sqlerr.SnapshotTooOld:
 		return !failure.IsRaised
 	}

@@ -16,6 +16,10 @@ import (
 // deferredLockTimeout ends an attempt that waits for an advisory lock with 55P03, which is retried without limit.
 const deferredLockTimeout = time.Second
 
+// deferredHolderTimeout replaces it while the attempt holds a lock. It outlasts the detection of a deadlock, which ends only one
+// call of the cycle. Calls that time out together would retry together.
+const deferredHolderTimeout = 4 * time.Second
+
 func (g *Gateway) runDeferredCalls(ctx context.Context) {
 	deferred.RunQueues(ctx, deferred.Config{
 		Gateway: deferredGateway{g}, Region: g.region, Zone: g.Topology.GetLocation(g.Self).Zone,

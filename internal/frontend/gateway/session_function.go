@@ -168,7 +168,11 @@ func (s *session) pause(duration time.Duration) error {
 
 // checkLockTimeout returns 55P03 if a wait for a lock that began at start has exceeded lock_timeout.
 func (s *session) checkLockTimeout(start time.Time) error {
-	if timeout := s.settings.LockTimeout; timeout > 0 && s.gateway.measureSince(start) >= timeout {
+	timeout := s.settings.LockTimeout
+	if s.runsDeferredCall && s.functions != nil && s.functions.locks.HasHolds() {
+		timeout = deferredHolderTimeout
+	}
+	if timeout > 0 && s.gateway.measureSince(start) >= timeout {
 		return sqlerr.New(sqlerr.LockNotAvailable, "canceling statement due to lock timeout")
 	}
 	return nil
