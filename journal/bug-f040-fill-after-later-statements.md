@@ -8,6 +8,6 @@
 - **Same cause:** a fill rounded to the type that a later `ALTER COLUMN TYPE` had widened. It now keeps its own.
 - **`ROLLBACK TO`:** it could undo a fill whose values the client had read. The next fill now reuses its draws and its random seed. Filling before each savepoint would limit every such fill to one transaction.
 - **`RESTART` in the statement that adds its column:** PostgreSQL 15 ignores it, and now so does Domicile. Applying it after the fill was tried first, and `difftest` rejected that.
-- **Not changed:** `lastval()` does not see a fill at `COMMIT`, and a column or constraint that its own transaction drops is never filled or validated.
+- **Left, with expected failures:** `lastval()` does not see a fill at `COMMIT`, whose draws happen in each home and outside the session. A constraint that its own transaction drops is never validated. Validating before the drop would subject the table to the limits of one transaction. No fix of either was tried.
 - **Tests:** `TestStagedMigrationIsOneTransaction`, `TestFillKeepsTheTypeOfItsStatement`, `TestRollbackKeepsTheFilledValuesThatWereRead` and the suite `migrations` in `difftest`.
 - **Cost:** such a fill is subject to the limits of one transaction.

@@ -42,8 +42,8 @@ type Prepared struct {
 	LocksRows bool
 	// TakesAdvisoryLock means that the statement may call pg_advisory_lock or one of its variants.
 	TakesAdvisoryLock bool
-	// ChangesSettings is plan.Effects.ChangesSettings.
-	ChangesSettings bool
+	// ChangesSettings and CallsSetval are as in plan.Effects.
+	ChangesSettings, CallsSetval bool
 
 	// source has the types of the client's parameters and literals as written. Bind casts each
 	// to the type that compiled, its public form, declares.
@@ -116,7 +116,7 @@ func (e *Engine) newPrepared(c *catalog.Catalog, s *parser.Statement, declaredTy
 		Statement: s, ParameterTypes: declaredTypes, Columns: compiled.columns, ReturnsRows: compiled.returnsRows,
 		WritesHomed: effects.WritesHomed || effects.Erases, WritesGlobal: effects.WritesGlobal, Erases: effects.Erases, LocksRows: effects.LocksRows,
 		UsesPersonal: effects.UsesPersonal || compiled.returnsPersonal, ReturnsPersonal: compiled.returnsPersonal, TakesAdvisoryLock: effects.TakesAdvisoryLock,
-		ChangesSettings: effects.ChangesSettings, source: compiled, compiled: e.findPublicForm(c, compiled), catalog: c,
+		ChangesSettings: effects.ChangesSettings, CallsSetval: effects.CallsSetval, source: compiled, compiled: e.findPublicForm(c, compiled), catalog: c,
 	}
 }
 

@@ -25,6 +25,7 @@ const MaxRetainedCounterCount = 16
 // Reservation is consecutive values of one region's share of a sequence.
 type Reservation struct {
 	// Generation counts the calls of setval. Base and SkippedCount are from the last that restarted all regions, if there was one.
+	// Later calls may have moved Base by less than one increment.
 	Generation, Base, SkippedCount int64
 	// Index is the number of values that the region had reserved before. DrawnCount is a lower bound of those up to the
 	// highest that a session has drawn.
@@ -44,7 +45,7 @@ var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
 	defineInternalRoutine("reserve_values_from", value.Bytea, homedEffects, reserveValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("advance_counter", value.Void, globalEffects, advanceCounter,
-		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "restarted_regions"),
+		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "restarted_regions", "phase", "step"),
 	defineInternalRoutine("reserve_retained_values", value.Int8, homedEffects, reserveRetainedValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("restore_counter", value.Void, globalEffects, restoreCounter, "counter_id", "generation", "region_count", "data"),
 }

@@ -46,27 +46,30 @@ func (r Reservation) restartAllRegions(arguments []value.Value) Reservation {
 	return Reservation{Generation: r.Generation + 1, Base: arguments[1].GetInt(), SkippedCount: arguments[2].GetInt()}
 }
 
-// CounterAdvance is a setval that moves no region back, other than perhaps the gateway's.
+// CounterAdvance is a setval that keeps the counters of all regions, other than perhaps the gateway's.
 type CounterAdvance struct {
 	// Base and Floor are as in Reservation.
 	Base, Floor int64
-	RegionCount int
+	// Phase is the distance to Base from the last value that the sequence would have drawn without setval.
+	Phase, Increment int64
+	RegionCount      int
 	// RestartedRegions start again at Floor.
 	RestartedRegions txn.HomeSet
 }
 
-// NewCall returns the call that performs a. It is NewCounterReset if the sequence no longer counts from a.Base.
+// NewCall returns the call that performs a. It is NewCounterReset if the sequence no longer counts from a.Base, in any phase.
 func (a CounterAdvance) NewCall(counterID, base int64, isDrawn bool) InternalCall {
-	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7)",
-		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.RestartedRegions))
+	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7, $8, $9)",
+		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.RestartedRegions), a.Phase, a.Increment)
 }
 
 func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	return updateGlobalCounter(c, arguments[0], func(current Reservation) Reservation {
-		if current.Generation > 0 && current.Base != arguments[3].GetInt() {
+		phase, increment := current.Base-arguments[3].GetInt()+arguments[7].GetInt(), arguments[8].GetInt()
+		if isPhase := phase == 0 || min(increment, 0) < phase && phase < max(increment, 0); current.Generation > 0 && !isPhase {
 			return current.restartAllRegions(arguments)
 		}
-		current.Base, current.Floor = arguments[3].GetInt(), max(current.Floor, arguments[4].GetInt())
+		current.Base, current.Floor = arguments[3].GetInt(), arguments[4].GetInt()
 		return current.startGeneration(current.Generation+1, arguments[5].GetInt(), txn.HomeSet(arguments[6].GetInt()))
 	})
 }

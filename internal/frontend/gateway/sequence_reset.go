@@ -3,6 +3,7 @@ package gateway
 import (
 	"cmp"
 	"errors"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/frontend/advisorylock"
@@ -22,6 +23,14 @@ func (s functionSession) CheckCallsReached() error {
 		return errGuessedReset
 	}
 	return nil
+}
+
+// MayCallSetval also holds for a statement that compiles only after the DDL of an earlier one.
+func (s functionSession) MayCallSetval() bool {
+	return s.source != nil && slices.ContainsFunc(s.source.running.calls, func(call Call) bool {
+		prepared, err := s.compile(s.source.running.catalog, call.Statement)
+		return err != nil || prepared.CallsSetval
+	})
 }
 
 func (s functionSession) WriteResets(counterIDs []int64, calls []sql.InternalCall) error {

@@ -9,9 +9,9 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A setval that moves its own region forward is meant to skip values. If it restarted every region from its value, those
-// whose ranges lie beyond would repeat theirs. So it only raises sql.Reservation.Floor. Within the region's last reservation,
-// only one gateway knows which way a setval moves. Such a call also restarts that region, and no other.
+// A region repeats values only if a setval rewinds the caller's region: its value precedes one that this region has drawn, or
+// the last restart of the sequence. Any other setval only moves sql.Reservation.Floor, and the counters stay. Within the region's
+// last reservation only one gateway knows what was drawn, so such a call restarts that region alone.
 
 func (a *Allocator) findFloorIndex(sequence *catalog.Sequence, r sql.Reservation) int64 {
 	return r.FindFloorIndex(sequence, a.region, a.topology.GetRegions().Count())
@@ -35,15 +35,57 @@ func (a *Allocator) skipToFloor(r *reservedValues, sequence *catalog.Sequence) {
 	r.Index, r.remainingCount = r.Index+skippedCount, r.remainingCount-skippedCount
 }
 
-// countSkippedValues returns the number of values from the base of r that a setval to base skips, or -1 if base is not one
-// of them.
-func countSkippedValues(sequence *catalog.Sequence, r *sql.Reservation, base int64, isDrawn bool) int64 {
-	distance := new(big.Int).Sub(big.NewInt(base), big.NewInt(r.GetBase(sequence)))
-	count, remainder := distance.QuoRem(distance, big.NewInt(sequence.Increment), new(big.Int))
-	if count.Add(count, big.NewInt(value.NewBool(isDrawn).GetInt())); remainder.Sign() != 0 || !count.IsInt64() {
-		return -1
+// discardOvertakenValues discards the values of r if another gateway has reserved later ones and the request may call setval.
+// An argument that is computed from one of them would rewind the region. It checks each sequence once for each request.
+func (s *State) discardOvertakenValues(r *reservedValues, sequence *catalog.Sequence) error {
+	if s.drawnCounters[sequence.CounterID] {
+		return nil
 	}
-	return count.Int64()
+	if r.remainingCount > 0 && s.session.MayCallSetval() {
+		current, err := s.readCounter(sequence)
+		if err != nil {
+			return err
+		}
+		if current.Index != r.Index+r.remainingCount {
+			r.remainingCount, r.rapidCount = 0, 0
+		}
+	}
+	s.drawnCounters[sequence.CounterID] = true
+	return nil
+}
+
+// readCounter returns the state of sequence in the gateway's region.
+func (s *State) readCounter(sequence *catalog.Sequence) (sql.Reservation, error) {
+	values, err := s.session.RunSideEffect(s.allocator.region, sql.NewReservation(sequence.CounterID, 0))
+	if err != nil {
+		return sql.Reservation{}, err
+	}
+	current := sql.DecodeReservation(values[0].GetBytes())
+	current.Base = current.GetBase(sequence)
+	return current, nil
+}
+
+// measurePhase returns the distance, which has the sign of the increment, from the last value that sequence would have drawn
+// without setval to base.
+func measurePhase(sequence *catalog.Sequence, base int64) int64 {
+	distance := new(big.Int).Sub(big.NewInt(base), big.NewInt(sequence.First))
+	phase := distance.Mod(distance, big.NewInt(sequence.Increment)).Int64()
+	if sequence.Increment < 0 && phase != 0 {
+		phase += sequence.Increment
+	}
+	return phase
+}
+
+// computeFloor returns sql.Reservation.Base and Floor after a setval to base that keeps the counters of start. Base moves by less
+// than one increment, so that base is among its values. floor is -1 if either overflows.
+func computeFloor(sequence *catalog.Sequence, start *sql.Reservation, base int64, isDrawn bool) (alignedBase, floor int64) {
+	aligned := new(big.Int).Add(big.NewInt(start.Base), big.NewInt(measurePhase(sequence, base)-measurePhase(sequence, start.Base)))
+	count := new(big.Int).Sub(big.NewInt(base), aligned)
+	count.Quo(count, big.NewInt(sequence.Increment)).Add(count, big.NewInt(value.NewBool(isDrawn).GetInt()))
+	if !aligned.IsInt64() || !count.IsInt64() {
+		return 0, -1
+	}
+	return aligned.Int64(), count.Int64()
 }
 
 // resetPlan says how a setval changes its sequence.
@@ -54,27 +96,36 @@ type resetPlan struct {
 	advance *sql.CounterAdvance
 }
 
-// planReset returns the plan of a setval to base. followsDraw means that the previous call has drawn the result of currval:
-// values that gateways have reserved after that one then do not count.
+// planReset returns the plan of a setval to base. followsDraw means that the previous call has drawn the result of currval.
+// The two then count as one step, since discardOvertakenValues has made any higher draw concurrent with the request.
 func (s *State) planReset(sequence *catalog.Sequence, base int64, isDrawn, followsDraw bool) (resetPlan, error) {
 	a, regionCount := s.allocator, s.allocator.topology.GetRegions().Count()
-	values, err := s.session.RunSideEffect(a.region, sql.NewReservation(sequence.CounterID, 0))
+	start, err := s.readCounter(sequence)
 	if err != nil {
 		return resetPlan{}, err
 	}
-	start := sql.DecodeReservation(values[0].GetBytes())
-	start.Base = start.GetBase(sequence)
-	floor := countSkippedValues(sequence, &start, base, isDrawn)
-	skipsValues := func(count int64) bool {
-		last, exists := sequence.FindValue(a.region, regionCount, start.Base, start.SkippedCount, max(count-1, 0))
-		return exists && (count == 0 || floor >= countSkippedValues(sequence, &start, last, true))
+	alignedBase, floor := computeFloor(sequence, &start, base, isDrawn)
+	drawnCount := start.DrawnCount
+	if unreached := s.listUnreachedPublications(sequence.CounterID); len(unreached) > 0 &&
+		unreached[0].start.GetCounterGeneration(a.region) == start.GetCounterGeneration(a.region) {
+		// The call replaces that of a discarded attempt, so the draws after that one restart no other region.
+		drawnCount = unreached[0].start.DrawnCount
 	}
-	advance := &sql.CounterAdvance{Base: start.Base, Floor: floor, RegionCount: regionCount}
+	skipsValue := func(drawn int64) bool {
+		return base == drawn && isDrawn || base != drawn && (base > drawn) == (sequence.Increment > 0)
+	}
+	skipsValues := func(from, count int64) bool {
+		last, exists := sequence.FindValue(a.region, regionCount, from, start.SkippedCount, max(count-1, 0))
+		return exists && (count == 0 || skipsValue(last))
+	}
+	advance := &sql.CounterAdvance{
+		Base: alignedBase, Floor: floor, Phase: measurePhase(sequence, base), Increment: sequence.Increment, RegionCount: regionCount,
+	}
 	switch {
-	case floor < max(start.Floor, start.SkippedCount, 1):
+	case floor < max(start.SkippedCount, 1):
 		advance = nil
-	case followsDraw && floor >= countSkippedValues(sequence, &start, s.currentValues[sequence.CounterID], true), skipsValues(start.Index):
-	case skipsValues(start.DrawnCount):
+	case followsDraw && skipsValue(s.currentValues[sequence.CounterID]+alignedBase-start.Base), skipsValues(alignedBase, start.Index):
+	case skipsValues(start.Base, drawnCount):
 		advance.RestartedRegions = txn.NewHomeSet(a.region)
 	default:
 		advance = nil

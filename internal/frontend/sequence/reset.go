@@ -160,5 +160,6 @@ func (s *State) enforceReset(counterID int64) error {
 // ClearResets ends a request.
 func (s *State) ClearResets() {
 	clear(s.resets)
+	clear(s.drawnCounters)
 	s.history = resetHistory{}
 }

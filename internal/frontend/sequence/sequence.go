@@ -65,6 +65,8 @@ type Session interface {
 	RunSideEffect(home txn.Home, call sql.InternalCall) ([]value.Value, error)
 	// CheckCallsReached fails if the function calls of the current attempt so far depend on guessed rows.
 	CheckCallsReached() error
+	// MayCallSetval reports whether the running statement, or a later one of its request, may call setval.
+	MayCallSetval() bool
 	// WriteResets sequences calls, which change the sequences with counterIDs, in home Global.
 	WriteResets(counterIDs []int64, calls []sql.InternalCall) error
 }
@@ -79,11 +81,13 @@ type State struct {
 	// resets holds by CounterID the calls of setval in the current attempt.
 	resets  map[int64][]resetCall
 	history resetHistory
+	// drawnCounters holds the CounterID of each sequence from which the request has drawn.
+	drawnCounters map[int64]bool
 }
 
 // NewState returns the State of a session that has drawn no value.
 func NewState(allocator *Allocator, session Session) *State {
-	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}, resets: map[int64][]resetCall{}}
+	return &State{allocator: allocator, session: session, currentValues: map[int64]int64{}, resets: map[int64][]resetCall{}, drawnCounters: map[int64]bool{}}
 }
 
 // SaveValues returns a function that undoes the later changes of currval, of lastval and of the attempt's calls of setval.
@@ -122,7 +126,11 @@ func (s *State) DrawValue(sequence *catalog.Sequence) (value.Value, error) {
 	defer func(semaphore chan struct{}) { <-semaphore }(r.semaphore)
 	if len(unreached) == 0 {
 		a.applyReset(r, sequence, sql.DecodeReservation(reset))
-	} else if r, err = s.reserveEarlierValues(r, sequence, sql.DecodeReservation(reset), unreached); err != nil {
+		err = s.discardOvertakenValues(r, sequence)
+	} else {
+		r, err = s.reserveEarlierValues(r, sequence, sql.DecodeReservation(reset), unreached)
+	}
+	if err != nil {
 		return value.Null, err
 	}
 	for r.remainingCount == 0 {

@@ -148,6 +148,7 @@ type Effects struct {
 	CallsSessionFunction, TakesAdvisoryLock bool
 	// ChangesSettings means a call of set_config.
 	ChangesSettings bool
+	CallsSetval     bool
 	// MixesShared means a personal computation with a shared input. TestsPersonal means a public outcome,
 	// other than a branch or a disclosure, that depends on a personal value, as the nullness of NULLIF does.
 	MixesShared, TestsPersonal bool
@@ -166,6 +167,7 @@ func (e *Effects) Merge(other Effects) {
 	e.CallsSessionFunction = e.CallsSessionFunction || other.CallsSessionFunction
 	e.TakesAdvisoryLock = e.TakesAdvisoryLock || other.TakesAdvisoryLock
 	e.ChangesSettings = e.ChangesSettings || other.ChangesSettings
+	e.CallsSetval = e.CallsSetval || other.CallsSetval
 	e.MixesShared = e.MixesShared || other.MixesShared
 	e.TestsPersonal = e.TestsPersonal || other.TestsPersonal
 	e.Erases = e.Erases || other.Erases

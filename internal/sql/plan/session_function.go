@@ -62,7 +62,7 @@ func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 		if call.name == "setval" {
 			b.addRequirement(catalog.Requirement{Action: "call setval"})
 		}
-		b.summary.Merge(Effects{CallsSessionFunction: true, TakesAdvisoryLock: strings.Contains(call.name, "_lock")})
+		b.summary.Merge(Effects{CallsSessionFunction: true, CallsSetval: call.name == "setval", TakesAdvisoryLock: strings.Contains(call.name, "_lock")})
 		routine, name := &Routine{Result: value.NewType(function.result)}, call.name
 		for _, kind := range function.parameters {
 			routine.Parameters = append(routine.Parameters, Column{name, value.NewType(kind)})

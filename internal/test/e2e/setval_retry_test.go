@@ -60,6 +60,58 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 		}
 	})
 
+	t.Run("below the value of an earlier call", func(t *testing.T) {
+		eu, us := openSessions(t)
+		eu.query("SELECT nextval('numbers')")
+		us.query("SELECT setval('numbers', 1000000001)")
+		eu.continueSession(us)
+		eu.requireRows("1|2", "SELECT setval('numbers', 1), nextval('numbers')")
+		us.continueSession(eu)
+		us.requireRows("1000000002", "SELECT nextval('numbers')")
+	})
+
+	t.Run("between two increments", func(t *testing.T) {
+		eu, us := openSessions(t)
+		for _, sign := range []string{"", "-"} {
+			const draw = "SELECT abs(nextval('steps'))"
+			eu.query("DROP SEQUENCE IF EXISTS steps; CREATE SEQUENCE steps INCREMENT " + sign + "50")
+			for _, step := range [][3]string{
+				{"1", "51", "50000000001"}, {"1000", "1050", "50000000100"}, {"2001", "2051", "50000000101"}, {"2060, false", "2060", "50000000160"},
+			} {
+				eu.query("SELECT setval('steps', " + sign + step[0] + ")")
+				us.continueSession(eu)
+				require.Equal(t, step, [3]string{step[0], eu.query(draw), us.query(draw)})
+			}
+		}
+	})
+
+	for name, base := range map[string]string{"fewer draws": "nextval('numbers') + 100", "a lower value": "(SELECT max(id) + 100 FROM seeds)"} {
+		t.Run("in a retry with "+name, func(t *testing.T) {
+			eu, us := openSessions(t)
+			eu.query("INSERT INTO seeds VALUES (-1), (-2)")
+			_, err := eu.queryAcrossWrite(cluster, "INSERT INTO seeds SELECT nextval('numbers') FROM seeds;"+
+				"SELECT setval('numbers', "+base+"), nextval('numbers');"+barrierStatement, "DELETE FROM seeds WHERE id = -1")
+			require.NoError(t, err)
+			us.continueSession(eu)
+			us.requireRows("1000000002", "SELECT nextval('numbers')")
+		})
+	}
+
+	for name, test := range map[string]struct{ base, condition, expectedDraw string }{
+		"forward":  {"nextval('numbers') + 100", "> 5200", "1000000002"},
+		"backward": {"1000", "= 1001", "1000000001"},
+	} {
+		t.Run(name+" after a draw at a gateway with an overtaken reservation", func(t *testing.T) {
+			eu, us := openSessions(t)
+			eu.query("SELECT max(nextval('numbers')) FROM generate_series(1, 100)")
+			connect(t, cluster, "eu-b").query("SELECT max(nextval('numbers')) FROM generate_series(1, 5000)")
+			eu.query("INSERT INTO seeds VALUES (nextval('numbers')); SELECT setval('numbers', " + test.base + ")")
+			eu.requireRows("t", "SELECT nextval('numbers') "+test.condition)
+			us.continueSession(eu)
+			us.requireRows(test.expectedDraw, "SELECT nextval('numbers')")
+		})
+	}
+
 	for name, test := range map[string]struct{ text, expectedCode string }{
 		"after a statement that a concurrent write makes fail": {"INSERT INTO seeds VALUES (1); SELECT setval('numbers', 1), nextval('numbers');", "23505"},
 		"a forward call before an unlock": {
