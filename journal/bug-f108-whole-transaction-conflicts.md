@@ -23,5 +23,11 @@ So those, `CLOSE`, `COPY TO` and a Parse of DDL keep a transaction whole (`TestT
 Not attempted: savepoints, cursors, `set_config` and a query that is prepared after DDL, where a later message needs the effects of an earlier one.
 
 **A `COPY` whose columns DDL changes.** It got 40001, and one with a column list rounded its values to the old type. The queued rows are now
-read again for the new columns, as a client's retry would. A personal field that would become shared gets 42501
+read again for the new types. A personal field that would become shared gets 42501
 (`TestCopyUsesTheColumnOrderOfTheTableThatItWrites`).
+
+**Regressions, found by the `pipelines` tester.** The same tests cover them.
+
+- Following a new column order swapped fields silently. That is undone: a moved, renamed or replaced column gives 40001.
+- The 42501 was skipped if a shared column took a personal one's name, since result types are never personal. The gateway now also compares the parameters.
+- A whole migration filled a column with `current_setting`'s value from before a `SET`. An internal call now keeps the settings of the call that caused it.

@@ -3,6 +3,8 @@
 - **Found by:** the `histories` tester.
 - **Symptom:** An unprepared read of the cut-off home failed until the heal.
 - **Cause:** Its plan in that home's era was compared with one that the client had never seen.
-- **Fix:** That of [F106](bug-f106-unprepared-cached-plan.md). A statement that is prepared after the DDL has been told the new columns. It reads the old rows by the new definition if that only adds columns, and no staged change has written them. Otherwise it waits for a current snapshot, and gets 55R01 in a cut.
+- **Fix:** That of [F106](bug-f106-unprepared-cached-plan.md). A statement that is prepared after the DDL has been told the new columns. It waits for a current snapshot.
+- **Tried and undone:** Reading the old rows by the new definition. The `pipelines` tester then saw a migration's new column without its write of a `global` row, even without a cut. A check of the `global` tables would still miss a homed write that preceded the DDL.
+- **Remains:** That prepared statement gets 55R01 in a cut.
 - **Test:** `TestTransactionNeedsOnlyTheHomesThatItUses` and `TestStaleReadOfACutOffHomeAfterDDL`.
 - **Cost:** None.

@@ -15,3 +15,7 @@ that, no large load in a block could commit. An auto-commit `COPY` remains exemp
 
 **A query after a `COPY` in one request** shared its exemption. Each such call now has its own timeout, and only a commit that
 includes `COPY FROM` is exempt (`TestTransactionFormsGetOnlyTheirErrors`).
+
+**Regression.** The `pipelines` tester got 40003 for a slow `COPY TO` beside a write, since the commit replays the query. A whole
+transaction that may write is now exempt with either direction, and a block's `COMMIT` also counts `COPY TO`
+(`TestCommitThatReplaysCopyToHasNoTimeout`). Extending the deadline by ten times the dry run's duration still gave 40003.

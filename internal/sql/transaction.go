@@ -47,6 +47,8 @@ const (
 	// ReadOnlyTransaction is ReadOnly for a transaction that is READ ONLY. It refuses a write or a locking
 	// clause only when it is reached.
 	ReadOnlyTransaction
+	// ReadUntilWrite is ReadOnlyTransaction with eval.ErrWriteReached instead of 25006.
+	ReadUntilWrite
 )
 
 // Transaction is a gateway's state of one transaction, across its statements and its attempts. It is
@@ -194,7 +196,8 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 		return nil, kv.ErrStaleGuess
 	}
 	evalMode := eval.Reconnaissance
-	if mode == ReadOnly || mode == ReadOnlyTransaction {
+	refusesWrites := mode == ReadOnlyTransaction || mode == ReadUntilWrite
+	if mode == ReadOnly || refusesWrites {
 		evalMode = eval.ReadOnly
 		if mode == ReadOnly && s.effects.HasWrites() || s.isDefinition() {
 			return nil, sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot write in a read-only transaction")
@@ -203,7 +206,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	x := t.acquireExecution(c, store, call, evalMode)
 	defer t.engine.releaseExecution(x)
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches
-	x.RefusesWrites, x.ReadsSnapshot = mode == ReadOnlyTransaction, !t.hasRestarted
+	x.RefusesWrites, x.AbortsOnWrite, x.ReadsSnapshot = refusesWrites, mode == ReadUntilWrite, !t.hasRestarted
 	t.oracle.DefineBound(store)
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{

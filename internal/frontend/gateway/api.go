@@ -86,6 +86,8 @@ type Call struct {
 	Settings *Settings
 
 	areLockKeysChecked bool
+	// inheritedAccess is, for an internal call, the Settings.Access of the client's call that caused it.
+	inheritedAccess SettingAccess
 	// hasTimedOut is set if a timeout in Settings has ended a dry run.
 	hasTimedOut bool
 	// original, if it is set, is the binding that a rebased transaction repeats.

@@ -11,7 +11,11 @@ import (
 // deadline does not count the time of a call that has no timeout.
 func (s *session) applyCallSettings(call *Call) (restore func()) {
 	own := call.Settings
-	if own == nil {
+	if call.inheritedAccess != nil {
+		access := s.settings.Access
+		s.settings.Access = call.inheritedAccess
+		return func() { s.settings.Access = access }
+	} else if own == nil {
 		return func() {}
 	}
 	start, deadline, access, lockTimeout := s.gateway.Now(), s.deadline, s.settings.Access, s.settings.LockTimeout

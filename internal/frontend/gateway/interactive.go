@@ -240,6 +240,8 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 	}
 	if t.isInteractive {
 		call.Arguments, call.EncodedArguments, call.Settings, call.original = nil, "", nil, nil // it is never bound again
+	} else if prepared.Statement.IsInternal {
+		call.inheritedAccess = s.settings.Access
 	}
 	call.functionCalls = slices.Clone(s.listFunctionCalls()[earlierCallCount:])
 	t.calls, t.bound = append(t.calls, call), append(t.bound, bound)

@@ -113,6 +113,9 @@ func (s *session) compile(c *catalog.Catalog, statement *Statement) (*sql.Prepar
 	if err != nil || !statement.isDescribed {
 		return prepared, err
 	}
+	if statement.ColumnQuery != nil && FindDeclassifiedParameter(previous, prepared) >= 0 {
+		return nil, ErrChangedColumns
+	}
 	if oids := listParameterOIDs(previous); !slices.Equal(listParameterOIDs(prepared), oids) {
 		// As in PostgreSQL, the parameters keep their types when a column is widened.
 		if prepared, err = s.gateway.Engine.Prepare(c, statement.Parsed, oids); err != nil {
@@ -145,18 +148,27 @@ func RemoveAddedColumns[T any](statement *Statement, columns []sql.Column, field
 // the caller can execute the calls again with new statements.
 var ErrChangedColumns error = sqlerr.New(sqlerr.SerializationFailure, "a concurrent schema change has changed the columns of COPY")
 
-// checkColumnOrder returns ErrChangedColumns unless each described column of query has the same name, type and index in c.
+// checkColumnOrder returns ErrChangedColumns unless each described column of query has the same name, type, source and index in c.
 func (s *session) checkColumnOrder(c *catalog.Catalog, query *Statement) error {
 	current, err := s.gateway.Engine.Prepare(c, query.Parsed, nil)
 	if err != nil {
 		return err
 	}
-	for index, column := range query.Prepared.Columns {
-		if index >= len(current.Columns) || !current.Columns[index].IsCompatible(column) {
-			return ErrChangedColumns
-		}
+	expected := query.Prepared.Columns
+	if !current.StartsWithColumnsOf(query.Prepared) || !slices.EqualFunc(current.Columns[:len(expected)], expected, sql.Column.IsCompatible) {
+		return ErrChangedColumns
 	}
 	return nil
+}
+
+// FindDeclassifiedParameter returns the index of a parameter that is personal in previous and shared in current, or -1.
+func FindDeclassifiedParameter(previous, current *sql.Prepared) int {
+	for index := range min(len(previous.ParameterTypes), len(current.ParameterTypes)) {
+		if previous.ParameterTypes[index].IsPersonal && !current.ParameterTypes[index].IsPersonal {
+			return index
+		}
+	}
+	return -1
 }
 
 // newChangedPlanError has the message and the routine on which drivers prepare a statement again.

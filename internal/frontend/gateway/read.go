@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
 // read runs calls that do not write on one snapshot, without the log.
@@ -33,12 +34,11 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, err
 		}
 		// A lagging home may hold the snapshot below the definitions by which the calls were described and classified.
-		isLowered, originalCatalog := p.ceiling != (txn.Position{}), era.catalog
+		isLowered := p.ceiling != (txn.Position{})
 		if err = s.preparePlans(era, p, calls); isLowered && err != nil && IsChangedPlanError(err) {
-			if era = s.extendEra(era, p, calls); era == nil {
-				*p = snapshot{} // this one waits
-				continue
-			}
+			// The new columns beside the old rows may be a state that never existed, so the next snapshot waits.
+			*p = snapshot{}
+			continue
 		} else if err != nil {
 			s.observe(era.getCatalogPosition())
 			return nil, err
@@ -55,7 +55,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, err
 		}
 		results, newest, err := []*sql.Result(nil), txn.Position{}, errNotForwarded
-		if era.catalog == originalCatalog && !p.refusesWrites {
+		if !p.refusesWrites {
 			results, newest, err = s.forwardReads(era, p, calls)
 		}
 		if errors.Is(err, errNotForwarded) {
@@ -63,7 +63,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 		}
 		switch {
 		case errors.Is(err, errRestart):
-		case p.refusesWrites && sqlerr.HasCode(err, sqlerr.ReadOnlySQLTransaction):
+		case errors.Is(err, eval.ErrWriteReached):
 			*p = snapshot{}
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
 			// An erasure above the snapshot has removed a value. A newer snapshot has NULL there. In mode
@@ -160,8 +160,10 @@ func (s *session) runReads(x *readExecution, calls []Call) ([]*sql.Result, error
 	s.restartExecution(store)
 	results := make([]*sql.Result, 0, len(calls))
 	mode := sql.ReadOnly
-	if s.settings.IsReadOnly || src.snapshot.refusesWrites {
+	if s.settings.IsReadOnly {
 		mode = sql.ReadOnlyTransaction
+	} else if src.snapshot.refusesWrites {
+		mode = sql.ReadUntilWrite
 	}
 	for i, call := range calls {
 		bound, err := s.bindArguments(t, src.era.catalog, src.snapshot.plans[i], call, calls)

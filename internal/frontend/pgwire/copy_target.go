@@ -29,6 +29,7 @@ type copyTarget struct {
 	// types is parallel to columns.
 	types              []value.Type
 	insert, lastInsert *gateway.Statement
+	columnQuery        *sql.Prepared
 }
 
 func (c *connection) prepareCopyTarget(node *pg_query.CopyStmt, format copyFormat, zone *time.Location) (*copyTarget, error) {
@@ -38,7 +39,7 @@ func (c *connection) prepareCopyTarget(node *pg_query.CopyStmt, format copyForma
 		if err != nil {
 			return nil, err
 		}
-		t.columns = query.Prepared.Columns
+		t.columnQuery, t.columns = query.Prepared, query.Prepared.Columns
 		if err := t.format.bindColumns(node, t.columns); err != nil {
 			return nil, err
 		}
@@ -129,7 +130,7 @@ func (t *copyTarget) decodeRow(row string, arguments []value.Value) (err error) 
 	return nil
 }
 
-// retargetCopy follows gateway.ErrChangedColumns. It makes the COPY that starts the pipeline one that began after the DDL.
+// retargetCopy follows gateway.ErrChangedColumns. It gives the COPY that starts the pipeline the new types of its columns.
 func (c *connection) retargetCopy() error {
 	queued := c.pipeline
 	previous := queued.copyTarget
@@ -162,14 +163,16 @@ func (c *connection) retargetCopy() error {
 
 // checkReplacement returns nil if t can take the rows that were received for previous.
 func (t *copyTarget) checkReplacement(previous *copyTarget) error {
-	for index := range min(len(t.columns), len(previous.columns)) {
-		name, previousName := t.columns[index].Name, previous.columns[index].Name
-		switch {
-		case previous.types[index].IsPersonal && !t.types[index].IsPersonal:
-			return sqlerr.New(sqlerr.InsufficientPrivilege, "a concurrent schema change has replaced personal column %q of COPY by shared column %q", previousName, name)
-		case t.format.matchesHeader && name != previousName, t.format.columnOptions[index] != previous.format.columnOptions[index],
-			t.format.code == pgproto3.BinaryFormat && t.types[index].Kind != previous.types[index].Kind:
-			return sqlerr.New(sqlerr.BadCopyFileFormat, "field %d of COPY is for column %q, which a concurrent schema change has moved or changed", index+1, previousName)
+	if index := gateway.FindDeclassifiedParameter(previous.insert.Prepared, t.insert.Prepared); index >= 0 {
+		return sqlerr.New(sqlerr.InsufficientPrivilege, "a concurrent schema change has replaced personal column %q of COPY by shared column %q",
+			previous.columns[index].Name, t.columns[index].Name)
+	}
+	if !t.columnQuery.StartsWithColumnsOf(previous.columnQuery) {
+		return sqlerr.New(sqlerr.SerializationFailure, "a concurrent schema change has moved, renamed or replaced a column of COPY")
+	}
+	for index, column := range previous.columns {
+		if t.format.code == pgproto3.BinaryFormat && t.types[index].Kind != previous.types[index].Kind {
+			return sqlerr.New(sqlerr.BadCopyFileFormat, "a concurrent schema change has changed the type of column %q of a binary COPY", column.Name)
 		}
 	}
 	return nil

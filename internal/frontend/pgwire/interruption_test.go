@@ -36,7 +36,17 @@ func TestCommitAfterCopyHasATimeout(t *testing.T) {
 		server, start := startTestServer(t), time.Now()
 		runScript(t, "> Query BEGIN\n< BEGIN | Ready T\n> Query "+text+exchange+" | Ready T\n> Query COMMIT\n< COMMIT | Ready I", server.url, nil)
 		_, settings := server.fake.takeEvents()
-		require.GreaterOrEqual(t, settings.StatementTimeout, 10*time.Second, text)
+		require.Greater(t, settings.StatementTimeout, 10*time.Second, text)
 		require.Less(t, settings.StatementTimeout, 10*time.Second+10*time.Since(start), text)
+	}
+}
+
+func TestCommitThatReplaysCopyToHasNoTimeout(t *testing.T) {
+	const insert, export = "INSERT INTO t VALUES (1);", "COPY t (id) TO STDOUT;"
+	for text, expected := range map[string]time.Duration{insert + export: 0, export + insert: 0, export + "SELECT id FROM t": 10 * time.Second} {
+		server := startTestServer(t)
+		require.NoError(t, executeStatement(t, connectClient(t, server.url), text))
+		_, settings := server.fake.takeEvents()
+		require.Equal(t, expected, settings.StatementTimeout, text)
 	}
 }

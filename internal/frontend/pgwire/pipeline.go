@@ -148,14 +148,15 @@ func (c *connection) executeCalls(start, end int) ([]*sql.Result, error) {
 func (e pipelineEntry) isCopy() bool { return e.portal == nil || e.portal.copyFormat != nil }
 
 // exemptCopyCalls leaves statement_timeout only to those of calls that do not belong to a COPY. It reports whether the
-// request as a whole is exempt, as it is if its commit repeats the rows of COPY FROM.
+// request as a whole is exempt, as it is if its commit replays a COPY.
 func (c *connection) exemptCopyCalls(calls []gateway.Call, entries []pipelineEntry) bool {
 	if calls[0].Settings == nil && !slices.ContainsFunc(entries, func(entry pipelineEntry) bool { return !entry.isCopy() }) {
 		return true
 	} else if calls[0].Settings == nil {
 		c.assignCallSettings(calls, entries, nil)
 	}
-	return entries[0].portal == nil
+	return entries[0].portal == nil ||
+		!c.transaction.isInteractive && slices.ContainsFunc(calls, func(call gateway.Call) bool { return mayWrite(call.Statement) })
 }
 
 // runPipeline runs the queued calls, as a whole transaction unless an interactive one is open, and
@@ -173,7 +174,8 @@ func (c *connection) runPipeline() error {
 		results, err = c.executeSegments()
 	}
 	c.recordRequest(c.classifyPipeline(), len(p.calls), start, err)
-	if p.entries[0].copyRowNumber > 0 {
+	if p.hasCopy {
+		c.transaction.hasCopyFrom = c.transaction.hasCopyFrom || p.entries[0].copyRowNumber > 0
 		c.transaction.copyDuration += max(requeststats.ReadClock()-start, 1)
 	}
 	c.output.updateTokens(c.session.GetToken())

@@ -19,7 +19,7 @@ const (
 	statusFailed
 )
 
-// copyCommitFactor times the duration of a block's COPY FROM extends the timeout of its COMMIT, which runs the rows
+// copyCommitFactor times the duration of a block's COPY extends the timeout of its COMMIT, which runs the rows
 // again, logs them and replays them.
 const copyCommitFactor = 10
 
@@ -32,8 +32,9 @@ type transaction struct {
 	isMultiStatementQuery bool
 	// hasWrite is set once an interactive transaction has run a statement that may write.
 	hasWrite bool
-	// copyDuration is the time for which the gateway has run the rows of COPY FROM.
+	// copyDuration is the time for which the gateway has run requests with a COPY.
 	copyDuration time.Duration
+	hasCopyFrom  bool
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
 	// block that is not READ ONLY is failed: its client may have had a write still to send.
 	endsIdempotencyKey, hasFailedAsWritable bool
@@ -75,7 +76,7 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 			WithHint("Send SHOW after the commit.")
 	}
 	if c.transaction.isInteractive {
-		if c.settings.setTimeoutExemption(isImplicit && c.transaction.copyDuration > 0); c.settings.effective.StatementTimeout > 0 {
+		if c.settings.setTimeoutExemption(isImplicit && c.transaction.hasCopyFrom); c.settings.effective.StatementTimeout > 0 {
 			c.settings.effective.StatementTimeout += copyCommitFactor * c.transaction.copyDuration
 		}
 		start := requeststats.ReadClock()

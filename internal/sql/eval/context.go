@@ -3,6 +3,7 @@
 package eval
 
 import (
+	"errors"
 	"slices"
 	"strings"
 
@@ -73,6 +74,8 @@ type Context struct {
 	// RefusesWrites makes a statement that writes or locks rows fail with 25006 when it is reached. It implies
 	// mode ReadOnly.
 	RefusesWrites bool
+	// AbortsOnWrite replaces that 25006 by ErrWriteReached.
+	AbortsOnWrite bool
 	Portal        Portal
 	// IsPastRowLimit is set once a SELECT has produced Portal.RowLimit rows.
 	IsPastRowLimit bool
@@ -132,8 +135,14 @@ func (c *Context) PopValues(values []value.Value) {
 	c.stack = c.stack[:len(c.stack)-len(values)]
 }
 
-// CheckWritable returns 25006 if RefusesWrites is set, and 0A000 if IsPastRowLimit is.
+// ErrWriteReached ends an execution with Context.AbortsOnWrite. No EXCEPTION handler catches it.
+var ErrWriteReached = errors.New("the execution has reached a write")
+
+// CheckWritable returns ErrWriteReached if AbortsOnWrite is set, 25006 if RefusesWrites is, and 0A000 if IsPastRowLimit is.
 func (c *Context) CheckWritable() error {
+	if c.AbortsOnWrite {
+		return ErrWriteReached
+	}
 	if c.RefusesWrites {
 		return sqlerr.New(sqlerr.ReadOnlySQLTransaction, "cannot write or lock rows in a read-only transaction")
 	}

@@ -84,7 +84,9 @@ func TestStaleReadOfACutOffHomeAfterDDL(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us", "br"}}})
 	c := connect(t, cluster, "eu")
 	c.query("CREATE TABLE players (home region, id int, score int, note text, PRIMARY KEY (home, id))")
-	c.query(fmt.Sprintf(function, "IF resets THEN UPDATE players SET score = 0 WHERE home = 'br'; END IF"))
+	c.query(fmt.Sprintf(function, "IF resets THEN BEGIN UPDATE players SET score = 0 WHERE home = 'br'; EXCEPTION WHEN OTHERS THEN RETURN -1; END; END IF"))
+	c.query("CREATE TABLE global.pool (id int PRIMARY KEY, amount int)")
+	c.query("INSERT INTO global.pool VALUES (1, 100)")
 	c.query("INSERT INTO players VALUES ('br', 1, 7, 'a')")
 	c.requireRows("7", "SELECT score FROM players")
 	startedAt := time.Now()
@@ -98,7 +100,8 @@ func TestStaleReadOfACutOffHomeAfterDDL(t *testing.T) {
 	for index, step := range []struct{ ddl, query, expected string }{
 		{fmt.Sprintf(function, "NULL"), "SELECT get_score(false)", "[[7]]"},
 		{"", "SELECT get_score(true)", "55R01"},
-		{"ALTER TABLE players ADD rating int DEFAULT 5", "SELECT * FROM players", "[[br 1 7 a 5]]"},
+		{"ALTER TABLE players ADD rating int DEFAULT 5; UPDATE global.pool SET amount = 95", "SELECT players.*, amount FROM players, global.pool WHERE home = 'br'", "55R01"},
+		{"", "SELECT score, amount FROM players, global.pool", "[[7 100]]"},
 		{"ALTER TABLE players DROP note", "SELECT * FROM players", "55R01"},
 	} {
 		c.query(step.ddl)

@@ -47,11 +47,15 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, Capture: true}})
 
 	for _, test := range []struct{ name, text, migration, expectedCode, expectedRows string }{
-		{"reordered columns", copyAll, reorder, "", "2|1"},
-		{"reordered columns in a whole block", "BEGIN; " + copyAll + "; CREATE INDEX ON transfers (payer); COMMIT", reorder, "", "2|1"},
-		{"another column count", copyAll, "ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers ADD payer int", "22P04", ""},
-		{"a type that refuses its field", copyAll, "DROP TABLE transfers; CREATE TABLE transfers (payee uuid, payer int)", "22P02", ""},
-		{"a moved column with an option", copyAll + " (FORMAT csv, DELIMITER E'\\t', FORCE_NULL (payer))", reorder, "22P04", ""},
+		{"reordered columns", copyAll, reorder, "40001", ""},
+		{"reordered columns in a whole block", "BEGIN; " + copyAll + "; CREATE INDEX ON transfers (payer); COMMIT", reorder, "40001", ""},
+		{"swapped names", "COPY transfers (payer, payee) FROM STDIN",
+			"ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers RENAME payee TO payer; ALTER TABLE transfers RENAME sender TO payee", "40001", ""},
+		{"a truncated table", copyAll, "TRUNCATE transfers", "", "1|2"},
+		{"a widened column", copyAll, "ALTER TABLE transfers ALTER payer TYPE bigint", "", "1|2"},
+		{"another column count", copyAll, "ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers ADD payer int", "40001", ""},
+		{"a type that refuses its field", copyAll, "DROP TABLE transfers; CREATE TABLE transfers (payer uuid, payee int)", "22P02", ""},
+		{"a moved column with an option", copyAll + " (FORMAT csv, DELIMITER E'\\t', FORCE_NULL (payer))", reorder, "40001", ""},
 		{"reordered columns in a block", "BEGIN; SELECT 1; " + copyAll + "; COMMIT", reorder, "40001", ""},
 		{"a column list", "COPY transfers (payer, payee) FROM STDIN", reorder, "", "1|2"},
 		{"an added column", copyAll, "ALTER TABLE transfers ADD COLUMN note text", "", "1|2"},
@@ -80,6 +84,18 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 			migrator.query("DROP TABLE people; CREATE TABLE people (home region, id int, city text, phone personal.text, PRIMARY KEY (home, id))")
 		}))
 		migrator.requireRows("", "SELECT id FROM people")
+	})
+
+	t.Run("a shared column takes the name of a personal one", func(t *testing.T) {
+		const create, load = "DROP TABLE IF EXISTS riders; CREATE TABLE riders (id int PRIMARY KEY, name ", "COPY riders (id, name) FROM STDIN"
+		for _, migration := range []string{"ALTER TABLE riders RENAME name TO legal_name; ALTER TABLE riders ADD name text", create + "text)"} {
+			for text, expectedCode := range map[string]string{load: "42501", "BEGIN; " + load: "40001"} {
+				migrator, loader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")
+				loader.query(create + "personal.text)")
+				require.Equal(t, expectedCode, loader.copyAcrossMigration(text, "1\tAda\n", func() { migrator.query(migration) }), "%s across %s", text, migration)
+				migrator.requireRows("", "SELECT id FROM riders")
+			}
+		}
 	})
 
 	for _, mode := range []string{"session", "stale"} {

@@ -97,6 +97,8 @@ func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
 	creator, block := connect(t, cluster, "eu-b"), connect(t, cluster, "eu-b")
 	creator.query("CREATE TABLE applied (name text PRIMARY KEY)")
 	block.query("BEGIN; CREATE TABLE IF NOT EXISTS applied (name text); INSERT INTO applied VALUES ('late')")
+	conflicting := connect(t, cluster, "eu-b")
+	conflicting.query("BEGIN; CREATE TABLE IF NOT EXISTS applied (name text); SELECT count(*) FROM applied; INSERT INTO applied VALUES ('first')")
 	var workers sync.WaitGroup
 	for _, region := range cluster.GetSettings().Regions {
 		c := connect(t, cluster, region+"-a")
@@ -109,6 +111,7 @@ func testConcurrentMigrations(t *testing.T, cluster *devtest.Cluster) {
 		})
 	}
 	workers.Wait()
+	conflicting.requireCode("40001", "COMMIT")
 	block.query("COMMIT")
 	block.requireRows("10", "SELECT count(*) FROM applied")
 

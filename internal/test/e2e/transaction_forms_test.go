@@ -44,6 +44,14 @@ func checkWholeTransactions(t *testing.T, cluster *devtest.Cluster) {
 		})
 	}
 
+	t.Run("a fill uses the settings of its DDL", func(t *testing.T) {
+		c := connect(t, cluster, "eu-a")
+		c.query("SET application_name = earlier; CREATE TABLE trips (id int PRIMARY KEY); INSERT INTO trips VALUES (1)")
+		c.query(`UPDATE counters SET n = 0; SET application_name = migration; ALTER TABLE trips ADD source text DEFAULT current_setting('application_name');
+			SET application_name = later; INSERT INTO trips VALUES (2)`)
+		c.requireRows("migration,later", "SELECT string_agg(source, ',' ORDER BY id) FROM trips")
+	})
+
 	t.Run("set_config beside DDL", func(t *testing.T) {
 		const call = "PERFORM set_config('application_name', 'changed', false)"
 		for _, text := range []string{

@@ -104,6 +104,18 @@ func callReplacedFunctionInCut(c *cluster) string {
 	}, "55R01"))
 }
 
+func prepareStaleReadAfterDDLInCut(c *cluster) string {
+	insertRidersInEveryHome(c)
+	s := openStaleSessionAfterDDL(c, "ALTER TABLE riders ADD rating int")
+	return describeError(retryOperation(func() error {
+		_, err := s.Prepare(c.t.Context(), "", "SELECT * FROM riders WHERE home = 'br'", nil)
+		if err == nil {
+			err = s.ExecPrepared(c.t.Context(), "", nil, nil, nil).Read().Err
+		}
+		return ignoreExpiredSnapshot(err)
+	}, "55R01"))
+}
+
 // restartWithClockOffset restarts a region with the clocks of two zones wrong by offset.
 func restartWithClockOffset(c *cluster, region string, offset time.Duration) {
 	c.t.Helper()
