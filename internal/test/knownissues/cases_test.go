@@ -11,6 +11,9 @@ var testCases = []testCase{
 	// Wrong answers.
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
+	{"F171", setSequenceBehindOtherDraw, nil, deterministic, `^us drew its first value again$`},
+	{"F040", dropUnvalidatedConstraint, nil, deterministic, `^the violated constraint gave no error$`},
+	{"F040", readLastValueAfterFill, nil, deterministic, `^lastval\(\) misses the fill$`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
