@@ -83,6 +83,11 @@ func (x *exploration) formatTrace(index int) string {
 			if step = label; region >= 0 {
 				step += fmt.Sprintf(" %c", 'A'+region)
 			}
+			for r := range x.regionCount {
+				if (target.cut&^source.cut)&getBit(r) != 0 {
+					step += fmt.Sprintf(", CUT %c", 'A'+r)
+				}
+			}
 			if log >= 0 {
 				step += fmt.Sprintf(" [log %c%d]", 'A'+x.homeOf[log], log)
 			}

@@ -8,13 +8,15 @@ type model struct {
 	homeOf                                  []int
 	rule, mutation                          string
 	areCertificatesShared, hasWorld         bool
+	// quorum is the number of witnesses that certify a log, and maxCutCount that of the regions cut off together.
+	quorum, maxCutCount int
 }
 
 // state follows one transaction T at position p. Sets of regions are bit masks.
 type state struct {
-	// tag holds the witnesses of T's view: its members, and the regions readmitted since.
+	// tag holds the witnesses of T's view: its members and the regions readmitted since, or all regions if quorum exceeds 1.
 	view, tag, tagIsCurrent, changeCount uint8
-	// cut is 0 while the network is unsettled, 1+r once region r is cut off, and 1+regionCount once healed.
+	// cut is 0 while the network is unsettled, and then settledBit with the regions that are cut off.
 	cut uint8
 	// log holds, by log: 0 open, 1 accepted, 2 sealed without T, 3 sealed with T.
 	log [3]uint8
@@ -26,7 +28,11 @@ type state struct {
 	witnesses, fence [2][2]uint8
 	// frozen, reported and reportedHigh hold regions, by removal and log.
 	frozen, reported, reportedHigh [2][3]uint8
+	// firstHigh holds, by log, the regions whose first report was at or above p. It is 0 if quorum is 1.
+	firstHigh [3]uint8
 }
+
+const settledBit = 1 << 7
 
 // getOwner returns the region of home h, or -1 for world.
 func (m *model) getOwner(h int) int {
@@ -44,17 +50,26 @@ func getBit(r int) uint8 {
 }
 
 func (m *model) getLiveRegions(s *state) uint8 {
-	return uint8(1<<m.regionCount-1) &^ getBit(int(s.cut)-1)
+	return uint8(1<<m.regionCount-1) &^ s.cut
+}
+
+func (m *model) isQuorum(regions uint8) bool { return bits.OnesCount8(regions) >= m.quorum }
+
+// isExploredCut reports whether the search cuts off regions. With a quorum above 1 it uses the symmetry of the
+// regions that are no homes, and cuts only the last of them.
+func (m *model) isExploredCut(regions uint8) bool {
+	liveOthers := (uint8(1<<m.regionCount-1) &^ regions) >> m.homeCount
+	return bits.OnesCount8(regions) <= m.maxCutCount && (m.quorum == 1 || liveOthers&(liveOthers+1) == 0)
 }
 
 func (m *model) holdsFragment(j int) bool { return j == 0 || m.homeOf[j] != m.homeOf[j-1] }
 
-// isReportedHigh reports whether each partition of home h has a report at or above p for fence e.
+// isReportedHigh reports whether each partition of home h has a quorum of reports at or above p for fence e.
 func (m *model) isReportedHigh(s *state, h, e int) bool {
 	all, same := true, uint8(255)
 	for j, hj := range m.homeOf {
 		if hj == h {
-			all = all && s.reportedHigh[e][j] != 0
+			all = all && (m.isQuorum(s.reportedHigh[e][j]) || m.mutation == "onereport" && s.reportedHigh[e][j] != 0)
 			if m.mutation == "minreport" {
 				all = all && s.reportedHigh[e][j] == s.reported[e][j]
 			}
@@ -93,7 +108,8 @@ func (m *model) decide(s *state, r int, reach uint8) (commit, abort bool) {
 			if s.witnesses[h][0] != 0 && m.mutation != "outsider" && m.mutation != "latewitness" && m.rule == "fix" {
 				from &= s.witnesses[h][0]
 			}
-			if s.certified[j]&from == 0 && (m.holdsFragment(j) || m.mutation != "onepartition") {
+			hasQuorum := m.isQuorum(s.certified[j]&from) || m.mutation == "onecert" && s.certified[j]&from != 0
+			if !hasQuorum && (m.holdsFragment(j) || m.mutation != "onepartition") {
 				certified = false
 			}
 		}
@@ -128,16 +144,17 @@ func (m *model) emitViewSteps(s state, emit emitter) {
 	if s.tag == 0 && s.view&getBit(m.getOwner(0)) != 0 && (m.homeCount == 1 || m.hasWorld || s.view&2 != 0) {
 		t := s
 		t.tag, t.tagIsCurrent = s.view, 1
+		if m.quorum > 1 && m.mutation != "viewquorum" {
+			t.tag = live
+		}
 		emit(t, "gateway tags T with the current view", -1, -1)
 	}
 	if s.cut == 0 && s.tag != 0 {
-		for x := 0; x <= m.regionCount; x++ {
-			t := s
-			t.cut, t.changeCount = uint8(x+1), 0
-			if x == m.regionCount {
-				emit(t, "network heals permanently", -1, -1)
-			} else {
-				emit(t, "CUT permanently", x, -1)
+		for regions := range uint8(1 << m.regionCount) {
+			if m.isExploredCut(regions) {
+				t := s
+				t.cut, t.changeCount = settledBit|regions, 0
+				emit(t, "network settles", -1, -1)
 			}
 		}
 	}
@@ -238,11 +255,29 @@ func (m *model) emitLogSteps(s state, emit emitter) {
 					t := s
 					t.reported[e][j] |= b
 					t.reportedHigh[e][j] |= b
+					if m.quorum > 1 {
+						t.firstHigh[j] |= b &^ s.reported[e][j]
+					}
 					emit(t, "reports >=p", r, j)
 				}
 			}
 		}
 	}
+}
+
+// isBounded reports whether no quorum can have certified log j beyond the reports for fence e.
+func (m *model) isBounded(s *state, j, e int) bool {
+	possible := s.witnesses[m.homeOf[j]][e] &^ s.reported[e][j]
+	if !m.isQuorum(s.reportedHigh[e][j]) && m.mutation != "nobound" {
+		possible |= s.firstHigh[j]
+	}
+	switch m.mutation {
+	case "allbutone":
+		possible &= possible - 1
+	case "allreports":
+		return possible == 0
+	}
+	return !m.isQuorum(possible)
 }
 
 func (m *model) emitFenceSteps(s state, emit emitter) {
@@ -251,13 +286,11 @@ func (m *model) emitFenceSteps(s state, emit emitter) {
 			if s.witnesses[h][e] == 0 || s.fence[h][e] != 0 {
 				continue
 			}
-			missing := uint8(0)
+			canClose := true
 			for j, hj := range m.homeOf {
-				if hj == h {
-					missing |= s.witnesses[h][e] &^ s.reported[e][j]
-				}
+				canClose = canClose && (hj != h || m.isBounded(&s, j, e))
 			}
-			if missing != 0 && (m.mutation != "allbutone" || bits.OnesCount8(missing) > 1) {
+			if !canClose {
 				continue
 			}
 			t, label := s, "fence F<p on"
@@ -267,7 +300,7 @@ func (m *model) emitFenceSteps(s state, emit emitter) {
 			}
 			for j, hj := range m.homeOf {
 				if hj == h {
-					t.reported[e][j], t.reportedHigh[e][j] = 0, 0
+					t.reported[e][j], t.reportedHigh[e][j], t.firstHigh[j] = 0, 0, 0
 				}
 			}
 			emit(t, label, h, -1)

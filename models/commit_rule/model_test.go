@@ -9,7 +9,7 @@ import (
 func newModel(homeCount, partitionCount int) *model {
 	return &model{
 		regionCount: 3, homeCount: homeCount, viewChangeCount: 2, homeOf: listHomes(homeCount, partitionCount),
-		rule: "fix", areCertificatesShared: true,
+		rule: "fix", areCertificatesShared: true, quorum: 1, maxCutCount: 1,
 	}
 }
 
