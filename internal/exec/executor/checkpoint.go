@@ -17,7 +17,7 @@ import (
 
 const (
 	// stateVersion is the format version of Checkpoint.State and Checkpoint.PersonalState.
-	stateVersion = 2
+	stateVersion = 3
 	// progressInterval is the time between reports of the durable checkpoint to the logs.
 	progressInterval = time.Second
 	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.

@@ -158,8 +158,9 @@ func (x *Executor) appendDelivery(now txn.Time, f *follower, delivery *feed.Deli
 
 func (x *Executor) receiveCertificate(m message.Message) error {
 	stream, certificate, err := logserver.DecodeCertificate(m)
-	if err == nil && (stream.Home != x.location.Region || x.followers.find(stream) == nil) {
-		err = fmt.Errorf("certificate of stream %v, which is not of this region's home", stream)
+	isFromWitness := certificate.Witness != stream.Home && certificate.Witness == x.config.Topology.GetLocation(m.From).Region
+	if err == nil && (stream.Home != x.location.Region && !isFromWitness || stream == txn.GlobalStream || x.followers.find(stream) == nil) {
+		err = fmt.Errorf("node %d cannot announce a certificate of stream %v by region %d", m.From, stream, certificate.Witness)
 	}
 	if err == nil {
 		x.shards.AddCertificate(stream, certificate)

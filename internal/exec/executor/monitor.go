@@ -53,7 +53,7 @@ func (x *viewChanger) observeHomes(now txn.Time) observation {
 }
 
 // monitorRegions proposes to remove a member that every other audible member finds silent, and to
-// readmit a region once it and this region are current with each other's logs.
+// readmit a region once it and this region are current with each other's logs. It also raises the quorum of the initial view.
 func (x *viewChanger) monitorRegions(now txn.Time) {
 	topology, region := x.config.Topology, x.location.Region
 	if !x.monitor.timer.fire(now, monitorInterval) || !slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
@@ -73,6 +73,9 @@ func (x *viewChanger) monitorRegions(now txn.Time) {
 	}
 	if !view.Members.Contains(region) {
 		return
+	}
+	if view.Quorum < topology.GetWitnessQuorum() {
+		x.sendProposal(now, commit.Proposal{Kind: commit.RaiseQuorum, View: view.Number})
 	}
 	for peer := range topology.GetRegions().Without(region).All() {
 		theirs := x.monitor.observations[peer]

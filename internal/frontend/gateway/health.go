@@ -50,7 +50,14 @@ func (g *Gateway) IsHomeCurrent(home txn.Home) bool {
 		return health.IsKnown && health.Silence < maxWorldSilence && health.Lag < maxWorldLag
 	}
 	return health.IsKnown && health.Silence < maxSilence &&
-		(home == g.region || health.Lag < maxLag && g.areHomesAdmitted(txn.NewHomeSet(home)))
+		(home == g.region || health.Lag < maxLag && g.areHomesAdmitted(txn.NewHomeSet(home)) && g.canReachWitnessQuorum())
+}
+
+// canReachWitnessQuorum reports whether this node hears enough regions to certify a record of another region
+// that it hears. Otherwise that record would stay in doubt until the heal.
+func (g *Gateway) canReachWitnessQuorum() bool {
+	quorum := g.Topology.GetWitnessQuorum()
+	return quorum == 1 || g.countHeardRegions() > quorum
 }
 
 // areHomesAdmitted reports whether a cross-border record may name all of homes now.
@@ -86,13 +93,17 @@ func (g *Gateway) isGlobalLogReachable() bool {
 }
 
 func (g *Gateway) canReachMajority() bool {
+	return 2*g.countHeardRegions() > g.Topology.GetRegions().Count()
+}
+
+func (g *Gateway) countHeardRegions() int {
 	heardCount := 0
 	for home := range g.Topology.GetRegions().All() {
 		if health := g.getHomeHealth(home); health.IsKnown && (health.Silence < maxSilence || health.IsPaused) {
 			heardCount++
 		}
 	}
-	return 2*heardCount > g.Topology.GetRegions().Count()
+	return heardCount
 }
 
 func (g *Gateway) newUnavailableError(home txn.Home) error {

@@ -20,13 +20,16 @@ const (
 	Report
 	// Readmit installs a view with Home, and makes Home a witness of every earlier view.
 	Readmit
+	// RaiseQuorum installs a view with the same members and the quorum of Topology.GetWitnessQuorum. The
+	// initial view has a quorum of 1, because old logs must keep their outcomes.
+	RaiseQuorum
 )
 
 // Proposal is a record of the global log that changes Views. Applying one twice has no further effect.
 type Proposal struct {
 	Kind ProposalKind
 	Home txn.Home
-	// View is, for Remove and Readmit, the view to replace: the proposal is void unless that view is the
+	// View is, for every kind but Report, the view to replace: the proposal is void unless that view is the
 	// newest. For Report, the mirror has durably frozen every view below it.
 	View txn.ViewNumber
 	// Witness, Partition and Seal are set for Report: the mirror's region, its partition, and a seal that
@@ -55,7 +58,7 @@ func DecodeProposal(record *txn.Record) (Proposal, error) {
 		Kind: ProposalKind(r.GetByte()), Home: txn.Home(r.GetByte()), View: record.View,
 		Witness: txn.Home(r.GetByte()), Partition: r.GetByte(), Seal: txn.DecodeSeal(&r),
 	}
-	if p.Kind < Remove || p.Kind > Readmit {
+	if p.Kind < Remove || p.Kind > RaiseQuorum {
 		r.Fail()
 	}
 	if err := r.Finish(); err != nil {

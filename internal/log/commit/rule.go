@@ -85,7 +85,7 @@ func (e *Evidence) GetFrontier(home txn.Home) txn.Seal {
 	return frontier
 }
 
-// IsCertified reports whether, for each partition of home, a witness of the record's view has
+// IsCertified reports whether, for each partition of home, a quorum of the witnesses of the record's view has
 // durably mirrored it through the record's position before freezing that view, or whether the reports
 // for the view's fence reach that position.
 func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
@@ -106,11 +106,14 @@ func (e *Evidence) IsCertified(home txn.Home, header *txn.Header) bool {
 		// The fence closes without the report of a region that was readmitted after it opened.
 		witnesses = f.witnesses
 	}
-	isProof := func(c txn.Certificate) bool {
-		return witnesses.Contains(c.Witness) && c.FrozenBelow <= view.Number && c.Seal.Covers(header.Position)
-	}
 	for i := range e.partitions[home] {
-		if !slices.ContainsFunc(e.partitions[home][i].certificates, isProof) {
+		var certifiers txn.HomeSet
+		for _, c := range e.partitions[home][i].certificates {
+			if c.FrozenBelow <= view.Number && c.Seal.Covers(header.Position) {
+				certifiers = certifiers.With(c.Witness)
+			}
+		}
+		if (certifiers & witnesses).Count() < view.Quorum {
 			return false
 		}
 	}

@@ -16,40 +16,15 @@ type View struct {
 	Number   txn.ViewNumber
 	Members  txn.HomeSet
 	FirstEra txn.Era
-}
-
-// fence governs the records that are tagged with one view and name home.
-type fence struct {
-	home txn.Home
-	// witnesses is those of the view when the fence opened, without home.
-	witnesses  txn.HomeSet
-	partitions []fencePartition
-}
-
-type fencePartition struct {
-	// unreported is the witnesses whose report is missing.
-	unreported txn.HomeSet
-	// highest is the highest seal reported before the fence closed.
-	highest txn.Seal
-}
-
-func (f *fence) isClosed() bool {
-	return !slices.ContainsFunc(f.partitions, func(p fencePartition) bool { return p.unreported != 0 })
-}
-
-// getLimit returns the seal through which the reports certify the home. It is final once f is closed.
-func (f *fence) getLimit() txn.Seal {
-	limit := f.partitions[0].highest
-	for _, p := range f.partitions[1:] {
-		limit = txn.MinSeal(limit, p.highest)
-	}
-	return limit
+	// Quorum is the number of witnesses that must certify each home of a record.
+	Quorum int
 }
 
 type viewState struct {
 	View
 	// witnesses is Members and the regions readmitted since. Without the latter, the cut of one member of a view
-	// of two would leave the records of the other in doubt, although it is in a majority.
+	// of two would leave the records of the other in doubt, although it is in a majority. If Quorum exceeds 1
+	// it is all regions, so that every majority can close every fence.
 	witnesses txn.HomeSet
 	fences    []fence
 }
@@ -81,7 +56,7 @@ type Views struct {
 
 // NewViews returns the state before any proposal.
 func NewViews(topology *placement.Topology) *Views {
-	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.GetRegions()}, witnesses: topology.GetRegions()}}}
+	v := &Views{views: []viewState{{View: View{Number: txn.InitialView, Members: topology.GetRegions(), Quorum: 1}, witnesses: topology.GetRegions()}}}
 	for home := range topology.GetRegions().All() {
 		v.removals = append(v.removals, removal{reported: make([]txn.HomeSet, topology.GetPartitionCount(home))})
 	}
@@ -129,11 +104,17 @@ func (v *Views) Apply(era txn.Era, p Proposal) *Views {
 		return v.applyReport(p)
 	}
 	newest := v.GetNewest()
-	installed := View{Number: newest.Number + 1, Members: newest.Members.With(p.Home), FirstEra: era}
-	if p.Kind == Remove {
+	installed := View{Number: newest.Number + 1, Members: newest.Members, FirstEra: era, Quorum: newest.Quorum}
+	switch p.Kind {
+	case Remove:
 		installed.Members = newest.Members.Without(p.Home)
+	case RaiseQuorum:
+		installed.Quorum = placement.ComputeWitnessQuorum(len(v.removals))
+	default:
+		installed.Members = newest.Members.With(p.Home)
 	}
-	if p.View != newest.Number || installed.Members == newest.Members || installed.Members.Count() < MinMemberCount {
+	isUnchanged := installed.Members == newest.Members && installed.Quorum == newest.Quorum
+	if p.View != newest.Number || isUnchanged || installed.Members.Count() < MinMemberCount {
 		return v
 	}
 	next := v.clone()
@@ -145,7 +126,11 @@ func (v *Views) Apply(era txn.Era, p Proposal) *Views {
 			next.views[i].witnesses = next.views[i].witnesses.With(p.Home)
 		}
 	}
-	next.views = append(next.views, viewState{View: installed, witnesses: installed.Members})
+	witnesses := installed.Members
+	if installed.Quorum > 1 {
+		witnesses = 1<<len(v.removals) - 1
+	}
+	next.views = append(next.views, viewState{View: installed, witnesses: witnesses})
 	return next
 }
 
@@ -157,7 +142,7 @@ func (v *Views) openFences(home txn.Home, installed txn.ViewNumber) {
 		if view := &v.views[i]; view.Members.Contains(home) && view.findFence(home) == nil {
 			witnesses := view.witnesses.Without(home)
 			partitions := slices.Repeat([]fencePartition{{unreported: witnesses}}, len(removed.reported))
-			view.fences = append(view.fences, fence{home: home, witnesses: witnesses, partitions: partitions})
+			view.fences = append(view.fences, fence{home: home, quorum: view.Quorum, witnesses: witnesses, partitions: partitions})
 		}
 	}
 }
@@ -173,8 +158,7 @@ func (v *Views) applyReport(p Proposal) *Views {
 	for i := range next.views {
 		view := &next.views[i]
 		if f := view.findFence(p.Home); f != nil && !f.isClosed() && view.Number < p.View && f.witnesses.Contains(p.Witness) {
-			partition := &f.partitions[p.Partition]
-			partition.unreported, partition.highest = partition.unreported.Without(p.Witness), txn.MaxSeal(partition.highest, p.Seal)
+			f.partitions[p.Partition].addReport(p.Witness, p.Seal, f.quorum)
 		}
 	}
 	return next
@@ -195,7 +179,7 @@ func (v *Views) NeedsReport(witness txn.Home, stream txn.Stream, seal txn.Seal) 
 	}
 	for i := range v.views {
 		if f := v.views[i].findFence(stream.Home); f != nil && f.witnesses.Contains(witness) && !v.isSettled(i, f) {
-			if highest := f.partitions[stream.Partition].highest; highest.Less(seal) && highest.Era < v.views[i+1].FirstEra {
+			if f.partitions[stream.Partition].needsReport(witness, seal, v.views[i+1].FirstEra) {
 				return true
 			}
 		}

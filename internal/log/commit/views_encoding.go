@@ -7,9 +7,17 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
-// witnessesMarker starts an encoding that holds the witnesses. That of a version 1 checkpoint starts with the
-// number of views, which is never 0, and its witnesses are the members.
-const witnessesMarker = 0
+// sectionMarker precedes the number of views, which is never 0, once for each section that follows the removals.
+// A checkpoint of version 1 has none, and its witnesses are the members. Version 2 has the witnesses, and
+// its quorums are 1. Version 3 also has the quorums and reports.
+const sectionMarker = 0
+
+func consumeSectionMarker(r *codec.Reader) (isPresent bool) {
+	if isPresent = bytes.HasPrefix(r.GetRemaining(), []byte{sectionMarker}); isPresent {
+		r.GetByte()
+	}
+	return isPresent
+}
 
 func encodeHomeSet(set txn.HomeSet, w *codec.Writer) { w.PutUint(uint64(set)) }
 
@@ -17,7 +25,8 @@ func decodeHomeSet(r *codec.Reader) txn.HomeSet { return txn.HomeSet(r.GetUint()
 
 // Encode appends v, for a checkpoint.
 func (v *Views) Encode(w *codec.Writer) {
-	w.PutByte(witnessesMarker)
+	w.PutByte(sectionMarker)
+	w.PutByte(sectionMarker)
 	codec.PutList(w, v.views, func(view viewState, w *codec.Writer) {
 		w.PutUint(uint64(view.Number))
 		encodeHomeSet(view.Members, w)
@@ -26,7 +35,7 @@ func (v *Views) Encode(w *codec.Writer) {
 			w.PutByte(byte(f.home))
 			codec.PutList(w, f.partitions, func(p fencePartition, w *codec.Writer) {
 				encodeHomeSet(p.unreported, w)
-				p.highest.Encode(w)
+				p.limit.Encode(w)
 			})
 		})
 	})
@@ -40,23 +49,54 @@ func (v *Views) Encode(w *codec.Writer) {
 			encodeHomeSet(f.witnesses, w)
 		}
 	}
+	for i := range v.views {
+		v.views[i].encodeQuorumSection(w)
+	}
+}
+
+func (v *viewState) encodeQuorumSection(w *codec.Writer) {
+	w.PutByte(byte(v.Quorum))
+	for _, f := range v.fences {
+		for _, p := range f.partitions {
+			codec.PutList(w, p.reports, func(report witnessReport, w *codec.Writer) {
+				w.PutByte(byte(report.witness))
+				report.first.Encode(w)
+				report.highest.Encode(w)
+			})
+		}
+	}
+}
+
+func (v *viewState) decodeQuorumSection(r *codec.Reader) {
+	if v.Quorum = int(r.GetByte()); v.Quorum == 0 {
+		r.Fail()
+	}
+	for i := range v.fences {
+		f := &v.fences[i]
+		f.quorum = v.Quorum
+		for j := range f.partitions {
+			f.partitions[j].reports = codec.GetList(r, func(r *codec.Reader) witnessReport {
+				return witnessReport{witness: txn.Home(r.GetByte()), first: txn.DecodeSeal(r), highest: txn.DecodeSeal(r)}
+			})
+		}
+	}
 }
 
 // DecodeViews consumes what Encode appended.
 func DecodeViews(r *codec.Reader) *Views {
 	getWitnesses := func(members txn.HomeSet) txn.HomeSet { return members }
-	if bytes.HasPrefix(r.GetRemaining(), []byte{witnessesMarker}) {
-		r.GetByte()
+	if consumeSectionMarker(r) {
 		getWitnesses = func(txn.HomeSet) txn.HomeSet { return decodeHomeSet(r) }
 	}
+	hasQuorumSection := consumeSectionMarker(r)
 	decodeFence := func(r *codec.Reader) fence {
-		return fence{home: txn.Home(r.GetByte()), partitions: codec.GetList(r, func(r *codec.Reader) fencePartition {
-			return fencePartition{unreported: decodeHomeSet(r), highest: txn.DecodeSeal(r)}
+		return fence{home: txn.Home(r.GetByte()), quorum: 1, partitions: codec.GetList(r, func(r *codec.Reader) fencePartition {
+			return fencePartition{unreported: decodeHomeSet(r), limit: txn.DecodeSeal(r)}
 		})}
 	}
 	v := &Views{
 		views: codec.GetList(r, func(r *codec.Reader) viewState {
-			view := View{Number: txn.ViewNumber(r.GetUint()), Members: decodeHomeSet(r), FirstEra: txn.Era(r.GetUint())}
+			view := View{Number: txn.ViewNumber(r.GetUint()), Members: decodeHomeSet(r), FirstEra: txn.Era(r.GetUint()), Quorum: 1}
 			return viewState{View: view, fences: codec.GetList(r, decodeFence)}
 		}),
 		removals: codec.GetList(r, func(r *codec.Reader) removal {
@@ -68,6 +108,11 @@ func DecodeViews(r *codec.Reader) *Views {
 		view.witnesses = getWitnesses(view.Members)
 		for j, f := range view.fences {
 			view.fences[j].witnesses = getWitnesses(view.Members.Without(f.home))
+		}
+	}
+	if hasQuorumSection {
+		for i := range v.views {
+			v.views[i].decodeQuorumSection(r)
 		}
 	}
 	if len(v.views) == 0 {

@@ -137,21 +137,20 @@ func (r *replica) start(now txn.Time, config Config, store *raftlog.Store) error
 }
 
 func (r *replica) createWriter(config Config) batchlog.Writer {
-	if r.isCrossRegion || r.stream.Home == config.Topology.GetLocation(config.Self).Region {
-		noticeRecipients := config.Topology.ListRegionNodes(config.Topology.GetLocation(config.Self).Region)
-		if len(noticeRecipients) > maxNoticeRecipientCount {
-			noticeRecipients = nil
+	announceCertificate := func(region txn.Home, certificate txn.Certificate) {
+		if recipients := config.Topology.ListRegionNodes(region); len(recipients) <= maxNoticeRecipientCount {
+			notice := NewCertify(0, r.stream, certificate)
+			notice.Kind = message.CertificateNotice
+			for _, notice.To = range recipients {
+				config.Send(notice)
+			}
 		}
+	}
+	if region := config.Topology.GetLocation(config.Self).Region; r.isCrossRegion || r.stream.Home == region {
 		r.sequencer = sequencer.New(sequencer.Config{
 			Self: config.Self, Topology: config.Topology, Stream: r.stream, GetEraLead: config.GetEraLead,
-			AnnounceCertificate: func(certificate txn.Certificate) {
-				notice := NewCertify(0, r.stream, certificate)
-				notice.Kind = message.CertificateNotice
-				for _, notice.To = range noticeRecipients {
-					config.Send(notice)
-				}
-			},
-			IsClockUsable: config.IsClockUsable, GetReleasedSequence: r.getReleasedSequence,
+			AnnounceCertificate: func(certificate txn.Certificate) { announceCertificate(region, certificate) },
+			IsClockUsable:       config.IsClockUsable, GetReleasedSequence: r.getReleasedSequence,
 		})
 		return r.sequencer
 	}
@@ -161,6 +160,7 @@ func (r *replica) createWriter(config Config) batchlog.Writer {
 		SendCertificate: func(to txn.NodeID, certificate txn.Certificate) {
 			config.Send(NewCertify(to, r.stream, certificate))
 		},
+		AnnounceCertificate: announceCertificate,
 		SendProgress: func(to txn.NodeID, sequence uint64) {
 			config.Send(encodeProgress(to, progressReport{
 				sequences: []StreamSequence{{Stream: r.stream, Sequence: sequence}}, isFromMirror: true, releasedSequence: r.getReleasedSequence(),

@@ -42,6 +42,8 @@ type Config struct {
 	Send message.Sender
 	// SendCertificate sends a certificate to the stream's leader.
 	SendCertificate func(to txn.NodeID, certificate txn.Certificate)
+	// AnnounceCertificate sends a certificate to the executors of region.
+	AnnounceCertificate func(region txn.Home, certificate txn.Certificate)
 	// SendProgress tells a sequencer that the region durably stores the stream through sequence.
 	SendProgress func(to txn.NodeID, sequence uint64)
 	// IsBusy is feed.SubscriberConfig.IsBusy.
@@ -71,6 +73,7 @@ type leaderState struct {
 	committedTime, reportedTime txn.Time
 	committedSequence           uint64
 	certifier                   certifier
+	unsealed                    []unsealedFragment
 }
 
 // Mirror is one replica's mirror of a stream.
@@ -111,6 +114,7 @@ func (m *Mirror) ObserveCommit(batch *txn.Batch) error {
 	if m.leader != nil {
 		m.leader.committedSequence, m.leader.committedTime = batch.Sequence, batch.Seal.Time
 		m.leader.certifier.observeCommit(batch)
+		m.announceCertificate(batch)
 	}
 	return nil
 }

@@ -2,6 +2,7 @@ package sequencer
 
 import (
 	"slices"
+	"sort"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -203,10 +204,22 @@ func (t *fragmentTracker) observeSeal(seal txn.Seal) {
 	}
 }
 
-// observeCertificate reports whether seal covers a fragment that no earlier certificate did.
-func (t *fragmentTracker) observeCertificate(seal txn.Seal) (coversFragment bool) {
-	for t.sealedCount > 0 && !seal.Less(t.uncertified[0]) {
-		t.uncertified, t.sealedCount, coversFragment = t.uncertified[1:], t.sealedCount-1, true
+// hasFragmentBetween reports whether an uncertified fragment lies above previous and at or below seal.
+func (t *fragmentTracker) hasFragmentBetween(previous, seal txn.Seal) bool {
+	index := sort.Search(t.sealedCount, func(i int) bool { return previous.Less(t.uncertified[i]) })
+	return index < t.sealedCount && !seal.Less(t.uncertified[index])
+}
+
+// removeCertified drops the fragments that quorum of certificates cover.
+func (t *fragmentTracker) removeCertified(certificates []txn.Certificate, quorum int) {
+	if t.sealedCount > 0 && len(certificates) >= quorum {
+		descending := slices.SortedFunc(slices.Values(certificates), func(a, b txn.Certificate) int { return b.Seal.Compare(a.Seal) })
+		t.removeThrough(descending[quorum-1].Seal)
 	}
-	return coversFragment
+}
+
+func (t *fragmentTracker) removeThrough(seal txn.Seal) {
+	for t.sealedCount > 0 && !seal.Less(t.uncertified[0]) {
+		t.uncertified, t.sealedCount = t.uncertified[1:], t.sealedCount-1
+	}
 }

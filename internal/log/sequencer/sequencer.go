@@ -189,8 +189,8 @@ func (s *Sequencer) checkSubmission(from txn.NodeID, item *submission) error {
 	return nil
 }
 
-// Certify passes on a certificate from node from in the following batches. If it covers a
-// fragment for the first time, Config.AnnounceCertificate gets it at once.
+// Certify passes on a certificate from node from in the following batches. If it is its witness's first
+// to cover an uncertified fragment, Config.AnnounceCertificate gets it at once.
 func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error {
 	if s.isGlobal() || s.isWorld() || certificate.Witness == s.config.Stream.Home || certificate.Witness != s.config.Topology.GetLocation(from).Region {
 		return fmt.Errorf("node %d cannot certify stream %v for region %d", from, s.config.Stream, certificate.Witness)
@@ -206,15 +206,17 @@ func (s *Sequencer) Certify(from txn.NodeID, certificate txn.Certificate) error 
 		return nil
 	}
 	certificates := slices.Clone(leader.certificates)
+	var previous txn.Seal
 	if isKnown {
-		certificates[index] = certificate
+		previous, certificates[index] = certificates[index].Seal, certificate
 	} else {
 		certificates = slices.Insert(certificates, index, certificate)
 	}
 	leader.certificates = certificates
-	if leader.fragments.observeCertificate(certificate.Seal) {
+	if leader.fragments.hasFragmentBetween(previous, certificate.Seal) {
 		s.config.AnnounceCertificate(certificate)
 	}
+	leader.fragments.removeCertified(certificates, s.config.Topology.GetWitnessQuorum())
 	return nil
 }
 
@@ -278,7 +280,7 @@ func (s *Sequencer) Tick(now txn.Time) error {
 	leader.fragments.observeSeal(seal)
 	if s.isWorld() {
 		// Its commit certifies a batch, so a sealed fragment awaits nothing more.
-		leader.fragments.observeCertificate(seal)
+		leader.fragments.removeThrough(seal)
 	}
 	return leader.log.Append([]feed.EncodedBatch{encoded})
 }

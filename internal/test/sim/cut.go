@@ -55,6 +55,8 @@ const (
 	StalledDisks
 	// CutUnderGlobalWrites cuts off one region for half a minute, and opens eras continually while the regions copy rows.
 	CutUnderGlobalWrites
+	// MinorityCuts cuts off as many regions at a time as leave a majority. It needs five regions.
+	MinorityCuts
 )
 
 const (
@@ -134,6 +136,8 @@ func (s *simulation) injectCut() {
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowLeader)
 	case s.options.Scenario == SlowGlobalLeaders:
 		s.scheduleUnlessDraining(s.drawDuration(time.Second), s.injectSlowGlobalLeader)
+	case s.options.Scenario == MinorityCuts:
+		s.scheduleMinorityCut()
 	default:
 		region, delay := s.pickRegion(s.topology.GetRegions()), 2*s.network.wideAreaDelay+s.drawDuration(time.Second)
 		// The records that a fence decides are those submitted within a round trip of the cut.

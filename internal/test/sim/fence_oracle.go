@@ -2,6 +2,7 @@ package sim
 
 import (
 	"fmt"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -19,10 +20,17 @@ type fenceOracle struct {
 	members []txn.HomeSet
 	// log holds the reports and the effective view changes, in order.
 	log []commit.Proposal
+	// raisedView is the first view whose quorum exceeds 1, or 0.
+	raisedView txn.ViewNumber
 }
 
 func (o *fenceOracle) getNewestView() txn.ViewNumber {
 	return txn.InitialView + txn.ViewNumber(len(o.members)-1)
+}
+
+// countMemberChanges returns the number of removals and readmissions.
+func (o *fenceOracle) countMemberChanges() int {
+	return len(slices.Compact(slices.Clone(o.members))) - 1
 }
 
 func (o *fenceOracle) observe(record *txn.Record) error {
@@ -33,6 +41,8 @@ func (o *fenceOracle) observe(record *txn.Record) error {
 	case p.Kind == commit.Report:
 		o.log = append(o.log, p)
 	case p.View != o.getNewestView():
+	case p.Kind == commit.RaiseQuorum && o.raisedView == 0:
+		o.members, o.raisedView = append(o.members, members), p.View+1
 	case p.Kind == commit.Readmit && !members.Contains(p.Home):
 		o.members, o.log = append(o.members, members.With(p.Home)), append(o.log, p)
 	case p.Kind == commit.Remove && members.Contains(p.Home) && members.Count() > 2:
@@ -60,6 +70,9 @@ func (o *fenceOracle) isFencedOff(header *txn.Header) bool {
 }
 
 func (o *fenceOracle) isFencedOffAt(home txn.Home, header *txn.Header) bool {
+	if o.raisedView != 0 && header.View >= o.raisedView {
+		return o.isFencedOffByMajority(home, header)
+	}
 	type mirror struct {
 		region    txn.Home
 		partition uint8
@@ -82,6 +95,44 @@ func (o *fenceOracle) isFencedOffAt(home txn.Home, header *txn.Header) bool {
 			if len(reported) == witnesses.Count()*partitionCount {
 				return len(covered) < partitionCount
 			}
+		}
+	}
+	return false
+}
+
+// isFencedOffByMajority is isFencedOffAt for the views from raisedView on.
+func (o *fenceOracle) isFencedOffByMajority(home txn.Home, header *txn.Header) bool {
+	regionCount := o.topology.GetRegions().Count()
+	majorityCount := regionCount/2 + 1
+	// reports holds the reported seals by partition and witness.
+	isOpen, reports := false, map[uint8]map[txn.Home][]txn.Seal{}
+	for _, p := range o.log {
+		isOpen = isOpen || p.Kind == commit.Remove && p.Home == home && p.View >= header.View
+		if !isOpen || p.Kind != commit.Report || p.Home != home || p.View <= header.View {
+			continue
+		}
+		if reports[p.Partition] == nil {
+			reports[p.Partition] = map[txn.Home][]txn.Seal{}
+		}
+		reports[p.Partition][p.Witness] = append(reports[p.Partition][p.Witness], p.Seal)
+		closedCount, isCovered := 0, true
+		for _, byWitness := range reports {
+			var first, highest []txn.Seal
+			for _, seals := range byWitness {
+				first, highest = append(first, seals[0]), append(highest, slices.MaxFunc(seals, txn.Seal.Compare))
+			}
+			if len(first) < majorityCount {
+				continue
+			}
+			slices.SortFunc(first, txn.Seal.Compare)
+			slices.SortFunc(highest, txn.Seal.Compare)
+			// A partition is closed once a majority of the regions froze at or below its limit.
+			if limit := highest[len(highest)-(regionCount-majorityCount)]; !limit.Less(first[majorityCount-1]) {
+				closedCount, isCovered = closedCount+1, isCovered && limit.Covers(header.Position)
+			}
+		}
+		if closedCount == o.topology.GetPartitionCount(home) {
+			return !isCovered
 		}
 	}
 	return false

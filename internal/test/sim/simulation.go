@@ -377,7 +377,7 @@ func (s *simulation) summarize() Summary {
 	for _, a := range s.attempts {
 		summary.OutcomeCounts[a.outcome.Status]++
 	}
-	summary.ViewChangeCount = len(s.observer.fences.members) - 1
+	summary.ViewChangeCount = s.observer.fences.countMemberChanges()
 	for _, logged := range s.observer.records {
 		if logged.record.IsResolved {
 			summary.ResolvedCount++
