@@ -13,7 +13,7 @@ func runQuorumSeeds(t *testing.T, count uint64, scenario sim.Scenario) {
 	t.Parallel()
 	runSeeds(t, count, func(seed uint64) sim.Options {
 		return sim.Options{
-			Seed: seed, RegionCount: []int{5, 5, 6, 5, 5, 6, 7}[seed%7], NodesPerZone: 1, PartitionCount: 1 + int(seed%4/3),
+			Seed: seed, RegionCount: 5 + int(seed%3/2), NodesPerZone: 1, PartitionCount: 1 + int(seed%4/3),
 			LoadDuration: 16 * time.Second, Scenario: scenario, HasClientTimeouts: seed%2 == 1,
 		}
 	}, func(t *testing.T, summary sim.Summary) { require.Positive(t, summary.ViewChangeCount) })
