@@ -90,8 +90,11 @@ func (x *viewChanger) monitorRegions(now txn.Time) {
 			x.sendProposal(now, commit.Proposal{Kind: commit.Readmit, Home: peer, View: view.Number})
 		}
 	}
+	// Each removal replaces the view that the previous one installs, so that their fences open together.
+	replaced := view.Number
 	for home := range removable.All() {
-		x.sendProposal(now, commit.Proposal{Kind: commit.Remove, Home: home, View: view.Number})
+		x.sendProposal(now, commit.Proposal{Kind: commit.Remove, Home: home, View: replaced})
+		replaced++
 	}
 }
 

@@ -77,13 +77,18 @@ func (g *Gateway) checkView(homes txn.HomeSet) error {
 }
 
 // awaitAdmission returns once a cross-border record may name all of homes. It waits only for the era
-// of a view that is already installed.
+// of a view that is already installed, or for the view that raises the witness quorum, which needs a majority.
 func (s *session) awaitAdmission(homes txn.HomeSet) error {
 	g := s.gateway
 	if err := g.checkView(homes); err != nil {
 		return err
 	}
-	return s.poll(func() bool { return g.areHomesAdmitted(homes) }, func(time.Duration) error { return g.checkView(homes) })
+	return s.poll(func() bool { return g.areHomesAdmitted(homes) }, func(waited time.Duration) error {
+		if g.Topology.GetWitnessQuorum() > 1 && !g.canReachMajority() {
+			return cmp.Or(g.checkView(homes), g.failGlobalWait(waited))
+		}
+		return g.checkView(homes)
+	})
 }
 
 // isGlobalLogReachable reports whether the global log has had a leader, and this node hears a

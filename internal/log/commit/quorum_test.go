@@ -103,6 +103,15 @@ func TestViewBeforeTheRaiseKeepsItsRule(t *testing.T) {
 	require.Equal(t, commit.Abort, decideWithCertificates(reportBothPartitions(t, views, low, jp), record))
 }
 
+func TestNoRecordIsTaggedBeforeTheRaise(t *testing.T) {
+	views := applyProposal(t, commit.NewViews(fiveRegions), 3, raiseQuorum)
+	_, homes := views.SelectTag(2)
+	require.Zero(t, homes)
+	view, homes := views.SelectTag(3)
+	require.Equal(t, inRaisedView.View, view)
+	require.Equal(t, fiveRegions.GetRegions(), homes)
+}
+
 func TestFourRegionsKeepAQuorumOfOne(t *testing.T) {
 	views := commit.NewViews(placement.NewUniformTopology([]string{"eu", "br", "us", "in"}, 1, 1))
 	require.Same(t, views, views.Apply(1, raiseQuorum))

@@ -67,11 +67,14 @@ func NewViews(topology *placement.Topology) *Views {
 func (v *Views) GetNewest() View { return v.views[len(v.views)-1].View }
 
 // SelectTag returns the tag of a record whose position lies in era, and the homes that it may name:
-// those that neither that view nor a later one excludes.
+// those that neither that view nor a later one excludes. It may name none until RaiseQuorum has taken effect.
 func (v *Views) SelectTag(era txn.Era) (txn.ViewNumber, txn.HomeSet) {
 	homes := v.GetNewest().Members
 	for i := len(v.views) - 1; i >= 0; i-- {
 		if homes &= v.views[i].Members; v.views[i].FirstEra <= era {
+			if v.views[i].Quorum < placement.ComputeWitnessQuorum(len(v.removals)) {
+				homes = 0
+			}
 			return v.views[i].Number, homes
 		}
 	}

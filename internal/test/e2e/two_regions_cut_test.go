@@ -32,7 +32,12 @@ func TestFenceClosesWhileTwoOfFiveRegionsAreCutOff(t *testing.T) {
 	})
 
 	// The minority cannot certify a record, so it must refuse it and leave its rows usable.
-	br.requireCode("55R01", formatIncrement("br", "jp", 2))
+	waitUntil(t, "br has noticed the cut", func() bool {
+		_, err := br.tryQuery("SELECT balance FROM accounts WHERE home = 'eu' AND id = 2")
+		return getCode(err) == "55R01"
+	})
+	_, err = br.tryQuery(formatIncrement("br", "jp", 2))
+	require.Equal(t, "55R01", getCode(err))
 	br.requireRows("1", formatIncrement("br", "br", 2))
 
 	require.NoError(t, cluster.Heal(t.Context()))
