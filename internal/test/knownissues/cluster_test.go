@@ -33,7 +33,6 @@ var (
 	oneRegion        = newSettings(1, "eu")
 	twoRegions       = newSettings(1, "eu", "us")
 	threeRegions     = newSettings(1, "eu", "us", "br")
-	fiveRegions      = newSettings(1, "eu", "us", "in", "br", "jp")
 	twoNodesPerZone  = newSettings(2, "eu")
 	compressedRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
 )

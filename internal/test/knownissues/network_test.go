@@ -63,16 +63,6 @@ func eraseSubjectInDoubt(c *cluster) string {
 	return c.openSessionWithTimeout("eu", probeTimeout).probePersistentError(purgeDeadline, "CALL domicile.erase('riders', 'eu', 1)", "55P03")
 }
 
-func failTwoOfFiveRegions(c *cluster) string {
-	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("eu", probeTimeout)
-	s.runSQL(formatUpdate("eu", "br"))
-	c.isolateNodes("br")
-	c.isolateNodes("jp")
-	_, err := writer.trySQL(formatUpdate("eu", "br"))
-	c.t.Logf("the transaction in flight got %v", err)
-	return writer.probePersistentError(20*time.Second, formatUpdate("eu"), "55P03")
-}
-
 // openStaleSessionAfterDDL returns a session of eu in mode stale, after ddl has committed while br is cut off.
 func openStaleSessionAfterDDL(c *cluster, ddl string) session {
 	c.t.Helper()
