@@ -215,6 +215,10 @@ func (l *groupLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) 
 	}
 	var entries []*raftpb.Entry
 	for index, cost := low, uint64(0); index < high; index++ {
+		// Raft repeats a probe for each heartbeat response, and a resumed follower sends hundreds at once.
+		if len(entries) > 0 && index < l.getFirstCachedIndex() && cost+uint64(l.getRecord(index).publicLength) > maxBytes {
+			break
+		}
 		entry, err := l.readEntry(index)
 		if err != nil {
 			l.readFailure = fmt.Errorf("read entry %d: %w", index, err)
