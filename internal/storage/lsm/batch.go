@@ -75,14 +75,14 @@ func SortKeys(count int, getKey func(index int) []byte) []int {
 }
 
 // Commit applies batch atomically and durably. After an error it may or may not have been applied. It fails
-// once any read or compaction has found corruption, so that the caller replaces the store.
+// once any read or compaction has found corruption, so that the caller replaces the store, or a compaction has got EIO.
 func (s *Store) Commit(batch *Batch) error {
 	if err := s.beginOperation(); err != nil {
 		return err
 	}
 	defer s.endOperation()
-	if corruption := s.logger.corruption.Load(); corruption != nil {
-		return *corruption
+	if damage := s.logger.damage.Load(); damage != nil {
+		return *damage
 	}
 	if err := s.deleteStaleParts(batch); err != nil {
 		return err

@@ -1,10 +1,12 @@
 package lsm
 
 import (
+	"errors"
 	"fmt"
 	"log/slog"
 	"sync"
 	"sync/atomic"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2"
@@ -23,8 +25,8 @@ type pebbleLogger struct {
 	failure error
 	// released is closed once no caller can be waiting for Pebble.
 	released chan struct{}
-	// corruption is the first one that any read or compaction has found.
-	corruption atomic.Pointer[error]
+	// damage is the first corruption that any read or compaction has found, or the first EIO of a compaction.
+	damage atomic.Pointer[error]
 }
 
 func newPebbleLogger(logger *slog.Logger) *pebbleLogger {
@@ -43,9 +45,9 @@ func (l *pebbleLogger) recordCorruption(info pebble.DataCorruptionInfo) {
 	l.recordError(fmt.Errorf("file %s: %w: %w", info.Path, pebble.ErrCorruption, info.Details))
 }
 
-// recordError logs only the first corruption, because Pebble retries a failed compaction at once.
+// recordError logs only the first damage, because Pebble retries a failed compaction at once.
 func (l *pebbleLogger) recordError(err error) {
-	if !pebble.IsCorruptionError(err) || l.corruption.CompareAndSwap(nil, &err) {
+	if !pebble.IsCorruptionError(err) && !errors.Is(err, syscall.EIO) || l.damage.CompareAndSwap(nil, &err) {
 		l.Errorf("%v", err)
 	}
 }

@@ -30,3 +30,13 @@ func TestDiskUsageDoesNotWaitForAFailedManifest(t *testing.T) {
 	require.Zero(t, store.GetDiskUsage())
 	require.ErrorIs(t, store.Close(), syscall.ENOSPC)
 }
+
+func TestBackgroundIOErrorFailsTheNextCommit(t *testing.T) {
+	store, err := Open(Options{FS: vfs.NewMem(), Directory: "rows", Logger: slog.New(slog.DiscardHandler)}, 1)
+	require.NoError(t, err)
+	store.logger.recordError(syscall.EIO)
+	var batch Batch
+	batch.Set([]byte("key"), []byte("value"))
+	require.ErrorIs(t, store.Commit(&batch), syscall.EIO)
+	require.NoError(t, store.Close())
+}
