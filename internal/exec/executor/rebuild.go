@@ -82,6 +82,8 @@ func (c *checkpointer) tickRebuild(now txn.Time) (err error) {
 				log := request.Logs[partition]
 				p.subscribers = append(p.subscribers, feed.NewSubscriber(feed.SubscriberConfig{
 					Self: x.config.Self, Stream: f.stream, IsSliced: true, Sources: []txn.NodeID{log.Replica}, NextSequence: log.FirstSequence, Send: x.config.Send,
+					// A replica that has caught up holds, after FirstSequence, the batches that its leader had already purged.
+					AllowsPurgedBatches: true,
 				}))
 			}
 		})

@@ -9,6 +9,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
 
 const (
@@ -59,6 +60,8 @@ type SubscriberConfig struct {
 	Send         message.Sender
 	// IsBusy, unless nil, reports whether a whole subscription that is far behind should slow down.
 	IsBusy func() bool
+	// AllowsPurgedBatches delivers a batch whose personal sections are purged with a nil Delivery.Personal, instead of ErrTruncated.
+	AllowsPurgedBatches bool
 }
 
 // Subscriber receives one stream. Its owner calls Tick at GetNextDeadline, or every few milliseconds.
@@ -151,7 +154,8 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 	batches := p.batches[s.nextSequence-p.startSequence:]
 	deliveries := make([]Delivery, len(batches))
 	for i, encoded := range batches {
-		delivery, err := encoded.decode(p.withPersonal)
+		omitsPersonal := s.config.AllowsPurgedBatches && raftlog.IsPurged(encoded.Personal)
+		delivery, err := encoded.decode(p.withPersonal && !omitsPersonal)
 		if err != nil {
 			return nil, err
 		}
