@@ -21,6 +21,12 @@ The copy that serves regions past retention was rejected: it runs in executors t
 **Follow-up.** The `forks` tester found that a node that restarted during a rebuild took a snapshot from a zone with lost values, and deleted their only copy. A store now records that it has held a lost value,
 and the receiver of its snapshot takes such values from its old files. Rows that copied a value after the old checkpoint get that of its holder. The test is `TestReceiverKeepsTheValuesThatItsSourceHasLost`.
 
+Writing the expected failure below showed that every rebuild failed if a replica had caught up from a leader that had purged personal sections: it reported them as present.
+A rebuild now reads past such batches (`TestRebuildReadsPastPurgedBatches`), and takes their values from `personal/`. It does not ask the third replica for them.
+
+**Open.** The `rebuilds` tester found that a value which only one zone salvages stays in that zone, while `status` says healthy. The loss of that zone then loses it, because `completeValues` fills in only the receiver's store.
+No fix was tried, for lack of time. One would be a second round of snapshots between the rebuilt zones. `recover` and the manual now say to rewrite the values, and the expected failure `F098` checks that this stores them in all zones.
+
 **Remains.** No other region may have zones of the same size. A value that moved to another key after the last checkpoint fails the check, and is lost. An intact node that restarts before
 its transfer keeps its old checkpoint, whose count of copies between regions can then differ from its peers'.
 

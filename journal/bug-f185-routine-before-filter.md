@@ -7,3 +7,5 @@
 - **Test:** The suite `rewrites` in `difftest`, and `TestVersion2KeepsTheOrderOfConditions`.
 - **Cost:** None.
 - **Regression:** The `expressions` tester found that `try_charge(id) AND has_charge(id)` then charged nothing. A later routine or subquery now keeps its written position (`rewrites`).
+- **Second regression:** The `rebuilds` tester found that `try_charge(id) AND EXISTS (...)` then charged every row although the uncorrelated subquery was empty. A subquery that PostgreSQL evaluates or hashes once now precedes the call (`rewrites`).
+- **Open:** That tester also found that an SQL function which PostgreSQL inlines, such as `is_even(id)`, still follows the call. The planner does not know which functions those are, and no fix was tried (expected failure `F185`).

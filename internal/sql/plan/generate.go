@@ -245,8 +245,8 @@ type filter []eval.Expr
 // generateFilter tests shared conjuncts first, and those with subqueries last among them. The personal
 // conjuncts form one branch, so that only rows that pass the others need their values, and other
 // regions learn one bit. Volatile conjuncts follow that branch, so that they have no effect for a row that it rejects.
-// A call of a routine with side effects also follows the conjuncts without a routine or subquery, which PostgreSQL
-// finds cheaper. The others keep their written order around it.
+// A call of a routine with side effects also follows the conjuncts that PostgreSQL finds cheaper.
+// Those that satisfy isExpensiveConjunct keep their written order around it.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
@@ -257,7 +257,7 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 			personal = append(personal, conjunct)
 		case !b.scope.IsBeforeVersion3 && conjunct.contains(isCallWithSideEffects):
 			volatile, followsSideEffects = append(volatile, conjunct), true
-		case conjunct.isVolatile && defersVolatile, followsSideEffects && (conjunct.hasSubquery() || conjunct.contains(isRoutineCall)):
+		case conjunct.isVolatile && defersVolatile, followsSideEffects && isExpensiveConjunct(conjunct):
 			volatile = append(volatile, conjunct)
 		case conjunct.hasSubquery():
 			nested = append(nested, conjunct)
@@ -269,6 +269,15 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 		nested = append(nested, b.newBranch(newLogical(opAnd, personal...)))
 	}
 	return b.generateAll(slices.Concat(simple, nested, volatile))
+}
+
+// isExpensiveConjunct reports whether PostgreSQL runs a routine or a subquery of conjunct for each row, or makes conjunct a
+// semi join. It evaluates or hashes the other subqueries once.
+func isExpensiveConjunct(conjunct *expr) bool {
+	isSemiJoin := conjunct.op == opSubquery && conjunct.subquery.kind == anySubquery && len(conjunct.args) > 0
+	return isSemiJoin || conjunct.contains(func(e *expr) bool {
+		return isRoutineCall(e) || e.op == opSubquery && (len(e.subquery.query.outer) > 0 || e.subquery.kind == allSubquery)
+	})
 }
 
 func isRoutineCall(e *expr) bool { return e.op == opRoutine }

@@ -7,6 +7,7 @@ var testCases = []testCase{
 	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
+	{"F098", rebuildRegionWithOneIntactValue, newShortRetentionSettings(), race, `^eu-c lacks a value`},
 
 	// Wrong answers.
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
@@ -14,6 +15,7 @@ var testCases = []testCase{
 	{"F171", setSequenceBehindOtherDraw, nil, deterministic, `^us drew its first value again$`},
 	{"F040", dropUnvalidatedConstraint, nil, deterministic, `^the violated constraint gave no error$`},
 	{"F040", readLastValueAfterFill, nil, deterministic, `^lastval\(\) misses the fill$`},
+	{"F185", callWritingRoutineBeforeInlinedFunction, nil, deterministic, `^charged 4 rows`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},

@@ -115,6 +115,13 @@ CREATE FUNCTION is_digit_charged(k int) RETURNS bool LANGUAGE plpgsql AS 'BEGIN 
 UPDATE digits SET word = word WHERE charge_digit(id + 50) AND is_digit_charged(id + 50) AND word = 'two'
 SELECT id FROM digits WHERE NOT is_digit_charged(id + 60) AND charge_digit(id + 60) AND is_digit_charged(id + 60)
 SELECT id FROM digits a WHERE charge_digit(id + 70) AND (SELECT count(*) FROM digits b WHERE b.id < a.id) = 1
+UPDATE digits SET word = word WHERE charge_digit(id + 80) AND EXISTS (SELECT FROM digits WHERE word = 'absent')
+SELECT id FROM digits WHERE charge_digit(id + 90) AND id + 0 > (SELECT avg(id) FROM digits)
+SELECT id FROM digits WHERE charge_digit(id + 100) AND word = ANY (ARRAY(SELECT word FROM digits WHERE id = 2))
+SELECT id FROM digits WHERE charge_digit(id + 110) AND (id + 0, word) = (SELECT id, word FROM digits WHERE id = 2)
+SELECT id FROM digits WHERE charge_digit(id + 120) AND id NOT IN (SELECT id FROM digits WHERE word = 'two')
+SELECT id FROM digits WHERE charge_digit(id + 130) AND 'absent' IN (SELECT word FROM digits)
+SELECT id FROM digits WHERE charge_digit(id + 140) AND id + 0 IN (SELECT length(word) FROM digits)
 SELECT * FROM charged_digits
 
 -- The session's functions have the type name.
