@@ -14,8 +14,10 @@ const (
 	minVotingRegionCount = 3
 	// maxRegionSkew is the difference up to which two medians agree. An override ends at half of it.
 	maxRegionSkew = time.Second
-	// confirmationTimeout is how long a started node waits for other regions, before the median of its zones suffices.
+	// confirmationTimeout is how long a node waits for other regions after its start or a step of the median, before the median suffices.
 	confirmationTimeout = 2 * time.Second
+	// maxUpdateInterval bounds what one update adds to pendingStep.duration, so that a stall of the process does not count.
+	maxUpdateInterval = 5 * TickInterval
 )
 
 // majorityState is what a Clock knows beyond the wall clocks of its region.
@@ -28,7 +30,17 @@ type majorityState struct {
 	// isSettled is set once the clock no longer waits for other regions. It has waited since awaitedAt.
 	isSettled bool
 	awaitedAt txn.Time
+	step      pendingStep
 }
+
+// pendingStep is a step of the median that no majority has confirmed or overridden. The zero value means that there is none.
+type pendingStep struct {
+	// The process has run for duration between the step and updatedAt.
+	duration  time.Duration
+	updatedAt txn.Time
+}
+
+func (s *pendingStep) isPending() bool { return s.updatedAt != 0 }
 
 func (c *Clock) hasVotingRegions() bool { return len(c.majority.regions) >= minVotingRegionCount }
 
@@ -75,10 +87,28 @@ func (c *Clock) selectOffsetLocked(monotonic txn.Time, own, median time.Duration
 	return median, false
 }
 
+// deferStepLocked returns the current target instead of offset for the first confirmationTimeout of a step without a majority.
+// After a stall the other regions' samples have expired, and the zones reply first.
+func (c *Clock) deferStepLocked(monotonic txn.Time, offset time.Duration, hasMajority bool) time.Duration {
+	m := &c.majority
+	if hasMajority || m.isOverridden || !m.isSettled || !c.hasVotingRegions() || (offset-c.targetOffset).Abs() <= maxRegionSkew {
+		m.step = pendingStep{}
+		return offset
+	}
+	if m.step.isPending() {
+		m.step.duration += min(monotonic.Sub(m.step.updatedAt), maxUpdateInterval)
+	}
+	if m.step.updatedAt = monotonic; m.step.duration < confirmationTimeout {
+		return c.targetOffset
+	}
+	return offset
+}
+
 // followMedianLocked sets the target from the offset of the zones' median.
 func (c *Clock) followMedianLocked(monotonic txn.Time, own, median time.Duration) {
 	m := &c.majority
 	offset, hasMajority := c.selectOffsetLocked(monotonic, own, median)
+	offset = c.deferStepLocked(monotonic, offset, hasMajority)
 	if c.state != StateVerified {
 		m.awaitedAt = monotonic
 	}

@@ -84,7 +84,7 @@ func (c *Clock) Tick() {
 }
 
 // selectProbeTargetsLocked returns one node of each other zone, trying the nodes of a silent zone in
-// turn. It adds one node of each other region, each time only while the clock is unverified or overridden.
+// turn. It adds one node of each other region, each time only while the clock is unverified or overridden, or defers a step.
 func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 	interval, topology, isVerified := probeInterval, c.config.Topology, c.getStateLocked() == StateVerified
 	if !isVerified {
@@ -102,7 +102,7 @@ func (c *Clock) selectProbeTargetsLocked(monotonic txn.Time) []txn.NodeID {
 			targets = append(targets, selectNode(topology.ListZoneNodes(c.location.Region, zone)))
 		}
 	}
-	if !isVerified || c.majority.isOverridden || c.hasVotingRegions() && c.probeCount%regionProbeRatio == 0 {
+	if !isVerified || c.majority.isOverridden || c.majority.step.isPending() || c.hasVotingRegions() && c.probeCount%regionProbeRatio == 0 {
 		for region := range topology.GetRegions().Without(c.location.Region).All() {
 			nodes := topology.ListZoneNodes(region, c.probeCount%placement.ZonesPerRegion)
 			targets = append(targets, nodes[(c.location.Index+c.probeCount/placement.ZonesPerRegion)%len(nodes)])

@@ -24,13 +24,21 @@ func (n *node) startClock(ctx context.Context, name string) error {
 	if err != nil {
 		return err
 	}
-	c := clock.New(clock.Config{Self: n.self, Topology: n.topology, Source: source, Send: n.transport.Send, Nonce: rand.Uint64()})
+	c := clock.New(clock.Config{Self: n.self, Topology: n.topology, Source: source, Send: n.sendClockMessage, Nonce: rand.Uint64()})
 	n.clock.Store(c)
 	clock.SetProcessClock(c)
 	for start := time.Now(); !c.IsUsable() && time.Since(start) < clockStartTimeout && ctx.Err() == nil; time.Sleep(clock.TickInterval) {
 		c.Tick()
 	}
 	return nil
+}
+
+// sendClockMessage sends m directly until the node has a router, since the clock starts first.
+func (n *node) sendClockMessage(m message.Message) {
+	if n.isAssembled.Load() {
+		m = n.router.RouteMessage(m)
+	}
+	n.transport.Send(m)
 }
 
 func (n *node) tickClock(ctx context.Context) error {

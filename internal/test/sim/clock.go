@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/log/logserver"
 	"github.com/domicile-db/domicile/internal/log/sequencer"
@@ -28,7 +29,7 @@ func (n *node) startClock() {
 	s := n.simulation
 	bootOffset := n.clockOffset + n.clockError
 	n.clock = clock.New(clock.Config{
-		Self: n.id, Topology: s.topology, Send: n.sendDirectly, Nonce: s.random.Uint64(),
+		Self: n.id, Topology: s.topology, Send: func(m message.Message) { n.router.Send(m) }, Nonce: s.random.Uint64(),
 		Source: func() (monotonic, wall txn.Time) {
 			return s.now.Add(bootOffset), s.now.Add(n.clockOffset + n.clockError)
 		},
