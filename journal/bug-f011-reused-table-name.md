@@ -6,3 +6,9 @@
 - **Fix:** the erasure [never guesses](erasure-identity.md). It gets 55000, and `erase_reused_key` takes the answer. A deferred one commits, and stays pending on the backup. A table that is dropped and created again still counts as one, so its keys are [reused keys](bug-f015-reused-key.md).
 - **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomMigrations`, `TestErasureReachesExactlyItsSubjectInABackup` and `TestDeferredErasureStaysPendingOnAnUndecidedBackup`. Four cases of the second expected a plain erasure to succeed. They now expect 55000, answer it, and require the same restored values. The bug's original script does not answer, so it now ends at the 55000, before its check.
 - **Cost:** after a name is reused, `domicile.erase` is refused for every key of that table until the older backups are deleted. A transaction cannot tell a key that the old table never had from a deleted one. Each erasure reads the list of backups. The history has a row for each rename, drop and changed link, which never expires.
+
+## Finds of the `archives` tester
+
+- **Regression:** a child table that was created again with another key lost another subject's backed-up value. The erasure equated the first key columns of both tables.
+- **Fix:** it gets 55000 unless they have the same name. Test: `TestChildThatIsCreatedAgainWithAnotherKeyIsAmbiguous`.
+- **Limit:** if they differ in meaning, the answer is `'current'`, and the old table's rows need erasures by their own keys.

@@ -19,3 +19,8 @@
 - **Fix:** the write that moves a value in that interval marks its row. Only marked rows override the backup's owner.
 - **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`, and three cases of `TestErasureReachesExactlyItsSubjectInABackup`.
 - **Cost:** one system row for each such row, and one read for each erased row of a table whose key has been withdrawn.
+
+## Finds of the `archives` tester
+
+- **Open, a regression:** a value that moves while its key is withdrawn survives the new owner's erasure in a backup, unless an `UPDATE` keeps its reference. Examples are `name = lower(name)`, a value that is sent again, and a `DELETE` with an `INSERT`.
+- **Not undone:** replicas cannot tell such a value from a new one. Marking every write would again destroy the former owner's value, which is worse. Nothing was built.

@@ -19,3 +19,9 @@
 - **Fix:** A backup reports which fields are NULL in some row. While it precedes the declaration, a drop or `TRUNCATE` gets 55000 if the key is among them or they are unknown. Tests: the same, and `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`.
 - **Still open:** those are accepted if the backup has other values in the column. Refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. An untried fix is to record every row's owner in the declaration's backfill.
 - **Cost:** one more global write for each backup. A backup of an earlier release or cluster blocks all such drops.
+
+## Finds of the `archives` tester
+
+- **Fixed:** after a child table was replaced and got its key, `TRUNCATE` discarded the only record of the backed-up rows' owners. It now gets 55000. Test: `TestReplacedChildKeepsTheOwnersOfItsBackup`.
+- **Open, not attempted:** a key in `CREATE TABLE` records no former owners, so an erasure misses the backed-up row of the replaced table after a `DELETE`.
+- **Open, not attempted:** `'both'` reaches a renamed child table in the backups, but not in the cluster.

@@ -6,3 +6,8 @@
 - **Fix:** `'current'` spares those backups only for a reused key. A lost key in a possibly replaced table now appears in the error, and `'former'` reaches it.
 - **Test:** `TestErasureOfAReusedKeyNamesItsHolder`, for the first.
 - **Cost:** none.
+
+## Finds of the `archives` tester
+
+- **Regression:** `'former'` also erased the same lost key of an unrelated table that once had the name.
+- **Fix:** that part is undone. The caller erases such a table by its own name. Test: `TestErasureOfAFormerHolderSparesAnAmbiguousTable`.

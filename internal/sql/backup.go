@@ -55,6 +55,7 @@ var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine("restore_global_fields", value.Void, restoreParameters...), Effects: globalWrite, Run: restoreFields, IsInternal: true},
 	{Definition: defineSystemRoutine("end_restore", value.Void, restoreParameters...), Effects: globalWrite, Run: endRestore, IsInternal: true},
 	{Definition: defineSystemRoutine("add_key_loss", value.Void, keyLossParameters[:2]...), Effects: globalWrite, Run: addKeyLoss, IsInternal: true},
+	{Definition: defineSystemRoutine("add_divergence", value.Void, keyLossParameters[1:2]...), Effects: globalWrite, Run: addDivergence, IsInternal: true},
 	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: markLostKeys, IsInternal: true},
 }
 

@@ -65,7 +65,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 		return false, nil
 	}
 	searched := slices.Clone(tables.certain)
-	if e.holder != currentHolder {
+	if e.holder == "" || e.holder == bothHolders {
 		searched = append(searched, tables.ambiguous...)
 	}
 	erasedCount := len(searched)
@@ -84,11 +84,9 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 				erasedKeys = append(erasedKeys, key.Key)
 			}
 		}
-		if root, exists := e.findSubject(t); exists && keys != nil && containsTable(tables.ambiguous, t.TableIdentity) {
+		if _, exists := e.findSubject(t); exists && keys != nil && containsTable(tables.ambiguous, t.TableIdentity) {
 			// An insertion into the successor of t leaves no mark.
-			if isReused = true; e.holder == formerHolder {
-				e.roots = append(e.roots, root)
-			}
+			isReused = true
 		}
 	}
 	if !isReused && e.holder == currentHolder {

@@ -33,7 +33,7 @@ func (tables *erasedTables) classifyChildren(c *catalog.Catalog, backups []catal
 				link := catalog.DroppedLink{Child: last.TableIdentity, Parent: child.TableIdentity, OwnerField: -1}
 				switch {
 				case !containsTable(unlinked, last.TableIdentity):
-				case isDroppedUnderName(c, backup, backedUp, child.Name, child):
+				case last.KeyColumn == child.KeyColumn && isDroppedUnderName(c, backup, backedUp, child.Name, child):
 					tables.certainLinks = mergeLists(tables.certainLinks, []catalog.DroppedLink{link})
 				default:
 					tables.ambiguousLinks = mergeLists(tables.ambiguousLinks, []catalog.DroppedLink{link})

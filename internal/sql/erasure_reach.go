@@ -36,6 +36,8 @@ type ErasureReach struct {
 	formerBackupTimes []txn.Time
 	// keyLosses extends formerBackupTimes to the backups that the earlier cluster took after a restore had listed them.
 	keyLosses []catalog.RestorePoint
+	// restoredTimes is the result of catalog.Catalog.ListRestoredTimes.
+	restoredTimes []txn.Time
 	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
 	undecidedBackupIDs []string
 	// isBeforeVersion3 means that sparedTables is unknown, so that name counts only if the backup lacks the root.
@@ -74,7 +76,9 @@ func (link reachedLink) resolveOwnerField(c *catalog.Catalog, backupTime txn.Tim
 			return column.Field, column.Field >= 0 && !column.Type.IsPersonal
 		}
 	}
-	return 0, false
+	// The column may have been renamed. A link that the backup itself declares is valid under any name.
+	parent := c.FindTableByIdentity(link.Parent)
+	return link.OwnerField, parent != nil && slices.Contains(c.ListChildLinks(parent), link.DroppedLink)
 }
 
 // reachMarker starts an encoded ErasureReach. The result of encodeReach starts with a count above 0.
@@ -82,7 +86,7 @@ const reachMarker = 0
 
 // newErasureReach returns the reach of an erasure of id in tables, which name stands for.
 func newErasureReach(c *catalog.Catalog, name string, tables []catalog.TableSummary, id value.Value) ErasureReach {
-	reach := ErasureReach{name: name, id: id, sparedTables: c.ListRenamedTables(name)}
+	reach := ErasureReach{name: name, id: id, sparedTables: c.ListRenamedTables(name), restoredTimes: c.ListRestoredTimes()}
 	for _, t := range tables {
 		if root, exists := reach.findSubject(t); exists && !slices.Contains(reach.roots, root) {
 			reach.roots = append(reach.roots, root)
@@ -176,7 +180,7 @@ func (e ErasureReach) ListLinks(c *catalog.Catalog, backupTime txn.Time, isInher
 		if e.isBeforeVersion3 && named != nil && link.Parent == e.roots[0].Table && c.FindTableByIdentity(link.Parent) == nil {
 			link.Parent = named.GetIdentity()
 		}
-		field, exists := link.resolveOwnerField(c, backupTime, isInherited)
+		field, exists := link.resolveOwnerField(c, backupTime, isInherited && !slices.Contains(e.restoredTimes, backupTime))
 		if !exists || link.removedAt != 0 && backupTime > link.removedAt {
 			continue
 		}
@@ -213,7 +217,8 @@ func (e ErasureReach) encode() string {
 		w.PutInt(int64(moved.DeclaredAt))
 	})
 	w.PutString(string(e.holder))
-	codec.PutList(&w, e.formerBackupTimes, func(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) })
+	codec.PutList(&w, e.formerBackupTimes, encodeBackupTime)
+	codec.PutList(&w, e.restoredTimes, encodeBackupTime)
 	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
 	codec.PutList(&w, e.undecidedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
 	return string(w)
@@ -237,7 +242,8 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach.MovedRows = codec.GetList(&r, func(r *codec.Reader) table.MovedRow {
 		return table.MovedRow{Partition: table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, DeclaredAt: txn.Time(r.GetInt())}
 	})
-	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, func(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) })
+	reach.holder, reach.formerBackupTimes = keyHolder(r.GetString()), codec.GetList(&r, decodeBackupTime)
+	reach.restoredTimes = codec.GetList(&r, decodeBackupTime)
 	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
 	reach.undecidedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
 	return reach
@@ -258,6 +264,10 @@ func AddVersion1Reach(c *catalog.Catalog, stored row.Row) row.Row {
 	reach := newErasureReach(c, erasure.SubjectTable, tables, value.NewText(erasure.SubjectID))
 	return slices.Clip(stored).AppendString(reach.encode())
 }
+
+func encodeBackupTime(time txn.Time, w *codec.Writer) { w.PutInt(int64(time)) }
+
+func decodeBackupTime(r *codec.Reader) txn.Time { return txn.Time(r.GetInt()) }
 
 func encodeRestorePoint(p catalog.RestorePoint, w *codec.Writer) {
 	w.PutInt(int64(p.RestoredAt))

@@ -45,3 +45,12 @@ func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error)
 	}
 	return value.Null, err
 }
+
+// NewDivergence returns the call of catalog.Catalog.AddDivergence.
+func NewDivergence(backupTime txn.Time) InternalCall {
+	return InternalCall{"CALL domicile.add_divergence($1)", []value.Value{value.NewInt(int64(backupTime))}}
+}
+
+func addDivergence(c *eval.Context, arguments []value.Value) (value.Value, error) {
+	return value.Null, c.Catalog.AddDivergence(c.Store, txn.Time(arguments[0].GetInt()), c.Now)
+}

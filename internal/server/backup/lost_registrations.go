@@ -12,6 +12,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
+	"github.com/domicile-db/domicile/internal/sql"
 )
 
 // 'domicile recover' can lose the commit that registered a backup. The nodes find such a backup in the directory, by the
@@ -106,6 +107,9 @@ func (a *Agent) registerLostBackups(ctx context.Context, stored []storedBackup) 
 
 func (a *Agent) registerAgain(b storedBackup) error {
 	if _, err := a.loadOrInsertID(lineageKey, b.Lineage); err != nil {
+		return err
+	}
+	if _, _, err := a.Gateway.WriteWithValues(txn.Position{}, sql.NewDivergence(b.seal.Time), nil); err != nil {
 		return err
 	}
 	// The eras of the cluster may now be below that of the backup, so its erasures count as those of a successor.

@@ -162,10 +162,14 @@ func (c *Catalog) ListCachedTables(b BackupSummary) []BackupTable {
 	return tables
 }
 
-// hasBackedUpValues reports whether b may have personal values in t, or in a table that belongs to it.
+// hasBackedUpValues reports whether b may have personal values in t, in a table that belongs to it, or in a dropped
+// table without a link that t may have replaced.
 func (c *Catalog) hasBackedUpValues(b BackupSummary, t *Table) bool {
 	erased := c.ListErasedTables(t)
 	return slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
+		if found.HasSubjects && c.identities[found.TableIdentity] == nil {
+			return c.FindPossiblePredecessors(t.GetSummary())[found.TableIdentity]
+		}
 		return found.HasPersonalColumn && slices.ContainsFunc(erased, func(other *Table) bool { return other.GetIdentity() == found.TableIdentity })
 	})
 }
@@ -179,9 +183,10 @@ func (c *Catalog) LacksOwnerColumn(b BackupSummary, t *Table) bool {
 	link := DroppedLink{Child: t.GetIdentity(), OwnerField: t.Columns[ownerColumn].Field}
 	earlier := c.ListEarlierRestores(link)
 	isDiverged := slices.ContainsFunc(earlier, func(p RestorePoint) bool { return p.BackupTime < b.StartedAt && b.StartedAt < p.RestoredAt })
+	needsName := b.IsInherited && c.PredatesHistory(link.Child) && !slices.Contains(c.ListRestoredTimes(), b.StartedAt)
 	hasField := slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
 		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField &&
-			(!b.IsInherited || !c.PredatesHistory(link.Child) || found.OwnerColumn == t.Columns[ownerColumn].Name)
+			(!needsName || found.OwnerColumn == t.Columns[ownerColumn].Name)
 	})
 	return (isDiverged || !hasField) && c.hasBackedUpValues(b, t)
 }

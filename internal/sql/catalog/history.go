@@ -21,6 +21,8 @@ type TableSummary struct {
 	Name string
 	// KeyKind is the kind of the partition column, or value.Unknown if the table cannot hold data subjects.
 	KeyKind value.Kind `json:",omitempty"`
+	// KeyColumn is the name of the partition column.
+	KeyColumn string `json:",omitempty"`
 	// Kind and Home are those of the Table.
 	Kind TableKind `json:",omitempty"`
 	Home txn.Home  `json:",omitempty"`
@@ -48,7 +50,8 @@ func (t TableSummary) HasName(name string) bool {
 func (t *Table) GetSummary() TableSummary {
 	summary := TableSummary{TableIdentity: t.GetIdentity(), Name: FormatName(t.Schema, t.Name), Kind: t.Kind, Home: t.Home}
 	if t.Kind != Global && len(t.GetKeyColumns()) > 0 {
-		summary.KeyKind = t.Columns[t.GetKeyColumns()[0]].Type.Kind
+		column := &t.Columns[t.GetKeyColumns()[0]]
+		summary.KeyKind, summary.KeyColumn = column.Type.Kind, column.Name
 	}
 	return summary
 }

@@ -41,6 +41,28 @@ func (c *Catalog) ListEarlierRestores(link DroppedLink) (points []RestorePoint) 
 	return points
 }
 
+// ListRestoredTimes returns RestorePoint.BackupTime of each restore of c. c has the field numbers of the backups at those times.
+func (c *Catalog) ListRestoredTimes() (times []txn.Time) {
+	for _, event := range c.history {
+		if event.Kind == BackupRestored {
+			times = append(times, event.BackupTimes[0])
+		}
+	}
+	return times
+}
+
+// AddDivergence records that c, which store holds, may have lost DDL that the backup at backupTime has. It is idempotent.
+func (c *Catalog) AddDivergence(store kv.Store, backupTime, now txn.Time) error {
+	point := RestorePoint{RestoredAt: now, BackupTime: backupTime - 1}
+	if slices.Contains(c.ListRestoredTimes(), point.BackupTime) {
+		return nil
+	}
+	change := c.NewChange()
+	change.events = []HistoryEvent{c.NewRestoreEvent(point)}
+	_, err := change.Save(store)
+	return err
+}
+
 // AddKeyLoss adds an event KeysLost to the last restore of c, which store holds. It does nothing if the history has no restore.
 func (c *Catalog) AddKeyLoss(store kv.Store, t TableSummary, backupTime txn.Time) error {
 	change := c.NewChange()

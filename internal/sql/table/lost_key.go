@@ -79,12 +79,18 @@ func (t *Table) markKeyReused(ctx *eval.Context, key txn.Key) error {
 	if !ctx.Catalog.HasKeyLosses() {
 		return nil
 	}
-	keys, err := FindLostKeys(ctx, t.Definition.GetSummary(), key)
-	for i := 0; i < len(keys) && err == nil; i++ {
-		keys[i].IsReused = true
-		err = putRow(ctx, keys[i].Key, keys[i].Encode())
+	// An erasure in t also reaches its predecessors.
+	for _, reached := range ctx.Catalog.AppendPredecessors([]catalog.TableSummary{t.Definition.GetSummary()}) {
+		keys, err := FindLostKeys(ctx, reached, key)
+		for i := 0; i < len(keys) && err == nil; i++ {
+			keys[i].IsReused = true
+			err = putRow(ctx, keys[i].Key, keys[i].Encode())
+		}
+		if err != nil {
+			return err
+		}
 	}
-	return err
+	return nil
 }
 
 // MarkKeyLost records that the backup at backupTime has the subject of rowKey in the table with identity, unless the cluster has it.

@@ -154,11 +154,16 @@ func (d Directory) Delete(name string) error {
 // takes the name. It succeeds once the files of the backup are gone, even if other files remain.
 func (d Directory) DeleteByID(name, id string) error {
 	err := d.deleteIf(name, func(b *Backup) (bool, error) {
+		// The listing precedes the read, so that no file of a new backup with that name can seem to lack its header.
+		fileNames, _ := fs.Glob(b.root.FS(), "*") // the pattern is valid
 		err := b.readDescription(headerFileName, &b.Header)
 		if errors.Is(err, fs.ErrNotExist) {
 			// The header is the first file to be written, and the last to be deleted.
 			if segmentNames, _ := fs.Glob(b.root.FS(), segmentPrefix+"*"); !slices.ContainsFunc(segmentNames, filePattern.MatchString) {
-				return false, nil
+				// A writer may have added a file after an earlier deletion had listed them.
+				return slices.ContainsFunc(fileNames, func(fileName string) bool {
+					return filePattern.MatchString(fileName) && !strings.HasPrefix(fileName, headerFileName)
+				}), nil
 			}
 		}
 		return b.ID == id, err
