@@ -1,4 +1,4 @@
-# F085: the history of global tables had no bound in bytes
+# F085: the history of global tables had no bound in bytes (partly fixed)
 
 **Found by** the `stress` tester.
 
@@ -18,6 +18,10 @@ That workload now gets 53200 after 13 updates of 2,000 rows instead of 229, at 2
 **A node that lags.** One that had missed 800 MB of such updates used 847 MiB after a restart, and 2,737 MiB after a pause. Pausing its subscription changed nothing, because the records are short and arrived in one message.
 It now queues them. While it is behind its own home, it replays one only if the history is below its bound, or no home has left the oldest era for 2 s. That also needed homes to advance to the end of each known era:
 they had waited for the era of their newest batch. `TestNodeBehindLargeGlobalWritesStaysWithinMemory` peaks at 375 to 426 MiB.
+
+**Open.** With three regions, the `skew` tester saw a node that returned behind 1 GB of updates peak at 923 to 1,522 MiB of 512: in 4 of 5 runs with 2 or 4 partitions, and 1 of 6 with one.
+The likely cause, not traced: after one timeout of 2 s, `tryAdmitEra` admits the whole queue. No fix was tried. Restarting the timeout alone could limit a node to one batch in 2 s during a cut.
+The case `F085` in `knownissues` has that workload, and is marked as a race. It has not shown the bug yet: three runs peaked at 407 MiB.
 
 **Not covered.** Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated: the heap was up to 1.7 times the estimate. Updating every 2,000th row during a cut ended with 53200 at 478 MiB of 512.
 

@@ -29,6 +29,7 @@ var testCases = []testCase{
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
+	{"F085", restartNodeBehindGlobalLog, twoPartitionsPerHome, race, `^the node used \d+ MiB`},
 	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
