@@ -6,6 +6,7 @@
 - **Fix:** A region repeats values only if a `setval` rewinds the caller's region: its value precedes one that this region has drawn, or the last restart. Any other call only moves a floor in the global row, below which each region skips its values. Within the region's last reservation only one gateway knows what was drawn, so such a call restarts its own region and no other.
 - **Earlier fixes:** The `sequences` tester showed that three of their rules broke this one. They are deleted: a value below the floor restarted all regions, so did a value off the increments, and the floor could only rise. The draws after a discarded attempt's own `setval` no longer restart other regions either.
 - **Regression:** A call right after a draw was judged by that draw, so a backward one was lost if the draw came from an old reservation. A request that may call `setval` now discards a reservation that another gateway has overtaken. Ignoring the draw instead would make `setval(nextval + 100)` a rewind there.
-- **Left:** If the draw and the `setval` are separate requests, the region may have drawn past the value by then. That call cannot be told from a deliberate rewind. Its effect on other regions cannot wait for their counters, since a cut-off region must keep drawing.
+- **Second regression:** Once the floor could fall, `setval(nextval + 10)` undid another session's concurrent `setval(100000)`, as the `retries` tester found. A call that skips a draw of its own request now lowers only a floor that this request has published. Otherwise it is ordered before the higher call, and changes nothing. Comparing generations would miss a call between the draw and the plan.
+- **Left:** If the draw and the `setval` are separate requests, the region may have drawn past the value by then. That call cannot be told from a deliberate rewind. Its effect on other regions cannot wait for their counters, since a cut-off region must keep drawing. The `retries` tester showed the same with a `SAVEPOINT` between the two in one query string, since `MayCallSetval` sees only the calls before it. No fix of that was tried. Both have expected failures.
 - **Test:** `TestTransactionNeedsOnlyTheHomesThatItUses` and `TestSetvalRepeatsNoValueByItself`.
 - **Cost:** One local write for each `setval`, to read the region's counter, and one more for a draw before it, which may skip up to 4,096 values.

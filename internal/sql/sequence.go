@@ -45,7 +45,7 @@ var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
 	defineInternalRoutine("reserve_values_from", value.Bytea, homedEffects, reserveValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("advance_counter", value.Void, globalEffects, advanceCounter,
-		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "restarted_regions", "phase", "step"),
+		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "restarted_regions", "phase", "step", "max_replaced_floor"),
 	defineInternalRoutine("reserve_retained_values", value.Int8, homedEffects, reserveRetainedValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("restore_counter", value.Void, globalEffects, restoreCounter, "counter_id", "generation", "region_count", "data"),
 }

@@ -55,12 +55,16 @@ type CounterAdvance struct {
 	RegionCount      int
 	// RestartedRegions start again at Floor.
 	RestartedRegions txn.HomeSet
+	// MaxReplacedFloor is the highest floor that the call may lower. A higher one is from a concurrent setval, which is
+	// then ordered after this call.
+	MaxReplacedFloor int64
 }
 
 // NewCall returns the call that performs a. It is NewCounterReset if the sequence no longer counts from a.Base, in any phase.
 func (a CounterAdvance) NewCall(counterID, base int64, isDrawn bool) InternalCall {
-	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7, $8, $9)",
-		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.RestartedRegions), a.Phase, a.Increment)
+	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
+		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.RestartedRegions), a.Phase, a.Increment,
+		a.MaxReplacedFloor)
 }
 
 func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -69,7 +73,12 @@ func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, erro
 		if isPhase := phase == 0 || min(increment, 0) < phase && phase < max(increment, 0); current.Generation > 0 && !isPhase {
 			return current.restartAllRegions(arguments)
 		}
-		current.Base, current.Floor = arguments[3].GetInt(), arguments[4].GetInt()
+		base, floor := arguments[3].GetInt(), arguments[4].GetInt()
+		lowersFloor := floor < current.Floor || floor == current.Floor && base != current.Base && (base < current.Base) == (increment > 0)
+		if lowersFloor && current.Floor > arguments[9].GetInt() {
+			return current.startGeneration(current.Generation+1, arguments[5].GetInt(), 0)
+		}
+		current.Base, current.Floor = base, floor
 		return current.startGeneration(current.Generation+1, arguments[5].GetInt(), txn.HomeSet(arguments[6].GetInt()))
 	})
 }

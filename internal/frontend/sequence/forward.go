@@ -1,6 +1,7 @@
 package sequence
 
 import (
+	"math"
 	"math/big"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -120,17 +121,32 @@ func (s *State) planReset(sequence *catalog.Sequence, base int64, isDrawn, follo
 	}
 	advance := &sql.CounterAdvance{
 		Base: alignedBase, Floor: floor, Phase: measurePhase(sequence, base), Increment: sequence.Increment, RegionCount: regionCount,
+		MaxReplacedFloor: math.MaxInt64,
+	}
+	skipsCurrentValue := skipsValue(s.currentValues[sequence.CounterID] + alignedBase - start.Base)
+	if s.drawnCounters[sequence.CounterID] && skipsCurrentValue {
+		// The draw was past the floor of its time, so a higher floor is the request's own or concurrent with it.
+		advance.MaxReplacedFloor = s.getPublishedFloor(sequence.CounterID)
 	}
 	switch {
 	case floor < max(start.SkippedCount, 1):
 		advance = nil
-	case followsDraw && skipsValue(s.currentValues[sequence.CounterID]+alignedBase-start.Base), skipsValues(alignedBase, start.Index):
+	case followsDraw && skipsCurrentValue, skipsValues(alignedBase, start.Index):
 	case skipsValues(start.Base, drawnCount):
 		advance.RestartedRegions = txn.NewHomeSet(a.region)
 	default:
 		advance = nil
 	}
 	return resetPlan{start, advance}, nil
+}
+
+// getPublishedFloor returns the floor of the request's last published setval on the sequence with counterID, or 0.
+func (s *State) getPublishedFloor(counterID int64) int64 {
+	publications := s.history.publications[counterID]
+	if len(publications) == 0 || publications[len(publications)-1].advance == nil {
+		return 0
+	}
+	return publications[len(publications)-1].advance.Floor
 }
 
 func (r resetCall) newCall() sql.InternalCall {

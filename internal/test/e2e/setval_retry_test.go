@@ -70,6 +70,18 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 		us.requireRows("1000000002", "SELECT nextval('numbers')")
 	})
 
+	for name, text := range map[string]string{
+		"before its publication": "SELECT setval('numbers', nextval('numbers') + 10);" + barrierStatement,
+		"after its draw":         "SELECT nextval('numbers');" + barrierStatement + "; SELECT setval('numbers', currval('numbers') + 10)",
+	} {
+		t.Run("with a concurrent higher call "+name, func(t *testing.T) {
+			eu, _ := openSessions(t)
+			_, err := eu.queryAcrossWrite(cluster, text, "SELECT setval('numbers', 100000)")
+			require.NoError(t, err)
+			eu.requireRows("t", "SELECT nextval('numbers') > 100000")
+		})
+	}
+
 	t.Run("between two increments", func(t *testing.T) {
 		eu, us := openSessions(t)
 		for _, sign := range []string{"", "-"} {
