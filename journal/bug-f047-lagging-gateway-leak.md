@@ -32,3 +32,12 @@
 - **Fix:** DDL is checked for all personal inputs of the tables and routines that it names, even if it changes nothing. A duplicate is checked if its claim is global or staged.
 - **Test:** `TestReclassificationNeedsEveryRegion`.
 - **Cost:** While such a change is unacknowledged, other DDL on its table gets 55R01, and the duplicate of any global or staged transaction gets 40003.
+
+## The status of a resend acknowledged the migration early
+
+- **Found by:** the `retries` tester.
+- **Symptom:** In the cut, the ID of the resend's 40003 was `committed` while the original's was `pending`.
+- **Cause:** The status checked the classification only if the ID's era began with DDL. A resend may lie in a later era.
+- **Fix:** An ID without a serial, as that 40003 has, is checked in any era.
+- **Test:** `TestReclassificationNeedsEveryRegion`.
+- **Cost:** Any other ID without a serial is also `pending` while such a change is unacknowledged.

@@ -117,7 +117,9 @@ func (s *session) confirmClaimClassification(claim sql.IdempotencyClaim, failure
 }
 
 // isClassificationPending reports whether the era of position began with DDL that confirmReclassification would not acknowledge.
-func (g *Gateway) isClassificationPending(position txn.Position) bool {
+// If id is from confirmReclassification, which sets only its Origin, the DDL may be in an earlier era.
+func (g *Gateway) isClassificationPending(id txn.ID, position txn.Position) bool {
 	era, err := g.loadDeliveredEra(position.Era)
-	return err == nil && era.getCatalogPosition().Era == position.Era && g.listOutdatedRegions(era, era.catalog.ListInputs(true)) != 0
+	return err == nil && (id == txn.ID{Origin: id.Origin} || era.getCatalogPosition().Era == position.Era) &&
+		g.listOutdatedRegions(era, era.catalog.ListInputs(true)) != 0
 }

@@ -63,7 +63,7 @@ func (s *session) acknowledgeCommit(ticket *txnstatus.Ticket, position txn.Posit
 	waiter := s.newNestedSession(statusRoundTimeout)
 	waiter.startCall()
 	position, isEffective := waiter.findEffectivePosition(ticket, position)
-	if !isEffective || s.gateway.isClassificationPending(position) || waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
+	if !isEffective || s.gateway.isClassificationPending(ticket.ID, position) || waiter.awaitOwnFrontier(position) != nil || s.confirmCommit(ticket, position) != "committed" {
 		return "pending", nil
 	}
 	if s.observe(position); ticket.IsSideEffect {

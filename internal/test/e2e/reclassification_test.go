@@ -46,6 +46,7 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 	}
 	br.requireCode("42703", "SELECT phone FROM members WHERE home = 'br'")
 
+	eu.query("CREATE SEQUENCE era_numbers")
 	for kind, firstWrite := range map[string]string{"global": "", "staged": "INSERT INTO versions VALUES ('eu', 2) ON CONFLICT DO NOTHING;"} {
 		// The cut must follow the commit, and precede the arrival of br's next seal.
 		observer, attempt := connect(t, cluster, "eu-a"), 0
@@ -72,9 +73,13 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 		})
 		eu.requireRows("pending", buildStatusQuery(ticket))
 
+		// A global write moves the resend into an era without DDL.
+		observer.query("SELECT setval('era_numbers', 1)")
 		observer.query(setKey + "BEGIN")
 		_, err := observer.tryQuery("INSERT INTO versions VALUES ('eu', 3)")
 		require.Equal(t, "40003", getCode(err), "the resend of the %s change with its key", kind)
+		resendTicket := getTicket(err)
+		eu.requireRows("pending", buildStatusQuery(resendTicket))
 		observer.query("ROLLBACK")
 		for _, action := range []string{"DROP phone, ADD phone personal.text", "ADD IF NOT EXISTS phone personal.text"} {
 			_, err := observer.tryQuery("ALTER TABLE " + table + " " + action)
@@ -87,6 +92,7 @@ func TestReclassificationNeedsEveryRegion(t *testing.T) {
 
 		require.NoError(t, cluster.Heal(t.Context()))
 		require.Equal(t, "committed", eu.awaitFinalStatus(ticket))
+		require.Equal(t, "committed", eu.awaitFinalStatus(resendTicket))
 		observer.requireCode("23505", setKey+"INSERT INTO versions VALUES ('eu', 3)")
 	}
 }
