@@ -19,3 +19,6 @@ includes `COPY FROM` is exempt (`TestTransactionFormsGetOnlyTheirErrors`).
 **Regression.** The `pipelines` tester got 40003 for a slow `COPY TO` beside a write, since the commit replays the query. A whole
 transaction that may write is now exempt with either direction, and a block's `COMMIT` also counts `COPY TO`
 (`TestCommitThatReplaysCopyToHasNoTimeout`). Extending the deadline by ten times the dry run's duration still gave 40003.
+
+**Left, with an expected failure.** The `retries` tester showed that this exemption makes `UPDATE ...; COPY (SELECT 1) TO STDOUT`
+wait until the heal if a cut leaves its commit in doubt. No fix beyond the extension above was tried.

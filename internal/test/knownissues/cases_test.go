@@ -13,6 +13,7 @@ var testCases = []testCase{
 	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F171", setSequenceBehindOtherDraw, nil, deterministic, `^us drew its first value again$`},
+	{"F171", setSequenceAfterSavepoint, nil, race, `^us drew its first value again$`},
 	{"F040", dropUnvalidatedConstraint, nil, deterministic, `^the violated constraint gave no error$`},
 	{"F040", readLastValueAfterFill, nil, deterministic, `^lastval\(\) misses the fill$`},
 	{"F185", callWritingRoutineBeforeInlinedFunction, nil, deterministic, `^charged 4 rows`},
@@ -34,6 +35,7 @@ var testCases = []testCase{
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
+	{"F164", writeBesideCopyInCut, twoRegions, race, `^no answer within statement_timeout$`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 
 	// False errors and misleading reports.

@@ -18,6 +18,22 @@ func setSequenceBehindOtherDraw(c *cluster) string {
 	return ""
 }
 
+func setSequenceAfterSavepoint(c *cluster) string {
+	const draw = "SELECT nextval('batches')"
+	eu, other, us := c.openSession("eu-a"), c.openSession("eu-b"), c.openSession("us")
+	eu.runSQL("CREATE SEQUENCE batches")
+	us.continueSession(eu)
+	first := us.runSQL(draw)
+	// Rapid draws make the gateway reserve more values than it uses.
+	eu.runSQL("SELECT max(nextval('batches')) FROM generate_series(1, 100)")
+	other.runSQL("SELECT max(nextval('batches')) FROM generate_series(1, 5000)")
+	eu.runSQL("BEGIN; " + draw + "; SAVEPOINT a; SELECT setval('batches', currval('batches') + 100); COMMIT")
+	if us.continueSession(eu); us.runSQL(draw) == first {
+		return "us drew its first value again"
+	}
+	return ""
+}
+
 func readLastValueAfterFill(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE filled_seats (id int PRIMARY KEY); CREATE SEQUENCE seat_ids START 50")
