@@ -32,3 +32,5 @@ a row by deleting and inserting it, which the released manual allows, and `TRUNC
 - **Fixed, a regression:** a lost key that was reused in a copy of its table erased both holders. An insertion now also marks the key in the tables that its key prefix referenced until their drop. Test: `TestLostKeyThatACopyOfItsTableReusesIsAmbiguous`. After the restore of an older backup, it costs each insertion a pass over the catalog's history.
 - **Open, not attempted:** a restore lists no lost keys of a `serial` column, although an application may supply them.
 - **Open, not attempted:** after a lost declaration is repeated, an erasure distrusts the owners in the newer backup, so a reused key of a child row destroys the former row's value. Trusting them would miss the values that moved before the second declaration.
+
+The `corrections` tester found another open case. `'both'` links the partition columns of a dropped child table and its successor although they differ (`sql/erasure_children.go`), so another subject's row loses its values. No fix was tried.

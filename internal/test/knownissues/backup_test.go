@@ -44,6 +44,11 @@ func (c *cluster) startSuccessor() *cluster {
 func purgeFirstRider(s session) {
 	s.cluster.t.Helper()
 	s.runSQL("CALL domicile.erase('riders', 'eu', 1)")
+	waitForFirstPurge(s)
+}
+
+func waitForFirstPurge(s session) {
+	s.cluster.t.Helper()
 	s.cluster.waitUntil("the erasure is purged", func() bool { return s.runSQL("SELECT count(purged_at) FROM domicile.erasures") != "0" })
 }
 
