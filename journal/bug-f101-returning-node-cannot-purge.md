@@ -6,3 +6,6 @@
 - **Fix:** After 5 s without the mirrors, a node catches up with its own home. A complete scrub lets it serve. If a read fails, the scrub asks any replica which candidates its checkpoint holds.
 - **Tests:** `TestNodeThatReturnsWhileTwoReplicasAreDownPurgesAndServes`, `TestTransactionInDoubtDoesNotStopTheScrub`, `TestReturningNodeServesOnceItHasScrubbedItsLogs` and `TestCheckpointOfAnyReplicaProvesAValueDead`.
 - **Cost:** In that state a node may serve while it still replays other homes, and may scan its checkpoint for each log replica every 30 s.
+
+**Regression.** With round trips of 200 ms, a starting node took minutes to catch up, and `TestErasureDuringASnapshotTransferReachesTheReceiver` failed in CI. Each request for a read index
+timed out just before its reply, and the next one asked for other homes. A repeated request for all homes now accepts the earlier round.

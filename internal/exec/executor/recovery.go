@@ -133,7 +133,8 @@ func (x *Executor) tickRecovery(now txn.Time) error {
 		}
 		reply := new(atomic.Pointer[readclient.ReadIndex])
 		r.reply, r.target = reply, nil
-		x.config.Reads.RequestIndex(now, r.scope.selectHomes(x.config.Topology, x.location.Region), func(index readclient.ReadIndex) { reply.Store(&index) })
+		mark, homes := r.scope.selectMark(x.config.Reads.TakeMark()), r.scope.selectHomes(x.config.Topology, x.location.Region)
+		x.config.Reads.RequestIndexSince(now, mark, homes, func(index readclient.ReadIndex) { reply.Store(&index) })
 	case r.reply.Load() != nil:
 		target := r.scope.acceptIndex(now, *r.reply.Load())
 		*r = recoveryState{target: target, targetAt: now, pendingCount: -1, firstReachedAt: r.firstReachedAt, previousDuration: r.previousDuration, scope: r.scope}

@@ -20,6 +20,17 @@ type targetScope struct {
 	isOwnHomeOnly bool
 	// mirrorsSilentSince is when the home's log first answered without the mirrors, or 0.
 	mirrorsSilentSince txn.Time
+	// mark, unless nil, precedes the unanswered requests for all homes. Over slow links, only a repeated request gets a round's result.
+	mark *uint64
+}
+
+// selectMark returns the argument of readclient.Client.RequestIndexSince for the next request.
+func (s *targetScope) selectMark(current uint64) uint64 {
+	if s.isOwnHomeOnly {
+		return current
+	}
+	s.mark = cmp.Or(s.mark, &current)
+	return *s.mark
 }
 
 func (s *targetScope) selectHomes(topology *placement.Topology, region txn.Home) txn.HomeSet {
@@ -34,10 +45,12 @@ func (s *targetScope) acceptIndex(now txn.Time, index readclient.ReadIndex) read
 	switch {
 	case !s.isOwnHomeOnly && index == nil:
 		s.isOwnHomeOnly = true
-	case !s.isOwnHomeOnly || index == nil:
+	case !s.isOwnHomeOnly:
 		*s = targetScope{}
+	case index == nil:
+		*s = targetScope{mark: s.mark}
 	default:
-		*s = targetScope{mirrorsSilentSince: cmp.Or(s.mirrorsSilentSince, now)}
+		*s = targetScope{mirrorsSilentSince: cmp.Or(s.mirrorsSilentSince, now), mark: s.mark}
 		if !now.HasElapsed(s.mirrorsSilentSince, mirrorQuorumTimeout) {
 			return nil
 		}
