@@ -6,6 +6,7 @@
 - **Fix:** Every region keeps the outcomes of records that name only `world`, and a new flag in the ID says so. A region that has copied `world` since gives no `aborted`: the first
   version did, which the simulation caught.
   The global half is not a bug: on a real cluster the status became `aborted` after 74 s, as documented. The expected failure had waited only 10 s after the heal.
-- **Remains:** 55000 is still possible once every region has copied `world` since, and has restarted or had copied it before. Seed 1300902 showed it without those conditions, until the start of the copied range was kept in memory.
+- **Remains:** 55000 is still possible once every region has copied `world` since, so seeds 1300902 and 1302742 fail. A lower bound on the copied range fixed those, and was undone:
+  seed 1400718 then gave a wrong status, probably because the bound missed the records that the start of a round discards.
 - **Test:** The simulation no longer excuses a forgotten outcome, so `TestMirrorWithoutAQuorumPastRetentionRecovers` fails without the fix. One write at the start of a cut did not show the bug on real processes.
 - **Cost:** About 0.8 µs for each such record on each node, by the earlier `BenchmarkRecord`.

@@ -28,8 +28,6 @@ type importState struct {
 	importedSeals []txn.Seal
 	// missed holds the expiries of the records of this region's gateways that a copy has replaced.
 	missed timeRange
-	// firstMissedWorldExpiry is at most the expiry of every record that a copy of home world has replaced. It is not stored.
-	firstMissedWorldExpiry txn.Time
 
 	durableRound   uint64
 	committedCount uint64
@@ -55,7 +53,7 @@ func (e *Endpoint) IsDetached(home txn.Home) bool { return e.detached.Contains(h
 func (e *Endpoint) MayHaveMissed(header *txn.Header) bool {
 	if world := e.Topology.GetWorld(); header.Homes == txn.NewHomeSet(world) && e.Topology.GetLocation(header.ID.Origin).Region != e.region {
 		// e.missed covers only the records of this region's gateways.
-		return e.firstMissedWorldExpiry <= header.Expiry && header.Expiry <= e.importedSeals[world].Time.Add(txn.MaxRecordLifetime)
+		return header.Expiry <= e.importedSeals[world].Time.Add(txn.MaxRecordLifetime)
 	}
 	return e.missed.contains(header.Expiry) && header.Homes&^e.Topology.GetHomes().Without(e.region) == 0
 }
@@ -226,9 +224,6 @@ func (e *Endpoint) applyCommit(r *codec.Reader) error {
 		e.Shards.DiscardTransactions(home, seal, func(header *txn.Header) { firstExpiry = min(firstExpiry, header.Expiry) })
 		if expiry := copied.links.expiries[e.region]; expiry > executed.Time {
 			e.missed.extend(firstExpiry, expiry)
-		}
-		if home == e.Topology.GetWorld() && (e.importedSeals[home] == txn.Seal{} || firstExpiry < e.firstMissedWorldExpiry) {
-			e.firstMissedWorldExpiry = firstExpiry
 		}
 		// Only a zone's sum of digests has a meaning.
 		if e.Topology.GetLocation(e.Self).Index != 0 {
