@@ -34,6 +34,3 @@ a row by deleting and inserting it, which the released manual allows, and `TRUNC
 - **Open, not attempted:** after a lost declaration is repeated, an erasure distrusts the owners in the newer backup, so a reused key of a child row destroys the former row's value. Trusting them would miss the values that moved before the second declaration.
 
 The `corrections` tester found another open case. `'both'` links the partition columns of a dropped child table and its successor although they differ (`sql/erasure_children.go`), so another subject's row loses its values. No fix was tried.
-
-In one of four runs under load, `eraseReusedKey` still found the value in the backup after `purged_at`. So this bug's cases are marked as races. The cause is not traced. An ordinary
-erasure takes the same path, so `purged_at` may sometimes precede the purge of a backup that was just taken.

@@ -8,11 +8,11 @@ func purgeKeyHolder(s session, holder string) {
 
 func eraseBothWithRekeyedChild(c *cluster) string {
 	s := createCardTables(c)
-	s.runSQL(declareCardOwner)
 	s.runSQL("INSERT INTO cards VALUES ('eu', 1, 2, '" + canary + "')")
 	name := c.createBackup()
 	s.runSQL("DROP TABLE cards")
 	s.runSQL("CREATE TABLE cards (home region, rider_id bigint, id bigint, holder personal.text, PRIMARY KEY (home, rider_id, id), FOREIGN KEY (home, rider_id) REFERENCES riders)")
+	s.runSQL("INSERT INTO cards VALUES ('eu', 2, 1, 'copy')")
 	purgeKeyHolder(s, "both")
 	if !c.containsText(c.getBackupPath("eu", name), canary) {
 		return "the backup lost the value of a subject that was not erased"

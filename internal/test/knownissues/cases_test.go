@@ -3,11 +3,11 @@ package knownissues
 // testCases is in the order of README.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F015", eraseReusedKey, oneRegion, race, `^the backup lost the value`},
-	{"F015", eraseInRecreatedTable, oneRegion, race, `^the backup lost the value`},
-	{"F015", eraseReusedSerialKey, oneRegion, race, `^the backup lost the value`},
-	{"F015", eraseOwnerOfReusedChildKey, oneRegion, race, `^the backup lost the value`},
-	{"F015", eraseBothWithRekeyedChild, oneRegion, race, `^the backup lost the value`},
+	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseReusedSerialKey, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseOwnerOfReusedChildKey, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseBothWithRekeyedChild, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
 	{"F098", rebuildRegionWithOneIntactValue, newShortRetentionSettings(), race, `^eu-c lacks a value`},
