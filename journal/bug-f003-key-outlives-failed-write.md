@@ -27,5 +27,12 @@ write. 26000 for any other name ends the key. The test is `TestKeyOfAResendAfter
 without its key. It cannot be recognized, so the next write now gets 55000 unless the key is set or reset first. Of the errors 0A000,
 only that of a changed plan saves the key.
 
-**Remains.** If the driver does not resend, an identical next write takes the key. Its messages equal those of a resend, so the only
-alternative is to refuse both, which would fail JDBC's and asyncpg's keyed writes after each `ADD COLUMN`.
+**An identical write took the key.** If the driver did not resend, an identical next write got the key, and the real resend was told
+that it had committed. Its messages equal those of a resend, so no rule can serve both. Both now get 55000, and no write ever gets
+a key back. That replaces the restoration described above. Both tests cover it.
+
+Two options were rejected without code. Returning the old columns to a keyed write would hide acknowledged DDL from `RETURNING *`.
+Marking the claim as inferred would leave a later resend with no definite answer.
+
+**Cost of the refusal.** With JDBC or asyncpg, a keyed auto-commit write whose result type DDL has changed fails once on each
+connection, and the application must resend it. On `bd2cc5f` it failed too, since those drivers did not recognize the error.

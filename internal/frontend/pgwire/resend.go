@@ -14,17 +14,17 @@ import (
 )
 
 // After 0A000 or 26000 outside a block, some drivers prepare the statements again and resend them, unknown to the
-// application. The failure has ended the idempotency key, so the first write gets it back if it equals the failed one.
-// If the server does not know the failed statement, it cannot recognize the resend, and refuses that write.
+// application. The failure has ended the idempotency key, and a resend has the same messages as an unrelated, identical
+// write. The former must not run without the key, nor the latter with it. So the next write is refused if it equals the
+// failed one, or if the server does not know the failed statement.
 
 // maxDeallocatedCount bounds connection.deallocated.
 const maxDeallocatedCount = 1024
 
 type digest = [sha256.Size]byte
 
-// resendableKey is the key of a transaction that a driver may resend.
+// resendableKey records that a key has ended with a transaction that a driver may resend.
 type resendableKey struct {
-	key string
 	// callDigest identifies the transaction's first write. It is zero if that is unknown.
 	callDigest digest
 }
@@ -89,33 +89,37 @@ func (c *connection) saveResendableKey(err error) {
 	case key == "" || t.status != statusIdle || !isResendable:
 		c.resendableKey = nil
 	case t.firstWrite != nil:
-		c.resendableKey = &resendableKey{key, c.computeCallDigest(summarizeStatement(t.firstWrite.statement), t.firstWrite.arguments)}
+		c.resendableKey = &resendableKey{c.computeCallDigest(summarizeStatement(t.firstWrite.statement), t.firstWrite.arguments)}
 	default:
-		c.resendableKey = &resendableKey{key, t.unboundWriteDigest}
+		c.resendableKey = &resendableKey{t.unboundWriteDigest}
 	}
 }
 
-// trackResend precedes the execution of p. It sets c.resendableKey for the current transaction if p is its resend.
+// trackResend precedes the execution of p. It returns 55000 if p may be a resend that has lost its key.
 func (c *connection) trackResend(p *portal) error {
 	if c.resendableKey != nil && c.resendableKey.callDigest == (digest{}) && !c.settings.hasIdempotencyKey() {
 		// The unknown statement may have been a read, so the write for which the key was set can follow at any time.
 		if mayWrite(&p.statement.Statement) {
-			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "domicile.idempotency_key has ended with the error of an unknown prepared statement").
-				WithHint("Set the key again, or repeat the write to run it without one.")
+			return newEndedKeyError()
 		} else if changesIdempotencyKey(p.statement.Parsed) {
 			c.resendableKey = nil
 		}
 		return nil
 	}
 	if s := p.statement; c.transaction.firstWrite == nil && s.Prepared != nil && mayWrite(&s.Statement) {
-		if c.resendableKey != nil && c.resendableKey.callDigest == c.computeCallDigest(summarizeStatement(s), p.arguments) {
-			c.settings.setValue(idempotencyKeyIndex, c.resendableKey.key, true)
+		if c.resendableKey != nil && !c.settings.hasIdempotencyKey() && c.resendableKey.callDigest == c.computeCallDigest(summarizeStatement(s), p.arguments) {
+			return newEndedKeyError()
 		}
 		c.transaction.firstWrite, c.resendableKey = p, nil
 	} else if c.resendableKey != nil && !mayPrecedeResend(p) {
 		c.resendableKey = nil
 	}
 	return nil
+}
+
+func newEndedKeyError() error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "domicile.idempotency_key has ended with the error of an outdated or unknown prepared statement").
+		WithHint("Set the key again, or repeat the write to run it without one.")
 }
 
 func changesIdempotencyKey(parsed *parser.Statement) bool {

@@ -21,17 +21,17 @@ func TestKeyOfAResendAfterDeallocation(t *testing.T) {
 		refusedResend = "> Parse - INSERT INTO t VALUES ($1) | Bind - - 1" + success + "ERROR 55000 | Ready I\n"
 	)
 	for name, c := range map[string]struct{ script, expectedKey string }{
-		"resend":                {failedWrite + resend, "k"},
-		"after a read":          {failedWrite + "> Parse - SELECT id FROM t | Bind - -" + success + "SELECT 0 | Ready I\n" + resend, "k"},
-		"after DEALLOCATE":      {failedWrite + "> Query DEALLOCATE ALL\n< DEALLOCATE ALL | Ready I\n" + resend, "k"},
-		"failed Describe":       {"> Describe S w | Bind - w 1" + failure + resend, "k"},
+		"resend":                {failedWrite + refusedResend, ""},
+		"after a read":          {failedWrite + "> Parse - SELECT id FROM t | Bind - -" + success + "SELECT 0 | Ready I\n" + refusedResend, ""},
+		"after DEALLOCATE":      {failedWrite + "> Query DEALLOCATE ALL\n< DEALLOCATE ALL | Ready I\n" + refusedResend, ""},
+		"failed Describe":       {"> Describe S w | Bind - w 1" + failure + refusedResend, ""},
 		"failed read":           {"> Bind - r" + failure + otherWrite, "k"},
-		"skipped write":         {"> Bind - r | Execute - | Bind - w 1" + failure + resend, "k"},
+		"skipped write":         {"> Bind - r | Execute - | Bind - w 1" + failure + refusedResend, ""},
 		"skipped, other write":  {"> Bind - r | Execute - | Bind - w 1" + failure + otherWrite, ""},
 		"other statement":       {failedWrite + otherWrite, ""},
 		"other argument":        {"> Bind - w 2" + failure + resend, ""},
 		"after another write":   {failedWrite + otherWrite + resend, ""},
-		"second resend":         {failedWrite + resend + resend, ""},
+		"second resend":         {failedWrite + refusedResend + resend, ""},
 		"after a simple query":  {failedWrite + "> Query SELECT id FROM t\n< Columns id:20 | SELECT 0 | Ready I\n" + resend, ""},
 		"after another error":   {failedWrite + "> Parse - SELECT id FROM v | Sync\n< ERROR 42P01 | Ready I\n" + resend, ""},
 		"after RESET ALL":       {failedWrite + "> Parse - RESET ALL | Bind - -" + success + "RESET | Ready I\n" + resend, ""},

@@ -92,17 +92,17 @@ func TestIdempotencyKeyScope(t *testing.T) {
 		}
 	})
 
-	for amount, expectedCode := range map[string]string{"1": "23505", "2": "<nil>"} {
-		t.Run("only the same write keeps the key after a changed plan", func(t *testing.T) {
+	for amount, expectedCode := range map[string]string{"1": "55000", "2": "<nil>"} {
+		t.Run("no write takes the key after a changed plan, and the same one is refused", func(t *testing.T) {
 			const text = "INSERT INTO payments VALUES ($1) RETURNING *"
 			c, key := connectWithKey(t)
 			_, err := c.PgConn().Prepare(t.Context(), "outdated", text, nil)
 			require.NoError(t, err)
 			connect(t, cluster, "eu-a").query("ALTER TABLE payments ADD COLUMN added_" + amount + " int")
 			require.Equal(t, "0A000", getCode(c.PgConn().ExecPrepared(t.Context(), "outdated", [][]byte{[]byte("1")}, nil, nil).Read().Err))
-			require.NoError(t, c.PgConn().ExecParams(t.Context(), text, [][]byte{[]byte(amount)}, nil, nil, nil).Read().Err)
+			require.Equal(t, expectedCode, getCode(c.PgConn().ExecParams(t.Context(), text, [][]byte{[]byte(amount)}, nil, nil, nil).Read().Err))
 			c.requireRows("", showKey)
-			require.Equal(t, expectedCode, c.tryWithKey(key, insert))
+			require.Equal(t, "<nil>", c.tryWithKey(key, insert))
 		})
 	}
 }

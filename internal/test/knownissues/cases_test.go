@@ -13,7 +13,6 @@ var testCases = []testCase{
 	{"F098", rebuildRegionWithOneIntactValue, newShortRetentionSettings(), race, `^eu-c lacks a value`},
 
 	// Wrong answers.
-	{"F003", repeatWriteAfterDeallocation, nil, deterministic, `^23505: .*idempotency`},
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F171", setSequenceBehindOtherDraw, nil, deterministic, `^us drew its first value again$`},
 	{"F171", setSequenceAfterSavepoint, nil, race, `^us drew its first value again$`},

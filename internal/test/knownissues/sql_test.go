@@ -53,21 +53,6 @@ func setSequenceBeforeConflict(c *cluster) string {
 	return ""
 }
 
-func repeatWriteAfterDeallocation(c *cluster) string {
-	const setKey, insert = "SET domicile.idempotency_key = 'debit-1'", "INSERT INTO debits VALUES (100)"
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE debits (amount int)")
-	require.NoError(c.t, retryOperation(func() error {
-		if _, err := s.Prepare(c.t.Context(), "debit", insert, nil); err != nil {
-			return err
-		}
-		s.runSQL("DEALLOCATE ALL;" + setKey)
-		require.Equal(c.t, "26000", getServerError(s.ExecPrepared(c.t.Context(), "debit", nil, nil, nil).Read().Err).Code)
-		return s.ExecParams(c.t.Context(), insert, nil, nil, nil, nil).Read().Err
-	}))
-	return s.probeSQL(setKey + ";" + insert)
-}
-
 func sendWholeTransactionWithSavepoint(c *cluster) (violation string) {
 	const update = "UPDATE counters SET n = n + 1 RETURNING n"
 	s, other := c.openSession("eu"), c.openSession("eu")
