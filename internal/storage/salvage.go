@@ -7,7 +7,6 @@ import (
 	"github.com/cockroachdb/pebble/v2"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
@@ -23,19 +22,10 @@ func (s *ReplaceableStore) HasValueFiles() (bool, error) {
 	return personal.HasValueFiles(s.options.FS, s.getPath(personalDirectory))
 }
 
-func hasLostValue(stored KeyVersion) bool {
-	for _, value := range stored.Personal.All() {
-		if string(value) == txn.LostValue {
-			return true
-		}
-	}
-	return false
-}
-
-// MayHoldLostValues reports whether a checkpoint since the last reset has stored txn.LostValue.
-func (s *ReplaceableStore) MayHoldLostValues() bool {
+// HasAllValues returns Checkpoint.HasAllValues of the newest checkpoint.
+func (s *ReplaceableStore) HasAllValues() bool {
 	store := s.store.Load()
-	return store != nil && store.mayHoldLostValues
+	return store != nil && store.hasAllValues
 }
 
 // ResetKeepingValues leaves a store without rows whose state is IncompleteState, and returns the personal values that it had

@@ -27,8 +27,8 @@ const (
 	// numberRecord counts the committed checkpoints, and stateRecord is the newest one's State.
 	numberRecord = "number"
 	stateRecord  = "state"
-	// lostValueRecord exists once a checkpoint has stored txn.LostValue.
-	lostValueRecord = "lost-value"
+	// allValuesRecord exists if the newest checkpoint has HasAllValues.
+	allValuesRecord = "all-values"
 
 	// RowsDirectory is the subdirectory of Options.Directory that holds the rows.
 	RowsDirectory     = "rows"
@@ -66,10 +66,10 @@ type Store struct {
 	cachedRows  *rangecache.Cache
 	cacheShares cacheShares
 
-	checkpointMutex   sync.Mutex
-	checkpointNumber  uint64
-	watchers          []*Watcher
-	mayHoldLostValues bool
+	checkpointMutex  sync.Mutex
+	checkpointNumber uint64
+	watchers         []*Watcher
+	hasAllValues     bool
 	// checkpointError is sticky: after a failed write only Open can tell which checkpoint is durable.
 	checkpointError error
 }
@@ -95,8 +95,8 @@ func Open(options Options) (*Store, error) {
 	}
 	s.cachedRows = rangecache.New(s.rows, 0)
 	s.balanceCaches()
-	lostValue, err := s.rows.GetRecord(lostValueRecord)
-	s.mayHoldLostValues = lostValue != nil
+	allValues, err := s.rows.GetRecord(allValuesRecord)
+	s.hasAllValues = allValues != nil
 	if err = errors.Join(err, s.loadCheckpointNumber()); err == nil {
 		s.personal, err = personal.OpenStore(fs, fs.PathJoin(options.Directory, personalDirectory), s.rows, s.checkpointNumber)
 	}
@@ -259,9 +259,12 @@ func (s *Store) commitCheckpoint(checkpoint Checkpoint, number uint64) error {
 	}
 	batch.SetRecord(numberRecord, binary.BigEndian.AppendUint64(nil, number))
 	batch.SetRecord(stateRecord, checkpoint.State)
-	if !s.mayHoldLostValues && slices.ContainsFunc(checkpoint.Rows, hasLostValue) {
-		batch.SetRecord(lostValueRecord, []byte(txn.LostValue))
-		s.mayHoldLostValues = true
+	if s.hasAllValues != checkpoint.HasAllValues {
+		var allValues []byte
+		if s.hasAllValues = checkpoint.HasAllValues; s.hasAllValues {
+			allValues = []byte{1}
+		}
+		batch.SetRecord(allValuesRecord, allValues)
 	}
 
 	if err := update.Prepare(checkpoint.PersonalState, &batch); err != nil {

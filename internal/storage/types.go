@@ -30,6 +30,8 @@ type Checkpoint struct {
 	State []byte
 	// PersonalState is the opaque part of the state that holds personal values.
 	PersonalState []byte
+	// HasAllValues records that no stored row lacks a personal value which another zone has.
+	HasAllValues bool
 }
 
 // Reader reads checkpointed rows. Results are immutable and may be retained. While a checkpoint is

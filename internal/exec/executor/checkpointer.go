@@ -34,7 +34,7 @@ func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *
 		dueAt: computeDueTime(config.Self, time.Now().Add(interval/2), interval),
 		endpoint: snapshot.NewEndpoint(snapshot.Config{
 			Self: config.Self, Topology: config.Topology, Store: store, Send: config.Send, Logger: config.Logger,
-			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())),
+			Random: rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64())), SupplyValues: r.supplyValues,
 		}),
 	}
 }
@@ -49,6 +49,7 @@ func computeDueTime(node txn.NodeID, start time.Time, interval time.Duration) ti
 func (c *checkpointer) run(ctx context.Context) (err error) {
 	ticker := time.NewTicker(min(c.interval, 200*time.Millisecond))
 	defer ticker.Stop()
+	defer func() { err = errors.Join(err, c.endpoint.Close()) }()
 	for err == nil {
 		select {
 		case <-ctx.Done():
@@ -57,7 +58,9 @@ func (c *checkpointer) run(ctx context.Context) (err error) {
 			if err = c.tickRebuild(ReadClock()); !c.isReadingLog() {
 				c.endpoint.Tick(ReadClock(), c.getRole())
 			}
-			err = errors.Join(err, c.writeCheckpointIfDue())
+			if err = errors.Join(err, c.writeCheckpointIfDue()); err == nil && c.getRole() == snapshot.Source {
+				err = c.endpoint.TickBackfill(ReadClock())
+			}
 		case <-c.retry:
 			err = c.writeCheckpointIfDue()
 		case m := <-c.runner.snapshotInbox:
@@ -66,7 +69,23 @@ func (c *checkpointer) run(ctx context.Context) (err error) {
 		if errors.Is(err, storage.ErrCorrupt) {
 			c.runner.Update(func(x *Executor, _ txn.Time) { err = x.RequireSnapshot(err) })
 		}
+		c.publishValueCoverage()
 	}
+	return err
+}
+
+func (c *checkpointer) publishValueCoverage() {
+	c.runner.hasAllValues.Store(c.getRole() != snapshot.Receiver && c.endpoint.HasAllValues())
+}
+
+// supplyValues is snapshot.Config.SupplyValues.
+func (r *Runner) supplyValues(rows []storage.KeyVersion) (err error) {
+	r.Update(func(x *Executor, _ txn.Time) {
+		if r.failure == nil && x.IsCaughtUp() {
+			err = x.shards.SupplyValues(rows)
+			x.RequestCheckpoint()
+		}
+	})
 	return err
 }
 
@@ -100,6 +119,7 @@ func (c *checkpointer) writeCheckpointIfDue() error {
 	if err != nil {
 		return fmt.Errorf("write checkpoint: %w", err)
 	}
+	c.publishValueCoverage()
 	r.Update(func(x *Executor, _ txn.Time) {
 		x.FinishCheckpoint(checkpoint)
 		x.advanceDroppedPurgePoint()

@@ -49,6 +49,7 @@ type Runner struct {
 	snapshotCount   atomic.Uint64
 	maxRoundTrip    atomic.Int64
 	rebuildRequest  atomic.Pointer[RebuildRequest]
+	hasAllValues    atomic.Bool
 }
 
 // NewRunner returns a Runner of executor.
@@ -95,6 +96,10 @@ func (r *Runner) GetSnapshotCount() uint64 { return r.snapshotCount.Load() }
 
 // GetCheckpointCount returns the number of checkpoints written since the node started.
 func (r *Runner) GetCheckpointCount() uint64 { return r.checkpointCount.Load() }
+
+// HasAllPersonalValues reports whether the durable checkpoint has every personal value that its rows refer to, apart from those that
+// all replicas lack. It is false until the rows have been scanned, and during a snapshot transfer. It never waits for the Executor.
+func (r *Runner) HasAllPersonalValues() bool { return r.hasAllValues.Load() }
 
 // GetMaxRoundTrip is Executor.GetMaxRoundTrip as of the last tick. It never waits for the Executor.
 func (r *Runner) GetMaxRoundTrip() time.Duration { return time.Duration(r.maxRoundTrip.Load()) }

@@ -56,8 +56,6 @@ func (p *RecoveryPlan) tryAddRebuilds(lost ExecutorReport) bool {
 	p.IsNeeded = true
 	appendOnce(&p.Losses, "Region %s has no usable checkpoint of some rows, and takes all rows from region %s. "+
 		"It loses the personal values that are in none of its own files, and the status of earlier transactions.", lost.Region, p.findExecutor(sources[0]).Region)
-	appendOnce(&p.Losses, "Other personal values of %s may be left in only one zone, and be lost with it. Once the region has resumed, rewrite every personal column, "+
-		"as in: UPDATE riders SET name = name || '' WHERE home = '%s'", lost.Region, lost.Region)
 	return true
 }
 

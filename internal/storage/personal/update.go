@@ -2,6 +2,7 @@ package personal
 
 import (
 	"bytes"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/filesync"
@@ -53,6 +54,9 @@ func (u *Update) AddRow(key txn.Key, r row.Row, values Values, previousRow row.R
 		}
 	}
 	referenced := selectReferenced(r, stored, values)
+	if intact := stored.RemoveLost(); len(intact) < len(stored) {
+		referenced = selectReferenced(r, intact, slices.Concat(values, stored))
+	}
 	if len(referenced) > 0 && bytes.Equal(referenced, stored) {
 		return previous, nil
 	}

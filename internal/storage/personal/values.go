@@ -4,6 +4,7 @@ package personal
 
 import (
 	"iter"
+	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -87,6 +88,18 @@ func (v Values) RemoveLost() Values {
 		}
 	}
 	return kept
+}
+
+// SelectReferenced returns the first value in v of each reference of stored.
+func (v Values) SelectReferenced(stored row.Row) Values { return selectReferenced(stored, nil, v) }
+
+// MarkMissing returns v with txn.LostValue for each reference of ListMissing.
+func (v Values) MarkMissing(stored row.Row) Values {
+	marked := slices.Clip(v.RemoveLost())
+	for _, reference := range v.ListMissing(stored) {
+		marked = marked.Append(reference, []byte(txn.LostValue))
+	}
+	return marked
 }
 
 // String keeps the values out of logs and error messages.

@@ -59,12 +59,15 @@ type Config struct {
 	Logger   *slog.Logger
 	// ChunkBytes is the size at which a chunk ends. 0 means 2 MiB.
 	ChunkBytes int
+	// SupplyValues puts the personal values of rows, which TickBackfill has got from replicas, in a later checkpoint.
+	SupplyValues func(rows []storage.KeyVersion) error
 }
 
 // Endpoint is one node's side of transfers in both directions. It is a state machine whose only I/O is
 // through Store, and every checkpoint must be written through it. An error comes from Store.
 type Endpoint struct {
 	config   Config
+	home     txn.Home
 	replicas []txn.NodeID
 	// receivers holds replicas, and then the nodes that may rebuild from this one.
 	receivers []txn.NodeID
@@ -81,7 +84,8 @@ type Endpoint struct {
 	rebuild            *rebuildState
 	rebuildRequestedAt txn.Time
 	// salvage is set from the first rows of a source that may lack values until its last.
-	salvage *salvageState
+	salvage  *salvageState
+	backfill backfillState
 }
 
 // NewEndpoint returns an Endpoint with no transfer in progress.
@@ -90,11 +94,18 @@ func NewEndpoint(config Config) *Endpoint {
 	replicas := config.Topology.ListBucketReplicas(config.Self)
 	repairable, _ := config.Store.(RepairableStore)
 	receivers := slices.Concat(replicas, config.listRebuildPeers())
-	return &Endpoint{config: config, replicas: replicas, receivers: receivers, repairable: repairable, outgoing: make([]*outgoingTransfer, len(receivers))}
+	e := &Endpoint{
+		config: config, home: config.Topology.GetLocation(config.Self).Region, replicas: replicas, receivers: receivers,
+		repairable: repairable, outgoing: make([]*outgoingTransfer, len(receivers)),
+	}
+	e.resetBackfill()
+	return e
 }
 
 // WriteCheckpoint stores a checkpoint of this node's executor.
 func (e *Endpoint) WriteCheckpoint(checkpoint storage.Checkpoint) error {
+	e.queueIncompleteRows(checkpoint.Rows)
+	checkpoint.HasAllValues = e.HasAllValues()
 	if err := e.config.Store.WriteCheckpoint(checkpoint); err != nil {
 		clear(e.outgoing)
 		return err
@@ -111,11 +122,20 @@ func (e *Endpoint) WriteCheckpoint(checkpoint storage.Checkpoint) error {
 // Step handles a message whose Kind.IsForSnapshotTransfer. isInstalled reports that Store now holds a
 // replica's checkpoint or its own repaired one, from which the executor must be reloaded before the next call.
 func (e *Endpoint) Step(now txn.Time, role Role, m message.Message) (isInstalled bool, err error) {
+	if isInstalled, err = e.dispatchMessage(now, role, m); isInstalled {
+		e.resetBackfill()
+	}
+	return isInstalled, err
+}
+
+func (e *Endpoint) dispatchMessage(now txn.Time, role Role, m message.Message) (isInstalled bool, err error) {
 	switch {
 	case m.Kind == message.SnapshotRequest:
 		return false, e.serveRequest(now, role, m)
 	case m.Kind == message.ValueRepairRequest:
-		e.serveRepairRequest(m)
+		e.serveRepairRequest(role, m)
+	case m.Kind == message.ValueRepairReply && role == Source:
+		return false, e.receiveBackfillReply(now, m)
 	case role != Receiver:
 	case m.Kind == message.ValueRepairReply:
 		return e.receiveRepairReply(now, m)

@@ -28,6 +28,8 @@ type incomingTransfer struct {
 	requestedAt, advancedAt txn.Time
 	timeout                 time.Duration
 	isRefused, hasReset     bool
+	// mayLackValues is set once a chunk has had chunk.mayLackValues.
+	mayLackValues bool
 
 	rowCount             int
 	state, personalState []byte
@@ -110,8 +112,8 @@ func (e *Endpoint) receiveReply(now txn.Time, m message.Message) (isInstalled bo
 		e.incoming = nil
 		return false, err
 	}
-	if received.isLast && e.salvage == nil {
-		checkpoint.State, checkpoint.PersonalState = t.state, t.personalState
+	if t.mayLackValues = t.mayLackValues || received.mayLackValues; received.isLast && e.salvage == nil {
+		checkpoint.State, checkpoint.PersonalState, checkpoint.HasAllValues = t.state, t.personalState, !t.mayLackValues
 	}
 	if err := e.config.Store.WriteCheckpoint(checkpoint); err != nil {
 		e.incoming = nil

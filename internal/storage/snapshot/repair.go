@@ -49,10 +49,14 @@ func (e *Endpoint) startRepairRequest(now txn.Time) {
 
 func (e *Endpoint) sendRepairRequest(now txn.Time) {
 	r := e.repair
-	w := r.request.encode()
-	codec.PutList(&w, r.damagedKeys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
 	r.requestedAt = now
-	e.config.Send(message.Message{To: e.replicas[r.replicaIndex], Kind: message.ValueRepairRequest, Public: w})
+	e.config.Send(newRepairRequest(e.replicas[r.replicaIndex], r.request, r.damagedKeys))
+}
+
+func newRepairRequest(replica txn.NodeID, id chunkID, keys []txn.Key) message.Message {
+	w := id.encode()
+	codec.PutList(&w, keys, func(key txn.Key, w *codec.Writer) { w.PutBytes(key) })
+	return message.Message{To: replica, Kind: message.ValueRepairRequest, Public: w}
 }
 
 func (e *Endpoint) tickRepair(now txn.Time) {
@@ -75,7 +79,8 @@ func (e *Endpoint) askNextReplica(now txn.Time) {
 }
 
 // serveRepairRequest answers in every role, for as many keys as fit in a chunk. It sends no values for a row that it cannot read.
-func (e *Endpoint) serveRepairRequest(m message.Message) {
+// Only a Source confirms, with txn.LostValue, that its row has a reference and lacks the value.
+func (e *Endpoint) serveRepairRequest(role Role, m message.Message) {
 	r := codec.NewReader(m.Public)
 	id, keys := decodeChunkID(&r), codec.GetList(&r, txn.DecodeKey)
 	if r.Finish() != nil || !slices.Contains(e.replicas, m.From) {
@@ -85,7 +90,11 @@ func (e *Endpoint) serveRepairRequest(m message.Message) {
 	var values codec.Writer
 	for i := 0; i < len(keys) && len(values) < e.config.ChunkBytes; i++ {
 		version, _ := e.config.Store.Get(keys[i])
-		values.PutBytes(version.Personal)
+		if role == Source {
+			values.PutBytes(version.Personal.MarkMissing(version.Row))
+		} else {
+			values.PutBytes(version.Personal.RemoveLost())
+		}
 	}
 	e.config.Send(message.Message{To: m.From, Kind: message.ValueRepairReply, Public: id.encode(), Personal: values})
 }

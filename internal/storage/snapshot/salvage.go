@@ -13,7 +13,7 @@ import (
 
 // SalvageableStore is implemented by storage.ReplaceableStore.
 type SalvageableStore interface {
-	MayHoldLostValues() bool
+	HasAllValues() bool
 	ResetKeepingValues() (*personal.Salvage, error)
 }
 
@@ -24,17 +24,18 @@ type salvageState struct {
 	lostCount  int
 }
 
-func (e *Endpoint) mayHoldLostValues() bool {
-	store, isSalvageable := e.config.Store.(SalvageableStore)
-	return isSalvageable && store.MayHoldLostValues()
+// Close releases the files of an unfinished transfer.
+func (e *Endpoint) Close() error {
+	salvage := e.salvage
+	if e.salvage = nil; salvage == nil {
+		return nil
+	}
+	return salvage.Close()
 }
 
 func (e *Endpoint) resetStore(mayLackValues bool) error {
-	if previous := e.salvage; previous != nil {
-		e.salvage = nil
-		if err := previous.Close(); err != nil {
-			return err
-		}
+	if err := e.Close(); err != nil {
+		return err
 	}
 	store, isSalvageable := e.config.Store.(SalvageableStore)
 	if !mayLackValues || !isSalvageable {
@@ -47,20 +48,17 @@ func (e *Endpoint) resetStore(mayLackValues bool) error {
 	return err
 }
 
-// replaceLostValues replaces each txn.LostValue of stored by the result of findValue, unless that is nil.
+// replaceLostValues gives each reference that stored has no value for the result of findValue, unless that is nil.
 func replaceLostValues(stored *storage.KeyVersion, findValue func(txn.Key, txn.Reference) ([]byte, error)) error {
 	var values personal.Values
-	for reference, value := range stored.Personal.All() {
-		if string(value) == txn.LostValue {
-			if found, err := findValue(stored.Key, reference); err != nil {
-				return err
-			} else if found != nil {
-				value = found
-			}
+	for _, reference := range stored.Personal.ListMissing(stored.Row) {
+		if found, err := findValue(stored.Key, reference); err != nil {
+			return err
+		} else if found != nil {
+			values = values.Append(reference, found)
 		}
-		values = values.Append(reference, value)
 	}
-	stored.Personal = values
+	stored.Personal = append(values, stored.Personal...).SelectReferenced(stored.Row)
 	return nil
 }
 
@@ -77,15 +75,19 @@ func (s *salvageState) findOldValue(key txn.Key, reference txn.Reference) ([]byt
 
 func (e *Endpoint) completeValues(rows []storage.KeyVersion) (err error) {
 	if e.rebuild != nil {
-		e.rebuild.addLoggedValues(e.getHome(), rows)
+		e.rebuild.addLoggedValues(e.home, rows)
 	}
 	for i := 0; i < len(rows) && e.salvage != nil && err == nil; i++ {
-		err = replaceLostValues(&rows[i], e.salvage.findOldValue)
+		if e.isRowIncomplete(&rows[i]) {
+			err = replaceLostValues(&rows[i], e.salvage.findOldValue)
+		}
 	}
 	return err
 }
 
-func (e *Endpoint) getHome() txn.Home { return e.config.Topology.GetLocation(e.config.Self).Region }
+func (e *Endpoint) getHomeSpan() txn.Span {
+	return txn.Span{Start: txn.NewKey(e.home, 0), End: txn.NewKey(e.home+1, 0)}
+}
 
 // completeCopies gives the rows that copied a value after the old checkpoint that of its earlier holder.
 func (e *Endpoint) completeCopies() error {
@@ -94,7 +96,7 @@ func (e *Endpoint) completeCopies() error {
 		return nil
 	}
 	values, keys := map[txn.Reference][]byte{}, []string(nil)
-	err := store.Scan(txn.Span{Start: txn.NewKey(e.getHome(), 0), End: txn.NewKey(e.getHome()+1, 0)}, false, true, func(holder storage.KeyVersion) bool {
+	err := store.Scan(e.getHomeSpan(), false, true, func(holder storage.KeyVersion) bool {
 		for reference, value := range holder.Personal.All() {
 			if copies := s.unverified[reference]; copies != nil && !personal.IsLost(value) {
 				for _, key := range copies {

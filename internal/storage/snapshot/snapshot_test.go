@@ -35,6 +35,8 @@ type harness struct {
 	endpoints map[txn.NodeID]*snapshot.Endpoint
 	roles     map[txn.NodeID]snapshot.Role
 	inFlight  []message.Message
+	// supplied holds the arguments of SupplyValues since each node's last checkpoint.
+	supplied map[txn.NodeID][]storage.KeyVersion
 	// contents holds the rows of each checkpoint of the sources, by its state.
 	contents map[string][]storage.KeyVersion
 }
@@ -43,14 +45,18 @@ func newHarness(t *testing.T, seed uint64) *harness {
 	h := &harness{
 		T: t, random: rand.New(rand.NewPCG(seed, 0)), now: 1_000_000, contents: map[string][]storage.KeyVersion{},
 		stores: map[txn.NodeID]*storage.ReplaceableStore{}, endpoints: map[txn.NodeID]*snapshot.Endpoint{},
-		roles: map[txn.NodeID]snapshot.Role{receiver: snapshot.Receiver, 2: snapshot.Source, 3: snapshot.Source},
+		supplied: map[txn.NodeID][]storage.KeyVersion{},
+		roles:    map[txn.NodeID]snapshot.Role{receiver: snapshot.Receiver, 2: snapshot.Source, 3: snapshot.Source},
 	}
 	for id := txn.NodeID(1); id <= 3; id++ {
 		store, err := storage.OpenReplaceable(storage.Options{FS: vfs.NewMem(), Directory: "/data", CacheBytes: 1 << 20})
 		require.NoError(t, err)
 		t.Cleanup(func() { require.NoError(t, store.Close()) })
 		h.stores[id] = store
-		h.restart(id)
+		if h.restart(id); seed%2 == 0 {
+			// Until a source has scanned its rows, its receiver keeps the old personal files.
+			require.NoError(t, h.endpoints[id].TickBackfill(h.now))
+		}
 	}
 	obsolete := storage.KeyVersion{Key: txn.NewKey(0, 9).AppendInt(1), Version: storage.Version{Row: row.Row{}.AppendInt(1)}}
 	require.NoError(t, h.endpoints[receiver].WriteCheckpoint(storage.Checkpoint{Rows: []storage.KeyVersion{obsolete}, State: []byte("old")}))
@@ -58,9 +64,16 @@ func newHarness(t *testing.T, seed uint64) *harness {
 }
 
 func (h *harness) restart(id txn.NodeID) {
+	if previous := h.endpoints[id]; previous != nil {
+		require.NoError(h, previous.Close())
+	}
 	h.endpoints[id] = snapshot.NewEndpoint(snapshot.Config{
 		Self: id, Topology: placement.NewUniformTopology([]string{"eu", "br"}, 1, 1), Store: h.stores[id],
 		Random: h.random, Logger: slog.New(slog.DiscardHandler), ChunkBytes: chunkBytes,
+		SupplyValues: func(rows []storage.KeyVersion) error {
+			h.supplied[id] = append(h.supplied[id], rows...)
+			return nil
+		},
 		Send: func(m message.Message) {
 			require.NotContains(h, string(m.Public), canary)
 			require.Less(h, len(m.Public)+len(m.Personal), 4*chunkBytes)

@@ -95,7 +95,7 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 		e.config.Send(refusal)
 		return err
 	}
-	next.mayLackValues = e.mayHoldLostValues()
+	next.mayLackValues = !e.HasAllValues()
 	e.outgoing[index], t.id, t.reply, t.requestedAt = t, id, next.encode(m.From, id), now
 	if isRebuild {
 		t.reply.Personal = nil
@@ -106,6 +106,11 @@ func (e *Endpoint) serveRequest(now txn.Time, role Role, m message.Message) erro
 
 func isComplete(state []byte) bool { return state != nil && string(state) != storage.IncompleteState }
 
+// measureRow estimates the encoded size of stored.
+func measureRow(stored *storage.KeyVersion) int {
+	return rowOverhead + len(stored.Key) + len(stored.Row) + len(stored.Personal)
+}
+
 // verifyRows reads about maxBytes of t.unverified, which checks their checksums.
 func (t *outgoingTransfer) verifyRows(store Store, maxBytes int) error {
 	span := t.unverified
@@ -115,7 +120,7 @@ func (t *outgoingTransfer) verifyRows(store Store, maxBytes int) error {
 			t.unverified.Start = stored.Key
 			return false
 		}
-		maxBytes -= rowOverhead + len(stored.Key) + len(stored.Row) + len(stored.Personal)
+		maxBytes -= measureRow(&stored)
 		return true
 	})
 }
@@ -128,7 +133,7 @@ func (t *outgoingTransfer) buildChunk(store Store, maxBytes int) (next chunk, er
 	byteCount := 0
 	addRow := func(stored storage.KeyVersion) {
 		next.rows = append(next.rows, stored)
-		byteCount += rowOverhead + len(stored.Key) + len(stored.Row) + len(stored.Personal)
+		byteCount += measureRow(&stored)
 	}
 	for byteCount < maxBytes && t.changedKeys.Len() > 0 {
 		key, _ := t.changedKeys.PopMin()

@@ -34,7 +34,7 @@ type chunk struct {
 	state, personalState []byte
 	// isVerifying marks the empty chunks of a source that is still reading its own rows.
 	isLast, isVerifying bool
-	// mayLackValues is SalvageableStore.MayHoldLostValues of the source.
+	// mayLackValues is set unless Endpoint.HasAllValues holds for the source.
 	mayLackValues bool
 }
 

@@ -19,7 +19,7 @@ func TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone(t *testing.T) {
 	c.writer.query(`CREATE TABLE people (home region, id bigint, name personal.text, PRIMARY KEY (home, id));
 		CREATE TABLE cards (home region, id bigint, person_id bigint, token personal.text, label personal.text, PRIMARY KEY (home, id),
 			CONSTRAINT cards_data_subject FOREIGN KEY (home, person_id) REFERENCES people)`)
-	c.writer.query(`INSERT INTO people VALUES ('eu', 1, 'name');
+	c.writer.query(`INSERT INTO people VALUES ('eu', 1, 'name'), ('eu', 2, 'only-eu-c');
 		INSERT INTO cards VALUES ('eu', 1, 1, 'only-eu-a', NULL), ('eu', 2, 1, 'only-eu-b', NULL), ('eu', 3, 1, 'only-eu-c', NULL), ('eu', 4, 1, 'only-none', NULL),
 			('eu', 5, 1, 'only-eu-c-omitted', 'label');
 		INSERT INTO cards VALUES ('eu', 11, 1, 'only-eu-a'), ('eu', 12, 1, 'only-eu-b'), ('eu', 13, 1, 'only-eu-c'), ('eu', 14, 1, 'only-none-omitted'),
@@ -27,7 +27,7 @@ func TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone(t *testing.T) {
 	waitForCheckpoints(t, c.Cluster, 3)
 	killAllNodes(t, c.Cluster)
 	for _, zone := range euZones {
-		emptyStoredValues(t, c.GetNode(zone), func(value []byte) bool {
+		emptyStoredValues(t, c.GetNode(zone), false, func(value []byte) bool {
 			return bytes.Contains(value, []byte("only-")) && !bytes.Contains(value, []byte(zone))
 		})
 	}
@@ -80,7 +80,7 @@ func TestCopiesAndBackupsTakeLostPersonalValuesFromAnotherZone(t *testing.T) {
 		client.requireRows("only-eu-a", "SELECT token FROM cards WHERE home = 'eu' AND id = 1")
 		// The second read follows the detection of the failure.
 		for range 2 {
-			_, err = client.tryQuery("SELECT token FROM cards WHERE home = 'eu' AND id = 3")
+			_, err = client.tryQuery("SELECT name FROM people WHERE home = 'eu' AND id = 2")
 			require.Equal(t, "55R01", getCode(err), err)
 		}
 	})

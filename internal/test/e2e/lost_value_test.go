@@ -16,10 +16,11 @@ import (
 
 // emptyStoredValues empties the selected personal values of the first region in the checkpoint of node, which is stopped.
 // It removes those that contain "omitted" together with their entries, and stores txn.LostValue for those that contain "marked".
-func emptyStoredValues(t *testing.T, node devcluster.Node, isSelected func(value []byte) bool) {
+// The node scans its rows for missing values at its start only if isScanned is set.
+func emptyStoredValues(t *testing.T, node devcluster.Node, isScanned bool, isSelected func(value []byte) bool) {
 	store, err := storage.Open(storage.Options{Directory: node.DataDirectory})
 	require.NoError(t, err)
-	var checkpoint storage.Checkpoint
+	checkpoint := storage.Checkpoint{HasAllValues: !isScanned}
 	checkpoint.State, checkpoint.PersonalState, err = store.LoadState()
 	require.NoError(t, err)
 	require.NoError(t, store.Scan(txn.Span{Start: txn.NewKey(0, 0), End: txn.NewKey(1, 0)}, false, true, func(stored storage.KeyVersion) bool {
@@ -59,7 +60,7 @@ func TestLostPersonalValueComesFromAnotherZoneOrNamesItsRow(t *testing.T) {
 	waitForCheckpoints(t, cluster, 3)
 	killAllNodes(t, cluster)
 	for _, zone := range euZones {
-		emptyStoredValues(t, cluster.GetNode(zone), func(value []byte) bool {
+		emptyStoredValues(t, cluster.GetNode(zone), false, func(value []byte) bool {
 			return len(value) == keyedHashLength || bytes.Contains(value, []byte("lost")) || bytes.Contains(value, []byte("kept")) && zone != "eu-c"
 		})
 	}
