@@ -6,8 +6,7 @@ a transaction got 40001 forever.
 **Cause.** The gateway took every missing value for a concurrent erasure.
 
 **Fix.** An erasure always writes a newer version, so a value that the newest version lacks is lost. The gateway then reads it from another zone. If all three
-lack it, using it gives XX001 with the table, column and key, or with the name of a personal index. The damaged replica is not rewritten, so a value with one
-good copy needs an `UPDATE` that computes it again.
+lack it, using it gives XX001 with the table, column and key, or with the name of a personal index.
 
 **Tests.** `TestLostPersonalValueComesFromAnotherZoneOrNamesItsRow`.
 
@@ -30,4 +29,5 @@ the value. The copy of such a value is lost too. A restore warns of the empty va
 
 **Cost.** One lost value fails every backup until it is overwritten. A backup also fails if a value that its zone lacks is overwritten before it is fetched.
 
-**Not fixed.** No replica is rewritten. A zone that is rebuilt from a damaged zone's snapshot loses its intact values, so the upgrade steps rewrite every column.
+**Repair of the replicas.** Each node now [copies the values that it lacks](bug-f098-all-checkpoints-corrupt.md), and the receiver of a snapshot keeps its own until the source has done so
+(`TestReceiverKeepsTheValuesThatAnEarlierReleaseLostInItsSource`).

@@ -24,10 +24,13 @@ and the receiver of its snapshot takes such values from its old files. Rows that
 Writing the expected failure below showed that every rebuild failed if a replica had caught up from a leader that had purged personal sections: it reported them as present.
 A rebuild now reads past such batches (`TestRebuildReadsPastPurgedBatches`), and takes their values from `personal/`. It does not ask the third replica for them.
 
-**Open.** The `rebuilds` tester found that a value which only one zone salvages stays in that zone, while `status` says healthy. The loss of that zone then loses it, because `completeValues` fills in only the receiver's store.
+**Values of one zone.** The `rebuilds` tester found that a value which only one zone salvages stayed in that zone, and was lost with it. A node now scans its checkpoint for rows that lack a value,
+and asks both replicas (`snapshot/backfill.go`). The values enter through the version log, as a second version at the same position. Writing them to the store directly was rejected: the cached
+row would have kept lacking them. Only the newest version takes a value, so an erased one cannot return. A checkpoint records that no such row is left, which replaces the record
+that a store has held a lost value. The tests are `TestPersonalValuesOfOneZoneAreCopiedToTheOthers` and those in `backfill_test.go`.
 No fix was tried, for lack of time. One would be a second round of snapshots between the rebuilt zones. `recover` and the manual now say to rewrite the values, and the expected failure `F098` checks that this stores them in all zones.
 
 **Remains.** No other region may have zones of the same size. A value that moved to another key after the last checkpoint fails the check, and is lost. An intact node that restarts before
 its transfer keeps its old checkpoint, whose count of copies between regions can then differ from its peers'.
 
-**Cost.** A receiver whose source has held a lost value keeps its old personal files until the end of the transfer. During a rebuild, `personal/` takes twice its space, and a source's outbox up to 256 MiB.
+**Cost.** Each checkpoint compares the references of its rows with their values. The first start after an upgrade or a rebuild reads all rows of the home, at 10 MiB/s. A receiver whose source may lack a value keeps its old personal files until the end of the transfer. During a rebuild, `personal/` takes twice its space, and a source's outbox up to 256 MiB.

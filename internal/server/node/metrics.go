@@ -74,6 +74,13 @@ func newMetrics(n *node) *metrics {
 		func() float64 { return n.clock.Load().GetWallClockError().Seconds() })
 	addGauge("domicile_rejoining_replicas", "Log replicas on this node that do not vote yet.", nil,
 		n.host.sumOverNodes(func(n *node) float64 { return float64(n.logs.GetStatus().CountRejoiningReplicas(true)) }))
+	addGauge("domicile_incomplete_personal_stores", "Virtual nodes on this node that may lack a personal value which another zone has.", nil,
+		n.host.sumOverNodes(func(n *node) float64 {
+			if n.executor.HasAllPersonalValues() {
+				return 0
+			}
+			return 1
+		}))
 	addGauge("domicile_forked_mirrors", "Mirrors led by this node whose home's log has forked. Any means lost commits.", nil,
 		n.host.sumOverNodes(func(n *node) float64 { return float64(n.logs.GetStatus().CountForkedMirrors()) }))
 	addGauge("domicile_kept_outcomes", "Outcomes that this node keeps for domicile.transaction_status.", nil, func() (count float64) {

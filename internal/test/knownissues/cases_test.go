@@ -10,7 +10,6 @@ var testCases = []testCase{
 	{"F015", eraseBothWithRekeyedChild, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
-	{"F098", rebuildRegionWithOneIntactValue, newShortRetentionSettings(), race, `^eu-c lacks a value`},
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
