@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"math"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -246,18 +247,19 @@ type filter []eval.Expr
 // conjuncts form one branch, so that only rows that pass the others need their values, and other
 // regions learn one bit. Volatile conjuncts follow that branch, so that they have no effect for a row that it rejects.
 // A call of a routine with side effects also follows the conjuncts that PostgreSQL finds cheaper.
-// Those that satisfy isExpensiveConjunct keep their written order around it.
+// The others keep their written order around it.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
-	followsSideEffects := false
+	followsSideEffects, minCallCost := false, math.Inf(1)
 	for _, conjunct := range conjuncts {
 		switch {
 		case conjunct.isPersonal():
 			personal = append(personal, conjunct)
 		case !b.scope.IsBeforeVersion3 && conjunct.contains(isCallWithSideEffects):
 			volatile, followsSideEffects = append(volatile, conjunct), true
-		case conjunct.isVolatile && defersVolatile, followsSideEffects && isExpensiveConjunct(conjunct):
+			minCallCost = min(minCallCost, estimateRowCost(conjunct))
+		case conjunct.isVolatile && defersVolatile, followsSideEffects && !isCheaperConjunct(conjunct, minCallCost):
 			volatile = append(volatile, conjunct)
 		case conjunct.hasSubquery():
 			nested = append(nested, conjunct)
@@ -269,15 +271,6 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 		nested = append(nested, b.newBranch(newLogical(opAnd, personal...)))
 	}
 	return b.generateAll(slices.Concat(simple, nested, volatile))
-}
-
-// isExpensiveConjunct reports whether PostgreSQL runs a routine or a subquery of conjunct for each row, or makes conjunct a
-// semi join. It evaluates or hashes the other subqueries once.
-func isExpensiveConjunct(conjunct *expr) bool {
-	isSemiJoin := conjunct.op == opSubquery && conjunct.subquery.kind == anySubquery && len(conjunct.args) > 0
-	return isSemiJoin || conjunct.contains(func(e *expr) bool {
-		return isRoutineCall(e) || e.op == opSubquery && (len(e.subquery.query.outer) > 0 || e.subquery.kind == allSubquery)
-	})
 }
 
 func isRoutineCall(e *expr) bool { return e.op == opRoutine }

@@ -28,6 +28,8 @@ type Plan struct {
 	IsInterleaved bool
 	// Locality is nil unless the arguments determine the partitions that the statement reads.
 	Locality *Locality
+	// InlineBody is nil outside an SQL function, and for a statement that PostgreSQL never inlines.
+	InlineBody *InlineBody
 
 	layout  frameLayout
 	execute func(*eval.Context, Emit) (int64, error)
@@ -156,13 +158,20 @@ func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) fun
 	}
 	exprs, columns := b.convertResult(q.readOutputs(), into)
 	result := b.newRelation("", columns)
+	var body *InlineBody
+	if b.scope.PrefersColumns {
+		body = describeInlineBody(statement, q)
+	}
 	return func() *Plan {
 		source := b.buildQuery(q)
 		if slices.ContainsFunc(exprs, func(e *expr) bool { return e.op != opColumn }) {
-			return newSelectPlan(buildProjection(source, b.generateProjection(result, exprs)), result)
+			source = buildProjection(source, b.generateProjection(result, exprs))
+		} else {
+			result.base = q.outputs.base // no column needs a conversion
 		}
-		result.base = q.outputs.base // no column needs a conversion
-		return newSelectPlan(source, result)
+		p := newSelectPlan(source, result)
+		p.InlineBody = body
+		return p
 	}
 }
 

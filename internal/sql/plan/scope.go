@@ -118,6 +118,8 @@ type Routine struct {
 	IsDeclaredVolatile bool
 	// HasLazyEffects marks a set-returning routine with side effects that PostgreSQL, in a target list, causes row by row.
 	HasLazyEffects bool
+	// Declaration is nil for a built-in or system routine.
+	Declaration *Declaration
 	// Call evaluates a call in an expression. If it is nil, the plan uses Rows: a row of several
 	// columns becomes a record.
 	Call func(c *eval.Context, arguments []value.Value) (value.Value, error)

@@ -7,9 +7,9 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
-	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
@@ -54,7 +54,8 @@ func compileBody(l *Linker, r *routine) (plan.Effects, error) {
 	b.scope.IsStored = definition != l.newDefinition
 	if !l.IsVersion1 {
 		b.scope.PrefersColumns = definition.Language == catalog.LanguageSQL
-		r.isStable = parser.ParseVolatility(definition.Source) != parser.Volatile
+		r.declaration = parseDeclaration(definition)
+		r.isStable = r.declaration.Volatility != builtin.Volatile
 	}
 	b.declareParameters()
 	b.found = b.allocateVariable("found", value.NewType(value.Bool))

@@ -175,6 +175,9 @@ func (l *Linker) resolveFunction(call plan.RoutineCall) (*plan.Routine, error) {
 		ReturnsSet: r.definition.ReturnsSet, Effects: r.effects, Rows: site.callForRows,
 	}
 	l.describeVolatility(r, resolved)
+	if declaration := r.declaration; r.system == nil {
+		declaration.ArgumentSlots, resolved.Declaration = slots, &declaration
+	}
 	if !resolved.ReturnsSet && len(r.columns) == 1 {
 		resolved.Call = site.callForValue
 	}

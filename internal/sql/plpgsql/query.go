@@ -156,6 +156,9 @@ func (b *bodyCompiler) compileSQLBody() statement {
 			if err != nil {
 				return b.deferStatement(err)
 			}
+			if len(nodes) == 1 && !r.definition.IsSecurityDefiner {
+				r.declaration.Body = source.InlineBody
+			}
 			statements = append(statements, newInto(source, destination, false, false, b.getStatusSlots()), returnToCaller)
 		}
 	}

@@ -41,6 +41,8 @@ type routine struct {
 	// isStable is set for STABLE and IMMUTABLE.
 	isStable       bool
 	hasLazyEffects bool
+	// declaration lacks ArgumentSlots.
+	declaration plan.Declaration
 	// reads has the tables of the body as Stable, and those of the routines that it calls.
 	reads plan.RoutineReads
 	// body is nil during compilation.

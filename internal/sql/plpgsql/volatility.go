@@ -6,8 +6,19 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/builtin"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 	"github.com/domicile-db/domicile/internal/sql/plan"
 )
+
+var volatilityCategories = map[string]builtin.Volatility{"i": builtin.Immutable, "s": builtin.Stable, parser.Volatile: builtin.Volatile}
+
+// parseDeclaration returns the options of definition.
+func parseDeclaration(definition *catalog.Routine) plan.Declaration {
+	volatility, cost := parser.ParsePlannerOptions(definition.Source)
+	return plan.Declaration{Cost: cost, Volatility: volatilityCategories[volatility], IsStrict: definition.IsStrict}
+}
 
 // checkVolatility refuses node, a statement of the body, if it writes or locks rows in a STABLE routine. An
 // earlier release accepted such a routine, so one that is stored already runs as VOLATILE.

@@ -124,6 +124,50 @@ SELECT id FROM digits WHERE charge_digit(id + 130) AND 'absent' IN (SELECT word 
 SELECT id FROM digits WHERE charge_digit(id + 140) AND id + 0 IN (SELECT length(word) FROM digits)
 SELECT * FROM charged_digits
 
+-- A function that PostgreSQL inlines, or that has a lower COST, precedes a routine with side effects.
+CREATE FUNCTION is_even(k int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT k % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_even(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_volatile(k int) RETURNS bool LANGUAGE sql AS 'SELECT k % 2 = 0 OR k IS NULL'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_volatile(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_nested(k int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT NOT is_even(k + 1)'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_nested(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_strict(k int) RETURNS bool LANGUAGE sql STRICT AS 'SELECT k % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_strict(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_lax(k int) RETURNS bool LANGUAGE sql STRICT AS 'SELECT coalesce(k, 0) % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_lax(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_dated(k int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT k % 2 = 0 OR now() IS NULL'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_dated(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_misdeclared(k int) RETURNS bool LANGUAGE sql IMMUTABLE AS 'SELECT k % 2 = 0 OR now() IS NULL'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_misdeclared(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_configured(k int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT k % 2 = 0 OR current_setting(''TimeZone'') IS NULL'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_configured(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_random(k int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT k % 2 = floor(random())'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_random(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_definer(k int) RETURNS bool LANGUAGE sql SECURITY DEFINER AS 'SELECT k % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_definer(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_selected(k int) RETURNS bool LANGUAGE sql STABLE AS 'SELECT id % 2 = 0 FROM digits WHERE id = k'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_selected(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_filtered(k int) RETURNS bool LANGUAGE sql AS 'SELECT true WHERE k % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_filtered(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_subquery(k int) RETURNS bool LANGUAGE sql AS 'SELECT (SELECT k % 2 = 0)'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_subquery(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_second(k int) RETURNS bool LANGUAGE sql AS 'SELECT 1; SELECT k % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_second(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_cheap(k int) RETURNS bool LANGUAGE sql COST 2.5 AS 'SELECT 1; SELECT k % 2 = 0'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_cheap(id); SELECT * FROM charged_digits
+CREATE FUNCTION is_wrapper(k int) RETURNS bool LANGUAGE sql AS 'SELECT is_second(k)'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_wrapper(id); SELECT * FROM charged_digits
+CREATE FUNCTION charge_inlined(k int) RETURNS bool LANGUAGE sql AS 'SELECT charge_digit(k)'
+CREATE FUNCTION charge_costly(k int) RETURNS bool LANGUAGE sql COST 1000 AS 'SELECT 1; SELECT charge_digit(k)'
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_volatile(id + floor(random())::int); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_even(id + floor(random())::int); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_volatile(id + (SELECT 0)); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_inlined(id) AND is_even(id); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_inlined(id) AND is_digit_charged(id); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_costly(id) AND is_second(id); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND is_digit_charged(id) AND NOT is_even(k => id); SELECT * FROM charged_digits
+DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND word <> current_setting('TimeZone') AND length(current_setting('TimeZone')) < id - 9; SELECT * FROM charged_digits
+
 -- The session's functions have the type name.
 CREATE FUNCTION list_session_names() RETURNS TABLE (a name, b name, c name) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT current_user, current_database(), current_schema(); END'
 SELECT count(*) FROM list_session_names()
