@@ -208,7 +208,7 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		return newCorruptError("program")
 	}
 	// Other DDL has come between the dry run and this global record, which now needs a staged change.
-	if x.Catalog != x.committedCatalog && !x.IsStaged && len(x.Catalog.ListPendingTables()) > 0 {
+	if x.Catalog != x.committedCatalog && !x.IsStaged && len(x.Catalog.ListPendingWork()) > 0 {
 		return kv.ErrStaleGuess
 	}
 	return nil

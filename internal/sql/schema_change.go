@@ -20,7 +20,7 @@ import (
 // published. Two rows hold its state, and the next change overwrites them:
 //
 //	in its decision home, decisionRelation   (ID, StageState, expiry)
-//	in each home, progressRelation           (ID, StageState, table ID, cursor, error)
+//	in each home, progressRelation           (ID, StageState, table ID, cursor or error, validation count, draws)
 
 // StageState is the state of a staged change, or of one home's work on it.
 type StageState int64

@@ -23,16 +23,28 @@ type Progress struct {
 	State StageState
 	// Failure is set in StageFailed.
 	Failure *sqlerr.Error
-	table   int64
-	cursor  []byte
+	// Draws holds the last draws of the home's fills.
+	Draws eval.FillDraws
+	// validationCount counts the finished ones of Catalog.ListDroppedValidations, which precede the tables.
+	validationCount int64
+	table           int64
+	cursor          []byte
 }
 
 // DecodeProgress returns the progress of the pass id in stored, which may be absent or of an earlier pass.
 func DecodeProgress(stored row.Row, id int64) Progress {
 	var p Progress
 	var data row.Field
-	if decodeIntegers(stored, &p.ID, (*int64)(&p.State), &p.table).DecodeNext(&data); p.ID != id {
+	rest := decodeIntegers(stored, &p.ID, (*int64)(&p.State), &p.table).DecodeNext(&data)
+	if p.ID != id {
 		return Progress{ID: id}
+	}
+	for rest = decodeIntegers(rest, &p.validationCount); len(rest) > 0; {
+		var draw eval.FillDraw
+		var definitionCount int64
+		rest = decodeIntegers(rest, &draw.CounterID, &draw.Value, (*int64)(&draw.Order.Now), &definitionCount)
+		draw.Order.DefinitionCount = int(definitionCount)
+		p.Draws = append(p.Draws, draw)
 	}
 	if p.cursor = data.Bytes; p.State == StageFailed {
 		r := codec.NewReader(data.Bytes)
@@ -42,7 +54,15 @@ func DecodeProgress(stored row.Row, id int64) Progress {
 }
 
 func (p *Progress) encode() row.Row {
-	return row.Row{}.AppendInt(p.ID).AppendInt(int64(p.State)).AppendInt(p.table).AppendString(string(p.cursor))
+	encoded := row.Row{}.AppendInt(p.ID).AppendInt(int64(p.State)).AppendInt(p.table).AppendString(string(p.cursor))
+	if p.validationCount == 0 && len(p.Draws) == 0 {
+		return encoded // as before program version 3
+	}
+	encoded = encoded.AppendInt(p.validationCount)
+	for _, draw := range p.Draws {
+		encoded = encoded.AppendInt(draw.CounterID).AppendInt(draw.Value).AppendInt(int64(draw.Order.Now)).AppendInt(int64(draw.Order.DefinitionCount))
+	}
+	return encoded
 }
 
 // updateProgress calls advance with the progress of the pass id at key, if that is running, and stores it.
@@ -92,11 +112,18 @@ func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error
 	c.Catalog = stage.Next
 	defer func() { c.Catalog = visible }()
 	p, err := updateProgress(c, BuildStageProgressKey(home), stage.ID, func(p *Progress) (err error) {
+		if validations := stage.Next.ListDroppedValidations()[p.validationCount:]; len(validations) > 0 {
+			return p.advanceValidation(c, validations[0], home)
+		}
+		c.FillDraws = p.Draws
 		remaining := slices.DeleteFunc(stage.Next.ListPendingTables(), func(t *catalog.Table) bool { return int64(t.ID) < p.table || !t.MayHaveRowsIn(home) })
 		if len(remaining) > 0 {
 			if p.cursor, err = ddl.CompleteStep(c, remaining[0], home, p.cursor); p.cursor == nil {
 				p.table, remaining = int64(remaining[0].ID)+1, remaining[1:]
 			}
+		}
+		if !c.IsBeforeVersion3 {
+			p.Draws = c.FillDraws
 		}
 		if len(remaining) == 0 {
 			p.State = StageDone
@@ -104,6 +131,18 @@ func advanceChange(c *eval.Context, arguments []value.Value) (value.Value, error
 		return err
 	})
 	return value.NewBytea(p.encode()), err
+}
+
+// advanceValidation does the next step of validation, one of c.Catalog, in home. It replaces c.Catalog.
+func (p *Progress) advanceValidation(c *eval.Context, validation *catalog.DroppedValidation, home txn.Home) (err error) {
+	if validation.Table.MayHaveRowsIn(home) {
+		c.Catalog = c.Catalog.BuildValidationCatalog(validation)
+		p.cursor, err = ddl.CompleteStep(c, validation.Table, home, p.cursor)
+	}
+	if len(p.cursor) == 0 {
+		p.validationCount++
+	}
+	return err
 }
 
 // NewStageFailure returns the call that records why home cannot do its work on the change id.

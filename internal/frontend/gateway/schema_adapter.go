@@ -146,6 +146,10 @@ func (t schemaTransaction) ReuseDraws(callIndex int) {
 	}
 }
 
+func (t schemaTransaction) NoteDraw(definition *catalog.Sequence, drawn int64, order catalog.StatementOrder) {
+	t.getFunctionState().sequences.NoteDraw(definition, drawn, order)
+}
+
 func (t schemaTransaction) EnforceResets() error {
 	err := t.enforceResets()
 	if errors.Is(err, errRestart) {
@@ -189,7 +193,7 @@ func (t schemaTransaction) runCall(call Call) (*sql.Result, error) {
 	}
 	if call.Statement.Parsed.Kind == parser.DDL {
 		t.deadline = time.Time{}
-		return t.open.schema.RunDefinition(run)
+		return t.open.schema.RunDefinition(call.Statement.Parsed, run)
 	}
 	prepared := call.Statement.Prepared
 	if !t.open.schema.HasExamined(prepared) {

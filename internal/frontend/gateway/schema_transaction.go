@@ -21,7 +21,7 @@ var errNeedsStaging = errors.New("the transaction needs a staged schema change")
 // pending work, or needs that work to precede it.
 func (t *transaction) leavesPendingWork(index int, failure error) bool {
 	c := t.sql.GetCatalog()
-	return c != nil && c.Stage == nil && len(c.ListPendingTables()) > 0 && (index == len(t.calls)-1 || catalog.FindUnfilledTable(failure) != "")
+	return c != nil && c.Stage == nil && len(c.ListPendingWork()) > 0 && (index == len(t.calls)-1 || catalog.FindUnfilledTable(failure) != "")
 }
 
 func hasDefinition(calls []Call) bool {

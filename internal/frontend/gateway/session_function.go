@@ -56,15 +56,20 @@ func newFunctionCall(call *eval.GatewayCall) functionCall {
 	return logged
 }
 
-// runFunction implements sql.Environment.RunAtGateway.
-func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
+// getFunctionState returns s.functions, which it creates on first use.
+func (s *session) getFunctionState() *functionState {
 	if s.functions == nil {
 		s.functions = &functionState{
 			sequences: sequence.NewState(s.gateway.sequences, functionSession{s}),
 			locks:     advisorylock.New(functionSession{s}, s.gateway.Topology.GetWorld()),
 		}
 	}
-	f, logged := s.functions, newFunctionCall(call)
+	return s.functions
+}
+
+// runFunction implements sql.Environment.RunAtGateway.
+func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
+	f, logged := s.getFunctionState(), newFunctionCall(call)
 	if f.restoreSequences == nil {
 		f.restoreSequences = f.sequences.SaveValues()
 	}
@@ -89,8 +94,8 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 	if logged.failure != nil {
 		f.hasFailed, logged.isReusable, logged.apply = true, false, nil
 	} else if logged.kind == drawFunction {
-		definition, drawn := call.Sequence, logged.result.GetInt()
-		logged.apply = func() { f.sequences.NoteDraw(definition, drawn) }
+		definition, drawn, order := call.Sequence, logged.result.GetInt(), call.Order
+		logged.apply = func() { f.sequences.NoteDraw(definition, drawn, order) }
 	}
 	if logged.apply != nil {
 		logged.apply()

@@ -8,6 +8,8 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/ddl"
+	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
 // Transaction is a Session with a transaction that runs on a snapshot.
@@ -26,6 +28,8 @@ type Transaction interface {
 	RunInternalCall(call sql.InternalCall) error
 	// ReuseDraws makes the next call draw the same values as the undone call at callIndex in ListCalls.
 	ReuseDraws(callIndex int)
+	// NoteDraw tells currval and lastval that the statement at order has drawn a value of sequence.
+	NoteDraw(sequence *catalog.Sequence, drawn int64, order catalog.StatementOrder)
 	// EnforceResets makes the calls of setval take effect. WriteGlobalRecord and WriteHomedRecord include it.
 	EnforceResets() error
 	// WriteGlobalRecord sequences the calls in the global log.
@@ -60,10 +64,14 @@ func (c *Coordinator) BeginChange(t Transaction) *Change {
 	return change
 }
 
-// RunDefinition returns the result of run, which runs a DDL statement in the transaction.
-func (c *Change) RunDefinition(run func() (*sql.Result, error)) (*sql.Result, error) {
+// RunDefinition returns the result of run, which runs statement, which is DDL, in the transaction.
+func (c *Change) RunDefinition(statement *parser.Statement, run func() (*sql.Result, error)) (*sql.Result, error) {
 	c.examined = nil
-	result, err := c.runAfterPendingDraws(func() (*sql.Result, error) {
+	mayNeedFill := (*catalog.Catalog).HasPendingDraws
+	if ddl.MayDropConstraint(statement.Node) {
+		mayNeedFill = (*catalog.Catalog).HasPendingRewrite
+	}
+	result, err := c.runAfterNeededFills(mayNeedFill, func() (*sql.Result, error) {
 		if !c.hasNotedHomedWrites && c.collectHomes() != 0 {
 			if err := c.transaction.RunInternalCall(sql.NewHomedWriteNote()); err != nil {
 				return nil, err
@@ -112,14 +120,14 @@ func (c *Change) RunStatement(prepared *sql.Prepared, run func() (*sql.Result, e
 	if !prepared.CallsSessionFunction() {
 		return run()
 	}
-	return c.runAfterPendingDraws(run)
+	return c.runAfterNeededFills((*catalog.Catalog).HasPendingDraws, run)
 }
 
-// runAfterPendingDraws returns the result of run. If that uses or changes a sequence from which the existing rows of a
-// table have yet to draw, it is undone, and repeated after the pending work of that table.
-func (c *Change) runAfterPendingDraws(run func() (*sql.Result, error)) (*sql.Result, error) {
+// runAfterNeededFills returns the result of run. If that fails with Table.NewUnfilledError, it is undone, and repeated
+// after the pending work of that table. mayNeedFill reports whether it can fail so in a catalog.
+func (c *Change) runAfterNeededFills(mayNeedFill func(*catalog.Catalog) bool, run func() (*sql.Result, error)) (*sql.Result, error) {
 	t := c.transaction
-	for t.GetCatalog().HasPendingDraws() {
+	for mayNeedFill(t.GetCatalog()) {
 		index := t.CountSavepoints()
 		if err := t.RunInternalCall(sql.NewSavepoint()); err != nil {
 			return nil, err

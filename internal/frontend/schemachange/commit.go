@@ -16,6 +16,7 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
 
@@ -35,7 +36,7 @@ func (c *Change) Commit() ([]*sql.Result, error) {
 	}
 	t, homes := c.transaction, c.collectHomes()
 	base, next := t.GetBaseCatalog(), t.GetCatalog()
-	if homes == 0 && len(next.ListPendingTables()) == 0 {
+	if homes == 0 && len(next.ListPendingWork()) == 0 {
 		return t.WriteGlobalRecord()
 	}
 	// The rows of a global table may have changed since the snapshot. The homed record repeats the transaction
@@ -62,7 +63,8 @@ func (c *Coordinator) finishStage(t Transaction, stage *catalog.Stage) ([]*sql.R
 	ctx, stopRenewal := context.WithCancel(context.Background())
 	defer stopRenewal()
 	go c.renewStage(ctx, stage.ID, t.GetToken())
-	err := c.awaitPendingWork(t, stage)
+	draws, err := c.awaitPendingWork(t, stage)
+	defer noteFillDraws(t, stage.Next, draws) // the homed record would undo it
 	var results []*sql.Result
 	switch {
 	case err != nil:
@@ -84,6 +86,17 @@ func (c *Coordinator) finishStage(t Transaction, stage *catalog.Stage) ([]*sql.R
 	_, token, _ := c.Gateway.QueryInternal(t.GetToken(), c.StepTimeout, sql.NewStageFinish(stage.ID, sql.StageFailed))
 	t.ObservePosition(token)
 	return results, err
+}
+
+// noteFillDraws gives the session of t the draws from the sequences of next that the steps have made for it.
+func noteFillDraws(t Transaction, next *catalog.Catalog, draws eval.FillDraws) {
+	for _, draw := range draws {
+		for _, sequence := range next.ListSequences() {
+			if sequence.CounterID == draw.CounterID {
+				t.NoteDraw(sequence, draw.Value, draw.Order)
+			}
+		}
+	}
 }
 
 // collectCatalogWrites sets stage.Writes, and refuses a transaction that cannot be staged.
@@ -110,7 +123,7 @@ func collectCatalogWrites(t Transaction, stage *catalog.Stage) (err error) {
 
 // listWorkingHomes returns the homes in which stage has pending work.
 func (c *Coordinator) listWorkingHomes(stage *catalog.Stage) (homes txn.HomeSet) {
-	for _, table := range stage.Next.ListPendingTables() {
+	for _, table := range stage.Next.ListPendingWork() {
 		for home := range c.Topology.GetHomes().All() {
 			if table.MayHaveRowsIn(home) {
 				homes = homes.With(home)
@@ -146,31 +159,35 @@ func (c *Coordinator) renewStage(ctx context.Context, id int64, token txn.Positi
 }
 
 // awaitPendingWork does the work of this region and of home world, and waits for the other regions to
-// do theirs: only they can read their personal values, and their steps cross no border.
-func (c *Coordinator) awaitPendingWork(s Session, stage *catalog.Stage) error {
+// do theirs: only they can read their personal values, and their steps cross no border. It returns the
+// last draws of the fills in each home, with those of this region at the end.
+func (c *Coordinator) awaitPendingWork(s Session, stage *catalog.Stage) (eval.FillDraws, error) {
+	var ownDraws, otherDraws eval.FillDraws
 	remaining := c.listWorkingHomes(stage)
 	for remaining != 0 {
 		for home := range remaining.All() {
 			progress, err := c.fetchProgress(s, stage.ID, home)
 			switch {
 			case err != nil:
-				return err
+				return nil, err
 			case progress.State == sql.StageFailed:
-				return progress.Failure
+				return nil, progress.Failure
+			case progress.State == sql.StageDone && home == c.Region:
+				remaining, ownDraws = remaining.Without(home), progress.Draws
 			case progress.State == sql.StageDone:
-				remaining = remaining.Without(home)
+				remaining, otherDraws = remaining.Without(home), append(otherDraws, progress.Draws...)
 			}
 		}
 		if remaining != 0 && !remaining.Contains(c.Region) && !remaining.Contains(c.Topology.GetWorld()) {
 			if err := s.PausePolling(); err != nil {
-				return err
+				return nil, err
 			}
 			if _, newest, err := s.LoadNewestCatalog(); err != nil || newest.Stage == nil || newest.Stage.ID != stage.ID {
-				return cmp.Or(err, c.Gateway.NewUnavailableError(c.Region)) // it was not renewed in time
+				return nil, cmp.Or(err, c.Gateway.NewUnavailableError(c.Region)) // it was not renewed in time
 			}
 		}
 	}
-	return s.CheckDeadline()
+	return append(otherDraws, ownDraws...), s.CheckDeadline()
 }
 
 // fetchProgress returns the progress of home on the change id, after one step if that home is this gateway's to do.

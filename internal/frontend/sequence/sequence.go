@@ -78,6 +78,8 @@ type State struct {
 	// currentValues holds currval by CounterID. lastSequence is that of the last nextval, or nil.
 	currentValues map[int64]int64
 	lastSequence  *catalog.Sequence
+	// lastOrder is that of the statement that has set lastSequence.
+	lastOrder catalog.StatementOrder
 	// resets holds by CounterID the calls of setval in the current attempt.
 	resets  map[int64][]resetCall
 	history resetHistory
@@ -93,7 +95,9 @@ func NewState(allocator *Allocator, session Session) *State {
 // SaveValues returns a function that undoes the later changes of currval, of lastval and of the attempt's calls of setval.
 func (s *State) SaveValues() (restore func()) {
 	currentValues, lastSequence, resets := maps.Clone(s.currentValues), s.lastSequence, maps.Clone(s.resets)
+	lastOrder := s.lastOrder
 	return func() {
+		s.lastOrder = lastOrder
 		s.currentValues, s.lastSequence, s.resets = maps.Clone(currentValues), lastSequence, maps.Clone(resets)
 	}
 }
@@ -153,9 +157,11 @@ func (a *Allocator) findValue(sequence *catalog.Sequence, r sql.Reservation) (va
 	return value.NewInt(drawn), nil
 }
 
-// NoteDraw makes drawn the result of currval and lastval.
-func (s *State) NoteDraw(sequence *catalog.Sequence, drawn int64) {
-	s.currentValues[sequence.CounterID], s.lastSequence = drawn, sequence
+// NoteDraw makes drawn the result of currval, and of lastval unless a statement after order has drawn. A fill may run after those.
+func (s *State) NoteDraw(sequence *catalog.Sequence, drawn int64, order catalog.StatementOrder) {
+	if s.currentValues[sequence.CounterID] = drawn; !order.IsBefore(s.lastOrder) {
+		s.lastSequence, s.lastOrder = sequence, order
+	}
 }
 
 func (s *State) lockReservedValues(r *reservedValues) error {
@@ -211,6 +217,9 @@ func (s *State) GetCurrentValue(sequence *catalog.Sequence) (value.Value, error)
 
 // GetLastValue implements lastval.
 func (s *State) GetLastValue(definitions *catalog.Catalog) (value.Value, error) {
+	if err := definitions.CheckPendingDrawsSince(s.lastOrder); err != nil {
+		return value.Null, err
+	}
 	if s.lastSequence == nil || !slices.ContainsFunc(definitions.ListSequences(), func(sequence *catalog.Sequence) bool { return sequence.ID == s.lastSequence.ID }) {
 		return value.Null, sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "lastval is not yet defined in this session")
 	}

@@ -52,6 +52,8 @@ type Catalog struct {
 	sequences map[qualifiedName]*Sequence
 	roles     map[string]*Role
 	history   []HistoryEvent
+	// validations is empty in a committed catalog.
+	validations []*DroppedValidation
 
 	// The remaining members derive from tables and history.
 	keyLosses       []HistoryEvent

@@ -24,6 +24,8 @@ type Change struct {
 	roles     map[string]*Role
 	// events extends the history.
 	events []HistoryEvent
+	// validations extends those of base.
+	validations []*DroppedValidation
 }
 
 // EstimatePassCost returns the work of copying or checking all of c, in tables. Each other object takes a fraction of that.
@@ -59,7 +61,7 @@ func (ch *Change) DropRoutine(schema, name string) { ch.routines[qualifyName(sch
 
 // Save writes the change to store, which holds the base catalog, and returns the new catalog.
 func (ch *Change) Save(store kv.Store) (*Catalog, error) {
-	if len(ch.roles)+len(ch.tables)+len(ch.sequences)+len(ch.routines)+len(ch.events) == 0 {
+	if len(ch.roles)+len(ch.tables)+len(ch.sequences)+len(ch.routines)+len(ch.events)+len(ch.validations) == 0 {
 		return ch.base, nil
 	}
 	if err := ch.base.CheckUnstaged(); err != nil {
@@ -114,6 +116,9 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 	for i, event := range ch.events {
 		writes = append(writes, newWrite(newHistoryKey(len(ch.base.history)+i), &event))
 	}
+	for i, validation := range ch.validations {
+		writes = append(writes, newWrite(newValidationKey(len(ch.base.validations)+i), validation))
+	}
 	version := computeNextVersion(ch.base.Version, writes)
 	next := &Catalog{
 		Version:   version,
@@ -124,6 +129,7 @@ func (ch *Change) build() (*Catalog, []definitionWrite) {
 		sequences: applyEdits(ch.base.sequences, ch.sequences, func(*Sequence) {}),
 		routines:  applyEdits(ch.base.routines, ch.routines, func(routine *Routine) { routine.Version = version }),
 	}
+	next.validations = append(slices.Clip(ch.base.validations), ch.validations...)
 	var changed []*Table
 	for _, id := range slices.Sorted(maps.Keys(ch.tables)) {
 		if previous := ch.base.tables[id]; ch.tables[id] == nil || previous != nil && previous != ch.tables[id] {

@@ -70,7 +70,7 @@ func buildEnforcingTable(base, staged *Catalog, current, next *Table) *Table {
 	t := current.Clone()
 	t.FieldCount = next.FieldCount
 	for i, column := range next.Columns {
-		t.Columns[i].IsValidatingNotNull = column.IsValidatingNotNull
+		t.Columns[i].IsValidatingNotNull = t.Columns[i].IsValidatingNotNull || column.IsValidatingNotNull
 	}
 	for _, index := range next.Indexes {
 		if index.IsBuilding {

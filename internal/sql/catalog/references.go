@@ -11,7 +11,12 @@ import (
 // change that is every relation before and after it, since the change writes its rows before it is published.
 func (c *Catalog) ListRelationsWithReferences() []txn.RelationID {
 	if c.Stage != nil {
-		return slices.Compact(slices.Sorted(slices.Values(append(c.listRelations(), c.Stage.Next.listRelations()...))))
+		next := c.Stage.Next
+		ids := append(c.listRelations(), next.listRelations()...)
+		for _, validation := range next.validations {
+			ids = append(ids, next.BuildValidationCatalog(validation).listRelations()...)
+		}
+		return slices.Compact(slices.Sorted(slices.Values(ids)))
 	}
 	return slices.DeleteFunc(c.listRelations(), func(id txn.RelationID) bool {
 		t := c.GetTable(id)

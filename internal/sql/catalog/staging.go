@@ -128,6 +128,11 @@ func (c *Catalog) FinishStage(store kv.Store, publishes bool) error {
 		if err := applyWrites(store, c.Stage.Writes); err != nil {
 			return err
 		}
+		for index := range next.validations {
+			if err := store.Put(newValidationKey(index), nil); err != nil {
+				return err
+			}
+		}
 	}
 	// The IDs and fields of a discarded change may be in rows, so they stay allocated.
 	change := result.NewChange()
@@ -168,9 +173,13 @@ func loadStage(store kv.Store, base *Catalog, stage *Stage) (*Catalog, error) {
 		return nil, err
 	}
 	change, locked := base.NewChange(), slices.Clone(stage.LockedTables)
-	for _, next := range stage.Next.ListPendingTables() {
-		if current := base.tables[next.ID]; current != nil {
-			if enforcing := buildEnforcingTable(base, stage.Next, current, next); enforcing != nil {
+	for index, next := range stage.Next.ListPendingWork() {
+		staged := stage.Next
+		if index < len(staged.validations) {
+			staged = staged.BuildValidationCatalog(staged.validations[index])
+		}
+		if current := cmp.Or(change.tables[next.ID], base.tables[next.ID]); current != nil {
+			if enforcing := buildEnforcingTable(base, staged, current, next); enforcing != nil {
 				change.PutTable(enforcing)
 				continue
 			}

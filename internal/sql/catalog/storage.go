@@ -19,6 +19,7 @@ import (
 //	(sequenceElement, schema, name) a Sequence
 //	(roleElement, name)            a Role
 //	(historyElement, index)        a HistoryEvent
+//	(validationElement, index)     a DroppedValidation
 const RelationID txn.RelationID = 1
 
 const formatVersion = 1
@@ -30,6 +31,7 @@ const (
 	sequenceElement
 	roleElement
 	historyElement
+	validationElement
 )
 
 type header struct {
@@ -111,6 +113,10 @@ func Load(store kv.Store) (*Catalog, error) {
 		return nil, err
 	}
 	if err := loadDefinitions(store, historyElement, func(event *HistoryEvent, _ Version) { c.history = append(c.history, *event) }); err != nil {
+		return nil, err
+	}
+	err = loadDefinitions(store, validationElement, func(validation *DroppedValidation, _ Version) { c.validations = append(c.validations, validation) })
+	if err != nil {
 		return nil, err
 	}
 	err = loadDefinitions(store, sequenceElement, func(sequence *Sequence, _ Version) {

@@ -31,11 +31,19 @@ func (e *execution) alterTable(statement *pg_query.AlterTableStmt) error {
 			return e.reportMissing(statement.MissingOk, sqlerr.Convert(err))
 		}
 		b := &tableBuilder{execution: e, table: t.Clone(), tokens: tokens, constraints: map[pg_query.ConstrType][]constraint{}}
-		if err := b.applyCommand(statement.Cmds[i].GetAlterTableCmd(), starts[i]); err != nil {
-			return err
+		apply := func() error {
+			if err := b.applyCommand(statement.Cmds[i].GetAlterTableCmd(), starts[i]); err != nil {
+				return err
+			}
+			e.change.PutTable(b.table)
+			return e.saveDrop()
 		}
-		e.change.PutTable(b.table)
-		if err := e.saveDrop(); err != nil {
+		if isDropCommand(statement.Cmds[i]) {
+			err = e.runDrop(apply)
+		} else {
+			err = apply()
+		}
+		if err != nil {
 			return err
 		}
 	}
@@ -49,7 +57,7 @@ func (e *execution) orderCommands(commands []*pg_query.Node) []int {
 		switch command := node.GetAlterTableCmd(); {
 		case e.ctx.IsBeforeVersion3:
 			rest = append(rest, i)
-		case strings.HasPrefix(command.Subtype.String(), "AT_Drop"), command.Subtype == pg_query.AlterTableType_AT_ColumnDefault && command.Def == nil:
+		case isDropCommand(node), command.Subtype == pg_query.AlterTableType_AT_ColumnDefault && command.Def == nil:
 			drops = append(drops, i)
 		case command.Subtype == pg_query.AlterTableType_AT_AlterColumnType:
 			typeChanges = append(typeChanges, i)

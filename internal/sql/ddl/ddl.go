@@ -66,7 +66,7 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 	case *pg_query.Node_RenameStmt:
 		err = e.renameObject(statement.RenameStmt)
 	case *pg_query.Node_TruncateStmt:
-		e.result.Tag, err = "TRUNCATE TABLE", e.truncateTables(statement.TruncateStmt)
+		e.result.Tag, err = "TRUNCATE TABLE", e.runDrop(func() error { return e.truncateTables(statement.TruncateStmt) })
 	case *pg_query.Node_CreateSeqStmt:
 		e.result.Tag, err = "CREATE SEQUENCE", e.createSequence(statement.CreateSeqStmt)
 	case *pg_query.Node_AlterSeqStmt:
@@ -75,7 +75,7 @@ func Execute(ctx *eval.Context, request Request) (*Result, error) {
 		e.result.Tag = "CREATE " + strings.ToUpper(getRoutineNoun(statement.CreateFunctionStmt.IsProcedure))
 		err = e.createRoutine(statement.CreateFunctionStmt)
 	case *pg_query.Node_DropStmt:
-		e.result.Tag, err = "DROP "+formatObjectType(statement.DropStmt.RemoveType), e.dropObjects(statement.DropStmt)
+		e.result.Tag, err = "DROP "+formatObjectType(statement.DropStmt.RemoveType), e.runDrop(func() error { return e.dropObjects(statement.DropStmt) })
 	default:
 		err = sqlerr.NewUnsupported("%s", describeStatement(request.Text))
 	}

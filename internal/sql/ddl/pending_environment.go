@@ -46,7 +46,7 @@ func (e *execution) captureEnvironment(expression string, result value.Type) (*c
 	if err != nil {
 		return nil, err
 	}
-	environment := &catalog.PendingEnvironment{Now: e.ctx.Now, TimeZone: e.getTimeZoneName(), Role: e.ctx.Role, Type: result}
+	environment := &catalog.PendingEnvironment{StatementOrder: e.ctx.GetStatementOrder(), TimeZone: e.getTimeZoneName(), Role: e.ctx.Role, Type: result}
 	parser.Walk(node, func(message proto.Message) bool {
 		call, isCall := message.(*pg_query.FuncCall)
 		if !isCall {
@@ -87,8 +87,8 @@ func bindEnvironment(expression eval.Expr, environment *catalog.PendingEnvironme
 	zone, err := value.LoadTimeZone(cmp.Or(environment.TimeZone, "UTC"))
 	return func(c *eval.Context) (value.Value, error) {
 		previousNow, previousZone, previousRole := c.Now, c.TimeZone, c.Role
-		defer func() { c.Now, c.TimeZone, c.Role = previousNow, previousZone, previousRole }()
-		c.Now, c.TimeZone, c.Role = environment.Now, zone, environment.Role
+		defer func() { c.Now, c.TimeZone, c.Role, c.PendingEnvironment = previousNow, previousZone, previousRole, nil }()
+		c.Now, c.TimeZone, c.Role, c.PendingEnvironment = environment.Now, zone, environment.Role, environment
 		return expression(c)
 	}, err
 }

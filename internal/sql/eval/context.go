@@ -96,6 +96,10 @@ type Context struct {
 	ReadsSnapshot bool
 	// CompletedTable is the table whose pending work is running, or 0.
 	CompletedTable txn.RelationID
+	// PendingEnvironment is that of the expression which this work is evaluating, or nil.
+	PendingEnvironment *catalog.PendingEnvironment
+	// FillDraws holds the last draws of such expressions.
+	FillDraws FillDraws
 	// Host is state of the caller that its own Exprs need, such as the depth of routine calls.
 	Host any
 	// Arena holds the keys and references that the execution builds.

@@ -19,9 +19,10 @@ type GatewayCall struct {
 	// Sequence is set for a function on a sequence.
 	Sequence  *catalog.Sequence
 	Arguments []value.Value
-	// Catalog and MayBeReplayed are set by CallGateway.
+	// Catalog, MayBeReplayed and Order are set by CallGateway.
 	Catalog       *catalog.Catalog
 	MayBeReplayed bool
+	Order         catalog.StatementOrder
 }
 
 // ListInputs returns the values that identify call among those of its function.
@@ -43,6 +44,7 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 	}
 	c.GatewayCallCount++
 	call.Number, call.Catalog, call.MayBeReplayed = c.GatewayCallCount, c.Catalog, c.Mode == Reconnaissance
+	call.Order = c.GetStatementOrder()
 	site, inputs := NewSite(call.Function), call.ListInputs()
 	if call.MayBeReplayed {
 		// The result also depends on the earlier calls of this attempt, so that of another attempt is not valid.

@@ -121,7 +121,11 @@ func callOnSequence(c *eval.Context, name string, arguments []value.Value) (valu
 			return value.Null, err
 		}
 	}
-	return c.CallGateway(eval.GatewayCall{Function: name, Sequence: sequence, Arguments: arguments[1:]})
+	result, err := c.CallGateway(eval.GatewayCall{Function: name, Sequence: sequence, Arguments: arguments[1:]})
+	if c.PendingEnvironment != nil && name == "nextval" && err == nil {
+		c.FillDraws.AddDraw(eval.FillDraw{CounterID: sequence.CounterID, Value: result.GetInt(), Order: c.GetStatementOrder()})
+	}
+	return result, err
 }
 
 func findSerialSequence(c *eval.Context, _ string, arguments []value.Value) (value.Value, error) {
