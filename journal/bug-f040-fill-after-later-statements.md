@@ -8,6 +8,7 @@
 - **Same cause:** a fill rounded to the type that a later `ALTER COLUMN TYPE` had widened. It now keeps its own.
 - **`ROLLBACK TO`:** it could undo a fill whose values the client had read. The next fill now reuses its draws and its random seed. Filling before each savepoint would limit every such fill to one transaction.
 - **`RESTART` in the statement that adds its column:** PostgreSQL 15 ignores it, and now so does Domicile. Applying it after the fill was tried first, and `difftest` rejected that.
-- **Left, with expected failures:** `lastval()` does not see a fill at `COMMIT`, whose draws happen in each home and outside the session. A constraint that its own transaction drops is never validated. Validating before the drop would subject the table to the limits of one transaction. No fix of either was tried.
-- **Tests:** `TestStagedMigrationIsOneTransaction`, `TestFillKeepsTheTypeOfItsStatement`, `TestRollbackKeepsTheFilledValuesThatWereRead` and the suite `migrations` in `difftest`.
-- **Cost:** such a fill is subject to the limits of one transaction.
+- **Dropped constraints:** one that its own transaction dropped was never validated. The catalog of the transaction now keeps the table's earlier definition as a `DroppedValidation`, which the homes check in steps and writers enforce meanwhile. Validating before the drop was rejected: `VALIDATE CONSTRAINT; SET NOT NULL; DROP CONSTRAINT` is the usual migration of a large table, and would have had the limits of one transaction. Only a constraint on rows that are yet to be filled or copied does so. The first version crashed every node if the transaction also dropped the referenced table, which `difftest` found.
+- **`lastval`:** it missed a fill at `COMMIT`, and preferred a late fill inside the transaction to later draws. Each home's progress row now carries its last draws, and every draw has the order of its statement. The fill of a column that its own transaction drops still draws nothing.
+- **Tests:** `TestStagedMigrationIsOneTransaction`, `TestFillKeepsTheTypeOfItsStatement`, `TestRollbackKeepsTheFilledValuesThatWereRead`, `TestDroppedConstraintIsValidatedInSteps`, `TestPendingWorkInAnotherHomeReachesItsSession` and the suite `migrations` in `difftest`.
+- **Cost:** such a fill is subject to the limits of one transaction. A migration that adds and drops a constraint is staged, so it needs the homes of the table.

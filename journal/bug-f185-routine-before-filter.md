@@ -8,4 +8,5 @@
 - **Cost:** None.
 - **Regression:** The `expressions` tester found that `try_charge(id) AND has_charge(id)` then charged nothing. A later routine or subquery now keeps its written position (`rewrites`).
 - **Second regression:** The `rebuilds` tester found that `try_charge(id) AND EXISTS (...)` then charged every row although the uncorrelated subquery was empty. A subquery that PostgreSQL evaluates or hashes once now precedes the call (`rewrites`).
-- **Open:** That tester also found that an SQL function which PostgreSQL inlines, such as `is_even(id)`, still follows the call. The planner does not know which functions those are, and no fix was tried (expected failure `F185`).
+- **Inlined functions:** That tester also found that an SQL function which PostgreSQL inlines, such as `is_even(id)`, still followed the call. The planner now applies PostgreSQL's conditions for inlining, and `COST`, to estimate the routines of a condition (`condition_cost.go`; `rewrites`).
+- **Still different:** Operators count nothing, since an estimate that differs from PostgreSQL's by one cast would reorder two routines that it leaves in written order. An inlined body with `AND` is not divided, and an earlier routine never moves behind the call. The manual states this rule.

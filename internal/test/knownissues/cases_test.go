@@ -15,9 +15,6 @@ var testCases = []testCase{
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
 	{"F171", setSequenceBehindOtherDraw, nil, deterministic, `^us drew its first value again$`},
 	{"F171", setSequenceAfterSavepoint, nil, race, `^us drew its first value again$`},
-	{"F040", dropUnvalidatedConstraint, nil, deterministic, `^the violated constraint gave no error$`},
-	{"F040", readLastValueAfterFill, nil, deterministic, `^lastval\(\) misses the fill$`},
-	{"F185", callWritingRoutineBeforeInlinedFunction, nil, deterministic, `^charged 4 rows`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},

@@ -33,25 +33,3 @@ func setSequenceAfterSavepoint(c *cluster) string {
 	}
 	return ""
 }
-
-func readLastValueAfterFill(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE filled_seats (id int PRIMARY KEY); CREATE SEQUENCE seat_ids START 50")
-	s.runSQL("INSERT INTO filled_seats VALUES (nextval('seat_ids'))")
-	s.runSQL("ALTER TABLE filled_seats ADD number serial")
-	if s.runSQL("SELECT lastval() = number FROM filled_seats") != "t" {
-		return "lastval() misses the fill"
-	}
-	return ""
-}
-
-func dropUnvalidatedConstraint(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE unchecked_amounts (amount int PRIMARY KEY)")
-	s.runSQL("INSERT INTO unchecked_amounts VALUES (-1)")
-	if s.probeSQL(`ALTER TABLE unchecked_amounts ADD CONSTRAINT is_positive CHECK (amount > 0);
-		ALTER TABLE unchecked_amounts DROP CONSTRAINT is_positive`, "23514") == "" {
-		return "the violated constraint gave no error"
-	}
-	return ""
-}
