@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io/fs"
 	"log/slog"
+	"sync"
 	"sync/atomic"
 	"syscall"
 
@@ -13,6 +14,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
@@ -38,6 +40,10 @@ type ReplaceableStore struct {
 	// corruption is the first such error. It fails every checkpoint until Reset, so corruption that
 	// only a client's read has met is repaired too.
 	corruption atomic.Pointer[error]
+
+	// fileNamesMutex guards isEncrypted, which is set once no plain personal file is left, and renames of such files.
+	fileNamesMutex sync.Mutex
+	isEncrypted    bool
 }
 
 // OpenReplaceable opens or creates the store in options.Directory. Corrupt files are not an error, and
@@ -53,7 +59,7 @@ func OpenReplaceable(options Options) (*ReplaceableStore, error) {
 			return nil, fmt.Errorf("storage: finish an interrupted reset: %w", err)
 		}
 	}
-	if _, err := options.FS.Stat(s.getPath(salvageMarkerName)); err == nil {
+	if _, err := options.FS.Stat(s.getPath(salvageMarkerName)); err == nil && !options.OmitsPersonal {
 		if err := s.removeRows(); err != nil {
 			return nil, fmt.Errorf("storage: finish an interrupted removal of the rows: %w", err)
 		}
@@ -70,6 +76,9 @@ func OpenReplaceable(options Options) (*ReplaceableStore, error) {
 	if err == nil {
 		s.store.Store(store)
 		return s, nil
+	}
+	if _, isWrongKey := errors.AsType[*filecipher.WrongKeyError](err); isWrongKey {
+		return nil, err
 	}
 	// Pebble does not mark every parse error as corruption, so the other causes are excluded instead.
 	if _, isSystemError := errors.AsType[syscall.Errno](err); isSystemError && !isCorruption(err) || errors.Is(err, lsm.ErrFormatVersion) {
@@ -100,7 +109,9 @@ func isCorruption(err error) bool {
 
 func (s *ReplaceableStore) recordCorruption(cause error) error {
 	err := fmt.Errorf("%w: %w", ErrCorrupt, cause)
-	if s.corruption.CompareAndSwap(nil, &err) {
+	if isFirst := s.corruption.CompareAndSwap(nil, &err); isFirst && errors.Is(cause, personal.ErrDiscarded) {
+		s.options.Logger.Warn("the stored checkpoint is incomplete", "directory", s.options.Directory, "reason", personal.ErrDiscarded)
+	} else if isFirst {
 		s.options.Logger.Error("the stored checkpoint is corrupt", "directory", s.options.Directory, "error", cause)
 	}
 	return err
@@ -173,11 +184,7 @@ func (s *ReplaceableStore) closeAndMark(markerName string) error {
 	if err := s.Close(); err != nil {
 		s.options.Logger.Warn("failed to close the store that is being deleted", "error", err)
 	}
-	marker, err := s.options.FS.Create(s.getPath(markerName), vfs.WriteCategoryUnspecified)
-	if err == nil {
-		err = errors.Join(marker.Sync(), marker.Close(), s.syncDirectory())
-	}
-	return err
+	return filesync.CreateMarker(s.options.FS, s.getPath(markerName))
 }
 
 func (s *ReplaceableStore) openEmptiedStore() error {

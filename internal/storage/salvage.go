@@ -43,13 +43,13 @@ func (s *ReplaceableStore) ResetKeepingValues() (*personal.Salvage, error) {
 	}
 	blockCache := pebble.NewCache(salvageCacheBytes)
 	defer blockCache.Unref()
-	return personal.OpenSalvage(lsm.Options{FS: s.options.FS, Directory: s.getPath(personalDirectory), BlockCache: blockCache, Logger: s.options.Logger})
+	return personal.OpenSalvage(lsm.Options{FS: s.options.FS, Directory: s.getPath(personalDirectory), BlockCache: blockCache, Logger: s.options.Logger}, s.options.Cipher)
 }
 
 // removeRows ends with the removal of the marker.
 func (s *ReplaceableStore) removeRows() error {
 	fileSystem := s.options.FS
-	if err := personal.SetFilesAside(fileSystem, s.getPath(personalDirectory)); err != nil {
+	if err := s.setValueFilesAside(); err != nil {
 		return err
 	}
 	if err := errors.Join(filesync.RemoveDirectory(fileSystem, s.getPath(RowsDirectory)), s.syncDirectory(), s.claimSubdirectories()); err != nil {

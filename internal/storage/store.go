@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/storage/personal"
@@ -49,6 +50,10 @@ type Options struct {
 	Logger *slog.Logger
 	// ClaimSubdirectory, unless nil, must accept the path of each subdirectory before a ReplaceableStore reads or creates it.
 	ClaimSubdirectory func(path string) error
+	// Cipher, unless nil, encrypts the personal files, the existing ones too. A file of another key gives a *filecipher.WrongKeyError.
+	Cipher *filecipher.Cipher
+	// OmitsPersonal opens only the rows and the State, for reading, and so needs no key.
+	OmitsPersonal bool
 }
 
 func (o *Options) validate() error {
@@ -84,7 +89,11 @@ func Open(options Options) (*Store, error) {
 	blockCache := pebble.NewCache(cmp.Or(options.CacheBytes, DefaultCacheBytes))
 	defer blockCache.Unref()
 	fs := cmp.Or(options.FS, vfs.Default)
-	s := &Store{cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
+	personalPath := fs.PathJoin(options.Directory, personalDirectory)
+	if err := personal.CheckKey(fs, personalPath, options.Cipher); err != nil && !options.OmitsPersonal {
+		return nil, fmt.Errorf("storage: %w", err)
+	}
+	s := &Store{personal: new(personal.Store), cacheShares: cacheShares{blockCache: blockCache, releaseReservation: func() {}}}
 	var err error
 	s.rows, err = lsm.Open(lsm.Options{
 		FS: fs, Directory: fs.PathJoin(options.Directory, RowsDirectory), BlockCache: blockCache,
@@ -97,8 +106,8 @@ func Open(options Options) (*Store, error) {
 	s.balanceCaches()
 	allValues, err := s.rows.GetRecord(allValuesRecord)
 	s.hasAllValues = allValues != nil
-	if err = errors.Join(err, s.loadCheckpointNumber()); err == nil {
-		s.personal, err = personal.OpenStore(fs, fs.PathJoin(options.Directory, personalDirectory), s.rows, s.checkpointNumber)
+	if err = errors.Join(err, s.loadCheckpointNumber()); err == nil && !options.OmitsPersonal {
+		s.personal, err = personal.OpenStore(fs, personalPath, options.Cipher, s.rows, s.checkpointNumber)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("storage: recover %s: %w", options.Directory, errors.Join(err, s.rows.Close()))

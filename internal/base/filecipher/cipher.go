@@ -6,8 +6,10 @@ import (
 	"crypto/cipher"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"slices"
 
+	"golang.org/x/crypto/chacha20"
 	"golang.org/x/crypto/chacha20poly1305"
 )
 
@@ -57,4 +59,38 @@ func (c *Cipher) AppendPlaintext(destination, ciphertext, associatedData []byte)
 		return nil, ErrAuthentication
 	}
 	return plaintext, nil
+}
+
+// DecryptUnverified returns what the key yields from a ciphertext that may be damaged or incomplete. Arbitrary
+// bytes take the place of the tag. It serves only to search for values that should be gone.
+func (k Key) DecryptUnverified(ciphertext []byte) []byte {
+	if len(ciphertext) < nonceSize {
+		return nil
+	}
+	stream, err := chacha20.NewUnauthenticatedCipher(k[:], ciphertext[:nonceSize])
+	if err != nil {
+		panic(err) // Both lengths are fixed.
+	}
+	plaintext := make([]byte, len(ciphertext)-nonceSize)
+	stream.SetCounter(1) // Block 0 is the key of Poly1305.
+	stream.XORKeyStream(plaintext, ciphertext[nonceSize:])
+	return plaintext
+}
+
+// WrongKeyError reports a file that needs another key. The file is not corrupt, and must be kept.
+type WrongKeyError struct {
+	Path  string
+	KeyID KeyID
+}
+
+func (e *WrongKeyError) Error() string {
+	return fmt.Sprintf("%s is encrypted with key %v, which this node does not use", e.Path, e.KeyID)
+}
+
+// CheckKey returns a *WrongKeyError unless cipher, which may be nil, has keyID, the key of the file at path.
+func CheckKey(cipher *Cipher, path string, keyID KeyID) error {
+	if cipher == nil || cipher.keyID != keyID {
+		return &WrongKeyError{Path: path, KeyID: keyID}
+	}
+	return nil
 }

@@ -22,6 +22,15 @@ func SyncDirectory(fileSystem vfs.FS, path string) error {
 	return errors.Join(directory.Sync(), directory.Close())
 }
 
+// CreateMarker durably creates an empty file at path, unless one exists.
+func CreateMarker(fileSystem vfs.FS, path string) error {
+	marker, err := fileSystem.OpenReadWrite(path, vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	return errors.Join(marker.Sync(), marker.Close(), SyncDirectory(fileSystem, fileSystem.PathDir(path)))
+}
+
 // RemoveDirectory removes path, if it exists, with all that it contains. If path is a symbolic link to a directory, it
 // durably empties that first, since no purge would find its files afterwards. A mount point is only emptied.
 // The caller syncs the parent of path.

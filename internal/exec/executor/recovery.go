@@ -26,7 +26,7 @@ const (
 )
 
 var (
-	errIncompleteCheckpoint = errors.New("the stored checkpoint is corrupt, or a snapshot transfer was interrupted")
+	errIncompleteCheckpoint = errors.New("the stored checkpoint is corrupt or has lost its key, or a snapshot transfer was interrupted")
 	errLostInputs           = errors.New("the other nodes have discarded inputs that this node needs")
 )
 

@@ -97,3 +97,10 @@ func (r *Runner) GetPurgeStatus() PurgeStatus {
 	defer r.serverMutex.Unlock()
 	return r.server.GetPurgeStatus()
 }
+
+// HasPlainFiles is raftlog.Store.HasPlainFiles. It has the restrictions of GetPurgeStatus.
+func (r *Runner) HasPlainFiles() bool {
+	r.serverMutex.Lock()
+	defer r.serverMutex.Unlock()
+	return r.server.store.HasPlainFiles()
+}

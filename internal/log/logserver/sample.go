@@ -26,7 +26,9 @@ type HistorySample struct {
 // SampleHistory reads the logs in config.Directory without starting them. Corrupt logs give an empty sample.
 func SampleHistory(now txn.Time, config Config) (sample HistorySample, err error) {
 	replicas := listReplicas(config.Topology, config.Self)
-	store, err := raftlog.Open(now, buildStoreConfig(config, replicas))
+	storeConfig := buildStoreConfig(config, replicas)
+	storeConfig.OmitsPersonal = true
+	store, err := raftlog.Open(now, storeConfig)
 	if errors.Is(err, raftlog.ErrCorrupt) {
 		return sample, nil
 	} else if err != nil {

@@ -153,17 +153,17 @@ func (d *directory) readSegment(segment uint32) ([]byte, error) {
 }
 
 // readFrame returns the verified payload of the frame at offset.
-func (d *directory) readFrame(segment uint32, offset int) ([]byte, error) {
-	header := make([]byte, frameHeaderBytes)
+func (d *directory) readFrame(segment uint32, offset int, isPlain bool) ([]byte, error) {
+	header, seed := make([]byte, frameHeaderBytes), computeFrameSeed(segment, isPlain)
 	if err := d.readAt(segment, offset, header); err != nil {
 		return nil, err
 	}
-	if payloadBytes, isValid := parseFrameHeader(header, segment, offset); isValid {
+	if payloadBytes, isValid := parseFrameHeader(header, seed, offset); isValid {
 		frame := make([]byte, frameHeaderBytes+payloadBytes)
 		if err := d.readAt(segment, offset, frame); err != nil {
 			return nil, err
 		}
-		if payload, isValid := parseFrame(frame, segment, offset); isValid {
+		if payload, isValid := parseFrame(frame, seed, offset); isValid {
 			return payload, nil
 		}
 	}

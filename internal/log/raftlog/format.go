@@ -146,9 +146,11 @@ type segmentExtent struct {
 
 // checkpoint starts the payload of a segment's first public frame.
 type checkpoint struct {
-	node      txn.NodeID
-	segments  []segmentExtent
-	snapshots []groupSnapshot
+	node txn.NodeID
+	// discardedSegment is Store.discardedSegment.
+	discardedSegment uint32
+	segments         []segmentExtent
+	snapshots        []groupSnapshot
 }
 
 type groupSnapshot struct {
@@ -168,6 +170,7 @@ const version3Marker = 0
 func (c *checkpoint) encode(w *codec.Writer) {
 	w.PutUint(version3Marker)
 	w.PutUint(uint64(c.node))
+	w.PutUint(uint64(c.discardedSegment))
 	codec.PutList(w, c.segments, func(extent segmentExtent, w *codec.Writer) {
 		w.PutUint(uint64(extent.number))
 		w.PutUint(uint64(extent.length))
@@ -182,12 +185,12 @@ func (c *checkpoint) encode(w *codec.Writer) {
 }
 
 func decodeCheckpoint(r *codec.Reader) checkpoint {
-	node, decodeItem := r.GetUint(), decodeVersion2GroupSnapshot
+	node, discardedSegment, decodeItem := r.GetUint(), uint64(0), decodeVersion2GroupSnapshot
 	if node == version3Marker {
-		node, decodeItem = r.GetUint(), decodeGroupSnapshot
+		node, discardedSegment, decodeItem = r.GetUint(), r.GetUint(), decodeGroupSnapshot
 	}
 	return checkpoint{
-		node: txn.NodeID(node),
+		node: txn.NodeID(node), discardedSegment: uint32(discardedSegment),
 		segments: codec.GetList(r, func(r *codec.Reader) segmentExtent {
 			return segmentExtent{number: uint32(r.GetUint()), length: int(r.GetUint())}
 		}),

@@ -90,6 +90,7 @@ func (job *Job) encode(first *checkpoint, promises []promiseRecord) {
 	finishFrame(job.public[frameStart:], job.segment, job.publicOffset+frameStart)
 	active.public.length += len(job.public)
 	active.personal.length += len(job.personal)
+	active.personal.isPlain = store.config.Cipher == nil
 }
 
 // appendUpdate encodes a groupUpdate with the unwritten entries of log, and records their locations.
@@ -122,11 +123,11 @@ func (job *Job) appendPersonal(section []byte) uint32 {
 	if len(section) == 0 {
 		return 0
 	}
+	cipher := job.store.config.Cipher
 	if job.personalOffset+len(job.personal) == 0 {
-		job.personal = appendFileHeader(job.personal)
+		job.personal = appendPersonalFileHeader(job.personal, cipher)
 	}
-	frameStart := len(job.personal)
-	job.personal = append(append(job.personal, make([]byte, frameHeaderBytes)...), section...)
-	finishFrame(job.personal[frameStart:], job.segment, job.personalOffset+frameStart)
-	return uint32(job.personalOffset + frameStart)
+	offset := job.personalOffset + len(job.personal)
+	job.personal = appendPersonalFrame(job.personal, cipher, section, job.segment, offset)
+	return uint32(offset)
 }

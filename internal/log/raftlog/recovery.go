@@ -8,6 +8,9 @@ import (
 
 // recoverSegments rebuilds the logs from the files and deletes the files that they do not need.
 func (s *Store) recoverSegments() error {
+	if err := s.loadDiscardMarker(); err != nil {
+		return err
+	}
 	number, frames, err := s.readNewestSegment()
 	if err != nil {
 		return err
@@ -17,6 +20,7 @@ func (s *Store) recoverSegments() error {
 			return err
 		}
 	}
+	s.discardedSegment = min(s.discardedSegment, uint32(s.getEndPosition().segment))
 	if err := s.verifyPersonalSections(); err != nil {
 		return err
 	}
@@ -92,7 +96,7 @@ func (s *Store) readCompleteJobs(number uint32) ([]publicFrame, error) {
 	}
 	for _, update := range frames[len(frames)-1].updates {
 		for i := range update.records {
-			if _, err := s.readPersonal(&update.records[i]); errors.Is(err, ErrCorrupt) {
+			if _, _, err := s.readPersonalFrame(&update.records[i]); errors.Is(err, ErrCorrupt) {
 				return frames[:len(frames)-1], nil
 			} else if err != nil {
 				return nil, err
@@ -113,6 +117,7 @@ func (s *Store) replayFromCheckpoint(newestNumber uint32, newestFrames []publicF
 		return fmt.Errorf("the files belong to node %d with groups %#x, but this is node %d with groups %#x",
 			newest.node, groups, s.config.Self, s.config.Groups)
 	}
+	s.discardedSegment = max(s.discardedSegment, newest.discardedSegment)
 	for _, item := range newest.snapshots {
 		log := s.logs[s.findLog(item.group)]
 		log.snapshot, log.purgedIndex, log.firstSegment = item.snapshot, item.purgedIndex, item.firstSegment
@@ -182,17 +187,26 @@ func (s *Store) verifyPersonalSections() error {
 				continue
 			}
 			record := &log.records[i]
-			section, err := s.readPersonal(record)
-			if err != nil {
+			if err := s.verifyPersonalFrame(record, &segmentsByNumber[record.segment].personal); err != nil {
 				return err
-			}
-			if section != nil {
-				file := &segmentsByNumber[record.segment].personal
-				file.length = max(file.length, int(record.personalOffset)+frameHeaderBytes+len(section))
 			}
 		}
 	}
 	return nil
+}
+
+func (s *Store) verifyPersonalFrame(record *entryRecord, file *segmentFile) error {
+	payload, isPlain, err := s.readPersonalFrame(record)
+	if payload == nil {
+		return err
+	}
+	file.length, file.isPlain = max(file.length, int(record.personalOffset)+frameHeaderBytes+len(payload)), isPlain
+	if isPlain {
+		s.firstEncryptedSegment = max(s.firstEncryptedSegment, record.segment+1)
+	} else if !s.config.OmitsPersonal {
+		_, err = s.decryptFrame(payload, record.segment, int(record.personalOffset))
+	}
+	return err
 }
 
 // removeUnusedFiles deletes the files of d that belong to no segment or whose length is 0 in theirs.

@@ -46,12 +46,13 @@ func (s *Store) ScrubPersonalFile(number uint32, scrub Scrubber) error {
 	if err != nil {
 		return err
 	}
-	scrubbed := make([]byte, len(data))
-	copy(scrubbed, data[:fileHeaderBytes])
+	scrubbed, cipher := make([]byte, len(data)), s.config.Cipher
+	if s.segments[index].personal.isPlain {
+		cipher = nil
+	}
+	copy(scrubbed, appendPersonalFileHeader(nil, cipher))
 	for offset, section := range sections {
-		frame := scrubbed[offset:][:frameHeaderBytes+len(section)]
-		copy(frame[frameHeaderBytes:], section)
-		finishFrame(frame, number, offset)
+		copy(scrubbed[offset:], appendPersonalFrame(nil, cipher, section, number, offset))
 	}
 	return s.personal.replaceSegment(number, scrubbed)
 }
@@ -95,14 +96,22 @@ func (s *Store) scrubSections(g *segment, scrub Scrubber) (sections map[int][]by
 	// The other frames are of purged or replaced entries. A crash can bring those back, so they become markers.
 	data, err := s.personal.readSegment(g.number)
 	for offset := fileHeaderBytes; offset < len(data); offset++ {
-		if payload, isValid := parseFrame(data[offset:], g.number, offset); isValid {
+		if payload, isValid := parseFrame(data[offset:], computeFrameSeed(g.number, g.personal.isPlain), offset); isValid {
 			if sections[offset] == nil {
-				sections[offset], isChanged = []byte(purgedSection), isChanged || !IsPurged(payload)
+				sections[offset], isChanged = []byte(purgedSection), isChanged || !s.isPurgedFrame(g, payload, offset)
 			}
 			offset += frameHeaderBytes + len(payload) - 1
 		}
 	}
 	return sections, isChanged, err
+}
+
+func (s *Store) isPurgedFrame(g *segment, payload []byte, offset int) bool {
+	if g.personal.isPlain {
+		return IsPurged(payload)
+	}
+	section, err := s.decryptFrame(payload, g.number, offset)
+	return err == nil && IsPurged(section)
 }
 
 func (d *directory) replaceSegment(number uint32, data []byte) error {

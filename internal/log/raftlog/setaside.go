@@ -52,7 +52,10 @@ func (s *Store) findSetAsideDirectories() error {
 	names, err := s.config.FS.List(s.config.Directory)
 	for _, name := range names {
 		if strings.HasPrefix(name, PersonalDirectory+setAsideInfix) {
-			s.setAsidePaths = append(s.setAsidePaths, s.config.FS.PathJoin(s.config.Directory, name))
+			setAside := directory{fs: s.config.FS, path: s.config.FS.PathJoin(s.config.Directory, name)}
+			if s.setAsidePaths = append(s.setAsidePaths, setAside.path); setAside.hasPlainSegment() {
+				s.firstEncryptedSegment = max(s.firstEncryptedSegment, 1)
+			}
 		}
 	}
 	for _, log := range s.logs {

@@ -11,11 +11,14 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // maxBacklogBytes is the volume of entries that are not durable at which groups stop accepting more.
 const maxBacklogBytes = 128 << 20
+
+const lockFileName = "LOCK"
 
 // Options tunes a Store. A zero field takes its default.
 type Options struct {
@@ -43,6 +46,8 @@ type Options struct {
 	ExclusionDelay time.Duration
 	// ClaimSubdirectory, unless nil, must accept the path of each subdirectory before OpenOrSetAside reads or creates it.
 	ClaimSubdirectory func(path string) error
+	// Cipher, unless nil, encrypts new personal files. Open gives a *filecipher.WrongKeyError if a needed one has another key.
+	Cipher *filecipher.Cipher
 }
 
 // Config configures a Store.
@@ -58,6 +63,8 @@ type Config struct {
 	AddedGroups []GroupID
 	// PublicGroups lists those of Groups whose entries never have a personal section.
 	PublicGroups []GroupID
+	// OmitsPersonal makes encrypted sections read as purged, so that ScanLog needs no key. No group may be started.
+	OmitsPersonal bool
 	// Logger receives reports of lost data. It may be nil.
 	Logger *slog.Logger
 }
@@ -68,6 +75,8 @@ func (c *Config) getLogger() *slog.Logger { return cmp.Or(c.Logger, slog.New(slo
 type segmentFile struct {
 	// length counts the bytes that Jobs have taken. It is 0 if the file does not exist.
 	length int
+	// isPlain is set for a personal file that is not encrypted.
+	isPlain bool
 	// highestIndexes is parallel to Store.logs. It includes entries that were overwritten later, so
 	// a replay of the retained files never has a gap above the snapshot.
 	highestIndexes []uint64
@@ -92,6 +101,10 @@ type Store struct {
 	promises        promiseTable
 	mark            markFile
 	exclusions      map[replicaID]*exclusionRecord
+	// discardedSegment is the last segment whose personal file DiscardPersonalFiles has deleted, or 0.
+	discardedSegment uint32
+	// firstEncryptedSegment is above the number, as in PersonalSegments, of each plain personal file that Open has kept.
+	firstEncryptedSegment uint32
 	// setAsidePaths lists the personal directories of earlier, corrupt stores.
 	setAsidePaths []string
 	removals      []*personalRemoval
@@ -132,7 +145,7 @@ func (s *Store) initialize(now txn.Time) error {
 	if err := errors.Join(s.public.create(), s.personal.create()); err != nil {
 		return err
 	}
-	lock, err := s.config.FS.Lock(s.config.FS.PathJoin(s.public.path, "LOCK"))
+	lock, err := s.config.FS.Lock(s.config.FS.PathJoin(s.public.path, lockFileName))
 	if err != nil {
 		return fmt.Errorf("lock the directory: %w", err)
 	}
@@ -151,7 +164,7 @@ func (s *Store) initialize(now txn.Time) error {
 	}
 	s.FinishJob(job)
 	s.firstNewSegment = job.segment
-	return s.openMark()
+	return errors.Join(s.removeDiscardMarker(), s.openMark())
 }
 
 // Close releases the files without writing anything. No Job may be running.
@@ -223,7 +236,7 @@ func (s *Store) addSegment(number uint32) *segment {
 func (s *Store) startSegment(now txn.Time, job *Job) *checkpoint {
 	job.closeError = errors.Join(s.public.closeFiles(), s.personal.closeFiles())
 	job.obsoleteDirectories = s.takeObsoleteDirectories()
-	first := &checkpoint{node: s.config.Self}
+	first := &checkpoint{node: s.config.Self, discardedSegment: s.discardedSegment}
 	number := uint32(1)
 	if len(s.segments) > 0 {
 		number = s.segments[len(s.segments)-1].number + 1
@@ -269,13 +282,6 @@ func (g *segment) noteEntry(logIndex int, index uint64, record *entryRecord) {
 }
 
 func (s *Store) findLog(id GroupID) int { return slices.Index(s.config.Groups, id) }
-
-func (s *Store) readPersonal(record *entryRecord) ([]byte, error) {
-	if record.personalOffset == 0 {
-		return nil, nil
-	}
-	return s.personal.readFrame(record.segment, int(record.personalOffset))
-}
 
 // StoreStatus describes a Store for metrics.
 type StoreStatus struct {

@@ -13,6 +13,7 @@ import (
 	"github.com/stretchr/testify/require"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
@@ -57,7 +58,14 @@ func newStoreConfig(fs vfs.FS) Config {
 
 func openStore(t testing.TB, fs vfs.FS) *Store {
 	t.Helper()
-	store, err := Open(startTime, newStoreConfig(fs))
+	return openStoreWithCipher(t, fs, nil)
+}
+
+func openStoreWithCipher(t testing.TB, fs vfs.FS, cipher *filecipher.Cipher) *Store {
+	t.Helper()
+	config := newStoreConfig(fs)
+	config.Cipher = cipher
+	store, err := Open(startTime, config)
 	require.NoError(t, err)
 	return store
 }
@@ -178,11 +186,16 @@ func changeLogRandomly(random *rand.Rand, log *groupLog, model *logModel) {
 // After a crash during a job, with any part of its writes lost, the store holds exactly the state
 // before that job or exactly the state after it.
 func TestCrashRecoversAWholeNumberOfJobs(t *testing.T) {
+	t.Run("plain", func(t *testing.T) { runCrashesDuringJobs(t, nil) })
+	t.Run("encrypted", func(t *testing.T) { runCrashesDuringJobs(t, filecipher.New(testKey)) })
+}
+
+func runCrashesDuringJobs(t *testing.T, cipher *filecipher.Cipher) {
 	lostCount, keptCount := 0, 0
 	for seed := range uint64(60) {
 		random := rand.New(rand.NewPCG(seed, 0))
 		fs := &interruptibleFS{MemFS: vfs.NewCrashableMem()}
-		store, models, now := openStore(t, fs), make([]logModel, 2), startTime
+		store, models, now := openStoreWithCipher(t, fs, cipher), make([]logModel, 2), startTime
 		for range 12 {
 			var durable []logModel
 			for remaining := random.IntN(25); remaining >= 0; remaining-- {
@@ -204,7 +217,7 @@ func TestCrashRecoversAWholeNumberOfJobs(t *testing.T) {
 			// CrashClone draws in map order, so it must not share the generator of the operations.
 			crash := vfs.CrashCloneCfg{UnsyncedDataPercent: 50 * random.IntN(3), RNG: rand.New(rand.NewPCG(seed, 1))}
 			fs = &interruptibleFS{MemFS: fs.CrashClone(crash)}
-			store = openStore(t, fs)
+			store = openStoreWithCipher(t, fs, cipher)
 			if matchesModels(t, store, models) {
 				keptCount++
 			} else {

@@ -64,7 +64,7 @@ func (h *host) readCheckpointFingerprints(directory string) (fingerprints []uint
 	if isAbsent(directory, storage.RowsDirectory) {
 		return nil, nil
 	}
-	store, err := storage.OpenReplaceable(storage.Options{Directory: directory, DisableCompression: h.cluster.DisableCompression})
+	store, err := storage.OpenReplaceable(storage.Options{Directory: directory, DisableCompression: h.cluster.DisableCompression, OmitsPersonal: true})
 	if err != nil {
 		return nil, err
 	}

@@ -16,8 +16,7 @@ func (s *Store) TryRewriteEntry(key txn.Key, r row.Row, locator Locator, values 
 		if isWritten = slotHeaderBytes+len(contents) <= f.slotBytes; !isWritten {
 			return nil
 		}
-		slot := make([]byte, f.slotBytes)
-		encodeSlot(slot, key, contents, locator.generation)
+		slot := f.appendSlot(nil, key, contents, locator.generation)
 		if _, err := f.handle.WriteAt(slot, f.getOffset(locator.slot)); err != nil {
 			return err
 		}

@@ -13,6 +13,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
@@ -22,8 +23,8 @@ import (
 // so a new copy of the rows supplies the key. The checksum then gives the generation, which must be one that the store has had.
 
 const (
-	// salvageFileFormat takes a bound on the file's generations, and a random text.
-	salvageFileFormat = "%d-%s" + salvageFileSuffix
+	// salvageFileFormat takes a bound on the file's generations, a random text, and the part of its name that ParseEncryption reads.
+	salvageFileFormat = "%d-%s%s" + salvageFileSuffix
 	salvageFileSuffix = ".salvage"
 	salvageIndexName  = "salvage-index"
 	// minGenerationBound allows for a damaged stamp.
@@ -35,7 +36,11 @@ const (
 // HasValueFiles reports whether directory has files from which a Salvage could take values.
 func HasValueFiles(fs vfs.FS, directory string) (bool, error) {
 	names, err := fs.List(directory)
-	return slices.ContainsFunc(names, func(name string) bool { return isSlotFile(name) || strings.HasSuffix(name, salvageFileSuffix) }), err
+	return slices.ContainsFunc(names, isValueFile), err
+}
+
+func isValueFile(name string) bool {
+	return isSlotFile(name) || strings.HasSuffix(name, salvageFileSuffix)
 }
 
 func isSlotFile(name string) bool { return strings.HasSuffix(name, ".values") }
@@ -52,7 +57,8 @@ func SetFilesAside(fs vfs.FS, directory string) (err error) {
 	names, err := fs.List(directory)
 	for _, name := range names {
 		if isSlotFile(name) {
-			err = errors.Join(err, fs.Rename(fs.PathJoin(directory, name), fs.PathJoin(directory, fmt.Sprintf(salvageFileFormat, maxGeneration, rand.Text()))))
+			newName := fmt.Sprintf(salvageFileFormat, maxGeneration, rand.Text(), encryptionInfixPattern.FindString(name))
+			err = errors.Join(err, fs.Rename(fs.PathJoin(directory, name), fs.PathJoin(directory, newName)))
 		}
 	}
 	if err = errors.Join(err, filesync.SyncDirectory(fs, directory)); err != nil {
@@ -76,13 +82,15 @@ type salvageFile struct {
 	name          string
 	handle        vfs.File
 	maxGeneration uint64
+	// cipher is nil for a plain file.
+	cipher *filecipher.Cipher
 }
 
-// slotExtent locates the header and the contents of an entry.
+// slotExtent locates the header and the contents of an entry, or its whole slot if that is encrypted.
 type slotExtent struct{ fileIndex, offset, length uint64 }
 
-// OpenSalvage reads the files that are set aside in options.Directory, and indexes them in a subdirectory.
-func OpenSalvage(options lsm.Options) (*Salvage, error) {
+// OpenSalvage reads the files that are set aside in options.Directory, and indexes them in a subdirectory. cipher must pass CheckKey.
+func OpenSalvage(options lsm.Options, cipher *filecipher.Cipher) (*Salvage, error) {
 	s := &Salvage{fs: options.FS, directory: options.Directory}
 	options.Directory = s.getPath(salvageIndexName)
 	names, err := s.fs.List(s.directory)
@@ -96,7 +104,7 @@ func OpenSalvage(options lsm.Options) (*Salvage, error) {
 		if !strings.HasSuffix(name, salvageFileSuffix) {
 			continue
 		}
-		if err := s.addFile(name); err != nil {
+		if err := s.addFile(name, cipher); err != nil {
 			return nil, fmt.Errorf("index %s: %w", name, errors.Join(err, s.Close()))
 		}
 	}
@@ -111,8 +119,12 @@ func newIndexPrefix(reference txn.Reference) codec.Writer {
 	return w
 }
 
-func (s *Salvage) addFile(name string) (err error) {
+func (s *Salvage) addFile(name string, cipher *filecipher.Cipher) (err error) {
 	f := salvageFile{name: name}
+	encryption, isEncrypted := ParseEncryption(name)
+	if isEncrypted {
+		f.cipher = cipher
+	}
 	if _, err = fmt.Sscanf(name, "%d-", &f.maxGeneration); err != nil {
 		return err
 	}
@@ -125,27 +137,54 @@ func (s *Salvage) addFile(name string) (err error) {
 		return err
 	}
 	var batch lsm.Batch
-	for offset := 0; offset+slotHeaderBytes < len(data); offset += slotAlignment {
-		contentBytes := int(binary.BigEndian.Uint32(data[offset+4:]))
-		length := slotHeaderBytes + contentBytes
-		if contentBytes == 0 || offset+length > len(data) || offset%computeSlotBytes(contentBytes) != 0 {
-			continue
+	tryAddEntry := func(offset int, stored []byte) bool {
+		encoded := f.decryptEntry(stored)
+		if encoded == nil {
+			return false
 		}
-		values, _ := f.listValues(data[offset:][:length])
+		values, _ := f.listValues(encoded)
 		if !values.isWellFormed() {
-			continue
+			return false
 		}
 		var extent codec.Writer
-		for _, field := range []int{len(s.files) - 1, offset, length} {
+		for _, field := range []int{len(s.files) - 1, offset, len(stored)} {
 			extent.PutUint(uint64(field))
 		}
 		for reference := range values.All() {
 			s.entryCount++
 			batch.Set(binary.BigEndian.AppendUint64(newIndexPrefix(reference), s.entryCount), extent)
 		}
-		offset += computeSlotBytes(contentBytes) - slotAlignment
+		return true
+	}
+	if isEncrypted {
+		encryption.VisitCiphertexts(data, func(offset int, stored []byte) { tryAddEntry(offset, stored) })
+	} else {
+		visitPlainEntries(data, tryAddEntry)
 	}
 	return s.index.Commit(&batch)
+}
+
+// visitPlainEntries calls tryAddEntry for what may be an entry of the plain file data, whose slot size is unknown.
+func visitPlainEntries(data []byte, tryAddEntry func(offset int, encoded []byte) bool) {
+	for offset := 0; offset+slotHeaderBytes < len(data); offset += slotAlignment {
+		contentBytes := int(binary.BigEndian.Uint32(data[offset+4:]))
+		length := slotHeaderBytes + contentBytes
+		if contentBytes > 0 && offset+length <= len(data) && offset%computeSlotBytes(contentBytes) == 0 && tryAddEntry(offset, data[offset:][:length]) {
+			offset += computeSlotBytes(contentBytes) - slotAlignment
+		}
+	}
+}
+
+// decryptEntry returns the header and the contents of the entry in stored, the bytes of a slotExtent, or nil if it is damaged.
+func (f *salvageFile) decryptEntry(stored []byte) []byte {
+	slot := decryptSlot(f.cipher, stored)
+	if len(slot) < slotHeaderBytes {
+		return nil
+	}
+	if length := slotHeaderBytes + int(binary.BigEndian.Uint32(slot[4:])); length <= len(slot) {
+		return slot[:length]
+	}
+	return nil
 }
 
 // isWellFormed reports whether All reads the whole of v.
@@ -227,6 +266,9 @@ func (s *Salvage) readSlot(extent slotExtent) (*salvagedSlot, error) {
 		f, encoded := &s.files[extent.fileIndex], make([]byte, extent.length)
 		if _, err := f.handle.ReadAt(encoded, int64(extent.offset)); err != nil {
 			return nil, err
+		}
+		if encoded = f.decryptEntry(encoded); encoded == nil {
+			return nil, fmt.Errorf("offset %d of %s: %w", extent.offset, f.name, ErrInvalidSlot)
 		}
 		values, isState := f.listValues(encoded)
 		s.lastSlot = salvagedSlot{extent: extent, encoded: encoded, values: NewIndex([]Values{values}), isState: isState}

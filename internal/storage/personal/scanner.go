@@ -48,7 +48,7 @@ func (s *Scanner) Get(key txn.Key, locator Locator) (Values, error) {
 			return nil, err
 		}
 	}
-	if contents := decodeSlot(s.findSlot(locator), key, locator.generation); contents != nil {
+	if contents := decodeSlot(decryptSlot(s.store.cipher, s.findSlot(locator)), key, locator.generation); contents != nil {
 		return slices.Clone(contents), nil
 	}
 	// The slot is larger than a window, or was written after the window was read.
@@ -68,19 +68,19 @@ func (s *Scanner) findSlot(locator Locator) []byte {
 // blocks of slot, so it causes no further disk read.
 func (s *Scanner) readWindow(f *slotFile, slot uint32) error {
 	const blockBytes = 4 << 10
-	s.window, s.file, s.firstSlot, s.slotBytes = nil, f.number, slot, f.slotBytes
-	if f.slotBytes > windowBytes {
+	s.window, s.file, s.firstSlot, s.slotBytes = nil, f.number, slot, f.getStoredSlotBytes()
+	if s.slotBytes > windowBytes {
 		return nil
 	}
 	spareBytes := -f.getOffset(slot+1) & (blockBytes - 1)
 	if s.isReverse {
 		spareBytes = f.getOffset(slot) % blockBytes
 	}
-	extraCount := min(int(spareBytes), windowBytes-f.slotBytes) / f.slotBytes
+	extraCount := min(int(spareBytes), windowBytes-s.slotBytes) / s.slotBytes
 	if s.isReverse {
 		s.firstSlot -= uint32(extraCount)
 	}
-	length, err := f.handle.ReadAt(s.buffer[:(1+extraCount)*f.slotBytes], f.getOffset(s.firstSlot))
+	length, err := f.handle.ReadAt(s.buffer[:(1+extraCount)*s.slotBytes], f.getOffset(s.firstSlot))
 	if err != nil && !errors.Is(err, io.EOF) {
 		return err
 	}

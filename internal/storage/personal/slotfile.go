@@ -12,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 )
 
 const (
@@ -58,6 +59,8 @@ type slotFile struct {
 	pool
 	number uint32
 	handle vfs.File
+	// cipher is nil for a plain file.
+	cipher *filecipher.Cipher
 	// slotCount is the length of the array. freeSlots lists its unused elements in ascending order.
 	slotCount uint32
 	freeSlots []uint32
@@ -75,7 +78,15 @@ type slotWrite struct {
 
 func formatFileName(number uint32) string { return fmt.Sprintf("%010d.values", number) }
 
-func (f *slotFile) getOffset(slot uint32) int64 { return int64(slot) * int64(f.slotBytes) }
+// getStoredSlotBytes returns the size of a slot in the file.
+func (f *slotFile) getStoredSlotBytes() int {
+	if f.cipher == nil {
+		return f.slotBytes
+	}
+	return f.slotBytes + filecipher.Overhead
+}
+
+func (f *slotFile) getOffset(slot uint32) int64 { return int64(slot) * int64(f.getStoredSlotBytes()) }
 
 func (f *slotFile) isFull() bool {
 	return len(f.freeSlots) == 0 && f.getOffset(f.slotCount) >= maxFileBytes
@@ -94,8 +105,28 @@ func (f *slotFile) addEntry(key, contents []byte, generation uint32) (slot uint3
 		f.writes = append(f.writes, slotWrite{offset: f.getOffset(slot)})
 	}
 	write := &f.writes[len(f.writes)-1]
-	write.data = append(write.data, make([]byte, f.slotBytes)...)
-	encodeSlot(write.data[len(write.data)-f.slotBytes:], key, contents, generation)
+	write.data = f.appendSlot(write.data, key, contents, generation)
+	return slot
+}
+
+// appendSlot appends the stored form of the slot that holds contents.
+func (f *slotFile) appendSlot(buffer, key, contents []byte, generation uint32) []byte {
+	if f.cipher == nil {
+		buffer = append(buffer, make([]byte, f.slotBytes)...)
+		encodeSlot(buffer[len(buffer)-f.slotBytes:], key, contents, generation)
+		return buffer
+	}
+	slot := make([]byte, f.slotBytes)
+	encodeSlot(slot, key, contents, generation)
+	return f.cipher.AppendCiphertext(buffer, slot, nil)
+}
+
+// decryptSlot returns the result of encodeSlot, or nil if stored fails authentication. cipher is nil for a plain file.
+func decryptSlot(cipher *filecipher.Cipher, stored []byte) []byte {
+	if cipher == nil {
+		return stored
+	}
+	slot, _ := cipher.AppendPlaintext(nil, stored, nil)
 	return slot
 }
 
@@ -109,14 +140,14 @@ func encodeSlot(slot, key, contents []byte, generation uint32) {
 
 // readEntry returns the contents that were stored for key in slot, or ErrInvalidSlot.
 func (f *slotFile) readEntry(key []byte, slot, generation uint32) ([]byte, error) {
-	encoded := make([]byte, f.slotBytes)
+	encoded := make([]byte, f.getStoredSlotBytes())
 	if _, err := f.handle.ReadAt(encoded, f.getOffset(slot)); err != nil && !errors.Is(err, io.EOF) {
 		return nil, err
 	}
-	if contents := decodeSlot(encoded, key, generation); contents != nil {
+	if contents := decodeSlot(decryptSlot(f.cipher, encoded), key, generation); contents != nil {
 		return contents, nil
 	}
-	return nil, fmt.Errorf("slot %d of %s: %w", slot, formatFileName(f.number), ErrInvalidSlot)
+	return nil, fmt.Errorf("slot %d of %s: %w", slot, f.formatName(), ErrInvalidSlot)
 }
 
 // decodeSlot returns the contents of a slot, or nil if it does not hold the entry of key with generation.
@@ -197,7 +228,7 @@ func (f *slotFile) clearUnusedBytes() error {
 		if err := f.writeZeros(info.Size(), f.getOffset(f.slotCount)); err != nil {
 			return err
 		}
-		return fmt.Errorf("%s had %d bytes, expected %d: %w", formatFileName(f.number), info.Size(), f.getOffset(f.slotCount), ErrTruncated)
+		return fmt.Errorf("%s had %d bytes, expected %d: %w", f.formatName(), info.Size(), f.getOffset(f.slotCount), ErrTruncated)
 	}
 	return errors.Join(f.writeZeros(f.getOffset(f.slotCount), info.Size()), f.clearSlots(f.freeSlots))
 }

@@ -8,19 +8,21 @@ import (
 	"maps"
 	"math"
 	"slices"
+	"strings"
 	"sync"
 	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/filesync"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
 
 const (
-	storeFormatVersion = 1
+	storeFormatVersion = 2
 	// stampFileName holds the format version twice, in 4 bytes each, and in 8 the newest checkpoint that reached Finish.
 	stampFileName = "CHECKPOINT"
 	stampBytes    = 16
@@ -70,6 +72,8 @@ type Store struct {
 	fs        vfs.FS
 	directory string
 	stamp     vfs.File
+	// cipher is nil if the files are plain.
+	cipher *filecipher.Cipher
 	// filesMutex guards changes of files, and is held for reading during each read of a file.
 	filesMutex     sync.RWMutex
 	files          map[uint32]*slotFile
@@ -82,12 +86,15 @@ type Store struct {
 }
 
 // OpenStore opens or creates the Store that belongs with rows, whose newest checkpoint has the given
-// number, or 0. It removes every value that this checkpoint does not refer to.
-func OpenStore(fs vfs.FS, directory string, rows *lsm.Store, checkpointNumber uint64) (*Store, error) {
-	s := &Store{fs: fs, directory: directory, files: map[uint32]*slotFile{}, relations: map[relationPrefix]struct{}{}}
+// number, or 0. It removes every value that this checkpoint does not refer to. Unless cipher is nil, it encrypts the plain files.
+func OpenStore(fs vfs.FS, directory string, cipher *filecipher.Cipher, rows *lsm.Store, checkpointNumber uint64) (*Store, error) {
+	s := &Store{fs: fs, directory: directory, cipher: cipher, files: map[uint32]*slotFile{}, relations: map[relationPrefix]struct{}{}}
 	err := s.openStamp(checkpointNumber)
 	if err == nil {
 		err = s.openFiles(rows)
+	}
+	if err == nil {
+		err = s.encryptPlainFiles()
 	}
 	if err == nil {
 		err = s.removeUnlistedFiles()
@@ -124,6 +131,9 @@ func (s *Store) openStamp(checkpointNumber uint64) error {
 	if (versionCopy == version || versionCopy == 0) && version > storeFormatVersion && version <= math.MaxUint8 {
 		return fmt.Errorf("%w: format version is \"%d\", expected \"%d\"", lsm.ErrFormatVersion, version, storeFormatVersion)
 	}
+	if finished == discardedCheckpointNumber {
+		return ErrDiscarded
+	}
 	if finished != checkpointNumber && (finished+1 != checkpointNumber || version == 0) {
 		return fmt.Errorf("personal store is at checkpoint %d, but the rows are at checkpoint %d", finished, checkpointNumber)
 	}
@@ -138,8 +148,8 @@ func (s *Store) writeStamp(checkpointNumber uint64) error {
 	return s.stamp.SyncData()
 }
 
-func (s *Store) getFilePath(number uint32) string {
-	return s.fs.PathJoin(s.directory, formatFileName(number))
+func (s *Store) getFilePath(f *slotFile) string {
+	return s.fs.PathJoin(s.directory, f.formatName())
 }
 
 // encodeRoot lists the files that have a used slot.
@@ -167,14 +177,21 @@ func (s *Store) openFiles(rows *lsm.Store) error {
 	if err := r.Finish(); err != nil {
 		return fmt.Errorf("record %q: %w", rootRecord, err)
 	}
+	names, err := s.fs.List(s.directory)
+	if err != nil {
+		return err
+	}
 	for _, number := range numbers {
-		f := &slotFile{number: uint32(number)}
+		f := &slotFile{number: uint32(number), cipher: s.cipher}
 		allocation, err := rows.GetRecord(formatAllocationRecord(f.number))
 		if err == nil {
 			err = f.decodeAllocation(allocation)
 		}
+		if !slices.Contains(names, f.formatName()) && slices.Contains(names, formatFileName(f.number)) {
+			f.cipher = nil
+		}
 		if err == nil {
-			err = s.openFile(f)
+			err = s.openHandle(f)
 		}
 		if err == nil {
 			err = f.clearUnusedBytes()
@@ -186,8 +203,14 @@ func (s *Store) openFiles(rows *lsm.Store) error {
 	return nil
 }
 
-func (s *Store) openFile(f *slotFile) (err error) {
-	if f.handle, err = s.fs.OpenReadWrite(s.getFilePath(f.number), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption); err != nil {
+// openFile opens or creates f, in the form that the Store writes.
+func (s *Store) openFile(f *slotFile) error {
+	f.cipher = s.cipher
+	return s.openHandle(f)
+}
+
+func (s *Store) openHandle(f *slotFile) (err error) {
+	if f.handle, err = s.fs.OpenReadWrite(s.getFilePath(f), vfs.WriteCategoryUnspecified, vfs.RandomReadsOption); err != nil {
 		return err
 	}
 	s.filesMutex.Lock()
@@ -200,14 +223,16 @@ func (s *Store) removeFile(f *slotFile) error {
 	s.filesMutex.Lock()
 	delete(s.files, f.number)
 	s.filesMutex.Unlock()
-	return errors.Join(f.handle.Close(), s.fs.Remove(s.getFilePath(f.number)))
+	return errors.Join(f.handle.Close(), s.fs.Remove(s.getFilePath(f)))
 }
 
 func (s *Store) removeUnlistedFiles() error {
 	names, err := s.fs.List(s.directory)
 	for _, name := range names {
 		var number uint32
-		if _, parseError := fmt.Sscanf(name, "%d.values", &number); parseError == nil && s.files[number] == nil {
+		_, parseError := fmt.Sscanf(name, "%d.", &number)
+		isListed := s.files[number] != nil && s.files[number].formatName() == name
+		if parseError == nil && isSlotFile(name) && !isListed || strings.HasSuffix(name, conversionSuffix) {
 			err = errors.Join(err, s.fs.Remove(s.fs.PathJoin(s.directory, name)))
 		}
 	}
@@ -235,7 +260,7 @@ func (s *Store) useFile(number uint32, read func(*slotFile) error) error {
 	}
 	f := s.files[number]
 	if f == nil {
-		return fmt.Errorf("%s does not exist: %w", formatFileName(number), ErrInvalidSlot)
+		return fmt.Errorf("file %d does not exist: %w", number, ErrInvalidSlot)
 	}
 	return read(f)
 }

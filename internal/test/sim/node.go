@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math/bits"
 	"math/rand/v2"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -118,6 +120,14 @@ func (n *node) sendDirectly(m message.Message) {
 	n.simulation.network.send(m, n.route(m.To))
 }
 
+// newCipher returns nil in half of the seeds. No event depends on the random nonces.
+func (n *node) newCipher() *filecipher.Cipher {
+	if bits.OnesCount64(n.simulation.options.Seed)%2 == 0 {
+		return nil
+	}
+	return filecipher.New(filecipher.Key{byte(n.id)})
+}
+
 func (n *node) start() {
 	if n.executor != nil {
 		return
@@ -143,6 +153,7 @@ func (n *node) start() {
 		Storage: raftlog.Options{
 			SegmentBytes: 16 << 10, SegmentAge: 2 * time.Second, PreallocationBytes: 1 << 10, CacheBytes: s.getLogCacheBytes(),
 			UnsafeTrustDisk: s.options.Defect == VoteWithEmptyDisk, MarkFS: n.memoryFiles, MarkPath: markPath, ExclusionDelay: s.getExclusionDelay(),
+			Cipher: n.newCipher(),
 		},
 		GetEraLead:    func() time.Duration { return sequencer.ComputeEraLead(x.GetMaxRoundTrip()) },
 		IsClockUsable: n.clock.IsUsable, Retention: logserver.Retention{MaxAge: s.options.LogRetention, MaxRegionBytes: s.options.RegionRetentionBytes},
