@@ -16,7 +16,7 @@ import (
 // A sequence has one row in each region, and a row in home Global once setval has been called:
 //
 //	in a region, counterRelation   a list of regionCounter, the newest first
-//	in Global, counterRelation     a Reservation whose Index and DrawnCount are 0
+//	in Global, counterRelation     a Reservation whose Index is 0
 
 // MaxRetainedCounterCount bounds the counters in a region's row. The older ones serve the retries of transactions that
 // have called setval.
@@ -27,25 +27,27 @@ type Reservation struct {
 	// Generation counts the calls of setval. Base and SkippedCount are from the last that restarted all regions, if there was one.
 	// Later calls may have moved Base by less than one increment.
 	Generation, Base, SkippedCount int64
-	// Index is the number of values that the region had reserved before. DrawnCount is a lower bound of those up to the
-	// highest that a session has drawn.
-	Index, DrawnCount int64
+	// Index is the number of values that the region had reserved before.
+	Index int64
 	// Floor, unless it is 0, is the number of values from Base that a forward setval has skipped. The regions beyond its value
 	// keep their counters, and so repeat none of their values.
 	Floor int64
-	// counterGenerations is a row with GetCounterGeneration of each region, or is empty if all equal Generation.
-	counterGenerations string
+	// regionResets is a row with the regionReset of each region. It is empty after a restart of all.
+	regionResets string
 }
 
+// regionReset is the Generation in which a region's counter started, and the Floor of that region's own last setval.
+type regionReset struct{ generation, floor int64 }
+
 // regionCounter counts the values that a region has reserved since the setval with generation.
-type regionCounter struct{ generation, reservedCount, drawnCount int64 }
+type regionCounter struct{ generation, reservedCount int64 }
 
 var sequenceRoutines = []plpgsql.SystemRoutine{
 	defineInternalRoutine("reserve_values", value.Bytea, homedEffects, reserveValues, "counter_id", "count"),
 	defineInternalRoutine("set_counter", value.Void, globalEffects, setCounter, "counter_id", "base", "skipped_count"),
 	defineInternalRoutine("reserve_values_from", value.Bytea, homedEffects, reserveValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("advance_counter", value.Void, globalEffects, advanceCounter,
-		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "restarted_regions", "phase", "step", "max_replaced_floor"),
+		"counter_id", "base", "skipped_count", "start_base", "floor_count", "region_count", "region_index", "phase", "step", "max_replaced_floor", "restarts_region"),
 	defineInternalRoutine("reserve_retained_values", value.Int8, homedEffects, reserveRetainedValues, "counter_id", "count", "generation", "min_index"),
 	defineInternalRoutine("restore_counter", value.Void, globalEffects, restoreCounter, "counter_id", "generation", "region_count", "data"),
 }
@@ -60,18 +62,27 @@ func IsCounterRow(key txn.Key) bool { return key.GetRelation() == counterRelatio
 
 // GetCounterGeneration returns the Generation in which the current counter of region started.
 func (r Reservation) GetCounterGeneration(region txn.Home) int64 {
-	generation := r.Generation
-	for home, rest := txn.Home(0), row.Row(r.counterGenerations); home <= region && len(rest) > 0; home++ {
-		rest = decodeIntegers(rest, &generation)
-	}
-	return generation
+	return r.getRegionReset(region).generation
 }
 
-// decodeCounters also returns the index of the counter with generation, or -1. Earlier releases wrote one counter, without drawnCount.
+// GetFloor returns the Floor that applies to region. No other region's setval lowers it below that of its own.
+func (r Reservation) GetFloor(region txn.Home) int64 {
+	return max(r.Floor, r.getRegionReset(region).floor)
+}
+
+func (r Reservation) getRegionReset(region txn.Home) regionReset {
+	reset := regionReset{generation: r.Generation}
+	for home, rest := txn.Home(0), row.Row(r.regionResets); home <= region && len(rest) > 0; home++ {
+		rest = decodeIntegers(rest, &reset.generation, &reset.floor)
+	}
+	return reset
+}
+
+// decodeCounters also returns the index of the counter with generation, or -1. Earlier releases wrote one counter.
 func decodeCounters(stored row.Row, generation int64) (counters []regionCounter, index int) {
 	for len(stored) > 0 {
 		var counter regionCounter
-		stored = decodeIntegers(stored, &counter.generation, &counter.reservedCount, &counter.drawnCount)
+		stored = decodeIntegers(stored, &counter.generation, &counter.reservedCount)
 		counters = append(counters, counter)
 	}
 	return counters, slices.IndexFunc(counters, func(counter regionCounter) bool { return counter.generation == generation })
@@ -79,17 +90,15 @@ func decodeCounters(stored row.Row, generation int64) (counters []regionCounter,
 
 func encodeCounters(counters []regionCounter) (stored row.Row) {
 	for _, counter := range counters[:min(len(counters), MaxRetainedCounterCount)] {
-		stored = stored.AppendInt(counter.generation).AppendInt(counter.reservedCount).AppendInt(counter.drawnCount)
+		stored = stored.AppendInt(counter.generation).AppendInt(counter.reservedCount)
 	}
 	return stored
 }
 
-// reserveValues returns the index, at least minIndex, of the first of count values. Its caller draws that one at once.
+// reserveValues returns the index, at least minIndex, of the first of count values.
 func (c *regionCounter) reserveValues(count, minIndex int64) int64 {
 	index := max(c.reservedCount, minIndex)
-	if c.reservedCount = index + count; count > 0 {
-		c.drawnCount = index + 1
-	}
+	c.reservedCount = index + count
 	return index
 }
 
@@ -108,7 +117,7 @@ func (r Reservation) EncodeCounter(region txn.Home, count int64) row.Row {
 
 // DecodeReservation decodes the result of NewReservation, or the row in home Global.
 func DecodeReservation(stored row.Row) (r Reservation) {
-	r.counterGenerations = string(decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index, &r.Floor, &r.DrawnCount))
+	r.regionResets = string(decodeIntegers(stored, &r.Generation, &r.Base, &r.SkippedCount, &r.Index, &r.Floor))
 	return r
 }
 
@@ -117,7 +126,7 @@ func (r Reservation) encode(isBeforeVersion3 bool) row.Row {
 	if isBeforeVersion3 {
 		return encoded
 	}
-	return append(encoded.AppendInt(r.Floor).AppendInt(r.DrawnCount), r.counterGenerations...)
+	return append(encoded.AppendInt(r.Floor), r.regionResets...)
 }
 
 // GetBase returns the value of sequence from which r counts.
@@ -128,11 +137,11 @@ func (r Reservation) GetBase(sequence *catalog.Sequence) int64 {
 	return r.Base
 }
 
-// FindFloorIndex returns the number of values of region that r.Floor skips.
+// FindFloorIndex returns the number of values of region that GetFloor skips.
 func (r Reservation) FindFloorIndex(sequence *catalog.Sequence, region txn.Home, regionCount int) int64 {
-	base := r.GetBase(sequence)
-	first, hasFirst := sequence.FindValue(region, regionCount, base, r.Floor, 0)
-	return int64(sort.Search(int(r.Floor), func(index int) bool {
+	base, floor := r.GetBase(sequence), r.GetFloor(region)
+	first, hasFirst := sequence.FindValue(region, regionCount, base, floor, 0)
+	return int64(sort.Search(int(floor), func(index int) bool {
 		found, exists := sequence.FindValue(region, regionCount, base, r.SkippedCount, int64(index))
 		return !exists || hasFirst && (found == first || (found > first) == (sequence.Increment > 0))
 	}))
@@ -168,7 +177,6 @@ func reserveValues(c *eval.Context, arguments []value.Value) (value.Value, error
 		current = counters[index]
 		counters = slices.Delete(counters, index, index+1)
 	}
-	reservation.DrawnCount = current.drawnCount
 	reservation.Index = current.reserveValues(arguments[1].GetInt(), minIndex)
 	if stored = encodeCounters(slices.Insert(counters, 0, current)); c.IsBeforeVersion3 {
 		stored = reservation.EncodeCounter(c.Home, current.reservedCount)

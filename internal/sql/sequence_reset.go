@@ -18,17 +18,21 @@ func updateGlobalCounter(c *eval.Context, counterID value.Value, update func(Res
 	return value.Null, putSystemRow(c, key, update(DecodeReservation(stored)).encode(c.IsBeforeVersion3))
 }
 
-// startGeneration returns r with another Generation, in which only restartedRegions have new counters.
-func (r Reservation) startGeneration(generation, regionCount int64, restartedRegions txn.HomeSet) Reservation {
-	var generations row.Row
-	for region := range txn.Home(regionCount) {
-		if restartedRegions.Contains(region) {
-			generations = generations.AppendInt(generation)
-		} else {
-			generations = generations.AppendInt(r.GetCounterGeneration(region))
-		}
+func (r Reservation) listRegionResets(regionCount int64) []regionReset {
+	resets := make([]regionReset, regionCount)
+	for region := range resets {
+		resets[region] = r.getRegionReset(txn.Home(region))
 	}
-	r.Generation, r.counterGenerations = generation, string(generations)
+	return resets
+}
+
+// startGeneration returns r with another Generation. resets is indexed by region.
+func (r Reservation) startGeneration(generation int64, resets []regionReset) Reservation {
+	var encoded row.Row
+	for _, reset := range resets {
+		encoded = encoded.AppendInt(reset.generation).AppendInt(reset.floor)
+	}
+	r.Generation, r.regionResets = generation, string(encoded)
 	return r
 }
 
@@ -53,8 +57,9 @@ type CounterAdvance struct {
 	// Phase is the distance to Base from the last value that the sequence would have drawn without setval.
 	Phase, Increment int64
 	RegionCount      int
-	// RestartedRegions start again at Floor.
-	RestartedRegions txn.HomeSet
+	// Region is the gateway's. It starts again at Floor if RestartsRegion is set.
+	Region         txn.Home
+	RestartsRegion bool
 	// MaxReplacedFloor is the highest floor that the call may lower. A higher one is from a concurrent setval, which is
 	// then ordered after this call.
 	MaxReplacedFloor int64
@@ -62,9 +67,9 @@ type CounterAdvance struct {
 
 // NewCall returns the call that performs a. It is NewCounterReset if the sequence no longer counts from a.Base, in any phase.
 func (a CounterAdvance) NewCall(counterID, base int64, isDrawn bool) InternalCall {
-	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7, $8, $9, $10)",
-		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.RestartedRegions), a.Phase, a.Increment,
-		a.MaxReplacedFloor)
+	return newIntegerCall("CALL domicile.advance_counter($1, $2, $3, $4, $5, $6, $7, $8, $9, $10, $11)",
+		counterID, base, value.NewBool(isDrawn).GetInt(), a.Base, a.Floor, int64(a.RegionCount), int64(a.Region), a.Phase, a.Increment,
+		a.MaxReplacedFloor, value.NewBool(a.RestartsRegion).GetInt())
 }
 
 func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -74,12 +79,16 @@ func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, erro
 			return current.restartAllRegions(arguments)
 		}
 		base, floor := arguments[3].GetInt(), arguments[4].GetInt()
-		lowersFloor := floor < current.Floor || floor == current.Floor && base != current.Base && (base < current.Base) == (increment > 0)
-		if lowersFloor && current.Floor > arguments[9].GetInt() {
-			return current.startGeneration(current.Generation+1, arguments[5].GetInt(), 0)
+		currentFloor := current.GetFloor(txn.Home(arguments[6].GetInt()))
+		lowersFloor := floor < currentFloor || floor == currentFloor && base != current.Base && (base < current.Base) == (increment > 0)
+		resets := current.listRegionResets(arguments[5].GetInt())
+		own := &resets[arguments[6].GetInt()]
+		if lowersFloor && currentFloor > arguments[9].GetInt() {
+			own.floor = max(own.floor, floor)
+		} else if current.Base, current.Floor, own.floor = base, floor, floor; arguments[10].GetInt() != 0 {
+			own.generation = current.Generation + 1
 		}
-		current.Base, current.Floor = base, floor
-		return current.startGeneration(current.Generation+1, arguments[5].GetInt(), txn.HomeSet(arguments[6].GetInt()))
+		return current.startGeneration(current.Generation+1, resets)
 	})
 }
 
@@ -87,7 +96,7 @@ func advanceCounter(c *eval.Context, arguments []value.Value) (value.Value, erro
 // It does nothing unless the sequence has generation.
 func NewCounterRestoration(counterID, generation int64, regionCount int, earlier Reservation) InternalCall {
 	call := newIntegerCall("CALL domicile.restore_counter($1, $2, $3, $4)", counterID, generation, int64(regionCount))
-	earlier.Index, earlier.DrawnCount = 0, 0
+	earlier.Index = 0
 	call.Arguments = append(call.Arguments, value.NewBytea(earlier.encode(false)))
 	return call
 }
@@ -97,6 +106,7 @@ func restoreCounter(c *eval.Context, arguments []value.Value) (value.Value, erro
 		if current.Generation != arguments[1].GetInt() {
 			return current
 		}
-		return DecodeReservation(arguments[3].GetBytes()).startGeneration(current.Generation+1, arguments[2].GetInt(), 0)
+		earlier := DecodeReservation(arguments[3].GetBytes())
+		return earlier.startGeneration(current.Generation+1, earlier.listRegionResets(arguments[2].GetInt()))
 	})
 }

@@ -4,15 +4,14 @@ import (
 	"math"
 	"math/big"
 
-	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A region repeats values only if a setval rewinds the caller's region: its value precedes one that this region has drawn, or
-// the last restart of the sequence. Any other setval only moves sql.Reservation.Floor, and the counters stay. Within the region's
-// last reservation only one gateway knows what was drawn, so such a call restarts that region alone.
+// A setval restarts all regions only if its value is not past the last restart of the sequence. Any other call moves
+// sql.Reservation.Floor, and restarts the caller's region if that may have drawn past the value. The other regions keep their
+// counters: a late forward call cannot be told from a deliberate rewind, and must not make them repeat values.
 
 func (a *Allocator) findFloorIndex(sequence *catalog.Sequence, r sql.Reservation) int64 {
 	return r.FindFloorIndex(sequence, a.region, a.topology.GetRegions().Count())
@@ -106,37 +105,25 @@ func (s *State) planReset(sequence *catalog.Sequence, base int64, isDrawn, follo
 		return resetPlan{}, err
 	}
 	alignedBase, floor := computeFloor(sequence, &start, base, isDrawn)
-	drawnCount := start.DrawnCount
-	if unreached := s.listUnreachedPublications(sequence.CounterID); len(unreached) > 0 &&
-		unreached[0].start.GetCounterGeneration(a.region) == start.GetCounterGeneration(a.region) {
-		// The call replaces that of a discarded attempt, so the draws after that one restart no other region.
-		drawnCount = unreached[0].start.DrawnCount
+	if floor < max(start.SkippedCount, 1) {
+		return resetPlan{start: start}, nil
 	}
 	skipsValue := func(drawn int64) bool {
 		return base == drawn && isDrawn || base != drawn && (base > drawn) == (sequence.Increment > 0)
 	}
-	skipsValues := func(from, count int64) bool {
-		last, exists := sequence.FindValue(a.region, regionCount, from, start.SkippedCount, max(count-1, 0))
-		return exists && (count == 0 || skipsValue(last))
-	}
+	lastReserved, exists := sequence.FindValue(a.region, regionCount, alignedBase, start.SkippedCount, max(start.Index-1, 0))
+	skipsReservedValues := exists && (start.Index == 0 || skipsValue(lastReserved))
 	advance := &sql.CounterAdvance{
 		Base: alignedBase, Floor: floor, Phase: measurePhase(sequence, base), Increment: sequence.Increment, RegionCount: regionCount,
-		MaxReplacedFloor: math.MaxInt64,
+		Region: a.region, MaxReplacedFloor: math.MaxInt64,
 	}
 	skipsCurrentValue := skipsValue(s.currentValues[sequence.CounterID] + alignedBase - start.Base)
 	if s.drawnCounters[sequence.CounterID] && skipsCurrentValue {
 		// The draw was past the floor of its time, so a higher floor is the request's own or concurrent with it.
 		advance.MaxReplacedFloor = s.getPublishedFloor(sequence.CounterID)
 	}
-	switch {
-	case floor < max(start.SkippedCount, 1):
-		advance = nil
-	case followsDraw && skipsCurrentValue, skipsValues(alignedBase, start.Index):
-	case skipsValues(start.Base, drawnCount):
-		advance.RestartedRegions = txn.NewHomeSet(a.region)
-	default:
-		advance = nil
-	}
+	isForward := followsDraw && skipsCurrentValue || skipsReservedValues
+	advance.RestartsRegion = !isForward
 	return resetPlan{start, advance}, nil
 }
 

@@ -62,6 +62,9 @@ func (s *State) PrepareReset(sequence *catalog.Sequence, base int64, isDrawn, fo
 			plan = earlier.resetPlan
 		} else if plan, err = s.planReset(sequence, base, isDrawn, followsDraw); err != nil {
 			return nil, err
+		} else if isUnpublished && plan.advance != nil {
+			// One write publishes both calls, so it replaces every floor that the earlier one would.
+			plan.advance.MaxReplacedFloor = max(plan.advance.MaxReplacedFloor, earlier.advance.MaxReplacedFloor)
 		}
 		h.plans[id] = plan
 	}

@@ -51,7 +51,7 @@ func (s *State) reserveEarlierValues(shared *reservedValues, sequence *catalog.S
 	}
 	if r.remainingCount > 0 {
 		return r, nil
-	} else if shared.remainingCount > 0 && shared.GetCounterGeneration(a.region) == generation && shared.Floor == r.Floor && shared.Base == r.Base {
+	} else if shared.remainingCount > 0 && shared.GetCounterGeneration(a.region) == generation && shared.GetFloor(a.region) == r.GetFloor(a.region) && shared.Base == r.Base {
 		return shared, nil
 	}
 	count := r.chooseCount(sequence)

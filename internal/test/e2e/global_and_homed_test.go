@@ -71,7 +71,8 @@ func TestTransactionNeedsOnlyTheHomesThatItUses(t *testing.T) {
 			{"setval('blocks', nextval('blocks') + 100)", "103", "1000000002"},
 			{"setval('blocks', 500, false)", "500", "1000000003"},
 			{"setval('blocks', 1000000010)", "3000000001", "1000000011"},
-			{"setval('blocks', 7)", "8", "1000000001"},
+			{"setval('blocks', 7)", "8", "1000000012"},
+			{"setval('blocks', 1, false)", "1", "1000000001"},
 			{"setval('blocks', 20), nextval('blocks')", "22", "1000000002"},
 		} {
 			eu.query("SELECT " + step[0])

@@ -60,6 +60,40 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 		}
 	})
 
+	for name, text := range map[string]string{
+		"an earlier request": "SELECT setval('numbers', currval('numbers') + 100)",
+		"before a savepoint": "BEGIN; SELECT nextval('numbers'); SAVEPOINT a; SELECT setval('numbers', currval('numbers') + 100); COMMIT",
+	} {
+		t.Run("behind its region, with a draw from "+name, func(t *testing.T) {
+			eu, us := openSessions(t)
+			eu.query("SELECT max(nextval('numbers')) FROM generate_series(1, 100)")
+			connect(t, cluster, "eu-b").query("SELECT max(nextval('numbers')) FROM generate_series(1, 5000)")
+			eu.query(text)
+			eu.requireRows("1", "SELECT -currval('numbers') + nextval('numbers')")
+			us.continueSession(eu)
+			us.requireRows("1000000002", "SELECT nextval('numbers')")
+		})
+	}
+
+	for _, base := range []string{"1000000002", "1000000500"} {
+		t.Run("below another region's own call, which no draw has followed", func(t *testing.T) {
+			eu, us := openSessions(t)
+			us.query("SELECT nextval('numbers'), nextval('numbers'), setval('numbers', " + base + ")")
+			eu.continueSession(us)
+			eu.requireRows("10|11", "SELECT setval('numbers', 10), nextval('numbers')")
+			us.continueSession(eu)
+			us.requireRows("1", "SELECT nextval('numbers') - "+base)
+		})
+	}
+
+	t.Run("two rewinds after a draw, below an earlier call", func(t *testing.T) {
+		eu, us := openSessions(t)
+		eu.query("SELECT setval('numbers', 3000)")
+		eu.requireRows("3001|10|20|21", "SELECT nextval('numbers'), setval('numbers', 10), setval('numbers', 20), nextval('numbers')")
+		us.continueSession(eu)
+		us.requireRows("1000000002", "SELECT nextval('numbers')")
+	})
+
 	t.Run("below the value of an earlier call", func(t *testing.T) {
 		eu, us := openSessions(t)
 		eu.query("SELECT nextval('numbers')")
@@ -109,9 +143,9 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 		})
 	}
 
-	for name, test := range map[string]struct{ base, condition, expectedDraw string }{
-		"forward":  {"nextval('numbers') + 100", "> 5200", "1000000002"},
-		"backward": {"1000", "= 1001", "1000000001"},
+	for name, test := range map[string]struct{ base, condition string }{
+		"forward":  {"nextval('numbers') + 100", "> 5200"},
+		"backward": {"1000", "= 1001"},
 	} {
 		t.Run(name+" after a draw at a gateway with an overtaken reservation", func(t *testing.T) {
 			eu, us := openSessions(t)
@@ -120,7 +154,7 @@ func TestSetvalRepeatsNoValueByItself(t *testing.T) {
 			eu.query("INSERT INTO seeds VALUES (nextval('numbers')); SELECT setval('numbers', " + test.base + ")")
 			eu.requireRows("t", "SELECT nextval('numbers') "+test.condition)
 			us.continueSession(eu)
-			us.requireRows(test.expectedDraw, "SELECT nextval('numbers')")
+			us.requireRows("1000000002", "SELECT nextval('numbers')")
 		})
 	}
 

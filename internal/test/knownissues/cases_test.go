@@ -13,8 +13,6 @@ var testCases = []testCase{
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
-	{"F171", setSequenceBehindOtherDraw, nil, deterministic, `^us drew its first value again$`},
-	{"F171", setSequenceAfterSavepoint, nil, race, `^us drew its first value again$`},
 
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
