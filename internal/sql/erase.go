@@ -36,7 +36,7 @@ func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) 
 	if err != nil {
 		return err
 	}
-	if holder == formerHolder && reach.formerBackupTimes == nil {
+	if holder == formerHolder && reach.formerBackupTimes == nil && reach.releases == nil {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "no backup has a former holder of subject_id that is not erased")
 	}
 	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
@@ -70,13 +70,24 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 	}
 	reach.holder = holder
 	isKeyReused, err := reach.resolveLostKeys(c, tables, home)
-	if err != nil || holder == formerHolder {
+	if err != nil {
 		return reach, err
 	}
-	if holder == "" && (isKeyReused || tables.ambiguousBackups != nil) || holder == bothHolders && tables.hasUnknownTable {
+	reuse, err := findKeyReuse(c, backups, tables.certain, home, id)
+	if err != nil {
+		return reach, err
+	}
+	formerHolderRows, err := reuse.listFormerHolderRows(c, home, reach.roots)
+	if reach.releases = reuse.releases; err != nil {
+		return reach, err
+	} else if holder == formerHolder {
+		reach.OwnedRows = formerHolderRows
+		return reach, reuse.markErased(c, backups, named, home, id, holder)
+	}
+	if isKeyReused = isKeyReused || reuse.releases != nil; holder == "" && (isKeyReused || tables.ambiguousBackups != nil) || holder == bothHolders && tables.hasUnknownTable {
 		var formerBackups []catalog.BackupSummary
 		if isKeyReused && holder == "" {
-			reach.holder, formerBackups = currentHolder, catalog.SelectBackups(backups, reach.formerBackupTimes)
+			reach.holder, formerBackups = currentHolder, append(catalog.SelectBackups(backups, reach.formerBackupTimes), reuse.backups...)
 		}
 		if !c.IsDeferredCall {
 			return reach, newAmbiguityError(c.Catalog, name, tables, formerBackups)
@@ -92,6 +103,12 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		}
 		reach.OwnedRows = append(reach.OwnedRows, rows...)
 	}
+	if reach.holder == currentHolder {
+		reach.OwnedRows = mergeLists(formerHolderRows, reach.OwnedRows)[len(formerHolderRows):]
+	}
+	if err := reuse.markErased(c, backups, named, home, id, reach.holder); err != nil {
+		return reach, err
+	}
 	reach.MovedRows, err = table.SelectMovedRows(c, home, reach.OwnedRows)
 	return reach, err
 }
@@ -104,7 +121,7 @@ func eraseTable(c *eval.Context, t catalog.TableSummary, home txn.Home, id value
 	} else if _, isDropped := c.Catalog.FindDroppedTable(t.TableIdentity); !isDropped || !isKey {
 		return nil, nil
 	}
-	return table.ListFormerRows(c, home, table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))})
+	return table.ListFormerRows(c, home, table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, 0)
 }
 
 // resolveNamedTable is table.ResolveSubject for the table with the given name, or else for the last dropped one that the

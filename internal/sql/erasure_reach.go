@@ -36,6 +36,8 @@ type ErasureReach struct {
 	formerBackupTimes []txn.Time
 	// keyLosses extends formerBackupTimes to the backups that the earlier cluster took after a restore had listed them.
 	keyLosses []catalog.RestorePoint
+	// releases adds the backups that precede one of them.
+	releases []table.KeyRelease
 	// restoredTimes is the result of catalog.Catalog.ListRestoredTimes.
 	restoredTimes []txn.Time
 	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
@@ -149,12 +151,9 @@ func (e ErasureReach) findSubject(t catalog.TableSummary) (table.Partition, bool
 	return table.Partition{Table: t.TableIdentity, Value: string(key.AppendKey(nil))}, exists
 }
 
-// AppliesTo reports whether the erasure's key names its subject in a backup with the catalog c and a position at backupTime.
-func (e ErasureReach) AppliesTo(c *catalog.Catalog, backupTime txn.Time) bool {
-	if slices.Contains(e.formerBackupTimes, backupTime) || slices.ContainsFunc(e.keyLosses, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) }) {
-		return e.holder != currentHolder
-	}
-	return e.holder != formerHolder
+// hasLostHolder reports whether the erasure's key names a subject that a restore has lost, in a backup with the catalog c and a position at backupTime.
+func (e ErasureReach) hasLostHolder(c *catalog.Catalog, backupTime txn.Time) bool {
+	return slices.Contains(e.formerBackupTimes, backupTime) || slices.ContainsFunc(e.keyLosses, func(p catalog.RestorePoint) bool { return p.IsDiverged(c, backupTime) })
 }
 
 // ListRoots returns the subject's own rows in a backup with the catalog c. c may lack their tables.
@@ -221,6 +220,12 @@ func (e ErasureReach) encode() string {
 	codec.PutList(&w, e.restoredTimes, encodeBackupTime)
 	codec.PutList(&w, e.keyLosses, encodeRestorePoint)
 	codec.PutList(&w, e.undecidedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
+	codec.PutList(&w, e.releases, func(release table.KeyRelease, w *codec.Writer) {
+		encodeIdentity(release.Table, w)
+		w.PutInt(int64(release.Time))
+		w.PutString(string(release.Kind))
+		w.PutBytes(release.RowKey)
+	})
 	return string(w)
 }
 
@@ -246,6 +251,9 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach.restoredTimes = codec.GetList(&r, decodeBackupTime)
 	reach.keyLosses = codec.GetList(&r, decodeRestorePoint)
 	reach.undecidedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
+	reach.releases = codec.GetList(&r, func(r *codec.Reader) table.KeyRelease {
+		return table.KeyRelease{Table: decodeIdentity(r), Time: txn.Time(r.GetInt()), Kind: catalog.EventKind(r.GetString()), RowKey: r.GetBytes()}
+	})
 	return reach
 }
 

@@ -30,11 +30,12 @@ func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, for
 		details = append(details, fmt.Sprintf("The nodes have not read the backups %q since the upgrade. Repeat the call.", listBackupNames(tables.ambiguousBackups)))
 	}
 	if formerBackups != nil {
-		details = append(details, fmt.Sprintf("The backups %q have a subject with this key, which a restore lost. The key may have been reused.", listBackupNames(formerBackups)))
+		details = append(details, fmt.Sprintf("The backups %q may have a subject with this key that was deleted, or lost in a restore. The key may have been reused.", listBackupNames(formerBackups)))
 	}
 	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may name another data subject in a backup`, name).
 		WithDetail("%s", strings.Join(details, " ")).
-		WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if all are one subject, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
+		WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if all are one subject, or else '%s' or, for an earlier holder of the key, '%s'. Or delete the backups.",
+			bothHolders, currentHolder, formerHolder)
 }
 
 func listBackupNames(backups []catalog.BackupSummary) (names []string) {

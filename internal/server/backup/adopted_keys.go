@@ -10,14 +10,10 @@ import (
 )
 
 // markAdoptedKeys does for the backups of a take-over what importLostKeys and buildHistoryRows do for those of a restore.
-func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) error {
-	_, c, err := a.loadFreshEra()
-	if err != nil {
-		return err
-	}
+func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	m, ctx := a.newImporter(ctx, j)
 	submitCall := func(call sql.InternalCall) { m.group.Go(func() error { return m.write(ctx, call, nil) }) }
-	for _, newer := range a.listNewerBackups(j.request, c) {
+	for _, newer := range a.listNewerBackups(j.request) {
 		batches := map[txn.RelationID][]txn.Key{}
 		submitBatch := func(id txn.RelationID) {
 			submitCall(sql.NewLostKeyMarking(newer.tables[id], newer.time, batches[id]))

@@ -94,6 +94,7 @@ func (a *Agent) Run(ctx context.Context) error {
 	repairer.Go(func() { a.repairSummaries(ctx) })
 	repairer.Go(func() { a.repairRegistry(ctx) })
 	repairer.Go(func() { a.repairSequences(ctx) })
+	repairer.Go(func() { a.sweepKeyReleases(ctx) })
 	a.purger.run(ctx)
 	a.jobs.stop()
 	return nil

@@ -31,6 +31,10 @@ type erasedSubjects struct {
 	segmentNames []string
 	// lacksOwnerRow is set once the subject of a row has depended on a row that those segments lack.
 	lacksOwnerRow bool
+	// postponed holds the entries whose subject depends on a row that the backup may yet write, or that could not be read.
+	postponed []archive.Erasure
+	// postponementErr is the cause of the last of those.
+	postponementErr error
 }
 
 // loadCatalog returns the catalog and the position of b.
@@ -68,7 +72,7 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 			s.settledThrough[entry.WriterRestoredAt] = max(s.settledThrough[entry.WriterRestoredAt], entry.Position.Time)
 		}
 	}
-	entries, s.unsettled = append(entries, s.unsettled...), nil
+	entries, s.unsettled, s.postponed, s.postponementErr = slices.Concat(entries, s.unsettled, s.postponed), nil, nil, nil
 	for _, entry := range entries {
 		switch isTentative := entry.Kind == archive.Tentative; {
 		case entry.Kind == archive.Settlement, isTentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt]:
@@ -78,7 +82,10 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 		case !isTentative && s.precedesBackup(entry):
 			// Values that were written after an erasure are new data.
 		default:
-			keys, links := s.listUnrecorded(entry, txn.Home(slices.Index(b.Regions, b.Region)))
+			keys, links, lookupErr := s.listUnrecorded(b, entry)
+			if lookupErr != nil {
+				s.postponed, s.postponementErr = append(s.postponed, entry), lookupErr
+			}
 			for _, key := range keys {
 				s.keys[string(key)] = true
 			}
@@ -100,10 +107,27 @@ func (s *erasedSubjects) precedesBackup(entry archive.Erasure) bool {
 	return entry.Position.Time <= entry.WriterRestoredAt && sql.DecodeErasure(entry.Row).AcknowledgedAt <= s.seal.Time
 }
 
-// listUnrecorded returns what entry, an erasure of home, adds to s.
-func (s *erasedSubjects) listUnrecorded(entry archive.Erasure, home txn.Home) ([]txn.Key, []catalog.Link) {
-	keys, links := s.translateErasure(sql.DecodeErasure(entry.Row), home, entry.IsFromSuccessor)
-	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }), links
+// listUnrecorded returns what entry adds to s, the subjects of b.
+func (s *erasedSubjects) listUnrecorded(b *archive.Backup, entry archive.Erasure) ([]txn.Key, []catalog.Link, error) {
+	home := txn.Home(slices.Index(b.Regions, b.Region))
+	keys, links, err := s.translateErasure(sql.DecodeErasure(entry.Row), home, entry.IsFromSuccessor, func(key txn.Key) (bool, error) { return s.hasRow(b, key) })
+	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }), links, err
+}
+
+// hasRow returns errBackupRunning if b lacks key and is incomplete.
+func (s *erasedSubjects) hasRow(b *archive.Backup, key txn.Key) (bool, error) {
+	manifest, manifestErr := b.ReadManifest()
+	var names []string
+	for _, segment := range manifest.Segments {
+		names = append(names, segment.Name)
+	}
+	if errors.Is(manifestErr, archive.ErrIncomplete) {
+		names, manifestErr = s.segmentNames, errBackupRunning
+	}
+	if stored, err := s.finder.FindRow(b, names, key); stored != nil || err != nil {
+		return stored != nil, err
+	}
+	return false, manifestErr
 }
 
 func (s *erasedSubjects) newFilter(b *archive.Backup) archive.Filter {

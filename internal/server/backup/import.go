@@ -178,7 +178,7 @@ func loadRestoreFilter(b *archive.Backup) (*catalog.Catalog, archive.Filter, err
 		subjects.segmentNames = append(subjects.segmentNames, segment.Name)
 	}
 	_, err = subjects.readLedger(b, nil)
-	return subjects.catalog, subjects.newFilter(b), err
+	return subjects.catalog, subjects.newFilter(b), errors.Join(err, subjects.postponementErr)
 }
 
 // importRows writes the rows of the region's home, and those of home world if b has them. Only this region

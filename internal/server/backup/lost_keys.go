@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -16,18 +17,19 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// A restore lists the subjects that only newer backups have, if the application chooses their keys. See table.LostKey.
+// A restore lists the subjects that only newer backups have, unless their keys are UUIDs. See table.LostKey.
 
 // newerBackup is a backup in Request.Newer.
 type newerBackup struct {
 	request *Request
 	time    txn.Time
+	catalog *catalog.Catalog
 	// tables holds the tables whose keys the restored cluster may reuse, by their IDs in the backup.
 	tables map[txn.RelationID]catalog.TableSummary
 }
 
 // listNewerBackups skips the backups without such tables, and those that cannot be read, which must not prevent a restore.
-func (a *Agent) listNewerBackups(request *Request, restored *catalog.Catalog) (backups []newerBackup) {
+func (a *Agent) listNewerBackups(request *Request) (backups []newerBackup) {
 	for _, name := range slices.Sorted(maps.Keys(request.Newer)) {
 		newer := newerBackup{request: &Request{Name: name, ID: request.Newer[name]}, tables: map[txn.RelationID]catalog.TableSummary{}}
 		err := a.useBackup(newer.request, func(b *archive.Backup) error {
@@ -36,8 +38,8 @@ func (a *Agent) listNewerBackups(request *Request, restored *catalog.Catalog) (b
 				return err
 			}
 			for _, t := range c.ListTables() {
-				if t.Subject == t.ID && c.ErasesPersonalColumn(t) && mayReuseKeys(restored, t.GetSummary()) {
-					newer.time, newer.tables[t.ID] = seal.Time, t.GetSummary()
+				if summary := t.GetSummary(); t.Subject == t.ID && c.ErasesPersonalColumn(t) && summary.KeyKind != value.UUID && summary.KeyKind != value.Unknown {
+					newer.catalog, newer.time, newer.tables[t.ID] = c, seal.Time, summary
 				}
 			}
 			return nil
@@ -49,18 +51,10 @@ func (a *Agent) listNewerBackups(request *Request, restored *catalog.Catalog) (b
 	return backups
 }
 
-// mayReuseKeys is false for UUIDs, and for a key with a sequence, which the restore advances.
-func mayReuseKeys(restored *catalog.Catalog, summary catalog.TableSummary) bool {
-	if summary.KeyKind == value.UUID || summary.KeyKind == value.Unknown {
-		return false
-	}
-	t := restored.FindTableByIdentity(summary.TableIdentity)
-	return t == nil || restored.FindOwnedSequence(t, t.GetKeyColumns()[0]) == nil
-}
-
-// lostKeyFinder holds a hash of each restored subject of the tables of backups.
+// lostKeyFinder holds a hash of each restored subject of the tables of backups, and of each restored record of a deletion.
 type lostKeyFinder struct {
-	backups []newerBackup
+	backups  []newerBackup
+	restored *catalog.Catalog
 	// identities is keyed by the IDs of the restored catalog.
 	identities     map[txn.RelationID]catalog.TableIdentity
 	restoredHashes []uint64
@@ -69,7 +63,7 @@ type lostKeyFinder struct {
 }
 
 func (a *Agent) newLostKeyFinder(request *Request, restored *catalog.Catalog) *lostKeyFinder {
-	f := &lostKeyFinder{backups: a.listNewerBackups(request, restored), identities: map[txn.RelationID]catalog.TableIdentity{}, restoredReuses: map[string]bool{}}
+	f := &lostKeyFinder{backups: a.listNewerBackups(request), restored: restored, identities: map[txn.RelationID]catalog.TableIdentity{}, restoredReuses: map[string]bool{}}
 	for _, newer := range f.backups {
 		for _, summary := range newer.tables {
 			if t := restored.FindTableByIdentity(summary.TableIdentity); t != nil {
@@ -84,6 +78,9 @@ func (f *lostKeyFinder) observeRestoredRow(key txn.Key, stored row.Row) {
 	if table.IsReusedKey(key, stored) {
 		f.restoredReuses[string(key)] = true
 	}
+	if f.backups != nil && table.IsKeyDeletion(key, stored) {
+		f.restoredHashes = append(f.restoredHashes, xxhash.Sum64(key))
+	}
 	if identity, exists := f.identities[key.GetRelation()]; exists {
 		f.restoredHashes = append(f.restoredHashes, xxhash.Sum64(table.BuildLostKey(identity, key)))
 	}
@@ -94,17 +91,47 @@ func (f *lostKeyFinder) isRestored(lostKey txn.Key) bool {
 	return exists
 }
 
+// hasLostTruncation reports whether the cluster of newer has truncated the table with identity since the restored backup.
+func (f *lostKeyFinder) hasLostTruncation(newer newerBackup, identity catalog.TableIdentity) bool {
+	return !slices.Equal(newer.catalog.ListEventTimes(catalog.TableTruncated, identity), f.restored.ListEventTimes(catalog.TableTruncated, identity))
+}
+
+// findLostDeletions returns the results of table.BuildLostKey for the subjects whose deletion only newer records.
+func (m *importer) findLostDeletions(ctx context.Context, f *lostKeyFinder, newer newerBackup) map[string]bool {
+	isDeleted := map[string]bool{}
+	// findSequenceBounds has logged any error.
+	_ = m.useBackup(newer.request, func(b *archive.Backup) error {
+		return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
+			if table.IsKeyDeletion(found.Key, found.Row) && !f.isRestored(found.Key) {
+				for _, t := range newer.tables {
+					if bytes.HasPrefix(found.Key, table.BuildReleasePrefix(t.TableIdentity, found.Key)) {
+						isDeleted[string(table.BuildLostKey(t.TableIdentity, found.Key))] = true
+					}
+				}
+			}
+			return nil
+		})
+	})
+	return isDeleted
+}
+
 // importLostKeys follows observeRestoredRow of every homed row.
 func (m *importer) importLostKeys(ctx context.Context, f *lostKeyFinder) error {
 	slices.Sort(f.restoredHashes)
 	backupTimes, isReused := map[string][]txn.Time{}, map[string]bool{}
 	for _, newer := range f.backups {
+		isDeleted := m.findLostDeletions(ctx, f, newer)
 		// findSequenceBounds has logged any error.
 		_ = m.useBackup(newer.request, func(b *archive.Backup) error {
 			return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
 				if summary, exists := newer.tables[found.Key.GetRelation()]; exists {
 					key := table.BuildLostKey(summary.TableIdentity, found.Key)
-					if !f.isRestored(key) && !slices.Contains(backupTimes[string(key)], newer.time) {
+					// The cluster of newer has inserted the key again, possibly for another person.
+					isReplaced := f.isRestored(key) && (isDeleted[string(key)] || f.hasLostTruncation(newer, summary.TableIdentity))
+					if isReplaced {
+						isReused[string(key)] = true
+					}
+					if (isReplaced || !f.isRestored(key)) && !slices.Contains(backupTimes[string(key)], newer.time) {
 						backupTimes[string(key)] = append(backupTimes[string(key)], newer.time)
 					}
 				} else if key := found.Key; table.IsReusedKey(key, found.Row) && f.isRestored(key) && !f.restoredReuses[string(key)] {
@@ -132,7 +159,7 @@ func (a *Agent) buildHistoryRows(request *Request, restored *catalog.Catalog, ba
 		writes = append(writes, workspace.Write{Key: key, Row: stored})
 	}
 	backupTimes := map[catalog.TableSummary][]txn.Time{}
-	for _, newer := range a.listNewerBackups(request, restored) {
+	for _, newer := range a.listNewerBackups(request) {
 		for _, summary := range newer.tables {
 			backupTimes[summary] = append(backupTimes[summary], newer.time)
 		}

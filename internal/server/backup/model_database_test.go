@@ -116,7 +116,11 @@ func (d *modelDatabase) purgeBackups() {
 		}
 		require.NoError(d.t, d.store.Put(key, nil))
 		for _, b := range d.backups {
-			keys, links := b.translateErasure(sql.DecodeErasure(stored), 0, false)
+			keys, links, err := b.translateErasure(sql.DecodeErasure(stored), 0, false, func(key txn.Key) (bool, error) {
+				found, err := b.store.Get(key, 0)
+				return found != nil, err
+			})
+			require.NoError(d.t, err)
 			for _, key := range keys {
 				b.erasedKeys[string(key)] = true
 			}

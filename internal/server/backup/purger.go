@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"bytes"
 	"cmp"
 	"context"
 	"errors"
@@ -263,7 +264,9 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 			failure = err
 		}
 	}
-	if state.segments == nil && state.subjects != nil && state.subjects.lacksOwnerRow {
+	if s := state.subjects; s != nil && state.segments != nil {
+		failure = cmp.Or(failure, s.postponementErr)
+	} else if s != nil && (s.lacksOwnerRow || s.postponed != nil) {
 		if failure = errBackupRunning; isStalled {
 			failure = cmp.Or(b.Abandon(), failure)
 		}
@@ -315,8 +318,13 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 func (p *purger) completeLedger(b *archive.Backup, entry registration, s *erasedSubjects, pending pendingErasures) error {
 	a := p.agent
 	entries := slices.DeleteFunc(buildLedgerEntries(entry, pending.rows), func(erasure archive.Erasure) bool {
-		keys, links := s.listUnrecorded(erasure, a.region)
-		return s.precedesBackup(erasure) || len(keys)+len(links) == 0
+		if s.precedesBackup(erasure) || slices.ContainsFunc(s.postponed, func(other archive.Erasure) bool {
+			return other.Kind == erasure.Kind && bytes.Equal(other.Row, erasure.Row)
+		}) {
+			return true
+		}
+		keys, links, err := s.listUnrecorded(b, erasure)
+		return err == nil && len(keys)+len(links) == 0
 	})
 	if slices.ContainsFunc(s.unsettled, func(tentative archive.Erasure) bool { return tentative.Position.Time <= pending.frontier.Time }) {
 		entries = append(entries, archive.Erasure{Kind: archive.Settlement, Position: pending.frontier, WriterRestoredAt: entry.restoredAt.Time})

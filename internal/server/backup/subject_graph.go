@@ -43,15 +43,21 @@ func (g *subjectGraph) getRelation(identity catalog.TableIdentity) txn.RelationI
 func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNull() }
 
 // translateErasure returns the subject keys that an erasure of home erases, and the links that g lacks for it.
-func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home, isFromSuccessor bool) (keys []txn.Key, links []catalog.Link) {
+// hasRow searches the backup, and is the only source of errors.
+func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home, isFromSuccessor bool, hasRow func(txn.Key) (bool, error)) (keys []txn.Key, links []catalog.Link, err error) {
 	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
 	reach := erasure.DecodeReach()
-	if !reach.AppliesTo(g.catalog, g.seal.Time) {
-		return nil, nil
+	allRoots := reach.ListRoots(g.catalog)
+	holderRoots, isApplied, err := reach.SelectHolderRoots(g.catalog, g.seal.Time, allRoots, hasRow)
+	if !isApplied {
+		return nil, nil, err
+	}
+	for _, root := range holderRoots {
+		keys = append(keys, buildKey(root))
 	}
 	var roots []txn.RelationID
-	for _, root := range reach.ListRoots(g.catalog) {
-		keys, roots = append(keys, buildKey(root)), append(roots, g.getRelation(root.Table))
+	for _, root := range allRoots {
+		roots = append(roots, g.getRelation(root.Table))
 	}
 	addOwnedRow := func(owned table.Partition, trusted []catalog.Link) {
 		key := buildKey(owned)
@@ -71,7 +77,7 @@ func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home, isFr
 			addOwnedRow(moved.Partition, g.selectOwnLinks(unchanged))
 		}
 	}
-	return keys, slices.DeleteFunc(g.convertLinks(followed), func(link catalog.Link) bool { return slices.Contains(g.listLinks(link.Child), link) })
+	return keys, slices.DeleteFunc(g.convertLinks(followed), func(link catalog.Link) bool { return slices.Contains(g.listLinks(link.Child), link) }), nil
 }
 
 // selectOwnLinks returns the backup's links on the fields of links. Their parents may have been replaced since.

@@ -128,6 +128,9 @@ func (m *tableModel) answerAmbiguity(named *modelTable, id int, detail string) {
 	}
 	for _, t := range same {
 		m.mustExecute(fmt.Sprintf("CALL domicile.erase_reused_key('%s', 'eu', %d, '%s')", t.formatArgument(), id, holder))
+		// All holders of a key in one population are one subject.
+		err := m.executeScript(fmt.Sprintf("CALL domicile.erase_reused_key('%s', 'eu', %d, 'former')", t.formatArgument(), id))
+		require.True(m.t, err == nil || sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
 	}
 }
 

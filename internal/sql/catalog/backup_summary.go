@@ -50,6 +50,8 @@ type BackupTable struct {
 	HasSubjects bool `json:",omitempty"`
 	// DeclaredAt is the result of FindDeclarationTime.
 	DeclaredAt txn.Time `json:",omitempty"`
+	// TruncatedAt is the time of its last event TableTruncated, or 0.
+	TruncatedAt txn.Time `json:",omitempty"`
 	// OwnerColumn is the name of the column of its owner link, or "".
 	OwnerColumn string `json:",omitempty"`
 	// Predecessors holds the other tables that FindPossiblePredecessors returns for it.
@@ -66,6 +68,7 @@ func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 		if owner, ownerColumn := c.FindOwner(t); owner != nil {
 			backedUp.OwnerColumn = t.Columns[ownerColumn].Name
 		}
+		backedUp.TruncatedAt = slices.Max(append(c.ListEventTimes(TableTruncated, t.GetIdentity()), 0))
 		predecessors := c.FindPossiblePredecessors(backedUp.TableSummary)
 		delete(predecessors, backedUp.TableIdentity)
 		backedUp.Predecessors = slices.SortedFunc(maps.Keys(predecessors), func(a, b TableIdentity) int { return cmp.Compare(a.OriginalID, b.OriginalID) })
@@ -95,6 +98,14 @@ func ListBackups(store kv.Store) (backups []BackupSummary, err error) {
 		return true, nil
 	})
 	return backups, err
+}
+
+// FindMaxBackupStart returns the greatest of minimum and the StartedAt of backups.
+func FindMaxBackupStart(backups []BackupSummary, minimum txn.Time) txn.Time {
+	for _, backup := range backups {
+		minimum = max(minimum, backup.StartedAt)
+	}
+	return minimum
 }
 
 // SelectBackups returns the inherited backups whose positions are at times.
@@ -162,9 +173,9 @@ func (c *Catalog) ListCachedTables(b BackupSummary) []BackupTable {
 	return tables
 }
 
-// hasBackedUpValues reports whether b may have personal values in t, in a table that belongs to it, or in a dropped
+// HasBackedUpValues reports whether b may have personal values in t, in a table that belongs to it, or in a dropped
 // table without a link that t may have replaced.
-func (c *Catalog) hasBackedUpValues(b BackupSummary, t *Table) bool {
+func (c *Catalog) HasBackedUpValues(b BackupSummary, t *Table) bool {
 	erased := c.ListErasedTables(t)
 	return slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
 		if found.HasSubjects && c.identities[found.TableIdentity] == nil {
@@ -188,12 +199,12 @@ func (c *Catalog) LacksOwnerColumn(b BackupSummary, t *Table) bool {
 		return found.TableIdentity == link.Child && found.FieldCount > link.OwnerField &&
 			(!needsName || found.OwnerColumn == t.Columns[ownerColumn].Name)
 	})
-	return (isDiverged || !hasField) && c.hasBackedUpValues(b, t)
+	return (isDiverged || !hasField) && c.HasBackedUpValues(b, t)
 }
 
 // PrecedesOwnerLink reports whether b may have values of the rows of t from before the last declaration of its link.
 func (c *Catalog) PrecedesOwnerLink(b BackupSummary, t *Table) bool {
-	return c.hasBackedUpValues(b, t) && slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
+	return c.HasBackedUpValues(b, t) && slices.ContainsFunc(c.ListCachedTables(b), func(found BackupTable) bool {
 		return found.TableIdentity == t.GetIdentity() && found.DeclaredAt != c.FindDeclarationTime(found.TableIdentity)
 	})
 }

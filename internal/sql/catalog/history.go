@@ -66,6 +66,8 @@ const (
 	TableRenamed EventKind = "renamed"
 	// TableDropped means that Table was dropped. It has its last committed name.
 	TableDropped EventKind = "dropped"
+	// TableTruncated means that Table lost all its rows.
+	TableTruncated EventKind = "truncated"
 	// LinkAdded means that an existing table got Link.
 	LinkAdded EventKind = "link_added"
 	// LinkRemoved means that Link was dropped, with a table or alone.
@@ -158,6 +160,21 @@ func (c *Catalog) FindDeclarationTime(child TableIdentity) txn.Time {
 		}
 	}
 	return 0
+}
+
+// ListEventTimes returns the times of the events of kind whose Table has identity.
+func (c *Catalog) ListEventTimes(kind EventKind, identity TableIdentity) (times []txn.Time) {
+	for i := range c.history {
+		if event := &c.history[i]; event.Kind == kind && event.Table.TableIdentity == identity {
+			times = append(times, event.Time)
+		}
+	}
+	return times
+}
+
+// RecordTruncation adds the event TableTruncated.
+func (ch *Change) RecordTruncation(t *Table, now txn.Time) {
+	ch.events = append(ch.events, HistoryEvent{Kind: TableTruncated, Time: now, Table: t.GetSummary()})
 }
 
 // RecordHistory adds the events of the statement that has changed before into the base of ch. committed is the catalog at

@@ -45,3 +45,17 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 	}
 	return nil
 }
+
+// recordTruncations precedes the truncation of tables. It records those whose data subjects a backup may keep.
+func (e *execution) recordTruncations(tables []*catalog.Table) error {
+	if e.ctx.IsBeforeVersion3 {
+		return nil
+	}
+	backups, err := catalog.ListBackups(e.ctx.Store)
+	for _, t := range tables {
+		if backups != nil && t.Subject == t.ID && e.Catalog.ErasesPersonalColumn(t) {
+			e.change.RecordTruncation(t, e.ctx.Now)
+		}
+	}
+	return err
+}

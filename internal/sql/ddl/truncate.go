@@ -17,6 +17,9 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 	if err != nil {
 		return err
 	}
+	if err := e.recordTruncations(tables); err != nil {
+		return err
+	}
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()
 		t.DroppedPersonalCount = 0

@@ -50,6 +50,8 @@ type Budget struct {
 	ReplayLimitExponent uint8
 	// allocatedBytes counts large values since the last measurement of the stack.
 	allocatedBytes int
+	// HasReleasedKey means that the transaction may have recorded the deletion of a data subject, which WrittenBytes omits.
+	HasReleasedKey bool
 }
 
 // minReplayLimitExponent lets every replay take 2^16 steps.

@@ -16,7 +16,7 @@ import (
 // rows through the live ones. So while such a backup exists, a row that first leaves its owner writes the first two rows of
 // formerOwnerRelation. Tables are given by their original IDs:
 //
-//	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt)
+//	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt, time of the write)
 //	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration)
 //	(row's ID, movedRowElement, row's table)                                          (MovedRow.DeclaredAt)
 //
@@ -121,7 +121,7 @@ func (t *Table) recordFormerOwner(ctx *eval.Context, old image) error {
 	}
 	key := append(newPartition(owner, values[ownerColumn]).buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)
 	stored := row.Row{}.AppendInt(int64(child.Table.OriginalID)).AppendInt(int64(child.Table.CreatedAt)).AppendString(child.Value)
-	return ctx.Store.Put(key.AppendInt(int64(detachedAt)), stored.AppendInt(int64(detachedAt)))
+	return ctx.Store.Put(key.AppendInt(int64(detachedAt)), stored.AppendInt(int64(detachedAt)).AppendInt(int64(ctx.Now)))
 }
 
 // ownedRowCollector lists the rows that belong to a subject through owner links, as older backups have them.
@@ -133,6 +133,8 @@ type ownedRowCollector struct {
 	// declarationTimes caches findLateDeclaration.
 	declarationTimes map[txn.RelationID]txn.Time
 	rows             []Partition
+	// maxWriteTime, unless 0, omits the rows that have left their owner later.
+	maxWriteTime txn.Time
 }
 
 func (o *ownedRowCollector) findDeclaration(t *catalog.Table) (declaredAt txn.Time, err error) {
@@ -199,6 +201,9 @@ func (o *ownedRowCollector) addFormerRows(owners []Partition) (err error) {
 	isListed := map[Partition]bool{}
 	for i := 0; i < len(owners) && err == nil; i++ {
 		err = o.ctx.Store.Scan(txn.NewPrefixSpan(owners[i].buildKey(o.home, ownedRowElement)), 0, func(_ txn.Key, stored row.Row) (bool, error) {
+			if o.maxWriteTime != 0 && txn.Time(getField(stored, 4).Int) > o.maxWriteTime {
+				return true, o.ctx.ChargeRow()
+			}
 			identity := catalog.TableIdentity{OriginalID: txn.RelationID(getField(stored, 0).Int), CreatedAt: txn.Time(getField(stored, 1).Int)}
 			former := Partition{identity, string(getField(stored, 2).Bytes)}
 			if t := o.catalog.FindTableByIdentity(identity); t != nil && !isListed[former] {
@@ -214,9 +219,9 @@ func (o *ownedRowCollector) addFormerRows(owners []Partition) (err error) {
 	return err
 }
 
-// ListFormerRows returns the rows of home that have left owner while a backup lacked their link.
-func ListFormerRows(ctx *eval.Context, home txn.Home, owner Partition) ([]Partition, error) {
-	collector := &ownedRowCollector{ctx: ctx, catalog: ctx.Catalog, home: home}
+// ListFormerRows returns the rows of home that have left owner while a backup lacked their link, up to maxWriteTime unless that is 0.
+func ListFormerRows(ctx *eval.Context, home txn.Home, owner Partition, maxWriteTime txn.Time) ([]Partition, error) {
+	collector := &ownedRowCollector{ctx: ctx, catalog: ctx.Catalog, home: home, maxWriteTime: maxWriteTime}
 	err := collector.addFormerRows([]Partition{owner})
 	return collector.rows, err
 }

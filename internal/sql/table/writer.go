@@ -201,6 +201,9 @@ func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) e
 	} else if existing != nil {
 		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
 	}
+	if err := t.cancelKeyRelease(ctx, key); err != nil {
+		return err
+	}
 	return t.markKeyReused(ctx, key)
 }
 
@@ -232,6 +235,9 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		}
 	}
 	if old.Exists() && !bytes.Equal(old.Key, next.Key) {
+		if err := t.recordKeyRelease(w.ctx, old.Stored); err != nil {
+			return Stored{}, err
+		}
 		return next.Stored, putRow(w.ctx, old.Key, nil)
 	}
 	return next.Stored, nil

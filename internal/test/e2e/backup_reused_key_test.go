@@ -46,3 +46,55 @@ func TestErasureOfAReusedKeyNamesItsHolder(t *testing.T) {
 		require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), canary), canary)
 	}
 }
+
+func TestErasureTellsADeletedSubjectFromTheNextHolderOfItsKey(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.writer.query("CREATE PROCEDURE forget(p_id bigint) LANGUAGE plpgsql AS $$ BEGIN CALL domicile.erase('people', 'eu', p_id); END $$")
+	for id := 3; id <= 7; id++ {
+		c.insertPerson(id)
+	}
+	c.runCommand("backup", "--name", "older")
+	c.erase(5)
+	c.writer.query("DELETE FROM notes WHERE home = 'eu'; DELETE FROM people WHERE home = 'eu'; INSERT INTO people (home, id, name) VALUES ('eu', 6, 'canary-new-6')")
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 1, 'canary-new-1'), ('eu', 2, 'canary-new-2'), ('eu', 3, 'canary-new-3'), ('eu', 4, 'canary-new-4'), ('eu', 5, 'canary-new-5')")
+	c.runCommand("backup", "--name", "newer")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 1)")
+	c.writer.requireCode("55000", "CALL domicile.erase('notes', 'eu', 1)")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 1, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'former')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'both')")
+	c.writer.query("CALL domicile.defer('forget', 4)")
+	waitUntil(t, "the deferred call has erased", func() bool { return c.writer.query("SELECT count(name) FROM people WHERE id = 4") == "0" })
+	for id := 5; id <= 7; id++ {
+		c.erase(id)
+	}
+	c.waitForErasure(7, "t|")
+	c.waitForErasure(4, "f|backup:older")
+	c.requireBackupsPurged("canary-new-1", "canary-2-", "canary-3-", "canary-new-3", "canary-new-4", "canary-5-", "canary-new-5", "canary-6-", "canary-new-6", "canary-7-")
+	c.destroy()
+
+	// The restored person 2 is not the one of the newer backup.
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.writer.requireRows("0;1;4", "SELECT id FROM people WHERE name IS NOT NULL ORDER BY id")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 2)")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 2, 'current')")
+	c.waitForErasure(2, "t|")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-new-2"))
+}
+
+func TestErasureOfASuppliedSerialKeyNamesItsHolder(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.writer.query("CREATE TABLE guests (id serial PRIMARY KEY, name personal.text)")
+	c.runCommand("backup", "--name", "older")
+	c.writer.query("INSERT INTO guests (name) VALUES ('canary-guest')")
+	c.runCommand("backup", "--name", "newer")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.writer.query("INSERT INTO guests VALUES (1, 'other')")
+	c.writer.requireCode("55000", "CALL domicile.erase('guests', 'eu', 1)")
+}

@@ -79,13 +79,6 @@ func eraseOwnerOfReusedChildKey(c *cluster) string {
 	return probeLostKey(s, declareCardOwner, "INSERT INTO cards VALUES ('eu', 8, 2, 'former holder')", "INSERT INTO cards VALUES ('eu', 8, 1, 'other')")
 }
 
-func eraseReusedSerialKey(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE riders (home region, id bigserial, name personal.text, PRIMARY KEY (home, id))")
-	s.runSQL("INSERT INTO riders VALUES ('eu', 2, '" + canary + "')")
-	return probeLostKey(s, "SELECT 1", "INSERT INTO riders VALUES ('eu', 1, 'former holder')", "INSERT INTO riders VALUES ('eu', 1, 'other')")
-}
-
 func eraseAfterRecoverWithoutVolume(c *cluster) string {
 	insertRiders(c.openSession("eu"))
 	c.openSession("eu-c").runSQL("SELECT count(name) FROM riders WHERE home = 'eu'")

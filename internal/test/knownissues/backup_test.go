@@ -70,24 +70,6 @@ func probeBackupLeak(s session, backupName, value string) string {
 	return ""
 }
 
-// probeFormerSubject erases a new rider 1, after request has removed the one that a backup holds.
-func probeFormerSubject(c *cluster, request string) string {
-	s := c.openSession("eu")
-	insertRiders(s)
-	name := c.createBackup()
-	s.runSQL(request)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'another person')")
-	return probeBackupLoss(s, name, canary+"-01")
-}
-
-func eraseReusedKey(c *cluster) string {
-	return probeFormerSubject(c, "DELETE FROM riders WHERE home = 'eu' AND id = 1")
-}
-
-func eraseInRecreatedTable(c *cluster) string {
-	return probeFormerSubject(c, "DROP TABLE riders; "+createRiders)
-}
-
 func eraseAfterLateLinkAndDrop(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL(createRiders + ";" + createCards)

@@ -3,9 +3,8 @@ package knownissues
 // testCases is in the order of README.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F015", eraseReusedKey, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", eraseInRecreatedTable, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", eraseReusedSerialKey, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseReusedKeyAfterTruncation, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseSecondOfThreeHolders, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseOwnerOfReusedChildKey, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseBothWithRekeyedChild, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},

@@ -1,0 +1,130 @@
+package backup
+
+import (
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+)
+
+const createReusedTables = `CREATE TABLE riders (id int PRIMARY KEY, name personal.text);
+	CREATE TABLE notes (rider_id int REFERENCES riders ON DELETE CASCADE, id int, body personal.text, PRIMARY KEY (rider_id, id));
+	CREATE TABLE cards (id int PRIMARY KEY, rider_id int CONSTRAINT c_data_subject REFERENCES riders ON DELETE CASCADE, token personal.text)`
+
+// modelPerson is the holder with the given number, counted from 1, of a key.
+type modelPerson struct{ key, number int }
+
+// keyReuseModel gives the keys of "riders" to new persons at random, and answers each 55000 truthfully.
+type keyReuseModel struct {
+	*modelDatabase
+	random       *rand.Rand
+	holderCounts map[int]int
+	// isLive lacks a key whose last holder has left with its whole table.
+	isLive     map[int]bool
+	persons    map[uint64]modelPerson
+	isErased   map[uint64]bool
+	wasEmptied bool
+}
+
+func (m *keyReuseModel) writeValue(key int, format string) {
+	m.mustExecute(fmt.Sprintf(format, key, m.serial+1))
+	m.persons[m.serial] = modelPerson{key, m.holderCounts[key]}
+}
+
+func (m *keyReuseModel) eraseHolder(key int, holder string) {
+	liveValues := listValues(m.loadCatalog(), m.store)
+	answer := fmt.Sprintf("CALL domicile.erase_reused_key('riders', 'eu', %d, '%s')", key, holder)
+	script := answer
+	if holder == "current" {
+		script = fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", key)
+	}
+	if err := m.executeScript(script); err != nil {
+		require.True(m.t, holder != "both" && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		if holder == "current" {
+			require.True(m.t, m.holderCounts[key] > 1 || m.wasEmptied, "a key with one holder is refused after\n%s", m)
+			m.mustExecute(answer)
+		}
+	}
+	for serial, person := range m.persons {
+		if person.key == key && (holder == "both" || (holder == "current") == (person.number == m.holderCounts[key])) {
+			m.isErased[serial] = true
+		}
+	}
+	m.requireErased(liveValues, func(_ *modelBackup, serial uint64, _ bool) bool { return m.isErased[serial] })
+}
+
+func (m *keyReuseModel) runStep() {
+	key := m.random.IntN(2)
+	isLive, isRecorded := m.isLive[key]
+	switch choice := m.random.IntN(16); {
+	case choice < 3:
+		m.createBackup()
+	case choice < 6 && (isRecorded || m.holderCounts[key] < 2):
+		m.eraseHolder(key, []string{"current", "current", "former", "both"}[m.random.IntN(4)])
+	case choice < 6:
+		m.eraseHolder(key, "both")
+	case choice == 6:
+		m.mustExecute([]string{"TRUNCATE riders CASCADE", "DROP TABLE cards, notes, riders;" + createReusedTables}[m.random.IntN(2)])
+		clear(m.isLive)
+		m.wasEmptied = true
+	case !isLive:
+		m.holderCounts[key]++
+		m.writeValue(key, "INSERT INTO riders VALUES (%d, 'value %d')")
+		m.isLive[key] = true
+	case choice < 11:
+		m.mustExecute(fmt.Sprintf("DELETE FROM riders WHERE id = %d", key))
+		m.isLive[key] = false
+	default:
+		m.writeValue(key, []string{
+			"INSERT INTO notes VALUES (%d, %d, 'note')", "INSERT INTO cards (rider_id, id, token) VALUES (%d, %d, 'token')",
+			"UPDATE riders SET name = 'value %[2]d' WHERE id = %[1]d", "DELETE FROM riders WHERE id = %d; INSERT INTO riders VALUES (%[1]d, 'value %d')",
+		}[m.random.IntN(4)])
+	}
+}
+
+func TestErasureRemovesExactlyItsSubjectAfterRandomReuseOfKeys(t *testing.T) {
+	t.Parallel()
+	for seed := range uint64(500) {
+		m := &keyReuseModel{
+			modelDatabase: newModelDatabase(t), random: rand.New(rand.NewPCG(seed, 0)),
+			holderCounts: map[int]int{}, isLive: map[int]bool{}, persons: map[uint64]modelPerson{}, isErased: map[uint64]bool{},
+		}
+		m.log = append(m.log, fmt.Sprintf("-- seed %d", seed))
+		m.mustExecute(createReusedTables)
+		for range 10 + seed%50 {
+			m.runStep()
+		}
+	}
+}
+
+func TestSweepKeepsTheDeletionsThatFollowABackup(t *testing.T) {
+	d := newModelDatabase(t)
+	d.mustExecute(createReusedTables)
+	for key := range 3 {
+		d.mustExecute(fmt.Sprintf("INSERT INTO riders VALUES (%d, 'name')", key))
+		d.createBackup()
+		d.mustExecute("DELETE FROM riders")
+	}
+	require.NoError(t, d.store.Put(buildRegistrationKey("a"), nil))
+	for start := txn.NewKey(0, table.KeyReleaseRelation); start != nil; {
+		var err error
+		start, err = table.DeleteObsoleteKeyReleases(&eval.Context{Store: d.store, Mode: eval.Reconnaissance}, start, 2)
+		require.NoError(t, err)
+	}
+	rowCount := 0
+	for key, stored := range d.store.All() {
+		if table.IsKeyDeletion(key, stored) {
+			rowCount++
+		}
+	}
+	require.Equal(t, 2, rowCount)
+	d.mustExecute("INSERT INTO riders (id) VALUES (0), (1)")
+	d.mustExecute("CALL domicile.erase('riders', 'eu', 0)")
+	d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+}

@@ -1,0 +1,148 @@
+package table
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
+
+// KeyReleaseRelation records the deletions and erasures of subjects while the cluster has backups. A backup keeps a deleted
+// subject, whose key a later transaction may give to the same person or to another. Tables are given by their original IDs:
+//
+//	(subject's ID, table, start time of the deleting transaction)   (upper bound of StartedAt of the earlier backups, that start time)
+//	(subject's ID, table, erasureElement)                           (upper bound of StartedAt of the backups that have lost the key's values)
+const KeyReleaseRelation txn.RelationID = 38
+
+// erasureElement sorts before every start time.
+const erasureElement = -1
+
+// KeyRelease is a statement after which a subject's key was free.
+type KeyRelease struct {
+	Table catalog.TableIdentity
+	// Time is the start of its transaction.
+	Time txn.Time
+	// Kind is catalog.TableTruncated, catalog.TableDropped, or "" for a deletion.
+	Kind catalog.EventKind
+	// RowKey and MaxBackupStart are the key and the first field of a deletion's row.
+	RowKey         txn.Key
+	MaxBackupStart txn.Time
+}
+
+// KeyHistory is what the cluster has recorded about one key of a table.
+type KeyHistory struct {
+	// HasHolder means that the table has the key, or is known to have had it.
+	HasHolder bool
+	// Release is the last one before the insertion of the last known holder, or zero.
+	Release KeyRelease
+	// ErasedThrough is the last argument of MarkKeyErased, or -1.
+	ErasedThrough txn.Time
+}
+
+// BuildReleasePrefix returns the prefix of the rows about the partition value of rowKey in the table with identity.
+func BuildReleasePrefix(identity catalog.TableIdentity, rowKey txn.Key) txn.Key {
+	return slices.Clip(append(txn.NewKey(rowKey.GetHome(), KeyReleaseRelation), rowKey.PartitionValue()...).AppendInt(int64(identity.OriginalID)))
+}
+
+// hasReusableKeys reports whether the rows of t may be data subjects whose keys are not UUIDs.
+func (t *Table) hasReusableKeys(ctx *eval.Context) bool {
+	definition := t.Definition
+	return !ctx.IsBeforeVersion3 && definition.Subject == definition.ID && definition.Kind != catalog.Global && definition.PrimaryKeyName != "" &&
+		len(t.keyColumns) == 1 && definition.Columns[t.keyColumns[0]].Type.Kind != value.UUID &&
+		(mayHoldValues(definition) || len(ctx.Catalog.ListChildren(definition.ID)) > 0 && slices.ContainsFunc(ctx.Catalog.ListErasedTables(definition), mayHoldValues))
+}
+
+// recordKeyRelease precedes the removal of old from its key. It reads no homed row, and does not count toward eval.MaxWrittenBytes.
+func (t *Table) recordKeyRelease(ctx *eval.Context, old Stored) error {
+	if !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
+		return nil
+	}
+	backups, err := catalog.ListBackups(ctx.Store)
+	if backups == nil || err != nil {
+		return err
+	}
+	ctx.HasReleasedKey = true
+	key := BuildReleasePrefix(t.Definition.GetIdentity(), old.Key).AppendInt(int64(ctx.Now))
+	return ctx.Store.Put(key, row.Row{}.AppendInt(int64(catalog.FindMaxBackupStart(backups, ctx.Now))).AppendInt(int64(ctx.Now)))
+}
+
+// cancelKeyRelease precedes the insertion of a row at key. A transaction that deletes and inserts a key has updated its subject.
+func (t *Table) cancelKeyRelease(ctx *eval.Context, key txn.Key) error {
+	if !ctx.HasReleasedKey || !t.hasReusableKeys(ctx) {
+		return nil
+	}
+	return ctx.Store.Put(BuildReleasePrefix(t.Definition.GetIdentity(), key).AppendInt(int64(ctx.Now)), nil)
+}
+
+// ReadKeyHistory returns the history of the partition value of rowKey in the table with identity, which may be dropped.
+func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey txn.Key) (KeyHistory, error) {
+	history, prefix := KeyHistory{ErasedThrough: -1}, BuildReleasePrefix(identity, rowKey)
+	if t := ctx.Catalog.FindTableByIdentity(identity); t != nil {
+		live, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), t.ID), rowKey.PartitionValue()...), 0)
+		if history.HasHolder = live != nil; err != nil {
+			return history, err
+		}
+	}
+	var deletions []KeyRelease
+	err := ctx.Store.Scan(txn.NewPrefixSpan(prefix), kv.Reverse, func(key txn.Key, stored row.Row) (bool, error) {
+		if IsKeyDeletion(key, stored) {
+			deletions = append(deletions, KeyRelease{Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int)})
+		}
+		return len(deletions) < 2, ctx.ChargeRow()
+	})
+	if err != nil {
+		return history, err
+	}
+	truncationTimes := ctx.Catalog.ListEventTimes(catalog.TableTruncated, identity)
+	if !history.HasHolder && deletions != nil {
+		truncationTimes = slices.DeleteFunc(truncationTimes, func(time txn.Time) bool { return time >= deletions[0].Time })
+		history.HasHolder, deletions = true, deletions[1:]
+	}
+	if len(deletions) > 0 {
+		history.Release = deletions[0]
+	}
+	for _, time := range truncationTimes {
+		if history.HasHolder && time > history.Release.Time {
+			history.Release = KeyRelease{Table: identity, Time: time, Kind: catalog.TableTruncated}
+		}
+	}
+	erasure, err := getRow(ctx, prefix.AppendInt(erasureElement), 0)
+	if erasure != nil {
+		history.ErasedThrough = txn.Time(getField(erasure, 0).Int)
+	}
+	return history, err
+}
+
+// IsKeyDeletion reports whether stored, the row at key, records the deletion of a subject.
+func IsKeyDeletion(key txn.Key, stored row.Row) bool {
+	return key.GetRelation() == KeyReleaseRelation && getField(stored, 1).Tag != row.TagNull
+}
+
+// MarkKeyErased records that no backup with a StartedAt up to erasedThrough has values of the partition value of rowKey.
+func MarkKeyErased(ctx *eval.Context, identity catalog.TableIdentity, rowKey txn.Key, erasedThrough txn.Time) error {
+	return ctx.Store.Put(BuildReleasePrefix(identity, rowKey).AppendInt(erasureElement), row.Row{}.AppendInt(int64(erasedThrough)))
+}
+
+// DeleteObsoleteKeyReleases deletes the rows of KeyReleaseRelation that concern only deleted backups, among the first
+// maxRowCount from start. It returns the next start, or nil at the end of the relation.
+func DeleteObsoleteKeyReleases(ctx *eval.Context, start txn.Key, maxRowCount int) (txn.Key, error) {
+	backups, err := catalog.ListBackups(ctx.Store)
+	if err != nil {
+		return nil, err
+	}
+	rows, err := collectRows(ctx, txn.Span{Start: start, End: txn.NewPrefixSpan(txn.NewKey(start.GetHome(), KeyReleaseRelation)).End}, 0, maxRowCount)
+	for i := 0; i < len(rows) && err == nil; i++ {
+		maxBackupStart := txn.Time(getField(rows[i].Row, 0).Int)
+		if !slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt <= maxBackupStart }) {
+			err = putRow(ctx, rows[i].Key, nil)
+		}
+	}
+	if len(rows) < maxRowCount || err != nil {
+		return nil, err
+	}
+	return rows[len(rows)-1].Key.GetSuccessor(), nil
+}
