@@ -20,5 +20,7 @@ includes `COPY FROM` is exempt (`TestTransactionFormsGetOnlyTheirErrors`).
 transaction that may write is now exempt with either direction, and a block's `COMMIT` also counts `COPY TO`
 (`TestCommitThatReplaysCopyToHasNoTimeout`). Extending the deadline by ten times the dry run's duration still gave 40003.
 
-**Left, with an expected failure.** The `retries` tester showed that this exemption makes `UPDATE ...; COPY (SELECT 1) TO STDOUT`
-wait until the heal if a cut leaves its commit in doubt. No fix beyond the extension above was tried.
+**A commit in doubt.** The `retries` tester showed that this exemption makes `UPDATE ...; COPY (SELECT 1) TO STDOUT`
+wait until the heal if a cut leaves its commit in doubt. No estimate of the replay's duration had worked, so the timeout now counts the
+cause instead: the gateway stops waiting once a needed home has been unreachable for `statement_timeout`, or the rows have been
+quarantined by a cut for as long (`TestWriteBesideCopyTimesOutInACut`). A `COPY` on its own, and DDL, remain exempt.

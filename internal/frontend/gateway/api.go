@@ -29,6 +29,8 @@ type Settings struct {
 	ReadMode ReadMode
 	// StatementTimeout bounds each call of a Session. 0 disables it.
 	StatementTimeout time.Duration
+	// InDoubtTimeout applies if StatementTimeout is 0. It bounds the wait for an outcome that a cut hides. 0 disables it.
+	InDoubtTimeout time.Duration
 	// LockTimeout bounds each wait for an advisory lock or a schema change. 0 disables it.
 	LockTimeout time.Duration
 	TimeZone    *time.Location

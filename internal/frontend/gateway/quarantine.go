@@ -137,6 +137,22 @@ func (g *Gateway) isBlockedByCut(position txn.Position) bool {
 		g.isHiddenByCut(quarantine)
 }
 
+// isOutcomeHidden reports whether a record with homes and footprint awaits a home that has been unreachable for duration, or
+// a transaction that a cut has kept in doubt for as long.
+func (g *Gateway) isOutcomeHidden(homes txn.HomeSet, footprint *txn.Footprint, duration time.Duration) bool {
+	if homes.Contains(txn.Global) && !g.canReachMajority() {
+		homes = g.Topology.GetRegions()
+	}
+	for home := range homes.Without(txn.Global).With(g.region).All() {
+		if g.checkReachable(home) != nil && g.getHomeHealth(home).Silence >= duration {
+			return true
+		}
+	}
+	quarantine := g.Executor.GetQuarantine()
+	return quarantine != nil && g.ReadClock().Sub(quarantine.Since) >= duration && g.isHiddenByCut(quarantine) &&
+		slices.ContainsFunc(quarantine.Parts, func(part *shard.Quarantine) bool { return part.FindConflict(footprint) != nil })
+}
+
 func (g *Gateway) isAnyHomeUnreachable() bool {
 	for home := range g.Topology.GetHomes().All() {
 		if g.checkReachable(home) != nil {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // A client's session runs as a task of an event loop. Its reads and writes wait only through this file, which parks
@@ -79,15 +80,24 @@ func (s *session) wake() {
 	}
 }
 
-// awaitOutcome reports whether s.outcomes was filled before the deadline, the end of cancelGrace or the node's stop.
-func (s *session) awaitOutcome() bool {
-	deadline, isCanceled := s.deadline, false
+// awaitOutcome reports whether s.outcomes was filled before the deadline, the end of cancelGrace, the expiry of
+// Settings.InDoubtTimeout or the node's stop. homes and footprint are those of the submitted record.
+func (s *session) awaitOutcome(homes txn.HomeSet, footprint *txn.Footprint) bool {
+	const inDoubtPollInterval = 100 * time.Millisecond
+	deadline, isCanceled, inDoubtTimeout := s.deadline, false, s.settings.InDoubtTimeout
+	isExtensible := deadline.IsZero() && inDoubtTimeout > 0
+	if isExtensible {
+		deadline = s.gateway.Now().Add(inDoubtTimeout)
+	}
 	for !s.outcomes.isFull() {
 		if !isCanceled && s.isCanceled.Load() {
-			isCanceled, deadline = true, s.gateway.Now().Add(cancelGrace)
+			isCanceled, isExtensible, deadline = true, false, s.gateway.Now().Add(cancelGrace)
 		}
 		if !s.parkUntil(deadline) {
-			return false
+			if !isExtensible || s.gateway.hasStopped() || s.gateway.isOutcomeHidden(homes, footprint, inDoubtTimeout) {
+				return false
+			}
+			deadline = s.gateway.Now().Add(inDoubtPollInterval)
 		}
 	}
 	return true

@@ -154,8 +154,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 func (s *session) submit(request *executor.Submission, homes txn.HomeSet) (shard.Outcome, error) {
 	g := s.gateway
 	request.Done = s.outcomes.put
+	footprint := request.Record.Footprint // the executor owns request until its outcome
 	g.Submitter.Submit(request)
-	if !s.awaitOutcome() {
+	if !s.awaitOutcome(homes, &footprint) {
 		// The executor decides between an outcome that has just arrived and none, and keeps the evidence.
 		g.Submitter.AbandonSubmission(request)
 	}

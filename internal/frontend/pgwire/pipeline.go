@@ -133,8 +133,8 @@ func (c *connection) executeCalls(start, end int) ([]*sql.Result, error) {
 		return nil, err
 	}
 	calls := c.pipeline.calls[start:end]
-	c.settings.setTimeoutExemption(c.pipeline.hasCopy && c.exemptCopyCalls(calls, c.pipeline.entries[start:end]))
-	defer c.settings.setTimeoutExemption(false)
+	c.setTimeoutExemption(c.pipeline.hasCopy && c.exemptCopyCalls(calls, c.pipeline.entries[start:end]))
+	defer c.setTimeoutExemption(false)
 	c.settings.effective.ArrivalMark = c.consumeArrivalMark()
 	results, err := c.session.Execute(calls)
 	for errors.Is(err, gateway.ErrChangedColumns) && !c.transaction.isInteractive {
@@ -147,10 +147,14 @@ func (c *connection) executeCalls(start, end int) ([]*sql.Result, error) {
 
 func (e pipelineEntry) isCopy() bool { return e.portal == nil || e.portal.copyFormat != nil }
 
+func hasNonCopyEntry(entries []pipelineEntry) bool {
+	return slices.ContainsFunc(entries, func(entry pipelineEntry) bool { return !entry.isCopy() })
+}
+
 // exemptCopyCalls leaves statement_timeout only to those of calls that do not belong to a COPY. It reports whether the
 // request as a whole is exempt, as it is if its commit replays a COPY.
 func (c *connection) exemptCopyCalls(calls []gateway.Call, entries []pipelineEntry) bool {
-	if calls[0].Settings == nil && !slices.ContainsFunc(entries, func(entry pipelineEntry) bool { return !entry.isCopy() }) {
+	if calls[0].Settings == nil && !hasNonCopyEntry(entries) {
 		return true
 	} else if calls[0].Settings == nil {
 		c.assignCallSettings(calls, entries, nil)
@@ -168,6 +172,8 @@ func (c *connection) runPipeline() error {
 		return nil
 	}
 	start := requeststats.ReadClock()
+	c.transaction.hasDDL = c.transaction.hasDDL || p.hasDDL
+	c.transaction.hasNonCopyCall = c.transaction.hasNonCopyCall || hasNonCopyEntry(p.entries)
 	var results []*sql.Result
 	err := c.reportHeldMemory()
 	if err == nil {

@@ -34,7 +34,8 @@ type transaction struct {
 	hasWrite bool
 	// copyDuration is the time for which the gateway has run requests with a COPY.
 	copyDuration time.Duration
-	hasCopyFrom  bool
+	// hasCopyFrom, hasNonCopyCall and hasDDL describe the calls that have left the pipeline.
+	hasCopyFrom, hasNonCopyCall, hasDDL bool
 	// endsIdempotencyKey is set by a write that may not reach the gateway. hasFailedAsWritable is set while a
 	// block that is not READ ONLY is failed: its client may have had a write still to send.
 	endsIdempotencyKey, hasFailedAsWritable bool
@@ -76,13 +77,13 @@ func (c *connection) commitTransaction(isImplicit bool) error {
 			WithHint("Send SHOW after the commit.")
 	}
 	if c.transaction.isInteractive {
-		if c.settings.setTimeoutExemption(isImplicit && c.transaction.hasCopyFrom); c.settings.effective.StatementTimeout > 0 {
+		if c.setTimeoutExemption(isImplicit && c.transaction.hasCopyFrom); c.settings.effective.StatementTimeout > 0 {
 			c.settings.effective.StatementTimeout += copyCommitFactor * c.transaction.copyDuration
 		}
 		start := requeststats.ReadClock()
 		err = c.session.Commit()
 		c.recordRequest(requeststats.Commit, 1, start, err)
-		c.settings.setTimeoutExemption(false)
+		c.setTimeoutExemption(false)
 		if err != nil && isImplicit {
 			c.output.retractCommandComplete()
 		}

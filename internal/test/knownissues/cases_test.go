@@ -35,7 +35,6 @@ var testCases = []testCase{
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
-	{"F164", writeBesideCopyInCut, twoRegions, race, `^no answer within statement_timeout$`},
 	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 
 	// False errors and misleading reports.

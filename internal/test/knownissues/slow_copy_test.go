@@ -1,7 +1,6 @@
 package knownissues
 
 import (
-	"context"
 	"io"
 	"strings"
 	"time"
@@ -26,18 +25,4 @@ func copyForOverAMinute(c *cluster) string {
 		s.runSQL("ROLLBACK")
 		return err
 	}, "72000"))
-}
-
-func writeBesideCopyInCut(c *cluster) string {
-	s, writer := insertRidersInEveryHome(c), c.openSessionWithTimeout("eu", probeTimeout)
-	s.runSQL(formatUpdate("eu", "us"))
-	c.isolateNodes("eu")
-	ctx, cancel := context.WithTimeout(c.t.Context(), probeTimeout+20*time.Second)
-	defer cancel()
-	err := writer.Exec(ctx, formatUpdate("eu", "us")+"; COPY (SELECT 1) TO STDOUT").Close()
-	if ctx.Err() != nil {
-		return "no answer within statement_timeout"
-	}
-	c.t.Logf("the write got %v", err)
-	return ""
 }
