@@ -31,3 +31,8 @@ read again for the new types. A personal field that would become shared gets 425
 - Following a new column order swapped fields silently. That is undone: a moved, renamed or replaced column gives 40001.
 - The 42501 was skipped if a shared column took a personal one's name, since result types are never personal. The gateway now also compares the parameters.
 - A whole migration filled a column with `current_setting`'s value from before a `SET`. An internal call now keeps the settings of the call that caused it.
+
+**The 40001 of that `COPY`** broke the promise, and told clients to resend the same fields to the new order. A renamed column now keeps
+its field, since both serial orders agree. For a moved or replaced one no right answer exists: the DDL has committed, so the `COPY`
+cannot precede it, and after it the fields reach other columns. That is now 22P04, which no client retries. `bd2cc5f` matched
+the fields by name, which equals neither order.

@@ -2,15 +2,16 @@ package sql
 
 import "github.com/domicile-db/domicile/internal/sql/pgcatalog"
 
-// StartsWithColumnsOf reports whether the first columns of p have the names of those of earlier, and whether each
-// that comes from the same table is the same stored column. Their types may differ.
+// StartsWithColumnsOf reports whether the first columns of p are those of earlier: the same stored columns if they come from
+// the same table, and otherwise columns with the same names. Their types may differ.
 func (p *Prepared) StartsWithColumnsOf(earlier *Prepared) bool {
 	if len(p.Columns) < len(earlier.Columns) {
 		return false
 	}
 	for index, expected := range earlier.Columns {
 		column := p.Columns[index]
-		if column.Name != expected.Name || column.TableOID == expected.TableOID && p.findSourceField(column) != earlier.findSourceField(expected) {
+		isSameTable := column.TableOID == expected.TableOID
+		if !isSameTable && column.Name != expected.Name || isSameTable && p.findSourceField(column) != earlier.findSourceField(expected) {
 			return false
 		}
 	}

@@ -168,9 +168,13 @@ func (t *copyTarget) checkReplacement(previous *copyTarget) error {
 			previous.columns[index].Name, t.columns[index].Name)
 	}
 	if !t.columnQuery.StartsWithColumnsOf(previous.columnQuery) {
-		return sqlerr.New(sqlerr.SerializationFailure, "a concurrent schema change has moved, renamed or replaced a column of COPY")
+		// After 40001, a client would resend the same fields to the wrong columns.
+		return sqlerr.New(sqlerr.BadCopyFileFormat, "a concurrent schema change has moved, dropped or replaced a column of COPY")
 	}
 	for index, column := range previous.columns {
+		if t.format.matchesHeader && t.columns[index].Name != column.Name {
+			return sqlerr.New(sqlerr.BadCopyFileFormat, "a concurrent schema change has renamed column %q of the header line", column.Name)
+		}
 		if t.format.code == pgproto3.BinaryFormat && t.types[index].Kind != previous.types[index].Kind {
 			return sqlerr.New(sqlerr.BadCopyFileFormat, "a concurrent schema change has changed the type of column %q of a binary COPY", column.Name)
 		}

@@ -47,15 +47,15 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, Capture: true}})
 
 	for _, test := range []struct{ name, text, migration, expectedCode, expectedRows string }{
-		{"reordered columns", copyAll, reorder, "40001", ""},
-		{"reordered columns in a whole block", "BEGIN; " + copyAll + "; CREATE INDEX ON transfers (payer); COMMIT", reorder, "40001", ""},
+		{"reordered columns", copyAll, reorder, "22P04", ""},
+		{"reordered columns in a whole block", "BEGIN; " + copyAll + "; CREATE INDEX ON transfers (payer); COMMIT", reorder, "22P04", ""},
 		{"swapped names", "COPY transfers (payer, payee) FROM STDIN",
-			"ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers RENAME payee TO payer; ALTER TABLE transfers RENAME sender TO payee", "40001", ""},
+			"ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers RENAME payee TO payer; ALTER TABLE transfers RENAME sender TO payee", "22P04", ""},
 		{"a truncated table", copyAll, "TRUNCATE transfers", "", "1|2"},
 		{"a widened column", copyAll, "ALTER TABLE transfers ALTER payer TYPE bigint", "", "1|2"},
-		{"another column count", copyAll, "ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers ADD payer int", "40001", ""},
+		{"another column count", copyAll, "ALTER TABLE transfers RENAME payer TO sender; ALTER TABLE transfers ADD payer int", "22P04", ""},
 		{"a type that refuses its field", copyAll, "DROP TABLE transfers; CREATE TABLE transfers (payer uuid, payee int)", "22P02", ""},
-		{"a moved column with an option", copyAll + " (FORMAT csv, DELIMITER E'\\t', FORCE_NULL (payer))", reorder, "40001", ""},
+		{"a moved column with an option", copyAll + " (FORMAT csv, DELIMITER E'\\t', FORCE_NULL (payer))", reorder, "22P04", ""},
 		{"reordered columns in a block", "BEGIN; SELECT 1; " + copyAll + "; COMMIT", reorder, "40001", ""},
 		{"a column list", "COPY transfers (payer, payee) FROM STDIN", reorder, "", "1|2"},
 		{"an added column", copyAll, "ALTER TABLE transfers ADD COLUMN note text", "", "1|2"},
@@ -67,6 +67,17 @@ func TestCopyUsesTheColumnOrderOfTheTableThatItWrites(t *testing.T) {
 			migrator.requireRows(test.expectedRows, "SELECT payer, payee FROM transfers")
 		})
 	}
+
+	t.Run("a renamed column keeps its field", func(t *testing.T) {
+		migrator, loader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")
+		for header, expected := range map[string][2]string{"true": {"", "1|2"}, "match": {"22P04", ""}} {
+			loader.query(create)
+			code := loader.copyAcrossMigration(copyAll+" (HEADER "+header+")", "payer\tpayee\n"+data, func() {
+				migrator.query("ALTER TABLE transfers RENAME payer TO sender")
+			})
+			require.Equal(t, expected, [2]string{code, migrator.query("SELECT sender, payee FROM transfers")})
+		}
+	})
 
 	t.Run("a new type reads the original text", func(t *testing.T) {
 		migrator, loader := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-c")

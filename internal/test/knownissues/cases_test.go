@@ -39,7 +39,6 @@ var testCases = []testCase{
 
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},
-	{"F108", reorderColumnsDuringCopy, nil, deterministic, `^40001`},
 	{"F137", readResultBeforeSync, nil, deterministic, `^40001`},
 	{"F160", callReplacedFunctionInCut, threeRegions, race, `^55R01`},
 	{"F162", prepareStaleReadAfterDDLInCut, threeRegions, race, `^55R01`},
