@@ -17,7 +17,7 @@ import (
 
 const (
 	// stateVersion is the format version of Checkpoint.State and Checkpoint.PersonalState.
-	stateVersion = 2
+	stateVersion = 3
 	// progressInterval is the time between reports of the durable checkpoint to the logs.
 	progressInterval = time.Second
 	// earlyCheckpointRowCount is the number of changed rows that starts a checkpoint ahead of time.
@@ -119,7 +119,8 @@ func (x *Executor) FinishCheckpoint(c *Checkpoint) {
 
 func (x *Executor) restore() error {
 	r := codec.NewReader(x.config.State)
-	if version := r.GetByte(); version < 1 || version > stateVersion {
+	version := r.GetByte()
+	if version < 1 || version > stateVersion {
 		return fmt.Errorf("checkpoint has format version %d, and this release reads versions 1 to %d", version, stateVersion)
 	}
 	if stored, configured := r.GetString(), x.describeLayout(); stored != configured {
@@ -129,7 +130,7 @@ func (x *Executor) restore() error {
 		f.sequence, f.seal, f.leader = r.GetUint(), txn.DecodeSeal(&r), txn.NodeID(r.GetUint())
 	}
 	x.checkpoints.durable = x.listSequences()
-	x.backlog.transfers.Restore(&r)
+	x.backlog.transfers.Restore(&r, version)
 	x.restoreOutcomes(&r)
 	x.history = globallog.DecodeHistory(&r)
 	if err := x.shards.Restore(&r, x.config.PersonalState); errors.Is(err, storage.ErrCorrupt) {

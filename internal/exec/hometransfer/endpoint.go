@@ -67,7 +67,7 @@ func NewEndpoint(config Config) *Endpoint {
 	homeCount := config.Topology.GetHomes().Count()
 	e := &Endpoint{
 		Config: config, region: config.Topology.GetLocation(config.Self).Region, homeCount: homeCount,
-		gapTimes: make([]txn.Time, homeCount), importState: importState{importedSeals: make([]txn.Seal, homeCount)},
+		gapTimes: make([]txn.Time, homeCount), importState: importState{importedSeals: make([]txn.Seal, homeCount), missed: make([]timeRanges, homeCount)},
 	}
 	for range homeCount {
 		e.links = append(e.links, newLinks(homeCount))

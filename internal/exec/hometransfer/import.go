@@ -26,37 +26,15 @@ type importState struct {
 	detached txn.HomeSet
 	// importedSeals holds, by home, the seal of the last copy.
 	importedSeals []txn.Seal
-	// missed holds the expiries of the records of this region's gateways that a copy has replaced.
-	missed timeRange
+	// missed holds, by the region of their gateway, the expiries of the records that a copy has replaced.
+	missed []timeRanges
 
 	durableRound   uint64
 	committedCount uint64
 }
 
-// timeRange is the times from first through last. It is empty while last is 0.
-type timeRange struct{ first, last txn.Time }
-
-func (r *timeRange) extend(first, last txn.Time) {
-	if r.last == 0 {
-		r.first = first
-	}
-	r.first, r.last = min(r.first, first), max(r.last, last)
-}
-
-func (r *timeRange) contains(t txn.Time) bool { return r.first <= t && t <= r.last }
-
 // IsDetached reports whether the caller must append no batch of home.
 func (e *Endpoint) IsDetached(home txn.Home) bool { return e.detached.Contains(home) }
-
-// MayHaveMissed reports whether a record may have executed without this node,
-// because a copy took the place of its replay. That never happens to one that names the region's home.
-func (e *Endpoint) MayHaveMissed(header *txn.Header) bool {
-	if world := e.Topology.GetWorld(); header.Homes == txn.NewHomeSet(world) && e.Topology.GetLocation(header.ID.Origin).Region != e.region {
-		// e.missed covers only the records of this region's gateways.
-		return header.Expiry <= e.importedSeals[world].Time.Add(txn.MaxRecordLifetime)
-	}
-	return e.missed.contains(header.Expiry) && header.Homes&^e.Topology.GetHomes().Without(e.region) == 0
-}
 
 // GetCommittedCount returns the number of rounds that this node has completed since it started.
 func (e *Endpoint) GetCommittedCount() uint64 { return e.committedCount }
@@ -173,12 +151,6 @@ func (e *Endpoint) applyBegin(now txn.Time, round uint64, r *codec.Reader) error
 	return nil
 }
 
-func (e *Endpoint) noteDiscarded(header *txn.Header) {
-	if e.Topology.GetLocation(header.ID.Origin).Region == e.region {
-		e.missed.extend(header.Expiry, header.Expiry)
-	}
-}
-
 // canDetach reports whether this node has finished every transaction that joins homes with another home.
 func (e *Endpoint) canDetach(homes txn.HomeSet, required []txn.Seal) bool {
 	pendingLinks := e.Shards.ListPendingLinks()
@@ -219,12 +191,8 @@ func (e *Endpoint) applyCommit(r *codec.Reader) error {
 		if seal.Less(executed) {
 			return ErrMissedRound
 		}
-		// A record that this node has not seen was logged after executed, and so expires after it.
-		firstExpiry := executed.Time
-		e.Shards.DiscardTransactions(home, seal, func(header *txn.Header) { firstExpiry = min(firstExpiry, header.Expiry) })
-		if expiry := copied.links.expiries[e.region]; expiry > executed.Time {
-			e.missed.extend(firstExpiry, expiry)
-		}
+		e.Shards.DiscardTransactions(home, seal, e.noteDiscarded)
+		e.noteSkipped(home, executed.Time, copied.links.expiries)
 		// Only a zone's sum of digests has a meaning.
 		if e.Topology.GetLocation(e.Self).Index != 0 {
 			copied.digest = 0
@@ -266,18 +234,17 @@ func (e *Endpoint) Encode(w *codec.Writer) {
 	w.PutBool(e.hasJoined)
 	w.PutUint(uint64(e.detached))
 	codec.PutList(w, e.importedSeals, txn.Seal.Encode)
-	putTime(e.missed.first, w)
-	putTime(e.missed.last, w)
+	e.encodeMissed(w)
 	codec.PutList(w, e.links, links.encode)
 }
 
-// Restore consumes what Encode appended.
-func (e *Endpoint) Restore(r *codec.Reader) {
+// Restore consumes what Encode appended to a checkpoint with stateVersion.
+func (e *Endpoint) Restore(r *codec.Reader, stateVersion byte) {
 	e.importState = importState{
 		generation: r.GetUint(), round: r.GetFixed64(), roundHomes: txn.HomeSet(r.GetUint()), hasJoined: r.GetBool(),
 		detached: txn.HomeSet(r.GetUint()), importedSeals: getFixedList(r, e.homeCount, txn.DecodeSeal),
-		missed: timeRange{first: getTime(r), last: getTime(r)},
 	}
+	e.restoreMissed(r, stateVersion)
 	e.links = getFixedList(r, e.homeCount, func(r *codec.Reader) links { return decodeLinks(r, e.homeCount) })
 	e.durableRound = e.GetJoinedRound()
 	for home := range e.Topology.GetHomes().All() {
