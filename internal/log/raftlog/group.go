@@ -186,7 +186,9 @@ func (g *Group) Step(now txn.Time, m message.Message) error {
 	}
 	kind := decoded.GetType()
 	g.observeResponse(m.From, kind)
-	g.getTraffic(decoded.GetFrom()).observeReceived(decoded)
+	if !g.getTraffic(decoded.GetFrom()).admitReceived(decoded) {
+		return nil
+	}
 	isFromLeader := kind == raftpb.MsgApp || kind == raftpb.MsgHeartbeat || kind == raftpb.MsgSnap
 	if isFromLeader && decoded.GetTerm() == g.succession.endedTerm {
 		// The notice has overtaken this message, which would restore the leader's lease.

@@ -15,7 +15,7 @@ const minAppendingIntervalCount = 2
 // acknowledgement reset the same timers as a heartbeat and its response. A follower that loses messages or data
 // acknowledges no new entry, and so gets its heartbeats.
 type followerTraffic struct {
-	hasSentEntries, hasAdvanced bool
+	hasSentEntries, hasAdvanced, hasResponded bool
 	// appendingIntervalCount is the number of consecutive earlier intervals with hasSentEntries.
 	appendingIntervalCount int
 	acknowledgedIndex      uint64
@@ -25,10 +25,18 @@ func (g *Group) getTraffic(voter uint64) *followerTraffic {
 	return &g.traffic[slices.Index(g.config.Voters, txn.NodeID(voter))]
 }
 
-func (t *followerTraffic) observeReceived(m *raftpb.Message) {
+// admitReceived returns false for all heartbeat responses of an interval but the first. Raft would repeat its probe for each,
+// with an entry of any size, and a follower that resumes after a pause sends hundreds.
+func (t *followerTraffic) admitReceived(m *raftpb.Message) bool {
+	if m.GetType() == raftpb.MsgHeartbeatResp {
+		isFirst := !t.hasResponded
+		t.hasResponded = true
+		return isFirst
+	}
 	if m.GetType() == raftpb.MsgAppResp && !m.GetReject() && m.GetIndex() > t.acknowledgedIndex {
 		t.acknowledgedIndex, t.hasAdvanced = m.GetIndex(), true
 	}
+	return true
 }
 
 // admitSent returns false for a heartbeat that appends make redundant.
@@ -42,6 +50,6 @@ func (t *followerTraffic) admitSent(m *raftpb.Message) bool {
 		t.appendingIntervalCount = 0
 	}
 	isRedundant := t.hasAdvanced && t.appendingIntervalCount >= minAppendingIntervalCount
-	t.hasSentEntries, t.hasAdvanced = false, false
+	t.hasSentEntries, t.hasAdvanced, t.hasResponded = false, false, false
 	return !isRedundant
 }
