@@ -10,8 +10,12 @@ import (
 // A short global record may rewrite many rows, and an era stays in memory until every home has left it. So a node that
 // catches up replays the global log no faster than its homes follow.
 
-// globalReplayTimeout is how long the global log waits for homes that do not advance, as in a cut.
-const globalReplayTimeout = 2 * time.Second
+const (
+	// globalReplayTimeout is how long the global log waits for homes that do not advance, as in a cut.
+	globalReplayTimeout = 2 * time.Second
+	// After each timeout, the history may grow by its bound divided by excessStepDivisor.
+	excessStepDivisor = 8
+)
 
 type globalReplay struct {
 	// queue holds the received batches that have not been replayed.
@@ -19,6 +23,10 @@ type globalReplay struct {
 	// oldestEra has been the result of shard.Engine.FindOldestEra since advancedAt, not counting this node's stalls.
 	oldestEra  txn.Era
 	advancedAt txn.Time
+	// lowestFrontier is the lowest time of any home's frontier at advancedAt.
+	lowestFrontier txn.Time
+	// allowedBytes is the size of the history up to which the next era is admitted.
+	allowedBytes int
 }
 
 // replayGlobalBatches replays the queue until a node that catches up must wait for its homes.
@@ -43,9 +51,18 @@ func (x *Executor) isBehindOwnHome(now txn.Time) bool {
 func (x *Executor) tryAdmitEra(now txn.Time) bool {
 	r := &x.followers.globalReplay
 	x.dropEras(now)
-	isFull := x.history.MeasureSupersededBytes() > getMaxEraBytes(x.shards)
-	if oldestEra := x.shards.FindOldestEra(); !isFull || oldestEra != r.oldestEra {
-		r.oldestEra, r.advancedAt = oldestEra, now
+	byteCount, maxBytes := x.history.MeasureSupersededBytes(), getMaxEraBytes(x.shards)
+	lowestFrontier := txn.NoDeadline
+	for home := range x.config.Topology.GetHomes().All() {
+		lowestFrontier = min(lowestFrontier, x.shards.GetFrontier(home).Time)
 	}
-	return !isFull || now.HasElapsed(r.advancedAt, globalReplayTimeout)
+	if oldestEra := x.shards.FindOldestEra(); byteCount <= maxBytes || oldestEra != r.oldestEra {
+		r.oldestEra, r.advancedAt, r.lowestFrontier, r.allowedBytes = oldestEra, now, lowestFrontier, maxBytes
+	} else if now.HasElapsed(r.advancedAt, globalReplayTimeout) {
+		if isCatchingUp := lowestFrontier.Sub(r.lowestFrontier) > now.Sub(r.advancedAt)*5/4; !isCatchingUp {
+			r.allowedBytes = byteCount + maxBytes/excessStepDivisor
+		}
+		r.advancedAt, r.lowestFrontier = now, lowestFrontier
+	}
+	return byteCount <= r.allowedBytes
 }
