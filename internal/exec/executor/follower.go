@@ -18,6 +18,8 @@ import (
 const (
 	// eraScheduleInterval is the time between repeats of the era schedule to this node's home logs.
 	eraScheduleInterval = 250 * time.Millisecond
+	// spoolRequestInterval is the time between the requests of a node that takes a stream from another zone.
+	spoolRequestInterval = 100 * time.Millisecond
 	// maxTickGap is the time between two ticks beyond which this process was stalled. The excess is not the
 	// silence of a home, whose batches may be in the socket buffers.
 	maxTickGap = 500 * time.Millisecond
@@ -46,6 +48,7 @@ type follower struct {
 	// afterGap is the batch that follows a gap at which the stream has stopped, or nil.
 	afterGap    *feed.Delivery
 	excerptEnds batchlog.ExcerptEnds
+	spoolTimer  periodicTimer
 }
 
 type followerSet struct {
@@ -120,6 +123,11 @@ func (x *Executor) receiveBatches(now txn.Time, m message.Message) error {
 		x.requireSnapshotAfterVerification(err)
 	} else if err != nil {
 		x.config.Logger.Warn("dropped batches", "stream", stream, "from", m.From, "error", err)
+	}
+	if len(deliveries) > 0 {
+		if request, isNeeded := logserver.NewSpoolRequest(x.config.Topology, x.config.Self, m.From, stream); isNeeded && f.spoolTimer.fire(now, spoolRequestInterval) {
+			x.config.Send(request)
+		}
 	}
 	if stream == txn.GlobalStream {
 		x.followers.globalReplay.queue = append(x.followers.globalReplay.queue, deliveries...)

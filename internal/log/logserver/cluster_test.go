@@ -56,7 +56,7 @@ type testNode struct {
 	failure           error
 }
 
-// testCluster is a discrete-event simulation of three regions with one node a zone.
+// testCluster is a discrete-event simulation, by default of three regions with one node a zone.
 type testCluster struct {
 	t        *testing.T
 	random   *rand.Rand
@@ -76,7 +76,10 @@ type testCluster struct {
 }
 
 func newTestCluster(t *testing.T, seed uint64, partitionCount int) *testCluster {
-	topology := placement.NewUniformTopology([]string{"eu", "us", "br"}, partitionCount, 1)
+	return newTestClusterWithTopology(t, seed, placement.NewUniformTopology([]string{"eu", "us", "br"}, partitionCount, 1))
+}
+
+func newTestClusterWithTopology(t *testing.T, seed uint64, topology *placement.Topology) *testCluster {
 	c := &testCluster{
 		t: t, random: rand.New(rand.NewPCG(seed, 0)), topology: topology, streams: topology.ListStreams(),
 		history: newHistory(), now: startTime, trace: xxhash.New(),

@@ -57,6 +57,8 @@ func (s *Server) dispatchMessage(now txn.Time, m message.Message) error {
 		return s.handleMirrorBatches(now, m)
 	case message.ReplicaHeartbeat:
 		return s.handleReplicaHeartbeat(now, m)
+	case message.SpoolRequest:
+		return s.handleSpoolRequest(now, m)
 	case message.Progress:
 		return s.handleProgress(m)
 	case message.BatchVerificationRequest:

@@ -21,7 +21,7 @@ import (
 
 const (
 	replicaHeartbeatInterval = promiseReportInterval
-	// spoolDelay is the silence of the replica at which a spool starts.
+	// spoolDelay is the silence of the replica at which a spool starts without a SpoolRequest, and how long such a request lasts.
 	spoolDelay = time.Second
 	// maxSpooledBatchCount bounds the index of a spool in memory. Retention.MaxBytes bounds its file.
 	maxSpooledBatchCount = 1 << 20
@@ -33,12 +33,14 @@ type spool struct {
 	replica   txn.NodeID
 	file      spoolFile
 	publisher *feed.Publisher
-	// subscriber is set while the replica is silent, unless isStopped is.
+	// subscriber is set while the replica is silent or an executor bypasses it, unless isStopped is.
 	subscriber *feed.Subscriber
 	isStopped  bool
 	// replicaSequence is from the heartbeat that arrived at heardAt.
 	replicaSequence uint64
 	heardAt         txn.Time
+	// requestedAt is when the last SpoolRequest arrived.
+	requestedAt txn.Time
 }
 
 // findSpoolNode returns the node that spools the streams that replica sequences, or 0.
@@ -102,21 +104,57 @@ func (s *Server) handleReplicaHeartbeat(now txn.Time, m message.Message) error {
 	if r.Finish() != nil || p == nil || p.replica != m.From {
 		return codec.ErrCorrupt
 	}
-	p.replicaSequence, p.heardAt, p.subscriber, p.isStopped = sequence, now, nil, false
+	if p.replicaSequence, p.heardAt = sequence, now; now.HasElapsed(p.requestedAt, spoolDelay) {
+		p.subscriber, p.isStopped = nil, false
+	}
 	if sequence < p.file.tail.Sequence {
 		return nil
 	}
 	return p.file.removeBatches()
 }
 
+// NewSpoolRequest returns the message with which the executor on self reports that it takes stream from the replica source.
+// isNeeded is false if source is in the zone of self, or that zone has no spool.
+func NewSpoolRequest(topology *placement.Topology, self, source txn.NodeID, stream txn.Stream) (_ message.Message, isNeeded bool) {
+	location := topology.GetLocation(self)
+	if topology.GetLocation(source).Zone == location.Zone || findSpoolNode(topology, self) == 0 {
+		return message.Message{}, false
+	}
+	var w codec.Writer
+	stream.Encode(&w)
+	w.PutUint(uint64(source))
+	return message.Message{To: findSpoolNode(topology, topology.ListReplicas(location.Region, stream)[location.Zone]), Kind: message.SpoolRequest, Public: w}, true
+}
+
+func (s *Server) handleSpoolRequest(now txn.Time, m message.Message) error {
+	r := codec.NewReader(m.Public)
+	p, source := s.findSpool(txn.DecodeStream(&r)), txn.NodeID(r.GetUint())
+	if r.Finish() != nil || p == nil {
+		return codec.ErrCorrupt
+	}
+	p.requestedAt = now
+	s.startSpool(p, source)
+	return nil
+}
+
+// startSpool has no effect if p is running or stopped. firstSource may be 0.
+func (s *Server) startSpool(p *spool, firstSource txn.NodeID) {
+	if p.subscriber != nil || p.isStopped {
+		return
+	}
+	sources := slices.DeleteFunc(slices.Clone(s.config.Topology.ListSequencers(p.stream)), func(id txn.NodeID) bool { return id == p.replica })
+	firstIndex := max(slices.Index(sources, firstSource), 0)
+	p.subscriber = feed.NewSubscriber(feed.SubscriberConfig{
+		Self: s.config.Self, Stream: p.stream, NextSequence: cmp.Or(p.file.tail.Sequence, p.replicaSequence) + 1, Send: s.config.Send,
+		Sources: slices.Concat(sources[firstIndex:], sources[:firstIndex]),
+	})
+}
+
 func (s *Server) tickSpools(now txn.Time) error {
 	s.sendReplicaHeartbeats(now)
 	for _, p := range s.spools {
-		if p.subscriber == nil && !p.isStopped && now.HasElapsed(p.heardAt, spoolDelay) {
-			p.subscriber = feed.NewSubscriber(feed.SubscriberConfig{
-				Self: s.config.Self, Stream: p.stream, NextSequence: cmp.Or(p.file.tail.Sequence, p.replicaSequence) + 1, Send: s.config.Send,
-				Sources: slices.DeleteFunc(slices.Clone(s.config.Topology.ListSequencers(p.stream)), func(id txn.NodeID) bool { return id == p.replica }),
-			})
+		if now.HasElapsed(p.heardAt, spoolDelay) {
+			s.startSpool(p, 0)
 		}
 		if p.subscriber != nil {
 			p.subscriber.Tick(now)
