@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/stretchr/testify/assert"
 	"github.com/stretchr/testify/require"
 
@@ -48,27 +49,41 @@ func TestWriteHistoryProvesAValueDeadOnlyIfItIsComplete(t *testing.T) {
 	insertion, erasure, duplication := newReport(1, 1, holder), newReport(2, 1, nil), newReport(2, 2, holder)
 	restarted, pending, late := erasure, erasure, newReport(11, 1, nil)
 	restarted.StartedAt, pending.ExecutedThrough.Time, late.Number = 1, 15, 2
+	pendingElsewhere, pendingHere, pendingEverywhere := pending, pending, pending
+	pendingElsewhere.Frontier.Time, pendingHere.Frontier.Time, pendingEverywhere.Frontier.Time = 20, 20, 20
+	bucket := txn.NewKey(0, 1).AppendInt(1).GetBucket()
+	pendingElsewhere.PendingBuckets.AddBuckets([]txn.Bucket{bucket ^ 1})
+	pendingHere.PendingBuckets.AddBuckets([]txn.Bucket{bucket, 0})
+	pendingEverywhere.PendingBuckets.AddBuckets(nil)
 	for name, test := range map[string]struct {
 		reports    []WriteReport
 		buckets    []txn.Bucket
 		maxBytes   int
 		isScrubbed bool
 	}{
-		"erased":                  {reports: []WriteReport{insertion, erasure}, isScrubbed: true},
-		"both holders erased":     {reports: []WriteReport{insertion, duplication, newReport(3, 1, nil), newReport(4, 2, nil)}, isScrubbed: true},
-		"live":                    {reports: []WriteReport{insertion}},
-		"second holder":           {reports: []WriteReport{insertion, duplication, newReport(3, 1, nil)}},
-		"lost report":             {reports: []WriteReport{insertion, newReport(3, 1, nil)}},
-		"restarted owner":         {reports: []WriteReport{insertion, restarted}},
-		"pending transaction":     {reports: []WriteReport{insertion, pending}},
-		"erasure above own log":   {reports: []WriteReport{insertion, late}},
-		"owner without reports":   {reports: []WriteReport{insertion, erasure}, buckets: []txn.Bucket{0}},
-		"insertion over maxBytes": {reports: []WriteReport{insertion, newReport(2, 2, nil)}, maxBytes: 2 * insertion.measureBytes()},
+		"erased":                    {reports: []WriteReport{insertion, erasure}, isScrubbed: true},
+		"both holders erased":       {reports: []WriteReport{insertion, duplication, newReport(3, 1, nil), newReport(4, 2, nil)}, isScrubbed: true},
+		"live":                      {reports: []WriteReport{insertion}},
+		"second holder":             {reports: []WriteReport{insertion, duplication, newReport(3, 1, nil)}},
+		"lost report":               {reports: []WriteReport{insertion, newReport(3, 1, nil)}},
+		"restarted owner":           {reports: []WriteReport{insertion, restarted}},
+		"pending transaction":       {reports: []WriteReport{insertion, pending}},
+		"pending in another bucket": {reports: []WriteReport{insertion, pendingElsewhere}, isScrubbed: true},
+		"pending in the bucket":     {reports: []WriteReport{insertion, pendingHere}},
+		"pending in all buckets":    {reports: []WriteReport{insertion, pendingEverywhere}},
+		"erasure above own log":     {reports: []WriteReport{insertion, late}},
+		"owner without reports":     {reports: []WriteReport{insertion, erasure}, buckets: []txn.Bucket{0}},
+		"insertion over maxBytes":   {reports: []WriteReport{insertion, newReport(2, 2, nil)}, maxBytes: 2 * insertion.measureBytes()},
 	} {
 		history := NewWriteHistory([]txn.NodeID{1, 2}, cmp.Or(test.maxBytes, 1<<20))
+		file := WriteHistoryFile{History: history, FS: vfs.NewMem(), Path: "reports"}
 		for _, report := range test.reports {
 			require.NoError(t, history.Receive(message.Message{From: 2, Public: report.Encode()}))
+			require.NoError(t, file.SaveReports())
 		}
+		file.History = NewWriteHistory([]txn.NodeID{1, 2}, cmp.Or(test.maxBytes, 1<<20))
+		require.NoError(t, file.LoadReports())
+		require.Equal(t, test.isScrubbed, isScrubbed(t, file.History.MarkReferences, append(test.buckets, 1)...), "%s, after a restart", name)
 		require.Equal(t, test.isScrubbed, isScrubbed(t, history.MarkReferences, append(test.buckets, 1)...), name)
 	}
 }

@@ -12,7 +12,39 @@ import (
 type ReferenceSet map[txn.Reference]bool
 
 // SealRange is the positions that Through covers and Above does not. The zero value is empty.
-type SealRange struct{ Above, Through txn.Seal }
+type SealRange struct {
+	Above, Through txn.Seal
+	// Unless pendingBuckets is nil, the range extends to settledThrough in all other buckets.
+	settledThrough txn.Seal
+	pendingBuckets *BucketSet
+}
+
+func (r SealRange) getBucketEnd(bucket txn.Bucket) txn.Seal {
+	if r.pendingBuckets == nil || r.pendingBuckets.hasBucket(bucket) {
+		return r.Through
+	}
+	return txn.MaxSeal(r.Through, r.settledThrough)
+}
+
+// BucketSet is a bitmap without trailing zero bytes.
+type BucketSet []byte
+
+// AddBuckets takes txn.Header.Buckets, which stands for all buckets if it is empty.
+func (s *BucketSet) AddBuckets(buckets []txn.Bucket) {
+	if len(buckets) == 0 {
+		*s = append((*s)[:0], allBuckets...)
+	}
+	for _, bucket := range buckets {
+		*s = append(*s, make([]byte, max(int(bucket/8)+1-len(*s), 0))...)
+		(*s)[bucket/8] |= 1 << (bucket % 8)
+	}
+}
+
+var allBuckets = slices.Repeat(BucketSet{0xFF}, txn.BucketCount/8)
+
+func (s *BucketSet) hasBucket(bucket txn.Bucket) bool {
+	return int(bucket/8) < len(*s) && (*s)[bucket/8]&(1<<(bucket%8)) != 0
+}
 
 // OwnerMarker deletes from dead each reference that the buckets of owner have or may still store. It returns the
 // records through seal for whose values that is complete.
@@ -34,9 +66,10 @@ func isTransaction(header *txn.Header) bool { return header.ID.Origin != 0 }
 // isMarked reports whether the ranges of all owners of a record's buckets contain it. A value never leaves its bucket.
 func (s LogScrubber) isMarked(header *txn.Header, ranges map[txn.NodeID]SealRange) bool {
 	for owner, marked := range ranges {
-		isOwned := func(bucket txn.Bucket) bool { return s.Topology.GetBucketOwner(s.Self, bucket) == owner }
-		isContained := marked.Through.Covers(header.Position) && !marked.Above.Covers(header.Position)
-		if !isContained && (len(header.Buckets) == 0 || slices.ContainsFunc(header.Buckets, isOwned)) {
+		isUnmarked := func(end txn.Seal) bool { return !end.Covers(header.Position) || marked.Above.Covers(header.Position) }
+		if len(header.Buckets) == 0 && isUnmarked(marked.Through) || slices.ContainsFunc(header.Buckets, func(bucket txn.Bucket) bool {
+			return s.Topology.GetBucketOwner(s.Self, bucket) == owner && isUnmarked(marked.getBucketEnd(bucket))
+		}) {
 			return false
 		}
 	}

@@ -23,7 +23,10 @@ type WriteReport struct {
 	Floor txn.Seal
 	// ExecutedThrough covers only transactions whose writes are in this report or preceded it.
 	ExecutedThrough txn.Seal
-	writes          codec.Writer
+	// Frontier replaces ExecutedThrough for the buckets that are not in PendingBuckets.
+	Frontier       txn.Seal
+	PendingBuckets BucketSet
+	writes         codec.Writer
 }
 
 // AddWrite adds the version of key at position.
@@ -45,6 +48,8 @@ func (report *WriteReport) Encode() []byte {
 	w.PutUint(report.Number)
 	report.Floor.Encode(&w)
 	report.ExecutedThrough.Encode(&w)
+	report.Frontier.Encode(&w)
+	w.PutBytes(report.PendingBuckets)
 	w.PutBytes(report.writes)
 	return w
 }
@@ -53,20 +58,22 @@ func decodeWriteReport(encoded []byte) (WriteReport, error) {
 	r := codec.NewReader(encoded)
 	report := WriteReport{
 		StartedAt: txn.Time(r.GetInt()), Number: r.GetUint(), Floor: txn.DecodeSeal(&r), ExecutedThrough: txn.DecodeSeal(&r),
-		writes: slices.Clone(r.GetBytes()),
+		Frontier: txn.DecodeSeal(&r), PendingBuckets: slices.Clone(r.GetBytes()), writes: slices.Clone(r.GetBytes()),
 	}
 	return report, r.Finish()
 }
 
 func (report *WriteReport) measureBytes() int {
 	const overheadBytes = 128
-	return overheadBytes + len(report.writes)
+	return overheadBytes + len(report.PendingBuckets) + len(report.writes)
 }
 
 // reportSeries is the newest reports of one node, without a gap.
 type reportSeries struct {
 	reports   []WriteReport
 	byteCount int
+	// unsavedCount is the number of reports since takeUnsavedReports.
+	unsavedCount int
 }
 
 // WriteHistory retains the WriteReports of a zone for the records that are in this node's logs. Its methods are safe
@@ -111,12 +118,37 @@ func (h *WriteHistory) Receive(m message.Message) error {
 		*s = reportSeries{}
 	}
 	s.reports, s.byteCount = append(s.reports, report), s.byteCount+report.measureBytes()
+	s.unsavedCount++
 	for s.byteCount > h.maxSeriesBytes || len(s.reports) > 1 && !h.purgedThrough.Less(s.reports[1].Floor) {
 		s.byteCount -= s.reports[0].measureBytes()
 		s.reports[0] = WriteReport{}
 		s.reports = s.reports[1:]
 	}
 	return nil
+}
+
+func (h *WriteHistory) measureBytes() (byteCount int) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, s := range h.series {
+		byteCount += s.byteCount
+	}
+	return byteCount
+}
+
+// takeUnsavedReports returns each node's retained reports since the last call, or with includesSaved all of them.
+func (h *WriteHistory) takeUnsavedReports(includesSaved bool) map[txn.NodeID][]WriteReport {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	taken := map[txn.NodeID][]WriteReport{}
+	for node, s := range h.series {
+		reports := s.reports
+		if !includesSaved {
+			reports = reports[max(len(reports)-s.unsavedCount, 0):]
+		}
+		taken[node], s.unsavedCount = slices.Clone(reports), 0
+	}
+	return taken
 }
 
 // MarkReferences is an OwnerMarker. Only a row that is written at or after a record takes a value from its section, so
@@ -132,18 +164,22 @@ func (h *WriteHistory) MarkReferences(owner txn.NodeID, seal txn.Seal, dead Refe
 		position   txn.Position
 		references []txn.Reference
 	}
-	covered, newest := SealRange{Above: reports[0].Floor, Through: txn.MinSeal(seal, reports[len(reports)-1].ExecutedThrough)}, map[string]version{}
+	last, newest := &reports[len(reports)-1], map[string]version{}
+	covered := SealRange{
+		Above: reports[0].Floor, Through: txn.MinSeal(seal, last.ExecutedThrough),
+		settledThrough: txn.MinSeal(seal, last.Frontier), pendingBuckets: &last.PendingBuckets,
+	}
 	for _, report := range reports {
 		for r := codec.NewReader(report.writes); len(r.GetRemaining()) > 0; {
-			key, written := string(r.GetBytes()), version{position: txn.DecodePosition(&r)}
+			key, written := txn.DecodeKey(&r), version{position: txn.DecodePosition(&r)}
 			for r.GetBool() {
 				written.references = append(written.references, txn.DecodeReference(&r))
 			}
 			if r.Err() != nil {
 				return SealRange{}
 			}
-			if covered.Through.Covers(written.position) && !written.position.Less(newest[key].position) {
-				newest[key] = written
+			if covered.getBucketEnd(key.GetBucket()).Covers(written.position) && !written.position.Less(newest[string(key)].position) {
+				newest[string(key)] = written
 			}
 		}
 	}

@@ -28,9 +28,10 @@ func (e *homeEngine) reportWrites() {
 	if r.next.Number == 0 {
 		r.next.StartedAt, r.next.Floor = e.now, e.frontier
 	}
-	r.next.ExecutedThrough = e.frontier
+	r.next.ExecutedThrough, r.next.Frontier = e.frontier, e.frontier
 	for t := range e.iteratePending {
 		r.next.ExecutedThrough = txn.MinSeal(r.next.ExecutedThrough, txn.Seal{Era: t.position.Era, Time: t.position.Time - 1})
+		r.next.PendingBuckets.AddBuckets(t.record.Buckets)
 	}
 	e.ReportWrites(r.next.Encode())
 	*r = writeReporter{next: purge.WriteReport{StartedAt: r.next.StartedAt, Number: r.next.Number + 1, Floor: e.frontier}, reportedAt: e.now}

@@ -2,24 +2,34 @@ package node
 
 import (
 	"context"
+	"path/filepath"
 	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/purge"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
 )
 
-// writeHistoryPercent is the share of a node's memory that bounds its purge.WriteHistory.
-const writeHistoryPercent = 2
+const (
+	// writeHistoryPercent is the share of a node's memory that bounds its purge.WriteHistory.
+	writeHistoryPercent = 2
+	// writeHistorySaveInterval is the time between appends to the file writeHistoryFileName.
+	writeHistorySaveInterval = 100 * time.Millisecond
+	writeHistoryFileName     = "write-reports"
+)
 
 // logScrub is the state with which a node removes dead values from personal log files that it cannot delete.
 type logScrub struct {
 	writes  *purge.WriteHistory
+	file    purge.WriteHistoryFile
 	queries *purge.CheckpointQueries
 	// scrubbedThrough is purge.LocalState.LogsScrubbedThrough.
 	scrubbedThrough atomic.Int64
@@ -32,29 +42,56 @@ func (n *node) listZoneNodes() []txn.NodeID {
 
 func (n *node) initializeScrub() {
 	n.scrub.writes = purge.NewWriteHistory(n.listZoneNodes(), int(n.memory.getShare(writeHistoryPercent)))
+	n.scrub.file = purge.WriteHistoryFile{History: n.scrub.writes, FS: vfs.Default, Path: filepath.Join(n.directory, raftlog.PublicDirectory, writeHistoryFileName)}
+	if err := n.scrub.file.LoadReports(); err != nil {
+		n.logger.Warn("failed to read the write reports", "error", err)
+	}
 	n.scrub.queries = purge.NewCheckpointQueries(purge.QueryConfig{
 		Topology: n.topology, Send: n.transport.Send, Timeout: n.getPurgeDeadline().GetMaxAbsence(), ScanCheckpoint: n.scanCheckpoint,
 		IsSilent: func(node txn.NodeID) bool { return n.purge.IsSilent(executor.ReadClock(), node) }, ReadFrontier: n.readHomeFrontier,
 	})
 }
 
-// newWriteReportSender returns executor.Config.ReportWrites, which a zone of one node does not need.
-func (n *node) newWriteReportSender() func([]byte) {
+// listWriteReportReceivers returns the nodes of this zone with a replica of the home's log. A zone of one node needs no reports.
+func (n *node) listWriteReportReceivers() (logNodes []txn.NodeID) {
 	if len(n.listZoneNodes()) == 1 {
 		return nil
 	}
-	var logNodes []txn.NodeID
 	location := n.topology.GetLocation(n.self)
 	for _, stream := range n.topology.ListStreams() {
 		if replica := n.topology.ListReplicas(location.Region, stream)[location.Zone]; stream.Home == location.Region && !slices.Contains(logNodes, replica) {
 			logNodes = append(logNodes, replica)
 		}
 	}
+	return logNodes
+}
+
+// newWriteReportSender returns executor.Config.ReportWrites.
+func (n *node) newWriteReportSender() func([]byte) {
+	logNodes := n.listWriteReportReceivers()
+	if logNodes == nil {
+		return nil
+	}
 	return func(report []byte) {
 		for _, logNode := range logNodes {
 			n.transport.Send(message.Message{To: logNode, Kind: message.WriteReport, Public: report})
 		}
 	}
+}
+
+// saveWriteReports runs until ctx ends.
+func (n *node) saveWriteReports(ctx context.Context) error {
+	if !slices.Contains(n.listWriteReportReceivers(), n.self) {
+		return nil
+	}
+	for interval := writeHistorySaveInterval; clock.SleepUnlessDone(ctx, interval); {
+		interval = writeHistorySaveInterval
+		if err := n.scrub.file.SaveReports(); err != nil {
+			n.logger.Warn("failed to store the write reports", "error", err)
+			interval = n.getPurgeDeadline().GetMaxCheckpointInterval()
+		}
+	}
+	return n.scrub.file.Close()
 }
 
 // scrubOverdueLogs runs until ctx ends. It scrubs the personal log files while the oldest has outlived the

@@ -170,6 +170,7 @@ func (n *node) run(ctx context.Context) (err error) {
 	group.Go(func() error { return n.statuses.Run(ctx, n.buildReport) })
 	group.Go(func() error { return n.backups.Run(ctx) })
 	group.Go(func() error { return n.scrubOverdueLogs(ctx) })
+	group.Go(func() error { return n.saveWriteReports(ctx) })
 	group.Go(func() error { return n.scrub.queries.AnswerQueries(ctx) })
 	group.Go(func() error { return n.scrubCopiesInDoubt(ctx) })
 	group.Go(func() error { return n.logRejoinWaits(ctx) })

@@ -54,6 +54,15 @@ func (c purgeCluster) waitForPurge(node string, canaries []string) {
 
 func TestIsolatedNodePurgesTheValuesOfOtherNodesRows(t *testing.T) {
 	t.Parallel()
+	for name, isRestarted := range map[string]bool{"running": false, "restarted": true} {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			checkPurgeOfIsolatedNode(t, isRestarted)
+		})
+	}
+}
+
+func checkPurgeOfIsolatedNode(t *testing.T, isRestarted bool) {
 	c := startTwoNodePurgeCluster(t, "eu")
 	// The logs must now keep every live value, and these two nodes will replay them.
 	applyFault(t, c.Kill, "eu-b-2")
@@ -62,6 +71,10 @@ func TestIsolatedNodePurgesTheValuesOfOtherNodesRows(t *testing.T) {
 	c.eraseEvenSubjects()
 	c.waitForTwoCheckpoints("eu-a-2")
 	require.NoError(t, c.Cut(t.Context(), "eu-a-1", ""))
+	if isRestarted {
+		applyFault(t, c.Kill, "eu-a-1")
+		applyFault(t, c.Start, "eu-a-1")
+	}
 	c.waitForPurge("eu-a-1", erased)
 	for id := 1; id <= retainedSubjectCount; id += 2 {
 		for _, live := range []string{fmt.Sprintf("canary-%d-name", id), "common-note"} {
