@@ -3,6 +3,7 @@ package e2e
 import (
 	"fmt"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -16,21 +17,30 @@ func TestNodeBehindLargeGlobalWritesStaysWithinMemory(t *testing.T) {
 	for name, isPaused := range map[string]bool{"restarted": false, "paused": true} {
 		t.Run(name, func(t *testing.T) {
 			t.Parallel()
-			checkGlobalReplayMemory(t, isPaused)
+			checkGlobalReplayMemory(t, isPaused, 0)
 		})
 	}
+	t.Run("behind long transactions of a home", func(t *testing.T) {
+		t.Parallel()
+		checkGlobalReplayMemory(t, false, 12*time.Second)
+	})
 }
 
-func checkGlobalReplayMemory(t *testing.T, isPaused bool) {
+// checkGlobalReplayMemory first runs long transactions for homeWorkDuration. They are cross-border ones, so every node replays them.
+func checkGlobalReplayMemory(t *testing.T, isPaused bool, homeWorkDuration time.Duration) {
 	const memoryMiB, versionCount = 512, 112
 	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}})
 	writer := connect(t, cluster, "eu-b")
 	writer.query("CREATE TABLE global.documents (id int PRIMARY KEY, body text); INSERT INTO global.documents SELECT generate_series(1, 8)")
+	writer.query("CREATE TABLE totals (home region, id bigint, total bigint, PRIMARY KEY (home, id)); SET statement_timeout = '2min'")
 	stop, start := cluster.Kill, cluster.Start
 	if isPaused {
 		stop, start = cluster.Pause, cluster.Resume
 	}
 	applyFault(t, stop, "eu-c")
+	for id, startedAt := 0, time.Now(); time.Since(startedAt) < homeWorkDuration; id++ {
+		writer.query(fmt.Sprintf("INSERT INTO totals SELECT 'world', %d, sum(a * b) FROM generate_series(1, 1000) a, generate_series(1, 1000) b", id))
+	}
 	for version := 1; version <= versionCount; version++ {
 		waitUntil(t, "the history of global tables is below its bound", func() bool {
 			_, err := writer.tryQuery(fmt.Sprintf("UPDATE global.documents SET body = repeat('%03d' || id, 250000)", version))
