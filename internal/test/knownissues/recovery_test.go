@@ -5,6 +5,8 @@ import (
 	"regexp"
 	"strings"
 	"time"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 const (
@@ -28,15 +30,19 @@ func probeRecover(c *cluster, refusalPattern string) (violation string) {
 	return violation
 }
 
+func newShortRetentionSettings() *devcluster.Settings {
+	settings := *twoNodesPerZone
+	settings.LogRetention = 5 * time.Second
+	return &settings
+}
+
 func recoverFromZoneWithNodeDown(c *cluster) string {
 	s := c.openSession("eu")
 	insertRiders(s)
 	logNode, otherNode := c.findLogNode("eu-c")
-	time.Sleep(25 * time.Second) // The logs are truncated.
 	c.applyToNodes(c.Kill, logNode)
 	s.runSQL("UPDATE riders SET state = 'busy' WHERE home = 'eu'")
-	time.Sleep(400 * time.Millisecond) // otherNode has executed the update, and has not started its spool.
-	c.applyToNodes(c.Pause, "eu-a", "eu-b")
+	time.Sleep(30 * time.Second) // The logs on otherNode drop the batches after the checkpoint of logNode.
 	c.waitForCheckpoints(otherNode)
 	c.applyToNodes(c.Wipe, "eu-a", "eu-b")
 	c.applyToNodes(c.Start, "eu")
