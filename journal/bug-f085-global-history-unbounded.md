@@ -1,4 +1,4 @@
-# F085: the history of global tables had no bound in bytes (partly fixed)
+# F085: the history of global tables had no bound in bytes
 
 **Found by** the `stress` tester.
 
@@ -19,10 +19,11 @@ That workload now gets 53200 after 13 updates of 2,000 rows instead of 229, at 2
 It now queues them. While it is behind its own home, it replays one only if the history is below its bound, or no home has left the oldest era for 2 s. That also needed homes to advance to the end of each known era:
 they had waited for the era of their newest batch. `TestNodeBehindLargeGlobalWritesStaysWithinMemory` peaks at 375 to 426 MiB.
 
-**Open.** With three regions, the `skew` tester saw a node that returned behind 1 GB of updates peak at 923 to 1,522 MiB of 512: in 4 of 5 runs with 2 or 4 partitions, and 1 of 6 with one.
-The likely cause, not traced: after one timeout of 2 s, `tryAdmitEra` admits the whole queue. No fix was tried. Restarting the timeout alone could limit a node to one batch in 2 s during a cut.
-The case `F085` in `knownissues` has that workload, and is marked as a race. It has not shown the bug yet: three runs peaked at 407 MiB.
+**Slow homes.** The `skew` tester saw a node that returned behind 1 GB of updates peak at 923 to 1,522 MiB of 512, mostly with several partitions. After one timeout of 2 s, `tryAdmitEra` admitted the whole queue.
+Short writes to the homes never showed that, since their replay takes less than 2 s. With 12 s of long transactions in the backlog, the node peaked at 971 MiB. Each timeout now admits an eighth of the bound, and nothing while the
+slowest home gains on the clock: 391 MiB. One batch for each timeout was rejected, since a cut can leave thousands of small ones. The tests are the third case of the test above,
+and `TestGlobalReplayExceedsItsBoundOnlyInStepsAndForStalledHomes`.
 
-**Not covered.** Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated: the heap was up to 1.7 times the estimate. Updating every 2,000th row during a cut ended with 53200 at 478 MiB of 512.
+**Not covered.** While one transaction stalls a home, the history of such a node still grows by those steps. Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated: the heap was up to 1.7 times the estimate. Updating every 2,000th row during a cut ended with 53200 at 478 MiB of 512.
 
 **Cost.** In a long cut, DDL and global writes stop after 64 MiB of superseded rows or 15,000 small writes with the smallest memory, and proportionally later with more.

@@ -15,8 +15,12 @@ public sections while the replica is silent, and `recover` takes them from there
 
 **Tests.** `TestRecoveryPlanLeavesNoExecutorBeyondALog`, `TestRecoverTakesBackTheBatchesThatANodeOfTheLastZoneMissed`. `TestRecoverLeavesNoNodeBeyondTheLogOfWorld` now stops all of zone c, so that no spool exists.
 
-**Remains.** Executors do not wait for the spool, which starts after 1 s, is bounded and is not synced. If it ends before them, `recover` still refuses: the expected failure `F143` in `knownissues`.
+**Follow-up.** The spool started 800 ms after the executors' failover, and never beside a replica that ran but lagged. An executor that takes a batch from another zone now starts it
+(`TestSpoolStartsWhenAnExecutorBypassesTheReplica`). Making the executors wait for it was rejected, since a partial cut would then stop a zone. Making their checkpoints wait would break the purge deadline.
+
+**Remains.** The spool follows within a round trip, is bounded and is not synced. If it ends before the executors, `recover` still refuses.
 So it does once the node has been down for `log_retention_s`, because the zone's other logs have then dropped what its checkpoint needs. The `forks` tester found that `recover` exited 0 there after the fix of F168.
+That is the expected failure `F143` in `knownissues`. No fix fits a bounded disk: the later writes to the node's rows were only in the lost zones, and the other rows at its position would be a backup.
 The plan now compares each checkpoint with the logs' first batches (`TestRecoveryPlanFindsTheCheckpointsThatALogHasTruncated`).
 
 **Cost.** In a cluster of one region with several nodes in a zone: a heartbeat for each log replica every 200 ms, and while one is down, a second copy of its stream on the network and on disk.

@@ -8,7 +8,7 @@ var testCases = []testCase{
 	{"F015", eraseOwnerOfReusedChildKey, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseBothWithRekeyedChild, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
-	{"F143", recoverFromZoneWithNodeDown, twoNodesPerZone, race, lastCheckpointPattern},
+	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
 
 	// Wrong answers.
 	{"F024", setSequenceBeforeConflict, nil, race, `^setval took effect after 23505`},
@@ -30,7 +30,6 @@ var testCases = []testCase{
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
-	{"F085", restartNodeBehindGlobalLog, twoPartitionsPerHome, race, `^the node used \d+ MiB`},
 	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},

@@ -36,8 +36,6 @@ var (
 	fiveRegions      = newSettings(1, "eu", "us", "in", "br", "jp")
 	twoNodesPerZone  = newSettings(2, "eu")
 	compressedRegion = &devcluster.Settings{Regions: []string{"eu"}, MemoryMiB: memoryMiB}
-
-	twoPartitionsPerHome = &devcluster.Settings{Regions: []string{"eu", "us", "br"}, RTT: "none", Partitions: 2, MemoryMiB: memoryMiB}
 )
 
 func newSettings(nodesPerZone int, regions ...string) *devcluster.Settings {

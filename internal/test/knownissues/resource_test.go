@@ -1,72 +1,10 @@
 package knownissues
 
 import (
-	"context"
 	"fmt"
-	"os"
-	"regexp"
-	"strconv"
 	"strings"
-	"sync"
 	"time"
-
-	"github.com/stretchr/testify/require"
 )
-
-// readPeakMemoryMiB returns the highest resident size that the node has had.
-func readPeakMemoryMiB(c *cluster, selector string) int {
-	status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", c.GetNode(selector).PID))
-	require.NoError(c.t, err)
-	match := regexp.MustCompile(`VmHWM:\s*(\d+) kB`).FindSubmatch(status)
-	require.NotNil(c.t, match, "%s has exited", selector)
-	peakKiB, err := strconv.Atoi(string(match[1]))
-	require.NoError(c.t, err)
-	c.t.Logf("peak resident size of %s: %d MiB", selector, peakKiB>>10)
-	return peakKiB >> 10
-}
-
-func restartNodeBehindGlobalLog(c *cluster) string {
-	const versionCount = 125
-	s := c.openSession("eu-b")
-	s.runSQL("CREATE TABLE global.documents (id int PRIMARY KEY, version int, body text); INSERT INTO global.documents SELECT generate_series(1, 8), 0")
-	s.runSQL("CREATE TABLE readings (home region, id bigint, version int, PRIMARY KEY (home, id))")
-	var writers sync.WaitGroup
-	defer writers.Wait()
-	ctx, cancel := context.WithCancel(c.t.Context())
-	defer cancel()
-	for _, route := range []struct{ zone, home string }{{"eu-b", "eu"}, {"eu-b", "br"}, {"us-b", "world"}, {"us-b", "us"}, {"br-b", "br"}} {
-		writer := c.openSession(route.zone)
-		writers.Go(func() {
-			for ; ctx.Err() == nil; time.Sleep(30 * time.Millisecond) {
-				// The writes only give the homes records to replay, so their errors are irrelevant.
-				_ = writer.Exec(ctx, fmt.Sprintf("INSERT INTO readings SELECT '%s', %d, version FROM global.documents WHERE id = 1", route.home, time.Now().UnixNano())).Close()
-			}
-		})
-	}
-	c.applyToNodes(c.Pause, "eu-c")
-	c.applyToNodes(c.Kill, "us-c")
-	for version := 1; version <= versionCount; version++ {
-		c.waitUntil("the update of global.documents commits", func() bool {
-			_, err := s.trySQL(fmt.Sprintf("UPDATE global.documents SET version = %d, body = repeat('%03[1]d' || id, 250000)", version))
-			return err == nil
-		})
-	}
-	c.applyToNodes(c.Resume, "eu-c")
-	c.startAllNodes()
-	peakMiB := 0
-	for _, selector := range []string{"eu-c", "us-c"} {
-		reader := c.openSession(selector)
-		c.waitUntil(selector+" has replayed the last update", func() bool {
-			version, err := reader.trySQL("SELECT min(version) FROM global.documents")
-			return err == nil && version == strconv.Itoa(versionCount)
-		})
-		peakMiB = max(peakMiB, readPeakMemoryMiB(c, selector))
-	}
-	if peakMiB > memoryMiB*3/2 {
-		return fmt.Sprintf("the node used %d MiB with memory_mib %d", peakMiB, memoryMiB)
-	}
-	return ""
-}
 
 func rewriteFourWideRows(c *cluster) string {
 	s := c.openSession("eu")
