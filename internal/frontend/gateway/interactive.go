@@ -26,6 +26,8 @@ type interactiveTransaction struct {
 	// readMode is the one that chose the snapshot.
 	readMode ReadMode
 	writes   bool
+	// hasUsedDefinitions is set by a client's call whose plan depends on the catalog.
+	hasUsedDefinitions bool
 	// hasCatalogError is set by an error that the catalog may have caused and that ROLLBACK TO may undo.
 	hasCatalogError bool
 	// writesGlobalRows excludes DDL.
@@ -129,8 +131,13 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	t := s.interactive
 	t.sql.SetRole(s.settings.Role)
 	t.sql.SetTimeZone(s.settings.TimeZone)
-	if t.source == nil || s.settings.ReadMode < t.readMode && t.isSnapshotUnused() && !t.hasCatalogError {
+	if t.source == nil {
 		if err := s.openSnapshot(t, calls); err != nil {
+			return nil, err
+		}
+	} else if s.settings.ReadMode < t.readMode && t.isSnapshotUnused() && !t.hasCatalogError {
+		// If t keeps its snapshot, runInteractiveCall refuses the reads.
+		if _, err := s.tryMoveSnapshot(t); err != nil {
 			return nil, err
 		}
 	} else {
@@ -183,8 +190,9 @@ func (s *session) runInteractiveCall(t *interactiveTransaction, call Call) (*sql
 		return nil, err
 	}
 	writes, earlierCallCount := mayWrite(prepared), len(s.listFunctionCalls())
-	s.source = t.source
-	if s.settings.ReadMode < t.readMode && !writes && prepared.HasDependencies() && !prepared.Statement.IsInternal {
+	usesDefinitions := prepared.HasDependencies() && !prepared.Statement.IsInternal
+	s.source, t.hasUsedDefinitions = t.source, t.hasUsedDefinitions || usesDefinitions
+	if s.settings.ReadMode < t.readMode && !writes && usesDefinitions {
 		return nil, sqlerr.New(sqlerr.ActiveSQLTransaction, "the snapshot of this transaction was taken in a weaker domicile.read_mode").
 			WithHint("Set the mode before any query of the transaction.")
 	}

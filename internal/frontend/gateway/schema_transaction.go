@@ -105,7 +105,7 @@ func (s *session) executeStaged(calls []Call) ([]*sql.Result, error) {
 	return results, err
 }
 
-// canReopen reports whether t could move to a later snapshot unnoticed, because it has read nothing.
+// canReopen reports whether t may be passed to tryMoveSnapshot during a call, because it has read nothing but definitions.
 func (t *interactiveTransaction) canReopen() bool {
 	return !t.sql.HasSavepoint() && t.isSnapshotUnused()
 }
@@ -123,7 +123,10 @@ func (s *session) reopenAfterStage(t *interactiveTransaction) error {
 	if !t.canReopen() {
 		return newConflictError()
 	}
-	return s.openSnapshot(t, nil)
+	if isMoved, err := s.tryMoveSnapshot(t); isMoved || err != nil {
+		return err
+	}
+	return newConflictError()
 }
 
 // runClientCall is runInteractiveCall with what a schema change or a savepoint adds to it.

@@ -57,7 +57,7 @@ func (src *source) noteRowRead(key txn.Key) error {
 }
 
 // runRestartableCall is runClientCall. If a function needs newer definitions than those of t's snapshot, it repeats
-// call on a new snapshot, or returns 40001 if t has written or has a savepoint. If an earlier query of the catalog has
+// call on a new snapshot, or returns 40001 if t has written or has a savepoint. If an earlier call has
 // another result there, t keeps its snapshot and can read nothing more.
 func (s *session) runRestartableCall(t *interactiveTransaction, call Call) (*sql.Result, error) {
 	hasQueriedCatalog := t.source.newest != txn.Position{} && !t.writes && !t.sql.HasSavepoint()
@@ -77,14 +77,29 @@ func (s *session) runRestartableCall(t *interactiveTransaction, call Call) (*sql
 		*t = before
 		restoreAttempt()
 		s.rewindFunctions(callCount)
-		if err := s.openSnapshot(t, nil); err != nil {
+		if isMoved, err := s.tryMoveSnapshot(t); err != nil {
 			return nil, err
-		}
-		if hasQueriedCatalog && !s.reproducesResults(t) {
-			*t = before
+		} else if !isMoved {
 			t.source.isOutdated = true
 		}
 	}
+}
+
+// tryMoveSnapshot gives t, which has neither written nor read a row, a new snapshot. It keeps the old one, and returns false,
+// if a result that the client has seen would differ under the new definitions.
+func (s *session) tryMoveSnapshot(t *interactiveTransaction) (isMoved bool, err error) {
+	before, p, era, snapshotTime := *t, t.source.snapshot, t.source.era, s.snapshotTime.Load()
+	dependsOnCatalog := t.hasUsedDefinitions || t.source.newest != txn.Position{}
+	if err := s.openSnapshot(t, nil); err != nil {
+		return false, err
+	}
+	if !dependsOnCatalog || t.source.era.getCatalogPosition() == era.getCatalogPosition() || s.reproducesResults(t) {
+		return true, nil
+	}
+	*t = before
+	t.source.snapshot, t.source.era = p, era
+	s.snapshotTime.Store(snapshotTime)
+	return false, nil
 }
 
 // reproducesResults reports whether the calls of t, which have not written, have their earlier results on its snapshot.
