@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"bytes"
 	"errors"
 	"slices"
 
@@ -16,8 +17,8 @@ import (
 const (
 	// maxHeldValueBytes bounds the personal values of the rows that one transaction writes in one home.
 	maxHeldValueBytes = 64 << 20
-	// A write of at most maxUnmeasuredRowCount rows with stored values is not measured, unless it stores one of them
-	// more than maxUnmeasuredHolderCount times, or its reads in this region's home leave their sizes in doubt.
+	// A write of at most maxUnmeasuredRowCount rows with stored values is not measured in this region's home, unless it
+	// stores one of them more than maxUnmeasuredHolderCount times, or its reads leave their sizes in doubt.
 	maxUnmeasuredRowCount, maxUnmeasuredHolderCount = 4, 2
 	// maxForeignValueCount bounds the values that another home must find before the position of a record.
 	maxForeignValueCount = 200_000
@@ -44,14 +45,15 @@ func (s *session) limitHeldValues(t *transaction, request *executor.Submission, 
 	hasFewRows := held.RowCount <= maxUnmeasuredRowCount &&
 		!slices.ContainsFunc(held.Stored, func(c txn.ValueCopy) bool { return c.HolderCount > maxUnmeasuredHolderCount })
 	// The write of one row cannot be divided, and a row has no size limit.
-	if hasFewRows && (held.RowCount <= 1 || latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount)) {
+	if hasFewRows && held.RowCount <= 1 {
 		return nil
 	}
 	var local []txn.ValueCopy
+	measuredHomes := findHomesWithSeveralHolders(held.Stored)
 	for _, stored := range held.Stored {
 		if stored.Key.GetHome() == s.gateway.region {
 			local = append(local, stored)
-		} else if !hasFewRows {
+		} else if !hasFewRows || measuredHomes.Contains(stored.Key.GetHome()) {
 			request.Copies = append(request.Copies, stored)
 		}
 	}
@@ -59,9 +61,25 @@ func (s *session) limitHeldValues(t *transaction, request *executor.Submission, 
 		return sqlerr.New(sqlerr.ProgramLimitExceeded, "the rows that the transaction writes in other homes hold more than %d personal values", maxForeignValueCount).
 			WithHint("Run it at a gateway of their home, or divide the rows among several transactions.")
 	}
+	if hasFewRows && latest.rows.areValuesWithin((maxHeldValueBytes-held.NewBytes)/maxUnmeasuredHolderCount) {
+		return nil
+	}
 	_, err := s.loadValues(&request.Record.Footprint, local, maxHeldValueBytes-held.NewBytes)
 	if errors.Is(err, ErrValuesTooLarge) {
 		return newValueLimitError()
 	}
 	return err
+}
+
+// findHomesWithSeveralHolders returns the homes in which stored is more than the values of one row.
+func findHomesWithSeveralHolders(stored []txn.ValueCopy) (homes txn.HomeSet) {
+	lastKeys := map[txn.Home]txn.Key{}
+	for _, c := range stored {
+		home := c.Key.GetHome()
+		if lastKey := lastKeys[home]; c.HolderCount > 1 || lastKey != nil && !bytes.Equal(lastKey, c.Key) {
+			homes = homes.With(home)
+		}
+		lastKeys[home] = c.Key
+	}
+	return homes
 }

@@ -67,10 +67,15 @@ func TestLimitsOfPersonalValues(t *testing.T) {
 		for id := range 4 {
 			c.query(fmt.Sprintf("INSERT INTO albums VALUES (%d, 0%s)", id, strings.Repeat(", repeat('x', 1000000)", columnCount)))
 		}
-		c.requireCode("54000", "UPDATE albums SET visits = 1")
-		c.requireCode("54000", "UPDATE albums SET visits = 1 WHERE id IN (0, 1, 2, 3)")
-		c.requireCode("54000", "DO $$ BEGIN FOR i IN 0..3 LOOP UPDATE albums SET visits = visits + 1 WHERE id = i; END LOOP; END $$")
-		c.query("UPDATE albums SET visits = 1 WHERE id = 0")
+		abroad := connect(t, cluster, "br")
+		abroad.continueSession(c)
+		for _, c := range []client{c, abroad} {
+			c.requireCode("54000", "UPDATE albums SET visits = 1")
+			c.requireCode("54000", "UPDATE albums SET visits = 1 WHERE id IN (0, 1, 2, 3)")
+			c.requireCode("54000", "DO $$ BEGIN FOR i IN 0..3 LOOP UPDATE albums SET visits = visits + 1 WHERE id = i; END LOOP; END $$")
+			c.query("UPDATE albums SET visits = 1 WHERE id = 0")
+			c.query("UPDATE albums SET visits = 2 WHERE id IN (0, 1)")
+		}
 	})
 	t.Run("a backfill divides its rows by their values", func(t *testing.T) {
 		c := openSession(t, "eu")
