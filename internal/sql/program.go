@@ -267,7 +267,7 @@ func (e *Engine) findFingerprinted(c *catalog.Catalog, source descriptor) (*comp
 	if !isCached {
 		// The gateway compiled this text, so a failure here means that the catalog has changed.
 		var err error
-		if s, err = e.findOrCompile(c, source.withFingerprint(0)); err != nil || !bytes.Equal(s.descriptor, source) {
+		if s, err = e.compileForReplay(c, source.withFingerprint(0)); err != nil || !bytes.Equal(s.descriptor, source) {
 			return nil, kv.ErrStaleGuess
 		}
 		e.cacheStatement(source, s)

@@ -1,0 +1,27 @@
+package sql
+
+import (
+	"context"
+
+	"golang.org/x/sync/semaphore"
+
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/parser"
+)
+
+// A replay cannot refuse a statement, so the compilations that need over minLimitedCompileBytes wait until they fit
+// maxReplayCompileBytes together. A larger one runs alone.
+const minLimitedCompileBytes, maxReplayCompileBytes = 8 << 20, 128 << 20
+
+// replayCompileMemory is shared by the virtual nodes of a process.
+var replayCompileMemory = semaphore.NewWeighted(maxReplayCompileBytes)
+
+// compileForReplay is findOrCompile within replayCompileMemory.
+func (e *Engine) compileForReplay(c *catalog.Catalog, key descriptor) (*compiledStatement, error) {
+	_, _, text, _ := key.decodeSource() // findOrCompile reports the error
+	if byteCount := int64(min(parser.EstimateParseMemory(text), maxReplayCompileBytes)); byteCount > minLimitedCompileBytes {
+		_ = replayCompileMemory.Acquire(context.Background(), byteCount) // it fails only if the context ends
+		defer replayCompileMemory.Release(byteCount)
+	}
+	return e.findOrCompile(c, key)
+}
