@@ -32,6 +32,8 @@ type subquery struct {
 	left []*column
 	// result is evaluated on a row of query: the value of a scalarSubquery, or else the comparison.
 	result *expr
+	// keepsRow means that the outputs of query are read after it has ended.
+	keepsRow bool
 	source *operator
 	// cacheIndex holds the value or the hash set of a subquery that is not correlated.
 	cacheIndex int
@@ -110,6 +112,9 @@ func (b *compiler) buildSource(s *subquery) *operator {
 	if s.source == nil {
 		s.source = b.buildQuery(s.query)
 		b.subplans = append(b.subplans, newOperator("SubPlan", nil, s.source))
+		if s.keepsRow {
+			s.source = buildRowRetention(s.source, s.query.outputs)
+		}
 		if len(s.query.outer) == 0 {
 			if s.cacheIndex = b.newCacheIndex(); s.kind >= rowSubquery {
 				s.source = buildCache(s.source, s.query.outputs.listRegisters(), b.newCacheIndex())
@@ -117,6 +122,23 @@ func (b *compiler) buildSource(s *subquery) *operator {
 		}
 	}
 	return s.source
+}
+
+// buildRowRetention returns source, after whose end outputs holds its last row. DISTINCT and OFFSET also compute there the
+// rows that they discard.
+func buildRowRetention(source *operator, outputs *relation) *operator {
+	return &operator{run: func(c *eval.Context, next consumer) error {
+		kept := c.PushValues(len(outputs.columns))
+		err := source.run(c, func(c *eval.Context) error {
+			copy(kept, outputs.getValues(c))
+			return next(c)
+		})
+		if err == nil {
+			copy(outputs.getValues(c), kept)
+		}
+		c.PopValues(kept)
+		return err
+	}}
 }
 
 // splitEquality returns the two sides of `x IN (subquery)` if equal values have equal key elements.

@@ -142,7 +142,7 @@ func (b *compiler) bindRowSubquery(node *pg_query.Node) []*expr {
 		fields[i] = newNode(expr{op: opCase, typ: field.typ, args: []*expr{isFound.newRead(), field, newConstant(value.Null, field.typ)}})
 	}
 	if len(fields) > 0 {
-		run := b.newSubqueryNode(&subquery{kind: scalarSubquery, query: q, result: newConstant(value.NewBool(true), boolType)}, boolType, nil)
+		run := b.newSubqueryNode(&subquery{kind: scalarSubquery, query: q, result: newConstant(value.NewBool(true), boolType), keepsRow: !b.scope.IsBeforeVersion3}, boolType, nil)
 		fields[0] = newNode(expr{op: opLet, typ: fields[0].typ, column: isFound, args: []*expr{run, fields[0]}})
 	}
 	return fields

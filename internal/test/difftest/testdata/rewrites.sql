@@ -171,3 +171,16 @@ DELETE FROM charged_digits; SELECT id FROM digits WHERE charge_digit(id) AND wor
 -- The session's functions have the type name.
 CREATE FUNCTION list_session_names() RETURNS TABLE (a name, b name, c name) LANGUAGE plpgsql AS 'BEGIN RETURN QUERY SELECT current_user, current_database(), current_schema(); END'
 SELECT count(*) FROM list_session_names()
+
+-- The assignment of a row takes the row that its subquery returns, and no discarded one.
+CREATE TABLE r_fares (k int, at int, cents int, label text, PRIMARY KEY (k, at)); CREATE TABLE r_latest (k int PRIMARY KEY, cents int, label text)
+INSERT INTO r_fares VALUES (1, 1, 10, 'old'), (1, 2, 20, 'middle'), (1, 3, 30, 'new'), (2, 1, 40, 'only'); INSERT INTO r_latest VALUES (1), (2), (3)
+UPDATE r_latest SET (cents, label) = (SELECT DISTINCT ON (f.k) cents, label FROM r_fares f WHERE f.k = r_latest.k ORDER BY f.k, at DESC) RETURNING *
+UPDATE r_latest SET (cents, label) = (SELECT DISTINCT ON (k) cents + 1, 'literal' FROM r_fares WHERE k = 1 ORDER BY k, at DESC) RETURNING *
+UPDATE r_latest SET (cents, label) = (SELECT DISTINCT ON (k) cents, label FROM r_fares ORDER BY k DESC, at OFFSET 1) RETURNING *
+UPDATE r_latest SET (cents, label) = (SELECT * FROM (SELECT DISTINCT ON (f.k) cents, label FROM r_fares f WHERE f.k = r_latest.k ORDER BY f.k, at) s) RETURNING *
+UPDATE r_latest SET (cents, label) = (SELECT * FROM (SELECT cents, label FROM r_fares f WHERE f.k = r_latest.k OFFSET 0) s WHERE cents = 20) RETURNING *
+UPDATE r_latest SET (cents, label) = (SELECT cents, label FROM r_fares f WHERE f.k = r_latest.k EXCEPT SELECT cents, label FROM r_fares WHERE at > 1) RETURNING *
+UPDATE r_latest SET (cents, label) = (SELECT max(cents), min(label) FROM r_fares f WHERE f.k = r_latest.k GROUP BY at HAVING at = 1) RETURNING *
+INSERT INTO r_latest VALUES (1), (2), (3) ON CONFLICT (k) DO UPDATE SET (label, cents) = (SELECT DISTINCT ON (f.k) label, cents FROM r_fares f WHERE f.k = excluded.k ORDER BY f.k, at DESC) RETURNING *
+SELECT k, (cents, label) = (SELECT DISTINCT ON (f.k) cents, label FROM r_fares f WHERE f.k = r_latest.k ORDER BY f.k, at DESC) FROM r_latest
