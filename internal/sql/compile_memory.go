@@ -3,8 +3,6 @@ package sql
 import (
 	"context"
 
-	"golang.org/x/sync/semaphore"
-
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/parser"
 )
@@ -13,15 +11,12 @@ import (
 // maxReplayCompileBytes together. A larger one runs alone.
 const minLimitedCompileBytes, maxReplayCompileBytes = 8 << 20, 128 << 20
 
-// replayCompileMemory is shared by the virtual nodes of a process.
-var replayCompileMemory = semaphore.NewWeighted(maxReplayCompileBytes)
-
-// compileForReplay is findOrCompile within replayCompileMemory.
+// compileForReplay is findOrCompile within e.compileMemory.
 func (e *Engine) compileForReplay(c *catalog.Catalog, key descriptor) (*compiledStatement, error) {
 	_, _, text, _ := key.decodeSource() // findOrCompile reports the error
 	if byteCount := int64(min(parser.EstimateParseMemory(text), maxReplayCompileBytes)); byteCount > minLimitedCompileBytes {
-		_ = replayCompileMemory.Acquire(context.Background(), byteCount) // it fails only if the context ends
-		defer replayCompileMemory.Release(byteCount)
+		_ = e.compileMemory.Acquire(context.Background(), byteCount) // it fails only if the context ends
+		defer e.compileMemory.Release(byteCount)
 	}
 	return e.findOrCompile(c, key)
 }

@@ -12,6 +12,8 @@ import (
 	"slices"
 	"sync"
 
+	"golang.org/x/sync/semaphore"
+
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -42,6 +44,8 @@ type Engine struct {
 	// dependencies are unchanged.
 	statements *cache.Cache[*compiledStatement]
 	executions sync.Pool
+	// compileMemory counts the bytes of maxReplayCompileBytes.
+	compileMemory *semaphore.Weighted
 	// version1 and version2 compile and cache the statements of programs of those versions.
 	version1, version2 *Engine
 	version            builtin.ProgramVersion
@@ -49,13 +53,15 @@ type Engine struct {
 
 // NewEngine returns an Engine for a cluster whose region with Home h is regionNames[h].
 func NewEngine(regionNames []string) *Engine {
+	compileMemory := semaphore.NewWeighted(maxReplayCompileBytes)
 	return &Engine{
-		regionNames: slices.Clone(regionNames),
-		catalogs:    cache.New[*catalog.Catalog](catalogCacheCapacity),
-		statements:  cache.New[*compiledStatement](statementCacheCapacity),
-		version1:    &Engine{version: builtin.ProgramVersion1, statements: cache.New[*compiledStatement](statementCacheCapacity)},
-		version2:    &Engine{version: builtin.ProgramVersion2, statements: cache.New[*compiledStatement](statementCacheCapacity)},
-		executions:  sync.Pool{New: func() any { return newExecution() }},
+		compileMemory: compileMemory,
+		regionNames:   slices.Clone(regionNames),
+		catalogs:      cache.New[*catalog.Catalog](catalogCacheCapacity),
+		statements:    cache.New[*compiledStatement](statementCacheCapacity),
+		version1:      &Engine{version: builtin.ProgramVersion1, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)},
+		version2:      &Engine{version: builtin.ProgramVersion2, compileMemory: compileMemory, statements: cache.New[*compiledStatement](statementCacheCapacity)},
+		executions:    sync.Pool{New: func() any { return newExecution() }},
 	}
 }
 

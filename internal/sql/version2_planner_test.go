@@ -23,6 +23,7 @@ func TestVersion2KeepsItsPlans(t *testing.T) {
 		{"ALTER TABLE items ALTER n SET DEFAULT 7, ALTER n DROP DEFAULT", "INSERT INTO items VALUES (4) RETURNING n", "> NULL", "> 7"},
 		{"SELECT sum(n), sum(n::bigint) / 2 FROM items", "", "3 | 1\n", "3 | 1.5"},
 		{"DO 'DECLARE i int; BEGIN SELECT id INTO STRICT i FROM items; EXCEPTION WHEN others THEN RAISE ''%'', FOUND; END'", "", ": f", ": t"},
+		{"UPDATE items SET (n) = (SELECT DISTINCT ON (id > 0) id FROM items ORDER BY id > 0, id DESC)", "SELECT sum(n) FROM items", "> 3", "> 9"},
 		{"SELECT * FROM list_prices(1.5)", "", "> 2", "42804"},
 		{"UPDATE items SET n = n + (SELECT clear_item()) WHERE id = 9", "SELECT sum(n) FROM items", "> 1", "> 3"},
 	} {

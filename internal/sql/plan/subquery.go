@@ -34,7 +34,7 @@ type subquery struct {
 	result *expr
 	// keepsRow means that the outputs of query are read after it has ended.
 	keepsRow bool
-	source *operator
+	source   *operator
 	// cacheIndex holds the value or the hash set of a subquery that is not correlated.
 	cacheIndex int
 }
