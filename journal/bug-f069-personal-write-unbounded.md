@@ -11,12 +11,12 @@ the record absent. A size class in the reference would let replay count instead,
 choose their rows.
 
 A write of at most four rows was not measured. A point read now reports the size of its row's values, and the home's gateway skips the measurement only if those sizes
-prove the limit. **Still open** from abroad, where the gateway knows no sizes: measuring would make every such cross-border write wait for reads in the other home.
+prove the limit. A gateway abroad knows no sizes, so the other home measures whenever two of its written rows hold stored values. A payment with one row in each home stays unmeasured.
 
 **Regression.** That refused every update of one row with over 64 MiB, which `bd2cc5f` took and no client can divide. `TestRestoreOfARowThatExceedsARecord`
 showed it. The stored values of a single row are exempt again.
 
 **Tests.** `TestLimitsOfPersonalValues`.
 
-**Cost.** A write with stored values that has over four such rows, or scans a range, reads them once more. From abroad its position is 1 ms plus 10 µs for each value later, and it may write
+**Cost.** A write with stored values that has over four such rows, or scans a range, reads them once more. From abroad two such rows in one home suffice. Then its position is 1 ms plus 10 µs for each value later, and it may write
 200,000 values. The measurement precedes the position, so values that grow in between are not counted.

@@ -30,7 +30,6 @@ var testCases = []testCase{
 	{"F061", eraseLargeSubject, compressedRegion, deterministic, `^53200`},
 
 	// Memory and availability.
-	{"F069", rewriteFourWideRows, twoRegions, deterministic, `passed the limit`},
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},

@@ -2,27 +2,8 @@ package knownissues
 
 import (
 	"fmt"
-	"strings"
 	"time"
 )
-
-func rewriteFourWideRows(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL("CREATE TABLE albums (id int PRIMARY KEY, title text, " + formatList("picture_%d personal.text", ",", 18) + ")")
-	for id := range 4 {
-		s.runSQL(fmt.Sprintf("INSERT INTO albums VALUES (%d, 'old', %s)", id, formatList("repeat('%02d', 500000)", ",", 18)))
-	}
-	abroad := c.openSession("us")
-	abroad.continueSession(s)
-	switch violation := abroad.probeSQL("UPDATE albums SET title = 'new'"); {
-	case violation == "":
-		return "a write of 72 MB passed the limit of 64 MiB"
-	case strings.HasPrefix(violation, "54000"):
-		return ""
-	default:
-		return violation
-	}
-}
 
 func eraseLargeSubject(c *cluster) string {
 	const rowCount, batchSize = 40000, 500
