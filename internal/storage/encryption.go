@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"github.com/domicile-db/domicile/internal/storage/lsm"
 	"github.com/domicile-db/domicile/internal/storage/personal"
 )
 
@@ -28,6 +29,39 @@ func DiscardPersonalFiles(fileSystem vfs.FS, directory string) error {
 		return fmt.Errorf("storage: discard the personal values in %s: %w", directory, err)
 	}
 	return nil
+}
+
+// CanAcceptValueLoss reports whether the store has rows from before DiscardPersonalFiles, and has had no call of AcceptValueLoss since
+// OpenReplaceable. It may run concurrently with any method.
+func (s *ReplaceableStore) CanAcceptValueLoss() bool {
+	if s.hasAcceptedValueLoss.Load() {
+		return false
+	}
+	if corruption := s.corruption.Load(); corruption != nil {
+		return errors.Is(*corruption, personal.ErrDiscarded)
+	}
+	store := s.store.Load()
+	return store != nil && store.personal.HasAbandonedValues()
+}
+
+// AcceptValueLoss makes those rows a checkpoint again, which lacks their personal values. CanAcceptValueLoss must hold.
+func (s *ReplaceableStore) AcceptValueLoss() error {
+	if s.hasAcceptedValueLoss.Store(true); !s.IsCorrupt() {
+		return nil
+	}
+	options := s.options
+	options.OmitsPersonal = true
+	store, err := Open(options)
+	if err != nil {
+		return s.classifyError(err)
+	}
+	var batch lsm.Batch
+	batch.SetRecord(allValuesRecord, nil)
+	err = personal.AbandonValues(options.FS, s.getPath(personalDirectory), store.rows, store.checkpointNumber, &batch)
+	if err = errors.Join(err, store.Close()); err != nil {
+		return s.classifyError(err)
+	}
+	return s.Reopen()
 }
 
 // HasPlainFiles reports whether a file may hold a personal value that is not encrypted. With Options.Cipher, that lasts only

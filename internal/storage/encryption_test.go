@@ -200,3 +200,35 @@ func TestDiscardedStoreServesNothingAfterACrashAtEveryStep(t *testing.T) {
 		require.NoError(t, store.Close())
 	}
 }
+
+func TestAcceptedValueLossKeepsTheRowsAfterACrashAtEveryStep(t *testing.T) {
+	memory, expected := createCheckpoint(t)
+	store := openEncrypted(t, memory, fileKey)
+	require.False(t, store.CanAcceptValueLoss())
+	require.NoError(t, store.WriteCheckpoint(Checkpoint{State: []byte("state"), PersonalState: []byte("personal"), HasAllValues: true}))
+	require.NoError(t, errors.Join(store.Close(), DiscardPersonalFiles(memory, testDirectory)))
+	crashes := collectCrashes(memory, func(fs vfs.FS) {
+		store := openEncrypted(t, fs, otherFileKey)
+		require.NoError(t, errors.Join(store.AcceptValueLoss(), store.Close()))
+	})
+	for _, fs := range crashes {
+		store := openEncrypted(t, fs, otherFileKey)
+		require.True(t, store.CanAcceptValueLoss())
+		require.NoError(t, store.AcceptValueLoss())
+		require.False(t, store.HasAllValues())
+		state, personalState, err := store.LoadState()
+		require.NoError(t, err)
+		require.Equal(t, []string{"state", txn.LostValue}, []string{string(state), string(personalState)})
+
+		rewrite := Checkpoint{Rows: collectScan(t, store.store.Load(), allRowsSpan, false, true, 100)}
+		rewrite.State, rewrite.PersonalState = expected.getStates()
+		for index, stored := range rewrite.Rows {
+			require.Empty(t, stored.Personal)
+			rewrite.Rows[index].Personal = expected.versions[string(stored.Key)].Personal
+		}
+		require.NoError(t, store.WriteCheckpoint(rewrite))
+		expected.requireEqualStore(t, store.store.Load())
+		require.NoError(t, store.Close())
+		expected.requireOnlyEncryptedValues(t, fs, otherFileKey)
+	}
+}

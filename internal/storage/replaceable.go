@@ -39,7 +39,8 @@ type ReplaceableStore struct {
 	store atomic.Pointer[Store]
 	// corruption is the first such error. It fails every checkpoint until Reset, so corruption that
 	// only a client's read has met is repaired too.
-	corruption atomic.Pointer[error]
+	corruption           atomic.Pointer[error]
+	hasAcceptedValueLoss atomic.Bool
 
 	// fileNamesMutex guards isEncrypted, which is set once no plain personal file is left, and renames of such files.
 	fileNamesMutex sync.Mutex

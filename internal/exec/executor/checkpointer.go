@@ -25,6 +25,8 @@ type checkpointer struct {
 	// retry fires soon after a checkpoint that could not start, because large write sets wait for it.
 	retry   <-chan time.Time
 	rebuild rebuildProgress
+	// isReplayingLostSections is set from Runner.AcceptValueLoss until the node has caught up.
+	isReplayingLostSections bool
 }
 
 func (r *Runner) newCheckpointer(interval time.Duration, store snapshot.Store) *checkpointer {
@@ -55,7 +57,7 @@ func (c *checkpointer) run(ctx context.Context) (err error) {
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
-			if err = c.tickRebuild(ReadClock()); !c.isReadingLog() {
+			if err = errors.Join(c.tickValueLoss(), c.tickRebuild(ReadClock())); !c.isReadingLog() {
 				c.endpoint.Tick(ReadClock(), c.getRole())
 			}
 			if err = errors.Join(err, c.writeCheckpointIfDue()); err == nil && c.getRole() == snapshot.Source {

@@ -50,6 +50,8 @@ type Runner struct {
 	maxRoundTrip    atomic.Int64
 	rebuildRequest  atomic.Pointer[RebuildRequest]
 	hasAllValues    atomic.Bool
+	// isValueLossRequested is set from AcceptValueLoss until the checkpointer has handled it.
+	isValueLossRequested atomic.Bool
 }
 
 // NewRunner returns a Runner of executor.

@@ -268,6 +268,10 @@ func (e *Engine) Restore(r *codec.Reader, personalState []byte) error {
 		}
 	}
 	e.outbox.restore(r, e.LargeInputBytes)
+	if string(personalState) == txn.LostValue {
+		// The personal files are lost, and each list has been read as empty.
+		private = codec.NewReader(nil)
+	}
 	if err := errors.Join(r.Err(), private.Finish()); err != nil {
 		return fmt.Errorf("shard checkpoint: %w", err)
 	}

@@ -66,6 +66,8 @@ type SubscriberConfig struct {
 
 // Subscriber receives one stream. Its owner calls Tick at GetNextDeadline, or every few milliseconds.
 type Subscriber struct {
+	treatsPurgedAsLost bool
+
 	config            SubscriberConfig
 	nextSequence      uint64
 	source, preferred txn.NodeID
@@ -98,6 +100,9 @@ func NewSubscriber(config SubscriberConfig) *Subscriber {
 
 // GetNextSequence returns the sequence of the next batch to be delivered.
 func (s *Subscriber) GetNextSequence() uint64 { return s.nextSequence }
+
+// SetPurgedAsLost selects whether a purged batch is delivered with txn.LostSection for each record, or gives ErrTruncated.
+func (s *Subscriber) SetPurgedAsLost(isLost bool) { s.treatsPurgedAsLost = isLost }
 
 // SetPaused applies backpressure. A paused subscriber sends nothing, so at most one more window
 // (8 MiB plus one message) arrives. Receive still delivers it.
@@ -154,10 +159,13 @@ func (s *Subscriber) decodeNewBatches(p *response) ([]Delivery, error) {
 	batches := p.batches[s.nextSequence-p.startSequence:]
 	deliveries := make([]Delivery, len(batches))
 	for i, encoded := range batches {
-		omitsPersonal := s.config.AllowsPurgedBatches && raftlog.IsPurged(encoded.Personal)
+		omitsPersonal := (s.config.AllowsPurgedBatches || s.treatsPurgedAsLost) && raftlog.IsPurged(encoded.Personal)
 		delivery, err := encoded.decode(p.withPersonal && !omitsPersonal)
 		if err != nil {
 			return nil, err
+		}
+		if omitsPersonal && s.treatsPurgedAsLost {
+			delivery.Personal = slices.Repeat([][]byte{[]byte(txn.LostSection)}, len(delivery.Batch.Entries))
 		}
 		// A batch that travels alone may follow a gap.
 		if expected := s.nextSequence + uint64(i); delivery.Batch.Sequence < expected || delivery.Batch.Sequence > expected && len(p.batches) > 1 {

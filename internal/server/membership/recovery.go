@@ -14,8 +14,9 @@ const RecoveryPath = "/recovery"
 
 // The steps that precede an AcceptedLoss.
 const (
-	adoptionPath = RecoveryPath + "/cluster-id"
-	repairPath   = RecoveryPath + "/repair"
+	adoptionPath  = RecoveryPath + "/cluster-id"
+	repairPath    = RecoveryPath + "/repair"
+	valueLossPath = RecoveryPath + "/value-loss"
 )
 
 // RecoveryReport describes one process to `domicile recover`.
@@ -83,6 +84,8 @@ type ExecutorReport struct {
 	IsRebuilding bool         `json:"rebuilding"`
 	// HasValues is set if it may have files with personal values.
 	HasValues bool `json:"has_values"`
+	// CanAcceptValueLoss is set if it has rows whose personal values it deleted after the destruction of their key.
+	CanAcceptValueLoss bool `json:"can_accept_value_loss"`
 }
 
 // StreamReport is an executor.StreamProgress.
@@ -122,6 +125,7 @@ type RecoveryHost interface {
 	AdoptClusterID() error
 	StartRepair(LogRepair) error
 	StartRebuild(Rebuild) error
+	AcceptValueLoss(virtualNode txn.NodeID) error
 	AcceptLoss(AcceptedLoss)
 }
 
@@ -138,6 +142,7 @@ func RegisterRecoveryHandlers(mux *http.ServeMux, host RecoveryHost) {
 	mux.HandleFunc("GET "+RecoveryPath, serveReport)
 	mux.HandleFunc("POST "+adoptionPath, newPostHandler(func(context.Context, struct{}) error { return host.AdoptClusterID() }, serveReport))
 	mux.HandleFunc("POST "+repairPath, newPostHandler(func(_ context.Context, repair LogRepair) error { return host.StartRepair(repair) }, serveReport))
+	mux.HandleFunc("POST "+valueLossPath, newPostHandler(func(_ context.Context, id txn.NodeID) error { return host.AcceptValueLoss(id) }, serveReport))
 	mux.HandleFunc("POST "+rebuildPath, newPostHandler(func(_ context.Context, rebuild Rebuild) error { return host.StartRebuild(rebuild) }, serveReport))
 	mux.HandleFunc("POST "+RecoveryPath, newPostHandler(func(_ context.Context, loss AcceptedLoss) error {
 		if len(loss.Regions) == 0 {

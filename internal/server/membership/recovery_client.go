@@ -152,5 +152,10 @@ func (c *Client) prepareRecovery(ctx context.Context, plan *RecoveryPlan) (err e
 		_, repairErr := c.callRecoveryPath(ctx, []string{repair.node}, repairPath, repair)
 		err = errors.Join(err, repairErr)
 	}
+	for _, e := range plan.valueLosses {
+		c.reportProgress("waiting for the nodes to open their rows without the personal values")
+		_, lossErr := c.callRecoveryPath(ctx, []string{e.Node}, valueLossPath, e.VirtualNode)
+		err = errors.Join(err, lossErr)
+	}
 	return err
 }

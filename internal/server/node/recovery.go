@@ -68,6 +68,7 @@ func (n *node) buildExecutorReport() membership.ExecutorReport {
 	location := n.topology.GetLocation(n.self)
 	hasValues, err := n.store.HasValueFiles()
 	report.ZoneNodes, report.HasValues, report.IsRebuilding = n.topology.ListZoneNodes(location.Region, location.Zone), hasValues || err != nil, n.executor.IsRebuilding()
+	report.CanAcceptValueLoss = n.store.CanAcceptValueLoss() || n.executor.IsAcceptingValueLoss()
 	n.executor.View(func(x *executor.Executor) {
 		report.NeedsSnapshot, report.IsReady = x.GetSnapshotRole() == snapshot.Receiver, x.IsReady()
 		for _, progress := range x.ListStreamProgress() {
@@ -112,6 +113,19 @@ func (h *host) StartRebuild(rebuild membership.Rebuild) error {
 		}
 	}
 	return fmt.Errorf("node %s does not run virtual node %d", h.own.Name, rebuild.VirtualNode)
+}
+
+// AcceptValueLoss is executor.Runner.AcceptValueLoss for virtualNode.
+func (h *host) AcceptValueLoss(virtualNode txn.NodeID) error {
+	for _, n := range h.listNodes() {
+		if n.self == virtualNode && n.isAssembled.Load() {
+			if n.store.CanAcceptValueLoss() {
+				n.executor.AcceptValueLoss()
+			}
+			return nil
+		}
+	}
+	return fmt.Errorf("node %s does not run virtual node %d", h.own.Name, virtualNode)
 }
 
 // AcceptLoss passes the operator's decision to the log replicas of all virtual nodes.

@@ -11,6 +11,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/storage/lsm"
 )
 
 // discardedCheckpointNumber is in the stamp after DiscardFiles.
@@ -45,3 +46,31 @@ func DiscardFiles(fs vfs.FS, directory string) (err error) {
 	}
 	return errors.Join(err, filesync.SyncDirectory(fs, directory))
 }
+
+// AbandonValues commits batch to rows, whose newest checkpoint has checkpointNumber, and makes OpenStore accept them after
+// DiscardFiles. It may be repeated after a crash.
+func AbandonValues(fs vfs.FS, directory string, rows *lsm.Store, checkpointNumber uint64, batch *lsm.Batch) (err error) {
+	s := &Store{fs: fs, directory: directory, relations: map[relationPrefix]struct{}{}}
+	defer func() { err = errors.Join(err, s.Close()) }()
+	numbers, err := s.loadRoot(rows)
+	if err != nil {
+		return err
+	}
+	for _, number := range numbers {
+		batch.SetRecord(formatAllocationRecord(uint32(number)), nil)
+	}
+	s.lastLostFileNumber = s.lastFileNumber
+	batch.SetRecord(rootRecord, s.encodeRoot())
+	if err := rows.Commit(batch); err != nil {
+		return err
+	}
+	if _, err := s.readStamp(); err != nil {
+		return err
+	}
+	return s.writeStamp(checkpointNumber)
+}
+
+// HasAbandonedValues reports whether AbandonValues has ever given up a file of the Store.
+func (s *Store) HasAbandonedValues() bool { return s.lastLostFileNumber > 0 }
+
+func (s *Store) hasEntry(locator Locator) bool { return locator.file > s.lastLostFileNumber }

@@ -42,6 +42,9 @@ func (s *Scanner) Close() {
 
 // Get is Store.Get for a locator that is not zero.
 func (s *Scanner) Get(key txn.Key, locator Locator) (Values, error) {
+	if !s.store.hasEntry(locator) {
+		return nil, nil
+	}
 	if s.findSlot(locator) == nil {
 		err := s.store.useFile(locator.file, func(f *slotFile) error { return s.readWindow(f, locator.slot) })
 		if err != nil {

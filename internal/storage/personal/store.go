@@ -78,6 +78,8 @@ type Store struct {
 	filesMutex     sync.RWMutex
 	files          map[uint32]*slotFile
 	lastFileNumber uint32
+	// lastLostFileNumber is the last file before AbandonValues. A Locator in such a file has no values.
+	lastLostFileNumber uint32
 	// relations spares a lookup for the checkpointed rows of all other relations and homes.
 	relations    map[relationPrefix]struct{}
 	stateLocator Locator
@@ -160,13 +162,17 @@ func (s *Store) encodeRoot() []byte {
 	prefixes := slices.SortedFunc(maps.Keys(s.relations), func(a, b relationPrefix) int { return slices.Compare(a[:], b[:]) })
 	codec.PutList(&w, prefixes, func(prefix relationPrefix, w *codec.Writer) { w.PutBytes(prefix[:]) })
 	codec.PutList(&w, slices.DeleteFunc(s.listFiles(), (*slotFile).isEmpty), func(f *slotFile, w *codec.Writer) { w.PutUint(uint64(f.number)) })
+	if s.lastLostFileNumber > 0 {
+		w.PutUint(uint64(s.lastLostFileNumber))
+	}
 	return w
 }
 
-func (s *Store) openFiles(rows *lsm.Store) error {
+// loadRoot returns the numbers of the files.
+func (s *Store) loadRoot(rows *lsm.Store) ([]uint64, error) {
 	root, err := rows.GetRecord(rootRecord)
 	if root == nil || err != nil {
-		return err
+		return nil, err
 	}
 	r := codec.NewReader(root)
 	s.lastFileNumber, s.stateLocator = uint32(r.GetUint()), DecodeLocator(&r)
@@ -174,8 +180,19 @@ func (s *Store) openFiles(rows *lsm.Store) error {
 		s.relations[relationPrefix(prefix)] = struct{}{}
 	}
 	numbers := codec.GetList(&r, (*codec.Reader).GetUint)
+	if len(r.GetRemaining()) > 0 {
+		s.lastLostFileNumber = uint32(r.GetUint())
+	}
 	if err := r.Finish(); err != nil {
-		return fmt.Errorf("record %q: %w", rootRecord, err)
+		return nil, fmt.Errorf("record %q: %w", rootRecord, err)
+	}
+	return numbers, nil
+}
+
+func (s *Store) openFiles(rows *lsm.Store) error {
+	numbers, err := s.loadRoot(rows)
+	if err != nil {
+		return err
 	}
 	names, err := s.fs.List(s.directory)
 	if err != nil {
@@ -268,7 +285,7 @@ func (s *Store) useFile(number uint32, read func(*slotFile) error) error {
 // Get returns the values of the row at key, which was stored with locator. ErrInvalidSlot means
 // corruption only if GetFinishCount has not changed since before the row was read.
 func (s *Store) Get(key txn.Key, locator Locator) (values Values, err error) {
-	if locator == (Locator{}) {
+	if !s.hasEntry(locator) {
 		return nil, nil
 	}
 	err = s.useFile(locator.file, func(f *slotFile) (err error) {
@@ -281,8 +298,13 @@ func (s *Store) Get(key txn.Key, locator Locator) (values Values, err error) {
 // GetFinishCount returns the number of calls of Update.Finish that have started.
 func (s *Store) GetFinishCount() uint64 { return s.finishCount.Load() }
 
-// LoadState returns the state of the newest checkpoint, or nil if it was empty.
-func (s *Store) LoadState() ([]byte, error) { return s.Get(nil, s.stateLocator) }
+// LoadState returns the state of the newest checkpoint, or nil if it was empty. It is txn.LostValue after AbandonValues.
+func (s *Store) LoadState() ([]byte, error) {
+	if s.stateLocator != (Locator{}) && !s.hasEntry(s.stateLocator) {
+		return []byte(txn.LostValue), nil
+	}
+	return s.Get(nil, s.stateLocator)
+}
 
 // GetDiskUsage returns the size of the Store's files in bytes.
 func (s *Store) GetDiskUsage() uint64 { return s.diskUsage.Load() }

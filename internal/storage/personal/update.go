@@ -81,7 +81,7 @@ func (u *Update) replaceEntry(key, contents []byte, previous Locator) (Locator, 
 	if u.store.files == nil {
 		return Locator{}, lsm.ErrClosed
 	}
-	if previous != (Locator{}) {
+	if u.store.hasEntry(previous) {
 		f := u.store.files[previous.file]
 		if f == nil || previous.slot >= f.slotCount {
 			return Locator{}, ErrInvalidSlot

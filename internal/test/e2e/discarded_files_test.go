@@ -1,7 +1,14 @@
 package e2e
 
 import (
+	"cmp"
+	"encoding/json"
+	"errors"
+	"net/http"
 	"os"
+	"path/filepath"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -9,19 +16,28 @@ import (
 	"github.com/stretchr/testify/require"
 
 	"github.com/domicile-db/domicile/internal/log/raftlog"
+	"github.com/domicile-db/domicile/internal/server/membership"
 	"github.com/domicile-db/domicile/internal/storage"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
 	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
 )
 
 // startWithDiscardedZone returns a cluster whose zone eu-c is down, and has neither personal files nor rider 4.
-func startWithDiscardedZone(t *testing.T) *devtest.Cluster {
-	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, NodesPerZone: 2, CheckpointInterval: time.Second}})
+func startWithDiscardedZone(t *testing.T, logRetention time.Duration) *devtest.Cluster {
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{
+		Regions: []string{"eu", "us"}, NodesPerZone: 2, CheckpointInterval: time.Second, LogRetention: logRetention,
+	}})
 	eu := connect(t, cluster, "eu-a-1")
-	eu.query("CREATE TABLE riders (home region, id bigint, balance bigint, name personal.text, PRIMARY KEY (home, id))")
+	eu.query("CREATE TABLE riders (home region, id bigint, balance bigint, name personal.text, note text, PRIMARY KEY (home, id))")
 	eu.query("INSERT INTO riders VALUES ('eu', 1, 1, 'Ada'), ('eu', 2, 2, 'Bo')")
 	waitForCheckpoints(t, cluster, 2)
-	eu.query("INSERT INTO riders VALUES ('eu', 3, 3, 'Cy')")
+	eu.query("INSERT INTO riders VALUES ('eu', 3, 3, 'Cy', 'shared-note')")
+	waitUntil(t, "the log of eu-c has rider 3", func() bool {
+		return slices.ContainsFunc([]string{"eu-c-1", "eu-c-2"}, func(name string) bool {
+			return len(listFilesWith(t, filepath.Join(cluster.GetNode(name).DataDirectory, raftlog.PublicDirectory), "shared-note")) > 0 ||
+				len(listFilesWith(t, filepath.Join(cluster.GetNode(name).DataDirectory, storage.RowsDirectory), "shared-note")) > 0
+		})
+	})
 	applyFault(t, cluster.Kill, "eu-c")
 	eu.query("INSERT INTO riders VALUES ('eu', 4, 4, 'Di')")
 	for _, name := range []string{"eu-a-1", "eu-a-2", "eu-b-1", "eu-b-2"} {
@@ -39,7 +55,7 @@ func startWithDiscardedZone(t *testing.T) *devtest.Cluster {
 
 func TestZoneWithDiscardedFilesRestoresTheQuorum(t *testing.T) {
 	t.Parallel()
-	cluster := startWithDiscardedZone(t)
+	cluster := startWithDiscardedZone(t, 0)
 	applyFault(t, cluster.Kill, "eu-a")
 	applyFault(t, cluster.Start, "eu-c")
 	waitUntilHealthy(t, cluster.GetNode("eu-c-1"))
@@ -52,12 +68,8 @@ func TestZoneWithDiscardedFilesRestoresTheQuorum(t *testing.T) {
 
 func TestRecoverFromAZoneWithDiscardedFilesKeepsTheSharedData(t *testing.T) {
 	t.Parallel()
-	cluster := startWithDiscardedZone(t)
-	applyFault(t, cluster.Kill, "eu")
-	for _, name := range []string{"eu-a-1", "eu-a-2", "eu-b-1", "eu-b-2"} {
-		require.NoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
-	}
-	applyFault(t, cluster.Start, "eu")
+	cluster := startWithDiscardedZone(t, 0)
+	wipeOtherZones(t, cluster)
 	recoverOnceReady(t, cluster, "takes all rows from region us")
 	for _, name := range []string{"eu-a-1", "eu-c-1"} {
 		eu := connect(t, cluster, name)
@@ -67,4 +79,73 @@ func TestRecoverFromAZoneWithDiscardedFilesKeepsTheSharedData(t *testing.T) {
 		}
 	}
 	requireEqualDigests(t, cluster)
+}
+
+func wipeOtherZones(t *testing.T, cluster *devtest.Cluster) {
+	applyFault(t, cluster.Kill, "eu")
+	for _, name := range []string{"eu-a-1", "eu-a-2", "eu-b-1", "eu-b-2"} {
+		require.NoError(t, os.RemoveAll(cluster.GetNode(name).DataDirectory))
+	}
+	applyFault(t, cluster.Start, "eu")
+}
+
+// The zone is further behind than the mirrors' retention, so no rebuild from region us is possible.
+func TestForkFromAZoneWithDiscardedFilesKeepsItsSharedData(t *testing.T) {
+	t.Parallel()
+	cluster := startWithDiscardedZone(t, time.Second)
+	waitUntilMirrorsTruncate(t, cluster)
+	wipeOtherZones(t, cluster)
+	waitUntil(t, "recover offers the rows of eu-c", func() bool {
+		output, _ := runOperatorCommand(t, cluster, "recover", "eu")
+		return strings.Count(output, "Its rows continue without their personal values") == 2 && !strings.Contains(output, "not answer")
+	})
+	output, err := runOperatorCommand(t, cluster, "recover", "eu", "--accept-data-loss", "--accept-fork")
+	require.NoError(t, err, output)
+	requireSharedData := func(name string) client {
+		eu := connect(t, cluster, name)
+		eu.requireRows("6", "SELECT sum(balance) FROM riders WHERE home = 'eu'")
+		eu.requireCode("XX001", "SELECT name FROM riders WHERE home = 'eu' AND id = 1")
+		eu.requireCode("XX001", "SELECT name FROM riders WHERE home = 'eu' AND id = 3")
+		return eu
+	}
+	waitUntilRegionHealthy := func() {
+		for _, node := range cluster.ReadManifest().Nodes {
+			if node.Region == "eu" {
+				waitUntilHealthy(t, node)
+			}
+		}
+	}
+	waitUntilRegionHealthy()
+	requireSharedData("eu-a-1").query("UPDATE riders SET name = 'Bea' WHERE home = 'eu' AND id = 2")
+	waitForCheckpoints(t, cluster, 2)
+	applyFault(t, cluster.Kill, "eu")
+	applyFault(t, cluster.Start, "eu")
+	waitUntilRegionHealthy()
+	requireSharedData("eu-c-1").requireRows("Bea", "SELECT name FROM riders WHERE home = 'eu' AND id = 2")
+}
+
+// waitUntilMirrorsTruncate returns once region us has dropped the batches of eu that it has now.
+func waitUntilMirrorsTruncate(t *testing.T, cluster *devtest.Cluster) {
+	committedSequences := map[[2]int]uint64{}
+	waitUntil(t, "the mirrors of eu are truncated", func() bool {
+		isTruncated := true
+		for _, node := range cluster.ReadManifest().Nodes {
+			if node.Region != "us" {
+				continue
+			}
+			request, err := http.NewRequestWithContext(t.Context(), http.MethodGet, node.HTTPURL+membership.RecoveryPath, nil)
+			require.NoError(t, err)
+			response, err := http.DefaultClient.Do(request)
+			require.NoError(t, err)
+			var report membership.RecoveryReport
+			require.NoError(t, errors.Join(json.NewDecoder(response.Body).Decode(&report), response.Body.Close()))
+			for _, mirror := range report.Replicas {
+				if key := [2]int{int(mirror.VirtualNode), mirror.Partition}; mirror.Home == "eu" {
+					committedSequences[key] = cmp.Or(committedSequences[key], mirror.CommittedSequence)
+					isTruncated = isTruncated && mirror.FirstSequence > committedSequences[key]
+				}
+			}
+		}
+		return isTruncated
+	})
 }
