@@ -103,14 +103,14 @@ func (l *Log) VerifyBatch(sequence uint64, sealTime txn.Time) (isValid, isKnown 
 }
 
 // CheckSnapshot implements raftlog.StateMachine.
-func (l *stateMachine) CheckSnapshot(snapshot raftlog.Snapshot) error {
+func (l *stateMachine) CheckSnapshot(snapshot raftlog.Snapshot, keptIndex uint64) error {
 	state, err := decodeSnapshot(snapshot.Data, nil)
 	if err != nil {
 		return err
 	}
 	status := l.group.GetStatus()
 	sealTime, isRepaired := l.tail.Seal.Time, l.outages.containsTime(l.tail.Seal.Time)
-	entry, err := (*Log)(l).findBatchEntry(status.AppliedIndex+1, status.CommitIndex)
+	entry, err := (*Log)(l).findBatchEntry(status.AppliedIndex+1, keptIndex)
 	if err == nil && entry.Index != 0 {
 		var seal txn.Seal
 		seal, err = peekLastSeal(entry)

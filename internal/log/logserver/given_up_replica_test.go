@@ -94,3 +94,40 @@ func TestLogVerifiesOnlyItsOwnBatches(t *testing.T) {
 	requireVerification(t, node, own, true)
 	require.False(t, node.getHomeLog().IsHistoryConfirmed(), "a replica that has not heard a leader may be the one that has forked")
 }
+
+// The survivor has every batch that the node which is given up knows to be committed, and lacks its last one.
+func TestGivenUpReplicaRefusesASnapshotThatLacksItsLastBatch(t *testing.T) {
+	t.Parallel()
+	c := newTestCluster(t, 1, 1)
+	c.retention.MaxAge = time.Second
+	for _, node := range c.nodes[:3] {
+		c.crashNode(node)
+		c.startNode(node)
+	}
+	c.advance(3 * time.Second)
+	leaderIndex := int(c.getReplicaStatus(1, txn.Stream{}).Leader) - 1
+	wiped, givenUp, survivor, mirror := c.nodes[leaderIndex], c.nodes[(leaderIndex+1)%3], c.nodes[(leaderIndex+2)%3], c.nodes[3]
+	survivor.isCutOff = true
+	for c.getReplicaStatus(wiped.id, txn.Stream{}).CommitIndex <= c.getReplicaStatus(survivor.id, txn.Stream{}).LastIndex {
+		c.advance(zoneDelay / 5)
+	}
+	require.LessOrEqual(t, c.getReplicaStatus(givenUp.id, txn.Stream{}).CommitIndex, c.getReplicaStatus(survivor.id, txn.Stream{}).LastIndex)
+	c.crashNode(givenUp)
+	c.advance(time.Second)
+	c.replaceDisk(wiped, vfs.NewCrashableMem())
+	c.advance(time.Second)
+	survivor.isCutOff = false
+	c.advance(2 * time.Second)
+	require.NoError(t, survivor.server.StartRepair(txn.Stream{}, mirror.id, c.getReplicaStatus(mirror.id, txn.Stream{}).FirstSequence))
+	c.advance(time.Second)
+	for _, node := range []*testNode{wiped, survivor} {
+		(&Runner{server: node.server}).AcceptLoss([]txn.NodeID{givenUp.id}, true)
+	}
+	c.advance(20 * time.Second)
+
+	givenUp.isFailureExpected = true
+	copy(givenUp.checkpoint, survivor.checkpoint)
+	c.startNode(givenUp)
+	c.advance(3 * time.Second)
+	require.ErrorContains(t, givenUp.failure, "the leader's snapshot")
+}

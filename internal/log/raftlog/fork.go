@@ -7,7 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 )
 
-// ErrFork reports a leader whose log lacks an entry that this replica knows to be committed. That takes
+// ErrFork reports a leader whose log lacks an entry that this replica knows to be committed, or that may have been. That takes
 // the loss of every other copy, or an operator who has given this one up.
 var ErrFork = errors.New("the log has forked: this node's data directory may hold the only copy of acknowledged commits, so keep it")
 
@@ -18,8 +18,13 @@ func (g *Group) checkCommittedEntries(m *raftpb.Message) error {
 		return nil
 	}
 	var err error
+	last, keptIndex := g.log.getLastEntryID(), g.log.state.commit
+	if g.isGivenUp(m.GetTerm()) {
+		keptIndex = last.index
+	}
 	compare := func(index, leaderTerm uint64) {
-		if err != nil || index > g.log.state.commit {
+		// Only a leader from before the recovery proves that an entry which it has replaced was not committed.
+		if err != nil || index > keptIndex || index > g.log.state.commit && getRecoveryEpoch(leaderTerm) <= getRecoveryEpoch(last.term) {
 			return
 		}
 		if term, termErr := g.log.Term(index); termErr == nil && term != leaderTerm {
@@ -37,7 +42,7 @@ func (g *Group) checkCommittedEntries(m *raftpb.Message) error {
 	case raftpb.MsgSnap:
 		snapshot := convertRaftSnapshot(m.GetSnapshot())
 		if compare(snapshot.Index, snapshot.Term); err == nil && snapshot.Index > g.log.state.commit {
-			err = g.stateMachine.CheckSnapshot(snapshot)
+			err = g.stateMachine.CheckSnapshot(snapshot, keptIndex)
 		}
 	default:
 	}

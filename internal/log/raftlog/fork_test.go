@@ -47,3 +47,42 @@ func TestReplicaStopsAtAForkThatItHasTruncated(t *testing.T) {
 	require.ErrorIs(t, c.advanceWithError(time.Second), ErrFork)
 	require.Equal(t, term, c.replicas[2].group.GetStatus().Term)
 }
+
+// Replica 1 acknowledges entry "a", and does not learn that the leader has committed it.
+func TestGivenUpReplicaKeepsTheEntriesThatMayHaveCommitted(t *testing.T) {
+	for _, isRepaired := range []bool{false, true} {
+		c := newTestCluster(t)
+		leader, holder, survivor := c.electPreferredLeader(), c.replicas[1], c.replicas[2]
+		survivor.isCutOff = true
+		require.NoError(t, leader.group.Propose([]byte("a"), []byte("alice")))
+		for len(leader.applied) == 0 {
+			c.advance(time.Millisecond)
+		}
+		holder.isCutOff, survivor.isCutOff, c.inFlight = true, false, nil
+		c.startReplica(0, vfs.NewCrashableMem())
+		c.advance(2 * time.Second)
+		if isRepaired {
+			require.NoError(t, survivor.group.ReplaceSuffix(survivor.group.GetStatus().LastIndex+1, [][]byte{[]byte("a")}, [][]byte{nil}))
+		}
+		c.acceptLoss(2)
+		require.Empty(t, holder.applied)
+		holder.isCutOff = false
+		require.ErrorIs(t, c.advanceWithError(time.Second), ErrFork)
+		entry, err := holder.group.ReadEntry(holder.group.GetStatus().LastIndex)
+		require.NoError(t, err)
+		require.Equal(t, "alice", string(entry.Personal))
+	}
+}
+
+func TestGivenUpReplicaDiscardsTheEntriesThatAnElectedLeaderHasReplaced(t *testing.T) {
+	c := newTestCluster(t)
+	givenUp := c.electPreferredLeader()
+	givenUp.isCutOff = true
+	require.NoError(t, givenUp.group.Propose([]byte("uncommitted"), nil))
+	c.advance(2 * time.Second)
+	c.commit("a")
+	c.startReplica(1, vfs.NewCrashableMem())
+	c.acceptLoss(1)
+	givenUp.isCutOff = false
+	c.requireRecovered("a")
+}

@@ -36,8 +36,8 @@ type StateMachine interface {
 	Apply(entry Entry) error
 	// Restore replaces the state with that of a snapshot, at the start or from the leader.
 	Restore(snapshot Snapshot) error
-	// CheckSnapshot returns ErrFork if a leader's snapshot does not stand for the committed entries that it would replace.
-	CheckSnapshot(snapshot Snapshot) error
+	// CheckSnapshot returns ErrFork if a leader's snapshot does not stand for the entries through keptIndex, which it would replace.
+	CheckSnapshot(snapshot Snapshot, keptIndex uint64) error
 }
 
 // GroupConfig configures a Group.

@@ -32,7 +32,7 @@ func (r *testReplica) Apply(entry Entry) error {
 	return nil
 }
 
-func (r *testReplica) CheckSnapshot(Snapshot) error { return nil }
+func (r *testReplica) CheckSnapshot(Snapshot, uint64) error { return nil }
 
 func (r *testReplica) Restore(snapshot Snapshot) error {
 	r.restored, r.applied = snapshot, nil

@@ -38,7 +38,7 @@ func (g *Group) ReplaceSuffix(firstIndex uint64, publicSections, personalSection
 		// The new entries would count as those of a leader that was elected without this replica.
 		g.enterPhase(PhaseFencing)
 	}
-	self, term := uint64(g.self), max(g.getTerm(), g.highestPromisedTerm)+2
+	self, term := uint64(g.self), g.computeRecoveryTerm(max(g.getTerm(), g.highestPromisedTerm), nil)
 	m := &raftpb.Message{Type: raftpb.MsgApp.Enum(), From: &self, To: &self, Term: &term, Index: new(firstIndex - 1), LogTerm: &previousTerm}
 	for i, public := range publicSections {
 		m.Entries = append(m.Entries, &raftpb.Entry{Term: &term, Index: new(firstIndex + uint64(i)), Data: joinSections(public, personalSections[i])})
@@ -56,5 +56,5 @@ func (g *Group) IsSynced() bool { return g.log.requiredJob <= g.store.finishedJo
 // every promise of this replica that it has heard of, which would otherwise report the loss again.
 func (g *Group) voidPromises(peerTerm uint64) uint64 {
 	g.log.setLossMark(false)
-	return max(peerTerm, g.getTerm(), g.highestPromisedTerm) + 2
+	return g.computeRecoveryTerm(max(peerTerm, g.getTerm(), g.highestPromisedTerm), g.rejoin.abandonedPeers)
 }
