@@ -12,10 +12,14 @@ a replica purges no personal section on the word of other zones. A fork in entri
 
 A marker entry written by `recover` was rejected: it needs a durable extra step, and misses forks without an operator.
 
+**Follow-up.** A replica that did not know its last entries to be committed still discarded them. In a group of three, a recovery now puts an epoch and the given-up voter into the high bits of the term. That voter then
+treats all its entries as committed, except those that a leader from before the recovery has replaced. A snapshot does not show that exception, so the node may stop although it has no commit.
+The tests are `TestGivenUpReplicaKeepsTheEntriesThatMayHaveCommitted` and `TestGivenUpReplicaRefusesASnapshotThatLacksItsLastBatch`.
+
 **Tests.** `TestGivenUpReplicaRefusesASnapshot`, `TestReplicaStopsAtAForkThatItHasTruncated`, `TestRunningNodeTakesNoSnapshotBeforeTheLogHasVerifiedItsRows`.
 
 **Cost.** Up to 4 KiB in each log's snapshot, in log format 3.
 
-**Not covered.** A recovery that an earlier release ran and truncated; commits within 1 s of the recovered log's next seal, which takes clocks that were ahead; and a node whose only
-lost entries are ones that it did not know to be committed. A log keeps 256 outages, and evicts short old ones.
+**Not covered.** A recovery that an earlier release ran and truncated; commits within 1 s of the recovered log's next seal, which takes clocks that were ahead; and entries that the node
+did not know to be committed, in a cross-region log or after a second recovery. A log keeps 256 outages, and evicts short old ones.
 A node without a log replica that kept running, and returns within the retention, is stopped only by its digests, as diverged.

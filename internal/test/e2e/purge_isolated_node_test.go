@@ -72,6 +72,7 @@ func checkPurgeOfIsolatedNode(t *testing.T, isRestarted bool) {
 	c.waitForTwoCheckpoints("eu-a-2")
 	require.NoError(t, c.Cut(t.Context(), "eu-a-1", ""))
 	if isRestarted {
+		c.waitForTwoCheckpoints("eu-a-1")
 		applyFault(t, c.Kill, "eu-a-1")
 		applyFault(t, c.Start, "eu-a-1")
 	}
