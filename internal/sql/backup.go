@@ -57,6 +57,10 @@ var backupRoutines = []plpgsql.SystemRoutine{
 	{Definition: defineSystemRoutine("add_key_loss", value.Void, keyLossParameters[:2]...), Effects: globalWrite, Run: addKeyLoss, IsInternal: true},
 	{Definition: defineSystemRoutine("add_divergence", value.Void, keyLossParameters[1:2]...), Effects: globalWrite, Run: addDivergence, IsInternal: true},
 	{Definition: defineSystemRoutine("sweep_key_releases", value.Bytea, keyParameters[0]), Effects: plan.Effects{WritesHomed: true}, Run: sweepKeyReleases, IsInternal: true},
+	{
+		Definition: defineSystemRoutine("erase_restored_values", value.Void, defineInput("rows", value.Bytea)),
+		Effects:    plan.Effects{WritesHomed: true, Erases: true}, Run: eraseRestoredValues, IsInternal: true,
+	},
 	{Definition: defineSystemRoutine("mark_lost_keys", value.Void, keyLossParameters...), Effects: plan.Effects{WritesHomed: true}, Run: markLostKeys, IsInternal: true},
 }
 

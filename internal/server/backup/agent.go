@@ -14,7 +14,6 @@ import (
 	"fmt"
 	"log/slog"
 	"sync"
-	"sync/atomic"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -47,6 +46,8 @@ type Config struct {
 	ListLocalAgents func() []*Agent
 	// GetClusterID returns an ID that survives the loss of commits, and that a restore does not copy.
 	GetClusterID func() string
+	// DataDirectory is that of the virtual node.
+	DataDirectory string
 	// Path is the backup directory of the node's region, or "".
 	Path     string
 	Deadline purge.Deadline
@@ -74,8 +75,7 @@ type Agent struct {
 	recordRequests errgroup.Group
 	// awaitedReplies maps the ID of each unanswered ErasureRecordRequest to a channel that the reply closes.
 	awaitedReplies sync.Map
-	// pendingRecoveryCount counts the calls of NoteRecovery that no advance of the sequences has followed.
-	pendingRecoveryCount atomic.Int64
+	recovery       recoveryChecks
 }
 
 // NewAgent returns an Agent. The caller must call Run.
@@ -84,6 +84,7 @@ func NewAgent(config Config) *Agent {
 	a.directory, a.purger.agent = archive.Directory{Path: config.Path, Region: config.Topology.GetHomeName(a.region)}, a
 	a.ledgers.writers = map[registration]*lockedLedgerWriter{}
 	a.recordRequests.SetLimit(maxRecordRequestCount)
+	a.resumeRecoveryChecks()
 	return a
 }
 
@@ -93,7 +94,8 @@ func (a *Agent) Run(ctx context.Context) error {
 	defer repairer.Wait()
 	repairer.Go(func() { a.repairSummaries(ctx) })
 	repairer.Go(func() { a.repairRegistry(ctx) })
-	repairer.Go(func() { a.repairSequences(ctx) })
+	repairer.Go(func() { a.runRecoveryChecks(ctx) })
+	repairer.Go(func() { a.markDirectory(ctx) })
 	repairer.Go(func() { a.sweepKeyReleases(ctx) })
 	a.purger.run(ctx)
 	a.jobs.stop()
@@ -144,6 +146,8 @@ func (a *Agent) dispatchCommand(request *Request) (response Response, err error)
 		err = a.jobs.startReadingJob(request, a.findSequenceBounds)
 	case MarkLostKeys:
 		err = a.jobs.startReadingJob(request, a.markAdoptedKeys)
+	case ApplyLateErasures:
+		err = a.jobs.startReadingJob(request, a.applyLateErasures)
 	case Complete:
 		err = changeVolume(func() error {
 			return a.useBackup(request, func(b *archive.Backup) error { return b.Complete(request.Seal, request.Segments) })

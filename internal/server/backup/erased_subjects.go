@@ -18,6 +18,8 @@ import (
 type erasedSubjects struct {
 	subjectGraph
 	offsets archive.LedgerOffsets
+	// ignoredWriter, unless 0, is the archive.Erasure.WriterRestoredAt of the entries that do not count.
+	ignoredWriter txn.Time
 	// keys holds subject keys, as listSubjectKeys returns them.
 	keys map[string]bool
 	// unsettled holds this cluster's tentative entries that no settlement covers.
@@ -77,6 +79,7 @@ func (s *erasedSubjects) readLedger(b *archive.Backup, owner *registration) (add
 		switch isTentative := entry.Kind == archive.Tentative; {
 		case entry.Kind == archive.Settlement, isTentative && entry.Position.Time <= s.settledThrough[entry.WriterRestoredAt]:
 		case entry.Kind == archive.Cancellation, entry.AttemptNumber < lastAttempts[entry.Transaction]:
+		case s.ignoredWriter != 0 && entry.WriterRestoredAt == s.ignoredWriter:
 		case isTentative && owner != nil && owner.restoredAt.Time == entry.WriterRestoredAt:
 			s.unsettled = append(s.unsettled, entry)
 		case !isTentative && s.precedesBackup(entry):

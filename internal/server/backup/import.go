@@ -166,6 +166,11 @@ func (m *importer) write(ctx context.Context, call sql.InternalCall, values pers
 
 // loadRestoreFilter returns the catalog of b, which must be complete, and the filter of its whole ledger.
 func loadRestoreFilter(b *archive.Backup) (*catalog.Catalog, archive.Filter, error) {
+	return loadFilterWithoutWriter(b, 0)
+}
+
+// loadFilterWithoutWriter is loadRestoreFilter with erasedSubjects.ignoredWriter.
+func loadFilterWithoutWriter(b *archive.Backup, ignoredWriter txn.Time) (*catalog.Catalog, archive.Filter, error) {
 	manifest, err := b.ReadManifest()
 	if err != nil {
 		return nil, archive.Filter{}, err
@@ -177,6 +182,7 @@ func loadRestoreFilter(b *archive.Backup) (*catalog.Catalog, archive.Filter, err
 	for _, segment := range manifest.Segments {
 		subjects.segmentNames = append(subjects.segmentNames, segment.Name)
 	}
+	subjects.ignoredWriter = ignoredWriter
 	_, err = subjects.readLedger(b, nil)
 	return subjects.catalog, subjects.newFilter(b), errors.Join(err, subjects.postponementErr)
 }

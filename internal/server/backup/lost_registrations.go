@@ -21,7 +21,7 @@ import (
 // lostRegistrationTimeout is how long an erasure waits for that before it gets 40003.
 const lostRegistrationTimeout = 5 * time.Second
 
-var errRegistrationLost = errors.New("a backup of this cluster is not registered again yet")
+var errRegistrationLost = errors.New("the backup directory may have a backup of this cluster that is not registered again yet")
 
 // storedBackup is a backup in the directory that has a catalog file.
 type storedBackup struct {
@@ -42,11 +42,11 @@ func (s *storedBackups) setUnverified(backups []storedBackup) {
 	s.unverified = backups
 }
 
-// hasLostRegistration reports whether global lacks a backup that has yet to be checked.
+// hasLostRegistration reports whether global may lack a backup that has yet to be checked.
 func (a *Agent) hasLostRegistration(global *globallog.Snapshot) bool {
 	a.stored.mutex.Lock()
 	defer a.stored.mutex.Unlock()
-	return slices.ContainsFunc(a.stored.unverified, func(b storedBackup) bool { return a.isRegistrationLost(global, b) })
+	return a.recovery.isDirectoryUnscanned.Load() || slices.ContainsFunc(a.stored.unverified, func(b storedBackup) bool { return a.isRegistrationLost(global, b) })
 }
 
 func (a *Agent) isRegistrationLost(global *globallog.Snapshot, b storedBackup) bool {
@@ -57,7 +57,11 @@ func (a *Agent) isRegistrationLost(global *globallog.Snapshot, b storedBackup) b
 func (a *Agent) repairRegistry(ctx context.Context) {
 	var verified []storedBackup
 	for pause := time.Duration(0); a.Path != "" && clock.SleepUnlessDone(ctx, pause); {
-		stored, _ := callUnlessObsolete(ctx, nil, a.listStoredBackups) // the purge reports an unreachable directory
+		stored, err := callUnlessObsolete(ctx, nil, a.listStoredBackups)
+		if pause = time.Duration(a.Deadline) / passesPerDeadline; err != nil {
+			// The purge and runRecoveryChecks report an unreachable directory.
+			continue
+		}
 		a.stored.setUnverified(slices.DeleteFunc(slices.Clone(stored), func(b storedBackup) bool { return containsBackup(verified, b) }))
 		if pause = summaryRetryInterval; len(stored) == 0 || a.Runner.IsCaughtUp() && a.registerLostBackups(ctx, stored) == nil {
 			a.stored.setUnverified(nil)

@@ -69,6 +69,8 @@ const (
 	Import Command = "import"
 	// EndRestore writes the global rows, installs the catalog and registers Inherited.
 	EndRestore Command = "end_restore"
+	// ApplyLateErasures erases the restored values whose erasures have entered the restored backup's ledger since Import.
+	ApplyLateErasures Command = "apply_late_erasures"
 )
 
 // Request is the argument of domicile.backup_command, as JSON.

@@ -5,41 +5,16 @@ import (
 	"context"
 	"errors"
 	"slices"
-
-	"github.com/domicile-db/domicile/internal/base/clock"
 )
 
 // 'domicile recover' can lose reservations of sequence values that a backup has as keys. Each node that takes part advances
 // the sequences past the newest backup, and its gateway reserves no values until then.
 
-// NoteRecovery must precede the resumption of the region's logs after a loss of commits.
-func (a *Agent) NoteRecovery() {
-	if a.Path != "" {
-		a.pendingRecoveryCount.Add(1)
-	}
-}
-
 // IsAdvancingSequences implements gateway.Config.IsAdvancingSequences.
-func (a *Agent) IsAdvancingSequences() bool { return a.pendingRecoveryCount.Load() > 0 }
+func (a *Agent) IsAdvancingSequences() bool { return a.recovery.isAdvancingSequences.Load() }
 
-// repairSequences runs until ctx ends.
-func (a *Agent) repairSequences(ctx context.Context) {
-	for clock.WaitForTick(ctx, summaryRetryInterval) {
-		count := a.pendingRecoveryCount.Load()
-		if count == 0 || !a.Runner.IsCaughtUp() {
-			continue
-		}
-		if _, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.skipBackedUpValues(ctx) }); err == nil {
-			a.pendingRecoveryCount.Add(-count)
-		}
-	}
-}
-
-func (a *Agent) skipBackedUpValues(ctx context.Context) error {
-	listing, err := a.listBackups()
-	if err != nil {
-		return err
-	} else if listing.DirectoryError != "" && len(listing.Registered) > len(listing.ReadOnly) {
+func (a *Agent) skipBackedUpValues(ctx context.Context, listing Response) error {
+	if listing.DirectoryError != "" && len(listing.Registered) > len(listing.ReadOnly) {
 		return errors.New(listing.DirectoryError)
 	}
 	own := slices.DeleteFunc(listing.Backups, func(b Summary) bool {

@@ -15,8 +15,11 @@ const viewRecordTimeout = 5 * time.Second
 // FindUnrecordedErasures implements eval.Context.FindUnrecordedErasures. Like an acknowledgement, it first writes to the
 // ledgers the erasures that this node does not know to be there.
 func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
-	if backups, err := a.listOwnBackups(0); len(backups) == 0 {
-		return nil, err
+	isDirectoryUnscanned := a.recovery.isDirectoryUnscanned.Load()
+	if !isDirectoryUnscanned {
+		if backups, err := a.listOwnBackups(0); len(backups) == 0 {
+			return nil, err
+		}
 	}
 	index, err := a.Gateway.FetchReadIndex(txn.NewHomeSet(a.region))
 	if err != nil {
@@ -30,7 +33,11 @@ func (a *Agent) FindUnrecordedErasures() (map[string]bool, error) {
 	}
 	results := make(chan error, 1)
 	a.recordRequests.TryGo(func() error {
-		results <- a.writeLedgers(erasures, position.Era)
+		if isDirectoryUnscanned {
+			results <- errRegistrationLost
+		} else {
+			results <- a.writeLedgers(erasures, position.Era)
+		}
 		return nil
 	})
 	select {

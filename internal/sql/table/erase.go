@@ -1,6 +1,7 @@
 package table
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/row"
@@ -99,14 +100,45 @@ func (t *Table) eraseRow(ctx *eval.Context, stored Stored) error {
 	if err := t.erasePersonalEntries(ctx, stored); err != nil {
 		return err
 	}
+	return t.clearColumns(ctx, stored, t.personalColumns)
+}
+
+func (t *Table) clearColumns(ctx *eval.Context, stored Stored, ordinals []int) error {
 	values := t.decodeAll(ctx, stored)
-	for _, ordinal := range t.personalColumns {
+	for _, ordinal := range ordinals {
 		values[ordinal] = value.Null
 	}
 	encoded, changed := t.encodeRow(values, stored.Row, allColumnsSet)
 	writer := t.NewWriter(ctx, nil)
 	_, err := writer.applyChange(t, image{Stored: stored}, image{Stored{stored.Key, encoded}, values}, changed)
 	return err
+}
+
+// EraseReferences sets to NULL the columns that hold a reference of erased, in the row of definition with the elements of key.
+// It returns the row's partition value, or NULL if it has changed nothing.
+func EraseReferences(ctx *eval.Context, definition *catalog.Table, key txn.Key, erased row.Row) (value.Value, error) {
+	if err := definition.CheckUnlocked(); err != nil {
+		return value.Null, err
+	}
+	key = append(txn.NewKey(key.GetHome(), definition.ID), key[txn.KeyPrefixLength:]...)
+	encoded, err := getRow(ctx, key, 0)
+	if !encoded.HasReference() || err != nil {
+		return value.Null, err
+	}
+	t, stored, references := newTable(definition), Stored{key, encoded}, slices.Collect(erased.IterateReferences())
+	ordinals := slices.DeleteFunc(slices.Clone(t.personalColumns), func(ordinal int) bool {
+		field := getField(encoded, definition.Columns[ordinal].Field)
+		return field.Tag != row.TagReference || !slices.Contains(references, field.Reference)
+	})
+	if len(ordinals) == 0 {
+		return value.Null, nil
+	}
+	id := t.decodeAll(ctx, stored)[t.keyColumns[0]]
+	if len(ordinals) < len(slices.Collect(encoded.IterateReferences())) {
+		// kv.Store.Erase would drop the row's newer values too.
+		return id, t.clearColumns(ctx, stored, ordinals)
+	}
+	return id, t.eraseSpan(ctx, txn.NewPrefixSpan(key))
 }
 
 // erasePersonalEntries erases the keyed hashes of a row's values, which are personal data too.

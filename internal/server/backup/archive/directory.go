@@ -12,6 +12,7 @@ import (
 	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 const regionFileName = ".region"
@@ -65,6 +66,32 @@ func (d Directory) initialize() error {
 		return err
 	}
 	return errors.Join(filesync.ReplaceFileInRoot(root, temporaryPrefix+d.Region, regionFileName, []byte(d.Region+"\n"), 0o600), root.Close())
+}
+
+func (d Directory) getMarkerPath(node txn.NodeID) string {
+	return filepath.Join(d.Path, fmt.Sprintf(".node-%d", node))
+}
+
+// WriteNodeMarker creates the path of d, without initializing it, and an empty file for node in it, unless d has had a backup.
+func (d Directory) WriteNodeMarker(node txn.NodeID) error {
+	if !d.isUninitialized() {
+		return nil
+	}
+	if err := os.MkdirAll(d.Path, 0o700); err != nil {
+		return err
+	}
+	return filesync.ReplaceFile(d.getMarkerPath(node), nil, 0o600)
+}
+
+// IsUnused reports whether d has the marker of node, and has never had a backup.
+func (d Directory) IsUnused(node txn.NodeID) bool {
+	_, markerErr := os.Lstat(d.getMarkerPath(node))
+	return markerErr == nil && d.isUninitialized()
+}
+
+func (d Directory) isUninitialized() bool {
+	_, err := os.Lstat(filepath.Join(d.Path, regionFileName))
+	return errors.Is(err, fs.ErrNotExist)
 }
 
 // Create starts the backup that header describes. It fails if one has that name.

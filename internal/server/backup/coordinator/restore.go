@@ -54,7 +54,10 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 		if err != nil {
 			return fmt.Errorf("%w\nthe backup is unchanged; delete the data directories of all nodes, and restore again", err)
 		}
-		return regions.awaitPosition(ctx, request.Token)
+		if err := regions.awaitPosition(ctx, request.Token); err != nil || takesOver {
+			return err
+		}
+		return c.applyLateErasures(ctx, regions, request)
 	})
 	if err == nil && takesOver {
 		// The earlier cluster may have started a backup meanwhile.
@@ -87,9 +90,18 @@ func (c *Cluster) TakeOver(ctx context.Context) error {
 		if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
 			return err
 		}
-		_, err = regions.runCommand(ctx, backup.AwaitToken, request)
-		return err
+		if _, err := regions.runCommand(ctx, backup.AwaitToken, request); err != nil {
+			return err
+		}
+		return c.applyLateErasures(ctx, regions, request)
 	})
+}
+
+func (c *Cluster) applyLateErasures(ctx context.Context, regions clientSet, request backup.Request) error {
+	if _, err := c.runJobs(ctx, regions, backup.ApplyLateErasures, &request, "applying later erasures"); err != nil {
+		return fmt.Errorf("the cluster may have values that the earlier cluster has erased, until 'domicile backup take-over' succeeds: %w", err)
+	}
+	return nil
 }
 
 // planTakeOver returns the IDs, by name, of the backups of the cluster's lineage that it does not know.
