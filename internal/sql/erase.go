@@ -36,9 +36,6 @@ func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) 
 	if err != nil {
 		return err
 	}
-	if holder == formerHolder && reach.formerBackupTimes == nil && reach.releases == nil {
-		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "no backup has a former holder of subject_id that is not erased")
-	}
 	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
 	if holder != "" {
 		if err := reach.mergeEarlierCall(c, erasure.buildKey(home, pendingErasureRelation)); err != nil {
@@ -80,21 +77,21 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 	formerHolderRows, err := reuse.listFormerHolderRows(c, home, reach.roots)
 	if reach.releases = reuse.releases; err != nil {
 		return reach, err
+	} else if holder == formerHolder && reach.formerBackupTimes == nil && reach.releases == nil {
+		return reach, newMissingHolderError(c.Catalog, tables)
 	} else if holder == formerHolder {
 		reach.OwnedRows = formerHolderRows
 		return reach, reuse.markErased(c, backups, named, home, id, holder)
 	}
-	if isKeyReused = isKeyReused || reuse.releases != nil; holder == "" && (isKeyReused || tables.ambiguousBackups != nil) || holder == bothHolders && tables.hasUnknownTable {
-		var formerBackups []catalog.BackupSummary
-		if isKeyReused && holder == "" {
-			reach.holder, formerBackups = currentHolder, append(catalog.SelectBackups(backups, reach.formerBackupTimes), reuse.backups...)
-		}
+	var formerBackups []catalog.BackupSummary
+	if holder == "" && (isKeyReused || reuse.releases != nil) {
+		reach.holder, formerBackups = currentHolder, append(catalog.SelectBackups(backups, reach.formerBackupTimes), reuse.backups...)
+	}
+	if formerBackups != nil || holder == "" && tables.ambiguousBackups != nil || holder == bothHolders && (tables.hasUnknownTable || tables.hasUnmatchedChild) {
 		if !c.IsDeferredCall {
 			return reach, newAmbiguityError(c.Catalog, name, tables, formerBackups)
 		}
-		for _, backup := range append(formerBackups, tables.ambiguousBackups...) {
-			reach.undecidedBackupIDs = append(reach.undecidedBackupIDs, backup.ID)
-		}
+		reach.addUndecidedBackups(append(formerBackups, tables.ambiguousBackups...))
 	}
 	for _, t := range erased {
 		rows, err := eraseTable(c, t, home, id)
@@ -105,12 +102,16 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 	}
 	if reach.holder == currentHolder {
 		reach.OwnedRows = mergeLists(formerHolderRows, reach.OwnedRows)[len(formerHolderRows):]
+	} else if holder == bothHolders {
+		err = reach.eraseRenamedChildren(c, tables.ambiguousLinks, home)
 	}
-	if err := reuse.markErased(c, backups, named, home, id, reach.holder); err != nil {
+	if err == nil {
+		err = reach.resolveDisputedRows(c, backups, home, holder)
+	}
+	if err != nil {
 		return reach, err
 	}
-	reach.MovedRows, err = table.SelectMovedRows(c, home, reach.OwnedRows)
-	return reach, err
+	return reach, reuse.markErased(c, backups, named, home, id, reach.holder)
 }
 
 // eraseTable is table.Erase if the cluster has t. Otherwise it returns the rows that had left the subject in t.

@@ -79,8 +79,13 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 			return false, err
 		}
 		for _, key := range keys {
+			// A key that matches by the name alone may be that of an ambiguous table.
+			isSpared := e.holder != bothHolders && containsTable(tables.ambiguous, key.Table)
+			if isSpared && e.holder == formerHolder {
+				continue
+			}
 			e.keyLosses, e.formerBackupTimes = append(e.keyLosses, key.Restore), append(e.formerBackupTimes, key.BackupTimes...)
-			if isReused = isReused || key.IsReused; index < erasedCount {
+			if isReused = isReused || key.IsReused; index < erasedCount && !isSpared {
 				erasedKeys = append(erasedKeys, key.Key)
 			}
 		}

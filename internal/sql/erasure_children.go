@@ -3,7 +3,9 @@ package sql
 import (
 	"slices"
 
+	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 )
 
@@ -36,10 +38,52 @@ func (tables *erasedTables) classifyChildren(c *catalog.Catalog, backups []catal
 				case last.KeyColumn == child.KeyColumn && isDroppedUnderName(c, backup, backedUp, child.Name, child):
 					tables.certainLinks = mergeLists(tables.certainLinks, []catalog.DroppedLink{link})
 				default:
-					tables.ambiguousLinks = mergeLists(tables.ambiguousLinks, []catalog.DroppedLink{link})
+					var isMatched bool
+					if link.OwnerField, isMatched = findSuccessorKeyField(c, backup, last, child); isMatched {
+						tables.ambiguousLinks = mergeLists(tables.ambiguousLinks, []catalog.DroppedLink{link})
+					} else {
+						tables.hasUnmatchedChild = true
+					}
 					tables.ambiguousChildren, tables.ambiguousBackups = appendNewTable(tables.ambiguousChildren, last), append(tables.ambiguousBackups, backup)
 				}
 			}
 		}
 	}
+}
+
+// findSuccessorKeyField returns the field of replaced, a table of backup, that has the partition value of successor, or -1 for its
+// own partition column. It returns false if there is none, or if the cluster would have to search replaced by another column.
+func findSuccessorKeyField(c *catalog.Catalog, backup catalog.BackupSummary, replaced, successor catalog.TableSummary) (int, bool) {
+	if replaced.KeyColumn == successor.KeyColumn {
+		return -1, true
+	}
+	for _, t := range c.ListCachedTables(backup) {
+		if field, exists := t.SharedFields[successor.KeyColumn]; exists && t.TableIdentity == replaced.TableIdentity {
+			return field, c.FindTableByIdentity(replaced.TableIdentity) == nil
+		}
+	}
+	// The key was renamed if neither table has the other's key column.
+	live, liveReplaced := c.FindTableByIdentity(successor.TableIdentity), c.FindTableByIdentity(replaced.TableIdentity)
+	return -1, live != nil && live.FindColumn(replaced.KeyColumn) < 0 && (liveReplaced == nil || liveReplaced.FindColumn(successor.KeyColumn) < 0)
+}
+
+// eraseRenamedChildren erases in each live child of links the partitions of home that e has erased in its successor.
+func (e *ErasureReach) eraseRenamedChildren(c *eval.Context, links []catalog.DroppedLink, home txn.Home) error {
+	for _, link := range links {
+		renamed, successor := c.Catalog.FindTableByIdentity(link.Child), c.Catalog.FindTableByIdentity(link.Parent)
+		if renamed == nil || successor == nil {
+			continue
+		}
+		for _, p := range slices.Concat(e.roots, e.OwnedRows) {
+			if t := c.Catalog.FindTableByIdentity(p.Table); t == nil || !catalog.ContainsTable(c.Catalog.ListOwnedTables(t), successor.ID) {
+				continue
+			}
+			rows, err := table.ErasePartition(c, renamed, home, p.Value)
+			if err != nil {
+				return err
+			}
+			e.OwnedRows = append(e.OwnedRows, rows...)
+		}
+	}
+	return nil
 }

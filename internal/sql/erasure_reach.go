@@ -22,6 +22,9 @@ type ErasureReach struct {
 	// MovedRows holds those of OwnedRows that took values to another owner while their link was not declared.
 	MovedRows []table.MovedRow
 
+	// reusedRows holds the exceptions to OwnedRows, unless holder is bothHolders.
+	reusedRows []reusedRow
+
 	// name and id are the arguments of the erasure.
 	name string
 	id   value.Value
@@ -170,6 +173,13 @@ func (e ErasureReach) ListRoots(c *catalog.Catalog) []table.Partition {
 	return roots
 }
 
+// DistrustFieldNumbers makes ListLinks find every owner column of an inherited backup by its name.
+func (e *ErasureReach) DistrustFieldNumbers() {
+	for i := range e.links {
+		e.links[i].predatesHistory = true
+	}
+}
+
 // ListLinks returns the links that the erasure follows in a backup with the catalog c and a position at backupTime.
 // unchanged omits those that were declared after the backup: their rows may have taken values to another owner before that.
 // resumed holds those of the omitted links for which only MovedRows have. isInherited means that an earlier cluster took the backup.
@@ -226,6 +236,11 @@ func (e ErasureReach) encode() string {
 		w.PutString(string(release.Kind))
 		w.PutBytes(release.RowKey)
 	})
+	codec.PutList(&w, e.reusedRows, func(reused reusedRow, w *codec.Writer) {
+		encodeIdentity(reused.Table, w)
+		w.PutString(reused.Value)
+		w.PutInt(int64(reused.backupTime))
+	})
 	return string(w)
 }
 
@@ -253,6 +268,9 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach.undecidedBackupIDs = codec.GetList(&r, (*codec.Reader).GetString)
 	reach.releases = codec.GetList(&r, func(r *codec.Reader) table.KeyRelease {
 		return table.KeyRelease{Table: decodeIdentity(r), Time: txn.Time(r.GetInt()), Kind: catalog.EventKind(r.GetString()), RowKey: r.GetBytes()}
+	})
+	reach.reusedRows = codec.GetList(&r, func(r *codec.Reader) reusedRow {
+		return reusedRow{table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, txn.Time(r.GetInt())}
 	})
 	return reach
 }

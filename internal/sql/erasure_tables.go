@@ -25,6 +25,8 @@ type erasedTables struct {
 	ambiguousChildren            []catalog.TableSummary
 	// hasUnknownTable means that one of ambiguousBackups has a table that its summary does not identify yet.
 	hasUnknownTable bool
+	// hasUnmatchedChild means that ambiguousLinks lacks one of ambiguousChildren, whose rows the successor's key does not select.
+	hasUnmatchedChild bool
 }
 
 // classifyTables returns the tables of an erasure of id in named, which the caller has given as name.

@@ -14,9 +14,9 @@ import (
 // leaves out that table or key holder. Such an undecided erasure stays pending until those backups are deleted, or until a
 // domicile.erase_reused_key of its subject is purged.
 
-// newAmbiguityError returns the error of an erasure in name. formerBackups have a former holder of its key.
-func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, formerBackups []catalog.BackupSummary) error {
-	var details, tableNames []string
+// describeAmbiguity returns the sentences of an error's detail.
+func (tables *erasedTables) describeAmbiguity(c *catalog.Catalog) (details []string) {
+	var tableNames []string
 	for _, t := range slices.Concat(tables.ambiguous, tables.ambiguousChildren) {
 		if c.FindTableByIdentity(t.TableIdentity) == nil {
 			t.Name = t.FormatUniqueName()
@@ -29,6 +29,21 @@ func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, for
 	if tables.hasUnknownTable {
 		details = append(details, fmt.Sprintf("The nodes have not read the backups %q since the upgrade. Repeat the call.", listBackupNames(tables.ambiguousBackups)))
 	}
+	if tables.hasUnmatchedChild {
+		details = append(details, fmt.Sprintf("One has another key than its successor: pass '%s', and erase its rows by their own keys.", currentHolder))
+	}
+	return details
+}
+
+// newMissingHolderError returns the error of an erasure of formerHolder that reaches no backup.
+func newMissingHolderError(c *catalog.Catalog, tables erasedTables) error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "no backup has a former holder of subject_id in this table that is not erased").
+		WithDetail("%s", strings.Join(tables.describeAmbiguity(c), " "))
+}
+
+// newAmbiguityError returns the error of an erasure in name. formerBackups have a former holder of its key.
+func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, formerBackups []catalog.BackupSummary) error {
+	details := tables.describeAmbiguity(c)
 	if formerBackups != nil {
 		details = append(details, fmt.Sprintf("The backups %q may have a subject with this key that was deleted, or lost in a restore. The key may have been reused.", listBackupNames(formerBackups)))
 	}
@@ -44,6 +59,14 @@ func listBackupNames(backups []catalog.BackupSummary) (names []string) {
 	}
 	slices.Sort(names)
 	return slices.Compact(names)
+}
+
+func (e *ErasureReach) addUndecidedBackups(backups []catalog.BackupSummary) {
+	for _, backup := range backups {
+		if !slices.Contains(e.undecidedBackupIDs, backup.ID) {
+			e.undecidedBackupIDs = append(e.undecidedBackupIDs, backup.ID)
+		}
+	}
 }
 
 // IsUndecided reports whether e, a pending erasure, had undecided backups at its commit.

@@ -113,7 +113,7 @@ func (s *erasedSubjects) precedesBackup(entry archive.Erasure) bool {
 // listUnrecorded returns what entry adds to s, the subjects of b.
 func (s *erasedSubjects) listUnrecorded(b *archive.Backup, entry archive.Erasure) ([]txn.Key, []catalog.Link, error) {
 	home := txn.Home(slices.Index(b.Regions, b.Region))
-	keys, links, err := s.translateErasure(sql.DecodeErasure(entry.Row), home, entry.IsFromSuccessor, func(key txn.Key) (bool, error) { return s.hasRow(b, key) })
+	keys, links, err := s.translateErasure(entry, home, func(key txn.Key) (bool, error) { return s.hasRow(b, key) })
 	return slices.DeleteFunc(keys, func(key txn.Key) bool { return s.keys[string(key)] }), links, err
 }
 

@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/kv/kvtest"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/ddl"
@@ -33,8 +34,9 @@ type modelDatabase struct {
 
 type modelBackup struct {
 	subjectGraph
-	store      *kvtest.Store
-	erasedKeys map[string]bool
+	store             *kvtest.Store
+	erasedKeys        map[string]bool
+	isRegisteredAgain bool
 }
 
 func newModelDatabase(t *testing.T) *modelDatabase {
@@ -93,7 +95,7 @@ func (d *modelDatabase) createBackup() {
 	c, name := d.loadCatalog(), string(rune('a'+len(d.backups)))
 	stored := catalog.AppendBackupSummary(registration{name: name, id: name}.encode(), d.getTime(), c.ListBackupTables())
 	require.NoError(d.t, d.store.Put(buildRegistrationKey(name), stored))
-	d.backups = append(d.backups, &modelBackup{newSubjectGraph(c, txn.Seal{Time: d.getTime()}), d.store.Clone(), map[string]bool{}})
+	d.backups = append(d.backups, &modelBackup{newSubjectGraph(c, txn.Seal{Time: d.getTime()}), d.store.Clone(), map[string]bool{}, false})
 	d.log = append(d.log, "-- backup "+name)
 }
 
@@ -116,7 +118,7 @@ func (d *modelDatabase) purgeBackups() {
 		}
 		require.NoError(d.t, d.store.Put(key, nil))
 		for _, b := range d.backups {
-			keys, links, err := b.translateErasure(sql.DecodeErasure(stored), 0, false, func(key txn.Key) (bool, error) {
+			keys, links, err := b.translateErasure(archive.Erasure{Row: stored, IsFromSuccessor: b.isRegisteredAgain, WriterRestoredAt: b.seal.Time}, 0, func(key txn.Key) (bool, error) {
 				found, err := b.store.Get(key, 0)
 				return found != nil, err
 			})

@@ -28,10 +28,11 @@ type backedUpCard struct {
 // ownershipModel changes the owners of cards, and the declaration of their subject key, at random.
 type ownershipModel struct {
 	*modelDatabase
-	random     *rand.Rand
-	isDeclared bool
-	cards      map[int]modelCard
-	backedUp   map[*modelBackup]map[int]*backedUpCard
+	random       *rand.Rand
+	isDeclared   bool
+	wasWithdrawn bool
+	cards        map[int]modelCard
+	backedUp     map[*modelBackup]map[int]*backedUpCard
 }
 
 func (m *ownershipModel) backUpCards() {
@@ -54,7 +55,11 @@ func (m *ownershipModel) recordLastOwner(id int) {
 
 func (m *ownershipModel) eraseRider(rider int) {
 	liveValues, isLiveErased := listValues(m.loadCatalog(), m.store), map[uint64]bool{}
-	m.mustExecute(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", rider))
+	if err := m.executeScript(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", rider)); err != nil {
+		require.True(m.t, m.wasWithdrawn && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		// The model sends no value twice.
+		m.mustExecute(fmt.Sprintf("CALL domicile.erase_reused_key('riders', 'eu', %d, 'current')", rider))
+	}
 	for id, card := range m.cards {
 		if m.isDeclared && card.owner == rider {
 			m.recordLastOwner(id)
@@ -83,7 +88,7 @@ func (m *ownershipModel) runStep() {
 	case choice < 7:
 		names := map[bool]string{true: "key_data_subject", false: "key_not_data_subject"}
 		m.mustExecute(fmt.Sprintf("ALTER TABLE cards RENAME CONSTRAINT %s TO %s", names[m.isDeclared], names[!m.isDeclared]))
-		m.isDeclared = !m.isDeclared
+		m.isDeclared, m.wasWithdrawn = !m.isDeclared, m.wasWithdrawn || m.isDeclared
 	case choice == 7:
 		m.recordLastOwner(id)
 		m.mustExecute(fmt.Sprintf("DELETE FROM cards WHERE id = %d", id))

@@ -1,6 +1,7 @@
 package backup
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -67,4 +68,90 @@ func TestErasureOfAFormerHolderSparesAnAmbiguousTable(t *testing.T) {
 	d.requireErased(nil, func(*modelBackup, uint64, bool) bool { return false })
 	d.mustExecute("CALL domicile.erase_reused_key('tokens', 'eu', 1, 'former')")
 	d.requireErased(nil, func(*modelBackup, uint64, bool) bool { return true })
+}
+
+const (
+	declareCardOwner = "ALTER TABLE cards ADD CONSTRAINT c_data_subject FOREIGN KEY (rider_id) REFERENCES riders"
+	createOwnedCards = "CREATE TABLE cards (id int PRIMARY KEY, rider_id int CONSTRAINT c_data_subject REFERENCES riders, token personal.text)"
+	insertRiders     = "INSERT INTO riders (id) VALUES (1), (2)"
+)
+
+// requireAllErased runs scripts, and fails unless the backups then lack all their values or, if isErased is false, none.
+func (d *modelDatabase) requireAllErased(isErased bool, scripts ...string) {
+	for _, script := range scripts {
+		d.mustExecute(script)
+	}
+	d.requireErased(nil, func(*modelBackup, uint64, bool) bool { return isErased })
+}
+
+func TestFormerHolderInASwappedTableNeedsItsOwnErasure(t *testing.T) {
+	d := newRiderDatabase(t)
+	d.markFirstKeyLost("cards")
+	d.requireAllErased(false, "ALTER TABLE cards RENAME TO old; ALTER TABLE riders RENAME TO cards", "DROP TABLE old", "INSERT INTO cards VALUES (1, 'other')")
+	name := d.loadCatalog().ListDroppedTables("old")[0].FormatUniqueName()
+	err := d.executeScript("CALL domicile.erase_reused_key('cards', 'eu', 1, 'former')")
+	require.Error(t, err)
+	require.Contains(t, sqlerr.Convert(err).Detail, name)
+	d.requireAllErased(false, "CALL domicile.erase_reused_key('cards', 'eu', 1, 'current')")
+	d.requireAllErased(true, "CALL domicile.erase_reused_key('"+name+"', 'eu', 1, 'former')")
+}
+
+func TestRekeyedChildIsMatchedByTheColumnOfItsNewKey(t *testing.T) {
+	const createCards = "CREATE TABLE cards (%[1]s int REFERENCES riders, id int, token personal.text, PRIMARY KEY (%[1]s, id))"
+	d := newRiderDatabase(t)
+	d.requireAllErased(false, "DROP TABLE cards", fmt.Sprintf(createCards, "rider_id"), "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 2, 'both')")
+
+	d = newRiderDatabase(t)
+	d.mustExecute("DROP TABLE cards;" + fmt.Sprintf(createCards, "owner_id"))
+	d.requireRefusal("CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+}
+
+func TestErasureOfBothReachesARenamedChildInTheCluster(t *testing.T) {
+	d := newRiderDatabase(t)
+	d.requireAllErased(false, "ALTER TABLE cards RENAME TO old;"+createOwnedCards, insertRiders, "INSERT INTO cards VALUES (1, 2, 'copy')",
+		"CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+	require.Len(t, listValues(d.loadCatalog(), d.store), 2)
+	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 2, 'both')")
+	require.Empty(t, listValues(d.loadCatalog(), d.store))
+}
+
+func TestReplacedChildRecordsTheOwnersOfItsDeletedRows(t *testing.T) {
+	d := newRiderDatabase(t)
+	d.requireAllErased(false, "DROP TABLE cards;"+createOwnedCards, insertRiders, "INSERT INTO cards VALUES (1, 2, 'copy')", "DELETE FROM cards",
+		"CALL domicile.erase('riders', 'eu', 1)")
+	d.requireAllErased(true, "CALL domicile.erase('riders', 'eu', 2)")
+}
+
+func TestRowThatIsRewrittenWithoutASubjectKeyIsAmbiguous(t *testing.T) {
+	for _, rewrite := range []string{"UPDATE cards SET rider_id = 1, token = 'again'", "DELETE FROM cards; INSERT INTO cards VALUES (1, 1, 'again')"} {
+		d := newModelDatabase(t)
+		d.requireAllErased(false, "CREATE TABLE riders (id int PRIMARY KEY);"+createOwnedCards, insertRiders, "INSERT INTO cards VALUES (1, 2, 'token')")
+		d.createBackup()
+		d.requireAllErased(false, "ALTER TABLE cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject", rewrite,
+			"ALTER TABLE cards RENAME CONSTRAINT c_not_data_subject TO c_data_subject")
+		d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+		d.requireAllErased(false, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
+		d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+	}
+}
+
+func TestLostKeyOfAnOwnedRowIsAmbiguous(t *testing.T) {
+	d := newRiderDatabase(t)
+	d.mustExecute("DELETE FROM cards")
+	d.markFirstKeyLost("cards")
+	d.requireAllErased(false, insertRiders, declareCardOwner, "INSERT INTO cards VALUES (1, 1, 'of rider 1')")
+	d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+	d.requireAllErased(false, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'current')")
+	d.requireAllErased(true, "CALL domicile.erase_reused_key('riders', 'eu', 1, 'both')")
+}
+
+func TestColumnThatPrecedesTheRecordOfADivergenceIsFoundByName(t *testing.T) {
+	d := newModelDatabase(t)
+	d.requireAllErased(false, "CREATE TABLE riders (id int PRIMARY KEY); CREATE TABLE cards (id int PRIMARY KEY, token personal.text)", insertRiders)
+	recovered := d.store.Clone()
+	d.requireAllErased(false, "ALTER TABLE cards ADD level int", "INSERT INTO cards VALUES (7, 'token', 1)")
+	d.createBackup()
+	d.engine, d.store, d.backups[0].isRegisteredAgain = sql.NewEngine(modelRegions), recovered, true
+	d.requireAllErased(false, "ALTER TABLE cards ADD rider_id int", declareCardOwner, "CALL domicile.erase('riders', 'eu', 1)")
 }

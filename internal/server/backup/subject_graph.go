@@ -6,6 +6,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/table"
@@ -42,11 +43,15 @@ func (g *subjectGraph) getRelation(identity catalog.TableIdentity) txn.RelationI
 // markOwnerless returns the subject key that erases the rows of prefix only if the backup names no owner of them.
 func markOwnerless(prefix txn.Key) txn.Key { return slices.Clip(prefix).AppendNull() }
 
-// translateErasure returns the subject keys that an erasure of home erases, and the links that g lacks for it.
+// translateErasure returns the subject keys that entry, an erasure of home, erases, and the links that g lacks for it.
 // hasRow searches the backup, and is the only source of errors.
-func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home, isFromSuccessor bool, hasRow func(txn.Key) (bool, error)) (keys []txn.Key, links []catalog.Link, err error) {
+func (g *subjectGraph) translateErasure(entry archive.Erasure, home txn.Home, hasRow func(txn.Key) (bool, error)) (keys []txn.Key, links []catalog.Link, err error) {
 	buildKey := func(p table.Partition) txn.Key { return append(txn.NewKey(home, g.getRelation(p.Table)), p.Value...) }
-	reach := erasure.DecodeReach()
+	reach := sql.DecodeErasure(entry.Row).DecodeReach()
+	if entry.IsFromSuccessor && entry.WriterRestoredAt == g.seal.Time {
+		// The writer had lost the backup's registration, and may have assigned fields before it recorded that divergence.
+		reach.DistrustFieldNumbers()
+	}
 	allRoots := reach.ListRoots(g.catalog)
 	holderRoots, isApplied, err := reach.SelectHolderRoots(g.catalog, g.seal.Time, allRoots, hasRow)
 	if !isApplied {
@@ -67,9 +72,9 @@ func (g *subjectGraph) translateErasure(erasure sql.Erasure, home txn.Home, isFr
 		}
 		keys = append(keys, key)
 	}
-	followed, unchanged, resumed := reach.ListLinks(g.catalog, g.seal.Time, isFromSuccessor)
+	followed, unchanged, resumed := reach.ListLinks(g.catalog, g.seal.Time, entry.IsFromSuccessor)
 	trusted := g.selectOwnLinks(append(resumed, unchanged...))
-	for _, owned := range reach.OwnedRows {
+	for _, owned := range reach.ListOwnedRows(g.seal.Time) {
 		addOwnedRow(owned, trusted)
 	}
 	for _, moved := range reach.MovedRows {

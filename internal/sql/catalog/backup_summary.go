@@ -54,6 +54,8 @@ type BackupTable struct {
 	TruncatedAt txn.Time `json:",omitempty"`
 	// OwnerColumn is the name of the column of its owner link, or "".
 	OwnerColumn string `json:",omitempty"`
+	// SharedFields maps the names of its shared columns to their fields, if HasSubjects is set.
+	SharedFields map[string]int `json:",omitempty"`
 	// Predecessors holds the other tables that FindPossiblePredecessors returns for it.
 	Predecessors []TableIdentity `json:",omitempty"`
 }
@@ -67,6 +69,14 @@ func (c *Catalog) ListBackupTables() (tables []BackupTable) {
 		}
 		if owner, ownerColumn := c.FindOwner(t); owner != nil {
 			backedUp.OwnerColumn = t.Columns[ownerColumn].Name
+		}
+		if backedUp.HasSubjects {
+			backedUp.SharedFields = map[string]int{}
+			for _, column := range t.Columns {
+				if column.Field >= 0 && !column.Type.IsPersonal {
+					backedUp.SharedFields[column.Name] = column.Field
+				}
+			}
 		}
 		backedUp.TruncatedAt = slices.Max(append(c.ListEventTimes(TableTruncated, t.GetIdentity()), 0))
 		predecessors := c.FindPossiblePredecessors(backedUp.TableSummary)

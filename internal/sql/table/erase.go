@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 	"strings"
 
@@ -34,6 +35,16 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 		return newTable(definition).eraseSpan(ctx, span)
 	})
 	return collector.rows, err
+}
+
+// ErasePartition is Erase for the rows of subject whose partition value is the key element partitionValue.
+func ErasePartition(ctx *eval.Context, subject *catalog.Table, home txn.Home, partitionValue string) ([]Partition, error) {
+	rows, err := collectRows(ctx, txn.NewPrefixSpan(append(txn.NewKey(home, subject.ID), partitionValue...)), 0, 1)
+	if rows == nil || err != nil {
+		return nil, cmp.Or(err, subject.CheckUnlocked())
+	}
+	t := newTable(subject)
+	return Erase(ctx, ctx.Catalog, subject, value.NewText(ctx.GetHomeName(home)), t.decodeAll(ctx, rows[0])[t.keyColumns[0]])
 }
 
 // ResolveSubject validates the arguments of an erasure in subject, and returns the home and the partition value.

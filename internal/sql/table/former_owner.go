@@ -19,6 +19,7 @@ import (
 //	(owner's ID, ownedRowElement, owner's table, row's table, row's ID, detachedAt)   (row's table, its CreatedAt, row's ID, detachedAt, time of the write)
 //	(row's ID, detachedRowElement, row's table)                                       (time of the link's declaration)
 //	(row's ID, movedRowElement, row's table)                                          (MovedRow.DeclaredAt)
+//	(row's ID, rewrittenRowElement, row's table)                                      (MovedRow.DeclaredAt)
 //
 // detachedAt is the result of findDetachment before that write.
 const formerOwnerRelation txn.RelationID = 36
@@ -27,6 +28,7 @@ const (
 	ownedRowElement = iota
 	detachedRowElement
 	movedRowElement
+	rewrittenRowElement
 )
 
 // maxDeclarationDelay exceeds the time from the start of a transaction until its DDL is committed or staged.
@@ -79,10 +81,11 @@ func hasOlderBackup(ctx *eval.Context, startedAt txn.Time) (bool, error) {
 	return slices.ContainsFunc(backups, func(b catalog.BackupSummary) bool { return b.StartedAt < startedAt.Add(maxDeclarationDelay) }), err
 }
 
-// findUnrecordedDeclaration is findLateDeclaration for the owner links of tables that a program before version 3 declared.
+// findUnrecordedDeclaration is findLateDeclaration for the owner links of tables that a program before version 3 declared,
+// and for those that the successor of another table has had since its creation.
 func findUnrecordedDeclaration(ctx *eval.Context, c *catalog.Catalog, tables []*catalog.Table) (txn.Time, error) {
 	for _, t := range tables {
-		if owner, _ := c.FindOwner(t); owner == nil || !c.PredatesHistory(t.GetIdentity()) {
+		if owner, _ := c.FindOwner(t); owner == nil || !c.PredatesHistory(t.GetIdentity()) && len(c.FindPossiblePredecessors(t.GetSummary())) == 1 {
 			continue
 		}
 		backups, err := catalog.ListBackups(ctx.Store)

@@ -21,8 +21,9 @@ type LostKey struct {
 	Key         txn.Key
 	IsReused    bool
 	BackupTimes []txn.Time
-	// Restore selects the backups that the restore could not list. Only FindLostKeys sets it.
+	// Restore selects the backups that the restore could not list. Only FindLostKeys sets it and Table.
 	Restore catalog.RestorePoint
+	Table   catalog.TableIdentity
 }
 
 // BuildLostKey returns LostKey.Key for the subject of rowKey in the table with identity.
@@ -56,7 +57,7 @@ func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (ke
 		} else if catalog.SelectBackups(backups, event.BackupTimes) == nil {
 			continue
 		}
-		lost := LostKey{Key: BuildLostKey(event.Table.TableIdentity, rowKey)}
+		lost := LostKey{Key: BuildLostKey(event.Table.TableIdentity, rowKey), Table: event.Table.TableIdentity}
 		lost.Restore = catalog.RestorePoint{RestoredAt: event.Time, BackupTime: slices.Max(event.BackupTimes)}
 		stored, err := ctx.Store.Get(lost.Key, kv.ForWrite)
 		if err != nil {

@@ -12,6 +12,8 @@ import (
 
 // A value never changes its owner while an owner link exists, so a backup that has the link names the right one. Between the
 // end of the link and its next declaration, a write may move values to another owner. It then marks its row in formerOwnerRelation.
+// A client may also send a value again, which replicas cannot tell from a new one. So every other change of the owner in that
+// interval, and every deletion, marks its row as rewritten.
 
 // MovedRow is a row with that mark.
 type MovedRow struct {
@@ -20,15 +22,20 @@ type MovedRow struct {
 	DeclaredAt txn.Time
 }
 
-// recordMovedValues precedes the replacement of old by next.
+// recordMovedValues precedes the replacement of old by next, or its deletion.
 func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
 	if ctx.IsBeforeVersion3 || !old.Exists() {
 		return nil
 	}
 	var endedAt txn.Time
+	isWithdrawn := false
 	for _, event := range ctx.Catalog.ListEndedOwnerLinks(t.Definition.GetIdentity()) {
-		if field := event.Link.OwnerField; !bytes.Equal(getEncodedField(t.padRow(old.Row), field), getEncodedField(next.Row, field)) {
-			endedAt = event.Time
+		if field := event.Link.OwnerField; !bytes.Equal(old.Key, next.Key) || !bytes.Equal(getEncodedField(t.padRow(old.Row), field), getEncodedField(next.Row, field)) {
+			owner, ownerColumn := ctx.Catalog.FindOwner(t.Definition)
+			isDeclared := owner != nil && t.Definition.Columns[ownerColumn].Field == field
+			if !isDeclared {
+				endedAt, isWithdrawn = event.Time, owner == nil
+			}
 		}
 	}
 	if endedAt == 0 {
@@ -37,11 +44,20 @@ func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
 	if exists, err := hasOlderBackup(ctx, endedAt); !exists || err != nil {
 		return err
 	}
-	if isMoved, err := t.keepsValues(ctx, old, next); !isMoved || err != nil {
-		return err
+	element := int64(rewrittenRowElement)
+	if bytes.Equal(old.Key, next.Key) {
+		if isMoved, err := t.keepsValues(ctx, old, next); err != nil {
+			return err
+		} else if isMoved {
+			element = movedRowElement
+		}
 	}
-	moved := Partition{t.Definition.GetIdentity(), string(next.Key.PartitionValue())}
-	return ctx.Store.Put(moved.buildKey(next.Key.GetHome(), movedRowElement), row.Row{}.AppendInt(int64(ctx.Catalog.FindDeclarationTime(moved.Table))))
+	if element == rewrittenRowElement && !isWithdrawn {
+		// After a link on another field, erasures distrust all owners in the earlier backups.
+		return nil
+	}
+	moved := Partition{t.Definition.GetIdentity(), string(old.Key.PartitionValue())}
+	return ctx.Store.Put(moved.buildKey(old.Key.GetHome(), element), row.Row{}.AppendInt(int64(ctx.Catalog.FindDeclarationTime(moved.Table))))
 }
 
 // keepsValues reports whether next has a personal value of old, or a row that belongs to old has any.
@@ -65,13 +81,22 @@ func (t *Table) keepsValues(ctx *eval.Context, old, next Stored) (isKept bool, e
 	return isKept, err
 }
 
-// SelectMovedRows returns those of rows, in home, that recordMovedValues has marked.
-func SelectMovedRows(ctx *eval.Context, home txn.Home, rows []Partition) (moved []MovedRow, err error) {
+// SelectMovedRows returns those of rows, in home, that recordMovedValues has marked as moved.
+func SelectMovedRows(ctx *eval.Context, home txn.Home, rows []Partition) ([]MovedRow, error) {
+	return selectMarkedRows(ctx, home, rows, movedRowElement)
+}
+
+// SelectRewrittenRows returns those of rows, in home, that recordMovedValues has marked as rewritten.
+func SelectRewrittenRows(ctx *eval.Context, home txn.Home, rows []Partition) ([]MovedRow, error) {
+	return selectMarkedRows(ctx, home, rows, rewrittenRowElement)
+}
+
+func selectMarkedRows(ctx *eval.Context, home txn.Home, rows []Partition, element int64) (moved []MovedRow, err error) {
 	for _, p := range rows {
 		if ctx.Catalog.ListEndedOwnerLinks(p.Table) == nil {
 			continue
 		}
-		if stored, err := getRow(ctx, p.buildKey(home, movedRowElement), 0); err != nil {
+		if stored, err := getRow(ctx, p.buildKey(home, element), 0); err != nil {
 			return nil, err
 		} else if stored != nil {
 			moved = append(moved, MovedRow{p, txn.Time(getField(stored, 0).Int)})

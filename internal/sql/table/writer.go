@@ -226,10 +226,10 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		}
 		w.queueChecks(t, old, next)
 	}
+	if err := t.recordMovedValues(w.ctx, old.Stored, next.Stored); err != nil {
+		return Stored{}, err
+	}
 	if next.Exists() {
-		if err := t.recordMovedValues(w.ctx, old.Stored, next.Stored); err != nil {
-			return Stored{}, err
-		}
 		if err := putRow(w.ctx, next.Key, next.Row); err != nil {
 			return Stored{}, err
 		}

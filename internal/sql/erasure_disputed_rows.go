@@ -1,0 +1,99 @@
+package sql
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
+	"github.com/domicile-db/domicile/internal/sql/eval"
+	"github.com/domicile-db/domicile/internal/sql/table"
+)
+
+// disputedRows holds the owned rows of a subject whose keys may name another subject's values in backups.
+type disputedRows struct {
+	// rewritten holds the rows that a write has replaced while their owner link was not declared.
+	rewritten []table.MovedRow
+	// reused holds the rows with a lost key, in the backups whose owners an erasure would override.
+	reused  []reusedRow
+	backups []catalog.BackupSummary
+}
+
+// reusedRow is a row whose key the backup at backupTime has given to a row that a restore has lost.
+type reusedRow struct {
+	table.Partition
+	backupTime txn.Time
+}
+
+// resolveDisputedRows completes e by the rows of home whose owners differ from those in backups. holder is the caller's answer.
+func (e *ErasureReach) resolveDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, holder keyHolder) error {
+	disputed, err := findDisputedRows(c, backups, home, e.OwnedRows)
+	if err != nil {
+		return err
+	}
+	if holder == "" && disputed.backups != nil {
+		if !c.IsDeferredCall {
+			return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `rows that belong to subject_id of table "%s" may belong to another data subject in a backup`, e.name).
+				WithDetail("The backups %q have rows with the same keys, which were lost in a restore, or rewritten while their subject key was withdrawn.", listBackupNames(disputed.backups)).
+				WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if their values are this subject's, or else '%s'. Or delete the backups.", bothHolders, currentHolder)
+		}
+		e.addUndecidedBackups(disputed.backups)
+	}
+	e.reusedRows = disputed.reused
+	if e.MovedRows, err = table.SelectMovedRows(c, home, e.OwnedRows); holder == bothHolders {
+		e.MovedRows = append(e.MovedRows, disputed.rewritten...)
+	}
+	return err
+}
+
+// findDisputedRows searches owned, the rows of home that belong to a subject through owner links.
+func findDisputedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition) (disputed disputedRows, err error) {
+	if disputed.rewritten, err = table.SelectRewrittenRows(c, home, owned); err != nil {
+		return disputed, err
+	}
+	for _, backup := range backups {
+		if disputed.rewritten != nil && slices.ContainsFunc(c.Catalog.ListCachedTables(backup), func(t catalog.BackupTable) bool {
+			return t.OwnerColumn != "" && slices.ContainsFunc(disputed.rewritten, func(r table.MovedRow) bool { return r.Table == t.TableIdentity && t.DeclaredAt <= r.DeclaredAt })
+		}) {
+			disputed.backups = append(disputed.backups, backup)
+		}
+	}
+	if c.Catalog.HasKeyLosses() {
+		err = disputed.addReusedRows(c, backups, home, owned)
+	}
+	return disputed, err
+}
+
+func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSummary, home txn.Home, owned []table.Partition) error {
+	overridden := map[*catalog.Table][]catalog.BackupSummary{nil: nil}
+	for _, p := range owned {
+		t := c.Catalog.FindTableByIdentity(p.Table)
+		if _, isCached := overridden[t]; !isCached {
+			overridden[t] = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool { return !c.Catalog.PrecedesOwnerLink(b, t) })
+		}
+		if len(overridden[t]) == 0 {
+			continue
+		}
+		keys, err := table.FindLostKeys(c, t.GetSummary(), append(txn.NewKey(home, t.ID), p.Value...))
+		if err != nil {
+			return err
+		}
+		for _, key := range keys {
+			for _, backup := range catalog.SelectBackups(overridden[t], key.BackupTimes) {
+				d.reused, d.backups = append(d.reused, reusedRow{p, backup.StartedAt}), append(d.backups, backup)
+			}
+		}
+	}
+	return nil
+}
+
+// ListOwnedRows returns those of OwnedRows that count in the backup with a position at backupTime.
+func (e ErasureReach) ListOwnedRows(backupTime txn.Time) []table.Partition {
+	isSpared := map[table.Partition]bool{}
+	for _, reused := range e.reusedRows {
+		if reused.backupTime == backupTime && e.holder != bothHolders {
+			isSpared[reused.Partition] = true
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(e.OwnedRows), func(p table.Partition) bool { return isSpared[p] })
+}
