@@ -48,8 +48,10 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 			releases = append(releases, history.Release)
 		}
 	}
+	// A table that takes the name of a dropped one by a rename is its copy.
+	isCopy := c.Catalog.ListEventTimes(catalog.TableRenamed, tables[0].TableIdentity) != nil
 	for _, t := range tables {
-		if hasHolder && !containsTable(linked, t.TableIdentity) {
+		if hasHolder && !isCopy && !containsTable(linked, t.TableIdentity) {
 			for _, time := range c.Catalog.ListEventTimes(catalog.TableDropped, t.TableIdentity) {
 				releases = append(releases, table.KeyRelease{Table: t.TableIdentity, Time: time, Kind: catalog.TableDropped})
 			}
@@ -114,7 +116,7 @@ func (e ErasureReach) SelectHolderRoots(c *catalog.Catalog, backupTime txn.Time,
 	} else if e.hasLostHolder(c, backupTime) {
 		return roots, e.holder == formerHolder, nil
 	}
-	var laterReleases []table.KeyRelease
+	hasFormerHolder := false
 	for _, release := range e.releases {
 		isBackedUp := slices.Contains(c.ListEventTimes(release.Kind, release.Table), release.Time)
 		if release.Kind == "" {
@@ -122,18 +124,13 @@ func (e ErasureReach) SelectHolderRoots(c *catalog.Catalog, backupTime txn.Time,
 				return nil, false, err
 			}
 		}
-		if !isBackedUp {
-			laterReleases = append(laterReleases, release)
-		}
+		hasFormerHolder = hasFormerHolder || !isBackedUp
 	}
-	selected := slices.DeleteFunc(slices.Clone(roots), func(root table.Partition) bool {
-		isFormer := slices.ContainsFunc(laterReleases, func(release table.KeyRelease) bool {
-			// The backup may have the successor of a dropped table beside it.
-			return release.Kind != catalog.TableDropped || release.Table == root.Table || c.FindTableByIdentity(root.Table) == nil
-		})
-		return isFormer != (e.holder == formerHolder)
-	})
-	return selected, len(selected) > 0 || e.holder == currentHolder, nil
+	if hasFormerHolder == (e.holder == formerHolder) {
+		return roots, true, nil
+	}
+	// The current holder may own rows that are older than its key.
+	return nil, e.holder == currentHolder, nil
 }
 
 // maxSweptReleaseCount bounds the rows that one call of NewKeyReleaseSweep reads.

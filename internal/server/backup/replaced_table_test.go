@@ -155,3 +155,7 @@ func TestColumnThatPrecedesTheRecordOfADivergenceIsFoundByName(t *testing.T) {
 	d.engine, d.store, d.backups[0].isRegisteredAgain = sql.NewEngine(modelRegions), recovered, true
 	d.requireAllErased(false, "ALTER TABLE cards ADD rider_id int", declareCardOwner, "CALL domicile.erase('riders', 'eu', 1)")
 }
+
+func TestKeyOfATableThatIsSwappedInIsNotReused(t *testing.T) {
+	newRiderDatabase(t).requireAllErased(true, insertRiders, "DROP TABLE cards", "ALTER TABLE riders RENAME TO cards", "CALL domicile.erase('cards', 'eu', 1)")
+}
