@@ -5,7 +5,7 @@
 - **Cause:** both are the same DDL, and each fix guessed which was meant.
 - **Fix:** the erasure [never guesses](erasure-identity.md). It gets 55000, and `erase_reused_key` takes the answer. A deferred one commits, and stays pending on the backup. A table that is dropped and created again still counts as one, so its keys are [reused keys](bug-f015-reused-key.md).
 - **Test:** `TestErasureRemovesExactlyItsSubjectAfterRandomMigrations`, `TestErasureReachesExactlyItsSubjectInABackup` and `TestDeferredErasureStaysPendingOnAnUndecidedBackup`. Four cases of the second expected a plain erasure to succeed. They now expect 55000, answer it, and require the same restored values. The bug's original script does not answer, so it now ends at the 55000, before its check.
-- **Open regression of `422ea6a`,** found by the `corrections` tester: after an older restore, a swap and a drop, `'former'` deletes the lost key, but the dropped table is no longer a root. No fix was tried.
+- **A regression of `422ea6a`,** found by the `corrections` tester: after an older restore, a swap and a drop, `'former'` deleted the lost key of a table that it did not reach. It now gets 55000, which names that table for a call of its own. Test: `TestFormerHolderInASwappedTableNeedsItsOwnErasure`.
 - **Cost:** after a name is reused, `domicile.erase` is refused for every key of that table until the older backups are deleted. A transaction cannot tell a key that the old table never had from a deleted one. Each erasure reads the list of backups. The history has a row for each rename, drop and changed link, which never expires.
 
 ## Finds of the `archives` tester
@@ -13,3 +13,8 @@
 - **Regression:** a child table that was created again with another key lost another subject's backed-up value. The erasure equated the first key columns of both tables.
 - **Fix:** it gets 55000 unless they have the same name. Test: `TestChildThatIsCreatedAgainWithAnotherKeyIsAmbiguous`.
 - **Limit:** if they differ in meaning, the answer is `'current'`, and the old table's rows need erasures by their own keys.
+
+## Why the refusal stays
+
+A swap by renames and an unrelated table under the old name consist of the same statements, and differ only in personal values, which may change in either case. After the first, an acknowledged erasure must
+remove the key from the old table's backups, and after the second it must not. So no acknowledgement is right for both. The original script uses a key that both tables have, so a finer test of keys would not admit it either.

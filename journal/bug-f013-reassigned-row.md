@@ -22,5 +22,7 @@
 
 ## Finds of the `archives` tester
 
-- **Open, a regression:** a value that moves while its key is withdrawn survives the new owner's erasure in a backup, unless an `UPDATE` keeps its reference. Examples are `name = lower(name)`, a value that is sent again, and a `DELETE` with an `INSERT`.
-- **Not undone:** replicas cannot tell such a value from a new one. Marking every write would again destroy the former owner's value, which is worse. Nothing was built.
+- **Regression:** a value that moved while its key was withdrawn survived the new owner's erasure in a backup, unless an `UPDATE` kept its reference. Examples are `name = lower(name)`, a value that is sent again, and a `DELETE` with an `INSERT`.
+- **Fix:** replicas cannot tell such a value from a new one. So the write marks its row as rewritten, the new owner's erasure gets 55000, and `erase_reused_key` takes the answer.
+- **Test:** `TestRowThatIsRewrittenWithoutASubjectKeyIsAmbiguous`. The model of owners now answers that error.
+- **Cost:** one system row for each row that is deleted or reassigned in that interval.

@@ -27,12 +27,13 @@
 - **Fix:** while backups exist, a deletion writes a tombstone and `TRUNCATE` an event. An erasure that finds a later holder asks. A backup has the former holder exactly if it lacks that tombstone or event. Comparing times was rejected: a deletion may start before a backup's position and commit after it. A restore marks the keys that a newer backup has reused.
 - **Tests:** `TestErasureRemovesExactlyItsSubjectAfterRandomReuseOfKeys` and `TestErasureTellsADeletedSubjectFromTheNextHolderOfItsKey`. The model of migrations now follows each `'current'` with `'former'`, since its reinserted keys are the same persons.
 - **Cost:** one more written key for each deleted or erased subject, which a sweep removes after the backups' deletion. A restore reads the newer backups a third time. A program that saves a person by a deletion and an insertion in two transactions, or reloads a table, must pass `'both'`. An answer holds back `purged_at` until a running backup that precedes the deletion ends.
+- **Failed attempt (`ecf7f46`):** asking also after a drop and a rename refused the copy and swap of F053's script. Such a table counts as a copy again.
 - **Still open:** `TRUNCATE` and `DROP TABLE` write nothing for each key, so they discard the evidence of a reuse. Asking anyway would refuse erasures of keys that nobody reused. `'former'` cannot select one of several earlier holders.
 
 ## Finds of the `archives` tester
 
 - **Fixed, a regression:** a lost key that was reused in a copy of its table erased both holders. An insertion now also marks the key in the tables that its key prefix referenced until their drop. Test: `TestLostKeyThatACopyOfItsTableReusesIsAmbiguous`. After the restore of an older backup, it costs each insertion a pass over the catalog's history.
 - **Fixed:** a restore listed no lost keys of a `serial` column, although an application may supply them. Test: `TestErasureOfASuppliedSerialKeyNamesItsHolder`.
-- **Open, not attempted:** after a lost declaration is repeated, an erasure distrusts the owners in the newer backup, so a reused key of a child row destroys the former row's value. Trusting them would miss the values that moved before the second declaration.
+- **Fixed:** after a lost declaration was repeated, an erasure distrusted the owners in the newer backup, so a reused key of a child row destroyed the former row's value. It now asks if the row has a lost key. Test: `TestLostKeyOfAnOwnedRowIsAmbiguous`.
 
-The `corrections` tester found another open case. `'both'` links the partition columns of a dropped child table and its successor although they differ (`sql/erasure_children.go`), so another subject's row loses its values. No fix was tried.
+The `corrections` tester found that `'both'` linked the partition columns of a dropped child table and its successor although they differed. It now follows the old table's column with the new key's name, or gets 55000. Test: `TestRekeyedChildIsMatchedByTheColumnOfItsNewKey`. Cost: a backup's summary lists the shared columns of its subject tables.

@@ -23,5 +23,5 @@
 ## Finds of the `archives` tester
 
 - **Fixed:** after a child table was replaced and got its key, `TRUNCATE` discarded the only record of the backed-up rows' owners. It now gets 55000. Test: `TestReplacedChildKeepsTheOwnersOfItsBackup`.
-- **Open, not attempted:** a key in `CREATE TABLE` records no former owners, so an erasure misses the backed-up row of the replaced table after a `DELETE`.
-- **Open, not attempted:** `'both'` reaches a renamed child table in the backups, but not in the cluster.
+- **Fixed:** a key in `CREATE TABLE` recorded no former owners, so an erasure missed the backed-up row of the replaced table after a `DELETE`. Test: `TestReplacedChildRecordsTheOwnersOfItsDeletedRows`.
+- **Fixed:** `'both'` reached a renamed child table in the backups, but not in the cluster. Test: `TestErasureOfBothReachesARenamedChildInTheCluster`. In both places it reaches only the keys that the successor has had.

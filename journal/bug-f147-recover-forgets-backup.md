@@ -11,9 +11,10 @@
 
 - **Fix:** each node that accepts the loss advances the sequences past the newest readable backup, and reserves no values until then. Test: `TestSequenceSkipsTheValuesOfABackupAfterRecover`.
 - **Cost:** `nextval` waits while the node reads that backup, and gets 55R01 while the directory of a registered one is unreachable.
-- **Limits:** the duty is only in memory, so a node that restarts or joins in those seconds does not wait. A key that the application chooses again is a [reused key](bug-f015-reused-key.md).
+- **Limits:** a file keeps the duty across a restart, but a node that joins in those seconds does not wait. Without any registration, none waits for an absent directory. A key that the application chooses again is a [reused key](bug-f015-reused-key.md).
 
 ## Finds of the `archives` tester
 
-- **Open, not attempted:** if the directory is absent during a `recover` that loses the only registration, erasures get `purged_at` and never reach that backup. `repairRegistry` takes the failed listing for an empty one. Withholding the acknowledgement would block every cluster before its first backup, which creates the directory.
+- **Fixed:** if the directory was absent during a `recover` that lost the only registration, erasures got `purged_at` and never reached that backup. They now wait for a scan. Before the first backup, a marker of each node shows that the directory is mounted. Test: `TestErasureWaitsForTheBackupDirectoryAfterRecover`.
+- **Cost:** nodes create the directory at their start. If it is lost or was never writable, erasures after `recover` get 40003 until a backup is taken. A marker that a node wrote into an empty mount point defeats the check.
 - **Open:** under the default timeout, a `nextval` that waits for the directory gets 57014, not 55R01.

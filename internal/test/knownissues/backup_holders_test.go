@@ -6,43 +6,6 @@ func purgeKeyHolder(s session, holder string) {
 	waitForFirstPurge(s)
 }
 
-func eraseBothWithRekeyedChild(c *cluster) string {
-	s := createCardTables(c)
-	s.runSQL("INSERT INTO cards VALUES ('eu', 1, 2, '" + canary + "')")
-	name := c.createBackup()
-	s.runSQL("DROP TABLE cards")
-	s.runSQL("CREATE TABLE cards (home region, rider_id bigint, id bigint, holder personal.text, PRIMARY KEY (home, rider_id, id), FOREIGN KEY (home, rider_id) REFERENCES riders)")
-	s.runSQL("INSERT INTO cards VALUES ('eu', 2, 1, 'copy')")
-	purgeKeyHolder(s, "both")
-	if !c.containsText(c.getBackupPath("eu", name), canary) {
-		return "the backup lost the value of a subject that was not erased"
-	}
-	return ""
-}
-
-func eraseFormerHolderAfterSwap(c *cluster) string {
-	s := c.openSession("eu")
-	s.runSQL(createRiders)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 2, '" + canary + "')")
-	older := c.createBackup()
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'former holder')")
-	newer := c.createBackup()
-	successor := c.startSuccessor()
-	successor.runCommand("restore", older, "--take-over", "--dir", successor.GetDirectory())
-	restored := successor.openSession("eu")
-	for _, request := range []string{
-		"CREATE TABLE users (home region, id bigint, name personal.text, PRIMARY KEY (home, id))", "ALTER TABLE riders RENAME TO riders_old",
-		"ALTER TABLE users RENAME TO riders", "DROP TABLE riders_old", "INSERT INTO riders VALUES ('eu', 1, 'other')",
-	} {
-		restored.runSQL(request)
-	}
-	purgeKeyHolder(restored, "former")
-	if c.containsText(c.getBackupPath("eu", newer), "former holder") {
-		return "an erased value remains in the backup"
-	}
-	return ""
-}
-
 // reuseFirstKey gives the key of rider 1 to another person, after the backup that it returns.
 func reuseFirstKey(c *cluster) (s session, backupName string) {
 	s = c.openSession("eu")
@@ -69,4 +32,14 @@ func eraseSecondOfThreeHolders(c *cluster) string {
 		return "the backup lost the value of a subject that was not erased"
 	}
 	return ""
+}
+
+func eraseInSwappedTable(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	name := c.createBackup()
+	s.runSQL("CREATE TABLE users (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	s.runSQL("INSERT INTO users VALUES ('eu', 1, 'another person')")
+	s.runSQL("DROP TABLE riders; ALTER TABLE users RENAME TO riders")
+	return probeBackupLoss(s, name, canary+"-01")
 }

@@ -5,8 +5,7 @@ var testCases = []testCase{
 	// Lost data.
 	{"F015", eraseReusedKeyAfterTruncation, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseSecondOfThreeHolders, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", eraseOwnerOfReusedChildKey, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", eraseBothWithRekeyedChild, oneRegion, deterministic, `^the backup lost the value`},
+	{"F015", eraseInSwappedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
 
@@ -17,11 +16,6 @@ var testCases = []testCase{
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F055", eraseAfterLateLinkAndDrop, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F055", eraseAfterDeletionFromReplacedChild, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F055", eraseBothWithRenamedChild, oneRegion, deterministic, `^an erased value remains in the renamed table$`},
-	{"F011", eraseFormerHolderAfterSwap, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F013", eraseAfterMoveWithoutSubjectKey, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F147", eraseAfterRecoverWithoutVolume, oneRegion, race, `^an erased value remains in the backup$`},
 	{"F058", eraseSourceOfResentValueInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},

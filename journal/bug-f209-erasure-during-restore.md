@@ -1,0 +1,9 @@
+# A restore kept values that were erased while it ran
+
+- **Found by** the `upgrades` tester.
+- **Symptom:** the earlier cluster acknowledged an erasure during a restore, or before the take-over. The successor served the value for good.
+- **Cause:** the restore read the ledger once, before its first row.
+- **Fix:** the restore and the take-over end with another pass over the ledger and the backup. It sets to NULL each column that still has the reference of an erased row. Repeating the erasures by key was rejected, since that would destroy values written in the successor.
+- **Test:** `TestTakeOverAppliesTheErasuresThatFollowedTheRestore`.
+- **Cost:** both commands read the backup once more. `domicile.erasures` lists each table that the pass has changed.
+- **Limits:** tables are visible before that pass. It misses copies that clients have made in the successor, and needs the restored backup: if that is deleted, the nodes only log a warning.
