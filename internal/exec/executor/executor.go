@@ -93,6 +93,7 @@ type Executor struct {
 	inherited   inheritedCounters
 
 	verification checkpointVerification
+	globalJob    globalJobState
 }
 
 // inheritedCounters is the counts from before the last Reload. They are metrics, which must not decrease within a process.

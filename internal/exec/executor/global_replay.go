@@ -29,11 +29,14 @@ type globalReplay struct {
 	allowedBytes int
 }
 
-// replayGlobalBatches replays the queue until a node that catches up must wait for its homes.
+// replayGlobalBatches replays the queue until it must wait for a job, or a node that catches up for its homes.
 func (x *Executor) replayGlobalBatches(now txn.Time) error {
 	r := &x.followers.globalReplay
 	for len(r.queue) > 0 && x.mayFollowLogs() && !x.isAwaitingSnapshot() && (!x.isBehindOwnHome(now) || x.tryAdmitEra(now)) {
 		delivery := r.queue[0]
+		if !x.tryTakeGlobalBatch(delivery.Batch) {
+			break
+		}
 		r.queue[0], r.queue = feed.Delivery{}, r.queue[1:]
 		if err := x.appendDelivery(now, x.followers.find(txn.GlobalStream), &delivery); err != nil {
 			return err

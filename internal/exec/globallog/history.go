@@ -38,6 +38,8 @@ type History struct {
 	views   *commit.Views
 	// droppedBytes is the memory of the dropped eras that the array under eras may still refer to.
 	droppedBytes int
+	// execution is set from StartExecution to Append. Only it changes builder and views meanwhile.
+	execution *Execution
 }
 
 // NewHistory returns the history of an empty database, which is era 0.
@@ -88,9 +90,36 @@ type Result struct {
 	Results              []byte
 }
 
+// Execution is the work of one Append, which may precede that call.
+type Execution struct {
+	// Run does the work. It may be concurrent with any method of the History but Append.
+	Run func()
+	// fork starts with the newest era, and receives the next.
+	fork    History
+	results []Result
+	err     error
+}
+
+// StartExecution returns the Execution for the next call of Append, which must have these arguments and follow its Run.
+func (h *History) StartExecution(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) *Execution {
+	e := &Execution{fork: History{eras: []era{h.eras[len(h.eras)-1]}, builder: h.builder, views: h.views}}
+	e.Run = func() { e.results, e.err = e.fork.executeBatch(batch, evaluate, origin) }
+	h.execution = e
+	return e
+}
+
 // Append executes the next batch of the global log, and returns the result of each record. Only those
 // that origin submitted have Results. The records of an era precede everything else in it.
 func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) ([]Result, error) {
+	e := h.execution
+	if e == nil {
+		return h.executeBatch(batch, evaluate, origin)
+	}
+	h.execution, h.eras, h.builder, h.views = nil, append(h.eras, e.fork.eras[1:]...), e.fork.builder, e.fork.views
+	return e.results, e.err
+}
+
+func (h *History) executeBatch(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) ([]Result, error) {
 	if expected := h.GetNewestEra() + 1; batch.Seal.Era != expected {
 		return nil, fmt.Errorf("global batch %d opens era %d, expected %d", batch.Sequence, batch.Seal.Era, expected)
 	}
@@ -133,7 +162,7 @@ func (h *History) DropEras(oldestNeeded txn.Era, endedBefore txn.Time) {
 	for h.canDropOldestEra(oldestNeeded, endedBefore) {
 		h.dropOldestEra()
 	}
-	if h.eras[0].start.Time < endedBefore {
+	if h.eras[0].start.Time < endedBefore && h.execution == nil {
 		h.views = h.views.DropBefore(h.eras[0].start.Era)
 	}
 }

@@ -60,6 +60,14 @@ func (e *Engine) TakeWork() Work {
 	return work
 }
 
+// AddJob makes run a Job of the next Work. FinishJob then calls finish.
+func (e *Engine) AddJob(run, finish func()) {
+	e.jobs = append(e.jobs, &Job{node: e.nodeState, finish: finish, run: func() error {
+		run()
+		return nil
+	}})
+}
+
 // FinishJob takes a Job that has run. Run then executes what has become possible.
 func (e *Engine) FinishJob(job *Job) {
 	if job.node == e.nodeState {
