@@ -72,7 +72,7 @@ func (c *Change) RunDefinition(statement *parser.Statement, run func() (*sql.Res
 		mayNeedFill = (*catalog.Catalog).HasPendingRewrite
 	}
 	result, err := c.runAfterNeededFills(mayNeedFill, func() (*sql.Result, error) {
-		if !c.hasNotedHomedWrites && c.collectHomes() != 0 {
+		if !c.hasNotedHomedWrites && c.mayHaveHomedWrites() {
 			if err := c.transaction.RunInternalCall(sql.NewHomedWriteNote()); err != nil {
 				return nil, err
 			}
@@ -151,6 +151,11 @@ func (c *Change) runAfterNeededFills(mayNeedFill func(*catalog.Catalog) bool, ru
 		}
 	}
 	return run()
+}
+
+// mayHaveHomedWrites also counts a call that has written nothing on the snapshot. The homed record may find other global rows.
+func (c *Change) mayHaveHomedWrites() bool {
+	return c.collectHomes() != 0 || slices.ContainsFunc(c.transaction.ListCalls(), func(call *sql.Call) bool { return call.Prepared.WritesHomed })
 }
 
 func (c *Change) collectHomes() txn.HomeSet {
