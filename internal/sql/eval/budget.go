@@ -19,7 +19,7 @@ const (
 	// MaxMemoryBytes bounds the rows that sorts, hash tables and results hold at one time.
 	MaxMemoryBytes = 512 << 20
 	// MaxDefinitionCount bounds the definitions that the DDL of a transaction visits, in tables. Each statement, and each of its edits
-	// of the catalog, visits all. Every node repeats that work while its other transactions wait.
+	// of the catalog, visits all. Every node repeats that work while later global transactions wait.
 	MaxDefinitionCount = 4_000_000
 )
 

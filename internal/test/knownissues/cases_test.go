@@ -27,7 +27,6 @@ var testCases = []testCase{
 	{"F146", rebootZoneWhileAnotherIsDown, twoRegions, race, `^eu commits nothing`},
 	{"F169", writeAcrossSkewedRegions, twoRegions, race, `^55R01`},
 	{"F099", failTwoOfFiveRegions, fiveRegions, race, `^55P03`},
-	{"F082", writeDuringLargeMigration, twoRegions, race, `^a local write in another region took`},
 
 	// False errors and misleading reports.
 	{"F108", sendWholeTransactionWithSavepoint, nil, race, `^40001`},

@@ -2,7 +2,6 @@ package knownissues
 
 import (
 	"fmt"
-	"time"
 )
 
 func eraseLargeSubject(c *cluster) string {
@@ -15,22 +14,4 @@ func eraseLargeSubject(c *cluster) string {
 		s.runSQL(fmt.Sprintf("INSERT INTO trips SELECT 'eu', 1, g, 'address', repeat('x', 10000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
 	}
 	return s.probeSQL("CALL domicile.erase('riders', 'eu', 1)")
-}
-
-func writeDuringLargeMigration(c *cluster) string {
-	eu, us := insertRidersInEveryHome(c), c.openSession("us")
-	us.continueSession(eu)
-	us.runSQL(formatUpdate("us"))
-	var maxLatency time.Duration
-	stop := repeatInBackground(func() {
-		startedAt := time.Now()
-		_, _ = us.trySQL(formatUpdate("us"))
-		maxLatency = max(maxLatency, time.Since(startedAt))
-	})
-	violation := eu.probeSQL(formatList("CREATE TABLE table_%d (id int PRIMARY KEY, name personal.text)", ";", 1300))
-	stop()
-	if violation == "" && maxLatency > time.Second {
-		return fmt.Sprintf("a local write in another region took %v", maxLatency)
-	}
-	return violation
 }
