@@ -97,19 +97,20 @@ type snapshotBuilder struct {
 // These estimate the memory of a change beyond its key and row, and that of the tree nodes that a snapshot copies.
 const changeOverheadBytes, snapshotOverheadBytes = 128, 4 << 10
 
-// estimateCopiedLeafBytes returns the size of the leaf slots that a change of key copies beyond those that a change of
-// previousKey has copied: one for each row between the two keys, up to a whole leaf.
+// estimateCopiedLeafBytes returns the size of the slots that a change of key copies beyond those that a change of
+// previousKey has copied: one for each row between the two keys, up to a whole leaf, and one for each leaf between them, up to a whole inner node.
 func (b *snapshotBuilder) estimateCopiedLeafBytes(previousKey, key string) int {
 	// A leaf has up to 64 slots of 40 bytes, and may be half empty.
 	const leafRowCount, bytesPerRow = 32, 80
+	const innerRowCount, bytesPerLeaf = leafRowCount * leafRowCount, 96
 	start, end, rowCount := min(previousKey, key), max(previousKey, key), 0
 	b.rows.Ascend(start, func(visitedKey string, _ row.Row) bool {
 		if start < visitedKey && visitedKey < end {
 			rowCount++
 		}
-		return visitedKey < end && rowCount < leafRowCount
+		return visitedKey < end && rowCount < innerRowCount
 	})
-	return rowCount * bytesPerRow
+	return min(rowCount, leafRowCount)*bytesPerRow + rowCount/leafRowCount*bytesPerLeaf
 }
 
 // apply makes changes and returns the resulting snapshot.

@@ -31,7 +31,7 @@ func buildStridedChanges(stride uint64) (changes []change) {
 
 // The test measures the heap of the process, so it must not be parallel.
 func TestSupersededBytesTrackTheHeapAtAnyDistanceBetweenChanges(t *testing.T) {
-	for _, stride := range []uint64{1, 8, 50, 500} {
+	for _, stride := range []uint64{1, 8, 50, 500, 2000, 10_000} {
 		t.Run(fmt.Sprint("stride ", stride), func(t *testing.T) {
 			var builder snapshotBuilder
 			eras := []era{{snapshot: builder.apply(buildStridedChanges(1))}}
@@ -43,7 +43,7 @@ func TestSupersededBytesTrackTheHeapAtAnyDistanceBetweenChanges(t *testing.T) {
 			heapBytes := measureLiveHeapBytes() - initialBytes
 			estimatedBytes := (&History{eras: eras}).MeasureSupersededBytes()
 			t.Logf("estimated %d bytes, measured %d", estimatedBytes, heapBytes)
-			require.Greater(t, estimatedBytes, heapBytes*2/3)
+			require.Greater(t, estimatedBytes, heapBytes*3/4)
 			require.Less(t, estimatedBytes, heapBytes*5/2)
 		})
 	}
