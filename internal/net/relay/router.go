@@ -66,7 +66,8 @@ func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sende
 func canDetour(kind message.Kind) bool {
 	switch kind {
 	case message.Submit, message.SubmitWithCopies, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
-		message.FrontiersRequest, message.FrontiersReply, message.Reservation, message.ValuesTooLarge, message.ZoneClockProbe, message.ZoneClockReply:
+		message.FrontiersRequest, message.FrontiersReply, message.Reservation, message.ValuesTooLarge, message.ZoneClockProbe, message.ZoneClockReply,
+		message.ErasurePrepareRequest, message.ErasureRecordRequest, message.ErasureRecordReply, message.TransactionStatusRequest, message.TransactionStatusReply:
 		return true
 	default:
 		return false

@@ -10,7 +10,7 @@ import (
 func (n *node) newBackupAgent() *backup.Agent {
 	agent := backup.NewAgent(backup.Config{
 		Self: n.self, Topology: n.topology, Path: n.cluster.BackupDirectories[n.own.Region], ListLocalAgents: n.host.listBackupAgents,
-		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.transport.Send, Logger: n.logger,
+		Deadline: n.getPurgeDeadline(), Store: n.store, Runner: n.executor, Gateway: n.gateway, Send: n.router.Send, Logger: n.logger,
 		DataDirectory: n.directory, GetClusterID: func() string { return n.host.directory.GetRoutes().ClusterID.String() },
 	})
 	n.gateway.RunBackupCommand, n.gateway.PrepareErasures, n.gateway.RecordErasures = agent.RunCommand, agent.PrepareErasures, agent.RecordErasures

@@ -273,7 +273,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.router = relay.NewRouter(n.self, n.topology, n.transport.Send)
 	n.initializeScrub()
 	engine := sql.NewEngine(n.topology.GetRegionNames())
-	n.reads = readclient.New(n.self, n.topology, n.transport.Send, newRandom())
+	n.reads = readclient.New(n.self, n.topology, n.router.Send, newRandom())
 	x, err := executor.New(executor.ReadClock(), executor.Config{
 		IsClockUsable: n.clock.Load().IsUsable,
 		Self:          n.self, Topology: n.topology, Storage: n.store, State: state, PersonalState: personalState,
