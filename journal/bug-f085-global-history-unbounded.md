@@ -13,6 +13,7 @@ a cut-off region's log will be replayed in them, so at the bound gateways refuse
 
 **Follow-up.** The `stalls` tester reached 969 MiB with `memory_mib` 512 by updating every 50th row: each such change copies a B-tree leaf, which was not counted.
 A change now also counts the rows between it and the previous one, up to a leaf. `TestSupersededBytesTrackTheHeapAtAnyDistanceBetweenChanges` compares the estimate with the heap.
+It counts copied inner nodes in the same way. Without them the heap was up to 1.7 times the estimate, for changes thousands of rows apart.
 That workload now gets 53200 after 13 updates of 2,000 rows instead of 229, at 256 MiB.
 
 **A node that lags.** One that had missed 800 MB of such updates used 847 MiB after a restart, and 2,737 MiB after a pause. Pausing its subscription changed nothing, because the records are short and arrived in one message.
@@ -24,6 +25,6 @@ Short writes to the homes never showed that, since their replay takes less than 
 slowest home gains on the clock: 391 MiB. One batch for each timeout was rejected, since a cut can leave thousands of small ones. The tests are the third case of the test above,
 and `TestGlobalReplayExceedsItsBoundOnlyInStepsAndForStalledHomes`.
 
-**Not covered.** While one transaction stalls a home, the history of such a node still grows by those steps. Copied inner nodes count only through the 4 KiB of each write, so changes that lie thousands of rows apart are underestimated: the heap was up to 1.7 times the estimate. Updating every 2,000th row during a cut ended with 53200 at 478 MiB of 512.
+**Not covered.** While one transaction stalls a home, the history of such a node still grows by those steps.
 
 **Cost.** In a long cut, DDL and global writes stop after 64 MiB of superseded rows or 15,000 small writes with the smallest memory, and proportionally later with more.
