@@ -51,7 +51,9 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 		return stepPostponed
 	}
 	isFinal := err != nil && !sql.IsEntryGone(err) && !isTransient(err)
-	if !isFinal && sqlerr.HasCode(err, sqlerr.QueryCanceled) {
+	hasTimedOut := !isFinal && sqlerr.HasCode(err, sqlerr.QueryCanceled)
+	hasWaited := hasTimedOut && attempt.busyTime+attempt.session.GetSleepTime() < time.Since(attempt.startedAt)/2
+	if hasTimedOut && !hasWaited {
 		// A timeout during an outage says nothing about the call.
 		attempt.session.RestartTimeout()
 		isFinal = attempt.session.AwaitHomes(txn.NewHomeSet(q.config.Region).With(q.awaited)) == nil && !q.pacer.recordTimeout(entry.Key)
@@ -62,7 +64,7 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 	switch {
 	case sql.IsEntryGone(err):
 		return stepDuplicated
-	case sqlerr.HasCode(err, sqlerr.LockNotAvailable) || sqlerr.HasCode(err, sqlerr.HomeUnavailable):
+	case hasWaited || sqlerr.HasCode(err, sqlerr.LockNotAvailable) || sqlerr.HasCode(err, sqlerr.HomeUnavailable):
 		q.pacer.recordBlocked(entry.Key)
 		return stepRetried
 	case err != nil:
@@ -73,7 +75,7 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 
 func (q *callQueue) attemptCall(a *callAttempt, entry Entry) (callStep, error) {
 	call := sql.DecodeDeferredCall(entry.Row)
-	a.session = q.config.Gateway.OpenSession(call.Role, entry.Position, a.checkRunTime)
+	a.session, a.startedAt = q.config.Gateway.OpenSession(call.Role, entry.Position, a.checkRunTime), time.Now()
 	if !a.session.IsEntryAvailable(entry.Key) {
 		return stepSkipped, nil
 	}

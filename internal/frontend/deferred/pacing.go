@@ -24,6 +24,8 @@ const (
 
 	// maxTimeoutCount is the number of timeouts on one node at which a call fails.
 	maxTimeoutCount = 3
+	// maxBusyPollInterval is the time between two polls of a routine from which it has waited, and not run.
+	maxBusyPollInterval = time.Second
 	// callRecordCapacity bounds callPacer.records.
 	callRecordCapacity = 1 << 17
 )
@@ -110,16 +112,22 @@ type callAttempt struct {
 	// mayCompute lifts maxCheapRunTime, which counts from firstPollAt.
 	mayCompute  bool
 	firstPollAt time.Time
+	// busyTime is the part of the time since startedAt in which the routine has run.
+	startedAt, lastPollAt time.Time
+	busyTime              time.Duration
 	// runTime is the duration of the dry run, once the call proceeds to be sequenced.
 	runTime time.Duration
 }
 
 // checkRunTime is the attempt's sql.Environment.Interrupt. Only a run that computes polls it.
 func (a *callAttempt) checkRunTime() error {
+	now := time.Now()
 	if a.firstPollAt.IsZero() {
-		a.firstPollAt = time.Now()
+		a.firstPollAt = now
+	} else if interval := now.Sub(a.lastPollAt); interval < maxBusyPollInterval {
+		a.busyTime += interval
 	}
-	if !a.mayCompute && time.Since(a.firstPollAt) > maxCheapRunTime {
+	if a.lastPollAt = now; !a.mayCompute && now.Sub(a.firstPollAt) > maxCheapRunTime {
 		return errNeedsTurn
 	}
 	return a.session.CheckDeadline()

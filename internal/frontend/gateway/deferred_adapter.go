@@ -138,3 +138,5 @@ func (s *deferredSession) AwaitHomes(homes txn.HomeSet) error {
 func (s *deferredSession) RestartTimeout() { s.startCall() }
 
 func (s *deferredSession) CheckDeadline() error { return s.checkDeadline() }
+
+func (s *deferredSession) GetSleepTime() time.Duration { return s.sleepTime }

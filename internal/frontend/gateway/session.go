@@ -45,6 +45,8 @@ type session struct {
 	isClient, hasSlot bool
 	// runsDeferredCall marks the one kind of the gateway's own sessions that may take advisory locks.
 	runsDeferredCall bool
+	// sleepTime is the time that the session has spent in pg_sleep.
+	sleepTime time.Duration
 	// mayReclassify is set if confirmReclassification must check the call in progress.
 	mayReclassify bool
 	// inheritedLockTickets is set in a session that writes the side effects of another.

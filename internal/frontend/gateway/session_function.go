@@ -168,7 +168,10 @@ func (s *session) dispatchFunction(call *eval.GatewayCall, logged *functionCall)
 // pause waits for duration without a slot, unless the call in progress is canceled or times out.
 func (s *session) pause(duration time.Duration) error {
 	s.releaseSlot()
-	return cmp.Or(s.sleep(duration), s.checkDeadline())
+	startedAt := s.gateway.Now()
+	err := s.sleep(duration)
+	s.sleepTime += s.gateway.measureSince(startedAt)
+	return cmp.Or(err, s.checkDeadline())
 }
 
 // checkLockTimeout returns 55P03 if a wait for a lock that began at start has exceeded lock_timeout.
