@@ -17,3 +17,7 @@ an empty result.
 
 **Why that remains.** The lookup of the erased value can return its row, which discloses it; no row, which is wrong for the snapshot; or an error. Only an error
 for every value would hide it, so any erasure would abort every open transaction that uses the index.
+
+**Tried and failed** (`3d09da5`). An erasure wrote its time to a row of the index, and every lookup compared that row at its snapshot and at the erasure barrier. The insert
+of an unrelated address then got 40001, which is promised only if a returned result would differ. Repeating the transaction on a newer snapshot would spare that one, but still
+fail a read-only transaction whose rows any other write has changed.

@@ -4,5 +4,6 @@
 - **Symptom:** A phone number that was first used as a lock's key was found abroad.
 - **Cause:** The key was the row's key in home `world`.
 - **Fix:** Partial. The gateway logs 128 bits of the key's SHA-256 hash, so the bytes no longer leave. A key from a small set, such as a phone number, can still be found by trying all. That cannot be closed: every region must recognize equal keys, so every region can test a guess, and a shorter hash would make different keys exclude each other.
+- **Tried and failed** (`7cc2d93`): With 16 bits, about 150,000 numbers of 10 digits share a name. But the keys 0 to 999 then have only 990 names, so unrelated locks block each other.
 - **Test:** `TestAcquisitionLogsNoPlainKey`.
 - **Cost:** None.

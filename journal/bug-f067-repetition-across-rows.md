@@ -24,6 +24,9 @@ measures what refusing them would cost, on 200 generated loads of 20,000 rows wi
 
 A retry of a refused load fails again, so refusing every match would block most such loads.
 
+**Tried and failed** (`7cb0ee8`). One match counted as a repetition if the density predicted at most 0.1. That refused 10 of the 200 uniform loads and none of the
+others. It only moves the bound, to about 30,000 rows, and an import of 100 such batches would almost always fail.
+
 **Test.** `bulk_test.go` in `equality`, and the expected failure `F067` in `knownissues`.
 
 **Cost.** A load with such a match sorts its personal numbers.
