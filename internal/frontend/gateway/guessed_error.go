@@ -52,6 +52,9 @@ func (s *session) runConfirmedDryRun(t *transaction, mode sql.RunMode, rows *gue
 		err = functionSession{s}.CheckCallsReached()
 	}
 	if errors.Is(err, errGuessedReset) {
+		if err := s.reserveResetRows(t, &result); err != nil {
+			return result, err
+		}
 		// An untaken branch would wait for the homes that it reads.
 		result, err = s.dryRunOnSnapshot(t, sql.Reconnaissance, rows)
 		rows.stopObserving()

@@ -140,6 +140,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 		if t.isGlobal && (result.recorder.GetAccesses().CollectHomes() != 0 || t.leavesPendingWork(i, failure)) {
 			return guess{}, t.refuseGlobalRecord()
 		}
+		if errors.Is(failure, errGuessedReset) {
+			return result, failure // for reserveResetRows
+		}
 		if err := s.classifyFailure(t, failure); err != nil {
 			if s.observe(era.getCatalogPosition()); t.isGlobal {
 				s.observe(src.newest)

@@ -81,3 +81,26 @@ func (s *session) awaitReservations(priority reservation.Priority, footprint *tx
 	}
 	return err
 }
+
+// reserveResetRows follows a dry run that has reached a setval. That is published before t commits, so a write of the rows in
+// guess during that time could leave a call in force that t does not reach. It returns errRestart if it has waited.
+func (s *session) reserveResetRows(t *transaction, guess *guess) error {
+	g, accesses := s.gateway, guess.recorder.GetAccesses()
+	if t.priority.StartedAt == 0 || t.isGlobal || !s.ownsFunctionLog(t) || !g.isGlobalLogReachable() {
+		return nil // in a cut, local writes must not wait for a publication that cannot succeed
+	}
+	if s.resetHolder == nil {
+		// The priority differs from that of retryState.holder, and is younger, so that t does not wait for itself.
+		s.resetHolder = &reservation.Holder{Table: &g.Reservations, Priority: reservation.Priority{StartedAt: t.priority.StartedAt + 1, ID: t.priority.ID}}
+	}
+	footprint := g.buildFootprint(*accesses, accesses.CollectTakenHomes())
+	s.resetHolder.Reserve(reservation.BuildSpans(&footprint, reservation.ScopeKeys), maxSideEffectDuration+minReservationDuration)
+	return s.awaitReservations(t.priority, &footprint)
+}
+
+func (s *session) releaseResetRows() {
+	if s.resetHolder != nil {
+		s.resetHolder.Release()
+		s.resetHolder = nil
+	}
+}

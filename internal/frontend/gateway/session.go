@@ -10,6 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
+	"github.com/domicile-db/domicile/internal/frontend/reservation"
 	"github.com/domicile-db/domicile/internal/net/eventloop"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/eval"
@@ -39,6 +40,8 @@ type session struct {
 	// source is that of the running execution, for its functions.
 	source       *source
 	verification callVerification
+	// resetHolder is set from reserveResetRows until releaseResetRows.
+	resetHolder *reservation.Holder
 	// sideEffectSession is set during runSideEffect.
 	sideEffectSession atomic.Pointer[session]
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
@@ -315,6 +318,8 @@ type transaction struct {
 	reachedCallCount int
 	// restoreSequences returns currval to the start of an interactive transaction. It is nil until its first function call.
 	restoreSequences func()
+	// priority is zero until runAttempts has started.
+	priority reservation.Priority
 	// tentativeErasures is what the backups have last received for a deferred call.
 	tentativeErasures *TentativeErasures
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.

@@ -22,6 +22,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 	var footprint footprintState
 	lateCount, retries := 0, retryState{priority: reservation.Priority{StartedAt: s.gateway.ReadClock(), ID: t.referenceOwner}}
 	defer s.finishRetries(&retries)
+	if t.priority = retries.priority; s.ownsFunctionLog(t) {
+		defer s.releaseResetRows()
+	}
 	defer func() { s.staleGuessHomes = 0 }()
 	for {
 		guess, err := s.reconnoiterUntilConsistent(t, footprint.staleCount > 0)

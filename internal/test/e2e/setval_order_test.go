@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -55,6 +56,25 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 		}
 		session.requireCode("23514", "ALTER TABLE stock ADD CHECK (id > 1); SELECT setval('unreached', 5000)")
 		session.requireRows("1", "SELECT nextval('unreached')")
+	})
+
+	t.Run("a conflicting write waits for the transaction of a published setval", func(t *testing.T) {
+		session, competitor := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+		var codes []string
+		// A reservation expires if its node stalls, so one round must hold.
+		for len(codes) < 5 && !slices.Contains(codes, "23505") {
+			session.query("DROP TABLE IF EXISTS seeds; CREATE TABLE seeds (id serial PRIMARY KEY)")
+			finished := make(chan struct{})
+			go func() {
+				defer close(finished)
+				_, _ = session.queryAvailable("INSERT INTO seeds VALUES (1); SELECT setval('seeds_id_seq', 100000), nextval('seeds_id_seq'), pg_sleep(0.5)")
+			}()
+			waitUntil(t, "the setval is published", func() bool { return competitor.query("SELECT nextval('seeds_id_seq') > 100000") == "t" })
+			_, err := competitor.queryAvailable("INSERT INTO seeds VALUES (1)")
+			codes = append(codes, getCode(err))
+			<-finished
+		}
+		require.Contains(t, codes, "23505")
 	})
 
 	t.Run("a setval in a staged schema change", func(t *testing.T) {
