@@ -7,6 +7,11 @@
 - **Test:** `TestDeferredErasureSurvivesARestoreUnlessItFailed`, which no longer waits for the settlement, and `TestLaterAttemptCancelsATentativeErasure`.
 - **Cost:** one more key in each deferred erasure, and a second sync if an attempt fails.
 
+## A duplicate key
+
+The dry run assumed that an inserted key is absent, so a call that had to fail with 23505 got an entry. It now reads those keys. Only a call that
+could have committed gets one. Test: `TestDeferredErasureWithADuplicateKeyNeverEntersTheLedger`.
+
 ## Why the rest has no fix
 
 The ledger and the log are separate stores. Lose the region just before the commit, or just after it: the backup has the same bytes in both

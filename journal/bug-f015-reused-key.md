@@ -20,13 +20,14 @@
 ## Backups that the take-over adopts
 
 - **Fix:** the take-over lists their keys too, by looking each up in the cluster. Test: `TestErasureOfAReusedKeySparesItsHolderInAnAdoptedBackup`. Cost: one transaction for every 1,000 of their subjects.
-- **Still open:** a key that clients insert before the take-over.
+- The nodes do the same for a backup whose registration `recover` has lost. Test: `TestKeyThatRecoverHasLostIsReused`.
+- **Still open:** a key that clients insert before either listing.
 
 ## A key that is deleted and reused
 
 - **Fix:** while backups exist, a deletion writes a tombstone and `TRUNCATE` an event. An erasure that finds a later holder asks. A backup has the former holder exactly if it lacks that tombstone or event. Comparing times was rejected: a deletion may start before a backup's position and commit after it. A restore marks the keys that a newer backup has reused.
 - **Tests:** `TestErasureRemovesExactlyItsSubjectAfterRandomReuseOfKeys` and `TestErasureTellsADeletedSubjectFromTheNextHolderOfItsKey`. The model of migrations now follows each `'current'` with `'former'`, since its reinserted keys are the same persons.
-- **Cost:** one more written key for each deleted or erased subject, which a sweep removes after the backups' deletion. A restore reads the newer backups a third time. A program that saves a person by a deletion and an insertion in two transactions, or reloads a table, must pass `'both'`. An answer holds back `purged_at` until a running backup that precedes the deletion ends.
+- **Cost:** one more written key for each deleted or erased subject, which a sweep removes after the backups' deletion. Deleting 400,000 subjects took 6.6 s instead of 2.0 s, and 5.0 s on the old build with one index (one run each, on a loaded machine). A restore reads the newer backups a third time. A program that saves a person by a deletion and an insertion in two transactions, or reloads a table, must pass `'both'`. An answer holds back `purged_at` until a running backup that precedes the deletion ends.
 - **Failed attempt (`ecf7f46`):** asking also after a drop and a rename refused the copy and swap of F053's script. Such a table counts as a copy again.
 - **Still open:** `TRUNCATE` and `DROP TABLE` write nothing for each key, so they discard the evidence of a reuse. Asking anyway would refuse erasures of keys that nobody reused. `'former'` cannot select one of several earlier holders.
 

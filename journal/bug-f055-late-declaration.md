@@ -17,7 +17,8 @@
 ## A column that is filled after the backup
 
 - **Fix:** A backup reports which fields are NULL in some row. While it precedes the declaration, a drop or `TRUNCATE` gets 55000 if the key is among them or they are unknown. Tests: the same, and `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`.
-- **Still open:** those are accepted if the backup has other values in the column. Refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. An untried fix is to record every row's owner in the declaration's backfill.
+- **Other values in the column:** refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. The key's index now outlives its table, and erasures read it. Test: `TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration`. Cost: its disk space, until DDL follows the backup's deletion. The model of owners found that it must not count while the key is withdrawn.
+- **Still open:** no index is retained if the key is dropped alone, or is withdrawn at the `TRUNCATE`. With 8,000 seeds instead of 1,000, the model of owners finds a leak with seeds 1354 and 3754. On `4dc235f`, ten more fail.
 - **Cost:** one more global write for each backup. A backup of an earlier release or cluster blocks all such drops.
 
 ## Finds of the `archives` tester

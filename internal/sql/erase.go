@@ -2,6 +2,7 @@ package sql
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -99,6 +100,10 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 			return reach, err
 		}
 		reach.OwnedRows = append(reach.OwnedRows, rows...)
+	}
+	retainedRows, err := table.ListRetainedRows(c, home, slices.Concat(reach.roots, reach.OwnedRows), 0)
+	if reach.OwnedRows = append(reach.OwnedRows, retainedRows...); err != nil {
+		return reach, err
 	}
 	if reach.holder == currentHolder {
 		reach.OwnedRows = mergeLists(formerHolderRows, reach.OwnedRows)[len(formerHolderRows):]

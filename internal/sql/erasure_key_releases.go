@@ -102,7 +102,11 @@ func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []t
 			if err != nil {
 				return nil, err
 			}
-			rows = append(rows, found...)
+			retained, err := table.ListRetainedRows(c, home, append(found, roots[index]), release.Time)
+			if err != nil {
+				return nil, err
+			}
+			rows = slices.Concat(rows, found, retained)
 		}
 	}
 	return rows, nil

@@ -31,6 +31,8 @@ const deferredCallCount = 2
 func (t *transaction) appendErasureCheck() error {
 	call, err := parseInternalCall(sql.NewErasureCheck())
 	t.calls, t.bound = append(t.calls, call), append(t.bound, nil)
+	// A duplicate key must fail the dry run, before the backups get the erasures.
+	t.readsInsertedKeys = true
 	return err
 }
 

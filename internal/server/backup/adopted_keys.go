@@ -46,3 +46,24 @@ func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	}
 	return m.finishBatches(ctx, err)
 }
+
+// markRecoveredKeys is markAdoptedKeys for the backups whose registrations the cluster had lost.
+func (a *Agent) markRecoveredKeys(ctx context.Context) error {
+	if a.Topology.GetLocation(a.Self).Index != 0 {
+		return nil
+	}
+	backups, err := a.listOwnBackups(0)
+	if err != nil {
+		return err
+	}
+	j := &job{request: &Request{Newer: map[string]string{}}}
+	for _, entry := range backups {
+		if entry.isInherited() && entry.restoredAt.Era == 0 {
+			j.request.Newer[entry.name] = entry.id
+		}
+	}
+	if err := a.markAdoptedKeys(ctx, j); err != nil {
+		return err
+	}
+	return a.awaitEra(j.token.Era)
+}

@@ -1,6 +1,8 @@
 package backup
 
 import (
+	"maps"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -94,6 +96,11 @@ func (d *modelDatabase) createBackup() {
 	d.serial++
 	c, name := d.loadCatalog(), string(rune('a'+len(d.backups)))
 	stored := catalog.AppendBackupSummary(registration{name: name, id: name}.encode(), d.getTime(), c.ListBackupTables())
+	finder := newUnfilledFieldFinder(c)
+	for key, found := range d.store.All() {
+		finder.observeRow(archive.Row{Key: key, Row: found})
+	}
+	stored = catalog.AppendUnfilledFields(stored, slices.Collect(maps.Keys(finder.isUnfilled)))
 	require.NoError(d.t, d.store.Put(buildRegistrationKey(name), stored))
 	d.backups = append(d.backups, &modelBackup{newSubjectGraph(c, txn.Seal{Time: d.getTime()}), d.store.Clone(), map[string]bool{}, false})
 	d.log = append(d.log, "-- backup "+name)

@@ -21,11 +21,14 @@ const recoveryFileName = "backup-recovery-pending"
 
 // recoveryChecks is the work that NoteRecovery has started.
 type recoveryChecks struct {
-	// mutex guards generation and the file, and is held while a flag changes.
+	// mutex is held while the file or an atomic field changes.
 	mutex      sync.Mutex
-	generation int
+	generation atomic.Int64
 
 	isAdvancingSequences, isDirectoryUnscanned atomic.Bool
+
+	// These belong to runRecoveryChecks. The purge of a registered backup waits for the directory until the operator deletes it by force.
+	hadRegistration, hasWarned bool
 }
 
 func (a *Agent) getRecoveryPath() string { return filepath.Join(a.DataDirectory, recoveryFileName) }
@@ -45,9 +48,9 @@ func (a *Agent) NoteRecovery() {
 	r := &a.recovery
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	r.generation++
 	r.isAdvancingSequences.Store(true)
 	r.isDirectoryUnscanned.Store(true)
+	r.generation.Add(1)
 	if err := filesync.ReplaceFile(a.getRecoveryPath(), nil, 0o600); err != nil {
 		a.Logger.Warn("cannot store the pending checks of the backups, so a restart would skip them", "error", err)
 	}
@@ -72,33 +75,54 @@ func (a *Agent) markDirectory(ctx context.Context) {
 // runRecoveryChecks runs until ctx ends.
 func (a *Agent) runRecoveryChecks(ctx context.Context) {
 	r := &a.recovery
-	// The purge of a registered backup waits for the directory until the operator deletes that backup by force.
-	var hadRegistration, hasWarned bool
-	for clock.WaitForTick(ctx, summaryRetryInterval) {
-		if !r.isDirectoryUnscanned.Load() || !a.Runner.IsCaughtUp() {
+	for completedGeneration := int64(0); clock.WaitForTick(ctx, summaryRetryInterval); {
+		generation := r.generation.Load()
+		if generation == completedGeneration || !a.Runner.IsCaughtUp() {
 			continue
 		}
-		r.mutex.Lock()
-		generation := r.generation
-		r.mutex.Unlock()
-		listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
-		if hadRegistration = hadRegistration || len(listing.Registered) > 0; err != nil {
+		if r.isDirectoryUnscanned.Load() {
+			a.checkDirectory(ctx, generation)
+		}
+		if r.isDirectoryUnscanned.Load() {
 			continue
 		}
-		isScanned, err := callUnlessObsolete(ctx, nil, func() (bool, error) { return a.scanDirectory(listing), a.skipBackedUpValues(ctx, listing) })
-		r.mutex.Lock()
-		if err == nil && generation == r.generation {
-			if r.isAdvancingSequences.Store(false); isScanned || hadRegistration {
-				r.isDirectoryUnscanned.Store(false)
-				hadRegistration, hasWarned = false, false
+		if _, err := callUnlessObsolete(ctx, nil, func() (struct{}, error) { return struct{}{}, a.markRecoveredKeys(ctx) }); err == nil {
+			r.updateIfCurrent(generation, func() {
+				completedGeneration = generation
 				_ = os.Remove(a.getRecoveryPath()) // otherwise a restart repeats the checks
-			} else if !hasWarned {
-				hasWarned = true
-				a.Logger.Warn("erasures wait for the backup directory after a recovery; mount it, or take a backup if it is lost", "error", listing.DirectoryError)
-			}
+			})
 		}
-		r.mutex.Unlock()
 	}
+}
+
+func (r *recoveryChecks) updateIfCurrent(generation int64, update func()) {
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if generation == r.generation.Load() {
+		update()
+	}
+}
+
+// checkDirectory makes one attempt to advance the sequences and to scan the directory.
+func (a *Agent) checkDirectory(ctx context.Context, generation int64) {
+	r := &a.recovery
+	listing, err := callUnlessObsolete(ctx, nil, a.listBackups)
+	if r.hadRegistration = r.hadRegistration || len(listing.Registered) > 0; err != nil {
+		return
+	}
+	isScanned, err := callUnlessObsolete(ctx, nil, func() (bool, error) { return a.scanDirectory(listing), a.skipBackedUpValues(ctx, listing) })
+	if err != nil {
+		return
+	}
+	r.updateIfCurrent(generation, func() {
+		if r.isAdvancingSequences.Store(false); isScanned || r.hadRegistration {
+			r.isDirectoryUnscanned.Store(false)
+			r.hadRegistration, r.hasWarned = false, false
+		} else if !r.hasWarned {
+			r.hasWarned = true
+			a.Logger.Warn("erasures wait for the backup directory after a recovery; mount it, or take a backup if it is lost", "error", listing.DirectoryError)
+		}
+	})
 }
 
 // scanDirectory reports whether hasLostRegistration now covers every backup in the directory of listing.

@@ -159,3 +159,17 @@ func TestColumnThatPrecedesTheRecordOfADivergenceIsFoundByName(t *testing.T) {
 func TestKeyOfATableThatIsSwappedInIsNotReused(t *testing.T) {
 	newRiderDatabase(t).requireAllErased(true, insertRiders, "DROP TABLE cards", "ALTER TABLE riders RENAME TO cards", "CALL domicile.erase('cards', 'eu', 1)")
 }
+
+func TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration(t *testing.T) {
+	for _, removal := range []string{"DROP TABLE cards", "TRUNCATE cards", "DROP TABLE cards, riders", "ALTER TABLE cards DROP token, DROP rider_id"} {
+		d := newRiderDatabase(t)
+		d.requireAllErased(false, "INSERT INTO riders (id) VALUES (1), (3)", "UPDATE cards SET rider_id = 3", declareCardOwner)
+		indexID := d.loadCatalog().FindTable("", "cards").Indexes[0].ID
+		d.requireAllErased(false, removal, "CREATE TABLE first (id int)", "CALL domicile.erase('riders', 'eu', 1)")
+		d.requireAllErased(true, "CALL domicile.erase('riders', 'eu', 3)")
+		require.False(t, d.loadCatalog().IsDropped(indexID))
+		require.NoError(t, d.store.Put(buildRegistrationKey("a"), nil))
+		d.mustExecute("CREATE TABLE second (id int)")
+		require.True(t, d.loadCatalog().IsDropped(indexID))
+	}
+}

@@ -57,6 +57,7 @@ type Catalog struct {
 
 	// The remaining members derive from tables and history.
 	keyLosses       []HistoryEvent
+	retainedIndexes []HistoryEvent
 	endedOwnerLinks map[TableIdentity][]HistoryEvent
 	sortedTables    []*Table
 	// relations maps the name of a table, an index or a primary key to its table, since all three
@@ -85,6 +86,7 @@ func (c *Catalog) buildLookupMaps(base *Catalog, changed []*Table) {
 			c.endedOwnerLinks[link.Child] = append(c.endedOwnerLinks[link.Child], event)
 		}
 	}
+	c.retainedIndexes = findRetainedIndexes(c.history)
 	c.sortedTables = slices.Clone(base.sortedTables)
 	c.relations, c.indexOwners = cloneMap(base.relations), cloneMap(base.indexOwners)
 	c.children, c.identities = map[txn.RelationID][]*Table{}, cloneMap(base.identities)
@@ -176,9 +178,9 @@ func (c *Catalog) ListTables() []*Table { return c.sortedTables }
 func (c *Catalog) ListChildren(parent txn.RelationID) []*Table { return c.children[parent] }
 
 // IsDropped reports whether id belonged to a table or index that has been dropped. DDL cannot touch
-// homed rows, so the rows of such a relation remain until storage discards them.
+// homed rows, so the rows of such a relation remain until storage discards them. A RetainedIndex does not count.
 func (c *Catalog) IsDropped(id txn.RelationID) bool {
-	return id >= FirstRelationID && id < c.nextID && c.tables[id] == nil && c.indexOwners[id] == nil // a sequence has no rows under its ID
+	return id >= FirstRelationID && id < c.nextID && c.tables[id] == nil && c.indexOwners[id] == nil && !c.isRetained(id) // a sequence has no rows under its ID
 }
 
 // ListDropped returns the IDs for which IsDropped is true, in order.

@@ -18,3 +18,13 @@ func (c *Catalog) IsResumed(link DroppedLink) bool {
 	}
 	return false
 }
+
+// IsWithdrawn reports whether a declaration has ended the link on the field of link, and none has added it since.
+func (c *Catalog) IsWithdrawn(link DroppedLink) bool {
+	for _, event := range slices.Backward(c.history) {
+		if (event.Kind == LinkWithdrawn || event.Kind == LinkAdded) && event.Link.Child == link.Child && event.Link.OwnerField == link.OwnerField {
+			return event.Kind == LinkWithdrawn
+		}
+	}
+	return false
+}

@@ -74,6 +74,10 @@ const (
 	LinkRemoved EventKind = "link_removed"
 	// LinkWithdrawn means that a declaration has ended Link, so that erasures no longer add it to backups.
 	LinkWithdrawn EventKind = "link_withdrawn"
+	// IndexRetained means that Index has the owners of Link, whose rows are gone.
+	IndexRetained EventKind = "index_retained"
+	// IndexReleased means that no backup needs Index any more.
+	IndexReleased EventKind = "index_released"
 	// KeysLost means that the backups at BackupTimes followed the restored one, and may have subjects in Table that it lacks.
 	KeysLost EventKind = "keys_lost"
 	// BackupRestored means that the cluster was restored from the backup at BackupTimes[0], whose tables had FieldCounts.
@@ -90,8 +94,9 @@ type HistoryEvent struct {
 	// OwnerColumn is the name of the column at Link.OwnerField.
 	OwnerColumn string `json:",omitempty"`
 	// IsParentDropped means that the drop of Link.Parent ended Link. HasValues means that Link.Child then reached a personal column.
-	IsParentDropped bool `json:",omitempty"`
-	HasValues       bool `json:",omitempty"`
+	IsParentDropped bool           `json:",omitempty"`
+	HasValues       bool           `json:",omitempty"`
+	Index           *RetainedIndex `json:",omitempty"`
 	// FieldCounts is keyed by original ID.
 	FieldCounts map[txn.RelationID]int `json:",omitempty"`
 }

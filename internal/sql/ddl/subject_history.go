@@ -15,12 +15,19 @@ func (e *execution) recordHistory(before *catalog.Catalog) error {
 	if err := e.checkBackedUpOwnersKept(before); err != nil {
 		return err
 	}
+	if e.Catalog.ListRetainedIndexes() != nil {
+		backups, err := catalog.ListBackups(e.ctx.Store)
+		if err != nil {
+			return err
+		}
+		e.change.ReleaseIndexes(backups, e.ctx.Now)
+	}
 	e.change.RecordHistory(e.Committed, before, e.ctx.Now, e.redeclaresSubject)
 	return e.saveChange()
 }
 
 // checkBackedUpOwnersKept refuses a statement that discards the rows or the owner link of a table, if only those say whom
-// the values in a backup belong to.
+// the values in a backup belong to. If the backup has other owners for all rows, it retains the index of the link.
 func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 	for _, previous := range before.ListTables() {
 		owner, ownerColumn := before.FindOwner(previous)
@@ -35,12 +42,18 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 			return err
 		}
 		column := &previous.Columns[ownerColumn]
+		var earlierBackupIDs []string
 		for _, backup := range backups {
 			if before.LacksOwnerColumn(backup, previous) || before.PrecedesOwnerLink(backup, previous) && !backup.IsFilled(previous, column) {
 				return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `personal values in backup "%s" would lose their data subject "%s"`, backup.Name, owner.Name).
 					WithDetail(`The backup may lack the values of column "%s" of table "%s", which names their subjects.`, column.Name, previous.Name).
 					WithHint("Take a new backup, and delete that one.")
+			} else if before.PrecedesOwnerLink(backup, previous) {
+				earlierBackupIDs = append(earlierBackupIDs, backup.ID)
 			}
+		}
+		if earlierBackupIDs != nil {
+			e.change.RetainOwnerIndex(before, previous, earlierBackupIDs, e.ctx.Now)
 		}
 	}
 	return nil

@@ -76,6 +76,10 @@ var backupIdentityCases = []struct{ name, beforeBackup, afterBackup, table, expe
 		"column filled after the backup", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint",
 		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "TRUNCATE $cards -- 55000; DROP TABLE $cards -- 55000;" + eraseRider, "cards", "",
 	},
+	{
+		"column changed after the backup, dropped table", loadRiders + loadCards + "ALTER TABLE $cards ADD rider_id bigint; UPDATE $cards SET rider_id = 0 WHERE home = 'eu'",
+		"UPDATE $cards SET rider_id = id - 6 WHERE home = 'eu';" + declareOwner + "DROP TABLE $cards;" + eraseRider, "cards", "",
+	},
 	{"reassigned row, declared again", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + withdrawOwner + redeclareOwner + eraseRider, "cards", ""},
 	{
 		"reassigned row, swapped owner", loadRiders + loadCards + addOwnerColumn + declareOwner, reassignCard + copyRiders + withdrawOwner +

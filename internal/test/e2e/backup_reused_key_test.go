@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"os"
+	"path/filepath"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -97,4 +99,28 @@ func TestErasureOfASuppliedSerialKeyNamesItsHolder(t *testing.T) {
 	c.runCommand("restore", "older", "--take-over")
 	c.writer.query("INSERT INTO guests VALUES (1, 'other')")
 	c.writer.requireCode("55000", "CALL domicile.erase('guests', 'eu', 1)")
+}
+
+func TestKeyThatRecoverHasLostIsReused(t *testing.T) {
+	t.Parallel()
+	c, _ := startBackupClusterWithPeople(t)
+	c.insertPerson(3, "eu-c")
+	applyFault(t, c.Kill, "eu-c")
+	waitUntil(t, "the other zones commit", func() bool {
+		_, err := c.writer.tryQuery("INSERT INTO people (home, id, name) VALUES ('eu', 4, 'canary-4-name') ON CONFLICT DO NOTHING")
+		return err == nil
+	})
+	c.runCommand("backup", "--name", "nightly")
+	applyFault(t, c.Kill, "eu")
+	applyFault(t, c.Wipe, "eu-a")
+	applyFault(t, c.Wipe, "eu-b")
+	applyFault(t, c.Start, "eu")
+	recoverOnceReady(t, c.Cluster, "The longest copy of partition 0 of eu is on eu-c-1")
+	waitUntil(t, "a node has completed its checks", func() bool {
+		_, err := os.Stat(filepath.Join(c.GetNode("eu-c").DataDirectory, "backup-recovery-pending"))
+		return os.IsNotExist(err)
+	})
+	c.writer = connect(t, c.Cluster, "eu-a")
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 4, 'other')")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 4)")
 }

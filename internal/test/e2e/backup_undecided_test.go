@@ -63,3 +63,16 @@ func TestDeferredErasureOfAReusedKeyErasesItsCurrentHolder(t *testing.T) {
 	})
 	c.requireBackupsPurged("canary-3-")
 }
+
+func TestDeferredErasureWithADuplicateKeyNeverEntersTheLedger(t *testing.T) {
+	t.Parallel()
+	c, _ := startBackupClusterWithPeople(t)
+	c.writer.query(`CREATE TABLE requests (id int PRIMARY KEY); CREATE PROCEDURE forget() LANGUAGE plpgsql AS $$
+		BEGIN CALL domicile.erase('people', 'eu', 1); INSERT INTO requests VALUES (1); END $$`)
+	c.writer.query("INSERT INTO requests VALUES (1)")
+	c.runCommand("backup", "--name", "nightly")
+	waitForCheckpoints(t, c.Cluster, 2)
+	c.writer.query("CALL domicile.defer('forget')")
+	waitUntil(t, "the call has failed", func() bool { return c.writer.query("SELECT error_code FROM domicile.deferred_calls") == "23505" })
+	require.Empty(t, scanForCanaries(t, c.getBackupPath(), "tentative"))
+}

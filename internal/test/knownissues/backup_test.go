@@ -1,7 +1,9 @@
 package knownissues
 
 import (
+	"bytes"
 	"fmt"
+	"os"
 	"path/filepath"
 	"time"
 
@@ -77,30 +79,41 @@ func eraseAfterLateLinkAndDrop(c *cluster) string {
 	name := c.createBackup()
 	s.runSQL("UPDATE cards SET rider_id = 1 WHERE home = 'eu'")
 	s.runSQL(declareCardOwner)
-	s.runSQL("DROP TABLE cards")
+	s.runSQL("ALTER TABLE cards DROP holder, DROP CONSTRAINT cards_data_subject")
 	return probeBackupLeak(s, name, canary)
 }
 
+func (c *cluster) countTentativeEntries(backupName string) (entryCount int) {
+	paths, _ := filepath.Glob(c.getBackupPath("eu", backupName, "erasures-*")) // the pattern is valid
+	for _, path := range paths {
+		content, err := os.ReadFile(path)
+		require.NoError(c.t, err)
+		entryCount += bytes.Count(content, []byte(archive.Tentative))
+	}
+	return entryCount
+}
+
 func restoreAfterUncommittedErasure(c *cluster) string {
-	const query = "SELECT count(name) FROM riders WHERE home = 'eu' AND id = 1"
 	s := c.openSession("eu")
 	insertRiders(s)
-	// The dry run assumes that the inserted key is absent, so the call fails only in replay.
-	s.runSQL(`CREATE TABLE requests (id int PRIMARY KEY); CREATE PROCEDURE forget_rider() LANGUAGE plpgsql AS $$
-		BEGIN CALL domicile.erase('riders', 'eu', 1); INSERT INTO requests VALUES (1); END $$`)
-	s.runSQL("INSERT INTO requests VALUES (1)")
+	// All calls pass their dry runs, and only one can commit.
+	s.runSQL(`CREATE TABLE requests (id int PRIMARY KEY); CREATE PROCEDURE forget_rider(p_id int) LANGUAGE plpgsql AS $$
+		BEGIN CALL domicile.erase('riders', 'eu', p_id); INSERT INTO requests VALUES (1); END $$`)
 	name := c.createBackup()
 	for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {
 		require.NoError(c.t, c.Delay(c.t.Context(), zone, 40*time.Millisecond))
 	}
-	s.runSQL("CALL domicile.defer('forget_rider')")
+	s.runSQL("DO $$ BEGIN FOR i IN 1..8 LOOP CALL domicile.defer('forget_rider', i); END LOOP; END $$")
 	// pollInterval would miss the time between the ledger's entry and its cancellation.
-	for deadline := time.Now().Add(setupTimeout); !c.containsText(c.getBackupPath("eu", name), string(archive.Tentative)); time.Sleep(5 * time.Millisecond) {
-		require.True(c.t, time.Now().Before(deadline), "the ledger has no tentative entry")
+	for deadline := time.Now().Add(setupTimeout); c.countTentativeEntries(name) < 2; time.Sleep(5 * time.Millisecond) {
+		if time.Now().After(deadline) {
+			require.NotZero(c.t, c.countTentativeEntries(name), "the ledger has no tentative entry")
+			break
+		}
 	}
 	successor := c.startSuccessor()
 	successor.runCommand("restore", name, "--dir", successor.GetDirectory())
-	if successor.openSession("eu").runSQL(query) == "0" {
+	if successor.openSession("eu").runSQL("SELECT count(*) > 1 FROM riders WHERE home = 'eu' AND name IS NULL") == "t" {
 		return "the restore applied an erasure that never committed"
 	}
 	return ""
