@@ -1,7 +1,12 @@
 package main
 
 import (
+	"context"
 	"errors"
+	"fmt"
+	"os"
+	"path/filepath"
+	"syscall"
 
 	"github.com/spf13/cobra"
 
@@ -27,11 +32,23 @@ func newNodeCommand() *cobra.Command {
 			if err := cluster.CheckExposure(name); err != nil && !isInsecure {
 				return err
 			}
-			return node.Run(command.Context(), cluster, name)
+			// After restartProcess, ps would otherwise show the name "exe".
+			_ = os.WriteFile("/proc/self/comm", []byte(filepath.Base(os.Args[0])), 0)
+			return node.Run(command.Context(), cluster, name, func() { restartProcess(command.Context()) })
 		},
 	}
 	command.Flags().StringVar(&configPath, "config", "", "the cluster's JSON configuration `FILE`")
 	command.Flags().StringVar(&name, "name", "", "the `NAME` of this node in the configuration")
 	command.Flags().BoolVar(&isInsecure, "insecure", false, "allow addresses beyond loopback without TLS and authentication")
 	return command
+}
+
+// restartProcess replaces the memory of the process, and keeps its ID and its executable, even if that file has been
+// replaced. If ctx has ended, the process exits instead.
+func restartProcess(ctx context.Context) {
+	if ctx.Err() != nil {
+		os.Exit(0)
+	}
+	fmt.Fprintln(os.Stderr, "domicile: restart the process:", syscall.Exec("/proc/self/exe", os.Args, os.Environ()))
+	os.Exit(1)
 }

@@ -4,44 +4,28 @@ package main
 type mutation string
 
 const (
-	withoutForeignHolder  mutation = "no-foreign-holder"
-	withoutFence          mutation = "no-fence"
-	withoutPeerFence      mutation = "no-peer-fence"
-	withoutVerification   mutation = "no-verification"
-	withoutPeerRelease    mutation = "no-peer-release"
-	withoutEpochs         mutation = "no-epochs"
-	withoutEpochRelay     mutation = "no-epoch-relay"
-	withoutReadmission    mutation = "no-readmission"
-	withoutConsent        mutation = "no-consent"
-	withoutTombstone      mutation = "no-tombstone"
-	withoutForeignConfirm mutation = "no-foreign-confirmation"
-	withEarlyReplacement  mutation = "early-replacement"
-	withLocalKeyFenced    mutation = "local-key-fenced"
-	withoutBarrier        mutation = "no-barrier"
-	withUnknownKeyServed  mutation = "unknown-key-served"
-	withStaleRefusal      mutation = "stale-refusal"
-	withOldRecord         mutation = "old-record"
-	withNextKeyIgnored    mutation = "next-key-ignored"
+	withoutForeignHolder   mutation = "no-foreign-holder"
+	withoutFence           mutation = "no-fence"
+	withoutFenceAtStart    mutation = "no-fence-at-start"
+	withReusedFence        mutation = "reused-fence"
+	withoutEpochs          mutation = "no-epochs"
+	withoutEqualEpochs     mutation = "unequal-epochs"
+	withoutOwnVerification mutation = "no-own-verification"
+	withoutPeerCheck       mutation = "no-peer-verification"
+	withStaleTombstone     mutation = "stale-tombstone"
+	withStaleDestruction   mutation = "stale-destruction"
 )
 
 // violationByMutation holds the violation that each rule prevents.
 var violationByMutation = map[mutation]string{
-	withoutForeignHolder:  lostKey,
-	withoutFence:          lostCopy,
-	withoutPeerFence:      lostCopy,
-	withoutVerification:   lostCopy,
-	withoutPeerRelease:    lostCopy,
-	withoutEpochs:         lostCopy,
-	withoutEpochRelay:     blockedPurge,
-	withoutReadmission:    blockedRegion,
-	withoutConsent:        falsePurge,
-	withoutTombstone:      falsePurge,
-	withoutForeignConfirm: falsePurge,
-	withEarlyReplacement:  lostCopy,
-	withLocalKeyFenced:    falsePurge,
-	withoutBarrier:        lostCopy,
-	withUnknownKeyServed:  lostCopy,
-	withStaleRefusal:      lostCopy,
-	withOldRecord:         lostCopy,
-	withNextKeyIgnored:    falsePurge,
+	withoutForeignHolder:   lostKey,
+	withoutFence:           lostCopy,
+	withoutFenceAtStart:    lostCopy,
+	withReusedFence:        lostCopy,
+	withoutEpochs:          lostCopy,
+	withoutEqualEpochs:     lostCopy,
+	withoutOwnVerification: lostCopy,
+	withoutPeerCheck:       lostCopy,
+	withStaleTombstone:     lostCopy,
+	withStaleDestruction:   lostCopy,
 }

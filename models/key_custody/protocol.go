@@ -1,111 +1,104 @@
 package main
 
-// emitDeposits covers the storage of the key at its holders, and its removal from the owner's disk.
-func (m *model) emitDeposits(s state, owner int, emit emitFunc) {
-	key := &s.custodies[owner]
-	if key.isReplaced {
-		return
-	}
-	hasConsent := key.deposit.hasConsented == [2]bool{true, true} && key.epoch == key.grantedEpoch || m.mutation == withoutConsent
-	for holder, held := range key.records {
-		next, zone := s, getHolderZone(owner, holder)
-		nextKey := &next.custodies[owner]
-		nextKey.deposit = deposit{}
-		switch {
-		case held.phase != phaseEmpty:
-		case key.hasLocalKey || key.deposit.isTarget[holder] && hasConsent:
-			nextKey.records[holder] = record{phase: phaseActive, epoch: key.epoch}
-			nextKey.isRefusalPending = false
-			emit(next, step{"deposits its key at", owner, zone})
-		default:
-			nextKey.deposit.isTarget[holder] = true
-			emit(next, step{"starts a deposit at", owner, zone})
+import "slices"
+
+func (m *model) emitSuccessors(s state, emit emitter) {
+	for holder := -1; holder < holderCount; holder++ {
+		tryStep := func(label string, isEnabled bool, apply func(next *state)) {
+			if isEnabled {
+				next := s
+				apply(&next)
+				emit(next, label, holder)
+			}
 		}
-	}
-	if key.records[0].hasKey() && key.records[1].hasKey() && (key.records[foreignIndex].hasKey() || m.mutation == withoutForeignHolder) {
-		key.hasLocalKey = false
-		emit(s, step{"deletes its local key", owner, owner})
+		if holder < 0 {
+			m.tryOwnerSteps(&s, tryStep)
+			continue
+		}
+		m.tryHolderSteps(&s, holder, tryStep)
+		if holder < siblingCount {
+			m.trySiblingSteps(&s, holder, tryStep)
+		}
 	}
 }
 
-// emitAdmission covers an owner's handshake with a sibling, and its delayed handling of a grant or a refusal.
-func (m *model) emitAdmission(s state, owner, sibling int, emit emitFunc) {
-	key, zone := &s.custodies[owner], getSiblingZone(owner, sibling)
-	if next := s; key.epoch < key.grantedEpoch {
-		next.custodies[owner].epoch = key.grantedEpoch
-		next.custodies[owner].isRefusalPending = key.isRefusalPending && m.mutation == withStaleRefusal
-		emit(next, step{"stores its epoch", owner, owner})
-	}
-	if next := s; key.isRefusalPending {
-		next.custodies[owner] = custody{records: key.records, isReplaced: true}
-		next.hasLiveValue[owner], next.hasErasedValue[owner] = false, false
-		emit(next, step{"replaces its files and key", owner, owner})
-	}
-	held := &key.records[sibling]
-	if held.hasKey() && held.epoch < key.epoch {
-		// The other sibling granted this epoch instead of releasing the previous one.
-		*held = record{phase: phaseActive, epoch: key.epoch}
-	}
-	switch {
-	case key.isReplaced:
-		*held = record{phase: phaseReplaced}
-		emit(s, step{"records the next key of", zone, owner})
-		return
-	case held.phase >= phaseReleased || m.mutation == withEarlyReplacement && held.phase == phaseVerified:
-		key.isRefusalPending = true
-		emit(s, step{"refuses", zone, owner})
-		return
-	case held.isFenced():
-		if int(held.epoch) >= m.epochLimit || m.mutation == withoutReadmission {
-			return
-		}
-		if *held = (record{phase: phaseActive, epoch: held.epoch}); m.mutation != withoutEpochs {
-			held.epoch++
-		}
-	}
-	key.grantedEpoch = max(key.grantedEpoch, held.epoch)
-	key.deposit.hasConsented[sibling] = key.deposit != deposit{}
-	emit(s, step{"admits", zone, owner})
+// stepper takes a step if it is enabled.
+type stepper func(label string, isEnabled bool, apply func(next *state))
+
+func (m *model) tryOwnerSteps(s *state, tryStep stepper) {
+	hasAllHolders := !slices.ContainsFunc(s.records[:], func(r record) bool { return r.state != keyStored })
+	tryStep("delete the local key", hasAllHolders || m.mutation == withoutForeignHolder && s.diskFaultCount == 0, func(next *state) { next.hasLocalKey = false })
+	tryStep("restart the owner", true, func(next *state) { next.process = process{hasKey: s.hasLocalKey} })
+	p := s.process
+	wasKeyMissing := !slices.Contains(p.wasKeyMissing[:], false)
+	isTombstoneValid := p.tombstoneEpoch >= s.epoch || wasKeyMissing || m.mutation == withStaleTombstone
+	tryStep("replace the key", !p.hasKey && p.tombstoneEpoch != 0 && isTombstoneValid, func(next *state) {
+		next.isReplaced, next.wasKeyMissing, next.hasValue, next.process = true, wasKeyMissing, false, process{}
+	})
 }
 
-// emitDestruction covers the phases of a sibling, and its requests to the other one.
-func (m *model) emitDestruction(s state, owner, sibling int, emit emitFunc) {
-	key, zone, peer := &s.custodies[owner], getSiblingZone(owner, sibling), getSiblingZone(owner, 1-sibling)
-	held, peerHeld := &key.records[sibling], key.records[1-sibling]
-	if held.phase == phaseDestroyed {
-		if foreign := &key.records[foreignIndex]; foreign.hasKey() || m.mutation != withoutTombstone {
-			*foreign = record{phase: phaseDestroyed}
+func (m *model) tryHolderSteps(s *state, holder int, tryStep stepper) {
+	r := s.records[holder]
+	tryStep("deposit at", s.process.hasKey && (r.state == keyUnknown || s.epoch > r.epoch), func(next *state) { next.records[holder] = record{keyStored, s.epoch} })
+	tryStep("fetch from", !s.process.hasKey && !s.isReplaced, func(next *state) {
+		if r.state == keyStored {
+			next.process = process{hasKey: true}
+		} else {
+			next.process.wasKeyMissing[holder], next.process.tombstoneEpoch = true, max(s.process.tombstoneEpoch, r.epoch)
 		}
-		s.hasConfirmed[foreignIndex] = s.hasConfirmed[foreignIndex] || m.ownerCount == 1 && sibling == 0
-		emit(s, step{"destroys the key at", zone, foreignZone})
+	})
+	tryStep("deliver the destruction to", s.destroyedEpoch != 0 && (r.epoch <= s.destroyedEpoch || m.mutation == withStaleDestruction), func(next *state) {
+		next.records[holder] = record{keyDestroyed, s.destroyedEpoch}
+	})
+	// Epoch 0 stands for an empty disk.
+	for epoch := range r.epoch + 1 {
+		tryStep("wipe or restore", int(s.diskFaultCount) < m.diskFaultLimit, func(next *state) {
+			next.records[holder], next.diskFaultCount = record{keyState(min(epoch, uint8(keyStored))), epoch}, s.diskFaultCount+1
+			if holder < siblingCount {
+				next.siblings[holder] = sibling{isFenced: true, hasLostValue: s.siblings[holder].hasValue || s.siblings[holder].hasLostValue}
+			}
+		})
 	}
-	if !held.hasKey() {
-		return
+}
+
+func (m *model) trySiblingSteps(s *state, index int, tryStep stepper) {
+	r, self, peer := s.records[index], s.siblings[index], s.siblings[1-index]
+	tryStep("restart", true, func(next *state) {
+		next.siblings[index] = sibling{isFenced: m.mutation != withoutFenceAtStart, hasValue: self.hasValue, hasLostValue: self.hasLostValue}
+	})
+	tryStep("answer the fence of", s.process.hasKey && self.isFenced && self.answerEpoch == 0 && int(s.epoch) < m.epochLimit, func(next *state) {
+		if m.mutation != withoutEpochs {
+			next.epoch++
+		}
+		next.siblings[index].answerEpoch = next.epoch
+	})
+	tryStep("admit the owner at", r.state == keyStored && self.answerEpoch >= r.epoch, func(next *state) {
+		next.records[index].epoch, next.siblings[index] = self.answerEpoch, sibling{hasValue: self.hasValue, hasLostValue: self.hasLostValue}
+	})
+	tryStep("repeat the answer to", s.process.hasKey && self.answerEpoch != 0, func(next *state) { next.siblings[index].answerEpoch = s.epoch })
+	tryStep("commit with", s.process.hasKey && !self.isFenced && !s.isCommitted, func(next *state) {
+		next.isCommitted, next.hasValue, next.siblings[index].hasValue = true, true, true
+	})
+	tryStep("copy the value to", peer.hasValue, func(next *state) { next.siblings[index].hasValue, next.siblings[index].hasLostValue = true, false })
+	for _, other := range s.records {
+		tryStep("adopt an epoch at", r.state == keyStored && other.state == keyStored && other.epoch > r.epoch, func(next *state) { next.records[index].epoch = other.epoch })
 	}
-	if next := s; peerHeld.epoch > held.epoch && m.mutation != withoutEpochRelay {
-		next.custodies[owner].records[sibling] = record{phase: phaseActive, epoch: peerHeld.epoch}
-		emit(next, step{"adopts the epoch of", zone, peer})
-	} else if held.isFenced() && peerHeld.isFenced() && peerHeld.epoch == held.epoch && peerHeld.phase >= held.phase {
-		next.custodies[owner].records[sibling].isPeerReady = true
-		emit(next, step{"polls", zone, peer})
-	}
-	canAdvance, taken := held.isPeerReady, step{"releases", zone, zone}
-	switch held.phase {
-	case phaseActive:
-		taken.label = fenceLabel
-		canAdvance = !key.hasLocalKey || m.mutation == withLocalKeyFenced
-	case phaseFenced:
-		taken = step{"verifies its values with", zone, peer}
-		// The barrier is a commit of the two siblings, so neither can be fenced for the destruction of its own key.
-		hasBarrier := m.canReplicate(&s, zone, peer) || m.mutation == withoutBarrier
-		hasAllValues := hasBarrier && s.hasLiveValue[zone] == s.isCommitted
-		canAdvance = (canAdvance || m.mutation == withoutPeerFence) && (hasAllValues || m.mutation == withoutVerification)
-	case phaseReleased:
-		taken.label, key.wasDestroyed = "destroys the key", true
-		canAdvance = canAdvance || m.mutation == withoutPeerRelease
-	}
-	if canAdvance {
-		*held = record{phase: held.phase + 1, epoch: held.epoch}
-		emit(s, taken)
-	}
+
+	// A log replica that has lost a committed value is not active, so its node verifies nothing.
+	tryStep("fence at", r.state == keyStored && !s.hasLocalKey && !self.hasLostValue, func(next *state) {
+		fenced := &next.siblings[index]
+		fenced.isFenced, fenced.verification = self.isFenced || m.mutation != withoutFence, verification{epoch: r.epoch, coversValue: self.hasValue}
+		if m.mutation != withReusedFence {
+			fenced.answerEpoch = 0
+		}
+	})
+	v := self.verification
+	isPeerFenced := peer.verification.epoch == v.epoch || m.mutation == withoutEqualEpochs && peer.verification.epoch != 0
+	tryStep("report the peer's verification to", v.epoch != 0 && isPeerFenced && (peer.hasValue || !v.coversValue || m.mutation == withoutPeerCheck), func(next *state) {
+		next.siblings[index].verification.isPeerVerified, next.siblings[index].verification.peerCoversValue = true, peer.verification.coversValue
+	})
+	hasAllValues := self.hasValue || !v.peerCoversValue || m.mutation == withoutOwnVerification
+	tryStep("destroy at", r.state == keyStored && v.epoch == r.epoch && v.isPeerVerified && hasAllValues, func(next *state) {
+		next.records[index].state, next.destroyedEpoch = keyDestroyed, r.epoch
+	})
 }

@@ -95,9 +95,11 @@ func (t *Tracker) findCopyFloor() txn.Seal {
 	floor := t.config.FindOldestCopy()
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
-	purgedThrough := t.statuses[0].Point.Through
+	purgedThrough := t.statuses[slices.Index(t.nodes, t.config.Self)].Point.Through
 	for _, status := range t.statuses {
-		purgedThrough = txn.MinSeal(purgedThrough, status.Point.Through)
+		if !status.isKeyless {
+			purgedThrough = txn.MinSeal(purgedThrough, status.Point.Through)
+		}
 	}
 	remaining := t.copies.copies[:0]
 	for _, c := range t.copies.copies {

@@ -8,6 +8,6 @@ import (
 
 func FuzzPoint(f *testing.F) {
 	codectest.Fuzz(f, nil,
-		func(data []byte) { _, _, _ = decodeReport(data) },
+		func(data []byte) { _, _, _, _ = decodeReport(data) },
 	)
 }

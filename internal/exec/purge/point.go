@@ -31,6 +31,12 @@ func (d Deadline) GetSegmentAge() time.Duration { return min(time.Duration(d)/20
 // been away for longer purges before it serves.
 func (d Deadline) GetMaxAbsence() time.Duration { return time.Duration(d) * 2 / 5 }
 
+// GetKeyLease returns how long a node keeps its key in memory without an answer from a holder of that key.
+func (d Deadline) GetKeyLease() time.Duration { return time.Duration(d) / 2 }
+
+// GetKeyDestructionAge returns the absence of a node after which its key is destroyed. It exceeds GetKeyLease.
+func (d Deadline) GetKeyDestructionAge() time.Duration { return time.Duration(d) * 3 / 5 }
+
 // GetWarningAge returns the age from which an unpurged erasure is logged.
 func (d Deadline) GetWarningAge() time.Duration { return time.Duration(d) * 3 / 5 }
 
@@ -76,7 +82,7 @@ func (p Point) Intersect(other Point) Point {
 	return NewPoint(txn.MinSeal(p.Through, other.Through), slices.Compact(pending)).ExcludeCopies(slices.Concat(p.Copies, other.Copies))
 }
 
-func encodeReport(p Point, copyFloor txn.Seal) []byte {
+func encodeReport(p Point, copyFloor txn.Seal, keylessReplicas ...txn.NodeID) []byte {
 	var w codec.Writer
 	p.Through.Encode(&w)
 	codec.PutList(&w, p.Pending, txn.Position.Encode)
@@ -85,12 +91,14 @@ func encodeReport(p Point, copyFloor txn.Seal) []byte {
 		c.From.Encode(w)
 		c.To.Encode(w)
 	})
+	codec.PutList(&w, keylessReplicas, func(node txn.NodeID, w *codec.Writer) { w.PutUint(uint64(node)) })
 	return w
 }
 
-func decodeReport(encoded []byte) (point Point, copyFloor txn.Seal, err error) {
+func decodeReport(encoded []byte) (point Point, copyFloor txn.Seal, keylessReplicas []txn.NodeID, err error) {
 	r := codec.NewReader(encoded)
 	point, copyFloor = NewPoint(txn.DecodeSeal(&r), codec.GetList(&r, txn.DecodePosition)), txn.DecodeSeal(&r)
 	copies := codec.GetList(&r, func(r *codec.Reader) Copy { return Copy{From: txn.DecodeSeal(r), To: txn.DecodeSeal(r)} })
-	return point.ExcludeCopies(copies), copyFloor, r.Finish()
+	keylessReplicas = codec.GetList(&r, func(r *codec.Reader) txn.NodeID { return txn.NodeID(r.GetUint()) })
+	return point.ExcludeCopies(copies), copyFloor, keylessReplicas, r.Finish()
 }

@@ -47,9 +47,11 @@ type Config struct {
 	// ListRetiredHosts returns the processes that may still have files of a virtual node that has moved
 	// away. No purge is confirmed while there is one.
 	ListRetiredHosts func() []string
-	Deadline         Deadline
-	Send             message.Sender
-	Logger           *slog.Logger
+	// ListKeylessReplicas, unless it is nil, returns the replicas of this node whose personal files nobody can decrypt.
+	ListKeylessReplicas func() []txn.NodeID
+	Deadline            Deadline
+	Send                message.Sender
+	Logger              *slog.Logger
 
 	ReadLocalState func() LocalState
 	// ReadFrontier returns the node's frontier of its own home.
@@ -67,6 +69,10 @@ type NodeStatus struct {
 	CopyFloor txn.Seal
 	// ReportedAt is 0 if the node has not reported since this node started.
 	ReportedAt txn.Time
+
+	keylessReplicas []txn.NodeID
+	// isKeyless exempts the node from the purge.
+	isKeyless bool
 }
 
 // Tracker follows the purge on every node of a region. Its methods are safe for concurrent use.
@@ -76,7 +82,7 @@ type Tracker struct {
 	gate   gate
 
 	mutex sync.Mutex
-	// statuses and hasReported are parallel to nodes. A round ends when every node has reported.
+	// statuses and hasReported are parallel to nodes. A round ends when every node has reported or is keyless.
 	statuses    []NodeStatus
 	hasReported []bool
 	// lastRound is what the reports of the last round cover, and confirmed what those of the last two do.
@@ -125,7 +131,12 @@ func (t *Tracker) ReadOwnPoint() Point {
 // Tick reports this node's Point to its region.
 func (t *Tracker) Tick(now txn.Time) {
 	t.gate.update(now, t.config.ReadLocalState())
-	encoded := encodeReport(t.ReadOwnPoint(), t.findCopyFloor())
+	point, copyFloor := t.ReadOwnPoint(), t.findCopyFloor()
+	var keylessReplicas []txn.NodeID
+	if t.config.ListKeylessReplicas != nil {
+		keylessReplicas = t.config.ListKeylessReplicas()
+	}
+	encoded := encodeReport(point, copyFloor, keylessReplicas...)
 	for _, node := range t.nodes {
 		t.config.Send(message.Message{To: node, Kind: message.PurgeReport, Public: encoded})
 	}
@@ -137,24 +148,42 @@ func (t *Tracker) Receive(now txn.Time, m message.Message) error {
 	if index < 0 {
 		return fmt.Errorf("node %d is not in the region of node %d", m.From, t.config.Self)
 	}
-	point, copyFloor, err := decodeReport(m.Public)
+	point, copyFloor, keylessReplicas, err := decodeReport(m.Public)
 	if err != nil {
 		return err
 	}
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
 	t.statuses[index].Point, t.statuses[index].ReportedAt, t.hasReported[index] = point, now, true
-	t.statuses[index].CopyFloor = copyFloor
-	if !slices.Contains(t.hasReported, false) {
-		for _, status := range t.statuses {
-			if point = point.Intersect(status.Point); status.CopyFloor != (txn.Seal{}) {
-				point.Through = txn.MinSeal(point.Through, status.CopyFloor)
-			}
-		}
-		t.lastRound, t.confirmed = point, point.Intersect(t.lastRound)
-		clear(t.hasReported)
+	t.statuses[index].CopyFloor, t.statuses[index].keylessReplicas = copyFloor, keylessReplicas
+	for _, replica := range t.config.Topology.ListBucketReplicas(m.From) {
+		replicaIndex := slices.Index(t.nodes, replica)
+		t.statuses[replicaIndex].isKeyless = t.isKeylessLocked(replicaIndex)
 	}
+	t.completeRoundLocked(point)
 	return nil
+}
+
+// completeRoundLocked ends the round if the report of point was the last that it needed.
+func (t *Tracker) completeRoundLocked(point Point) {
+	for i, status := range t.statuses {
+		if !t.hasReported[i] && !status.isKeyless {
+			return
+		}
+	}
+	var lastRecordAt txn.Time
+	for _, status := range t.statuses {
+		if status.isKeyless {
+			lastRecordAt = max(lastRecordAt, status.ReportedAt.Add(txn.MaxRecordLifetime))
+		} else if point = point.Intersect(status.Point); status.CopyFloor != (txn.Seal{}) {
+			point.Through = txn.MinSeal(point.Through, status.CopyFloor)
+		}
+	}
+	// The last records of a keyless node may hold copies of erased values, which it can no longer report.
+	if point.Through.Time >= lastRecordAt {
+		t.lastRound, t.confirmed = point, point.Intersect(t.lastRound)
+	}
+	clear(t.hasReported)
 }
 
 // GetConfirmedPoint returns the erasures whose values no node of the region stores.
@@ -167,7 +196,7 @@ func (t *Tracker) GetConfirmedPoint() Point {
 	return t.confirmed
 }
 
-// ListNodeStatuses returns the newest report of each node of the region.
+// ListNodeStatuses returns the newest report of each node of the region that is not keyless.
 func (t *Tracker) ListNodeStatuses() []NodeStatus {
 	t.mutex.Lock()
 	defer t.mutex.Unlock()
@@ -175,7 +204,7 @@ func (t *Tracker) ListNodeStatuses() []NodeStatus {
 	for i, node := range t.nodes {
 		statuses[i].Name = t.config.GetNodeName(node)
 	}
-	return statuses
+	return slices.DeleteFunc(statuses, func(status NodeStatus) bool { return status.isKeyless })
 }
 
 // IsSilent reports whether node, which is in this region, has not reported recently.

@@ -91,6 +91,28 @@ func TestErasureIsConfirmedOnlyOnceEveryNodeAndHolderHasPurgedIt(t *testing.T) {
 	require.Error(t, n.Receive(n.now, message.Message{From: 2, Public: []byte{0xFF}}))
 }
 
+func TestSilentNodeIsExemptOnlyWhileBothReplicasReportItKeyless(t *testing.T) {
+	erasure := txn.Position{Time: startTime - 10, TieBreak: 1}
+	early, late := Point{Through: txn.Seal{Time: startTime}}, Point{Through: txn.Seal{Time: startTime.Add(time.Minute)}}
+	n := newTestNode(t, LocalState{Checkpoint: late, LogsPurgedThrough: late.Through})
+	n.runRound(Point{}, Point{})
+	isConfirmed := func(peerPoint Point, ownList, peerList []txn.NodeID) bool {
+		n.config.ListKeylessReplicas = func() []txn.NodeID { return ownList }
+		for range 4 {
+			n.runRound()
+			require.NoError(t, n.Receive(n.now, message.Message{From: 2, Public: encodeReport(peerPoint, txn.Seal{}, peerList...)}))
+		}
+		return n.GetConfirmedPoint().Covers(erasure)
+	}
+	silent := []txn.NodeID{3}
+	require.False(t, isConfirmed(late, silent, nil))
+	require.False(t, isConfirmed(late, nil, silent))
+	require.Equal(t, []string{"c"}, n.ListPendingNodes(n.now, erasure.Time))
+	require.False(t, isConfirmed(early, silent, silent), "the silent node's last records are not purged")
+	require.True(t, isConfirmed(late, silent, silent))
+	require.Empty(t, n.ListPendingNodes(n.now, erasure.Time))
+}
+
 func TestErasureWaitsForTheRecordOfATransactionThatReadItsValue(t *testing.T) {
 	erasure, read, sequenced := txn.Position{Time: startTime - 10, TieBreak: 1}, txn.Seal{Time: startTime - 20}, txn.Seal{Time: startTime + 10}
 	early, late := Point{Through: txn.Seal{Time: startTime}}, Point{Through: sequenced}

@@ -79,8 +79,15 @@ func NewServer(opener gateway.SessionOpener, logger *slog.Logger) *Server {
 	if logger == nil {
 		logger = slog.New(slog.DiscardHandler)
 	}
+	s := NewRefusingServer(nil, logger)
+	s.gateway, s.statementAccount = opener, opener.NewSharedAccount()
+	return s
+}
+
+// NewRefusingServer returns a Server without a gateway. checkReady is its CheckReady, and must always fail.
+func NewRefusingServer(checkReady func() error, logger *slog.Logger) *Server {
 	return &Server{
-		MaxSessionCount: DefaultMaxSessionCount, gateway: opener, statementAccount: opener.NewSharedAccount(), logger: logger,
+		MaxSessionCount: DefaultMaxSessionCount, CheckReady: checkReady, logger: logger,
 		LoadCatalog: func() (*catalog.Catalog, error) { return catalog.NewEmpty(), nil }, StartupTimeout: defaultStartupTimeout,
 		sockets: map[net.Conn]struct{}{}, sessions: map[uint32]*connection{},
 	}

@@ -18,6 +18,8 @@ type Cluster struct {
 	PartitionsPerHome int `json:"partitions_per_home,omitempty"`
 	// DisableCompression makes nodes write their files uncompressed, so that grep can search them.
 	DisableCompression bool `json:"disable_compression,omitempty"`
+	// DisableEncryption makes nodes write personal values in plain form, so that grep can search them.
+	DisableEncryption bool `json:"disable_encryption,omitempty"`
 	// IdempotencyKeyLifetimeS is how long an idempotency key stays claimed, in seconds. 0 means 24 hours.
 	IdempotencyKeyLifetimeS int32 `json:"idempotency_key_lifetime_s,omitempty"`
 	// CheckpointIntervalMS is the time between checkpoints. 0 means the default.
@@ -66,3 +68,6 @@ type Node struct {
 	HTTPAddress       string `json:"http_address"`
 	DataDirectory     string `json:"data_dir"`
 }
+
+// IsEncrypted reports whether nodes encrypt their personal files. One region alone has no safe holder for their keys.
+func (c *Cluster) IsEncrypted() bool { return len(c.Regions) > 1 && !c.DisableEncryption }

@@ -57,7 +57,7 @@ func (p *Placement) planChange(change Change, isReachable func(Member) bool) (*P
 }
 
 func (p *Placement) admitMember(joining Member, isReachable func(Member) bool) error {
-	joining.IsRemoved, joining.UnpurgedVersion, joining.MovedVersion = false, 0, 0
+	joining.IsRemoved, joining.UnpurgedVersion, joining.KeylessVersion, joining.MovedVersion = false, 0, 0, 0
 	known := p.selectMember(func(m Member) bool { return m.ID == joining.ID || m.Name == joining.Name })
 	switch {
 	case config.ValidateName(joining.Name) != nil || joining.ID == 0:

@@ -29,6 +29,8 @@ type Host interface {
 	BuildReport() Report
 	// Suspend starts an orderly stop of those of assignments that are the process's own. They start again after duration.
 	Suspend(assignments []Assignment, duration time.Duration)
+	// IsKeyless reports whether nobody can decrypt the personal files of a virtual node of the region.
+	IsKeyless(virtualNode txn.NodeID) bool
 	// ReadPlacement returns a committed value of the region's placement row, or nil.
 	ReadPlacement() ([]byte, error)
 	// SwapPlacement stores next if the row has expectedVersion, and returns the row's value afterwards.
@@ -91,6 +93,7 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 	}
 	running := slices.DeleteFunc(slices.Clone(moves), func(a Assignment) bool { return reports[a.Host] == nil })
 	if err = c.prepareMoves(ctx, moves, running); err == nil {
+		c.markKeylessMember(current, next, change.Leave)
 		err = c.commitPlacement(next)
 	}
 	// The step carries the placement, so a virtual node that has moved does not start again.
@@ -100,6 +103,16 @@ func (c *Coordinator) ApplyChange(ctx context.Context, change Change) error {
 	c.Logger.Info("changed the placement", "version", next.Version, "moved_virtual_nodes", len(moves))
 	c.collectReports(ctx, slices.DeleteFunc(probed, func(m Member) bool { return reports[m.ID] == nil }), nil)
 	return nil
+}
+
+// markKeylessMember records in next that no purge needs to wait for the member with the given name, if all its keys are destroyed.
+func (c *Coordinator) markKeylessMember(current, next *Placement, name string) {
+	leaving := current.FindMemberByName(name)
+	if leaving != nil && leaving.UnpurgedVersion == 0 &&
+		!slices.ContainsFunc(current.ListAssignments(leaving.ID), func(a Assignment) bool { return !c.Host.IsKeyless(a.VirtualNode) }) {
+		member := next.FindMember(leaving.ID)
+		member.KeylessVersion = member.UnpurgedVersion
+	}
 }
 
 // listAffectedMembers returns the processes of the zone that change concerns.

@@ -36,6 +36,7 @@ type testProcess struct {
 	*Coordinator
 	row                        *placementRow
 	isUnreachable, isSuspended atomic.Bool
+	keylessNode                txn.NodeID
 }
 
 func (p *testProcess) BuildReport() Report {
@@ -57,6 +58,8 @@ func (p *testProcess) BuildReport() Report {
 func (p *testProcess) Suspend(_ []Assignment, duration time.Duration) {
 	p.isSuspended.Store(duration > 0)
 }
+
+func (p *testProcess) IsKeyless(virtualNode txn.NodeID) bool { return virtualNode == p.keylessNode }
 
 func (p *testProcess) ReadPlacement() ([]byte, error) {
 	p.row.mutex.Lock()
@@ -117,6 +120,18 @@ func startProcesses(t *testing.T, regions ...string) map[string]*testProcess {
 // replaceHost moves the virtual node of a zone, such as "eu-a", to its added process.
 func replaceHost(t *testing.T, processes map[string]*testProcess, coordinator, zone string) error {
 	return processes[coordinator].ApplyChange(t.Context(), Change{Join: &processes[zone+"-2"].Self, Leave: zone + "-1"})
+}
+
+func TestOnlyAKeylessMemberLeavesWithoutHoldingBackPurges(t *testing.T) {
+	for keylessNode, expected := range map[txn.NodeID][]string{1: nil, 3: {"eu-a-1"}} {
+		processes := startProcesses(t, "eu")
+		coordinator := processes["eu-b-1"]
+		coordinator.keylessNode = keylessNode
+		processes["eu-a-1"].isUnreachable.Store(true)
+		require.NoError(t, replaceHost(t, processes, "eu-b-1", "eu-a"))
+		require.Equal(t, expected, coordinator.ListUnpurgedNodes())
+		require.Len(t, coordinator.GetPlacement().ListRetiredMembers(), 1)
+	}
 }
 
 func TestSimultaneousVoterMovesLeaveAQuorum(t *testing.T) {

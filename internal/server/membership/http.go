@@ -38,7 +38,7 @@ func (m *MemberStatus) DescribeState() string {
 	incomplete := slices.IndexFunc(m.VirtualNodes, func(r VirtualNodeReport) bool { return r.Problem != "" })
 	switch {
 	case m.UnpurgedVersion != 0 && !m.IsReachable:
-		return "down, with old files that hold back every purge: start it, or remove it with --disk-destroyed"
+		return "down, with old files that " + m.DescribeOldFiles() + ": start it, or remove it with --disk-destroyed"
 	case !m.IsReachable:
 		return "down"
 	case m.UnpurgedVersion != 0:

@@ -31,6 +31,8 @@ type Member struct {
 	IsRemoved bool `json:"removed,omitempty"`
 	// UnpurgedVersion is the Placement that last took a virtual node away, until the member has deleted its files.
 	UnpurgedVersion uint32 `json:"unpurged_version,omitempty"`
+	// KeylessVersion equals UnpurgedVersion if the keys of all those files were destroyed before the move.
+	KeylessVersion uint32 `json:"keyless_version,omitempty"`
 	// MovedVersion is the Placement that last gave the member a virtual node or took one away.
 	MovedVersion uint32 `json:"moved_version,omitempty"`
 }
@@ -121,10 +123,23 @@ func (p *Placement) ListAssignments(host txn.NodeID) []Assignment {
 	return hosted
 }
 
-// ListUnpurgedNodes returns the members that may still have files of a virtual node that has left.
+// ListRetiredMembers returns the members that may still have files of a virtual node that has left.
+func (p *Placement) ListRetiredMembers() []Member {
+	return slices.DeleteFunc(slices.Clone(p.Members), func(m Member) bool { return m.UnpurgedVersion == 0 })
+}
+
+// DescribeOldFiles returns the effect of the files of a member of ListRetiredMembers.
+func (m Member) DescribeOldFiles() string {
+	if m.KeylessVersion == m.UnpurgedVersion {
+		return "have the keys of other nodes, and hold back every purge while one of those is absent"
+	}
+	return "hold back every purge of its region"
+}
+
+// ListUnpurgedNodes returns the members that may still have readable personal values of a virtual node that has left.
 func (p *Placement) ListUnpurgedNodes() (names []string) {
-	for _, member := range p.Members {
-		if member.UnpurgedVersion != 0 {
+	for _, member := range p.ListRetiredMembers() {
+		if member.KeylessVersion != member.UnpurgedVersion {
 			names = append(names, member.Name)
 		}
 	}

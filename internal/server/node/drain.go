@@ -41,7 +41,7 @@ func (n *node) drain(ctx context.Context) error {
 	waitUntil(ctx, min(minDepartureDelay+2*n.executor.GetMaxRoundTrip(), maxDepartureDelay), func() bool { return false })
 	// A node that has not caught up may be unable to take a checkpoint.
 	checkpointCount := n.executor.GetCheckpointCount()
-	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() })
+	n.requestCheckpoint()
 	hasCheckpointed := n.executor.IsCaughtUp() &&
 		waitUntil(ctx, checkpointTimeout, func() bool { return n.executor.GetCheckpointCount() > checkpointCount })
 	n.logger.Info("drained", "interrupted_connections", interruptedCount, "handed_over", hasHandedOver, "checkpointed", hasCheckpointed)

@@ -45,6 +45,8 @@ type host struct {
 	coordinator *membership.Coordinator
 	clusterID   *clusterid.Agent
 	acceptor    *transport.Acceptor
+	// restartProcess is the argument of Run.
+	restartProcess func()
 
 	// appliedVersion is membership.Report.AppliedVersion.
 	appliedVersion atomic.Uint32
@@ -60,12 +62,16 @@ type host struct {
 }
 
 // Run runs the node with the given name until it fails, or until ctx ends and the node has drained.
-func Run(ctx context.Context, cluster *config.Cluster, name string) (err error) {
+// restartProcess must end the process at once, and should start it again. Nothing else clears its memory of personal values.
+func Run(ctx context.Context, cluster *config.Cluster, name string, restartProcess func()) (err error) {
 	number, err := cluster.FindNode(name)
 	if err != nil {
 		return err
 	}
-	h := &host{cluster: cluster, own: cluster.Nodes[number-1], wakeup: make(chan struct{}, 1), suspendedUntil: map[membership.Assignment]time.Time{}}
+	h := &host{
+		cluster: cluster, own: cluster.Nodes[number-1], restartProcess: restartProcess,
+		wakeup: make(chan struct{}, 1), suspendedUntil: map[membership.Assignment]time.Time{},
+	}
 	defer func() {
 		if errors.Is(err, syscall.ENOSPC) || errors.Is(err, syscall.EDQUOT) || errors.Is(err, syscall.EFBIG) {
 			err = fmt.Errorf("the disk of %s is full; free some space and start the node again: %w", h.own.DataDirectory, err)
@@ -266,15 +272,20 @@ func (h *host) openSpareServer(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	h.spareServer, h.spareListener = h.startSpareServer(listener, h.addClusterIDReason(func() error { return membership.ErrSpare }))
+	return nil
+}
+
+// startSpareServer answers every request but those of a recovery with the error of checkReady.
+func (h *host) startSpareServer(listener net.Listener, checkReady func() error) (*http.Server, net.Listener) {
 	mux := http.NewServeMux()
-	mux.Handle("/", newProbeHandler(h.addClusterIDReason(func() error { return membership.ErrSpare })))
+	mux.Handle("/", newProbeHandler(checkReady))
 	// A replacement that has lost its disk counts as a spare until it has the cluster ID, which may take a recovery.
 	membership.RegisterRecoveryHandlers(mux, h)
 	server := h.newHTTPServer(mux)
 	listener = h.secureHTTPServer(server, listener)
-	h.spareServer, h.spareListener = server, listener
 	go func() { _ = server.Serve(listener) }()
-	return nil
+	return server, listener
 }
 
 func (h *host) closeSpareServer() {

@@ -78,6 +78,12 @@ func (h *host) getGateway() (*gateway.Gateway, error) {
 	return nil, membership.ErrSpare
 }
 
+// IsKeyless is purge.Tracker.IsKeyless.
+func (h *host) IsKeyless(virtualNode txn.NodeID) bool {
+	g, err := h.getGateway()
+	return err == nil && g.Purge.IsKeyless(g.ReadClock(), virtualNode)
+}
+
 // ReadPlacement is gateway.Gateway.ReadPlacement.
 func (h *host) ReadPlacement() ([]byte, error) {
 	g, err := h.getGateway()

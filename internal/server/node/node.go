@@ -18,6 +18,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/clock"
+	"github.com/domicile-db/domicile/internal/base/filecipher"
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/placement"
 	"github.com/domicile-db/domicile/internal/base/release"
@@ -37,6 +38,7 @@ import (
 	"github.com/domicile-db/domicile/internal/net/transport"
 	"github.com/domicile-db/domicile/internal/server/backup"
 	"github.com/domicile-db/domicile/internal/server/config"
+	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/server/membership"
 	"github.com/domicile-db/domicile/internal/server/status"
 	"github.com/domicile-db/domicile/internal/sql"
@@ -70,6 +72,10 @@ type node struct {
 	// credentials is nil without TLS and authentication.
 	credentials *security.Credentials
 
+	// keys and cipher are nil without encryption.
+	keys   *keycustody.Agent
+	cipher *filecipher.Cipher
+
 	store     *storage.ReplaceableStore
 	transport *transport.Transport
 	router    *relay.Router
@@ -96,20 +102,51 @@ type node struct {
 
 // run returns when the virtual node fails, or when ctx has ended and it has drained.
 func (n *node) run(ctx context.Context) (err error) {
+	if err := n.assignment.CreateDirectory(n.own.DataDirectory); err != nil {
+		return err
+	}
+	if err := n.openKeyCustody(); err != nil {
+		return err
+	}
+	if n.keys != nil {
+		defer func() { err = errors.Join(err, n.keys.Close()) }()
+	}
+	if n.transport, err = n.startTransport(); err != nil {
+		return err
+	}
+	defer n.transport.Close()
+	if n.hasTransport.Store(true); n.isPrimary {
+		if err := n.startClock(ctx, n.own.Name); err != nil {
+			return err
+		}
+	}
+	close(n.hasClock)
+	if n.keys != nil {
+		return n.runWithKey(ctx)
+	}
+	return n.runParts(ctx)
+}
+
+func (n *node) openListeners(ctx context.Context) (sqlListener, httpListener net.Listener, err error) {
+	if sqlListener, err = new(net.ListenConfig).Listen(ctx, "tcp", n.own.SQLAddress); err != nil {
+		return nil, nil, err
+	}
+	if httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", n.own.HTTPAddress); err != nil {
+		return nil, nil, errors.Join(err, sqlListener.Close())
+	}
+	return sqlListener, httpListener, nil
+}
+
+// runParts is the rest of run. It needs the transport, the clock and the cipher.
+func (n *node) runParts(ctx context.Context) (err error) {
 	own := n.own
 	var sqlListener, httpListener net.Listener
 	if n.isPrimary {
-		if sqlListener, err = new(net.ListenConfig).Listen(ctx, "tcp", own.SQLAddress); err != nil {
+		if sqlListener, httpListener, err = n.openListeners(ctx); err != nil {
 			return err
 		}
-		defer sqlListener.Close() //nolint:errcheck // its server may have closed it already
-		if httpListener, err = new(net.ListenConfig).Listen(ctx, "tcp", own.HTTPAddress); err != nil {
-			return err
-		}
+		defer sqlListener.Close()  //nolint:errcheck // its server may have closed it already
 		defer httpListener.Close() //nolint:errcheck // its server may have closed it already
-	}
-	if err := n.assignment.CreateDirectory(own.DataDirectory); err != nil {
-		return err
 	}
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
@@ -120,16 +157,6 @@ func (n *node) run(ctx context.Context) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, n.store.Close()) }()
-	if n.transport, err = n.startTransport(); err != nil {
-		return err
-	}
-	defer n.transport.Close()
-	if n.hasTransport.Store(true); n.isPrimary {
-		if err := n.startClock(ctx, own.Name); err != nil {
-			return err
-		}
-	}
-	close(n.hasClock)
 
 	// The parts outlive the request to stop, since the drain needs them.
 	stopRequested := ctx.Done()
@@ -211,7 +238,9 @@ func (n *node) deliver(m message.Message) {
 	switch {
 	case m.Kind.IsForClock():
 		n.deliverToClock(m)
-	case !n.isAssembled.Load():
+	case m.Kind == message.KeyRequest || m.Kind == message.KeyReply:
+		n.deliverToKeyCustody(m)
+	case !n.isAssembled.Load() || n.isBlocked(m.From):
 	case relay.IsRouterKind(m.Kind):
 		n.logMalformedMessage(m, n.router.Receive(executor.ReadClock(), m, n.deliver))
 	case m.Kind == message.Reservation:
@@ -294,7 +323,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 	n.forwarded = n.gateway.NewForwardingServer(n.transport.Send, n.statementWorkers.Schedule)
 	n.logs, err = logserver.NewRunner(logserver.Config{
 		Self: n.self, Topology: n.topology, FS: vfs.Default, Directory: directory, Rand: newRandom(), IsRemote: n.router.IsRemote,
-		Send: func(m message.Message) { n.transport.Queue(n.router.RouteMessage(m)) }, Flush: n.transport.Flush,
+		Send: n.queueLogMessage, Flush: n.transport.Flush,
 		IsBusy:     n.gateway.IsBusy,
 		GetEraLead: func() time.Duration { return sequencer.ComputeEraLead(n.executor.GetMaxRoundTrip()) },
 		Retention: logserver.Retention{

@@ -31,9 +31,12 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 		Self: n.self, Topology: n.topology, Deadline: n.getPurgeDeadline(), Send: n.transport.Send, Logger: n.logger,
 		ReadLocalState: n.readPurgeState, FindOldestCopy: n.gateway.FindOldestCopy,
 		ReadFrontier:      n.readHomeFrontier,
-		RequestCheckpoint: func() { n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() }) },
+		RequestCheckpoint: n.requestCheckpoint,
 		GetNodeName:       func(id txn.NodeID) string { return n.host.directory.GetHost(id).Name },
 		ListRetiredHosts:  n.host.coordinator.ListUnpurgedNodes,
+	}
+	if n.keys != nil {
+		config.ListKeylessReplicas = n.keys.ListKeylessSiblings
 	}
 	tracker := purge.NewTracker(executor.ReadClock(), config)
 	tracker.AddHolder(func() (point purge.Point) {
@@ -51,6 +54,10 @@ func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 	addGauge("domicile_purged_through_timestamp_seconds", "Time through which this node's files hold no erased, deleted or overwritten value.",
 		n.host.combineOverNodes(math.Min, func(n *node) float64 { return n.purge.ReadOwnPoint().Through.Time.Sub(0).Seconds() }))
 	return tracker
+}
+
+func (n *node) requestCheckpoint() {
+	n.executor.Update(func(x *executor.Executor, _ txn.Time) { x.RequestCheckpoint() })
 }
 
 func (n *node) readHomeFrontier() (frontier txn.Seal) {

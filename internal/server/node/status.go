@@ -142,7 +142,9 @@ func (n *node) serveStatus(w http.ResponseWriter, _ *http.Request) {
 	}
 	cluster := status.Summarize(n.own.Name, nodes, time.Duration(n.getPurgeDeadline()))
 	for region := range n.topology.GetRegions().All() {
-		cluster.AddUnpurgedNodes(n.host.directory.GetPlacement(region).ListUnpurgedNodes())
+		for _, member := range n.host.directory.GetPlacement(region).ListRetiredMembers() {
+			cluster.AddUnpurgedNode(member.Name, member.DescribeOldFiles())
+		}
 	}
 	w.Header().Set("Content-Type", "application/json")
 	w.Header().Set("Cache-Control", "no-store")

@@ -39,10 +39,8 @@ func lacksQuorum(nodes []Node) bool {
 	return 2*slices.Max(unreachableCounts) > len(zoneSizes)
 }
 
-// AddUnpurgedNodes adds the problem of members that may still have the files of a virtual node that has left them. Nodes
-// omits those that run no other.
-func (c *Cluster) AddUnpurgedNodes(names []string) {
-	for _, name := range names {
-		c.Problems, c.IsHealthy = append(c.Problems, name+": its old files hold back every purge of its region; if it is down, start it, or remove it with --disk-destroyed"), false
-	}
+// AddUnpurgedNode adds the problem of a member that may still have the files of a virtual node that has left it. Nodes
+// omits it if it runs no other.
+func (c *Cluster) AddUnpurgedNode(name, effect string) {
+	c.Problems, c.IsHealthy = append(c.Problems, name+": its old files "+effect+"; if it is down, start it, or remove it with --disk-destroyed"), false
 }

@@ -95,7 +95,7 @@ func TestUpWritesManifestAndConfig(t *testing.T) {
 	require.NoError(t, err)
 	loaded.Nodes = nil
 	require.Equal(t, &config.Cluster{
-		Version: 1, Regions: []string{"eu"}, PartitionsPerHome: 3, DisableCompression: true, CheckpointIntervalMS: 1000,
+		Version: 1, Regions: []string{"eu"}, PartitionsPerHome: 3, DisableCompression: true, DisableEncryption: true, CheckpointIntervalMS: 1000,
 		BackupDirectories: map[string]string{"eu": filepath.Join(cluster.GetDirectory(), "backups", "eu")},
 	}, loaded)
 }

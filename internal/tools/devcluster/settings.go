@@ -165,7 +165,7 @@ func newNodeEntry(directory, name, region, zone string, getAddress func(portKind
 func (s Settings) buildConfig(directory string) *config.Cluster {
 	cluster := &config.Cluster{
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
-		DisableCompression: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
+		DisableCompression: s.Capture, DisableEncryption: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
 		LogRetentionS:           int32(s.LogRetention / time.Second),
 		PurgeDeadlineS:          int32(s.PurgeDeadline / time.Second),
 		VirtualNodesPerZone:     s.VirtualNodesPerZone,

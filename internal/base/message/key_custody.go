@@ -1,0 +1,7 @@
+package message
+
+// The kinds of package keycustody.
+const (
+	KeyRequest Kind = 220
+	KeyReply   Kind = 221
+)

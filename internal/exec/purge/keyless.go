@@ -1,0 +1,27 @@
+package purge
+
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
+)
+
+// isKeylessLocked reports whether both replicas of the node at index have reported the destruction of its key. The node
+// gets new values only through one of them, which withdraws its report first.
+func (t *Tracker) isKeylessLocked(index int) bool {
+	node := t.nodes[index]
+	replicas := t.config.Topology.ListBucketReplicas(node)
+	return len(replicas) > 0 && !slices.ContainsFunc(replicas, func(replica txn.NodeID) bool {
+		return !slices.Contains(t.statuses[slices.Index(t.nodes, replica)].keylessReplicas, node)
+	})
+}
+
+// IsKeyless reports whether nobody can decrypt the personal files of node, which is in this region.
+func (t *Tracker) IsKeyless(now txn.Time, node txn.NodeID) bool {
+	if slices.ContainsFunc(t.config.Topology.ListBucketReplicas(node), func(replica txn.NodeID) bool { return t.IsSilent(now, replica) }) {
+		return false
+	}
+	t.mutex.Lock()
+	defer t.mutex.Unlock()
+	return t.statuses[slices.Index(t.nodes, node)].isKeyless
+}

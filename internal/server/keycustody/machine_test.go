@@ -1,0 +1,159 @@
+package keycustody
+
+import (
+	"errors"
+	"flag"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+)
+
+var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestRandomFaultsLoseNoCopy")
+
+// startTestCluster returns once no node stores its own key. owner, a and b are the first region.
+func startTestCluster(t *testing.T) (c *testCluster, owner, a, b *testNode) {
+	c = newTestCluster(1)
+	c.runFor(5 * time.Second)
+	requireHealthy(t, c)
+	t.Cleanup(func() { require.NoError(t, c.err) })
+	return c, c.nodes[0], c.nodes[1], c.nodes[2]
+}
+
+func requireHealthy(t *testing.T, c *testCluster, message ...any) {
+	t.Helper()
+	for i, n := range c.nodes {
+		require.Nil(t, n.file.Own.LocalCopy, message...)
+		require.Equal(t, 5, c.countKeyCopies(n), message...)
+		require.True(t, c.canReplicate(n, c.nodes[i/3*3+(i+1)%3]), message...)
+	}
+}
+
+func TestRandomFaultsLoseNoCopy(t *testing.T) {
+	t.Parallel()
+	for seed := range *seedCount {
+		c := newTestCluster(seed)
+		c.hasWrongClocks = seed%2 == 1
+		c.runRandomFaults()
+		c.healAll()
+		c.runFor(10 * time.Second)
+		require.NoError(t, c.err, "seed %d", seed)
+		requireHealthy(t, c, "seed %d", seed)
+		absent := c.nodes[seed%3]
+		absent.machine = nil
+		c.runFor(testDeadline)
+		require.True(t, c.isReportedKeyless(absent), "seed %d", seed)
+		require.NoError(t, c.err, "seed %d", seed)
+	}
+}
+
+func TestRandomFaultsCatchAnEarlyDestruction(t *testing.T) {
+	t.Parallel()
+	for name, plant := range map[string]func(*testCluster){
+		"no verification": func(c *testCluster) { c.skipsVerification = true },
+		"no fence":        func(c *testCluster) { c.ignoresFences, c.hasWrongClocks = true, true },
+	} {
+		var err error
+		for seed := uint64(0); seed < 60 && !errors.Is(err, errLostCopy); seed++ {
+			c := newTestCluster(seed)
+			plant(c)
+			c.runRandomFaults()
+			err = c.err
+		}
+		require.ErrorIs(t, err, errLostCopy, name)
+	}
+}
+
+func TestAbsentNodeLosesItsKeyAndReturnsWithOneSibling(t *testing.T) {
+	for name, startFault := range map[string]func(*testCluster, *testNode){
+		"killed":                func(_ *testCluster, n *testNode) { n.machine = nil },
+		"paused":                func(_ *testCluster, n *testNode) { n.isPaused = true },
+		"isolated":              func(c *testCluster, n *testNode) { c.setCut(n, true, c.nodes...) },
+		"cut from its siblings": func(c *testCluster, n *testNode) { c.setCut(n, true, c.nodes[:3]...) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, a, b := startTestCluster(t)
+			oldID := owner.file.Own.ID
+			startFault(c, owner)
+			c.runFor(testDeadline / 2)
+			require.Equal(t, 5, c.countKeyCopies(owner))
+			c.runFor(testDeadline / 2)
+			require.True(t, c.isReportedKeyless(owner))
+			require.Zero(t, c.countKeyCopies(owner))
+
+			c.healAll()
+			for _, n := range append([]*testNode{b}, c.nodes[3:]...) {
+				n.machine = nil
+			}
+			c.runFor(5 * time.Second)
+			require.True(t, c.canReplicate(owner, a))
+			require.NotEqual(t, oldID, owner.file.Own.ID)
+			require.Empty(t, a.machine.listKeylessSiblings())
+		})
+	}
+}
+
+func TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless(t *testing.T) {
+	for name, startFault := range map[string]func(*testCluster){
+		"a sibling lacks a value":          func(c *testCluster) { c.nodes[1].isLagging = true },
+		"a sibling is down":                func(c *testCluster) { c.nodes[1].machine = nil },
+		"a foreign holder is down":         func(c *testCluster) { c.nodes[3].machine = nil },
+		"a moved holder still has its key": func(c *testCluster) { c.nodes[3].hasRetiredFiles = true },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, owner, _, _ := startTestCluster(t)
+			startFault(c)
+			c.runFor(3 * time.Second)
+			owner.machine = nil
+			c.runFor(3 * testDeadline)
+			require.Equal(t, 5, c.countKeyCopies(owner))
+		})
+	}
+}
+
+func TestKeyStaysLocalWhileFilesArePlain(t *testing.T) {
+	c := newTestCluster(1)
+	owner := c.nodes[0]
+	owner.hasPlainFiles = true
+	c.runFor(testDeadline)
+	owner.machine = nil
+	c.runFor(2 * testDeadline)
+	require.Equal(t, 6, c.countKeyCopies(owner))
+	require.NoError(t, c.err)
+}
+
+func TestLastZoneGetsItsKeyFromAbroad(t *testing.T) {
+	c, owner, a, b := startTestCluster(t)
+	id := owner.file.Own.ID
+	a.wipeDisk()
+	b.wipeDisk()
+	for _, n := range c.nodes[:3] {
+		c.setCut(n, true, c.nodes[3:]...)
+		n.startProcess()
+	}
+	c.runFor(3 * testDeadline)
+	require.False(t, owner.hasKey())
+	require.ErrorContains(t, owner.machine.describeWait(), "node-3 does not have it, node-4 does not answer")
+	c.setCut(owner, false, c.nodes[5])
+	c.runFor(3 * time.Second)
+	require.True(t, owner.hasKey())
+	require.Equal(t, id, owner.file.Own.ID)
+}
+
+func TestDisksThatReturnAfterEmptyOnesGetTheirKeys(t *testing.T) {
+	c := newTestCluster(1)
+	for _, n := range c.nodes {
+		n.isLagging = true
+	}
+	c.runFor(5 * time.Second)
+	owner := c.nodes[0]
+	original := owner.file
+	owner.wipeDisk()
+	owner.startProcess()
+	c.runFor(2 * testDeadline)
+	owner.file = original
+	owner.startProcess()
+	c.runFor(5 * time.Second)
+	requireHealthy(t, c)
+	require.Equal(t, original.Own.ID, owner.file.Own.ID)
+}

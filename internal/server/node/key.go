@@ -1,0 +1,166 @@
+package node
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"github.com/domicile-db/domicile/internal/base/filecipher"
+	"github.com/domicile-db/domicile/internal/base/message"
+	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/readclient"
+	"github.com/domicile-db/domicile/internal/frontend/pgwire"
+	"github.com/domicile-db/domicile/internal/server/keycustody"
+)
+
+// keyWaitLogInterval is the time between two warnings of a node that cannot get its key.
+const keyWaitLogInterval = 10 * time.Second
+
+// openKeyCustody leaves n.keys nil if the cluster does not encrypt its files.
+func (n *node) openKeyCustody() (err error) {
+	if !n.cluster.IsEncrypted() {
+		if keycustody.HasKeyFile(n.directory) {
+			return fmt.Errorf("the files in %s are encrypted, but the cluster file has one region or sets disable_encryption", n.directory)
+		}
+		return nil
+	}
+	n.keys, err = keycustody.Open(keycustody.Config{
+		Self: n.self, Topology: n.topology, Directory: n.directory, Deadline: n.getPurgeDeadline(), Replica: n,
+		HasRetiredFiles:      func() bool { return len(n.host.coordinator.GetPlacement().ListRetiredMembers()) > 0 },
+		DiscardPersonalFiles: n.discardPersonalFiles, GetNodeName: n.host.formatNodeName, Logger: n.logger,
+	})
+	return err
+}
+
+func (n *node) discardPersonalFiles() error {
+	return nil // CIPHER
+}
+
+func (n *node) hasPlainFiles() bool {
+	return !n.isAssembled.Load() // CIPHER
+}
+
+// runWithKey calls runParts once the node has its key. The node holds the keys of others from before then until it has drained.
+func (n *node) runWithKey(ctx context.Context) error {
+	custodyCtx, stopCustody := context.WithCancel(context.WithoutCancel(ctx))
+	group, ctx := errgroup.WithContext(ctx)
+	group.Go(func() error { return n.keys.Run(custodyCtx, n.transport.Send, n.hasPlainFiles) })
+	group.Go(func() error {
+		if n.keys.WaitForLeaseExpiry(custodyCtx) {
+			// The log may be on a stalled disk.
+			time.AfterFunc(time.Second, n.host.restartProcess)
+			n.logger.Warn("no holder has renewed the lease of this node's key, so the process restarts to forget the key and its personal values",
+				"lease", n.getPurgeDeadline().GetKeyLease())
+			n.host.restartProcess()
+		}
+		return nil
+	})
+	group.Go(func() error {
+		defer stopCustody()
+		if err := n.waitForKey(ctx); err != nil || ctx.Err() != nil {
+			return err
+		}
+		n.cipher = filecipher.New(n.keys.GetKey())
+		return n.runParts(ctx)
+	})
+	return group.Wait()
+}
+
+func (n *node) deliverToKeyCustody(m message.Message) {
+	if n.keys == nil {
+		n.logMalformedMessage(m, errors.New("disable_encryption differs between the cluster files of the two nodes"))
+		return
+	}
+	n.keys.Receive(m)
+}
+
+// waitForKey tells clients, probes and the log why the node does not start, until it has its key or ctx ends.
+func (n *node) waitForKey(ctx context.Context) error {
+	checkReady := n.host.addClusterIDReason(n.keys.DescribeWait)
+	if n.isPrimary {
+		closeServers, err := n.refuseClients(ctx, checkReady)
+		if err != nil {
+			return err
+		}
+		defer closeServers()
+	}
+	for {
+		select {
+		case <-n.keys.HasKey:
+			return nil
+		case <-ctx.Done():
+			return nil
+		case <-time.After(keyWaitLogInterval):
+			n.logger.Warn("cannot open the personal files", "reason", checkReady())
+		}
+	}
+}
+
+// refuseClients answers on the SQL and HTTP ports with the error of checkReady.
+func (n *node) refuseClients(ctx context.Context, checkReady func() error) (closeServers func(), _ error) {
+	sqlListener, httpListener, err := n.openListeners(ctx)
+	if err != nil {
+		return nil, err
+	}
+	sqlServer := pgwire.NewRefusingServer(func() error { return sqlerr.New(sqlerr.CannotConnectNow, "%v", checkReady()) }, n.logger)
+	sqlServer.Credentials = n.credentials
+	httpServer, httpListener := n.host.startSpareServer(httpListener, checkReady)
+	go func() { _ = sqlServer.Serve(sqlListener) }()
+	// A server does not know its listener before Serve has started.
+	return func() {
+		_ = errors.Join(sqlServer.Close(), httpServer.Close(), sqlListener.Close(), httpListener.Close())
+	}, nil
+}
+
+// isBlocked reports whether this node must not replicate with peer.
+func (n *node) isBlocked(peer txn.NodeID) bool { return n.keys != nil && n.keys.IsBlocked(peer) }
+
+// queueLogMessage withholds entries from a node that could acknowledge them after it has deleted their personal sections.
+func (n *node) queueLogMessage(m message.Message) {
+	if !n.isBlocked(m.To) {
+		n.transport.Queue(n.router.RouteMessage(m))
+	}
+}
+
+// FindBarrier implements keycustody.Replica.
+func (n *node) FindBarrier() txn.Seal {
+	if !n.isAssembled.Load() {
+		return txn.Seal{}
+	}
+	home, result := n.topology.GetLocation(n.self).Region, make(chan readclient.ReadIndex, 1)
+	n.reads.RequestIndex(executor.ReadClock(), txn.NewHomeSet(home), func(index readclient.ReadIndex) { result <- index })
+	index := <-result
+	extents, err := n.logs.ListExtents()
+	if index == nil || err != nil {
+		return txn.Seal{}
+	}
+	barrier := index[home]
+	for i := range extents {
+		if extents[i].Stream.Home == home {
+			barrier = txn.MaxSeal(barrier, extents[i].AppendedSeal)
+		}
+	}
+	return barrier
+}
+
+// HasAllValues implements keycustody.Replica. It requests the checkpoint that it lacks.
+func (n *node) HasAllValues(barrier txn.Seal) bool {
+	if n.checkReplicasActive(false) != nil || !n.executor.IsCaughtUp() || !n.isOwnHomeCurrent() || !barrier.Less(n.readHomeFrontier()) {
+		return false
+	}
+	for _, replica := range n.logs.GetStatus().Replicas {
+		if n.topology.MayHoldPersonal(n.self, replica.Stream.Home) && !barrier.Less(replica.Seal) {
+			return false
+		}
+	}
+	if !barrier.Less(n.readPurgeState().Checkpoint.Through) {
+		n.requestCheckpoint()
+		return false
+	}
+	return true // LOGS n.executor.HasAllPersonalValues()
+}
