@@ -162,5 +162,5 @@ func (n *node) HasAllValues(barrier txn.Seal) bool {
 		n.requestCheckpoint()
 		return false
 	}
-	return true // LOGS n.executor.HasAllPersonalValues()
+	return n.executor.HasAllPersonalValues()
 }

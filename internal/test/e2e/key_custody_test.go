@@ -1,0 +1,147 @@
+package e2e
+
+import (
+	"bytes"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/filecipher"
+	"github.com/domicile-db/domicile/internal/server/keycustody"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+const keyPurgeDeadline = 20 * time.Second
+
+// startKeyCluster returns once only the five holders have the key of each node.
+func startKeyCluster(t *testing.T, settings devcluster.Settings) purgeCluster {
+	settings.Regions, settings.PurgeDeadline = []string{"eu", "us"}, keyPurgeDeadline
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: settings}))
+	for _, node := range c.ReadManifest().Nodes {
+		waitUntil(t, node.Name+" has handed its key over", func() bool {
+			holders := c.listKeyHolders(c.readKeyID(node.Name))
+			return len(holders) == 5 && !slices.Contains(holders, node.Name)
+		})
+	}
+	return c
+}
+
+// readKeyFile repeats a read that the node's replacement of the file has interrupted.
+func (c purgeCluster) readKeyFile(selector string) (own filecipher.KeyID, keys []filecipher.Key) {
+	waitUntil(c.t, "the key file of "+selector+" is readable", func() bool {
+		var err error
+		own, keys, err = keycustody.ReadKeyFile(filepath.Join(c.GetNode(selector).DataDirectory, "personal-keys"))
+		return err == nil
+	})
+	return own, keys
+}
+
+func (c purgeCluster) readKeyID(selector string) filecipher.KeyID {
+	id, _ := c.readKeyFile(selector)
+	return id
+}
+
+func (c purgeCluster) listKeyHolders(id filecipher.KeyID) (names []string) {
+	for _, node := range c.ReadManifest().Nodes {
+		if _, keys := c.readKeyFile(node.Name); slices.ContainsFunc(keys, func(key filecipher.Key) bool { return key.GetID() == id }) {
+			names = append(names, node.Name)
+		}
+	}
+	return names
+}
+
+func requireNoPlainCanary(t *testing.T, node devcluster.Node) {
+	require.NoError(t, filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
+		content, _ := os.ReadFile(path) // a directory or a deleted file has none
+		require.False(t, bytes.Contains(content, []byte("canary-")), path)
+		return nil
+	}))
+}
+
+func TestAbsentNodeLosesItsKeyAndReturnsWhileAnotherZoneIsDown(t *testing.T) {
+	t.Parallel()
+	for _, fault := range []string{"killed", "paused", "isolated"} {
+		t.Run(fault, func(t *testing.T) {
+			t.Parallel()
+			c := startKeyCluster(t, devcluster.Settings{})
+			c.insertPerson(1, euZones...)
+			absent, keyID := c.GetNode("eu-c"), c.readKeyID("eu-c")
+			switch fault {
+			case "killed":
+				applyFault(t, c.Kill, "eu-c")
+			case "paused":
+				applyFault(t, c.Pause, "eu-c")
+			default:
+				require.NoError(t, c.Cut(t.Context(), "eu-c", ""))
+			}
+			c.erase(1)
+			c.waitForErasure(1, "t|")
+			require.Empty(t, c.listKeyHolders(keyID))
+			requireNoPlainCanary(t, absent)
+			if fault == "isolated" {
+				waitUntilReasonIsGiven(t, absent, "waits for the key of its personal files: eu-a-1 does not answer")
+			}
+			c.insertPerson(2, "eu-a", "eu-b")
+
+			applyFault(t, c.Kill, "eu-b")
+			require.NoError(t, c.Heal(t.Context()))
+			applyFault(t, c.Resume, "eu-c")
+			applyFault(t, c.Start, "eu-c")
+			waitUntil(t, "eu-c has a new key", func() bool { return c.readKeyID("eu-c") != keyID })
+			waitUntilHealthy(t, absent)
+			session := connect(t, c.Cluster, "eu-c")
+			session.query("INSERT INTO people VALUES ('eu', 3, 'canary-3-name', NULL, 0)")
+			session.requireRows(liveCanary+",-,canary-2-name,canary-3-name", "SELECT string_agg(coalesce(name, '-'), ',' ORDER BY id) FROM people WHERE home = 'eu'")
+			c.requirePurged([]string{"canary-1-"}, "eu-c")
+		})
+	}
+}
+
+func TestErasuresStayPurgedAfterTheRebuildOfAKeylessNode(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{NodesPerZone: 2})
+	applyFault(t, c.Kill, "eu-c-2")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	output, err := runOperatorCommand(t, c.Cluster, "member", "remove", "eu-c-2", "--keep")
+	require.NoError(t, err, output)
+	c.erase(2)
+	c.waitForErasure(2, "t|")
+}
+
+func TestLastCopyOfAValueOutlastsThePurgeDeadline(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{})
+	keyID := c.readKeyID("eu-c")
+	// Only eu-a and eu-c get the value.
+	applyFault(t, c.Kill, "eu-b")
+	c.insertPerson(1)
+	applyFault(t, c.Kill, "eu-c")
+	c.erase(0)
+	time.Sleep(keyPurgeDeadline)
+	c.waitForErasure(0, "f|eu-a-1,eu-b-1,eu-c-1")
+
+	// Both siblings run and hold the key, and neither has the value.
+	applyFault(t, c.Kill, "eu-a")
+	for _, name := range []string{"log", "personal-log", "rows", "personal"} {
+		require.NoError(t, os.RemoveAll(filepath.Join(c.GetNode("eu-a").DataDirectory, name)))
+	}
+	applyFault(t, c.Start, "eu-a")
+	applyFault(t, c.Start, "eu-b")
+	time.Sleep(keyPurgeDeadline)
+	require.Len(t, c.listKeyHolders(keyID), 5)
+
+	// The last zone restarts with a key from abroad.
+	applyFault(t, c.Wipe, "eu-a")
+	applyFault(t, c.Wipe, "eu-b")
+	applyFault(t, c.Start, "eu")
+	recoverOnceReady(t, c.Cluster, "is on eu-c-1")
+	waitUntilHealthy(t, c.GetNode("eu-b"))
+	connect(t, c.Cluster, "eu-b").requireRows("canary-1-name", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
+}
