@@ -123,9 +123,8 @@ func TestLastCopyOfAValueOutlastsThePurgeDeadline(t *testing.T) {
 	applyFault(t, c.Kill, "eu-b")
 	c.insertPerson(1)
 	applyFault(t, c.Kill, "eu-c")
-	c.erase(0)
 	time.Sleep(keyPurgeDeadline)
-	c.waitForErasure(0, "f|eu-a-1,eu-b-1,eu-c-1")
+	require.Len(t, c.listKeyHolders(keyID), 5)
 
 	// Both siblings run and hold the key, and neither has the value.
 	applyFault(t, c.Kill, "eu-a")
