@@ -1,83 +1,52 @@
-# Destroying the key of an absent node: the protocol and its model
+# Destroying the key of an absent node
 
-This is the design for [F102](bug-f102-dead-node-keeps-plain-text.md). **The server does not implement it.** `models/key_custody` checks it.
+This is the protocol of `internal/server/keycustody`, for [F102](bug-f102-dead-node-keeps-plain-text.md). [The manual](../docs/encryption.md) has its behavior.
 
-A node, the *owner*, encrypts `personal/` and `personal-log/` with one random key. Its *holders* store the key: its two *siblings*
-in the other zones, and nodes of another region. The public log and the Raft state stay unencrypted, so an owner that
-loses its key forgets no vote. It takes a snapshot, as it already does after 2/5 of the deadline.
+A node, the *owner*, encrypts its personal files with one random key. Its *holders* store the key: its two *siblings* in the other zones, and three
+nodes of the next region. The public log and the Raft state stay plain, so an owner that loses its key forgets no vote.
 
-## Rules
+## Rules that keep data
 
-A sibling stores a record for the key: the key, an epoch and a phase. It syncs each change before it replies. The last column is
-the planted defect (`-mut`) that shows why the rule is needed.
+None depends on a clock. The last column is the defect that `go run ./models/key_custody -mut` plants to show the need.
 
 | Step | Rule | Without it |
 |---|---|---|
-| Deposit | The key stays on the owner's disk until every holder has it and no plain file is left. Nobody fences such a key. This covers a first start, an interrupted upgrade, a new disk during a cut, and a cluster of one region | `no-foreign-holder`, `local-key-fenced` |
-| Admit | A sibling replicates with the owner only if it has an active record of its key at the owner's epoch | `no-fence`, `unknown-key-served` |
-| Fence | A sibling may fence an epoch at any time. The timeout only decides when | |
-| Verify | Once both have fenced the epoch, each commits a barrier with the other and checks that it holds every committed value | `no-peer-fence`, `no-barrier`, `no-verification` |
-| Release | Once both have verified, each promises not to readmit the owner | `early-replacement` |
-| Destroy | Once both have released the same epoch, every holder overwrites the key with a tombstone, even one that never had it | `no-peer-release`, `no-tombstone` |
-| Return | A sibling that has not released readmits the owner at the next epoch. The other adopts that epoch from either of them, whatever its phase | `no-readmission`, `no-epochs`, `no-epoch-relay` |
-| Replace | An owner that a sibling refuses as released deletes its personal files, and then makes a new key. Storing an epoch, or a deposit, voids every refusal of an earlier request | `stale-refusal` |
-| Restart | A sibling uses its record only once its log replicas have [proved](../docs/logs.md#empty-old-and-corrupt-disks) that the disk is current. On an old disk it has none | `old-record` |
-| Deposit again | For a holder that lost its disk, the owner connects to it, is then admitted by both siblings (or finds one without a record), and only then sends the key on that connection | `no-consent` |
-| Report | `purged_at` needs every holder's tombstone. A sibling reports it in the same message as its own purge point, and not once it knows a next key | `no-foreign-confirmation`, `next-key-ignored` |
+| Deposit | The key stays on the owner's disk until every holder has it | `no-foreign-holder` |
+| Fence | A sibling draws a random number, and drops the owner's messages. It does so at each start too, so a fence needs no disk | `no-fence`, `no-fence-at-start` |
+| Answer | The owner raises its stored epoch, and then repeats the number. That lifts the fence | `no-epochs` |
+| Verify | Each sibling sets a new fence, for the same epoch, and then takes a barrier: its log's end and the read index. Both checkpoint past both barriers, with no value missing | `reused-fence`, `unequal-epochs`, `no-own-verification`, `no-peer-verification` |
+| Destroy | A sibling stores a tombstone with the epoch, and sends it on. A holder that knows a later epoch ignores it, and a deposit with a later epoch replaces it | `stale-destruction` |
+| Replace | The owner deletes its personal files for a tombstone of its own epoch, or for any tombstone if no holder has the key | `stale-tombstone` |
 
-"Once both have" means a reply to a request that the sibling sent in its present phase and epoch. An unsolicited message may be from a disk that
-has been wiped since.
+With three epochs and two wiped or restored disks, the model has 1,695,983 states. None has a committed value on fewer than two disks that can be decrypted,
+or a lost key, apart from the first case under [What remains](#what-remains).
 
-## What is checked
+## Rules that make `purged_at` true
 
-| Violation | Meaning |
-|---|---|
-| `LOST COPY` | The protocol, and not a disk fault, leaves a committed value on fewer than two disks that can be decrypted. A zone that a fault took it from still counts |
-| `LOST KEY` | After up to two wipes, no disk has a key whose destruction nobody decided |
-| `FALSE PURGE` | `purged_at` is set, and all disks together yield the erased value |
-| `BLOCKED PURGE` | Only the owner fails, for good and in any state, and `purged_at` is never set |
-| `BLOCKED REGION` | In a cut, with one sibling down, the owner cannot commit with the other |
+These rely on the rates of clocks, as the owner's forgetting must in any case. The seeded simulation of the package checks them on the real state machine, along
+with progress, and checks the rules above with clocks that stop.
 
-| Command: `go run ./models/key_custody` | States | Violations |
-|---|---|---|
-| `-epochs 4` | 2,205,282 | None |
-| `-owners 2 -wipes 0 -epochs 3`: two zones suspect each other | 3,804,716 | None |
-| `-older-disk -wipes 2 -epochs 1` | 2,916,063 | None |
+- The owner restarts its process once no holder has renewed its lease for 1/2 of the deadline. Go cannot clear a value from its heap in any other way.
+- A holder destroys a key only 3/5 of the deadline after its last renewal, or after its own start.
+- A foreign holder renews nothing while both siblings ask about the owner.
+- A node is exempt from the purge while both siblings report tombstones at all holders, in the message that has their own purge points.
+- A sibling that never had the key reports nothing, since only its lost disk may have known the next key.
 
-CI runs smaller bounds, and requires each of the 18 planted defects to give its violation. The owner never forgets its key in the model, which is
-the worst case of a paused process. So no data depends on a clock.
+## What was tried
 
-## Review
-
-The `scrubs` tester broke the first version twice, by splitting steps that the model had made atomic: a refusal that is handled late, and a sibling on an older disk.
-Replace and Restart are the repairs, and have had no review. Making only `verified` volatile was tried first, and failed, because an old disk also forgets its fence.
-
-## Options that were dropped
-
-- **One log entry that commits the destruction.** A returning owner appends entries before it applies them, and a home can have several logs. It
-  could acknowledge a value under a key that is about to go. `no-fence` is that trace.
+- **The first design** stored a phase at each sibling (fenced, verified, released, destroyed), and made `purged_at` independent of clocks too. The `scrubs` tester
+  broke its model twice: with a refusal that is handled late, and with a sibling on an older disk. The repair of the second needed the log's proof that the disk
+  is current, which needs messages with the owner, which the fence drops. Fencing at every start removed that cycle, and three of the four phases. Its model is at `4dc235f`.
+- **A new fence whenever the epoch rises.** Two siblings would have kept invalidating each other's answers. Only a verification sets one.
+- **One log entry that commits the destruction.** A returning owner appends entries before it applies them, and a home can have several logs.
+- **Treating the destruction as a wipe.** A wiped zone rejoins only with both others, so the return of one of two dead zones would no longer have restored the quorum.
 - **Wrapping the old key under a new one on return.** It saves the snapshot, but a paused owner would make erased values readable again after `purged_at`.
-- **Two-of-three shares abroad.** `recover eu,us` from one zone each would lose the key. So all three zones of the other region store it whole.
-- **A sibling fences one zone at a time.** The model showed that the barrier makes this rule redundant.
+- **Two-of-three shares abroad.** `recover eu,us` from one zone each would lose the key.
+- **Dropping a key when its owner deposits another.** A start on an unmounted volume would have cost the real disk its key.
 
-## What the model omits
+## What remains
 
-The implementation has to settle these, and test them on real processes.
-
-- It has one foreign holder, one log, and one node in each zone. With more nodes, "sibling" must cover every node that counts the owner's acknowledgements or checkpoints,
-  and moves must hand the records over.
-- A holder must serve keys before it has its own, from an unencrypted file, or a power loss everywhere deadlocks.
-- "Holds every committed value" must include a scan of the slots: a zone can lack a value that its checkpoint covers (F005, F141).
-- It assumes that an old disk is detected. The records must therefore be under the same mark and proofs as the log, with each change that a peer has heard of.
-- A holder on an old disk has the key again, and must destroy it again. The owner's own disk is never wiped or restored, and two owners have no disk faults.
-- The isolated owner's forgetting of its key and cached values, which needs a lease that counts a pause.
-- An owner that fails after deleting its local key, and before any sibling has heard of that, is never fenced.
-- The cipher. A slot is reused and rewritten in place, so nonces must be random and long enough for that.
-
-## What remains overdue by design
-
-The data is kept, and the erasure reported as overdue, while a holder is unreachable, a second zone fails before the release, or the owner still had its key on
-disk. That includes a cut-off region with a dead node, and a dead zone in both regions.
-
-One loss is inherent in the promise. If both siblings lose their disks after the release, `recover` from the owner has no personal values. Today it
-has those from before its failure.
+- An owner can return during the destruction, and commit with one sibling while it reaches no other holder. Until it does, that sibling's disk has the only stored
+  key. If that disk is lost and the owner restarts, the values that the other sibling lacks are lost. The model finds this, and exempts it.
+- An owner without a log replica is fenced only by its siblings. Its lease alone keeps the log's nodes from counting its later checkpoints.
+- The model has one value, one foreign holder and one key, and the owner's disk is never restored.

@@ -46,7 +46,7 @@ func bindSettingsFlags(command *cobra.Command, s *devcluster.Settings) {
 	flags.DurationVar(&s.RebuildAfter, "rebuild-after", s.RebuildAfter, "how long a node may be dead before its zone takes over its data (default: the node's)")
 	flags.IntVar(&s.BasePort, "base-port", s.BasePort, "the first of at most 1,000 ports to use")
 	flags.StringVar((*string)(&s.RTT), "rtt", string(s.RTT), "round trips between nodes: zalenta or none")
-	flags.BoolVar(&s.Capture, "capture", s.Capture, "append all bytes between regions to D/capture/<from>-<to>.bin, and write node files uncompressed")
+	flags.BoolVar(&s.Capture, "capture", s.Capture, "append all bytes between regions to D/capture/<from>-<to>.bin, and write node files uncompressed and unencrypted")
 	flags.BoolVar(&s.Secure, "secure", s.Secure, "use TLS and authentication on every port, with new certificates and secrets in D/security")
 	flags.IntVar(&s.Partitions, "partitions", s.Partitions, "log partitions of each home")
 	flags.DurationVar(&s.LogRetention, "log-retention", s.LogRetention, "how long logs keep batches for a node that is down (default: the node's)")
