@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
 	"golang.org/x/sync/errgroup"
 
 	"github.com/domicile-db/domicile/internal/base/filecipher"
@@ -15,7 +16,9 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/frontend/pgwire"
+	"github.com/domicile-db/domicile/internal/log/raftlog"
 	"github.com/domicile-db/domicile/internal/server/keycustody"
+	"github.com/domicile-db/domicile/internal/storage"
 )
 
 // keyWaitLogInterval is the time between two warnings of a node that cannot get its key.
@@ -38,11 +41,11 @@ func (n *node) openKeyCustody() (err error) {
 }
 
 func (n *node) discardPersonalFiles() error {
-	return nil // CIPHER
+	return errors.Join(storage.DiscardPersonalFiles(vfs.Default, n.directory), raftlog.DiscardPersonalFiles(vfs.Default, n.directory))
 }
 
 func (n *node) hasPlainFiles() bool {
-	return !n.isAssembled.Load() // CIPHER
+	return !n.isAssembled.Load() || n.store.HasPlainFiles() || n.logs.HasPlainFiles()
 }
 
 // runWithKey calls runParts once the node has its key. The node holds the keys of others from before then until it has drained.
@@ -66,6 +69,7 @@ func (n *node) runWithKey(ctx context.Context) error {
 			return err
 		}
 		n.cipher = filecipher.New(n.keys.GetKey())
+		group.Go(func() error { return filecipher.ServeKey(custodyCtx, n.keys.GetKey()) })
 		return n.runParts(ctx)
 	})
 	return group.Wait()

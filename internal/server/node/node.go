@@ -150,7 +150,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	}
 	// The store's lock keeps a second process out of the data directory, so it is opened first.
 	n.store, err = storage.OpenReplaceable(storage.Options{
-		Directory: n.directory, DisableCompression: n.cluster.DisableCompression,
+		Directory: n.directory, DisableCompression: n.cluster.DisableCompression, Cipher: n.cipher,
 		CacheBytes: n.memory.getShare(storageCachePercent), Logger: n.logger, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
 	})
 	if err != nil {
@@ -332,7 +332,7 @@ func (n *node) assemble(directory string, stopped <-chan struct{}, metrics *metr
 			MaxPersonalAge: n.getPurgeDeadline().GetMaxAbsence(),
 		},
 		Storage: raftlog.Options{
-			SegmentAge: n.chooseSegmentAge(), GetMembershipVersion: n.host.directory.SumIncarnations,
+			SegmentAge: n.chooseSegmentAge(), Cipher: n.cipher, GetMembershipVersion: n.host.directory.SumIncarnations,
 			MarkPath: n.prepareMarkPath(), MarkFS: vfs.Default, ClaimSubdirectory: n.host.clusterID.ClaimSubdirectory,
 		},
 		IsClockUsable: n.clock.Load().IsUsable,
