@@ -25,7 +25,8 @@ func newAuditCommand() *cobra.Command {
 		Use:   "scan --canary TEXT --control TEXT PATH...",
 		Short: "Search data directories, logs and link captures for values that must not be there",
 		Long: "Search every file at or below each PATH for the canaries, decoding each format and compression that Domicile writes.\n" +
-			"It exits 1 if it finds a canary, does not find a control, or cannot read a file. It names canaries by number, never by value.",
+			"It decrypts personal files with the keys below each PATH, and with those of the nodes that run on this machine.\n" +
+			"It exits 1 if it finds a canary, does not find a control, or cannot read or decrypt a file. It names canaries by number, never by value.",
 		Args: cobra.MinimumNArgs(1),
 		RunE: func(command *cobra.Command, paths []string) error {
 			return runScan(command.OutOrStdout(), options, paths)
@@ -93,6 +94,10 @@ func runScan(output io.Writer, options scanOptions, paths []string) error {
 		leakCount += min(len(result.Paths[i]), 1)
 	}
 	fmt.Fprintf(output, "searched %d files, %d bytes: found %d of %d canaries\n", result.FileCount, result.ByteCount, leakCount, len(canaries))
+	if result.DecryptedFileCount+result.DestroyedKeyFileCount+len(result.MissingKeyPaths) > 0 {
+		fmt.Fprintf(output, "encrypted files: %d decrypted, %d with a destroyed key, %d without a key\n",
+			result.DecryptedFileCount, result.DestroyedKeyFileCount, len(result.MissingKeyPaths))
+	}
 	if leakCount > 0 {
 		err = errors.Join(err, fmt.Errorf("the files hold %d canaries", leakCount))
 	}

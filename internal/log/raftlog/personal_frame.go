@@ -14,8 +14,9 @@ import (
 // No checksum covers the file header, so the seed of a frame's header checksum says whether it is encrypted.
 
 const (
-	encryptedFileMagic       = "DMCENC\x03\x03"
-	encryptedFileHeaderBytes = len(encryptedFileMagic) + len(filecipher.KeyID{})
+	encryptedFileMagic = "DMCENC\x03\x03"
+	// EncryptedFileHeaderBytes is the prefix of a file that ParseKeyID needs.
+	EncryptedFileHeaderBytes = len(encryptedFileMagic) + len(filecipher.KeyID{})
 )
 
 // computeFrameSeed returns the argument segment of the functions that write and parse a frame.
@@ -109,12 +110,15 @@ func (d *directory) hasPlainSegment() bool {
 	})
 }
 
-// ParseKeyID returns the key of the file that starts with data, or false if that is no encrypted personal file.
-func ParseKeyID(data []byte) (_ filecipher.KeyID, isEncrypted bool) {
-	if len(data) < encryptedFileHeaderBytes || !bytes.HasPrefix(data, []byte(encryptedFileMagic)) {
+// ParseKeyID returns the key of the file that has the base name fileName and starts with header, or false if that is no
+// encrypted personal file. A segment file with a damaged header may be one.
+func ParseKeyID(fileName string, header []byte) (_ filecipher.KeyID, mayBeEncrypted bool) {
+	_, isSegment := parseSegmentName(fileName)
+	mayBeEncrypted = bytes.HasPrefix(header, []byte(encryptedFileMagic)) || isSegment && !bytes.HasPrefix(header, []byte(fileMagic))
+	if !mayBeEncrypted || len(header) < EncryptedFileHeaderBytes {
 		return filecipher.KeyID{}, false
 	}
-	return filecipher.KeyID(data[len(encryptedFileMagic):]), true
+	return filecipher.KeyID(header[len(encryptedFileMagic):]), true
 }
 
 // VisitCiphertexts calls visit for the payload of each frame in data, torn ones included. data is the content of an
@@ -124,7 +128,7 @@ func VisitCiphertexts(fileName string, data []byte, visit func(ciphertext []byte
 	if number == 0 {
 		return errors.New("the name of the personal log file does not start with its segment number")
 	}
-	for offset := encryptedFileHeaderBytes; offset < len(data); offset++ {
+	for offset := EncryptedFileHeaderBytes; offset < len(data); offset++ {
 		if payloadBytes, isValid := parseFrameHeader(data[offset:], computeFrameSeed(number, false), offset); isValid {
 			end := min(offset+frameHeaderBytes+payloadBytes, len(data))
 			visit(data[offset+frameHeaderBytes : end])

@@ -2,7 +2,8 @@
 //
 // Every file is searched as it is. That covers log segments, the personal store, backups, text logs and link
 // captures, none of which compresses or splits a value. Pebble's tables and manifests do, and are also
-// decoded. Files are found by listing directories, so obsolete, unfinished and set-aside ones count too.
+// decoded. Encrypted personal files are also decrypted, with the keys in the scanned files and those of running nodes.
+// Files are found by listing directories, so obsolete, unfinished and set-aside ones count too.
 package audit
 
 import (
@@ -28,6 +29,9 @@ type Result struct {
 	Paths     [][]string
 	FileCount int
 	ByteCount int64
+	// These divide the encrypted files. Only the first kind has been searched in plain form.
+	DecryptedFileCount, DestroyedKeyFileCount int
+	MissingKeyPaths                           []string
 }
 
 type scanner struct {
@@ -38,10 +42,12 @@ type scanner struct {
 	isVisited       map[string]bool
 	directories     []string
 	hasVanishedFile bool
+	keyRing         keyRing
+	queuedFiles     []encryptedFile
 }
 
 // Scan searches the files at or below roots for each of canaries. The nodes may be running. It fails if a
-// file cannot be read or decoded, since finding nothing would then prove nothing.
+// file cannot be read, decoded or decrypted, since finding nothing would then prove nothing.
 func Scan(roots, canaries []string) (Result, error) {
 	m, err := newMatcher(canaries)
 	if err != nil {
@@ -52,7 +58,7 @@ func Scan(roots, canaries []string) (Result, error) {
 			return Result{}, err
 		}
 	}
-	s := &scanner{Result: Result{Paths: make([][]string, len(canaries))}, matcher: m, isVisited: map[string]bool{}}
+	s := &scanner{Result: Result{Paths: make([][]string, len(canaries))}, matcher: m, isVisited: map[string]bool{}, keyRing: newKeyRing()}
 	s.boundaries = partBoundaries{edgeBytes: m.getMaxLength(), before: map[string][]partEdge{}, after: map[string][]partEdge{}}
 	// The contents of a file that vanishes may have moved to one that the pass did not list.
 	for pass := 0; pass == 0 || s.hasVanishedFile && pass < maxPassCount; pass++ {
@@ -63,9 +69,10 @@ func Scan(roots, canaries []string) (Result, error) {
 		for _, root := range roots {
 			err = errors.Join(err, s.scanPath(root))
 		}
+		err = errors.Join(err, s.searchQueuedFiles())
 	}
 	s.boundaries.visitAll(s.searchData)
-	return s.Result, err
+	return s.Result, errors.Join(err, s.checkMissingKeys())
 }
 
 // scanPath follows symbolic links, with which an operator may have put a directory on another disk.
@@ -124,8 +131,10 @@ func (s *scanner) scanFile(path string) error {
 	default:
 		err = s.searchPlainFile(path, search)
 	}
-	s.FileCount++
-	return err
+	if s.FileCount++; err != nil {
+		return err
+	}
+	return s.classifyFile(path)
 }
 
 func (s *scanner) searchEncodedFile(path string, decode func(data []byte, visit func([]byte)) error, search func([]byte)) error {
