@@ -30,7 +30,7 @@ type checkFlags struct {
 
 func newCheckCommand() *cobra.Command {
 	f := checkFlags{settings: devcluster.NewDefaultSettings()}
-	f.settings.Capture = true
+	f.settings.Capture, f.settings.KeepsEncryption = true, true
 	command := &cobra.Command{
 		Use:   "check",
 		Short: "Run clients on a temporary cluster while nodes fail, and check what they saw",

@@ -17,11 +17,13 @@ import (
 
 const (
 	formatVersion = 1
-	lockFileName  = "personal-keys.lock"
+	// FileName is the key file in the directory of a virtual node.
+	FileName     = "personal-keys"
+	lockFileName = FileName + ".lock"
 )
 
 // fileNames are two copies of the keyFile, so that one corrupt file loses no key.
-var fileNames = [...]string{"personal-keys", "personal-keys.copy"}
+var fileNames = [...]string{FileName, FileName + ".copy"}
 
 // keyBytes is a filecipher.Key that can be encoded.
 type keyBytes [len(filecipher.Key{})]byte

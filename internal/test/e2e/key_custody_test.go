@@ -36,7 +36,7 @@ func startKeyCluster(t *testing.T, settings devcluster.Settings) purgeCluster {
 func (c purgeCluster) readKeyFile(selector string) (own filecipher.KeyID, keys []filecipher.Key) {
 	waitUntil(c.t, "the key file of "+selector+" is readable", func() bool {
 		var err error
-		own, keys, err = keycustody.ReadKeyFile(filepath.Join(c.GetNode(selector).DataDirectory, "personal-keys"))
+		own, keys, err = keycustody.ReadKeyFile(filepath.Join(c.GetNode(selector).DataDirectory, keycustody.FileName))
 		return err == nil
 	})
 	return own, keys

@@ -1,6 +1,12 @@
 package check
 
 import (
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/tools/audit"
 	"github.com/domicile-db/domicile/internal/tools/check/history"
 	"github.com/domicile-db/domicile/internal/tools/check/verify"
@@ -18,12 +24,28 @@ func listForeignCanaries(manifest *devcluster.Manifest, node devcluster.Node) []
 	return canaries
 }
 
+// scanWithKeys searches root, and decrypts its files with the keys that the disks of all nodes hold.
+func scanWithKeys(manifest *devcluster.Manifest, root string, canaries ...string) (audit.Result, error) {
+	roots := []string{root}
+	for _, node := range manifest.Nodes {
+		// Glob fails only for a malformed pattern. A subdirectory is that of a virtual node.
+		for _, subdirectory := range []string{"", "*"} {
+			names, _ := fs.Glob(os.DirFS(node.DataDirectory), filepath.Join(subdirectory, keycustody.FileName))
+			for _, name := range names {
+				roots = append(roots, filepath.Join(node.DataDirectory, name))
+			}
+		}
+	}
+	return audit.Scan(roots, canaries)
+}
+
 // checkCanaries searches the files of a stopped cluster for personal values outside their home. A
 // search that could find nothing would prove nothing, so it must also find each region's own values on
 // its nodes, and a shared value on every node and on the links.
 func checkCanaries(report verify.Report, manifest *devcluster.Manifest, captureDirectory string) {
 	search := func(root, text string, isExpected bool) {
-		switch paths, err := audit.ListFilesWith(root, text); {
+		result, err := scanWithKeys(manifest, root, text)
+		switch paths := slices.Concat(result.Paths...); {
 		case err != nil:
 			report.CheckNoError(verify.Residency, "search "+root, err)
 		case isExpected:
@@ -44,8 +66,8 @@ func checkCanaries(report verify.Report, manifest *devcluster.Manifest, captureD
 		isFound := false
 		for _, node := range manifest.Nodes {
 			if node.Region == home && !isFound {
-				paths, _ := audit.ListFilesWith(node.DataDirectory, history.CanaryPrefix+home+"-")
-				isFound = len(paths) > 0
+				result, _ := scanWithKeys(manifest, node.DataDirectory, history.CanaryPrefix+home+"-")
+				isFound = len(slices.Concat(result.Paths...)) > 0
 			}
 		}
 		report.Check(verify.Residency, isFound, "the search is not valid: it found no personal value of %s in its home", home)

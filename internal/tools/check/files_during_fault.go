@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/tools/audit"
 	"github.com/domicile-db/domicile/internal/tools/check/fault"
 	"github.com/domicile-db/domicile/internal/tools/check/verify"
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -44,7 +43,7 @@ func searchRunningNodes(report verify.Report, manifest *devcluster.Manifest, f f
 		}
 		canaries := slices.Concat(foreign, purged)
 		// A fault may have made a file undecodable. The final search reports such errors.
-		result, _ := audit.Scan([]string{node.DataDirectory}, canaries)
+		result, _ := scanWithKeys(manifest, node.DataDirectory, canaries...)
 		for i, paths := range result.Paths {
 			promise := verify.Residency
 			if i >= len(foreign) {

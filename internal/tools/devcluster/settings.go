@@ -37,8 +37,10 @@ type Settings struct {
 	NodesPerZone int        `json:"nodes_per_zone"`
 	BasePort     int        `json:"base_port"`
 	RTT          RTTProfile `json:"rtt"`
-	// Capture records the traffic between regions, and disables the compression of the nodes' files.
+	// Capture records the traffic between regions, and disables the compression and encryption of the nodes' files.
 	Capture bool `json:"capture"`
+	// KeepsEncryption exempts the encryption from Capture.
+	KeepsEncryption bool `json:"keep_encryption,omitempty"`
 	// Secure enables TLS and authentication on every port of the nodes.
 	Secure bool `json:"secure,omitempty"`
 	// Partitions is the number of log partitions of each home.
@@ -165,7 +167,7 @@ func newNodeEntry(directory, name, region, zone string, getAddress func(portKind
 func (s Settings) buildConfig(directory string) *config.Cluster {
 	cluster := &config.Cluster{
 		Version: config.FormatVersion, Regions: s.Regions, PartitionsPerHome: s.Partitions,
-		DisableCompression: s.Capture, DisableEncryption: s.Capture, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
+		DisableCompression: s.Capture, DisableEncryption: s.Capture && !s.KeepsEncryption, CheckpointIntervalMS: int(s.CheckpointInterval.Milliseconds()),
 		LogRetentionS:           int32(s.LogRetention / time.Second),
 		PurgeDeadlineS:          int32(s.PurgeDeadline / time.Second),
 		VirtualNodesPerZone:     s.VirtualNodesPerZone,
