@@ -67,7 +67,8 @@ func canDetour(kind message.Kind) bool {
 	switch kind {
 	case message.Submit, message.SubmitWithCopies, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
 		message.FrontiersRequest, message.FrontiersReply, message.Reservation, message.ValuesTooLarge, message.ZoneClockProbe, message.ZoneClockReply,
-		message.ErasurePrepareRequest, message.ErasureRecordRequest, message.ErasureRecordReply, message.TransactionStatusRequest, message.TransactionStatusReply:
+		message.ErasurePrepareRequest, message.ErasureRecordRequest, message.ErasureRecordReply, message.TransactionStatusRequest, message.TransactionStatusReply,
+		message.KeyRequest, message.KeyReply:
 		return true
 	default:
 		return false

@@ -102,7 +102,7 @@ func (m *machine) describeRecord(r *request) reply {
 	if record == nil {
 		return reply{header: r.header, Epoch: epoch, IsCurrent: r.Epoch > epoch}
 	}
-	answer := reply{header: r.header, State: keyStored, Epoch: epoch, IsCurrent: record == current, IsExternal: record.IsExternal}
+	answer := reply{header: r.header, State: keyStored, KeyEpoch: record.Epoch, Epoch: epoch, IsCurrent: record == current, IsExternal: record.IsExternal}
 	if record.Key == nil {
 		answer.State = keyDestroyed
 	}

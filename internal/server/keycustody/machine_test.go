@@ -157,3 +157,26 @@ func TestDisksThatReturnAfterEmptyOnesGetTheirKeys(t *testing.T) {
 	requireHealthy(t, c)
 	require.Equal(t, original.Own.ID, owner.file.Own.ID)
 }
+
+func TestOldDiskOfADestroyedKeyRejoins(t *testing.T) {
+	for _, hasLocalCopy := range []bool{true, false} {
+		c := newTestCluster(1)
+		owner := c.nodes[0]
+		owner.hasPlainFiles, owner.isLagging = hasLocalCopy, true
+		c.runFor(5 * time.Second)
+		oldDisk := owner.file
+		owner.hasPlainFiles = false
+		c.runFor(5 * time.Second)
+		owner.machine = nil
+		c.runFor(testDeadline)
+		require.True(t, c.isReportedKeyless(owner))
+		owner.startProcess()
+		c.runFor(5 * time.Second)
+
+		owner.file, c.nodes[3].machine = oldDisk, nil
+		owner.startProcess()
+		c.runFor(5 * time.Second)
+		require.True(t, c.canReplicate(owner, c.nodes[1]), "hasLocalCopy=%t", hasLocalCopy)
+		require.NoError(t, c.err)
+	}
+}

@@ -91,7 +91,9 @@ func (m *machine) receiveOwnReply(p *peer, r *reply) {
 	}
 	// The holder knows a later epoch if the node has had another disk, or has returned to an older copy of this one.
 	isOutdated := r.State == keyStored && (r.Epoch > own.Epoch || r.Epoch == own.Epoch && !r.IsCurrent)
-	if m.key != nil && (isOutdated || r.Fence != 0 && r.Fence != p.answeredFence) {
+	// Such a copy may also have the key that a sibling has destroyed since.
+	isRefused := p.isSibling && r.State == keyDestroyed && r.KeyEpoch >= own.Epoch
+	if m.key != nil && (isOutdated || isRefused || r.Fence != 0 && r.Fence != p.answeredFence) {
 		own.Epoch, p.answeredFence, m.isDirty = max(own.Epoch, r.Epoch)+1, r.Fence, true
 		m.scheduleRequests()
 	}
@@ -111,7 +113,7 @@ func (m *machine) mayReplaceKey() bool {
 		return hasReply(func(p *peer) bool { return p.reply.State == keyDestroyed })
 	}
 	if !hasReply(func(p *peer) bool {
-		return p.reply.State == keyDestroyed && p.reply.IsCurrent && p.reply.Epoch >= m.file.Own.Epoch
+		return p.reply.State == keyDestroyed && p.reply.KeyEpoch >= m.file.Own.Epoch
 	}) {
 		return false
 	}

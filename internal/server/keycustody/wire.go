@@ -45,8 +45,9 @@ const (
 // reply describes a holder's durable record of header.KeyID.
 type reply struct {
 	header
-	State keyState `json:"state"`
-	// Epoch is the highest of all records of the owner. IsCurrent means that no other key has reached the epoch of this one.
+	State    keyState `json:"state"`
+	KeyEpoch uint64   `json:"key_epoch"`
+	// Epoch is the highest of all records of the owner. IsCurrent means that no other key has reached KeyEpoch.
 	Epoch      uint64 `json:"epoch"`
 	IsCurrent  bool   `json:"current,omitempty"`
 	IsExternal bool   `json:"external,omitempty"`

@@ -21,8 +21,12 @@ import (
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
-// keyWaitLogInterval is the time between two warnings of a node that cannot get its key.
-const keyWaitLogInterval = 10 * time.Second
+const (
+	// keyWaitLogInterval is the time between two warnings of a node that cannot get its key.
+	keyWaitLogInterval = 10 * time.Second
+	// barrierTimeout ends the wait for a read index if the node has stopped meanwhile.
+	barrierTimeout = time.Second
+)
 
 // openKeyCustody leaves n.keys nil if the cluster does not encrypt its files.
 func (n *node) openKeyCustody() (err error) {
@@ -52,7 +56,7 @@ func (n *node) hasPlainFiles() bool {
 func (n *node) runWithKey(ctx context.Context) error {
 	custodyCtx, stopCustody := context.WithCancel(context.WithoutCancel(ctx))
 	group, ctx := errgroup.WithContext(ctx)
-	group.Go(func() error { return n.keys.Run(custodyCtx, n.transport.Send, n.hasPlainFiles) })
+	group.Go(func() error { return n.keys.Run(custodyCtx, n.sendKeyMessage, n.hasPlainFiles) })
 	group.Go(func() error {
 		if n.keys.WaitForLeaseExpiry(custodyCtx) {
 			// The log may be on a stalled disk.
@@ -73,6 +77,15 @@ func (n *node) runWithKey(ctx context.Context) error {
 		return n.runParts(ctx)
 	})
 	return group.Wait()
+}
+
+// sendKeyMessage sends m directly as well as by a detour, because a node that waits for its key has no router.
+func (n *node) sendKeyMessage(m message.Message) {
+	if n.transport.Send(m); n.isAssembled.Load() {
+		if detour := n.router.RouteMessage(m); detour.To != m.To {
+			n.transport.Send(detour)
+		}
+	}
 }
 
 func (n *node) deliverToKeyCustody(m message.Message) {
@@ -138,7 +151,12 @@ func (n *node) FindBarrier() txn.Seal {
 	}
 	home, result := n.topology.GetLocation(n.self).Region, make(chan readclient.ReadIndex, 1)
 	n.reads.RequestIndex(executor.ReadClock(), txn.NewHomeSet(home), func(index readclient.ReadIndex) { result <- index })
-	index := <-result
+	var index readclient.ReadIndex
+	select {
+	case index = <-result:
+	case <-time.After(barrierTimeout):
+		return txn.Seal{}
+	}
 	extents, err := n.logs.ListExtents()
 	if index == nil || err != nil {
 		return txn.Seal{}

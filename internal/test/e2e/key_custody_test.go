@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"bytes"
+	"fmt"
 	"io/fs"
 	"os"
 	"path/filepath"
@@ -143,4 +144,19 @@ func TestLastCopyOfAValueOutlastsThePurgeDeadline(t *testing.T) {
 	recoverOnceReady(t, c.Cluster, "is on eu-c-1")
 	waitUntilHealthy(t, c.GetNode("eu-b"))
 	connect(t, c.Cluster, "eu-b").requireRows("canary-1-name", "SELECT name FROM people WHERE home = 'eu' AND id = 1")
+}
+
+func TestNodeRestartsWhileItsLinkToOneZoneIsCut(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{})
+	// One of the three cuts separates the restarted node from the leader of the home's log.
+	for index, zone := range euZones {
+		require.NoError(t, c.Cut(t.Context(), zone, euZones[(index+1)%len(euZones)]))
+		applyFault(t, c.Kill, zone)
+		applyFault(t, c.Start, zone)
+		waitUntilHealthy(t, c.GetNode(zone))
+		connect(t, c.Cluster, zone).query(fmt.Sprintf("INSERT INTO people VALUES ('eu', %d, 'Ada', NULL, 0)", index+1))
+		require.NoError(t, c.Heal(t.Context()))
+		require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
+	}
 }
