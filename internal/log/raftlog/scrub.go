@@ -3,15 +3,17 @@ package raftlog
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"slices"
+	"strings"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"github.com/domicile-db/domicile/internal/base/filesync"
 )
 
-// scrubbedFileName is the next version of a personal file, until it is durable. Open deletes it.
-const scrubbedFileName = "scrubbed.tmp"
+// scrubbedFileSuffix follows the segment number in the name of the next version of a personal file, until it is durable. Open deletes it.
+const scrubbedFileSuffix = "scrubbed.tmp"
 
 // Scrubber returns the personal section that an entry should have. It must not be empty, or longer than the entry's.
 type Scrubber func(Entry) ([]byte, error)
@@ -115,7 +117,7 @@ func (s *Store) isPurgedFrame(g *segment, payload []byte, offset int) bool {
 }
 
 func (d *directory) replaceSegment(number uint32, data []byte) error {
-	path := d.fs.PathJoin(d.path, scrubbedFileName)
+	path := d.fs.PathJoin(d.path, fmt.Sprintf("%d.%s", number, scrubbedFileSuffix))
 	file, err := d.fs.Create(path, vfs.WriteCategoryUnspecified)
 	if err != nil {
 		return err
@@ -129,5 +131,11 @@ func (d *directory) replaceSegment(number uint32, data []byte) error {
 }
 
 func (d *directory) removeScrubbedFile() error {
-	return errors.Join(d.fs.RemoveAll(d.fs.PathJoin(d.path, scrubbedFileName)), filesync.SyncDirectory(d.fs, d.path))
+	names, err := d.fs.List(d.path)
+	for _, name := range names {
+		if strings.HasSuffix(name, scrubbedFileSuffix) {
+			err = errors.Join(err, d.fs.Remove(d.fs.PathJoin(d.path, name)))
+		}
+	}
+	return errors.Join(err, filesync.SyncDirectory(d.fs, d.path))
 }

@@ -57,6 +57,20 @@ func (c purgeCluster) listKeyHolders(id filecipher.KeyID) (names []string) {
 	return names
 }
 
+// findCipher returns the cipher of a stopped node, from the key files beside its data directory, or nil if it has no key.
+func findCipher(t *testing.T, node devcluster.Node) *filecipher.Cipher {
+	id, _, _ := keycustody.ReadKeyFile(filepath.Join(node.DataDirectory, keycustody.FileName))
+	paths, err := filepath.Glob(filepath.Join(node.DataDirectory, "..", "*", keycustody.FileName))
+	require.NoError(t, err)
+	for _, path := range paths {
+		_, keys, _ := keycustody.ReadKeyFile(path)
+		if index := slices.IndexFunc(keys, func(key filecipher.Key) bool { return key.GetID() == id }); index >= 0 {
+			return filecipher.New(keys[index])
+		}
+	}
+	return nil
+}
+
 func requireNoPlainCanary(t *testing.T, node devcluster.Node) {
 	require.NoError(t, filepath.WalkDir(node.DataDirectory, func(path string, _ fs.DirEntry, _ error) error {
 		content, _ := os.ReadFile(path) // a directory or a deleted file has none

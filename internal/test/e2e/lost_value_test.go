@@ -18,7 +18,7 @@ import (
 // It removes those that contain "omitted" together with their entries, and stores txn.LostValue for those that contain "marked".
 // The node scans its rows for missing values at its start only if isScanned is set.
 func emptyStoredValues(t *testing.T, node devcluster.Node, isScanned bool, isSelected func(value []byte) bool) {
-	store, err := storage.Open(storage.Options{Directory: node.DataDirectory})
+	store, err := storage.Open(storage.Options{Directory: node.DataDirectory, Cipher: findCipher(t, node)})
 	require.NoError(t, err)
 	checkpoint := storage.Checkpoint{HasAllValues: !isScanned}
 	checkpoint.State, checkpoint.PersonalState, err = store.LoadState()

@@ -62,7 +62,7 @@ func (c purgeCluster) insertPerson(id int, nodes ...string) (canaries []string) 
 // findCanaries returns the files of a node that hold any of canaries.
 func (c purgeCluster) findCanaries(selector string, canaries ...string) []string {
 	node := c.GetNode(selector)
-	result, err := audit.Scan([]string{node.DataDirectory, node.LogFile}, canaries)
+	result, err := audit.Scan(append(c.ReadManifest().ListKeyFiles(), node.DataDirectory, node.LogFile), canaries)
 	require.NoError(c.t, err)
 	return slices.Concat(result.Paths...)
 }
@@ -201,7 +201,8 @@ func TestNodeThatMissesTheDeadlineIsReportedAndPurgesBeforeItServes(t *testing.T
 // The cut leaves a transaction in doubt that has read subject 1, and keeps eu's log from being truncated.
 func TestCutOffRegionPurgesAroundATransactionInDoubt(t *testing.T) {
 	t.Parallel()
-	c := startPurgeCluster(t, "eu", "us")
+	// Capture disables the encryption, with which a node that restarts alone would wait for its key.
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, PurgeDeadline: purgeDeadline, Capture: true}}))
 	foreign := connect(t, c.Cluster, "us-a")
 	foreign.continueSession(c.writer)
 	foreign.query("INSERT INTO people VALUES ('us', 1, 'foreign', NULL, 0)")

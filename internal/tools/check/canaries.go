@@ -1,12 +1,8 @@
 package check
 
 import (
-	"io/fs"
-	"os"
-	"path/filepath"
 	"slices"
 
-	"github.com/domicile-db/domicile/internal/server/keycustody"
 	"github.com/domicile-db/domicile/internal/tools/audit"
 	"github.com/domicile-db/domicile/internal/tools/check/history"
 	"github.com/domicile-db/domicile/internal/tools/check/verify"
@@ -26,17 +22,7 @@ func listForeignCanaries(manifest *devcluster.Manifest, node devcluster.Node) []
 
 // scanWithKeys searches root, and decrypts its files with the keys that the disks of all nodes hold.
 func scanWithKeys(manifest *devcluster.Manifest, root string, canaries ...string) (audit.Result, error) {
-	roots := []string{root}
-	for _, node := range manifest.Nodes {
-		// Glob fails only for a malformed pattern. A subdirectory is that of a virtual node.
-		for _, subdirectory := range []string{"", "*"} {
-			names, _ := fs.Glob(os.DirFS(node.DataDirectory), filepath.Join(subdirectory, keycustody.FileName))
-			for _, name := range names {
-				roots = append(roots, filepath.Join(node.DataDirectory, name))
-			}
-		}
-	}
-	return audit.Scan(roots, canaries)
+	return audit.Scan(append(manifest.ListKeyFiles(), root), canaries)
 }
 
 // checkCanaries searches the files of a stopped cluster for personal values outside their home. A
