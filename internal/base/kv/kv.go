@@ -15,7 +15,7 @@ import (
 var ErrStaleGuess = errors.New("execution differs from reconnaissance")
 
 // Flags modify a read.
-type Flags uint8
+type Flags uint16
 
 const (
 	// ForWrite declares that the key may be written, whether or not this execution does so. It
@@ -40,6 +40,8 @@ const (
 	// WithDeletions makes Scan also visit, with a nil row, each key that the transaction's own writes hide, so that the
 	// caller can charge for passing it.
 	WithDeletions
+	// AtBarrier makes a Get with ForErasureCheck read at the erasure barrier.
+	AtBarrier
 )
 
 // Store is one transaction's view of the data, its own writes included. Keys and rows are immutable

@@ -118,6 +118,9 @@ func (src *source) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 	if flags&kv.ForErasureCheck != 0 && (src.snapshot == nil || !request.Position.Less(request.Barrier.GetLastPosition())) {
 		return nil, nil
 	}
+	if flags&kv.AtBarrier != 0 {
+		request.Position = request.Barrier.GetLastPosition()
+	}
 	if flags&kv.ExpectAbsent != 0 && src.pages.isAbsent(src.session.gateway.getOwner(key), &request) {
 		// An observation is better than an assumption.
 		flags &^= kv.ExpectAbsent

@@ -159,6 +159,11 @@ func (t *Table) erasePersonalEntries(ctx *eval.Context, stored Stored) error {
 			continue
 		}
 		if bucket, hasEntry := x.getBucket(stored.Row); hasEntry {
+			if !ctx.IsBeforeVersion3 {
+				if err := putRow(ctx, x.buildBucketKey(stored.Key.GetHome(), lastErasureElement), row.Row{}.AppendInt(int64(ctx.Now))); err != nil {
+					return err
+				}
+			}
 			if err := ctx.Store.Erase(txn.NewPrefixSpan(x.buildPersonalEntryKey(bucket, stored.Key))); err != nil {
 				return err
 			}

@@ -51,6 +51,9 @@ func (x *index) startSearch(ctx *eval.Context, home txn.Home, elements []value.V
 	if hasSecret, err := s.findSecret(createsSecret); !hasSecret || err != nil {
 		return nil, err
 	}
+	if err := s.checkNoLaterErasure(); err != nil {
+		return nil, err
+	}
 	bucket, err := s.computeOnHash(bucketSite, nil, func(hash []byte) (eval.Outcome, error) {
 		return eval.Outcome{Disclosed: value.NewInt(int64(binary.BigEndian.Uint16(hash)))}, nil
 	})
@@ -221,4 +224,23 @@ func (s *personalSearch) scanBucket(bucketKey txn.Key, expectedVersion row.Row, 
 		err = kv.ErrStaleGuess
 	}
 	return rowKey, err
+}
+
+// lastErasureElement names the row of an index that holds the time of the last erasure of an entry.
+const lastErasureElement = -2
+
+// checkNoLaterErasure returns 40001, whatever the searched value, if an erasure has reached the index since the snapshot.
+func (s *personalSearch) checkNoLaterErasure() error {
+	if s.ctx.Mode == eval.Replay {
+		return nil
+	}
+	key := s.index.buildBucketKey(s.secretKey.GetHome(), lastErasureElement)
+	latest, err := s.ctx.Store.Get(key, kv.Untracked|kv.WithPersonal|kv.ForErasureCheck|kv.AtBarrier)
+	if latest == nil || err != nil {
+		return err
+	}
+	if seen, err := s.ctx.Store.Get(key, kv.Untracked); err != nil || bytes.Equal(seen, latest) {
+		return err
+	}
+	return eval.NewErasedError()
 }
