@@ -15,7 +15,7 @@ var systemRoutines []plpgsql.SystemRoutine
 
 func init() {
 	systemRoutines = slices.Concat(tableRoutines, backupRoutines, erasureRoutines, idempotencyRoutines, deferralRoutines, schemaChangeRoutines, sequenceRoutines, savepointRoutines, residencyRoutines,
-		[]plpgsql.SystemRoutine{deleteExpiredRoutine, advisoryLockRoutine, lockExpiryRoutine, lockWaitRoutine, lockFenceRoutine, lockFenceCheckRoutine, roleQueryRoutine, placementRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
+		[]plpgsql.SystemRoutine{erasureStepRoutine, deleteExpiredRoutine, advisoryLockRoutine, lockExpiryRoutine, lockWaitRoutine, lockFenceRoutine, lockFenceCheckRoutine, roleQueryRoutine, placementRoutine, transactionStatusRoutine, deferredCallsView, disclosuresView})
 }
 
 // These routines find their table when they run, in the catalog of the transaction's

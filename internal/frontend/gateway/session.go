@@ -268,6 +268,9 @@ func (s *session) executeWhole(calls []Call) ([]*sql.Result, error) {
 	t := s.newTransaction()
 	t.calls, t.bound, t.isGlobal = calls, make([]*sql.Call, len(calls)), isGlobal
 	results, err := s.writeOnce(&t)
+	if err = s.shrinkErasure(calls, err); errors.Is(err, errMayWrite) {
+		return nil, err
+	}
 	if err != nil && len(results) == 0 {
 		return s.addEarlierResults(&t, calls, err)
 	}
