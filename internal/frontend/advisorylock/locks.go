@@ -94,7 +94,7 @@ func hashKey(arguments []value.Value) sql.LockName {
 		key = binary.BigEndian.AppendUint64(key, uint64(argument.GetInt()))
 	}
 	hash := sha256.Sum256(key)
-	return sql.LockName{High: int64(binary.BigEndian.Uint64(hash[:])), Low: int64(binary.BigEndian.Uint64(hash[8:]))}
+	return sql.LockName{High: int64(binary.BigEndian.Uint16(hash[:]))} // about 150,000 numbers of 10 digits share a name
 }
 
 // RunFunction runs one of the functions whose names contain "advisory". Unless apply is nil, the caller must call it to
