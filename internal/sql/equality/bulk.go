@@ -38,7 +38,9 @@ func (m numberMatches) markRepetitions(matches []Match, statements []Statement, 
 		if class.isEmbedded {
 			sharedCount = countSharedWords(statements)
 		}
-		if !exceedsExpectedCount(len(indexesByKey), sharedCount*float64(len(numbers))*estimateMatchChance(numbers)) {
+		const maxChanceOfOneMatch = 0.1
+		expectedCount := sharedCount * float64(len(numbers)) * estimateMatchChance(numbers)
+		if expectedCount > maxChanceOfOneMatch && !exceedsExpectedCount(len(indexesByKey), expectedCount) {
 			continue
 		}
 		for _, indexes := range indexesByKey {
