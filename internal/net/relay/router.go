@@ -62,7 +62,7 @@ func NewRouter(self txn.NodeID, topology *placement.Topology, send message.Sende
 }
 
 // canDetour reports whether messages of kind may take a detour. The global log's Raft messages need
-// none, because its leader keeps a quorum without one region.
+// none between regions, because its leader keeps a quorum without one region.
 func canDetour(kind message.Kind) bool {
 	switch kind {
 	case message.Submit, message.SubmitWithCopies, message.Certify, message.Progress, message.ClockProbe, message.ClockReply, message.RegionObservation,
@@ -73,6 +73,13 @@ func canDetour(kind message.Kind) bool {
 	default:
 		return false
 	}
+}
+
+// canDetourInRegion reports whether a message of kind may take a detour because both its ends are in this region. A purge
+// is confirmed only once every log replica of the region has reached the erasure.
+func (r *Router) canDetourInRegion(kind message.Kind, from, to txn.NodeID) bool {
+	isRegionalKind := kind == message.Raft || kind == message.PurgeReport || kind == message.ReferenceQuery || kind == message.ReferenceReply
+	return isRegionalKind && r.isInRegion(from) && r.isInRegion(to)
 }
 
 // isMirrorKind reports whether messages of kind between two regions belong to a mirror's subscription. Only the leader
@@ -86,7 +93,7 @@ func (r *Router) Send(m message.Message) { r.send(r.RouteMessage(m)) }
 
 // RouteMessage returns the message that Send passes to the transport for m.
 func (r *Router) RouteMessage(m message.Message) message.Message {
-	if (canDetour(m.Kind) || isMirrorKind(m.Kind) && !r.isInRegion(m.To)) && r.mayCarry(m, r.topology.GetLocation(m.To)) {
+	if (canDetour(m.Kind) || r.canDetourInRegion(m.Kind, r.self, m.To) || isMirrorKind(m.Kind) && !r.isInRegion(m.To)) && r.mayCarry(m, r.topology.GetLocation(m.To)) {
 		return r.buildDetour(m, r.selectVia(m))
 	}
 	return m
@@ -116,7 +123,7 @@ func (r *Router) isInRegion(node txn.NodeID) bool {
 func (r *Router) selectVia(m message.Message) txn.NodeID {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
-	if via := r.useNodePathLocked(m.To); via != 0 || !canDetour(m.Kind) {
+	if via := r.useNodePathLocked(m.To); via != 0 || isMirrorKind(m.Kind) {
 		return via
 	}
 	destination := r.topology.GetLocation(m.To)
@@ -245,7 +252,8 @@ func (r *Router) receiveDetour(m message.Message, deliver func(message.Message))
 	switch {
 	case reader.Err() != nil:
 		return reader.Err()
-	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !isRelayedKind || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))):
+	case min(origin, destination) == 0 || max(origin, destination) > nodeCount || !r.mayCarry(m, r.topology.GetLocation(txn.NodeID(destination))),
+		!isRelayedKind && !r.canDetourInRegion(kind, txn.NodeID(origin), txn.NodeID(destination)):
 		return fmt.Errorf("a message of kind %d from node %d to node %d cannot take a detour", kind, origin, destination)
 	case txn.NodeID(destination) == r.self && r.isInRegion(txn.NodeID(origin)) && !r.isInRegion(m.From):
 		// The transport has verified only m.From, so a node abroad must not speak for one of this region.

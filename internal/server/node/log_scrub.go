@@ -47,7 +47,7 @@ func (n *node) initializeScrub() {
 		n.logger.Warn("failed to read the write reports", "error", err)
 	}
 	n.scrub.queries = purge.NewCheckpointQueries(purge.QueryConfig{
-		Topology: n.topology, Send: n.transport.Send, Timeout: n.getPurgeDeadline().GetMaxAbsence(), ScanCheckpoint: n.scanCheckpoint,
+		Topology: n.topology, Send: n.router.Send, Timeout: n.getPurgeDeadline().GetMaxAbsence(), ScanCheckpoint: n.scanCheckpoint,
 		IsSilent: func(node txn.NodeID) bool { return n.purge.IsSilent(executor.ReadClock(), node) }, ReadFrontier: n.readHomeFrontier,
 	})
 }

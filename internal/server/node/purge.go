@@ -28,7 +28,7 @@ func (n *node) chooseSegmentAge() time.Duration {
 // newPurgeTracker needs the executor and the logs.
 func (n *node) newPurgeTracker(registry *prometheus.Registry) *purge.Tracker {
 	config := purge.Config{
-		Self: n.self, Topology: n.topology, Deadline: n.getPurgeDeadline(), Send: n.transport.Send, Logger: n.logger,
+		Self: n.self, Topology: n.topology, Deadline: n.getPurgeDeadline(), Send: n.router.Send, Logger: n.logger,
 		ReadLocalState: n.readPurgeState, FindOldestCopy: n.gateway.FindOldestCopy,
 		ReadFrontier:      n.readHomeFrontier,
 		RequestCheckpoint: n.requestCheckpoint,

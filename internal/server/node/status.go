@@ -10,7 +10,6 @@ import (
 
 	"github.com/prometheus/client_golang/prometheus"
 	"github.com/prometheus/client_golang/prometheus/promauto"
-	"golang.org/x/sys/unix"
 
 	"github.com/domicile-db/domicile/internal/base/release"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -98,13 +97,6 @@ func maskUnknown[T int | uint64 | float64](value T, isUnknown bool) float64 {
 func getCountGauge(b status.Backlog) float64 { return maskUnknown(b.Count, b.IsUnknown()) }
 
 func getAgeGauge(b status.Backlog) float64 { return maskUnknown(b.OldestSeconds, b.IsUnknown()) }
-
-// measureDisk returns zeros if the file system of the data directory does not answer.
-func (n *node) measureDisk() (availableBytes, capacityBytes uint64) {
-	var disk unix.Statfs_t
-	_ = unix.Statfs(n.own.DataDirectory, &disk)
-	return disk.Bavail * uint64(disk.Bsize), disk.Blocks * uint64(disk.Bsize)
-}
 
 func (n *node) buildReport() status.Report {
 	report := status.Report{
@@ -195,7 +187,7 @@ func (n *node) registerStatusMetrics(registry *prometheus.Registry) {
 		func() float64 { return getCountGauge(n.measureInDoubt()) })
 	addGauge("domicile_oldest_in_doubt_seconds", "Age of the oldest of domicile_in_doubt_transactions, or 0.", nil,
 		func() float64 { return getAgeGauge(n.measureInDoubt()) })
-	addGauge("domicile_disk_available_bytes", "Free space in the file system of the data directory.", nil, func() float64 {
+	addGauge("domicile_disk_available_bytes", "Free space in the fullest file system of the data directory.", nil, func() float64 {
 		availableBytes, capacityBytes := n.measureDisk()
 		return maskUnknown(availableBytes, capacityBytes == 0)
 	})

@@ -29,7 +29,7 @@ type Report struct {
 	UptimeSeconds   float64 `json:"uptime_seconds"`
 	ConnectionCount int     `json:"connections"`
 	LeaderCount     int     `json:"leaders"`
-	// DiskAvailableBytes and DiskCapacityBytes describe the file system of the data directory.
+	// DiskAvailableBytes and DiskCapacityBytes describe the fullest file system of the data directory.
 	DiskAvailableBytes uint64 `json:"disk_available_bytes"`
 	DiskCapacityBytes  uint64 `json:"disk_capacity_bytes"`
 	// Links has one element for each home.

@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -45,6 +46,23 @@ func TestErasuresAndStatusRequestsTakeTheDetourAroundACutLink(t *testing.T) {
 				result, err := session.tryQuery(request.text)
 				return err == nil && result != "pending"
 			})
+		})
+	}
+}
+
+// In two of the three cuts, a follower of the region's log has no direct link to its leader.
+func TestPurgeIsConfirmedAcrossACutLinkBetweenZones(t *testing.T) {
+	t.Parallel()
+	c := startBackupCluster(t, devcluster.Settings{Regions: []string{"eu"}})
+	c.writer.query("CREATE TABLE riders (home region, id bigint, name personal.text, PRIMARY KEY (home, id))")
+	for id, zone := range euZones {
+		require.NoError(t, c.Heal(t.Context()))
+		session := connect(t, c.Cluster, zone)
+		session.query(fmt.Sprintf("INSERT INTO riders VALUES ('eu', %d, 'name')", id))
+		require.NoError(t, c.Cut(t.Context(), euZones[(id+1)%3], euZones[(id+2)%3]))
+		session.query(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id))
+		waitUntil(t, "every erasure is purged", func() bool {
+			return session.query("SELECT count(purged_at) FROM domicile.erasures") == fmt.Sprint(id+1)
 		})
 	}
 }
