@@ -145,6 +145,8 @@ func (e *Engine) ReplayWithInterrupt(c *catalog.Catalog, store kv.Store, program
 		x.encodedResults.PutByte(entryError)
 		failure.Encode(&x.encodedResults)
 		codec.PutList(&x.encodedResults, failure.Notices, (*sqlerr.Error).Encode)
+	} else if global, isGlobal := store.(kv.GlobalStore); isGlobal && !x.IsBeforeVersion3 && global.HasHomedWrites() {
+		return nil, false, kv.ErrStaleGuess // the dry run took another branch
 	}
 	if encodeResults {
 		results = insertGatewayCallCount(slices.Clone(x.encodedResults), x.GatewayCallCount)

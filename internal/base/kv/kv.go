@@ -118,3 +118,10 @@ const (
 	// Ambiguous means that the outcome needs the exact row.
 	Ambiguous
 )
+
+// GlobalStore is the Store of a record in the global log.
+type GlobalStore interface {
+	Store
+	// HasHomedWrites reports whether Put has received a key outside home Global, which the record cannot commit.
+	HasHomedWrites() bool
+}

@@ -108,6 +108,14 @@ func (h *History) StartExecution(batch *txn.Batch, evaluate Evaluator, origin tx
 	return e
 }
 
+// recordStore implements kv.GlobalStore.
+type recordStore struct{ *workspace.Buffer }
+
+func (s recordStore) HasHomedWrites() (isFound bool) {
+	s.VisitWrites(func(write workspace.Write) { isFound = isFound || write.Key.GetHome() != txn.Global })
+	return isFound
+}
+
 // Append executes the next batch of the global log, and returns the result of each record. Only those
 // that origin submitted have Results. The records of an era precede everything else in it.
 func (h *History) Append(batch *txn.Batch, evaluate Evaluator, origin txn.NodeID) ([]Result, error) {
@@ -138,7 +146,7 @@ func (h *History) executeBatch(batch *txn.Batch, evaluate Evaluator, origin txn.
 			continue
 		}
 		result := Result{Record: &record, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
-		store := workspace.NewBuffer(opened.snapshot)
+		store := recordStore{workspace.NewBuffer(opened.snapshot)}
 		result.Results, result.IsCommitted, err = evaluate(opened.snapshot, store, record.Program, record.ID.Origin == origin)
 		if result.IsStale = errors.Is(err, kv.ErrStaleGuess); err != nil && !result.IsStale {
 			return nil, fmt.Errorf("execute global transaction at %v: %w", result.Position, err)
