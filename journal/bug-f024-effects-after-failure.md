@@ -27,7 +27,7 @@
 
 - **Problem:** The publication lies between the snapshot and the commit, so the window for a conflict lasted a whole global write.
 - **Fix:** A dry run that reaches `setval` reserves the rows that it has used, before its snapshot and for up to 3 s. Younger writers wait, as for PostgreSQL's row locks. It releases them at a lock wait, which would otherwise deadlock, and takes none in a cut.
-- **Result:** With the conflicting insert sent between 100 ms before and 500 ms after the transaction, a `setval` stayed after 23505 in 203 of 255 rounds, and now in 1 of 464. From a region 150 ms away it was 178 of 222, and is 53 of 253.
+- **Result:** With the conflicting insert sent between 100 ms before and 500 ms after the transaction, a `setval` stayed after 23505 in 203 of 255 rounds, and now in 8 of 435. From a region 150 ms away it was 178 of 222, and is 63 of 253.
 - **What failed:** Reserving in every dry run. A deferred call first runs one to find its homes, and then waited for its own reservation until it failed for good.
 - **Test:** `TestSetvalPrecedesDrawsUnlocksAndCommit`. The expected failure now waits for a lock, since a short sleep no longer shows the bug.
 - **Cost:** Those writers wait for one global write. After `setval(s, max(id))` beside a write, that can be all inserts into the table.

@@ -108,10 +108,11 @@ func (h *History) StartExecution(batch *txn.Batch, evaluate Evaluator, origin tx
 	return e
 }
 
-// recordStore implements kv.GlobalStore.
-type recordStore struct{ *workspace.Buffer }
+// RecordStore is the store that an Evaluator gets for a global record.
+type RecordStore struct{ *workspace.Buffer }
 
-func (s recordStore) HasHomedWrites() (isFound bool) {
+// HasHomedWrites implements kv.GlobalStore.
+func (s RecordStore) HasHomedWrites() (isFound bool) {
 	s.VisitWrites(func(write workspace.Write) { isFound = isFound || write.Key.GetHome() != txn.Global })
 	return isFound
 }
@@ -146,7 +147,7 @@ func (h *History) executeBatch(batch *txn.Batch, evaluate Evaluator, origin txn.
 			continue
 		}
 		result := Result{Record: &record, Position: txn.Position{Era: batch.Seal.Era, TieBreak: uint64(entry.Index) + 1}}
-		store := recordStore{workspace.NewBuffer(opened.snapshot)}
+		store := RecordStore{workspace.NewBuffer(opened.snapshot)}
 		result.Results, result.IsCommitted, err = evaluate(opened.snapshot, store, record.Program, record.ID.Origin == origin)
 		if result.IsStale = errors.Is(err, kv.ErrStaleGuess); err != nil && !result.IsStale {
 			return nil, fmt.Errorf("execute global transaction at %v: %w", result.Position, err)

@@ -70,7 +70,7 @@ func (s *session) trackPendingWrite(ticket *txnstatus.Ticket) {
 	s.functions.pendingWrites = pending
 	go func() {
 		if answer := g.awaitFinalAnswer(ticket); answer.State == txnstatus.Committed {
-			token = txn.MaxPosition(token, answer.Position)
+			token = txn.MaxPosition(token, g.awaitEffectivePosition(ticket, answer.Position))
 		}
 		pending.Finish(token, previous)
 	}()

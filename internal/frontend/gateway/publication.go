@@ -51,3 +51,14 @@ func (s *session) findEffectivePosition(ticket *txnstatus.Ticket, position txn.P
 	}
 	return schemaSession{s}.FindStageEnd(stage.ID, era.number)
 }
+
+// awaitEffectivePosition returns a position that covers the result of findEffectivePosition, once that is known or the node has stopped.
+func (g *Gateway) awaitEffectivePosition(ticket *txnstatus.Ticket, position txn.Position) txn.Position {
+	for s := newSession(g, &Settings{StatementTimeout: internalTimeout}); ; {
+		s.startCall()
+		if effective, isKnown := s.findEffectivePosition(ticket, position); isKnown || s.sleep(outcomePollInterval) != nil {
+			// A publication may have preceded the first poll.
+			return txn.MaxPosition(txn.MaxPosition(position, effective), txn.Position{Era: g.Executor.GetHomeEra()})
+		}
+	}
+}

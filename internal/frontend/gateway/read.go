@@ -11,6 +11,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
@@ -39,6 +40,8 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			// The new columns beside the old rows may be a state that never existed, so the next snapshot waits.
 			*p = snapshot{}
 			continue
+		} else if s.tryLowerBelowStage(p, era, err) {
+			continue
 		} else if err != nil {
 			s.observe(era.getCatalogPosition())
 			return nil, err
@@ -62,7 +65,7 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			results, newest, err = s.readOnSnapshot(era, p, calls)
 		}
 		switch {
-		case errors.Is(err, errRestart):
+		case errors.Is(err, errRestart), s.tryLowerBelowStage(p, era, err):
 		case errors.Is(err, eval.ErrWriteReached):
 			*p = snapshot{}
 		case sqlerr.HasCode(err, sqlerr.SerializationFailure):
@@ -79,6 +82,24 @@ func (s *session) chooseSnapshotAndRead(p *snapshot, calls []Call) ([]*sql.Resul
 			return nil, err
 		}
 	}
+}
+
+// tryLowerBelowStage moves p below the staged change of era if failure is due to its locks, and a lagging home has held p
+// there although the change has ended. Its rows may have committed in era, so p cannot ignore the locks.
+func (s *session) tryLowerBelowStage(p *snapshot, era *eraState, failure error) bool {
+	g, stage := s.gateway, era.catalog.Stage
+	if stage == nil || p.ceiling == (txn.Position{}) || !catalog.IsLockedError(failure) {
+		return false
+	}
+	// A current home soon passes the end of the change, whose start may be long ago.
+	isAnyHomeLagging := slices.ContainsFunc(slices.Collect(g.Topology.GetHomes().All()), func(home txn.Home) bool {
+		return g.getFrontier(home).Era <= era.number && !g.IsHomeCurrent(home)
+	})
+	if _, hasEnded := (schemaSession{s}).FindStageEnd(stage.ID, era.number); !hasEnded || !isAnyHomeLagging {
+		return false
+	}
+	p.ceiling.Era = era.getCatalogPosition().Era - 1
+	return true
 }
 
 // preparePlans starts an execution of calls in era on p.

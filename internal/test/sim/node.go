@@ -17,7 +17,6 @@ import (
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/txn"
-	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/executor"
 	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
@@ -190,7 +189,7 @@ func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []by
 	results, isCommit, err := n.simulation.evaluateProgram(global, store, encoded, encodeResults)
 	isCorrupt := n.simulation.options.Defect == CorruptExecution && n.region == 1 && xxhash.Sum64(encoded)%100 == 0
 	// Only a global transaction runs on a plain buffer.
-	buffer, isGlobal := store.(*workspace.Buffer)
+	buffer, isGlobal := store.(globallog.RecordStore)
 	if defect := n.simulation.options.Defect; isGlobal && (defect == CorruptGlobalExecution && n.region == 1 || defect == CorruptGlobalReplica && n.id == 8) {
 		err = errors.Join(err, buffer.Put(txn.NewKey(txn.Global, rates).AppendInt(-1), row.Row{}.AppendInt(0)))
 	}
