@@ -68,7 +68,8 @@ type export struct {
 	hasCapturedChanges bool
 	unfilledFields     unfilledFieldFinder
 	// The snapshot's rows through writtenThrough, and those at writtenKeys, need not be written any more.
-	writtenThrough txn.Key
+	// writtenThrough is keyed by home and relation.
+	writtenThrough map[string]txn.Key
 	writtenKeys    map[string]bool
 }
 
@@ -148,7 +149,7 @@ func runExports(ctx context.Context, j *job, b *archive.Backup, exports []*expor
 }
 
 func (a *Agent) newExport() *export {
-	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index, writtenKeys: map[string]bool{}}
+	e := &export{Agent: a, homes: txn.NewHomeSet(a.region), part: a.Topology.GetLocation(a.Self).Index, writtenKeys: map[string]bool{}, writtenThrough: map[string]txn.Key{}}
 	if a.region == 0 {
 		e.homes = e.homes.With(a.Topology.GetWorld())
 	}
@@ -282,7 +283,7 @@ func (e *export) captureChanges(ctx context.Context) (err error) {
 	}
 	e.hasCapturedChanges, e.unfilledFields = true, newUnfilledFieldFinder(e.catalog)
 	e.job.rowCount.Add(int64(len(changed)))
-	return e.writeRowsLocked(changed)
+	return e.writeEarlyRowsLocked(changed)
 }
 
 func (e *export) appendRowsAtSeal(rows []archive.Row, x *executor.Executor, keys []txn.Key) ([]archive.Row, error) {
@@ -318,7 +319,24 @@ func (e *export) writeCatalogLocked() error {
 
 // exportHome writes the rows of the snapshot.
 func (e *export) exportHome(ctx context.Context, home txn.Home) error {
-	for span := getHomeSpan(home); ; {
+	var spans []txn.Span
+	for _, t := range listLinkedTables(e.catalog) {
+		spans = append(spans, txn.NewPrefixSpan(txn.NewKey(home, t.ID)))
+	}
+	remainder := getHomeSpan(home)
+	for _, linked := range slices.SortedFunc(slices.Values(spans), func(a, b txn.Span) int { return bytes.Compare(a.Start, b.Start) }) {
+		spans, remainder.Start = append(spans, txn.Span{Start: remainder.Start, End: linked.Start}), linked.End
+	}
+	for _, span := range slices.DeleteFunc(append(spans, remainder), txn.Span.IsEmpty) {
+		if err := e.exportSpan(ctx, span); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (e *export) exportSpan(ctx context.Context, span txn.Span) error {
+	for {
 		page, err := e.watcher.ScanSnapshot(span, scanPageBytes)
 		if err != nil {
 			return err
@@ -360,7 +378,11 @@ func (e *export) writeQueuedRows() error {
 	}
 	e.segmentMutex.Lock()
 	defer e.segmentMutex.Unlock()
-	e.writtenThrough = e.queued[len(e.queued)-1].Key
+	for i, queued := range e.queued {
+		if prefix := queued.Key[:txn.KeyPrefixLength]; i+1 == len(e.queued) || !bytes.HasPrefix(e.queued[i+1].Key, prefix) {
+			e.writtenThrough[string(prefix)] = queued.Key
+		}
+	}
 	err := e.writeRowsLocked(slices.DeleteFunc(e.queued, func(queued archive.Row) bool { return e.writtenKeys[string(queued.Key)] }))
 	e.queued, e.queuedBytes = e.queued[:0], 0
 	return err

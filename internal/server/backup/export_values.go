@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"errors"
 	"fmt"
 	"slices"
@@ -126,21 +125,17 @@ func (e *export) writeReplacedRowsLocked() error {
 	}
 	var rows []archive.Row
 	for _, key := range keys {
-		page, err := e.watcher.ScanSnapshot(txn.Span{Start: key, End: key.GetSuccessor()}, 1)
+		stored, err := e.readUnwrittenRowLocked(key)
 		if err != nil {
 			return err
 		}
-		if len(page) == 0 || bytes.Compare(key, e.writtenThrough) <= 0 || e.writtenKeys[string(key)] || e.catalog.GetTable(key.GetRelation()) == nil {
+		if stored == nil || e.catalog.GetTable(key.GetRelation()) == nil {
 			e.replaced.TakeReplacedValues(key)
 		} else {
-			rows = append(rows, archive.Row{Key: key, Row: page[0].Row})
+			rows, e.writtenKeys[string(key)] = append(rows, archive.Row{Key: key, Row: stored}), true
 		}
 	}
-	err = e.writeRowsLocked(rows)
-	for _, written := range rows {
-		e.writtenKeys[string(written.Key)] = true
-	}
-	return err
+	return e.writeEarlyRowsLocked(rows)
 }
 
 // flushExportLocked reports whether the running export, if any, has written all values that checkpoints have replaced.

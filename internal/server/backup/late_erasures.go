@@ -29,6 +29,7 @@ func (a *Agent) applyLateErasures(ctx context.Context, j *job) error {
 	if index < 0 || err != nil {
 		return err
 	}
+	err = archive.ErrNoBackup
 	for _, restored := range catalog.SelectBackups(backups, c.GetHistory()[index].BackupTimes) {
 		err = a.useBackup(&Request{Name: restored.Name}, func(b *archive.Backup) error {
 			if b.ID != restored.ID {
@@ -36,13 +37,12 @@ func (a *Agent) applyLateErasures(ctx context.Context, j *job) error {
 			}
 			return a.eraseRestoredValues(ctx, j, b, restoredAt)
 		})
-		if errors.Is(err, archive.ErrNoBackup) {
-			a.Logger.Warn("the restored backup is deleted, so repeat the erasures that its cluster has made since the restore", "backup", restored.Name)
-		} else if err != nil {
-			return err
-		}
 	}
-	return nil
+	if errors.Is(err, archive.ErrNoBackup) {
+		a.Logger.Warn("the restored backup is deleted, so repeat the erasures that its cluster has made since the restore")
+		return nil
+	}
+	return err
 }
 
 func (a *Agent) eraseRestoredValues(ctx context.Context, j *job, b *archive.Backup, restoredAt txn.Time) error {

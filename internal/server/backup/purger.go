@@ -240,7 +240,9 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 		return err
 	}
 	if s := state.subjects; s != nil {
-		if s.hasNewLink || s.lacksOwnerRow && len(names) > len(s.segmentNames) {
+		wasIncomplete := s.isIncomplete
+		s.isIncomplete = state.segments == nil
+		if s.hasNewLink || s.lacksOwnerRow && (len(names) > len(s.segmentNames) || wasIncomplete != s.isIncomplete) {
 			s.hasNewLink, s.lacksOwnerRow, indexes = false, false, nil
 		}
 		if len(names) > len(s.segmentNames) {

@@ -173,3 +173,15 @@ func TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration(t *testing.
 		require.True(t, d.loadCatalog().IsDropped(indexID))
 	}
 }
+
+func TestRowWhoseOwnerRowIsUnwrittenIsNotOwnerless(t *testing.T) {
+	d := newModelDatabase(t)
+	d.requireAllErased(false, "CREATE TABLE riders (id int PRIMARY KEY);"+createOwnedCards, "CREATE TABLE memos (id int PRIMARY KEY REFERENCES cards, body personal.text)",
+		insertRiders, "INSERT INTO cards VALUES (7, 1)", "INSERT INTO memos VALUES (7, 'of rider 1')")
+	d.createBackup()
+	d.requireAllErased(false, "DELETE FROM memos; UPDATE cards SET rider_id = 2", "CALL domicile.erase('riders', 'eu', 2)")
+	b := d.backups[0]
+	b.isIncomplete = true
+	require.NoError(t, b.store.Put(txn.NewKey(0, b.catalog.FindTable("", "cards").ID).AppendInt(7), nil))
+	d.requireAllErased(false)
+}

@@ -20,10 +20,12 @@ type subjectGraph struct {
 	ownLinks, addedLinks map[txn.RelationID][]catalog.Link
 	// absentIDs gives an unused ID to each table that an erasure names and the backup lacks.
 	absentIDs map[catalog.TableIdentity]txn.RelationID
+	// isIncomplete means that the backup may yet get a row that it lacks.
+	isIncomplete bool
 }
 
 func newSubjectGraph(c *catalog.Catalog, seal txn.Seal) subjectGraph {
-	g := subjectGraph{c, seal, map[txn.RelationID][]catalog.Link{}, map[txn.RelationID][]catalog.Link{}, map[catalog.TableIdentity]txn.RelationID{}}
+	g := subjectGraph{c, seal, map[txn.RelationID][]catalog.Link{}, map[txn.RelationID][]catalog.Link{}, map[catalog.TableIdentity]txn.RelationID{}, false}
 	for _, t := range c.ListTables() {
 		g.ownLinks[t.ID] = c.ListBackupLinks(t)
 	}
@@ -118,8 +120,13 @@ func (g *subjectGraph) listLinks(child txn.RelationID) []catalog.Link {
 
 // listSubjectKeys returns the subject keys whose erasure reaches the row at key.
 func (g *subjectGraph) listSubjectKeys(key txn.Key, getRow func(txn.Key) (row.Row, error)) ([]txn.Key, error) {
-	keys, err := g.catalog.FollowLinks(key, getRow, g.listLinks)
-	isOwnerless := slices.ContainsFunc(keys, func(prefix txn.Key) bool {
+	mayGainOwner := false
+	keys, err := g.catalog.FollowLinks(key, func(key txn.Key) (row.Row, error) {
+		stored, err := getRow(key)
+		mayGainOwner = mayGainOwner || stored == nil && g.isIncomplete
+		return stored, err
+	}, g.listLinks)
+	isOwnerless := !mayGainOwner && slices.ContainsFunc(keys, func(prefix txn.Key) bool {
 		return slices.ContainsFunc(g.ownLinks[prefix.GetRelation()], func(link catalog.Link) bool {
 			return !slices.ContainsFunc(keys, func(parent txn.Key) bool { return parent.GetRelation() == link.Parent })
 		})

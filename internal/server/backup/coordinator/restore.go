@@ -54,46 +54,68 @@ func (c *Cluster) Restore(ctx context.Context, name string, takesOver bool) (res
 		if err != nil {
 			return fmt.Errorf("%w\nthe backup is unchanged; delete the data directories of all nodes, and restore again", err)
 		}
-		if err := regions.awaitPosition(ctx, request.Token); err != nil || takesOver {
+		if err := regions.awaitPosition(ctx, request.Token); err != nil {
 			return err
+		} else if !takesOver {
+			return c.applyLateErasures(ctx, regions, request)
 		}
-		return c.applyLateErasures(ctx, regions, request)
+		// The earlier cluster may have changed its backups meanwhile. A new connection would need the backup's password.
+		if existing, err = listBackups(ctx, regions); err == nil {
+			err = c.takeOverBackups(ctx, regions, existing, slices.Collect(maps.Keys(request.Inherited)))
+		}
+		if err != nil {
+			return fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
+		}
+		return nil
 	})
-	if err == nil && takesOver {
-		// The earlier cluster may have started a backup meanwhile.
-		if err = c.TakeOver(ctx); err != nil {
-			err = fmt.Errorf("the restore is complete, but its take-over is not; run 'domicile backup take-over': %w", err)
-		}
-	}
 	return restored, err
 }
 
 // TakeOver makes a restored cluster purge the backups of the cluster that it replaces, also those that followed the restore.
 func (c *Cluster) TakeOver(ctx context.Context) error {
 	return c.useRegions(ctx, func(regions clientSet, existing listing) error {
-		adopted, err := existing.planTakeOver()
-		if err != nil {
+		return c.takeOverBackups(ctx, regions, existing, existing.getRegistry().ReadOnly)
+	})
+}
+
+// takeOverBackups unregisters those of inheritedNames that the earlier cluster has deleted.
+func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existing listing, inheritedNames []string) error {
+	adopted, err := existing.planTakeOver()
+	if err != nil {
+		return err
+	}
+	for _, name := range inheritedNames {
+		if existing.mayHaveFiles(name) {
+			continue
+		}
+		if _, err := existing.writeRegistry(ctx, regions, backup.Unregister, backup.Request{Name: name, ID: existing.getRegistry().Registered[name]}); err != nil {
 			return err
 		}
-		request := backup.Request{JobID: rand.Text(), Inherited: adopted, Newer: adopted}
-		if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+	}
+	request := backup.Request{JobID: rand.Text(), Inherited: adopted, Newer: adopted}
+	if err := c.findSequenceBounds(ctx, regions, &request); err != nil {
+		return err
+	}
+	if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
+		return err
+	}
+	if len(adopted) > 0 {
+		if _, err := c.runJobs(ctx, regions, backup.MarkLostKeys, &request, "listing the keys of newer backups"); err != nil {
 			return err
 		}
-		if _, err := regions.runCommand(ctx, backup.AdvanceSequences, request); err != nil {
-			return err
-		}
-		if len(adopted) > 0 {
-			if _, err := c.runJobs(ctx, regions, backup.MarkLostKeys, &request, "listing the keys of newer backups"); err != nil {
-				return err
-			}
-		}
-		if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
-			return err
-		}
-		if _, err := regions.runCommand(ctx, backup.AwaitToken, request); err != nil {
-			return err
-		}
-		return c.applyLateErasures(ctx, regions, request)
+	}
+	if request.Token, err = existing.writeRegistry(ctx, regions, backup.TakeOver, request); err != nil {
+		return err
+	}
+	if _, err := regions.runCommand(ctx, backup.AwaitToken, request); err != nil {
+		return err
+	}
+	return c.applyLateErasures(ctx, regions, request)
+}
+
+func (l listing) mayHaveFiles(name string) bool {
+	return slices.ContainsFunc(l, func(region backup.Response) bool {
+		return region.DirectoryError != "" || slices.ContainsFunc(region.Backups, func(part backup.Summary) bool { return part.Name == name })
 	})
 }
 

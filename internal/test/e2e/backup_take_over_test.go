@@ -1,0 +1,41 @@
+package e2e
+
+import (
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/server/backup/coordinator"
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+)
+
+func TestTakeOverOmitsABackupThatTheEarlierClusterHasDeleted(t *testing.T) {
+	t.Parallel()
+	earlier, settings := startBackupClusterWithPeople(t)
+	earlier.runCommand("backup", "--name", "monday")
+	earlier.runCommand("backup", "--name", "tuesday")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "tuesday")
+	earlier.runCommand("backup", "delete", "monday")
+	earlier.destroy()
+	c.runCommand("backup", "take-over")
+	require.NotContains(t, c.runCommand("backup", "list"), "monday")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+}
+
+func TestRestoreTakesOverAlthoughItChangesThePassword(t *testing.T) {
+	t.Parallel()
+	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), Secure: true}
+	earlier := startBackupCluster(t, settings)
+	earlier.writer.query("ALTER ROLE domicile PASSWORD 'rotated'")
+	var nodes []coordinator.Node
+	for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {
+		node := earlier.GetNode(zone)
+		nodes = append(nodes, coordinator.Node{Name: node.Name, Region: node.Region, Zone: node.Zone, ConnectionString: formatLoginURL(t, node, "domicile", "rotated")})
+	}
+	_, err := (&coordinator.Cluster{Nodes: nodes}).CreateBackup(t.Context(), "nightly", 0)
+	require.NoError(t, err)
+	earlier.destroy()
+	startBackupCluster(t, settings).runCommand("restore", "nightly", "--take-over")
+}
