@@ -188,7 +188,6 @@ func (n *node) crash() {
 func (n *node) evaluate(global *globallog.Snapshot, store kv.Store, encoded []byte, encodeResults bool) ([]byte, bool, error) {
 	results, isCommit, err := n.simulation.evaluateProgram(global, store, encoded, encodeResults)
 	isCorrupt := n.simulation.options.Defect == CorruptExecution && n.region == 1 && xxhash.Sum64(encoded)%100 == 0
-	// Only a global transaction runs on a plain buffer.
 	buffer, isGlobal := store.(globallog.RecordStore)
 	if defect := n.simulation.options.Defect; isGlobal && (defect == CorruptGlobalExecution && n.region == 1 || defect == CorruptGlobalReplica && n.id == 8) {
 		err = errors.Join(err, buffer.Put(txn.NewKey(txn.Global, rates).AppendInt(-1), row.Row{}.AppendInt(0)))
