@@ -6,6 +6,9 @@
 - **Fix:** Built and not merged. It settles those rows, but breaks two latency limits, as any such rule must.
 - **Test:** the expected failure `F099` in `knownissues`.
 
+It stays out for good. It would trade a wait after two simultaneous region failures for a delay whenever one region is slow, and for refusals between two
+regions that are cut off together. Both break a promise too, and the first takes only one ordinary fault.
+
 ## Why every rule is slower
 
 A transaction executes on its homes' logs through its position. If br acknowledges one while only one other region has br's log that far, and both then fail,

@@ -33,6 +33,9 @@ type Agent struct {
 	machine  *machine
 	lock     io.Closer
 	received chan message.Message
+	// retained takes the argument of RetainKeys. stopped is closed when Run returns.
+	retained chan []txn.NodeID
+	stopped  chan struct{}
 
 	key             atomic.Pointer[filecipher.Key]
 	waitReason      atomic.Pointer[error]
@@ -60,6 +63,7 @@ func Open(config Config) (*Agent, error) {
 	}
 	a := &Agent{
 		HasKey: make(chan struct{}), lock: lock, received: make(chan message.Message, maxQueuedCount), isBlocked: make([]atomic.Bool, config.Topology.GetNodeCount()+1),
+		retained: make(chan []txn.NodeID), stopped: make(chan struct{}),
 		machine: newMachine(readBootTime(), &config, file, rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))),
 	}
 	if err := a.commitState(); err != nil {
@@ -75,6 +79,7 @@ func (a *Agent) Close() error { return a.lock.Close() }
 func (a *Agent) Run(ctx context.Context, send message.Sender, hasPlainFiles func() bool) error {
 	m, ticker := a.machine, time.NewTicker(tickInterval)
 	defer ticker.Stop()
+	defer close(a.stopped)
 	for {
 		keepsLocalCopy := m.file.Own.LocalCopy != nil && hasPlainFiles()
 		m.advanceTime(readBootTime(), keepsLocalCopy)
@@ -89,6 +94,8 @@ func (a *Agent) Run(ctx context.Context, send message.Sender, hasPlainFiles func
 		case <-ctx.Done():
 			return nil
 		case <-ticker.C:
+		case owners := <-a.retained:
+			m.retainKeys(owners)
 		case received := <-a.received:
 			a.handleMessage(received)
 		}
@@ -129,6 +136,17 @@ func (a *Agent) Receive(received message.Message) {
 	select {
 	case a.received <- received:
 	default:
+	}
+}
+
+// RetainKeys returns once this node will never agree to destroy the present keys of owners, or has stopped.
+func (a *Agent) RetainKeys(owners []txn.NodeID) {
+	// Run stores its state before it receives again.
+	for range 2 {
+		select {
+		case a.retained <- owners:
+		case <-a.stopped:
+		}
 	}
 }
 

@@ -40,13 +40,21 @@ func (m *machine) advanceDestruction(c *custody) {
 		}
 	}
 	isOwnerAbsent := m.isLeaseExpired(c) && m.haveAllReplied(c.peers, func(r *reply) bool { return r.KeyID == record.ID && r.IsCurrent && r.IsLeaseExpired })
-	if record.Key != nil && record.IsExternal && isOwnerAbsent && m.advanceVerification(c, record) {
+	if record.Key != nil && record.IsExternal && !record.IsRetained && isOwnerAbsent && m.advanceVerification(c, record) {
 		m.destroyKey(c, record.ID, record.Epoch)
 	}
 	for _, p := range c.peers {
 		m.queueRequestIfDue(p, request{
 			header: header{Owner: c.owner, KeyID: record.ID}, Epoch: record.Epoch, Barrier: c.findBarrier(record.ID, record.Epoch), IsDestroyed: record.Key == nil,
 		})
+	}
+}
+
+// retainKeys prevents the destruction of the present keys of owners.
+func (m *machine) retainKeys(owners []txn.NodeID) {
+	for _, record := range m.file.Held {
+		record.IsRetained = record.IsRetained || record.Key != nil && slices.Contains(owners, record.Owner)
+		m.storeRecord(record)
 	}
 }
 

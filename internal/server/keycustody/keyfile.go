@@ -55,6 +55,8 @@ type heldKey struct {
 	Key *keyBytes `json:"key,omitempty"`
 	// IsExternal means that the owner has deleted its ownKey.LocalCopy.
 	IsExternal bool `json:"external,omitempty"`
+	// IsRetained means that a recovery has given the owner up, so that its files may have values that no barrier covers.
+	IsRetained bool `json:"retained,omitempty"`
 }
 
 func decodeKeyFile(path string) (file keyFile, _ error) {

@@ -7,6 +7,8 @@ import (
 	"time"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 var seedCount = flag.Uint64("seeds", 60, "number of seeds of TestRandomFaultsLoseNoCopy")
@@ -95,7 +97,12 @@ func TestAbsentNodeLosesItsKeyAndReturnsWithOneSibling(t *testing.T) {
 
 func TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless(t *testing.T) {
 	for name, startFault := range map[string]func(*testCluster){
-		"a sibling lacks a value":          func(c *testCluster) { c.nodes[1].isLagging = true },
+		"a sibling lacks a value": func(c *testCluster) { c.nodes[1].isLagging = true },
+		"a recovery has given the owner up": func(c *testCluster) {
+			c.nodes[1].machine.retainKeys([]txn.NodeID{1})
+			c.runFor(time.Second)
+			c.nodes[1].startProcess()
+		},
 		"a sibling is down":                func(c *testCluster) { c.nodes[1].machine = nil },
 		"a foreign holder is down":         func(c *testCluster) { c.nodes[3].machine = nil },
 		"a moved holder still has its key": func(c *testCluster) { c.nodes[3].hasRetiredFiles = true },

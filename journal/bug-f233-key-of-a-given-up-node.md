@@ -1,0 +1,8 @@
+# F233: the key of a node that `recover` gave up was destroyed
+
+- **Found by** the `keys` tester, in the fix of F102.
+- **Symptom:** The node's disk had the only copy of acknowledged values. On its return it deleted them, and then told the operator to keep its files.
+- **Cause:** After a recovery, the siblings' logs no longer cover what the node has, so their verification proves nothing.
+- **Fix:** Before a node accepts the loss, it durably marks the keys of the given-up nodes, and never verifies those.
+- **Test:** `TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless`.
+- **Cost:** Erasures wait until that node starts on an empty disk.
