@@ -13,10 +13,14 @@ can store those, so they leave the section.
 
 The gateway's own sessions did not delay `purged_at` at all, so a deferred call logged a copy after it. Their writes now count like a client's.
 
-**Remains.** A value that the client has read and sent back in the same transaction derives from nothing, and stays until the decision. So does a copy whose
-footprint the node cannot read, because an earlier transaction is in doubt there or the versions are gone.
+A value that the client has read and sent back derives from nothing in the memo. But the digest of the result covers the reference that the client saw, so the replay fails if that is gone.
+The section now lists such references: one stored reference for each statement, table and partition, and each computed one, from the rows that the client has fetched. If one is gone at
+the record's position, or derives from one that is, all values leave the section. No values are compared, so this also covers one that the client has edited. The program and its replay are unchanged.
 
-**Tests.** `TestPurgePointExcludesTheErasuresThatACopyInDoubtMayHold`. On a cluster, `TestPurgedAtWaitsForACopyInDoubt`,
-`TestCopyInDoubtLosesOnlyTheValuesThatDeriveFromErasedOnes`, `TestPurgedAtWaitsForADeferredCallThatHasReadTheValue`, and the expected failure `F058`.
+**Remains.** A copy stays until the decision if the node cannot read its footprint, because an earlier transaction is in doubt there or the versions are gone, as after a restart.
+
+**Tests.** `TestPurgePointExcludesTheErasuresThatACopyInDoubtMayHold`, `TestRequiredReferencesPredictTheFailureOfAReplay`. On a cluster, `TestPurgedAtWaitsForACopyInDoubt`,
+`TestCopyInDoubtLosesOnlyTheValuesThatDeriveFromErasedOnes`, `TestPurgedAtWaitsForADeferredCallThatHasReadTheValue`, and `TestTransactionInDoubtLosesAnErasedValueThatItsClientSentBack`.
 
 **Cost.** While such a record has any value, erasures of other subjects in that interval, about a second, also wait for the decision.
+An interactive transaction that stores personal values logs about 11 bytes for each listed reference, in its home only.

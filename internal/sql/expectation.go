@@ -24,10 +24,12 @@ type expectation struct {
 	isDigestOutdated bool
 	// partial may be nil.
 	partial *partialResult
+	// returned samples the references that digest covers, in row order.
+	returned []returnedReference
 }
 
 // invalidateDigest discards digest, which may be a hash of a value that has become personal.
-func (e *expectation) invalidateDigest() { e.digest, e.isDigestOutdated = 0, true }
+func (e *expectation) invalidateDigest() { e.digest, e.returned, e.isDigestOutdated = 0, nil, true }
 
 // ExpectResult makes replay fail with 40001 unless call has the same result there. result must come
 // from the last Run, a reconnaissance, and must not have been passed to Reveal.
@@ -67,7 +69,7 @@ func (t *Transaction) newResultExpectation(call *Call, result *Result) expectati
 			v.Encode(&rows)
 		}
 	}
-	return expectation{hasDigest: true, digest: digest, plainDigest: computeDigest(result.Tag, rows, result.Notices)}
+	return expectation{hasDigest: true, digest: digest, plainDigest: computeDigest(result.Tag, rows, result.Notices), returned: t.sampleReferences(result)}
 }
 
 // decodeResultValue returns the personal value in encoded as the client sees it in column.
@@ -92,6 +94,6 @@ func (t *Transaction) renewDigest(call *Call, result *Result, err error) {
 		renewed = t.newResultExpectation(call, result)
 	}
 	if renewed.plainDigest == call.plainDigest {
-		call.digest = renewed.digest
+		call.digest, call.returned = renewed.digest, renewed.returned
 	}
 }

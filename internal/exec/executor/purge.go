@@ -50,7 +50,7 @@ func (x *Executor) SetErasureObserver(observe shard.ErasureObserver) {
 }
 
 // ListCopiesInDoubt is shard.Engine.ListCopiesInDoubt.
-func (x *Executor) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position][]byte {
+func (x *Executor) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position]shard.CopyInDoubt {
 	return x.shards.ListCopiesInDoubt(maxTime)
 }
 

@@ -37,16 +37,21 @@ func mergeCopies(copies []Copy) (merged []Copy) {
 	return merged
 }
 
-// copyFloorReference names the element of a personal section that holds its Copy.From. No row has this reference.
+// copyFloorReference names the element of a personal section that holds its Copy.From, and then the references that
+// its record requires. No row has this reference.
 var copyFloorReference = txn.Reference{}
 
 // AppendCopyFloor marks section, unless it is empty, as one that may derive from values that were read at or after floor.
-func AppendCopyFloor(section personal.Values, floor txn.Seal) personal.Values {
+// Its record cannot commit without each of required.
+func AppendCopyFloor(section personal.Values, floor txn.Seal, required ...txn.Reference) personal.Values {
 	if len(section) == 0 {
 		return section
 	}
 	var w codec.Writer
 	floor.Encode(&w)
+	for _, reference := range required {
+		reference.Encode(&w)
+	}
 	return section.Append(copyFloorReference, w)
 }
 
@@ -55,6 +60,17 @@ func FindCopy(section personal.Values, position txn.Position) (Copy, bool) {
 	encoded, isFound := section.Find(copyFloorReference)
 	r := codec.NewReader(encoded)
 	return Copy{From: txn.DecodeSeal(&r), To: position.GetSeal()}, isFound
+}
+
+// DecodeRequiredReferences returns the references that AppendCopyFloor has added to section, which it has marked.
+func DecodeRequiredReferences(section personal.Values) (required []txn.Reference, _ error) {
+	encoded, _ := section.Find(copyFloorReference)
+	r := codec.NewReader(encoded)
+	txn.DecodeSeal(&r)
+	for len(r.GetRemaining()) > 0 && r.Err() == nil {
+		required = append(required, txn.DecodeReference(&r))
+	}
+	return required, r.Finish()
 }
 
 // RemoveCopiedValues returns section without the values in dead. If no value remains, it delays no erasure any more.

@@ -5,16 +5,22 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/purge"
 )
 
-// ListCopiesInDoubt returns, by position, the encoded records before maxTime that await the commit rule, and whose
+// CopyInDoubt is an encoded record with its personal section. Both are immutable.
+type CopyInDoubt struct {
+	Record  []byte
+	Section PersonalValues
+}
+
+// ListCopiesInDoubt returns, by position, the records before maxTime that await the commit rule, and whose
 // sections may hold values that derive from stored ones.
-func (e *Engine) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position][]byte {
-	records := map[txn.Position][]byte{}
+func (e *Engine) ListCopiesInDoubt(maxTime txn.Time) map[txn.Position]CopyInDoubt {
+	records := map[txn.Position]CopyInDoubt{}
 	for t := range e.iteratePending {
 		if t.position.Time >= maxTime || !t.isInDoubt() {
 			continue
 		}
 		if _, isCopy := purge.FindCopy(t.section, t.position); isCopy {
-			records[t.position] = t.encoded
+			records[t.position] = CopyInDoubt{t.encoded, t.section}
 		}
 	}
 	return records

@@ -11,12 +11,17 @@ import (
 
 // FindDeadCopies returns the new values of a cross-border record that its replay cannot store, whether it commits or not.
 // Those derive from a value that no row of its footprint has at its position. A value derives only from others of its home.
-func (g *Gateway) FindDeadCopies(ctx context.Context, encodedRecord []byte) (purge.ReferenceSet, error) {
-	record, err := txn.DecodeRecord(encodedRecord)
+// If its client has seen such a value, and so may have sent it back, the replay must fail, and all values are dead.
+func (g *Gateway) FindDeadCopies(ctx context.Context, pending shard.CopyInDoubt) (purge.ReferenceSet, error) {
+	record, err := txn.DecodeRecord(pending.Record)
 	if err != nil {
 		return nil, err
 	}
-	missing, err := sql.DecodeDerivations(&record)
+	required, err := purge.DecodeRequiredReferences(pending.Section)
+	if err != nil {
+		return nil, err
+	}
+	missing, err := sql.DecodeDerivations(&record, required)
 	var spans []txn.Span
 	for _, access := range record.Footprint.Keys {
 		spans = append(spans, txn.Span{Start: access.Key})
@@ -44,5 +49,12 @@ func (g *Gateway) FindDeadCopies(ctx context.Context, encodedRecord []byte) (pur
 	if err != nil {
 		return nil, err
 	}
-	return missing.CollectDependents(), nil
+	if missing.CanCommitWithoutSources() {
+		return missing.CollectDependents(), nil
+	}
+	dead := purge.ReferenceSet{}
+	for reference := range pending.Section.All() {
+		dead[reference] = true
+	}
+	return dead, nil
 }

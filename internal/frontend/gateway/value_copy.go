@@ -29,14 +29,15 @@ func (g *Gateway) getCopyFloor() txn.Seal {
 }
 
 // markCopiedValues lets the nodes that checkpoint request, while it is pending, delay the erasures whose values it may hold.
-func (s *session) markCopiedValues(request *executor.Submission, latest *guess) {
+// required is from sql.Transaction.ListRequiredReferences.
+func (s *session) markCopiedValues(request *executor.Submission, latest *guess, required []txn.Reference) {
 	floor := s.copyFloor.Load()
 	if !s.isClient {
 		// It has no personal arguments, so its values may all derive from stored ones.
 		floor = &txn.Seal{Era: min(latest.era.number, s.gateway.Executor.GetHomeEra()), Time: s.gateway.getCopyFloor().Time.Add(-latest.duration)}
 	}
 	if floor != nil {
-		request.Section = purge.AppendCopyFloor(request.Section, *floor)
+		request.Section = purge.AppendCopyFloor(request.Section, *floor, required...)
 	}
 }
 

@@ -48,7 +48,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		request := &executor.Submission{Token: token, IsHomeSequenced: guess.erases, LateCount: lateCount, Copies: t.sql.ListForeignCopies()}
 		request.Record = txn.Record{ReferenceOwner: t.referenceOwner, ReturnsPersonal: guess.returnsPersonal, Program: t.sql.EncodeProgram(recordCalls)}
 		request.SetPersonalValues(guess.recorder.IterateStoredValues)
-		s.markCopiedValues(request, &guess)
+		s.markCopiedValues(request, &guess, t.sql.ListRequiredReferences(recordCalls))
 		request.Section = append(request.Section, t.restoredValues...)
 		homes := txn.NewHomeSet(txn.Global)
 		if t.isGlobal {

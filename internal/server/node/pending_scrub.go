@@ -8,6 +8,7 @@ import (
 	"github.com/domicile-db/domicile/internal/base/clock"
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/exec/executor"
+	"github.com/domicile-db/domicile/internal/exec/shard"
 )
 
 // pendingScrubInterval is also the age from which a record is examined.
@@ -22,7 +23,7 @@ func (n *node) scrubCopiesInDoubt(ctx context.Context) error {
 			continue
 		}
 		now := executor.ReadClock()
-		var records map[txn.Position][]byte
+		var records map[txn.Position]shard.CopyInDoubt
 		n.executor.View(func(x *executor.Executor) { records = x.ListCopiesInDoubt(now.Add(-pendingScrubInterval)) })
 		maps.DeleteFunc(nextAttemptTimes, func(_ txn.Position, attemptAt txn.Time) bool { return attemptAt <= now })
 		for position, record := range records {

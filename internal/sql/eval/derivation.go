@@ -15,21 +15,25 @@ type Derivations struct {
 	// Sources is the inputs that a replay can obtain only from a row of its footprint.
 	Sources map[txn.Reference]bool
 	results map[txn.Reference][]txn.Reference
+	// required is the references without which the replay cannot commit.
+	required []txn.Reference
 }
 
 // BuildDerivations returns the Derivations of o, which is a result of DecodeOracle. owner is its record's ReferenceOwner.
-func (o *Oracle) BuildDerivations(owner txn.ID) Derivations {
-	d := Derivations{Sources: map[txn.Reference]bool{}, results: map[txn.Reference][]txn.Reference{}}
+// The replay commits only if it obtains each of required, from a row or from o.
+func (o *Oracle) BuildDerivations(owner txn.ID, required []txn.Reference) Derivations {
+	d := Derivations{Sources: map[txn.Reference]bool{}, results: map[txn.Reference][]txn.Reference{}, required: required}
+	for _, reference := range required {
+		d.Sources[reference] = true
+	}
 	if o == nil {
 		return d
 	}
-	var created []txn.Reference
 	for key, entry := range o.memo {
 		if !entry.result.IsReference() {
 			continue
 		}
 		r, result := codec.NewReader([]byte(key)), entry.result.GetReference().Reference
-		created = append(created, result)
 		r.GetFixed64() // the site
 		for len(r.GetRemaining()) > 0 && r.Err() == nil {
 			if input := value.Decode(&r); input.IsReference() {
@@ -42,10 +46,27 @@ func (o *Oracle) BuildDerivations(owner txn.ID) Derivations {
 		}
 	}
 	// A copy in another home has another owner than its transaction.
-	for _, result := range created {
+	for result := range o.CollectResults() {
 		delete(d.Sources, result)
 	}
 	return d
+}
+
+// CollectResults returns the references that the computations in the memo have created, in any attempt.
+func (o *Oracle) CollectResults() map[txn.Reference]bool {
+	results := map[txn.Reference]bool{}
+	for _, entry := range o.memo {
+		if entry.result.IsReference() {
+			results[entry.result.GetReference().Reference] = true
+		}
+	}
+	return results
+}
+
+// CanCommitWithoutSources reports whether a replay that obtains no member of d.Sources may still commit.
+func (d Derivations) CanCommitWithoutSources() bool {
+	dependents := d.CollectDependents()
+	return !slices.ContainsFunc(d.required, func(reference txn.Reference) bool { return d.Sources[reference] || dependents[reference] })
 }
 
 // CollectDependents returns the new references that depend, directly or not, on a member of d.Sources.

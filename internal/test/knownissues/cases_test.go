@@ -16,7 +16,6 @@ var testCases = []testCase{
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
 	{"F055", eraseAfterLateLinkAndDrop, oneRegion, deterministic, `^an erased value remains in the backup$`},
-	{"F058", eraseSourceOfResentValueInDoubt, twoRegions, race, `^an erased value remains on eu-a`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},

@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"strings"
-	"sync"
 	"time"
 
 	"github.com/stretchr/testify/require"
@@ -117,41 +116,4 @@ func restartIsolatedNodeAfterErasure(c *cluster) string {
 	c.applyToNodes(c.Kill, "eu-a-1")
 	c.applyToNodes(c.Start, "eu-a-1")
 	return probePurge(c, "eu-a-1", canary)
-}
-
-func eraseSourceOfResentValueInDoubt(c *cluster) string {
-	s := c.openSession("eu")
-	insertRiders(s)
-	s.runSQL(`CREATE TABLE cards (home region, id bigint, rider_id bigint, holder personal.text, PRIMARY KEY (home, id),
-			CONSTRAINT cards_data_subject FOREIGN KEY (home, rider_id) REFERENCES riders)`)
-	// The delay gives a cross-border copy a later position than an erasure that is sent just after it.
-	require.NoError(c.t, c.Delay(c.t.Context(), "us", 100*time.Millisecond))
-	var writers, erasers [8]session
-	for i := range writers {
-		writers[i], erasers[i] = c.openSessionWithTimeout("eu", probeTimeout), c.openSessionWithTimeout("eu", probeTimeout)
-	}
-	time.Sleep(3 * time.Second)
-	s.runSQL("INSERT INTO riders VALUES ('us', 0), ('eu', 0)")
-	for i, writer := range writers {
-		name := writer.runSQL("BEGIN", fmt.Sprintf("SELECT name FROM riders WHERE home = 'eu' AND id = %d", i+1))
-		writer.runSQL(fmt.Sprintf("INSERT INTO cards VALUES ('eu', 100 + %d, %[1]d, '%s'); INSERT INTO riders VALUES ('us', %[1]d)", i+1, name))
-	}
-	c.isolateNodes("eu")
-	var copyErrors, erasureErrors [len(writers)]error
-	var group sync.WaitGroup
-	for i := range writers {
-		group.Go(func() { _, copyErrors[i] = writers[i].trySQL("COMMIT") })
-		group.Go(func() {
-			time.Sleep(time.Duration(i+1) * 6 * time.Millisecond)
-			_, erasureErrors[i] = erasers[i].trySQL(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", i+1))
-		})
-	}
-	group.Wait()
-	var erasedValues []string
-	for i := range writers {
-		if erasureErrors[i] == nil && getServerError(copyErrors[i]).Code == "40003" {
-			erasedValues = append(erasedValues, fmt.Sprintf("%s-%02d", canary, i+1))
-		}
-	}
-	return probePurge(c, "eu-a", erasedValues...)
 }
