@@ -36,3 +36,7 @@ Marking the claim as inferred would leave a later resend with no definite answer
 
 **Cost of the refusal.** With JDBC or asyncpg, a keyed auto-commit write whose result type DDL has changed fails once on each
 connection, and the application must resend it. On `bd2cc5f` it failed too, since those drivers did not recognize the error.
+
+**New parameter types.** The `constraints` tester saw a key commit twice after DDL changed a routine's parameter from `timestamp` to
+`timestamptz`: the resent argument had another text, so the resend passed as an unrelated write. Arguments now count only if their
+types are unchanged (`TestIdempotencyKeyScope`). Ignoring them always would refuse the unrelated writes of drivers that never resend.

@@ -26,9 +26,9 @@
 ## Conflicting writers wait (partly fixed)
 
 - **Problem:** The publication lies between the snapshot and the commit, so the window for a conflict lasted a whole global write.
-- **Fix:** A dry run that reaches `setval` reserves the rows that it has used, before its snapshot and for up to 3 s. Younger writers wait, as for PostgreSQL's row locks. It releases them at a lock wait, which would otherwise deadlock, and takes none in a cut.
+- **Fix:** A dry run that reaches `setval` reserves the rows that it has written or read by key, before its snapshot and for up to 3 s. Younger writers wait, as for PostgreSQL's row locks. It releases them at a lock wait, which would otherwise deadlock, and takes none in a cut.
 - **Result:** With the conflicting insert sent between 100 ms before and 500 ms after the transaction, a `setval` stayed after 23505 in 203 of 255 rounds, and now in 8 of 435. From a region 150 ms away it was 178 of 222, and is 63 of 253.
 - **What failed:** Reserving in every dry run. A deferred call first runs one to find its homes, and then waited for its own reservation until it failed for good.
 - **Test:** `TestSetvalPrecedesDrawsUnlocksAndCommit`. The expected failure now waits for a lock, since a short sleep no longer shows the bug.
-- **Cost:** Those writers wait for one global write. After `setval(s, max(id))` beside a write, that can be all inserts into the table.
-- **Remains:** A write that was submitted before the reservation arrived, or after it ended. No complete fix exists without row locks: the next holder of a lock must see the `setval` before the commit, and may then make that commit fail.
+- **Cost:** Those writers wait for one global write. Reserving scanned ranges too was undone in [F235](bug-f235-setval-serializes-inserts.md).
+- **Remains:** A write that was submitted before the reservation arrived or after it ended, or one into a range that was only scanned. No complete fix exists without row locks: the next holder of a lock must see the `setval` before the commit, and may then make that commit fail.

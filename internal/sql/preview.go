@@ -17,6 +17,9 @@ func (t *Transaction) Fork(interrupt func() error, runAtGateway func(*eval.Gatew
 	return fork
 }
 
+// RepeatGatewayCalls makes t, an unused Fork, pass to its runAtGateway even the calls that the original has made.
+func (t *Transaction) RepeatGatewayCalls() { t.oracle.RepeatGatewayCalls() }
+
 // CopyCall returns a call of t that equals call, which belongs to the transaction that t is a Fork of.
 func (t *Transaction) CopyCall(call *Call) *Call {
 	copied := *call

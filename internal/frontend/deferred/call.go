@@ -52,7 +52,7 @@ func (q *callQueue) advanceCall(ctx context.Context, entry Entry) callStep {
 	}
 	isFinal := err != nil && !sql.IsEntryGone(err) && !isTransient(err)
 	hasTimedOut := !isFinal && sqlerr.HasCode(err, sqlerr.QueryCanceled)
-	hasWaited := hasTimedOut && attempt.busyTime+attempt.session.GetSleepTime() < time.Since(attempt.startedAt)/2
+	hasWaited := hasTimedOut && attempt.busyTime+attempt.session.GetFunctionTime() < time.Since(attempt.startedAt)/2
 	if hasTimedOut && !hasWaited {
 		// A timeout during an outage says nothing about the call.
 		attempt.session.RestartTimeout()

@@ -56,8 +56,8 @@ type Session interface {
 	RestartTimeout()
 	// CheckDeadline fails once that timeout has expired.
 	CheckDeadline() error
-	// GetSleepTime returns the time that the routine has spent in pg_sleep.
-	GetSleepTime() time.Duration
+	// GetFunctionTime returns the time that the routine has spent in functions such as pg_sleep and nextval, unless a fault delayed them.
+	GetFunctionTime() time.Duration
 	// JoinMemoryBudget charges the following calls to the memory budget of the node's sessions.
 	JoinMemoryBudget()
 	// ReleaseMemory returns the attempt's memory to the node's budget. It reports whether err, the result of the

@@ -27,7 +27,7 @@ func (g *timeoutGateway) OpenSession(_ string, _ txn.Position, checkInterrupt fu
 
 func (g *timeoutGateway) WriteInternal(sql.InternalCall) error { return nil }
 func (g *timeoutGateway) AwaitHomes(txn.HomeSet) error         { return nil }
-func (g *timeoutGateway) GetSleepTime() time.Duration          { return 0 }
+func (g *timeoutGateway) GetFunctionTime() time.Duration       { return 0 }
 func (g *timeoutGateway) CheckDeadline() error                 { return nil }
 
 func (g *timeoutGateway) CommitTransaction() error {

@@ -85,9 +85,11 @@ func (c clientSession) Discard() {
 
 // DiscardSequences implements Session.
 func (c clientSession) DiscardSequences() {
-	if c.functions != nil {
-		c.functions.sequences.DiscardValues()
+	var pendingTables []*catalog.Table
+	if t := c.interactive; t != nil && t.sql.GetCatalog() != nil {
+		pendingTables = t.sql.GetCatalog().ListPendingTables()
 	}
+	c.getFunctionState().sequences.DiscardValues(pendingTables)
 }
 
 // Close implements Session.

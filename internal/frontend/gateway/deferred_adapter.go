@@ -139,4 +139,4 @@ func (s *deferredSession) RestartTimeout() { s.startCall() }
 
 func (s *deferredSession) CheckDeadline() error { return s.checkDeadline() }
 
-func (s *deferredSession) GetSleepTime() time.Duration { return s.sleepTime }
+func (s *deferredSession) GetFunctionTime() time.Duration { return s.functionTime }

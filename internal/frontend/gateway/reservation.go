@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"slices"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -89,12 +90,19 @@ func (s *session) reserveResetRows(t *transaction, guess *guess) error {
 	if t.priority.StartedAt == 0 || t.isGlobal || !s.ownsFunctionLog(t) || !g.isGlobalLogReachable() {
 		return nil // in a cut, local writes must not wait for a publication that cannot succeed
 	}
+	footprint := g.buildFootprint(*accesses, accesses.CollectTakenHomes())
+	reserved := footprint
+	// A reservation of scanned ranges would serialize all transactions that insert into a table and then read its maximum.
+	reserved.Spans = slices.DeleteFunc(slices.Clone(footprint.Spans), func(span txn.SpanAccess) bool { return span.Mode == txn.Read })
 	if s.resetHolder == nil {
 		// The priority differs from that of retryState.holder, and is younger, so that t does not wait for itself.
 		s.resetHolder = &reservation.Holder{Table: &g.Reservations, Priority: reservation.Priority{StartedAt: t.priority.StartedAt + 1, ID: t.priority.ID}}
+		// Retries do not extend it. Otherwise the waits of a queue of such transactions would add up to their timeouts.
+		s.resetEndsAt = g.Now().Add(maxSideEffectDuration + minReservationDuration)
 	}
-	footprint := g.buildFootprint(*accesses, accesses.CollectTakenHomes())
-	s.resetHolder.Reserve(reservation.BuildSpans(&footprint, reservation.ScopeKeys), maxSideEffectDuration+minReservationDuration)
+	if remaining := s.resetEndsAt.Sub(g.Now()); remaining > 0 {
+		s.resetHolder.Reserve(reservation.BuildSpans(&reserved, reservation.ScopeKeys), remaining)
+	}
 	return s.awaitReservations(t.priority, &footprint)
 }
 

@@ -147,7 +147,9 @@ func (t schemaTransaction) ReuseDraws(callIndex int) {
 }
 
 func (t schemaTransaction) NoteDraw(definition *catalog.Sequence, drawn int64, order catalog.StatementOrder) {
-	t.getFunctionState().sequences.NoteDraw(definition, drawn, order)
+	if sequences := t.getFunctionState().sequences; !sequences.IsFillDiscarded(order) {
+		sequences.NoteDraw(definition, drawn, order)
+	}
 }
 
 func (t schemaTransaction) EnforceResets() error {

@@ -40,16 +40,17 @@ type session struct {
 	// source is that of the running execution, for its functions.
 	source       *source
 	verification callVerification
-	// resetHolder is set from reserveResetRows until releaseResetRows.
+	// resetHolder is set from reserveResetRows until releaseResetRows. It reserves nothing after resetEndsAt.
 	resetHolder *reservation.Holder
+	resetEndsAt time.Time
 	// sideEffectSession is set during runSideEffect.
 	sideEffectSession atomic.Pointer[session]
 	// isClient is false in the gateway's own sessions. hasSlot is set while the limiter counts the call.
 	isClient, hasSlot bool
 	// runsDeferredCall marks the one kind of the gateway's own sessions that may take advisory locks.
 	runsDeferredCall bool
-	// sleepTime is the time that the session has spent in pg_sleep.
-	sleepTime time.Duration
+	// functionTime is the time that the session has spent in pause, and in the calls that dispatchTimedFunction counts.
+	functionTime time.Duration
 	// mayReclassify is set if confirmReclassification must check the call in progress.
 	mayReclassify bool
 	// inheritedLockTickets is set in a session that writes the side effects of another.

@@ -2,6 +2,7 @@ package gateway
 
 import (
 	"cmp"
+	"errors"
 	"time"
 
 	"github.com/domicile-db/domicile/internal/base/codec"
@@ -88,12 +89,14 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 		logged.failure = sqlerr.New(sqlerr.ProgramLimitExceeded, "a statement calls %s and similar functions more than %d times", call.Function, maxOtherCallCount)
 	case s.verification.isActive:
 		logged.result, logged.failure = s.verifyFunction(call, &logged)
+	case s.runsDeferredCall:
+		logged.result, logged.failure = s.dispatchTimedFunction(call, &logged)
 	default:
 		logged.result, logged.failure = s.dispatchFunction(call, &logged)
 	}
 	if logged.failure != nil {
 		f.hasFailed, logged.isReusable, logged.apply = true, false, nil
-	} else if logged.kind == drawFunction {
+	} else if logged.kind == drawFunction && (!call.IsFill || !f.sequences.IsFillDiscarded(call.Order)) {
 		definition, drawn, order := call.Sequence, logged.result.GetInt(), call.Order
 		logged.apply = func() { f.sequences.NoteDraw(definition, drawn, order) }
 	}
@@ -104,6 +107,17 @@ func (s *session) runFunction(call *eval.GatewayCall) (value.Value, error) {
 		f.calls = append(f.calls, logged)
 	}
 	return logged.result, logged.failure
+}
+
+// dispatchTimedFunction is dispatchFunction. It adds the call to s.functionTime if no fault has delayed it, since a retry
+// would then take as long.
+func (s *session) dispatchTimedFunction(call *eval.GatewayCall, logged *functionCall) (value.Value, error) {
+	startedAt, earlierTime := s.gateway.Now(), s.functionTime
+	result, err := s.dispatchFunction(call, logged)
+	if duration := s.gateway.measureSince(startedAt); (err == nil || errors.Is(err, errRestart)) && duration < maxSideEffectDuration {
+		s.functionTime = earlierTime + duration
+	}
+	return result, err
 }
 
 // countsAsDrawn returns the argument is_called of a call of setval.
@@ -170,7 +184,7 @@ func (s *session) pause(duration time.Duration) error {
 	s.releaseSlot()
 	startedAt := s.gateway.Now()
 	err := s.sleep(duration)
-	s.sleepTime += s.gateway.measureSince(startedAt)
+	s.functionTime += s.gateway.measureSince(startedAt)
 	return cmp.Or(err, s.checkDeadline())
 }
 

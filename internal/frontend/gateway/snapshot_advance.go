@@ -116,9 +116,11 @@ func (s *session) reproducesResults(t *interactiveTransaction) bool {
 		expected = expected[1:]
 		return original.result, original.failure
 	}
+	fork := t.sql.Fork(s.checkInterrupt, repeatFunction)
+	fork.RepeatGatewayCalls()
 	// After a writeRefusal, t.calls is incomplete.
 	recorder := workspace.NewRecorder(t.source, s.gateway.region, t.referenceOwner)
-	return t.writeRefusal == nil && t.sql.Fork(s.checkInterrupt, repeatFunction).ReproducesResults(t.source.era.catalog, recorder, t.bound) && len(expected) == 0
+	return t.writeRefusal == nil && fork.ReproducesResults(t.source.era.catalog, recorder, t.bound) && len(expected) == 0
 }
 
 // convertOutdatedError returns 40001 instead of an error that the definitions of an outdated snapshot may have caused.

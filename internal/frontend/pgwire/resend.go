@@ -23,10 +23,18 @@ const maxDeallocatedCount = 1024
 
 type digest = [sha256.Size]byte
 
+// callDigest identifies a statement and its arguments.
+type callDigest struct{ text, parameterTypes, arguments digest }
+
+// mayBeResentAs ignores the arguments if a new plan has changed their types, since a driver then encodes them differently.
+func (d callDigest) mayBeResentAs(other callDigest) bool {
+	return d.text == other.text && (d.parameterTypes != other.parameterTypes || d.arguments == other.arguments)
+}
+
 // resendableKey records that a key has ended with a transaction that a driver may resend.
 type resendableKey struct {
 	// callDigest identifies the transaction's first write. It is zero if that is unknown.
-	callDigest digest
+	callDigest callDigest
 }
 
 // statementSummary is what identifies the calls of a statement, without its text and plan.
@@ -74,10 +82,10 @@ func (c *connection) noteUnboundWrite(summary statementSummary, m *pgproto3.Bind
 	if c.decodeArguments(arguments, m, summary.parameterTypes) != nil {
 		return
 	}
-	if callDigest := c.computeCallDigest(summary, arguments); !c.isSkippingToSync {
-		c.transaction.unboundWriteDigest = callDigest
-	} else if c.resendableKey != nil && c.resendableKey.callDigest == (digest{}) {
-		c.resendableKey.callDigest = callDigest
+	if computed := c.computeCallDigest(summary, arguments); !c.isSkippingToSync {
+		c.transaction.unboundWriteDigest = computed
+	} else if c.resendableKey != nil && c.resendableKey.callDigest == (callDigest{}) {
+		c.resendableKey.callDigest = computed
 	}
 }
 
@@ -97,7 +105,7 @@ func (c *connection) saveResendableKey(err error) {
 
 // trackResend precedes the execution of p. It returns 55000 if p may be a resend that has lost its key.
 func (c *connection) trackResend(p *portal) error {
-	if c.resendableKey != nil && c.resendableKey.callDigest == (digest{}) && !c.settings.hasIdempotencyKey() {
+	if c.resendableKey != nil && c.resendableKey.callDigest == (callDigest{}) && !c.settings.hasIdempotencyKey() {
 		// The unknown statement may have been a read, so the write for which the key was set can follow at any time.
 		if mayWrite(&p.statement.Statement) {
 			return newEndedKeyError()
@@ -107,7 +115,7 @@ func (c *connection) trackResend(p *portal) error {
 		return nil
 	}
 	if s := p.statement; c.transaction.firstWrite == nil && s.Prepared != nil && mayWrite(&s.Statement) {
-		if c.resendableKey != nil && !c.settings.hasIdempotencyKey() && c.resendableKey.callDigest == c.computeCallDigest(summarizeStatement(s), p.arguments) {
+		if c.resendableKey != nil && !c.settings.hasIdempotencyKey() && c.resendableKey.callDigest.mayBeResentAs(c.computeCallDigest(summarizeStatement(s), p.arguments)) {
 			return newEndedKeyError()
 		}
 		c.transaction.firstWrite, c.resendableKey = p, nil
@@ -142,13 +150,12 @@ func mayPrecedeResend(p *portal) bool {
 	}
 }
 
-// computeCallDigest ignores the types of the arguments, which a new plan may change.
-func (c *connection) computeCallDigest(summary statementSummary, arguments []value.Value) digest {
-	encoded := summary.textDigest[:]
+func (c *connection) computeCallDigest(summary statementSummary, arguments []value.Value) callDigest {
+	var encoded []byte
 	for _, argument := range arguments {
 		if encoded = append(encoded, ','); !argument.IsNull() {
 			encoded = fmt.Appendf(encoded, "%q", argument.AppendText(nil, c.settings.effective.TimeZone))
 		}
 	}
-	return sha256.Sum256(encoded)
+	return callDigest{summary.textDigest, sha256.Sum256(fmt.Append(nil, summary.parameterTypes)), sha256.Sum256(encoded)}
 }

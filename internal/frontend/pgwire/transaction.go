@@ -44,7 +44,7 @@ type transaction struct {
 	savepointSerial int
 	// firstWrite is the first portal of the extended protocol that writes. unboundWriteDigest identifies a write whose Bind failed.
 	firstWrite         *portal
-	unboundWriteDigest digest
+	unboundWriteDigest callDigest
 }
 
 func (t *transaction) isBlock() bool { return t.status != statusIdle || t.isMultiStatementQuery }

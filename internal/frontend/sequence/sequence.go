@@ -80,6 +80,8 @@ type State struct {
 	lastSequence  *catalog.Sequence
 	// lastOrder is that of the statement that has set lastSequence.
 	lastOrder catalog.StatementOrder
+	// discardedFills has the statements whose fills were pending at DiscardValues.
+	discardedFills []catalog.StatementOrder
 	// resets holds by CounterID the calls of setval in the current attempt.
 	resets  map[int64][]resetCall
 	history resetHistory
@@ -231,8 +233,18 @@ func (s *State) PredictValue(sequence *catalog.Sequence, drawCount int64) value.
 	return value.NewInt(s.currentValues[sequence.CounterID] + drawCount*sequence.Increment)
 }
 
-// DiscardValues makes currval and lastval undefined.
-func (s *State) DiscardValues() {
+// DiscardValues makes currval and lastval undefined. pendingTables is the tables that the open transaction has yet to fill.
+func (s *State) DiscardValues(pendingTables []*catalog.Table) {
 	clear(s.currentValues)
-	s.lastSequence = nil
+	s.lastSequence, s.discardedFills = nil, nil
+	for _, table := range pendingTables {
+		for _, environment := range table.ListPendingEnvironments() {
+			s.discardedFills = append(s.discardedFills, environment.StatementOrder)
+		}
+	}
+}
+
+// IsFillDiscarded reports whether DiscardValues has followed the statement at order, so that NoteDraw must not get the draws of its fill.
+func (s *State) IsFillDiscarded(order catalog.StatementOrder) bool {
+	return slices.Contains(s.discardedFills, order)
 }

@@ -23,6 +23,8 @@ type GatewayCall struct {
 	Catalog       *catalog.Catalog
 	MayBeReplayed bool
 	Order         catalog.StatementOrder
+	// IsFill is set if the statement at Order has left the call to be made later, for an existing row.
+	IsFill bool
 }
 
 // ListInputs returns the values that identify call among those of its function.
@@ -44,7 +46,7 @@ func (c *Context) CallGateway(call GatewayCall) (value.Value, error) {
 	}
 	c.GatewayCallCount++
 	call.Number, call.Catalog, call.MayBeReplayed = c.GatewayCallCount, c.Catalog, c.Mode == Reconnaissance
-	call.Order = c.GetStatementOrder()
+	call.Order, call.IsFill = c.GetStatementOrder(), c.PendingEnvironment != nil
 	site, inputs := NewSite(call.Function), call.ListInputs()
 	if call.MayBeReplayed {
 		// The result also depends on the earlier calls of this attempt, so that of another attempt is not valid.

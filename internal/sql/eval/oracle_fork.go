@@ -13,6 +13,16 @@ func (o *Oracle) Fork() Oracle {
 	return Oracle{owner: o.owner, nextSlot: o.nextSlot, regionNames: o.regionNames, inherited: o.memo}
 }
 
+// RepeatGatewayCalls makes o, an unused Fork, pass every call to RunAtGateway, even one whose result it has inherited.
+func (o *Oracle) RepeatGatewayCalls() {
+	// CallGateway discards the results in memo.
+	o.memo = make(map[string]*memoEntry, len(o.inherited))
+	for key := range o.inherited {
+		o.memo[key] = o.copyInherited([]byte(key))
+	}
+	o.inherited = nil
+}
+
 // copyInherited returns a copy of the inherited entry with key, or nil.
 func (o *Oracle) copyInherited(key []byte) *memoEntry {
 	original := o.inherited[string(key)]

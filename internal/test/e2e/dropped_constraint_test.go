@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"fmt"
 	"testing"
 
 	"github.com/domicile-db/domicile/internal/tools/devcluster"
@@ -25,6 +26,12 @@ func TestPendingWorkInAnotherHomeReachesItsSession(t *testing.T) {
 
 	eu.query("ALTER TABLE riders ADD n serial")
 	eu.requireRows("t|t", "SELECT lastval() = max(n), currval('riders_n_seq') = max(n) FROM riders")
+	for i, read := range []string{"", "SELECT * FROM visits;"} {
+		eu.query(fmt.Sprintf("BEGIN; ALTER TABLE visits ADD serial_%d serial; DISCARD SEQUENCES; %s COMMIT", i, read))
+		eu.requireCode("55000", "SELECT lastval()")
+	}
+	eu.query("BEGIN; ALTER TABLE visits ADD drawn serial; DISCARD SEQUENCES")
+	eu.requireRows(eu.query("SELECT nextval('visits_drawn_seq')"), "COMMIT; SELECT lastval()")
 	br.continueSession(eu)
 	br.query("UPDATE riders SET email = 'first' WHERE home = 'br' AND id = 2")
 	br.requireRows("2", "SELECT count(*) FROM riders WHERE home = 'br' AND email = 'first' AND phone = 'same'")

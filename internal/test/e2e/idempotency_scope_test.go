@@ -105,4 +105,19 @@ func TestIdempotencyKeyScope(t *testing.T) {
 			require.Equal(t, "<nil>", c.tryWithKey(key, insert))
 		})
 	}
+
+	t.Run("a resend whose argument has a new type is refused", func(t *testing.T) {
+		const (
+			text          = "SELECT add_dated_payment($1)"
+			routineFormat = "CREATE FUNCTION add_dated_payment(paid_at %[1]s) RETURNS %[1]s LANGUAGE sql AS 'INSERT INTO payments VALUES (1) RETURNING paid_at'"
+		)
+		migrator, arguments := connect(t, cluster, "eu-a"), [][]byte{[]byte("2027-01-01")}
+		migrator.query(fmt.Sprintf(routineFormat, "timestamp"))
+		c, _ := connectWithKey(t)
+		_, err := c.PgConn().Prepare(t.Context(), "outdated", text, nil)
+		require.NoError(t, err)
+		migrator.query("DROP FUNCTION add_dated_payment;" + fmt.Sprintf(routineFormat, "timestamptz"))
+		require.Equal(t, "0A000", getCode(c.PgConn().ExecPrepared(t.Context(), "outdated", arguments, nil, nil).Read().Err))
+		require.Equal(t, "55000", getCode(c.PgConn().ExecParams(t.Context(), text, arguments, nil, nil, nil).Read().Err))
+	})
 }

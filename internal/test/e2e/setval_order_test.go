@@ -1,8 +1,11 @@
 package e2e
 
 import (
+	"fmt"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/stretchr/testify/require"
 
@@ -75,6 +78,54 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 			<-finished
 		}
 		require.Contains(t, codes, "23505")
+	})
+
+	t.Run("an insert does not wait for a setval that has only scanned its table", func(t *testing.T) {
+		session, competitor := connect(t, cluster, "eu-a"), connect(t, cluster, "eu-a")
+		var maxIDs []string
+		// The competitor may be late, so one round must hold.
+		for len(maxIDs) < 5 && !slices.Contains(maxIDs, "101") {
+			session.query("DROP TABLE IF EXISTS scanned; CREATE TABLE scanned (id serial PRIMARY KEY)")
+			var group sync.WaitGroup
+			group.Go(func() {
+				_, _ = session.queryAvailable("INSERT INTO scanned SELECT 100 + count(*) FROM scanned; SELECT setval('scanned_id_seq', 100000), nextval('scanned_id_seq'), pg_sleep(1.5)")
+			})
+			waitUntil(t, "the setval is published", func() bool { return competitor.query("SELECT nextval('scanned_id_seq') > 100000") == "t" })
+			competitor.query("INSERT INTO scanned VALUES (1)")
+			group.Wait()
+			maxIDs = append(maxIDs, session.query("SELECT max(id) FROM scanned"))
+		}
+		require.Contains(t, maxIDs, "101")
+	})
+
+	t.Run("the waits for the reservations of several transactions do not add up", func(t *testing.T) {
+		const sessionCount, sleepDuration = 10, 2 * time.Second
+		connect(t, cluster, "eu-a").query("CREATE TABLE imports (id int PRIMARY KEY, importer int); INSERT INTO imports VALUES (1, 0)")
+		var sessions [sessionCount]client
+		for i := range sessions {
+			sessions[i] = connect(t, cluster, "eu-a")
+			sessions[i].query(fmt.Sprintf("SET statement_timeout = 0; CREATE SEQUENCE import_%d", i))
+		}
+		var (
+			group       sync.WaitGroup
+			failures    [sessionCount]error
+			commitTimes [sessionCount]time.Time
+		)
+		for i, session := range sessions {
+			group.Go(func() {
+				_, failures[i] = session.queryAvailable(fmt.Sprintf(`UPDATE imports SET importer = %d WHERE id = 1;
+					SELECT setval('import_%[1]d', 5), nextval('import_%[1]d'), pg_sleep(%g)`, i, sleepDuration.Seconds()))
+				commitTimes[i] = time.Now()
+			})
+		}
+		group.Wait()
+		require.Zero(t, failures)
+		slices.SortFunc(commitTimes[:], time.Time.Compare)
+		var intervals []time.Duration
+		for i := 1; i < sessionCount; i++ {
+			intervals = append(intervals, commitTimes[i].Sub(commitTimes[i-1]))
+		}
+		require.Less(t, slices.Min(intervals), sleepDuration, "no two transactions have overlapped")
 	})
 
 	t.Run("a setval in a staged schema change", func(t *testing.T) {

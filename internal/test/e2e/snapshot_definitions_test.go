@@ -40,6 +40,20 @@ func TestSnapshotMovesOnlyIfEarlierResultsHold(t *testing.T) {
 			})
 		}
 
+		// Each query has one result for both scales, so only its calls of session functions differ.
+		for _, query := range []string{"SELECT pg_advisory_xact_lock(get_scale() + 1)", "DO $$BEGIN IF get_scale() = 1 THEN PERFORM pg_advisory_xact_lock(2); END IF; END$$"} {
+			t.Run(fmt.Sprint(query, scale), func(t *testing.T) {
+				migrator, reader := openSessions(t)
+				reader.query("BEGIN;" + query)
+				migrator.query("SELECT pg_advisory_xact_lock(1);" + migration)
+				if text := "SELECT pg_advisory_xact_lock(1);" + read; scale == 1 {
+					reader.requireRows("500", text)
+				} else {
+					reader.requireCode("40001", text)
+				}
+			})
+		}
+
 		t.Run(fmt.Sprint("during a staged change ", scale), func(t *testing.T) {
 			migrator, reader := openSessions(t)
 			migrationErrors := make(chan error, 1)
