@@ -54,6 +54,8 @@ type execution struct {
 	rowValues   []value.Value // the collected rows, concatenated
 	encodedRows codec.Writer
 	definition  definitionResult
+	// lockedRows becomes lockingCursor.lockedRows.
+	lockedRows [][]eval.LockedRow
 
 	// These are the buffers of Replay.
 	programStatements []*compiledStatement
@@ -85,6 +87,7 @@ func (e *Engine) releaseExecution(x *execution) {
 	clear(x.programStatements)
 	x.programStatements, x.encodedResults = x.programStatements[:0], x.encodedResults[:0]
 	clear(x.rowValues)
+	x.lockedRows = nil
 	x.resultBytes, x.hasWrites, x.committedCatalog, x.statement, x.rowValues = 0, false, nil, nil, x.rowValues[:0]
 	e.executions.Put(x)
 }
@@ -138,6 +141,9 @@ func (x *execution) receiveRow(row []value.Value) error {
 		}
 	}
 	x.rowCount++
+	if x.statement.effects.LocksRows && x.Portal.IsPartial() {
+		x.lockedRows, x.LockedRows = append(x.lockedRows, x.LockedRows), nil
+	}
 	if x.rowCount == int(x.Portal.RowLimit) && x.statement.command == "SELECT" {
 		x.IsPastRowLimit = true
 	}

@@ -56,6 +56,9 @@ func (r *Result) MarkFetched(rowCount int, isSuspended bool) {
 }
 
 func (e *expectation) encodeDigest(w *codec.Writer) {
+	if len(e.modifications.relations) > 0 {
+		e.modifications.encodeDigest(w)
+	}
 	// The prefixes of an outdated digest may hash a value that has become personal.
 	if p := e.partial; p != nil && p.isSuspended && !e.isDigestOutdated {
 		w.PutFixed64(partialDigestMarker)
@@ -68,20 +71,29 @@ func (e *expectation) encodeDigest(w *codec.Writer) {
 
 // expectedDigest is the decoded result of encodeDigest.
 type expectedDigest struct {
-	digest    uint64
-	isPartial bool
-	rowCount  uint64
+	digest        uint64
+	isPartial     bool
+	rowCount      uint64
+	modifications modificationDigest
 }
 
 func (x *execution) decodeDigest(r *codec.Reader) expectedDigest {
-	if digest := r.GetFixed64(); digest != partialDigestMarker || x.IsBeforeVersion3 {
-		return expectedDigest{digest: digest}
+	digest := r.GetFixed64()
+	var modifications modificationDigest
+	if digest == modificationMarker && !x.IsBeforeVersion3 {
+		modifications, digest = decodeModificationDigest(r), r.GetFixed64()
 	}
-	return expectedDigest{isPartial: true, rowCount: r.GetUint(), digest: r.GetFixed64()}
+	if digest != partialDigestMarker || x.IsBeforeVersion3 {
+		return expectedDigest{digest: digest, modifications: modifications}
+	}
+	return expectedDigest{isPartial: true, rowCount: r.GetUint(), digest: r.GetFixed64(), modifications: modifications}
 }
 
 // matchesDigest reports whether the statement that has just succeeded gave the expected result.
 func (x *execution) matchesDigest(expected expectedDigest, tagCount int64) bool {
+	if x.Modifications.HashKeys(0, expected.modifications.relations) != expected.modifications.digest {
+		return false
+	}
 	if !expected.isPartial {
 		return expected.digest == computeDigest(x.statement.formatTag(tagCount, &x.definition), x.encodedRows, x.Notices)
 	}

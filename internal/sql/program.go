@@ -194,7 +194,10 @@ func (e *Engine) replayCalls(x *execution, program []byte, encodeResults bool) e
 		if hasDigest || encodeResults {
 			sink = encodeRows
 		}
-		x.Slots = arguments
+		x.Slots, x.Modifications = arguments, nil
+		if len(digest.modifications.relations) > 0 {
+			x.Modifications = eval.NewModificationLog()
+		}
 		tagCount, err := x.runStatement(s, sink)
 		if hasDigest {
 			err = x.verifyDigest(digest, tagCount, err)

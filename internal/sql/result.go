@@ -24,8 +24,10 @@ type Result struct {
 	PersonalOrigins []PersonalOrigin
 
 	tagCount int64
-	// partial may be nil.
-	partial *partialResult
+	// partial and cursor may be nil.
+	partial       *partialResult
+	cursor        *lockingCursor
+	modifications modificationDigest
 	// oracle is nil unless the transaction has copied a value to another partition.
 	oracle *eval.Oracle
 }

@@ -79,6 +79,9 @@ type attempt struct {
 	savepoints                *eval.UndoLog
 	detachedPartitions        eval.PartitionSet
 	copy                      eval.Copy
+	// modifications is nil, and lockedRelations empty, before the first lockingCursor.
+	modifications   *eval.ModificationLog
+	lockedRelations []txn.RelationID
 }
 
 // Call is a statement with its arguments, in which every personal value is a reference.
@@ -179,7 +182,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
 	x.DetachedPartitions, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.copy, call.Portal
-	x.IsDeferredCall = t.attempt.isDeferredCall
+	x.IsDeferredCall, x.Modifications = t.attempt.isDeferredCall, t.attempt.modifications
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {
@@ -208,15 +211,17 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	x.interpreter.ProbesBranches = mode == ReconnaissanceAllBranches
 	x.RefusesWrites, x.AbortsOnWrite, x.ReadsSnapshot = refusesWrites, mode == ReadUntilWrite, !t.hasRestarted
 	t.oracle.DefineBound(store)
+	modificationCount := x.Modifications.CountEntries()
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
 		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions, copy: x.Copy,
-		isDeferredCall: x.IsDeferredCall,
-		random:         x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
+		isDeferredCall: x.IsDeferredCall, modifications: t.attempt.modifications, lockedRelations: t.attempt.lockedRelations,
+		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	var result *Result
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
+		t.attempt.trackLockedRows(x, result, modificationCount)
 		if t.oracle.HasCopies() {
 			result.oracle = &t.oracle
 		}

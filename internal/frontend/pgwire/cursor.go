@@ -97,11 +97,11 @@ func (c *connection) runFetch(node *pg_query.FetchStmt, formats formatCodes) (*s
 	if err := checkFormats(formats, len(cursor.result.Columns), "result"); err != nil && !node.Ismove {
 		return nil, err
 	}
-	rows := cursor.result.Rows[cursor.sentRowCount:]
-	rows = rows[:min(int64(len(rows)), node.HowMany)]
-	if err := c.checkHeldRows(cursor, uint32(len(rows))); err != nil {
+	if err := c.checkHeldRows(cursor, uint32(min(int64(len(cursor.result.Rows)), node.HowMany))); err != nil {
 		return nil, err
 	}
+	rows := cursor.result.Rows[cursor.sentRowCount:]
+	rows = rows[:min(int64(len(rows)), node.HowMany)]
 	result := &sql.Result{Tag: "MOVE " + strconv.Itoa(len(rows))}
 	if !node.Ismove {
 		result = &sql.Result{Tag: "FETCH " + strconv.Itoa(len(rows)), Columns: cursor.result.Columns, Rows: rows}

@@ -1,7 +1,7 @@
 package pgwire
 
 import (
-	"sort"
+	"cmp"
 	"strconv"
 	"strings"
 	"time"
@@ -111,7 +111,7 @@ func (c *connection) resumePortal(p *portal, rowLimit uint32) error {
 	return nil
 }
 
-// checkHeldRows returns nil if the next rowLimit rows of p's result may still be sent.
+// checkHeldRows returns nil if the next rowLimit rows of p's result may still be sent. It skips those that a locking clause omits.
 func (c *connection) checkHeldRows(p *portal, rowLimit uint32) error {
 	if !p.suspensionTime.IsZero() && time.Since(p.suspensionTime) > maxPortalAge {
 		return sqlerr.New(sqlerr.SnapshotTooOld, "portal has been suspended for more than %v", maxPortalAge)
@@ -121,6 +121,10 @@ func (c *connection) checkHeldRows(p *portal, rowLimit uint32) error {
 	}
 	if p.result == nil {
 		return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, "portal has failed, and cannot be run again")
+	}
+	var err error
+	if p.sentRowCount, err = p.result.SkipModifiedRows(p.sentRowCount, int(rowLimit)); err != nil {
+		return err
 	}
 	if origins := p.listNextOrigins(rowLimit); len(origins) > 0 {
 		return c.session.CheckErasures(origins)
@@ -136,14 +140,7 @@ func (p *portal) markSuspended() {
 
 // listNextOrigins returns the origins of the personal values in the rows that the next Execute sends.
 func (p *portal) listNextOrigins(rowLimit uint32) []sql.PersonalOrigin {
-	origins := p.result.PersonalOrigins
-	findRow := func(rowIndex int) int {
-		return sort.Search(len(origins), func(i int) bool { return origins[i].RowIndex >= rowIndex })
-	}
-	if rowLimit > 0 {
-		origins = origins[:findRow(p.sentRowCount+int(rowLimit))]
-	}
-	return origins[findRow(p.sentRowCount):]
+	return p.result.SliceOrigins(p.sentRowCount, p.sentRowCount+cmp.Or(int(rowLimit), len(p.result.Rows)))
 }
 
 func (c *connection) startPortalResult(p *portal, result *sql.Result, rowLimit uint32) {

@@ -79,6 +79,10 @@ type Context struct {
 	Portal        Portal
 	// IsPastRowLimit is set once a SELECT has produced Portal.RowLimit rows.
 	IsPastRowLimit bool
+	// Modifications is nil unless a locking query is open.
+	Modifications *ModificationLog
+	// LockedRows collects the rows that a statement whose Portal IsPartial has locked since its last result row.
+	LockedRows []LockedRow
 	// Savepoints is the Store once the transaction has set a savepoint, and else nil.
 	Savepoints *UndoLog
 	// DetachedPartitions holds the partitions that the transaction may have taken from their data subject.
@@ -167,6 +171,7 @@ func (c *Context) AddNotice(notice *sqlerr.Error) {
 // in the random state, the budgets, the notices or the encoded memo. The caller restores its slots.
 func (c *Context) Probe(run func() error) error {
 	random, budget, noticeCount := c.Random, c.Budget, len(c.Notices)
+	defer c.Modifications.truncateEntries(c.Modifications.CountEntries())
 	c.probeDepth++
 	err := c.Store.Probe(run)
 	c.probeDepth--

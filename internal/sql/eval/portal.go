@@ -12,6 +12,9 @@ type Portal struct {
 	IsInBlock bool
 }
 
+// IsPartial reports whether the client may fetch some rows after later statements.
+func (p Portal) IsPartial() bool { return p.IsCursor || p.RowLimit > 0 }
+
 // newUnfetchedRowError refuses a side effect that PostgreSQL would postpone until its row is fetched, if it ever is.
 func newUnfetchedRowError(effect string) error {
 	return sqlerr.NewUnsupported("%s for a row that the client has not fetched", effect).WithHint("Run the query without a cursor or a row limit.")

@@ -29,8 +29,8 @@ type undoEntry struct {
 }
 
 type undoMark struct {
-	entryCount, erasureCount, detachedCount int
-	catalog                                 *catalog.Catalog
+	entryCount, erasureCount, detachedCount, modificationCount int
+	catalog                                                    *catalog.Catalog
 }
 
 // GetDepth returns the number of marks. A nil UndoLog has none.
@@ -43,7 +43,7 @@ func (u *UndoLog) GetDepth() int {
 
 // PushMark marks the current rows and the catalog of c.
 func (u *UndoLog) PushMark(c *Context) {
-	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Catalog})
+	u.marks = append(u.marks, undoMark{len(u.entries), c.ErasureCount, len(c.DetachedPartitions), c.Modifications.CountEntries(), c.Catalog})
 }
 
 // ReleaseMarks keeps only the first depth marks.
@@ -76,6 +76,7 @@ func (u *UndoLog) RollBack(c *Context, index int) error {
 		// Unlike after an EXCEPTION block, no variable holds a value from the time when a row had another subject.
 		maps.DeleteFunc(c.DetachedPartitions, func(_ string, index int) bool { return index >= mark.detachedCount })
 	}
+	c.Modifications.truncateEntries(mark.modificationCount)
 	u.entries, u.marks, c.Catalog = u.entries[:mark.entryCount], u.marks[:index+1], mark.catalog
 	return nil
 }

@@ -199,6 +199,7 @@ func (a *boundedAdd) execute(c *eval.Context, emit Emit) (int64, error) {
 	if err := c.Store.Add(key, deltas, call.decide); err != nil || call.decision != kv.Apply {
 		return 0, err
 	}
+	c.Modifications.AddKey(key)
 	return 1, nil
 }
 

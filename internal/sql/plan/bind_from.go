@@ -34,6 +34,8 @@ type fromItem struct {
 	table *table.Table
 	// stored is set for the target of an UPDATE or a DELETE. It receives the key and the stored form of each row.
 	stored *relation
+	// lockedKeys has a relation like stored, of which only the key is used, for each locked table in the item.
+	lockedKeys []*relation
 
 	// build is set for a source that is not a table, and outer lists the columns that it reads.
 	build func() *operator
@@ -61,7 +63,7 @@ func listRelations(items ...*fromItem) []*relation {
 		case item.stored != nil:
 			relations = append(relations, item.relation, item.stored)
 		default:
-			relations = append(relations, item.relation)
+			relations = append(append(relations, item.relation), item.lockedKeys...)
 		}
 	}
 	return relations

@@ -45,6 +45,11 @@ type query struct {
 	distinctTargets []int
 	order           []sortKey
 	limit, offset   *expr
+
+	// lockedKeys is fromItem.lockedKeys for all items that a locking clause of the query covers.
+	lockedKeys []*relation
+	// isStatement marks the outermost query of a SELECT.
+	isStatement bool
 }
 
 // sortKey is an element of ORDER BY.

@@ -58,8 +58,10 @@ func (b *compiler) buildQuery(q *query) *operator {
 		registers, expandsLater := q.outputs.listRegisters(), len(lateSets) > 0 && !b.scope.IsBeforeVersion3
 		if len(late) > 0 || expandsLater {
 			registers = append(registers, listUsedRegisters(q.listResultRelations()...)...)
+		} else {
+			registers = append(registers, listUsedRegisters(q.lockedKeys...)...)
 		}
-		if expandsLater || len(q.distinctTargets) > 0 {
+		if expandsLater || len(q.distinctTargets) > 0 || b.maySkipLockedRows(q) {
 			input = b.buildSort(q, input, registers, nil)
 		} else {
 			input = b.buildSort(q, input, registers, window)
@@ -72,7 +74,7 @@ func (b *compiler) buildQuery(q *query) *operator {
 		}
 		input = buildDistinct(input, b.generateKeys(keys))
 	}
-	input = buildProjection(buildTargetSets(input, lateSets), late)
+	input = b.buildLocking(q, buildProjection(buildTargetSets(input, lateSets), late))
 	if window != nil {
 		input = buildLimit(input, window)
 	}

@@ -83,6 +83,12 @@ type compiler struct {
 	hasCursors bool
 	// locksRows is Effects.LocksRows without the routines that the statement calls.
 	locksRows bool
+	// lockingQueryCount counts the queries with lockedKeys.
+	lockingQueryCount int
+	// skipsModifiedRows means that the statement needs an eval.ModificationLog.
+	skipsModifiedRows bool
+	// scansInChunks makes the scans of a snapshot read only about as far as their rows are used.
+	scansInChunks bool
 	// resolvesPersonal is Effects.ResolvesPersonal without the routines that the statement calls.
 	resolvesPersonal bool
 	subplans         []*operator

@@ -15,6 +15,9 @@ type statementState struct {
 	caches []cache
 	// outerStore and outerSnapshot are the Store and the StatementSnapshot that leave restores.
 	outerStore, outerSnapshot kv.Store
+	// outerModifications is the log that leave restores. It had modificationCount entries when the statement started.
+	outerModifications *eval.ModificationLog
+	modificationCount  int
 }
 
 // cache holds the result of a subquery or a common table in one of several forms.
@@ -58,14 +61,16 @@ type frameLayout struct {
 	snapshotFlags     kv.Flags
 	resolvesPersonal  bool
 	// writesOrLocks means that the statement itself, and not only a routine, writes or locks rows.
-	writesOrLocks    bool
-	needsCursorGuard bool
+	writesOrLocks     bool
+	needsCursorGuard  bool
+	skipsModifiedRows bool
 }
 
 // getLayout is complete only after building.
 func (b *compiler) getLayout() frameLayout {
 	layout := frameLayout{registerCount: b.registerCount, cacheCount: b.cacheCount, resolvesPersonal: b.resolvesPersonal}
 	layout.writesOrLocks = b.writes.target != nil || b.locksRows
+	layout.skipsModifiedRows = b.skipsModifiedRows
 	if !b.needsSnapshot {
 		layout.needsCursorGuard = b.hasCursors && b.writes.target != nil && len(b.scanned) > 0
 		return layout
@@ -94,8 +99,12 @@ func (l *frameLayout) enter(c *eval.Context) (eval.Frame, error) {
 		}
 	}
 	c.Row, c.Statement = c.PushValues(l.registerCount), nil
-	if l.cacheCount > 0 || len(l.snapshotRelations) > 0 {
+	if l.cacheCount > 0 || len(l.snapshotRelations) > 0 || l.skipsModifiedRows {
 		state := &statementState{caches: make([]cache, l.cacheCount), outerStore: c.Store, outerSnapshot: c.StatementSnapshot}
+		state.outerModifications, state.modificationCount = c.Modifications, c.Modifications.CountEntries()
+		if l.skipsModifiedRows && c.Modifications == nil {
+			c.Modifications = eval.NewModificationLog()
+		}
 		// A statement of a STABLE routine keeps the snapshot of the statement that called it.
 		if len(l.snapshotRelations) > 0 && c.StatementSnapshot == nil {
 			s := &snapshot{Store: c.Store, relations: l.snapshotRelations, flags: l.snapshotFlags}
@@ -114,7 +123,7 @@ func (l *frameLayout) leave(c *eval.Context, outer eval.Frame) {
 		for i := range state.caches {
 			state.caches[i].clear(c)
 		}
-		c.Store, c.StatementSnapshot = state.outerStore, state.outerSnapshot
+		c.Store, c.StatementSnapshot, c.Modifications = state.outerStore, state.outerSnapshot, state.outerModifications
 	}
 	c.PopValues(c.Row)
 	c.Frame = outer

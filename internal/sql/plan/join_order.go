@@ -30,7 +30,7 @@ func (b *compiler) buildFrom(items []*fromItem, conjuncts []*expr, order *orderi
 	}
 	p := &joinPlanner{compiler: b, pending: listRelations(items...), order: order}
 	if order != nil {
-		order.isOnlyTable = len(p.pending) == 1
+		order.isOnlyTable = len(items) == 1 && items[0].relation != nil
 	}
 	return p.buildInnerJoins(items, conjuncts), p.isSorted
 }

@@ -6,6 +6,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
 // bindLockingClauses checks FOR UPDATE and the similar clauses of statement, which is bound as q. They take no
@@ -21,7 +22,7 @@ func (b *compiler) bindLockingClauses(q *query, statement *pg_query.SelectStmt) 
 			abort(sqlerr.FeatureNotSupported, "FOR UPDATE is not allowed with window functions or set-returning functions in the target list")
 		}
 		if len(clause.LockedRels) == 0 {
-			b.lockItems(q.from, "")
+			b.lockQuery(q, "")
 		}
 		for _, locked := range clause.LockedRels {
 			name := locked.GetRangeVar()
@@ -31,22 +32,83 @@ func (b *compiler) bindLockingClauses(q *query, statement *pg_query.SelectStmt) 
 			if !slices.ContainsFunc(listRelations(q.from...), func(r *relation) bool { return r.name == name.Relname }) {
 				abort(sqlerr.UndefinedTable, `relation "%s" in FOR UPDATE clause not found in FROM clause`, name.Relname)
 			}
-			b.lockItems(q.from, name.Relname)
+			b.lockQuery(q, name.Relname)
 		}
 	}
 }
 
-// lockItems applies a locking clause to the relations of items that have name, or to all of them if it is "".
-func (b *compiler) lockItems(items []*fromItem, name string) {
+// lockQuery applies a locking clause to the relations of q that have name, or to all of them if it is "".
+func (b *compiler) lockQuery(q *query, name string) {
+	keys := b.lockItems(q.from, name)
+	if len(keys) > 0 && len(q.lockedKeys) == 0 {
+		b.lockingQueryCount++
+	}
+	q.lockedKeys = append(q.lockedKeys, subtractRelations(keys, q.lockedKeys)...)
+}
+
+// lockItems is lockQuery for items, and returns their lockedKeys.
+func (b *compiler) lockItems(items []*fromItem, name string) (keys []*relation) {
 	for _, item := range items {
 		switch {
 		case item.relation == nil:
-			b.lockItems([]*fromItem{item.left, item.right}, name)
+			keys = append(keys, b.lockItems([]*fromItem{item.left, item.right}, name)...)
 		case name != "" && item.relation.name != name:
+			continue
+		case item.query != nil && item.query.isMergeable():
+			item.lockedKeys = b.lockItems(item.query.from, "")
 		case item.query != nil:
-			b.lockItems(item.query.from, "")
+			b.lockQuery(item.query, "")
 		case item.table != nil:
 			b.locksRows, b.summary.LocksRows = true, true
+			if item.lockedKeys == nil && !b.scope.IsBeforeVersion3 {
+				item.lockedKeys = []*relation{b.newStoredRelation()}
+				item.lockedKeys[0].columns[0].isUsed = true
+			}
 		}
+		keys = append(keys, item.lockedKeys...)
 	}
+	return keys
+}
+
+// isMergeable reports whether PostgreSQL merges q, a subquery in FROM, into the query around it.
+func (q *query) isMergeable() bool {
+	return !q.isGrouped && !q.hasRowWindow() && len(q.order)+len(q.distinctTargets)+len(q.windows)+len(q.targetSets)+len(q.commonTables)+len(q.lockedKeys) == 0 &&
+		!slices.ContainsFunc(q.targets, func(target namedExpr) bool { return target.expr.mustEvaluate() })
+}
+
+// maySkipLockedRows reports whether a routine or a loop's body may modify a row before q locks it.
+func (b *compiler) maySkipLockedRows(q *query) bool {
+	return len(q.lockedKeys) > 0 && b.writes.target == nil && (b.needsSnapshot || b.isInterleaved)
+}
+
+// buildLocking omits the rows of input, the result of q before its LIMIT, that derive from a locked row which
+// the transaction has modified since the statement started. For a client's cursor it reports the locked rows.
+func (b *compiler) buildLocking(q *query, input *operator) *operator {
+	registers, maySkip := listUsedRegisters(q.lockedKeys...), b.maySkipLockedRows(q)
+	isClientQuery := b.scope.ResolveVariable == nil && b.writes.target == nil
+	if len(registers) == 0 || !maySkip && !isClientQuery {
+		return input
+	}
+	if maySkip && !b.needsSnapshot {
+		input = buildBuffer(input, append(q.outputs.listRegisters(), registers...))
+	}
+	b.skipsModifiedRows = b.skipsModifiedRows || maySkip
+	affectsOtherRows := !q.isStatement || q.hasRowWindow()
+	return buildRowStep("", input, func(c *eval.Context) (bool, error) {
+		lockedRows := c.LockedRows
+		for _, register := range registers {
+			if c.Row[register].IsNull() {
+				continue
+			}
+			key := c.Row[register].GetBytes()
+			if maySkip && c.Modifications.IsModifiedSince(key, getState(c).modificationCount) {
+				return false, nil
+			}
+			if isClientQuery && c.Portal.IsPartial() {
+				lockedRows = append(lockedRows, eval.LockedRow{Key: slices.Clone(key), AffectsOtherRows: affectsOtherRows})
+			}
+		}
+		c.LockedRows = lockedRows
+		return true, nil
+	})
 }

@@ -1,6 +1,7 @@
 package plan
 
 import (
+	"errors"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -217,6 +218,32 @@ func buildBuffer(input *operator, registers []int) *operator {
 			return err
 		}
 		return rows.produceRows(c, next)
+	}, input)
+}
+
+// buildChunkedBuffer is buildBuffer for an input whose runs all produce the same rows. It runs input again for each
+// chunk, and the chunks grow geometrically.
+func buildChunkedBuffer(input *operator, registers []int) *operator {
+	const growthFactor = 8
+	return newOperator("", func(c *eval.Context, next consumer) error {
+		for startIndex, endIndex := 0, 1; ; startIndex, endIndex = endIndex, endIndex*growthFactor {
+			rows, rowCount := &rowBuffer{registers: registers}, 0
+			err := input.run(c, func(c *eval.Context) error {
+				if rowCount++; rowCount <= startIndex {
+					return nil
+				}
+				if err := rows.saveRow(c); err != nil || rowCount < endIndex {
+					return err
+				}
+				return errEnoughRows
+			})
+			if err == nil || errors.Is(err, errEnoughRows) {
+				err = rows.produceRows(c, next)
+			}
+			if rows.release(c); err != nil || rowCount < endIndex {
+				return err
+			}
+		}
 	}, input)
 }
 

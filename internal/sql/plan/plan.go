@@ -24,7 +24,7 @@ type Plan struct {
 	Sources []ColumnSource
 	// ReturnsPersonal means that a column has a personal type.
 	ReturnsPersonal bool
-	// IsInterleaved marks a loop's SELECT with a volatile call. It reads a snapshot, so its Emit may write.
+	// IsInterleaved marks a loop's SELECT with a volatile call or a locking clause. It reads a snapshot or a buffer, so its Emit may write.
 	IsInterleaved bool
 	// Locality is nil unless the arguments determine the partitions that the statement reads.
 	Locality *Locality
@@ -153,8 +153,15 @@ func (p *Plan) setResult(result *relation) {
 
 func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) func() *Plan {
 	q := b.bindQuery(statement)
+	q.isStatement = true
 	if b.scope.IsLoopQuery && q.mustEvaluate && !b.scope.IsVersion1 {
 		b.isInterleaved, b.needsSnapshot, b.writes.hasAllTables = true, true, true
+	} else if b.scope.IsLoopQuery && b.lockingQueryCount > 0 {
+		b.isInterleaved = true
+		if q.limit != nil || len(q.lockedKeys) == 0 || b.lockingQueryCount > 1 {
+			// The omitted rows decide how many others are read.
+			b.scansInChunks, b.needsSnapshot, b.writes.hasAllTables = true, true, true
+		}
 	}
 	exprs, columns := b.convertResult(q.readOutputs(), into)
 	result := b.newRelation("", columns)

@@ -17,7 +17,7 @@ type tableScan struct {
 	reader   *table.Reader
 	flags    kv.Flags
 	relation *relation
-	// stored is fromItem.stored.
+	// stored is fromItem.stored, or the element of fromItem.lockedKeys.
 	stored *relation
 	// equalities has the home, if hasHome is set, and then the prefix.
 	equalities   []keyValues
@@ -29,6 +29,8 @@ type tableScan struct {
 	usesSnapshot bool
 	// maySuspend means that the scan may be part of a cursor, and so cannot hold values on the Context's stack.
 	maySuspend bool
+	// isChunked is compiler.scansInChunks.
+	isChunked bool
 	// pruner may be nil.
 	pruner *listPruner
 }
@@ -100,10 +102,12 @@ func (b *compiler) generateScan(path *accessPath) *tableScan {
 		reader: item.table.NewReader(path.index, item.relation.listUsedOrdinals()), flags: b.getReadFlags(item.relation),
 		hasHome: path.home != nil, lower: b.generateBound(path.lower), upper: b.generateBound(path.upper),
 		residual: b.generateFilter(path.listResidualConjuncts()), isPoint: path.isPoint(), usesSnapshot: b.needsSnapshot, maySuspend: b.hasCursors,
-		pruner: b.newListPruner(path),
+		pruner: b.newListPruner(path), isChunked: b.scansInChunks,
 	}
 	if item.stored != nil {
 		s.flags |= kv.ForWrite
+	} else if len(item.lockedKeys) > 0 {
+		s.stored = item.lockedKeys[0]
 	}
 	if path.isReverse {
 		s.flags |= kv.Reverse
@@ -173,7 +177,11 @@ func (s *tableScan) buildOperator() *operator {
 	if s.stored != nil {
 		relations = append(relations, s.stored)
 	}
-	buffer := buildBuffer(newOperator(s.label, s.scanRows), listUsedRegisters(relations...))
+	build := buildBuffer
+	if s.isChunked {
+		build = buildChunkedBuffer
+	}
+	buffer := build(newOperator(s.label, s.scanRows), listUsedRegisters(relations...))
 	return newOperator("", func(c *eval.Context, next consumer) error {
 		return buffer.run(c, func(c *eval.Context) error { return s.filterRow(c, next) })
 	}, buffer)

@@ -42,14 +42,19 @@ func (b *compiler) bindModification(command string, with *pg_query.WithClause, n
 		privilege = catalog.Delete
 	}
 	m := &modification{command: command, target: b.bindWriteTarget(name, privilege), checks: &checkSet{}}
-	bytea := value.NewType(value.Bytea)
-	item := &fromItem{relation: m.target.row, table: m.target.table, stored: b.newRelation("", []Column{{"key", bytea}, {"row", bytea}})}
+	item := &fromItem{relation: m.target.row, table: m.target.table, stored: b.newStoredRelation()}
 	item.stored.markAllUsed()
 	b.scanned = append(b.scanned, m.target.table.Definition)
 	b.names.nameList = m.target.names
 	m.from = append([]*fromItem{item}, b.bindFrom(from)...)
 	m.where = b.bindCondition("WHERE", where)
 	return m
+}
+
+// newStoredRelation returns the registers for tableScan.saveStored.
+func (b *compiler) newStoredRelation() *relation {
+	bytea := value.NewType(value.Bytea)
+	return b.newRelation("", []Column{{"key", bytea}, {"row", bytea}})
 }
 
 func (r *relation) markAllUsed() {

@@ -210,6 +210,9 @@ func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) e
 // applyChange writes a validated change to a row of t, with its index entries, and queues its foreign
 // key checks. If a column in changed is constrained, it decodes the constrained columns of old.
 func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stored, error) {
+	if old.Exists() {
+		w.ctx.Modifications.AddKey(old.Key)
+	}
 	if changed&t.constrainedSet != 0 && len(t.indexes)+len(t.parentKeys)+len(t.childKeys) > 0 {
 		if old.Exists() {
 			old.values = w.ctx.PushValues(len(t.Definition.Columns))

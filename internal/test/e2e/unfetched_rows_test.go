@@ -62,3 +62,19 @@ func TestCommitVerifiesOnlyTheFetchedRows(t *testing.T) {
 		require.Equal(t, each.expectedCode, getCode(err), "case %d", index)
 	}
 }
+
+func TestCommitVerifiesTheRowsThatALockingCursorOmitted(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}}})
+	c, other := connect(t, cluster, "eu"), connect(t, cluster, "eu")
+	other.query(`CREATE TABLE pages (id int PRIMARY KEY, n int, author personal.text); CREATE TABLE choices (id int)`)
+	other.query("INSERT INTO pages VALUES (1, 0, 'first'), (2, 0, 'second'); INSERT INTO choices VALUES (2)")
+	for _, each := range []struct{ choice, expectedCode string }{{"2", getCode(nil)}, {"1", "40001"}} {
+		c.query("BEGIN; DECLARE page CURSOR FOR SELECT author FROM pages ORDER BY id FOR UPDATE")
+		c.query("UPDATE pages SET n = 1 WHERE id = (SELECT id FROM choices)")
+		c.requireRows("first", "FETCH ALL page")
+		other.query("UPDATE choices SET id = " + each.choice)
+		_, err := c.tryQuery("COMMIT")
+		require.Equal(t, each.expectedCode, getCode(err))
+	}
+}

@@ -40,3 +40,29 @@ DROP SEQUENCE fetch_draws
 ! SELECT lastval()
 CREATE SEQUENCE fetch_draws
 ! SELECT lastval()
+
+-- A locking query omits the rows that its transaction modifies before they are fetched.
+CREATE TABLE payouts (id int PRIMARY KEY, v int NOT NULL); CREATE TABLE payees (id int PRIMARY KEY, w int)
+CREATE PROCEDURE reset_payouts() LANGUAGE sql AS 'DELETE FROM payouts; DELETE FROM payees; INSERT INTO payouts SELECT generate_series(1, 90), 0; INSERT INTO payees SELECT i, i FROM generate_series(1, 90, 3) i'
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id FOR UPDATE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id FOR UPDATE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$; SELECT sum(v) FROM payouts
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id LIMIT 40 OFFSET 1 FOR SHARE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id LIMIT 40 OFFSET 1 FOR SHARE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$; SELECT sum(v) FROM payouts
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY v, id LIMIT 15 FOR UPDATE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT p.id FROM payouts p LEFT JOIN payees e ON w = p.id ORDER BY v, p.id FOR UPDATE OF p LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT p.id FROM payouts p JOIN payees e ON w = p.id ORDER BY 1 FOR UPDATE OF e LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT s.id FROM payees e JOIN (SELECT * FROM payouts) s ON w = s.id WHERE e.id > 0 ORDER BY 1 FOR UPDATE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM (SELECT * FROM payouts ORDER BY id FOR UPDATE) s LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v + 1 WHERE id = n + 3; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id FOR UPDATE LOOP seen := seen || ' ' || n; UPDATE payouts SET v = v WHERE id IN (n, n + 1); END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id FOR UPDATE LOOP seen := seen || ' ' || n; DELETE FROM payouts WHERE id = n + 1; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+DO $$ DECLARE n int; seen text := ''; BEGIN CALL reset_payouts(); FOR n IN SELECT id FROM payouts ORDER BY id FOR UPDATE LOOP seen := seen || ' ' || n; BEGIN UPDATE payouts SET v = v + 1 WHERE id = n + 3; PERFORM 1 / (n % 2); EXCEPTION WHEN division_by_zero THEN NULL; END; END LOOP; RAISE NOTICE 'raised%', seen; END $$
+CREATE FUNCTION settle_payout(p int) RETURNS int LANGUAGE sql AS 'UPDATE payouts SET v = v + 1 WHERE id = p RETURNING id'
+CALL reset_payouts(); SELECT id, settle_payout(id + 1) FROM payouts ORDER BY id LIMIT 3 FOR UPDATE; SELECT sum(v) FROM payouts
+CALL reset_payouts(); SELECT id, settle_payout(id * 2) FROM payouts ORDER BY id LIMIT 3 FOR UPDATE; SELECT sum(v) FROM payouts
+BEGIN; DECLARE due CURSOR FOR SELECT id FROM payouts ORDER BY id FOR UPDATE; DELETE FROM payouts WHERE id IN (1, 3); FETCH 2 due
+UPDATE payouts SET v = v + 1 WHERE id = 6; SAVEPOINT s; DELETE FROM payouts WHERE id = 7; ROLLBACK TO s; FETCH 3 due
+UPDATE payouts SET v = v WHERE id % 2 = 0; MOVE 2 due; FETCH ALL due; FETCH due; COMMIT
+BEGIN; DECLARE due CURSOR FOR SELECT id FROM payouts ORDER BY id LIMIT 2 FOR UPDATE; FETCH due; DELETE FROM payouts WHERE id = 2; FETCH ALL due; COMMIT
+BEGIN; DECLARE due CURSOR FOR SELECT id FROM payouts ORDER BY id LIMIT 2 FOR UPDATE; DELETE FROM payouts WHERE id = 4
+? FETCH due
+ROLLBACK
