@@ -46,6 +46,12 @@ type fromItem struct {
 	query *query
 	// restrict, if set, is called before build with conditions on the rows. It returns those that build does not apply.
 	restrict func(conjuncts []*expr) []*expr
+	// hasSideEffects marks a subquery or a set operation with query.hasSideEffects.
+	hasSideEffects bool
+	// pushCondition is set for those. It offers a condition on the rows to the inputs, and reports whether build now applies it.
+	pushCondition func(conjunct *expr) bool
+	// pushedConditions lists those that it has accepted.
+	pushedConditions []*expr
 	// isRepeatable means that each run of build's operator in one statement produces the same rows.
 	isRepeatable bool
 
@@ -187,7 +193,8 @@ func (b *compiler) newQueryItem(q *query) *fromItem {
 		q, rest = b.specializeQuery(q, r, conjuncts)
 		return rest
 	}
-	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, query: q, restrict: restrict, build: func() *operator {
+	pushCondition := func(conjunct *expr) bool { return q.addCondition(q.translateCondition(conjunct, r, exprs)) }
+	return &fromItem{relation: r, outer: q.outer, inputs: []*query{q}, query: q, restrict: restrict, pushCondition: pushCondition, hasSideEffects: q.hasSideEffects, build: func() *operator {
 		return buildProjection(b.buildQuery(q), b.generateProjection(r, exprs))
 	}}
 }

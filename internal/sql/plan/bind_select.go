@@ -19,7 +19,9 @@ type query struct {
 	isVolatile bool
 	// mustEvaluate means that the query has a volatile call, or one of a routine that is declared VOLATILE.
 	mustEvaluate bool
-	commonTables []*commonTable
+	// hasSideEffects means that the query has a call for which isCallWithSideEffects holds.
+	hasSideEffects bool
+	commonTables   []*commonTable
 
 	from  []*fromItem
 	where []*expr
@@ -87,13 +89,13 @@ func (b *compiler) bindQuery(statement *pg_query.SelectStmt) *query {
 		abortUnsupported("WITH TIES")
 	}
 	q := &query{firstRelationID: b.relationCount, windowDefinitions: statement.WindowClause}
-	volatileCount, declaredVolatileCount := b.volatileCount, b.declaredVolatileCount
+	volatileCount, declaredVolatileCount, sideEffectCount := b.volatileCount, b.declaredVolatileCount, b.sideEffectCount
 	q.outer = b.collectOuterUses(func() {
 		defer b.enterNamespace(&queryLevel{query: q})()
 		q.commonTables = b.bindWith(statement.WithClause)
 		b.bindQueryClauses(q, statement)
 	})
-	q.isVolatile = b.volatileCount > volatileCount
+	q.isVolatile, q.hasSideEffects = b.volatileCount > volatileCount, b.sideEffectCount > sideEffectCount
 	q.mustEvaluate = q.isVolatile || b.declaredVolatileCount > declaredVolatileCount
 	columns := make([]Column, len(q.targets))
 	for i, target := range q.targets {

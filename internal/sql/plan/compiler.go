@@ -63,6 +63,8 @@ type compiler struct {
 	personalDraws map[int]bool
 	// volatileCount counts the volatile calls bound so far.
 	volatileCount int
+	// sideEffectCount counts the calls of routines with side effects bound so far.
+	sideEffectCount int
 	// declaredVolatileCount counts the calls of routines with IsDeclaredVolatile bound so far.
 	declaredVolatileCount int
 	commonTableCount      int

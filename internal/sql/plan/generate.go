@@ -276,7 +276,7 @@ func (b *compiler) generateFilter(conjuncts []*expr) filter {
 func isRoutineCall(e *expr) bool { return e.op == opRoutine }
 
 func isCallWithSideEffects(e *expr) bool {
-	return isRoutineCall(e) && (e.routine.Effects.HasWrites() || e.routine.Effects.CallsSessionFunction)
+	return isRoutineCall(e) && e.routine.hasSideEffects()
 }
 
 func (f filter) accepts(c *eval.Context) (bool, error) {

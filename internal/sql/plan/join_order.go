@@ -82,7 +82,8 @@ func (p *joinPlanner) buildInnerJoins(items []*fromItem, conjuncts []*expr) *ope
 	// A volatile conjunct must run once for each joined row. A personal one waits for all shared
 	// conditions, so that a row of another home that they reject does not fail the statement.
 	final, conjuncts := partition(conjuncts, func(conjunct *expr) bool { return conjunct.isVolatile || conjunct.isPersonal() })
-	conjuncts = p.deriveEqualities(conjuncts, nil)
+	conjuncts = p.pushIntoVolatileItems(items, p.deriveEqualities(conjuncts, nil))
+	final = p.pushIntoVolatileItems(items, final)
 	var joined *operator
 	var joinedRelations []*relation
 	for len(items) > 0 {

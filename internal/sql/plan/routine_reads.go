@@ -43,10 +43,21 @@ func (w writeSet) containsAny(tables []*catalog.Table) bool {
 	return len(tables) > 0 && w.hasAllTables || slices.Contains(tables, w.target)
 }
 
+func (r *Routine) hasSideEffects() bool {
+	return r.Effects.HasWrites() || r.Effects.CallsSessionFunction
+}
+
+func (b *compiler) countSideEffects(routine *Routine) {
+	if routine.hasSideEffects() {
+		b.sideEffectCount++
+	}
+}
+
 // recordCall records what a call of routine does.
 func (b *compiler) recordCall(routine *Routine) {
 	b.summary.Merge(routine.Effects)
 	b.summary.RoutineReads.Merge(routine.Reads)
+	b.countSideEffects(routine)
 	if routine.IsDeclaredVolatile {
 		b.declaredVolatileCount++
 	}

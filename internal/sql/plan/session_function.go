@@ -80,6 +80,7 @@ func (b *compiler) bindSessionFunction(call *functionCall) *expr {
 
 func (b *compiler) newVolatileCall(name string, routine *Routine, args []*expr) *expr {
 	b.volatileCount++
+	b.countSideEffects(routine)
 	return newNode(expr{op: opRoutine, typ: routine.Result, name: name, routine: routine, args: b.passArguments(args, routine), isVolatile: true})
 }
 

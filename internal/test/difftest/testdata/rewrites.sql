@@ -184,3 +184,28 @@ UPDATE r_latest SET (cents, label) = (SELECT cents, label FROM r_fares f WHERE f
 UPDATE r_latest SET (cents, label) = (SELECT max(cents), min(label) FROM r_fares f WHERE f.k = r_latest.k GROUP BY at HAVING at = 1) RETURNING *
 INSERT INTO r_latest VALUES (1), (2), (3) ON CONFLICT (k) DO UPDATE SET (label, cents) = (SELECT DISTINCT ON (f.k) label, cents FROM r_fares f WHERE f.k = excluded.k ORDER BY f.k, at DESC) RETURNING *
 SELECT k, (cents, label) = (SELECT DISTINCT ON (f.k) cents, label FROM r_fares f WHERE f.k = r_latest.k ORDER BY f.k, at DESC) FROM r_latest
+
+-- A condition on a subquery decides for which rows its targets are evaluated.
+CREATE TABLE p_fees (id int PRIMARY KEY, k int, phone personal.text); CREATE TABLE p_calls (id int)
+INSERT INTO p_fees VALUES (1, 1, 'phone-a'), (2, 1, 'phone-b'), (3, 2, 'phone-c')
+CREATE FUNCTION log_call(p int) RETURNS int LANGUAGE sql AS 'INSERT INTO p_calls VALUES (p) RETURNING id'
+CREATE FUNCTION is_first_fee(p int) RETURNS boolean LANGUAGE plpgsql AS 'BEGIN RETURN p = 1; END'
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE phone = 'phone-a'; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE id = (SELECT max(k) FROM p_fees); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE n = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE n BETWEEN 2 AND 3 AND c = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE is_first_fee(n); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE id NOT IN (SELECT k FROM p_fees); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE id = (SELECT k FROM p_fees f WHERE f.id = q.id); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) s) q WHERE upper(phone) = 'PHONE-B'; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees UNION ALL SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q WHERE phone = 'phone-a'; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees UNION ALL (SELECT id, log_call(id) AS c FROM p_fees LIMIT 5) UNION ALL SELECT 1.0, NULL) q WHERE id = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees UNION (SELECT id, log_call(id) AS c FROM p_fees LIMIT 5)) q WHERE id = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees UNION SELECT id, log_call(id) AS c FROM p_fees) q WHERE id = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees INTERSECT ALL SELECT id, log_call(id) AS c FROM p_fees) q WHERE id = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) AS c FROM p_fees EXCEPT SELECT id, log_call(id) AS c FROM p_fees) q WHERE id = 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT k, sum(log_call(id)) FROM p_fees GROUP BY k) q WHERE k = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT count(*), log_call(k) FROM p_fees GROUP BY k) q WHERE count = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT DISTINCT k, log_call(id) FROM p_fees) q WHERE k = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, k, rank() OVER (PARTITION BY k ORDER BY id), log_call(id) FROM p_fees) q WHERE k = 1 AND id = 2; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT q.c FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q LEFT JOIN p_fees f ON f.id = q.k WHERE q.phone = 'phone-b'; SELECT * FROM p_calls
