@@ -21,7 +21,7 @@ func (p *Prepared) StartsWithColumnsOf(earlier *Prepared) bool {
 // findSourceField returns the catalog.Column.Field of the source of column, or -1.
 func (p *Prepared) findSourceField(column Column) int {
 	for _, table := range p.ListTables() {
-		if pgcatalog.GetRelationOID(table.ID) == column.TableOID {
+		if pgcatalog.GetTableOID(table) == column.TableOID {
 			return table.Columns[column.Number-1].Field
 		}
 	}

@@ -187,7 +187,7 @@ func wrapPlan(query *plan.Plan) code {
 	wrapped.setColumns(query.Columns)
 	for i, source := range query.Sources {
 		if source.Number > 0 {
-			wrapped.columns[i].TableOID, wrapped.columns[i].Number = pgcatalog.GetRelationOID(source.Table), uint16(source.Number)
+			wrapped.columns[i].TableOID, wrapped.columns[i].Number = pgcatalog.GetTableOID(source.Table), uint16(source.Number)
 		}
 	}
 	wrapped.run = func(x *execution) (int64, error) { return query.Run(&x.Context, x.emit) }

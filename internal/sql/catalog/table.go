@@ -51,6 +51,8 @@ type Table struct {
 	DroppedPersonalCount int `json:",omitempty"`
 	// OriginalID is the ID that the table had before TRUNCATE or a rewrite first replaced it, or 0.
 	OriginalID txn.RelationID `json:",omitempty"`
+	// KeylessID is the ID that the table had before ADD PRIMARY KEY, or 0 without one since the last TRUNCATE. It keeps the OID.
+	KeylessID txn.RelationID `json:",omitempty"`
 	// CreatedAt tells the table from one with the same ID in a backup, since a restore returns to earlier IDs. It is 0
 	// if program version 1 created the table.
 	CreatedAt txn.Time `json:",omitempty"`

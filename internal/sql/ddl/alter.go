@@ -151,6 +151,9 @@ func (b *tableBuilder) replaceRowID() error {
 	if !b.isEmpty(t) {
 		t.CopiedFrom = t.ID
 	}
+	if !b.ctx.IsBeforeVersion3 {
+		t.KeylessID = t.ID
+	}
 	home := t.Home
 	t.Columns = t.GetVisibleColumns()
 	err := b.addPrimaryKey()

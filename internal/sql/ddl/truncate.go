@@ -22,7 +22,7 @@ func (e *execution) truncateTables(statement *pg_query.TruncateStmt) error {
 	}
 	for _, listed := range tables {
 		t := e.Catalog.GetTable(listed.ID).Publish()
-		t.DroppedPersonalCount = 0
+		t.DroppedPersonalCount, t.KeylessID = 0, 0
 		for ordinal := range t.Columns {
 			t.Columns[ordinal].MissingField = nil
 			if sequence := e.Catalog.FindOwnedSequence(t, ordinal); sequence != nil && statement.RestartSeqs {

@@ -146,7 +146,12 @@ func newSnapshot(c *catalog.Catalog, version builtin.ProgramVersion) *snapshot {
 	return s
 }
 
-// GetRelationOID returns the OID of a table, an index or a sequence.
+// GetTableOID returns the OID of table, which only TRUNCATE changes.
+func GetTableOID(table *catalog.Table) uint32 {
+	return GetRelationOID(cmp.Or(table.KeylessID, table.ID))
+}
+
+// GetRelationOID returns the OID of an index or a sequence.
 func GetRelationOID(id txn.RelationID) uint32 { return firstRelationOID + uint32(id) }
 
 // allocateOID returns an unused OID that depends only on identity, unless two hashes collide.
@@ -185,7 +190,7 @@ func listAttributeNumbers(ordinals []int) []int {
 // addTable leaves out the indexes and constraints that a schema change has not published yet.
 func (s *snapshot) addTable(table *catalog.Table) {
 	owner := s.addClass(&class{
-		oid: GetRelationOID(table.ID), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
+		oid: GetTableOID(table), schema: table.Schema, name: table.Name, kind: tableKind, columns: table.GetVisibleColumns(), table: table,
 	})
 	addIndex := func(oid uint32, name string, ordinals []int, isUnique bool, constraintKind string) {
 		index := s.addClass(&class{
@@ -232,7 +237,7 @@ func (s *snapshot) addForeignKeys(table *catalog.Table) {
 			index = s.findClass(parent.Schema, parent.PrimaryKeyName)
 		}
 		s.addConstraint(&constraint{
-			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, GetRelationOID(table.ID)), keyNumbers: listAttributeNumbers(key.Columns),
+			name: key.Name, kind: foreignKeyKind, owner: getObject[class](s, GetTableOID(table)), keyNumbers: listAttributeNumbers(key.Columns),
 			index: index, foreignKey: &table.ForeignKeys[i], isNotValid: key.IsNotValid,
 		})
 	}

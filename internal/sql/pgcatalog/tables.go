@@ -223,10 +223,11 @@ func listSequenceRows(s *snapshot) (rows []fields) {
 // listDependencyRows lists only the columns that own sequences.
 func listDependencyRows(s *snapshot) (rows []fields) {
 	for _, c := range s.listClasses(sequenceKind) {
-		owner := getObject[class](s, GetRelationOID(c.sequence.OwnerTable))
-		if owner == nil {
+		table := s.catalog.GetTable(c.sequence.OwnerTable)
+		if table == nil {
 			continue
 		}
+		owner := getObject[class](s, GetTableOID(table))
 		for i, column := range owner.columns {
 			if column.Field != c.sequence.OwnerField {
 				continue

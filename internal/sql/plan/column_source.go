@@ -1,10 +1,10 @@
 package plan
 
-import "github.com/domicile-db/domicile/internal/base/txn"
+import "github.com/domicile-db/domicile/internal/sql/catalog"
 
 // ColumnSource is the column of a table that a result column returns unchanged. It is zero for any other result column.
 type ColumnSource struct {
-	Table txn.RelationID
+	Table *catalog.Table
 	// Number is the column's ordinal plus 1.
 	Number int
 }
@@ -12,7 +12,7 @@ type ColumnSource struct {
 func findColumnSource(e *expr) ColumnSource {
 	for ; e.op == opColumn && e.typ == e.column.Type; e = e.column.origins[0] {
 		if r := e.column.relation; r.definition != nil {
-			return ColumnSource{r.definition.ID, e.column.getOrdinal() + 1}
+			return ColumnSource{r.definition, e.column.getOrdinal() + 1}
 		} else if !r.isQueryResult {
 			break
 		}

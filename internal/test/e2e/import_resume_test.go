@@ -103,6 +103,19 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 		c.requireRows("3000", "SELECT count(*) FROM payments")
 	})
 
+	t.Run("ADD PRIMARY KEY keeps the progress of an import", func(t *testing.T) {
+		c, content := connect(t, cluster, "eu"), formatNumberedLines("amount", "%d", 3000)
+		c.query("CREATE TABLE tolls (id serial, amount int)")
+		i := newImporter(t, cluster, "tolls", content)
+		i.requireOutput("eu", true, "imported 3000 rows")
+		c.query("ALTER TABLE tolls ADD PRIMARY KEY (id)")
+		i.requireOutput("eu", true, "imported 0 rows")
+		c.requireRows("3000", "SELECT count(*) FROM tolls")
+		c.requireRows("1", "SELECT count(*) FROM pg_depend WHERE refobjid = 'tolls'::regclass")
+		c.query("TRUNCATE tolls")
+		i.requireOutput("eu", true, "imported 3000 rows")
+	})
+
 	t.Run("two regions resume files with one name", func(t *testing.T) {
 		contents, running := map[string]string{}, map[string]*csvimport.Import{}
 		for _, region := range []string{"eu", "us"} {
