@@ -31,6 +31,21 @@ func TestReplayChecksPrivilegesAtItsPosition(t *testing.T) {
 	}
 }
 
+func TestLockingClausesAndConflictTargetsNeedPrivileges(t *testing.T) {
+	d := newTestDatabase(t)
+	d.mustExecute("CREATE TABLE readable (id int PRIMARY KEY); CREATE TABLE lockable (id int); CREATE TABLE insertable (id int PRIMARY KEY)")
+	d.mustExecute("CREATE ROLE clerk LOGIN; GRANT SELECT ON readable, lockable TO clerk; GRANT UPDATE ON lockable TO clerk; GRANT INSERT ON insertable TO clerk")
+	d.role = "clerk"
+	for _, text := range []string{
+		"SELECT FROM readable FOR UPDATE", "SELECT FROM (SELECT FROM readable) s FOR KEY SHARE",
+		"INSERT INTO insertable VALUES (1) ON CONFLICT (id) DO NOTHING",
+	} {
+		require.Contains(t, d.sequenceScript(text), "42501", text)
+	}
+	d.mustExecute("SELECT FROM readable, lockable FOR UPDATE OF lockable")
+	d.mustExecute("INSERT INTO insertable VALUES (1) ON CONFLICT DO NOTHING")
+}
+
 func BenchmarkAuthorize(b *testing.B) {
 	d := newRidesDatabase(b)
 	d.mustExecute(grantRides)

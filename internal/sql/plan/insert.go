@@ -130,6 +130,9 @@ func (b *compiler) bindConflict(n *insertion, clause *pg_query.OnConflictClause)
 	}
 	b.summary.Merge(Effects{TestsPersonal: slices.ContainsFunc(conflict.indexes, func(index *catalog.Index) bool { return index.IsPersonal })})
 	if clause.Action == pg_query.OnConflictAction_ONCONFLICT_NOTHING {
+		if clause.Infer != nil && !b.scope.IsBeforeVersion3 {
+			b.recordTableUse(n.target.row, catalog.Select)
+		}
 		return conflict
 	}
 	if clause.Infer == nil {

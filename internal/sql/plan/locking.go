@@ -6,6 +6,7 @@ import (
 	pg_query "github.com/pganalyze/pg_query_go/v6"
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
@@ -63,6 +64,7 @@ func (b *compiler) lockItems(items []*fromItem, name string) (keys []*relation) 
 			if item.lockedKeys == nil && !b.scope.IsBeforeVersion3 {
 				item.lockedKeys = []*relation{b.newStoredRelation()}
 				item.lockedKeys[0].columns[0].isUsed = true
+				b.recordTableUse(item.relation, catalog.Update)
 			}
 		}
 		keys = append(keys, item.lockedKeys...)
