@@ -370,7 +370,7 @@ func (c *connection) sendNotice(notice *sqlerr.Error) {
 		severity = "WARNING"
 	}
 	if level := c.settings.current[clientMinMessagesIndex]; level != "error" && (level != "warning" || severity == "WARNING") {
-		c.output.appendMessage((*pgproto3.NoticeResponse)(newErrorResponse(severity, notice)))
+		c.output.appendErrorFields((*pgproto3.NoticeResponse)(newErrorResponse(severity, notice)), notice)
 	}
 }
 

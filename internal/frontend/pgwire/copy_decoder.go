@@ -96,12 +96,13 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 	}
 	fields := d.fields[:0]
 	for remainingSize := maxCopyRowSize; len(fields) < maxCopyFieldCount; {
-		raw, isLast, err := d.readRawField(remainingSize)
+		raw, terminator, err := d.readRawField(remainingSize)
+		isLast := terminator != d.format.delimiter
 		remainingSize -= len(raw)
 		switch {
 		case err != nil:
 			return nil, err
-		case isLast && len(fields) == 0 && string(raw) == endMarker:
+		case isLast && len(fields) == 0 && string(raw) == endMarker && (terminator == '\n' || !d.format.isCSV):
 			return nil, io.EOF
 		case string(raw) == d.format.nullText && !d.format.hasColumnOption(len(fields), forceNotNull):
 			fields = append(fields, nil)
@@ -127,17 +128,17 @@ func (d *copyDecoder) readRow() ([][]byte, error) {
 	return nil, newCopyRowSizeError()
 }
 
-// readRawField returns a field with its quotes and escapes, and whether it ends the row.
-func (d *copyDecoder) readRawField(maxSize int) (raw []byte, isLast bool, err error) {
+// readRawField returns a field with its quotes and escapes, and what ends it: the delimiter, '\n' for a line ending, or 0 for the end of the input.
+func (d *copyDecoder) readRawField(maxSize int) (raw []byte, terminator byte, err error) {
 	f := d.format
 	raw = d.allocateBytes(32)[:0]
 	for isQuoted, isEscaped := false, false; len(raw) <= maxSize; {
 		character, err := d.input.ReadByte()
 		switch {
 		case err != nil && (isQuoted || isEscaped || !errors.Is(err, io.EOF)):
-			return nil, false, refuseEOF(err)
+			return nil, 0, refuseEOF(err)
 		case err != nil:
-			return raw, true, nil
+			return raw, 0, nil
 		case isEscaped:
 			isEscaped = false
 		case f.isCSV && character == f.quote:
@@ -148,18 +149,18 @@ func (d *copyDecoder) readRawField(maxSize int) (raw []byte, isLast bool, err er
 		case !f.isCSV && character == '\\':
 			isEscaped = true
 		case character == f.delimiter || character == '\n':
-			return raw, character == '\n', nil
+			return raw, character, nil
 		case character == '\r':
 			if next, err := d.input.ReadByte(); err != nil {
-				return nil, false, refuseEOF(err)
+				return nil, 0, refuseEOF(err)
 			} else if next != '\n' {
-				return nil, false, newCopyFormatError("unescaped carriage return found in data")
+				return nil, 0, newCopyFormatError("unescaped carriage return found in data")
 			}
-			return raw, true, nil
+			return raw, '\n', nil
 		}
 		raw = append(raw, character)
 	}
-	return nil, false, newCopyRowSizeError()
+	return nil, 0, newCopyRowSizeError()
 }
 
 // unquoteCSVField decodes raw in place.

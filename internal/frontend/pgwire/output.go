@@ -125,6 +125,15 @@ func (o *output) appendMessage(message pgproto3.BackendMessage) {
 	}
 }
 
+// appendErrorFields appends message, an ErrorResponse or a NoticeResponse for err. pgproto3 omits an empty text, which the protocol requires.
+func (o *output) appendErrorFields(message pgproto3.BackendMessage, err *sqlerr.Error) {
+	lengthOffset := len(o.buffer) + 1
+	if o.appendMessage(message); err.Message == "" && !o.hasFailed {
+		o.buffer = append(o.buffer[:len(o.buffer)-1], 'M', 0, 0)
+		o.endMessage(lengthOffset)
+	}
+}
+
 // beginMessage returns the offset of the length field, for endMessage.
 func (o *output) beginMessage(messageType byte) int {
 	o.buffer = append(o.buffer, messageType, 0, 0, 0, 0)

@@ -35,5 +35,5 @@ func (c *connection) recordRequest(class requeststats.Class, statementCount int,
 func (c *connection) appendError(severity string, err *sqlerr.Error) {
 	c.server.Statistics.RecordError(c.failedClass, err.Code)
 	c.failedClass = requeststats.None
-	c.output.appendMessage(newErrorResponse(severity, err))
+	c.output.appendErrorFields(newErrorResponse(severity, err), err)
 }

@@ -204,6 +204,10 @@ func (l *lifter) visitMessage(message proto.Message) bool {
 		}
 		l.shareParameters(collectKeyExpressions(node),
 			slices.Concat(node.TargetList, node.SortClause, node.DistinctClause, node.WindowClause, []*pg_query.Node{node.HavingClause}))
+		// A sort key that repeats a target must not call its function a second time.
+		if slices.ContainsFunc(node.SortClause, containsNode[*pg_query.FuncCall]) && slices.ContainsFunc(node.TargetList, containsNode[*pg_query.FuncCall]) {
+			l.shareParameters(collectSortedCalls(node), node.TargetList)
+		}
 	}
 	return true
 }
@@ -226,7 +230,7 @@ func (l *lifter) recordSign(node *pg_query.A_Expr) {
 // their equality.
 func (l *lifter) shareParameters(keys, clauses []*pg_query.Node) {
 	keys = slices.DeleteFunc(keys, func(key *pg_query.Node) bool {
-		return key.GetAConst() != nil || !containsConstant(key)
+		return key.GetAConst() != nil || !containsNode[*pg_query.A_Const](key)
 	})
 	if len(keys) == 0 {
 		return
@@ -278,11 +282,21 @@ func collectKeyExpressions(query *pg_query.SelectStmt) []*pg_query.Node {
 	return keys
 }
 
-func containsConstant(root *pg_query.Node) bool {
+// collectSortedCalls returns the expressions of ORDER BY that have a function call.
+func collectSortedCalls(query *pg_query.SelectStmt) (keys []*pg_query.Node) {
+	for _, item := range query.SortClause {
+		if containsNode[*pg_query.FuncCall](item) {
+			keys = append(keys, item.GetSortBy().Node)
+		}
+	}
+	return keys
+}
+
+func containsNode[T proto.Message](root *pg_query.Node) bool {
 	isFound := false
 	Walk(root, func(message proto.Message) bool {
-		_, isConstant := message.(*pg_query.A_Const)
-		isFound = isFound || isConstant
+		_, isMatch := message.(T)
+		isFound = isFound || isMatch
 		return !isFound
 	})
 	return isFound

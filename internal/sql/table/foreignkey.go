@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
@@ -114,7 +115,7 @@ type pendingCheck struct {
 // queueChecks queues the foreign key work for a change to a row of t.
 func (w *Writer) queueChecks(t *Table, old, next image) {
 	for _, f := range t.childKeys {
-		if !hasDistinctKey(old, next, f.ParentColumns) {
+		if !hasDistinctKey(old, next, f.ParentColumns) && (!f.IsUpdateRestricted || w.ctx.IsBeforeVersion3 || !changesRepresentation(old, next, f.ParentColumns)) {
 			continue
 		}
 		check := pendingCheck{key: f, keyValues: selectColumns(old.values, f.ParentColumns)}
@@ -136,6 +137,13 @@ func (w *Writer) queueChecks(t *Table, old, next image) {
 // hasDistinctKey reports whether holder has a key without NULLs in ordinals that other lacks.
 func hasDistinctKey(holder, other image, ordinals []int) bool {
 	return holder.Exists() && !hasNull(holder.values, ordinals) && (!other.Exists() || !areColumnsEqual(holder.values, other.values, ordinals))
+}
+
+// changesRepresentation reports whether an update changes a key without NULLs in ordinals, if only from 1.0 to 1.00.
+func changesRepresentation(old, next image, ordinals []int) bool {
+	return old.Exists() && next.Exists() && !hasNull(old.values, ordinals) && slices.ContainsFunc(ordinals, func(ordinal int) bool {
+		return !bytes.Equal(old.values[ordinal].AppendText(nil, time.UTC), next.values[ordinal].AppendText(nil, time.UTC))
+	})
 }
 
 // Finish ends the statement: it checks foreign keys and performs cascading deletes.

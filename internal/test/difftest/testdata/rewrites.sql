@@ -209,3 +209,13 @@ DELETE FROM p_calls; SELECT * FROM (SELECT count(*), log_call(k) FROM p_fees GRO
 DELETE FROM p_calls; SELECT * FROM (SELECT DISTINCT k, log_call(id) FROM p_fees) q WHERE k = 2; SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT * FROM (SELECT id, k, rank() OVER (PARTITION BY k ORDER BY id), log_call(id) FROM p_fees) q WHERE k = 1 AND id = 2; SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT q.c FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q LEFT JOIN p_fees f ON f.id = q.k WHERE q.phone = 'phone-b'; SELECT * FROM p_calls
+
+-- A sort key that repeats a target is evaluated once.
+DELETE FROM p_calls; SELECT log_call(id + 2) FROM p_fees ORDER BY log_call(id + 2) LIMIT 1; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT log_call(id + 2) FROM p_fees ORDER BY log_call(id + 3) LIMIT 1; SELECT * FROM p_calls
+
+-- RESTRICT also refuses an equal key with another representation.
+CREATE TABLE p_rates (k numeric PRIMARY KEY, c char(3) UNIQUE); CREATE TABLE p_uses (k numeric REFERENCES p_rates ON UPDATE RESTRICT, c char(3) REFERENCES p_rates (c) ON UPDATE RESTRICT)
+INSERT INTO p_rates VALUES (1.0, 'a'), (2.0, 'b'); INSERT INTO p_uses VALUES (1.0, 'a')
+! UPDATE p_rates SET k = 1.000 WHERE k = 1
+UPDATE p_rates SET k = 1.0, c = 'a ' WHERE k = 1; UPDATE p_rates SET k = 2.00 WHERE k = 2; SELECT * FROM p_rates
