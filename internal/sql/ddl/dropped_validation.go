@@ -28,6 +28,9 @@ func (e *execution) runDrop(drop func() error) error {
 		return err
 	}
 	for _, t := range before.ListPendingTables() {
+		if e.dropsPendingDraws(t) {
+			return t.NewUnfilledError("dropping a column")
+		}
 		dropped := selectDroppedConstraints(t, e.Catalog.GetTable(t.ID))
 		if !dropped.HasPendingWork() {
 			continue
@@ -45,6 +48,15 @@ func (e *execution) runDrop(drop func() error) error {
 		e.change.AddDroppedValidation(validation)
 	}
 	return e.saveChange()
+}
+
+// dropsPendingDraws reports whether t has lost a column that had yet to draw from a sequence which remains.
+func (e *execution) dropsPendingDraws(t *catalog.Table) bool {
+	remaining := e.Catalog.GetTable(t.ID)
+	return remaining != nil && slices.ContainsFunc(t.Columns, func(column catalog.Column) bool {
+		return column.FillEnvironment != nil && remaining.FindColumn(column.Name) < 0 &&
+			slices.ContainsFunc(column.FillEnvironment.Sequences, func(drawn catalog.Sequence) bool { return e.Catalog.FindSequence(drawn.Schema, drawn.Name) != nil })
+	})
 }
 
 // selectDroppedConstraints returns t with only the pending constraints that remaining lacks. remaining is nil if the rows of t are dropped.

@@ -33,6 +33,8 @@ type InlineBody struct {
 	isStrict   bool
 	// useCounts counts the reads of each slot.
 	useCounts map[int]int
+	// conjunction is the expression if it is an AND that isPortable, and else nil.
+	conjunction *expr
 }
 
 // describeInlineBody returns the InlineBody of statement, which is bound as q, or nil if it has another form.

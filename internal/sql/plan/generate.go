@@ -249,6 +249,9 @@ type filter []eval.Expr
 // A call of a routine with side effects also follows the conjuncts that PostgreSQL finds cheaper.
 // The others keep their written order around it.
 func (b *compiler) generateFilter(conjuncts []*expr) filter {
+	if !b.scope.IsBeforeVersion3 && slices.ContainsFunc(conjuncts, func(e *expr) bool { return e.contains(isCallWithSideEffects) }) {
+		conjuncts = splitInlinedCalls(conjuncts)
+	}
 	var simple, nested, personal, volatile []*expr
 	defersVolatile := hasPersonal(conjuncts) && !b.scope.IsBeforeVersion3
 	followsSideEffects, minCallCost := false, math.Inf(1)

@@ -167,7 +167,9 @@ func (b *compiler) bindSelect(statement *pg_query.SelectStmt, into []Column) fun
 	result := b.newRelation("", columns)
 	var body *InlineBody
 	if b.scope.PrefersColumns {
-		body = describeInlineBody(statement, q)
+		if body = describeInlineBody(statement, q); body != nil && !b.scope.IsBeforeVersion3 {
+			body.conjunction = findConjunction(q.targets[0].expr)
+		}
 	}
 	return func() *Plan {
 		source := b.buildQuery(q)

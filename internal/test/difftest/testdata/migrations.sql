@@ -270,3 +270,11 @@ BEGIN; INSERT INTO m_owners VALUES (nextval('m_seat_ids'))
 ALTER TABLE m_seats ADD h serial, ADD i int GENERATED ALWAYS AS IDENTITY (START 20)
 COMMIT
 SELECT lastval(), currval('m_seats_h_seq')
+
+-- A column that its own transaction drops has drawn its values.
+CREATE TABLE m_stubs (id int PRIMARY KEY); CREATE SEQUENCE m_stub_ids; INSERT INTO m_stubs VALUES (1), (2), (3)
+ALTER TABLE m_stubs ADD n int DEFAULT nextval('m_stub_ids'); ALTER TABLE m_stubs DROP n
+SELECT lastval(), nextval('m_stub_ids')
+BEGIN; ALTER TABLE m_stubs ADD n int DEFAULT nextval('m_stub_ids')
+ALTER TABLE m_stubs DROP n; SELECT nextval('m_stub_ids')
+COMMIT; SELECT nextval('m_stub_ids')

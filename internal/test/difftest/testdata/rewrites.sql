@@ -219,3 +219,10 @@ CREATE TABLE p_rates (k numeric PRIMARY KEY, c char(3) UNIQUE); CREATE TABLE p_u
 INSERT INTO p_rates VALUES (1.0, 'a'), (2.0, 'b'); INSERT INTO p_uses VALUES (1.0, 'a')
 ! UPDATE p_rates SET k = 1.000 WHERE k = 1
 UPDATE p_rates SET k = 1.0, c = 'a ' WHERE k = 1; UPDATE p_rates SET k = 2.00 WHERE k = 2; SELECT * FROM p_rates
+
+-- The operands of an inlined AND are ordered separately.
+CREATE FUNCTION is_due_fee(p int, q int) RETURNS boolean LANGUAGE sql AS 'SELECT q + 0 = 1 AND is_first_fee(p)'
+CREATE FUNCTION log_due_fee(p int, q int) RETURNS boolean LANGUAGE sql AS 'SELECT log_call(p) IS NOT NULL AND is_due_fee(q => q, p => p)'
+DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_call(id) IS NOT NULL AND is_due_fee(id, k); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT id FROM p_fees WHERE log_due_fee(id, k); SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT id FROM p_fees WHERE NOT log_due_fee(id, k); SELECT * FROM p_calls
