@@ -41,9 +41,9 @@ func decodeModificationDigest(r *codec.Reader) modificationDigest {
 }
 
 // trackLockedRows follows a successful call, before which the modification log had startIndex entries.
-func (a *attempt) trackLockedRows(x *execution, result *Result, startIndex int) {
-	if x.statement.effects.HasWrites() {
-		result.modifications = modificationDigest{a.lockedRelations, a.modifications.HashKeys(startIndex, a.lockedRelations)}
+func (a *attempt) trackLockedRows(x *execution, call *Call, result *Result, startIndex int) {
+	if x.statement.effects.HasWrites() && !call.hasDigest {
+		call.modifications = modificationDigest{a.lockedRelations, a.modifications.HashKeys(startIndex, a.lockedRelations)}
 	}
 	if len(x.lockedRows) <= int(x.Portal.RowLimit) {
 		return

@@ -56,9 +56,6 @@ func (r *Result) MarkFetched(rowCount int, isSuspended bool) {
 }
 
 func (e *expectation) encodeDigest(w *codec.Writer) {
-	if len(e.modifications.relations) > 0 {
-		e.modifications.encodeDigest(w)
-	}
 	// The prefixes of an outdated digest may hash a value that has become personal.
 	if p := e.partial; p != nil && p.isSuspended && !e.isDigestOutdated {
 		w.PutFixed64(partialDigestMarker)

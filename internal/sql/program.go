@@ -24,7 +24,7 @@ import (
 //	the number of calls, and for each:
 //	    statement index << 3 | has time zone << 2 | has principal << 1 | has digest
 //	    its descriptor, if the index is that of a statement not seen before
-//	    the digest, if it has one (see partialDigestMarker)
+//	    the digest, if it has one (see partialDigestMarker and modificationMarker)
 //	    the principal of this and later calls, if it has one
 //	    the time zone of this and later calls, if it has one
 //	    one value for each parameter
@@ -82,6 +82,9 @@ func (t *Transaction) EncodeProgram(calls []*Call) []byte {
 			w.PutBytes(source)
 		}
 		if call.hasDigest {
+			if len(call.modifications.relations) > 0 {
+				call.modifications.encodeDigest(&w)
+			}
 			call.encodeDigest(&w)
 		}
 		if call.role != role {

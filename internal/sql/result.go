@@ -25,9 +25,8 @@ type Result struct {
 
 	tagCount int64
 	// partial and cursor may be nil.
-	partial       *partialResult
-	cursor        *lockingCursor
-	modifications modificationDigest
+	partial *partialResult
+	cursor  *lockingCursor
 	// oracle is nil unless the transaction has copied a value to another partition.
 	oracle *eval.Oracle
 }

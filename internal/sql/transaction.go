@@ -96,6 +96,8 @@ type Call struct {
 	// personalArguments has the plain value of each personal parameter, as the client wrote it.
 	personalArguments []value.Value
 	expectation
+	// modifications is part of the expectation if the call follows a lockingCursor, and else has no relations.
+	modifications modificationDigest
 }
 
 // NewTransaction starts a transaction.
@@ -221,7 +223,7 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	var result *Result
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
-		t.attempt.trackLockedRows(x, result, modificationCount)
+		t.attempt.trackLockedRows(x, call, result, modificationCount)
 		if t.oracle.HasCopies() {
 			result.oracle = &t.oracle
 		}
