@@ -1,6 +1,10 @@
 package plan
 
-import "slices"
+import (
+	"slices"
+
+	"github.com/domicile-db/domicile/internal/sql/value"
+)
 
 // PostgreSQL does not merge a subquery in FROM that has volatile targets, but moves conditions into it. They decide for
 // which rows the targets are evaluated, so these rules follow its subquery_is_pushdown_safe and qual_is_pushdown_safe.
@@ -83,6 +87,14 @@ func (q *query) addCondition(condition *expr) bool {
 
 // pushIntoOperands is fromItem.pushCondition for a UNION or an INTERSECT, whose column i is one of pairs[i].
 func pushIntoOperands(conjunct *expr, r *relation, left, right *query, pairs [][]*expr, isUnionAll bool) bool {
+	for read := range conjunct.iterateColumns() {
+		if read.relation == r && slices.ContainsFunc([]*query{left, right}, func(q *query) bool {
+			kind := q.targets[read.getOrdinal()].expr.typ.Kind
+			return kind != read.Type.Kind && kind != value.Unknown
+		}) {
+			return false // PostgreSQL moves no condition past the conversion of a column
+		}
+	}
 	onLeft, onRight := left.translateCondition(conjunct, r, selectColumn(pairs, 0)), right.translateCondition(conjunct, r, selectColumn(pairs, 1))
 	isComplete := onLeft != nil && onRight != nil
 	if conjunct.mustEvaluate() && (!isComplete || !isUnionAll) || !isComplete && !isUnionAll {

@@ -209,6 +209,7 @@ DELETE FROM p_calls; SELECT * FROM (SELECT count(*), log_call(k) FROM p_fees GRO
 DELETE FROM p_calls; SELECT * FROM (SELECT DISTINCT k, log_call(id) FROM p_fees) q WHERE k = 2; SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT * FROM (SELECT id, k, rank() OVER (PARTITION BY k ORDER BY id), log_call(id) FROM p_fees) q WHERE k = 1 AND id = 2; SELECT * FROM p_calls
 DELETE FROM p_calls; SELECT q.c FROM (SELECT id, k, phone, id + 0 AS n, log_call(id) AS c FROM p_fees) q LEFT JOIN p_fees f ON f.id = q.k WHERE q.phone = 'phone-b'; SELECT * FROM p_calls
+DELETE FROM p_calls; SELECT * FROM (SELECT id, log_call(id) FROM p_fees UNION ALL (SELECT id, log_call(id) FROM p_fees LIMIT 5) UNION ALL SELECT 1, NULL) q WHERE id = 1; SELECT * FROM p_calls
 
 -- A sort key that repeats a target is evaluated once.
 DELETE FROM p_calls; SELECT log_call(id + 2) FROM p_fees ORDER BY log_call(id + 2) LIMIT 1; SELECT * FROM p_calls
