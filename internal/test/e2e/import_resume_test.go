@@ -30,7 +30,7 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 	eu.query(`CREATE TABLE payments (id bigint, currency varchar(3));
 		CREATE TABLE trips (home region, id int CHECK (id >= 0), PRIMARY KEY (home, id));
 		CREATE TABLE contacts (home region, id serial, label text, phone personal.text, fee numeric(5,2), PRIMARY KEY (home, id));
-		CREATE TABLE notes (id serial, home region, contact_id int DEFAULT 9, label text, phone personal.text,
+		CREATE TABLE notes (id serial, home region, contact_id int DEFAULT 0, label text, phone personal.text,
 			PRIMARY KEY (home, contact_id, id), FOREIGN KEY (home, contact_id) REFERENCES contacts);
 		CREATE TABLE fares (home region, id serial, amount int, PRIMARY KEY (home, id));
 		CREATE TABLE riders (home region, id int CHECK (id >= 0), phone personal.text, seen_at personal.timestamptz, PRIMARY KEY (home, id))`)
@@ -65,6 +65,7 @@ func TestImportIsExactWhenItsFileOrTableChanges(t *testing.T) {
 		c.query("DELETE FROM contacts WHERE home = 'eu' AND (label = 'other' OR fee = 2)")
 		i.requireOutput("eu", true, "imported 0 rows", "--name", "contacts")
 
+		c.query("INSERT INTO contacts (home, id) VALUES ('eu', 0)")
 		// The last two rows, on the second page of a composite key, swap their values.
 		content = formatNumberedLines("home,label,phone", "eu,%d,canary", 3000)
 		i = newImporter(t, cluster, "notes", content+"eu,work,canary-1\neu,mobile,canary-2\n")
