@@ -41,21 +41,21 @@ func decodeModificationDigest(r *codec.Reader) modificationDigest {
 }
 
 // trackLockedRows follows a successful call, before which the modification log had startIndex entries.
-func (a *attempt) trackLockedRows(x *execution, call *Call, result *Result, startIndex int) {
+func (t *Transaction) trackLockedRows(x *execution, call *Call, result *Result, startIndex int) {
 	if x.statement.effects.HasWrites() && !call.hasDigest {
-		call.modifications = modificationDigest{a.lockedRelations, a.modifications.HashKeys(startIndex, a.lockedRelations)}
+		call.modifications = modificationDigest{t.lockedRelations, t.modifications.HashKeys(startIndex, t.lockedRelations)}
 	}
 	if len(x.lockedRows) <= int(x.Portal.RowLimit) {
 		return
 	}
-	if a.modifications == nil {
-		a.modifications = eval.NewModificationLog()
+	if t.modifications == nil {
+		t.modifications = eval.NewModificationLog()
 	}
-	result.cursor = &lockingCursor{x.lockedRows, a.modifications, a.modifications.CountEntries()}
+	result.cursor = &lockingCursor{x.lockedRows, t.modifications, t.modifications.CountEntries()}
 	for _, rows := range x.lockedRows {
 		for _, row := range rows {
-			if id := row.Key.GetRelation(); !slices.Contains(a.lockedRelations, id) {
-				a.lockedRelations = append(a.lockedRelations, id)
+			if id := row.Key.GetRelation(); !slices.Contains(t.lockedRelations, id) {
+				t.lockedRelations = append(t.lockedRelations, id)
 			}
 		}
 	}

@@ -65,6 +65,9 @@ type Transaction struct {
 	// hasRestarted is false while the calls run on a snapshot. Restart precedes each dry run on guessed rows.
 	hasRestarted   bool
 	idempotencyKey string
+	// modifications is nil, and lockedRelations empty, before the first lockingCursor. A Fork does not share them.
+	modifications   *eval.ModificationLog
+	lockedRelations []txn.RelationID
 }
 
 // attempt is what one dry run carries from each call to the next, as a replay does.
@@ -79,9 +82,6 @@ type attempt struct {
 	savepoints                *eval.UndoLog
 	detachedPartitions        eval.PartitionSet
 	copy                      eval.Copy
-	// modifications is nil, and lockedRelations empty, before the first lockingCursor.
-	modifications   *eval.ModificationLog
-	lockedRelations []txn.RelationID
 }
 
 // Call is a statement with its arguments, in which every personal value is a reference.
@@ -184,7 +184,7 @@ func (t *Transaction) acquireExecution(c *catalog.Catalog, store kv.Store, call 
 	}
 	x.Random, x.Budget, x.resultBytes, x.hasWrites = t.attempt.random, t.attempt.budget, t.attempt.resultBytes, t.attempt.hasWrites
 	x.DetachedPartitions, x.Copy, x.Portal = t.attempt.detachedPartitions, t.attempt.copy, call.Portal
-	x.IsDeferredCall, x.Modifications = t.attempt.isDeferredCall, t.attempt.modifications
+	x.IsDeferredCall, x.Modifications = t.attempt.isDeferredCall, t.modifications
 	if t.attempt.catalog == nil {
 		x.SetSeed(environment.Seed)
 	} else if c != nil && c.Version == t.attempt.catalog.Version {
@@ -217,13 +217,13 @@ func (t *Transaction) Run(c *catalog.Catalog, store kv.Store, call *Call, mode R
 	tagCount, err := x.runStatement(s, collectRows)
 	t.attempt = attempt{
 		catalog: x.Catalog, committedCatalog: x.committedCatalog, store: store, detachedPartitions: x.DetachedPartitions, copy: x.Copy,
-		isDeferredCall: x.IsDeferredCall, modifications: t.attempt.modifications, lockedRelations: t.attempt.lockedRelations,
-		random: x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
+		isDeferredCall: x.IsDeferredCall,
+		random:         x.Random, budget: x.Budget, resultBytes: x.resultBytes, hasWrites: x.hasWrites, savepoints: x.Savepoints,
 	}
 	var result *Result
 	if err == nil {
 		result = call.Prepared.newResult(tagCount, &x.definition, x.takeRows(), x.Notices)
-		t.attempt.trackLockedRows(x, call, result, modificationCount)
+		t.trackLockedRows(x, call, result, modificationCount)
 		if t.oracle.HasCopies() {
 			result.oracle = &t.oracle
 		}
@@ -242,6 +242,7 @@ func (t *Transaction) GetCatalog() *catalog.Catalog { return t.attempt.catalog }
 // memo entries in use. The outcome of each personal computation stays fixed.
 func (t *Transaction) Restart() {
 	t.attempt, t.hasRestarted = attempt{}, true
+	t.modifications, t.lockedRelations = nil, nil
 	t.oracle.Restart()
 }
 
