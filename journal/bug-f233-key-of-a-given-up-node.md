@@ -3,6 +3,7 @@
 - **Found by** the `keys` tester, in the fix of F102.
 - **Symptom:** The node's disk had the only copy of acknowledged values. On its return it deleted them, and then told the operator to keep its files.
 - **Cause:** After a recovery, the siblings' logs no longer cover what the node has, so their verification proves nothing.
-- **Fix:** Before a node accepts the loss, it durably marks the keys of the given-up nodes, and never verifies those.
-- **Test:** `TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless`.
+- **Fix:** Before a node accepts the loss, it durably marks the keys of the given-up nodes, and never verifies those. The `absences` tester broke that with siblings
+  on empty disks, which got the key only later. They now also mark any key that was in use before they knew it.
+- **Test:** `TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless` and `TestDiskThatReturnsAfterARecoveryKeepsItsKey`.
 - **Cost:** Erasures wait until that node starts on an empty disk.

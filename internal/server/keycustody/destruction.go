@@ -40,7 +40,9 @@ func (m *machine) advanceDestruction(c *custody) {
 		}
 	}
 	isOwnerAbsent := m.isLeaseExpired(c) && m.haveAllReplied(c.peers, func(r *reply) bool { return r.KeyID == record.ID && r.IsCurrent && r.IsLeaseExpired })
-	if record.Key != nil && record.IsExternal && !record.IsRetained && isOwnerAbsent && m.advanceVerification(c, record) {
+	// Reading all values takes long, so it starts early, but not for a mere restart.
+	isDestroyable := record.Key != nil && record.IsExternal && !record.IsRetained && m.now-c.renewedAt >= m.Deadline.GetKeyDestructionAge()/3
+	if isDestroyable && m.Replica.HasReadAllValues(c.renewedAt) && isOwnerAbsent && m.advanceVerification(c, record) {
 		m.destroyKey(c, record.ID, record.Epoch)
 	}
 	for _, p := range c.peers {
@@ -50,11 +52,14 @@ func (m *machine) advanceDestruction(c *custody) {
 	}
 }
 
-// retainKeys prevents the destruction of the present keys of owners.
-func (m *machine) retainKeys(owners []txn.NodeID) {
-	for _, record := range m.file.Held {
-		record.IsRetained = record.IsRetained || record.Key != nil && slices.Contains(owners, record.Owner)
-		m.storeRecord(record)
+// retainKeys is called before a recovery, which covers only the present disks of the nodes other than abandoned.
+func (m *machine) retainKeys(abandoned []txn.NodeID) {
+	m.file.HasRecovered, m.isDirty = true, true
+	for i := range m.file.Held {
+		record := &m.file.Held[i]
+		if _, current := m.findCurrentRecord(record.Owner); record != current || slices.Contains(abandoned, record.Owner) {
+			record.IsRetained = true
+		}
 	}
 }
 

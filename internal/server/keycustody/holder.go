@@ -76,6 +76,19 @@ func (m *machine) updateRecord(record heldKey, epoch uint64, isExternal bool) {
 	m.storeRecord(record)
 }
 
+// restoreRecord gives a foreign holder that was wiped or moved the record of another holder, since the owner may be down.
+func (m *machine) restoreRecord(c *custody) {
+	for _, p := range c.peers {
+		if epoch, _ := m.findCurrentRecord(c.owner); epoch != 0 {
+			return
+		}
+		if p.reply != nil && p.reply.Record != nil && p.reply.Record.Owner == c.owner {
+			m.storeRecord(*p.reply.Record)
+		}
+		m.queueRequestIfDue(p, request{header: header{Owner: c.owner}})
+	}
+}
+
 // isLeaseExpired is false while an earlier incarnation of this node may still have the key, and so could grant a lease.
 func (m *machine) isLeaseExpired(c *custody) bool {
 	return m.now-c.renewedAt >= m.Deadline.GetKeyDestructionAge() && !m.HasRetiredFiles()
@@ -90,6 +103,9 @@ func (m *machine) answerRequest(sender txn.NodeID, r *request) error {
 		m.queueMessage(sender, message.KeyReply, m.answerOwner(c, r))
 	case m.areSiblings(r.Owner, sender) && sender != m.Self:
 		m.queueMessage(sender, message.KeyReply, m.answerSibling(c, findPeer(c.peers, sender), r))
+	case findPeer(c.peers, sender) != nil:
+		_, record := m.findCurrentRecord(r.Owner)
+		m.queueMessage(sender, message.KeyReply, reply{header: r.header, Record: record})
 	default:
 		return fmt.Errorf("node %d may not ask for the key of node %d", sender, r.Owner)
 	}
@@ -113,7 +129,7 @@ func (m *machine) answerOwner(c *custody, r *request) reply {
 	if record := m.findRecord(r.Owner, r.KeyID); record != nil && record.Key != nil {
 		m.updateRecord(*record, r.Epoch, r.IsExternal)
 	} else if r.Key != nil && filecipher.Key(*r.Key).GetID() == r.KeyID && (record == nil || r.Epoch > record.Epoch) {
-		m.storeRecord(heldKey{Owner: r.Owner, ID: r.KeyID, Epoch: r.Epoch, Key: r.Key, IsExternal: r.IsExternal})
+		m.storeRecord(heldKey{Owner: r.Owner, ID: r.KeyID, Epoch: r.Epoch, Key: r.Key, IsExternal: r.IsExternal, IsRetained: record == nil && r.IsExternal && m.file.HasRecovered})
 	}
 	answer := m.describeRecord(r)
 	// An owner that reaches only foreign holders learns of no erasure, so it must not keep its key alive through them.

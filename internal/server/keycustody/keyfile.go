@@ -33,6 +33,8 @@ type keyFile struct {
 	Format int       `json:"format"`
 	Own    ownKey    `json:"own"`
 	Held   []heldKey `json:"held"`
+	// HasRecovered is set once the node has taken part in a recovery. A disk whose key it does not know may have missed that.
+	HasRecovered bool `json:"recovered,omitempty"`
 }
 
 // ownKey describes the key of the node's own personal files.

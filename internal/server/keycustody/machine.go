@@ -34,6 +34,9 @@ type Replica interface {
 	FindBarrier() txn.Seal
 	// HasAllValues reports whether the node durably stores every live value of its buckets and logs through a seal above barrier.
 	HasAllValues(barrier txn.Seal) bool
+	// HasReadAllValues reports whether the node has read all its stored values without an error, after the first call with since or a
+	// later time. Otherwise it starts to.
+	HasReadAllValues(since time.Duration) bool
 }
 
 // Config is what an Agent needs from its virtual node.
@@ -150,6 +153,8 @@ func (m *machine) advanceTime(now time.Duration, hasPlainFiles bool) {
 	for _, c := range m.custodies {
 		if c.isSibling {
 			m.advanceDestruction(c)
+		} else {
+			m.restoreRecord(c)
 		}
 	}
 }

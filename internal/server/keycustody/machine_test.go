@@ -97,7 +97,11 @@ func TestAbsentNodeLosesItsKeyAndReturnsWithOneSibling(t *testing.T) {
 
 func TestKeyIsKeptWhileItsDestructionIsUnsafeOrUseless(t *testing.T) {
 	for name, startFault := range map[string]func(*testCluster){
-		"a sibling lacks a value": func(c *testCluster) { c.nodes[1].isLagging = true },
+		"a sibling lacks a value": func(c *testCluster) {
+			c.committedCount++
+			c.nodes[0].valueCount, c.nodes[2].valueCount, c.nodes[1].isLagging = c.committedCount, c.committedCount, true
+		},
+		"a sibling cannot read a value": func(c *testCluster) { c.nodes[1].isCorrupt = true },
 		"a recovery has given the owner up": func(c *testCluster) {
 			c.nodes[1].machine.retainKeys([]txn.NodeID{1})
 			c.runFor(time.Second)
@@ -186,4 +190,34 @@ func TestOldDiskOfADestroyedKeyRejoins(t *testing.T) {
 		require.True(t, c.canReplicate(owner, c.nodes[1]), "hasLocalCopy=%t", hasLocalCopy)
 		require.NoError(t, c.err)
 	}
+}
+
+func TestKeyOfTheLastZoneOutlastsTheReplacementOfEveryForeignHolder(t *testing.T) {
+	c, owner, a, b := startTestCluster(t)
+	owner.machine = nil
+	a.wipeDisk()
+	b.wipeDisk()
+	for _, holder := range c.nodes[3:] {
+		holder.wipeDisk()
+		holder.startProcess()
+		c.runFor(2 * time.Second)
+	}
+	require.Equal(t, 3, c.countKeyCopies(owner))
+}
+
+func TestDiskThatReturnsAfterARecoveryKeepsItsKey(t *testing.T) {
+	c := newTestCluster(1)
+	owner, wiped := c.nodes[0], c.nodes[1]
+	wiped.isLagging, owner.isLagging = true, true
+	c.runFor(5 * time.Second)
+	owner.machine = nil
+	c.runFor(time.Second)
+	wiped.wipeDisk()
+	wiped.startProcess()
+	wiped.machine.retainKeys([]txn.NodeID{1})
+	owner.startProcess()
+	c.runFor(5 * time.Second)
+	owner.machine = nil
+	c.runFor(2 * testDeadline)
+	require.Equal(t, 5, c.countKeyCopies(owner))
 }

@@ -16,7 +16,7 @@ type header struct {
 	SentAt time.Duration `json:"sent_at"`
 }
 
-// request goes to a holder, from the owner or from one of the owner's siblings.
+// request goes to a holder, from the owner, from one of the owner's siblings, or from a foreign holder without a record.
 type request struct {
 	header
 	Epoch uint64 `json:"epoch"`
@@ -58,6 +58,9 @@ type reply struct {
 	AdmitsSender bool      `json:"admits_sender,omitempty"`
 	// Fence is a random number that the owner must answer before this sibling replicates with it, or 0.
 	Fence uint64 `json:"fence,omitempty"`
+
+	// Record answers a foreign holder. It is that of the current key, or nil.
+	Record *heldKey `json:"record,omitempty"`
 
 	// These fields answer a sibling.
 	IsLeaseExpired bool `json:"lease_expired,omitempty"`

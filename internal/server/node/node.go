@@ -85,6 +85,7 @@ type node struct {
 	gateway   *gateway.Gateway
 	purge     *purge.Tracker
 	scrub     logScrub
+	valueScan valueScan
 	backups   *backup.Agent
 	statuses  *status.Collector
 	// forwarded serves the statements of other gateways.
@@ -200,6 +201,7 @@ func (n *node) runParts(ctx context.Context) (err error) {
 	group.Go(func() error { return n.saveWriteReports(ctx) })
 	group.Go(func() error { return n.scrub.queries.AnswerQueries(ctx) })
 	group.Go(func() error { return n.scrubCopiesInDoubt(ctx) })
+	group.Go(func() error { return n.scanValuesOnRequest(ctx) })
 	group.Go(func() error { return n.logRejoinWaits(ctx) })
 	if n.isPrimary {
 		httpListener := n.secureServers(sqlServer, httpServer, httpListener, metrics)

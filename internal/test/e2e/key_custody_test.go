@@ -174,3 +174,23 @@ func TestNodeRestartsWhileItsLinkToOneZoneIsCut(t *testing.T) {
 		require.NoError(t, c.WaitUntilReady(newProgressContext(t)))
 	}
 }
+
+func TestKeyOutlastsUnreadCorruptionInBothOtherZones(t *testing.T) {
+	t.Parallel()
+	c := startKeyCluster(t, devcluster.Settings{})
+	c.insertPerson(1, euZones...)
+	keyID := c.readKeyID("eu-c")
+	waitForCheckpoints(t, c.Cluster, 2)
+	for _, zone := range euZones[:2] {
+		paths, err := filepath.Glob(filepath.Join(c.GetNode(zone).DataDirectory, "personal", "*.values"))
+		require.NoError(t, err)
+		for _, path := range paths {
+			content, err := os.ReadFile(path)
+			require.NoError(t, err)
+			require.NoError(t, os.WriteFile(path, bytes.Repeat([]byte{0xFF}, len(content)), 0o600))
+		}
+	}
+	applyFault(t, c.Kill, "eu-c")
+	time.Sleep(keyPurgeDeadline)
+	require.Len(t, c.listKeyHolders(keyID), 5)
+}
