@@ -24,6 +24,8 @@ import (
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/exec/txnstatus"
 	"github.com/domicile-db/domicile/internal/log/commit"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -266,6 +268,9 @@ func (x *Executor) Tick(now txn.Time) error {
 		x.publishStatus()
 		x.reportProgress(now)
 		x.shards.RetractCheckpoint(now)
+		if x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
+			x.config.Send(logserver.NewReplayProgress(x.config.Self, sequencer.ReplayProgress{}))
+		}
 		return nil
 	}
 	if err := x.tickBacklog(now); err != nil {

@@ -194,6 +194,10 @@ func (x *Executor) appendGlobalBatch(now txn.Time, batch *txn.Batch) error {
 		x.outcomes.global = append(x.outcomes.global, outcome)
 	}
 	x.sendEraSchedule(now)
+	if batch.Seal.Time > now {
+		// The eras of a backlog share the next periodic broadcast.
+		x.broadcastEraSchedule(now)
+	}
 	x.reportReplay(now)
 	return err
 }
@@ -210,6 +214,13 @@ func (x *Executor) sendEraSchedule(now txn.Time) {
 	}
 }
 
+// broadcastEraSchedule makes one node of each zone tell the region's other log replicas, whose own executors may await a snapshot.
+func (x *Executor) broadcastEraSchedule(now txn.Time) {
+	if topology, region := x.config.Topology, x.location.Region; slices.Contains(topology.ListReplicas(region, txn.GlobalStream), x.config.Self) {
+		logserver.BroadcastEraSchedule(topology, region, x.followers.lateEra.postponeStarts(x.history.ListStarts(now)), x.config.Send)
+	}
+}
+
 func (x *Executor) tickFollowers(now txn.Time) {
 	x.shards.SetAwaitingCheckpoint(x.isCheckpointOverdue() || x.shards.PostponesLargeWrites())
 	for _, f := range x.followers.all {
@@ -223,6 +234,7 @@ func (x *Executor) tickFollowers(now txn.Time) {
 	}
 	if x.tryEndPostponement(now) || x.followers.scheduleTimer.fire(now, eraScheduleInterval) {
 		x.sendEraSchedule(now)
+		x.broadcastEraSchedule(now)
 		x.dropEras(now)
 		x.publishHistory()
 	}

@@ -7,6 +7,8 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/message"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/log/logserver"
+	"github.com/domicile-db/domicile/internal/log/sequencer"
 )
 
 func TestRebuildNeedsACheckpointThatHasFinishedTheRecordsOfTheHome(t *testing.T) {
@@ -30,4 +32,13 @@ func TestRebuildNeedsACheckpointThatHasFinishedTheRecordsOfTheHome(t *testing.T)
 	source.appendBatch()
 	require.ErrorContains(t, convertCheckpoint(source.now+1), "has not reached")
 	require.NoError(t, convertCheckpoint(source.now))
+}
+
+func TestExecutorReportsToItsLogsThatItAwaitsASnapshot(t *testing.T) {
+	var sent []message.Message
+	x, err := New(testStartTime, newTestConfig(func(m message.Message) { sent = append(sent, m) }))
+	require.NoError(t, err)
+	require.NoError(t, x.RequireSnapshot(errRebuildRequested))
+	require.NoError(t, x.Tick(testStartTime))
+	require.Contains(t, sent, logserver.NewReplayProgress(x.config.Self, sequencer.ReplayProgress{}))
 }

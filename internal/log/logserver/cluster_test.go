@@ -49,6 +49,8 @@ type testNode struct {
 	checkpoint         []StreamSequence
 	isCheckpointFrozen bool
 	eraStarts          []txn.Seal
+	omitsEraSchedule   bool
+	ignoresNewEras     bool
 	readIndexReplies   []ReplicaProgress
 	freezeReplies      []txn.Certificate
 	// With isFailureExpected, an error of the server is stored in failure and stops only the node.
@@ -279,7 +281,7 @@ func (c *testCluster) receiveBatches(node *testNode, m message.Message) {
 	c.check(err)
 	for i := range deliveries {
 		c.check(c.history.observeDelivery(c.now, c.getRegion(node.id), stream, &deliveries[i]))
-		if stream == txn.GlobalStream {
+		if stream == txn.GlobalStream && !node.ignoresNewEras {
 			node.eraStarts = append(node.eraStarts[max(len(node.eraStarts)-8, 0):], deliveries[i].Batch.Seal)
 			c.send(node, NewEraSchedule(node.id, node.eraStarts))
 		}
@@ -301,7 +303,9 @@ func (c *testCluster) reportProgress(node *testNode) {
 	for _, replica := range c.topology.ListRegionNodes(c.getRegion(node.id)) {
 		c.send(node, NewProgress(replica, node.checkpoint))
 	}
-	c.send(node, NewEraSchedule(node.id, node.eraStarts))
+	if !node.omitsEraSchedule {
+		c.send(node, NewEraSchedule(node.id, node.eraStarts))
+	}
 }
 
 // submitRecord sends a record for homes from node to all their sequencers, and repeats that whether

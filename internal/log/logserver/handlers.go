@@ -237,6 +237,7 @@ func (s *Server) handleEraSchedule(m message.Message) error {
 	if err := s.checkSameRegion(m.From); err != nil {
 		return err
 	}
+	s.eraSchedule.hasReceivedSchedule = true
 	for _, r := range s.replicas {
 		if r.sequencer != nil && r.stream != txn.GlobalStream {
 			r.sequencer.ScheduleEras(starts)

@@ -64,6 +64,7 @@ type Server struct {
 	replicas    []*replica
 	truncatedAt txn.Time
 	purge       purgeProgress
+	eraSchedule eraScheduleState
 
 	witnesses          []txn.NodeID
 	promisesReportedAt txn.Time
@@ -123,6 +124,7 @@ func (s *Server) Step(now txn.Time, m message.Message) error {
 // Tick runs timers, seals and sends batches, and truncates. After an error the node must stop.
 func (s *Server) Tick(now txn.Time) error {
 	s.reportPromises(now)
+	s.tickEraSchedule(now)
 	shouldTruncate := now.HasReachedMultiple(s.truncatedAt, truncationInterval)
 	if shouldTruncate {
 		s.truncatedAt = now

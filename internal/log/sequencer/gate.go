@@ -19,7 +19,7 @@ const (
 	blockLifetime = time.Second
 )
 
-// ReplayProgress is one executor's report to the logs of its region's home.
+// ReplayProgress is one executor's report to the logs of its region's home. One that awaits a snapshot sends the zero value.
 type ReplayProgress struct {
 	// Frontiers holds the time of each home's frontier, or an earlier one. They assume that only the members of View commit
 	// with other homes.
@@ -41,14 +41,21 @@ type replayGate struct {
 	commonLimit                    txn.Time
 	view                           txn.ViewNumber
 	newestEra                      txn.Era
+	// reportedAt is the time of the last report with frontiers.
+	reportedAt txn.Time
+	// isAwaitingSnapshots is set once only executors that await a snapshot have reported for MaxReplayLag. It drops every
+	// fragment, because a rebuild needs a checkpoint of another region that has finished all records of this log.
+	isAwaitingSnapshots bool
 }
 
 // ReportReplay takes the report of an executor of this region.
 func (s *Sequencer) ReportReplay(now txn.Time, progress ReplayProgress) {
 	g, homes := &s.gate, s.config.Topology.GetHomes()
+	g.isAwaitingSnapshots = len(progress.Frontiers) == 0 && now.HasElapsed(g.reportedAt, MaxReplayLag)
 	if len(progress.Frontiers) != homes.Count() {
 		return
 	}
+	g.reportedAt = now
 	if g.frontiers == nil {
 		g.frontiers, g.blockedAt, g.closedAt = make([]txn.Time, homes.Count()), make([]txn.Time, homes.Count()), make([]txn.Time, homes.Count())
 	}
@@ -87,6 +94,9 @@ func (g *replayGate) selectBlockedHomes(now txn.Time, progress ReplayProgress) t
 // isReplayable reports whether this region can count on replaying the other homes of a fragment.
 func (s *Sequencer) isReplayable(now txn.Time, header *txn.Header) bool {
 	g := &s.gate
+	if g.isAwaitingSnapshots {
+		return false
+	}
 	if g.frontiers == nil {
 		return true
 	}

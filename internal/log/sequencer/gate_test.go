@@ -61,3 +61,20 @@ func TestGateDiscardsTheFrontiersOfAnEarlierView(t *testing.T) {
 	l.reportLag(0, txn.InitialView+1, l.now)
 	require.True(t, l.isGateOpen())
 }
+
+func TestGateDropsAllFragmentsWhileEveryExecutorAwaitsASnapshot(t *testing.T) {
+	l := newTestLog(t, 0, 1)
+	isFragmentAccepted := func() bool {
+		return l.isReplayable(l.now, &txn.Header{Homes: txn.NewHomeSet(0), Position: txn.Position{Time: l.now}})
+	}
+	l.ReportReplay(l.now, ReplayProgress{})
+	require.False(t, isFragmentAccepted(), "before the first report with frontiers")
+
+	l.reportLag(0, txn.InitialView, l.now)
+	l.ReportReplay(l.now, ReplayProgress{})
+	require.True(t, isFragmentAccepted(), "another executor follows the logs")
+
+	l.now = l.now.Add(MaxReplayLag)
+	l.ReportReplay(l.now, ReplayProgress{})
+	require.False(t, isFragmentAccepted())
+}

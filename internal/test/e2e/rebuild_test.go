@@ -52,3 +52,36 @@ func TestRecoverRebuildsARegionFromTheRowsOfAnother(t *testing.T) {
 	eu.requireRows("37", "SELECT sum(balance) FROM riders")
 	requireEqualDigests(t, cluster)
 }
+
+func TestRebuildFinishesAfterAWriteFromAbroadInANewEra(t *testing.T) {
+	t.Parallel()
+	cluster := devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu", "us"}, CheckpointInterval: 2 * time.Second}})
+	us := connect(t, cluster, "us-a")
+	us.query("CREATE TABLE riders (home region, id bigint, balance bigint, PRIMARY KEY (home, id))")
+	us.query("INSERT INTO riders VALUES ('eu', 1, 0), ('eu', 2, 0)")
+	waitForCheckpoints(t, cluster, 2)
+	applyFault(t, cluster.Kill, "eu")
+	for _, zone := range []string{"eu-a", "eu-b", "eu-c"} {
+		tableFiles, err := filepath.Glob(filepath.Join(cluster.GetNode(zone).DataDirectory, "rows", "*.sst"))
+		require.NoError(t, err)
+		for _, path := range tableFiles {
+			require.NoError(t, os.Truncate(path, 0))
+		}
+	}
+	applyFault(t, cluster.Start, "eu")
+	waitUntil(t, "the global log opens an era", func() bool {
+		_, err := us.tryQuery("CREATE TABLE IF NOT EXISTS other (id int PRIMARY KEY)")
+		return err == nil
+	})
+	us.query("SET statement_timeout = '3s'")
+	// The outcome depends on whether the executors of eu have reported to its log yet.
+	_, _ = us.tryQuery("UPDATE riders SET balance = 1 WHERE home = 'eu' AND id = 1")
+
+	recoverOnceReady(t, cluster, "takes all rows from region us")
+	us = connect(t, cluster, "us-a")
+	us.query("UPDATE riders SET balance = 2 WHERE home = 'eu'")
+	eu := connect(t, cluster, "eu-b")
+	eu.continueSession(us)
+	eu.requireRows("4", "SELECT sum(balance) FROM riders")
+	requireEqualDigests(t, cluster)
+}
