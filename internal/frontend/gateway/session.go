@@ -8,6 +8,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/base/workspace"
 	"github.com/domicile-db/domicile/internal/exec/readclient"
 	"github.com/domicile-db/domicile/internal/exec/shard"
 	"github.com/domicile-db/domicile/internal/frontend/reservation"
@@ -323,6 +324,8 @@ type transaction struct {
 	priority reservation.Priority
 	// tentativeErasures is what the backups have last received for a deferred call.
 	tentativeErasures *TentativeErasures
+	// blindPolicy is nil until trySwitchToBlindErasures.
+	blindPolicy *workspace.BlindPolicy
 	// restoredValues is the personal section of a restore, whose references belong to earlier transactions.
 	restoredValues shard.PersonalValues
 }
