@@ -112,8 +112,12 @@ func TestRecoverLeavesNoNodeBeyondTheLogOfWorld(t *testing.T) {
 	session.query("INSERT INTO accounts SELECT 'world', id, 0 FROM generate_series(1, 100) id")
 	applyFault(t, cluster.Kill, "eu-c")
 	session.query("UPDATE accounts SET balance = 1 WHERE home = 'world'")
+	// The commit is lost only if eu-a-1 has executed it, and no node spools it between the two wipes.
+	session.requireRows("100", "SELECT sum(balance) FROM accounts WHERE home = 'world'")
+	require.NoError(t, cluster.Cut(t.Context(), "eu-a", "eu-b"))
 	applyFault(t, cluster.Wipe, "eu-a-2")
 	applyFault(t, cluster.Wipe, "eu-b-2")
+	require.NoError(t, cluster.Heal(t.Context()))
 	applyFault(t, cluster.Start, "eu")
 	waitUntil(t, "recover names the node with the lost commit", func() bool {
 		output, err := runOperatorCommand(t, cluster, "recover", "eu")
