@@ -88,6 +88,13 @@ type Store interface {
 	ReportMemory(byteCount int) error
 }
 
+// BlindEraser is implemented by the Stores that can erase rows without reading them.
+type BlindEraser interface {
+	// TryEraseBlindly is Store.Erase, and also replaces every reference in the rows of span by NULL. span is one partition of a
+	// relation. If it returns false, it has done nothing.
+	TryEraseBlindly(span txn.Span) bool
+}
+
 // Prefetcher is implemented by the Stores of a gateway, whose rows may be on other nodes. It affects no result.
 type Prefetcher interface {
 	// IsPrefetching reports whether AnnounceLookups is worth calling.

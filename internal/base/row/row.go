@@ -143,6 +143,19 @@ func (r Row) HasReference() bool {
 	return false
 }
 
+// ClearReferences returns a copy of r with NULL in place of each reference.
+func (r Row) ClearReferences() Row {
+	cleared := make(Row, 0, len(r))
+	for rest := r; len(rest) > 0; rest = rest[rest.MeasureField():] {
+		if Tag(rest[0]) == TagReference {
+			cleared = cleared.AppendNull()
+		} else {
+			cleared = append(cleared, rest[:rest.MeasureField()]...)
+		}
+	}
+	return cleared
+}
+
 // RefersTo reports whether r has reference.
 func (r Row) RefersTo(reference txn.Reference) bool {
 	for candidate := range r.IterateReferences() {

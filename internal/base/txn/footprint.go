@@ -36,7 +36,12 @@ type KeyAccess struct {
 type SpanAccess struct {
 	Span
 	Mode Mode
+	// IsBlind restricts mode Write to kv.BlindEraser. The rows of the span are then no inputs, and no declared key lies in it.
+	IsBlind bool
 }
+
+// blindSpanFlag is added to the encoded mode of a span with IsBlind.
+const blindSpanFlag = 0x80
 
 // Footprint is everything that a transaction may touch outside the Global home. Keys is sorted and
 // has no duplicates. Spans is sorted and disjoint, and no key with mode Add lies in a span.
@@ -132,6 +137,9 @@ func (f *Footprint) Encode(w *codec.Writer) {
 	})
 	codec.PutList(w, f.Spans, func(access SpanAccess, w *codec.Writer) {
 		access.Encode(w)
+		if access.IsBlind {
+			access.Mode |= blindSpanFlag
+		}
 		w.PutByte(byte(access.Mode))
 	})
 }
@@ -154,7 +162,8 @@ func (d *RecordDecoder) decodeFootprint(r *codec.Reader) (f Footprint) {
 	}
 	f.Spans = takeList(r, &d.spans)
 	for i := range f.Spans {
-		f.Spans[i] = SpanAccess{Span: DecodeSpan(r), Mode: Mode(r.GetByte())}
+		span, mode := DecodeSpan(r), Mode(r.GetByte())
+		f.Spans[i] = SpanAccess{Span: span, Mode: mode &^ blindSpanFlag, IsBlind: mode&blindSpanFlag != 0}
 	}
 	return f
 }

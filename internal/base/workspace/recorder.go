@@ -97,6 +97,8 @@ type Recorder struct {
 	held               HeldValues
 	// unchargedValueBytes is the size of the values that have been defined since the last ReportMemory.
 	unchargedValueBytes int
+	// blind is nil until AllowBlindErasures.
+	blind *blindErasures
 }
 
 // NewRecorder returns the store of a transaction at a gateway of home, whose new references have
@@ -128,6 +130,8 @@ func (r *Recorder) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 		r.accesses.declareKey(key, txn.Write)
 	case flags&kv.Untracked == 0:
 		r.accesses.declareKey(key, txn.Read)
+	case r.blind != nil:
+		r.blind.untracked.declareKey(key, txn.Read)
 	}
 	if err := r.chargeMemory(key, 0); err != nil {
 		return nil, err
@@ -157,6 +161,8 @@ func (r *Recorder) Scan(span txn.Span, flags kv.Flags, visit Visitor) error {
 	visited, err := trackScan(r.scanAndCount, span, flags, visit)
 	if flags&kv.Untracked == 0 {
 		r.accesses.declareSpan(visited, txn.Read)
+	} else if r.blind != nil {
+		r.blind.untracked.declareSpan(visited, txn.Read)
 	}
 	return cmp.Or(err, r.chargeMemory(span.Start, 0))
 }

@@ -73,6 +73,8 @@ type Replay struct {
 	AmbiguousIndex int
 	// ErasedSpans lists the arguments of Erase.
 	ErasedSpans []txn.Span
+	// BlindSpanIndexes lists the elements of Footprint.Spans that TryEraseBlindly has accepted.
+	BlindSpanIndexes []int
 	// deltas holds the Deltas of the effects.
 	deltas []row.Delta
 }
@@ -146,7 +148,7 @@ func (r *Replay) Put(key txn.Key, value row.Row) error {
 		}
 		return nil
 	}
-	if index, isDeclared := record.Footprint.FindSpan(key); !isDeclared || record.Footprint.Spans[index].Mode != txn.Write {
+	if index, isDeclared := findInputSpan(&record.Footprint, key); !isDeclared || record.Footprint.Spans[index].Mode != txn.Write {
 		return kv.ErrStaleGuess
 	}
 	return r.Buffer.Put(key, value)
@@ -202,7 +204,7 @@ func (r *Replay) Add(key txn.Key, deltas []row.Delta, decide func(low, high row.
 // Erase implements kv.Store.
 func (r *Replay) Erase(span txn.Span) error {
 	footprint := &r.declared.record.Footprint
-	index, isDeclared := footprint.FindSpan(span.Start)
+	index, isDeclared := findInputSpan(footprint, span.Start)
 	if !isDeclared || footprint.Spans[index].Mode != txn.Write || bytes.Compare(footprint.Spans[index].End, span.End) < 0 {
 		return kv.ErrStaleGuess
 	}
@@ -240,7 +242,7 @@ func (d *declaredRows) Get(key txn.Key, flags kv.Flags) (row.Row, error) {
 			return d.inputs.Keys[index].Row, nil
 		}
 	}
-	if _, isDeclared := footprint.FindSpan(key); !isDeclared {
+	if _, isDeclared := findInputSpan(footprint, key); !isDeclared {
 		return nil, kv.ErrStaleGuess
 	}
 	if index, exists := d.inputs.findSpanRow(key); exists {
@@ -262,15 +264,15 @@ func (d *declaredRows) clipSpan(span txn.Span, isReverse bool) (txn.Span, bool) 
 		})
 		isFound = index < len(spans) && bytes.Compare(spans[index].Start, span.End) < 0
 	}
-	if !isFound {
+	if !isFound || spans[index].IsBlind {
 		return span, false
 	}
 	// Recorder.CoverDenseWrites divides a span into adjacent ones.
 	firstIndex, lastIndex := index, index
-	for firstIndex > 0 && bytes.Equal(spans[firstIndex-1].End, spans[firstIndex].Start) {
+	for firstIndex > 0 && !spans[firstIndex-1].IsBlind && bytes.Equal(spans[firstIndex-1].End, spans[firstIndex].Start) {
 		firstIndex--
 	}
-	for lastIndex+1 < len(spans) && bytes.Equal(spans[lastIndex].End, spans[lastIndex+1].Start) {
+	for lastIndex+1 < len(spans) && !spans[lastIndex+1].IsBlind && bytes.Equal(spans[lastIndex].End, spans[lastIndex+1].Start) {
 		lastIndex++
 	}
 	if bytes.Compare(span.Start, spans[firstIndex].Start) < 0 {

@@ -20,6 +20,9 @@ const VerifyWriteSetsVariable = "DOMICILE_VERIFY_WRITE_SETS"
 func LoadInputs(source Source, footprint *txn.Footprint) (*Inputs, error) {
 	inputs := &Inputs{Keys: make([]KeyInput, len(footprint.Keys))}
 	for _, access := range footprint.Spans {
+		if access.IsBlind {
+			continue
+		}
 		err := source.Scan(access.Span, 0, func(key txn.Key, value row.Row) (bool, error) {
 			inputs.SpanRows = append(inputs.SpanRows, Write{Key: key, Row: value})
 			return true, nil

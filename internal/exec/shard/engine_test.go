@@ -45,6 +45,9 @@ func evaluateStep(_ workspace.Source, store kv.Store, program []byte, _ bool) ([
 		return nil, false, err
 	}
 	if s.IsErase {
+		if store.(kv.BlindEraser).TryEraseBlindly(txn.NewPrefixSpan(s.Key)) {
+			return nil, true, nil
+		}
 		if err := store.Erase(txn.NewPrefixSpan(s.Key)); err != nil {
 			return nil, false, err
 		}

@@ -91,6 +91,9 @@ func (e *homeEngine) applyEvaluation(t *transaction, result evaluation) error {
 
 // complete finishes t, whose writes are installed, and reports that to the Engine.
 func (e *homeEngine) complete(t *transaction, result *evaluation) {
+	if result.writes.blindSpanIndexes != nil {
+		e.startSweep(t, result.writes.blindSpanIndexes)
+	}
 	if t.part != nil {
 		e.report(t.part.isAwaited, t.part.receiveFinished)
 	} else {

@@ -116,7 +116,7 @@ func (e *homeEngine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 }
 
 func (e *homeEngine) needsValues(t *transaction, span txn.Span) bool {
-	return span.Start.GetHome() == e.region && !t.hasOmittedValues
+	return span.Start.GetHome() == e.region && !t.hasOmittedValues && !t.record.Footprint.Spans[t.nextSpan].IsBlind
 }
 
 // gatherSpans reads the local rows of t's spans, returns the transaction that it must wait for, or suspends t.
@@ -194,6 +194,9 @@ func (e *homeEngine) startSpanJob(t *transaction) {
 }
 
 func (e *homeEngine) addSpanRow(t *transaction, input *storage.KeyVersion) {
+	if t.record.Footprint.Spans[t.nextSpan].IsBlind {
+		return
+	}
 	t.localSize.AddSpanRow(input.Key, len(input.Row))
 	t.retainValues(input.Personal)
 	if e.isStreamed(t) {

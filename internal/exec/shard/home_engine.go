@@ -207,6 +207,10 @@ func (e *homeEngine) gatherAndExecute(t *transaction) error {
 	if e.postponeIfCheckpointOverdue(t) {
 		return nil
 	}
+	if t.isSweep() {
+		e.advanceSweep(t)
+		return nil
+	}
 	blocker, err := e.gatherKeys(t)
 	if len(t.record.Footprint.Spans) > 0 && blocker == nil && err == nil && !t.isInterrupted() && !t.isTooLarge() {
 		blocker, err = e.gatherSpans(t)

@@ -62,9 +62,11 @@ type historyMark struct {
 	frontiers    []txn.Time
 }
 
+func (l Limits) getUrgentUnsavedBytes() int { return l.UnsavedBytes * 3 / 4 }
+
 // IsCheckpointUrgent reports whether a checkpoint should start now, to free memory here or on other nodes.
 func (e *Engine) IsCheckpointUrgent() bool {
-	return e.measureNodeUnsaved().total.byteCount >= e.UnsavedBytes*3/4 || e.unsavedInputBytes >= e.OutboxBytes/4
+	return e.measureNodeUnsaved().total.byteCount >= e.getUrgentUnsavedBytes() || e.unsavedInputBytes >= e.OutboxBytes/4
 }
 
 // IsCheckpointOverdue reports whether nothing executes before the next TakeSnapshot. The caller should append no batches.

@@ -26,8 +26,12 @@ func (e *homeEngine) removePartlyInstalled(t *transaction) {
 
 // findPartlyInstalledWriter returns the transaction for which request, a guessing read, must wait, or nil.
 func (e *homeEngine) findPartlyInstalledWriter(request *ReadRequest) *transaction {
-	if !request.WithPersonal || request.Span.End == nil {
+	if !request.WithPersonal {
 		return nil
+	}
+	// The erasure of a sweep may have been acknowledged, so not even a guess gets its values.
+	if sweep := e.findSweep(request.Span); sweep != nil || request.Span.End == nil {
+		return sweep
 	}
 	for _, t := range e.partlyInstalled {
 		if mayWriteSpan(&t.record.Footprint, request.Span) {

@@ -106,7 +106,7 @@ func (s streamedRows) Scan(span txn.Span, flags kv.Flags, visit workspace.Visito
 // visitSpanRows reads the local rows of t's spans again, after gatherSpans has finished.
 func (e *scheduler) visitSpanRows(t *transaction, withPersonal bool, visit func(storage.KeyVersion)) error {
 	for _, access := range t.record.Footprint.Spans {
-		if !e.ownsPartOf(access.Span) {
+		if access.IsBlind || !e.ownsPartOf(access.Span) {
 			continue
 		}
 		err := e.openStream(t).scanVersions(access.Span, false, withPersonal, func(found storage.KeyVersion) bool {

@@ -141,7 +141,9 @@ func (e *homeEngine) discardTransactions(seal txn.Seal, visit func(*txn.Header))
 	}
 	for _, t := range slices.Collect(e.iteratePending) {
 		if t.part == nil && seal.Covers(t.position) {
-			visit(&t.record.Header)
+			if !t.isSweep() {
+				visit(&t.record.Header)
+			}
 			t.hasWaited = true
 			e.finish(t)
 		}

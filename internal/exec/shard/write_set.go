@@ -22,14 +22,16 @@ type writeSet struct {
 	effects     []workspace.Effect
 	spanWrites  []workspace.Write
 	erasedSpans []txn.Span
-	values      personal.Index
+	// blindSpanIndexes is workspace.Replay.BlindSpanIndexes.
+	blindSpanIndexes []int
+	values           personal.Index
 	// nextIndex is the first write that is not installed.
 	nextIndex int
 }
 
 // buildWriteSet returns the writes in replay, whose effects it refers to. A Job may call it.
 func (e *scheduler) buildWriteSet(t *transaction, replay *workspace.Replay) (writeSet, error) {
-	writes := writeSet{effects: replay.GetEffects(), erasedSpans: replay.ErasedSpans}
+	writes := writeSet{effects: replay.GetEffects(), erasedSpans: replay.ErasedSpans, blindSpanIndexes: replay.BlindSpanIndexes}
 	// Growing a long list would be a copy that cannot be preempted, which holds up the garbage collector.
 	writeCount := 0
 	replay.VisitWrites(func(write workspace.Write) {

@@ -45,7 +45,7 @@ func (s *session) reconnoiterUntilConsistent(t *transaction, isRetry bool) (gues
 			return guess{}, err
 		}
 		latest, err := s.reconnoiter(t, isRetry)
-		if !errors.Is(err, errRestart) {
+		if !errors.Is(err, errRestart) && !t.trySwitchToBlindErasures(err) {
 			return latest, err
 		}
 	}
@@ -56,7 +56,7 @@ func (s *session) reconnoiterUntilConsistent(t *transaction, isRetry bool) (gues
 // of replay low. A retry, and any attempt whose retry would cross a border, covers all branches.
 func (s *session) reconnoiter(t *transaction, isRetry bool) (guess, error) {
 	rows := &guessedRows{mayAssumeAbsence: !isRetry && !t.readsInsertedKeys}
-	if s.gateway.mayResolve(t) {
+	if s.gateway.mayResolve(t) && t.blindPolicy == nil {
 		rows.observations = &workspace.Observations{Memory: &s.callMemory}
 	}
 	if t.skipsUntakenBranches {
@@ -89,6 +89,9 @@ func (s *session) dryRun(t *transaction, mode sql.RunMode, src *source) (guess, 
 	startedAt := g.Now()
 	result := guess{era: era, recorder: workspace.NewRecorder(src, g.region, t.referenceOwner), rows: rows, hasAllBranches: mode == sql.ReconnaissanceAllBranches}
 	s.restartExecution(&result.recorder.Resolver)
+	if t.blindPolicy != nil && !t.isGlobal {
+		result.recorder.AllowBlindErasures(t.blindPolicy)
+	}
 	if rows.isObserving() && !t.isInteractive {
 		result.recorder.StartTrace()
 	}

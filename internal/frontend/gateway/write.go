@@ -55,6 +55,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			request.Record.Homes = homes
 		} else {
 			request.Record.Footprint = s.declareFootprint(t, &footprint, &guess)
+			if !guess.recorder.TryDeclareBlindSpans(&request.Record.Footprint) {
+				continue
+			}
 			homes = request.Record.Footprint.CollectHomes()
 		}
 		if err := s.limitHeldValues(t, request, &guess); err != nil {
@@ -67,7 +70,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 				return nil, err
 			}
 		}
-		if err := s.applyRecordLimits(request, &guess, footprint.wasTooLarge); err != nil {
+		if err := s.applyRecordLimits(request, &guess, footprint.wasTooLarge); t.trySwitchToBlindErasures(err) {
+			continue
+		} else if err != nil {
 			return nil, err
 		}
 		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
@@ -136,6 +141,9 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 			// The record may have met a catalog that this gateway has yet to use.
 			s.observe(txn.Position{Era: outcome.Position.Era})
 		case shard.StatusTooLarge:
+			if t.trySwitchToBlindErasures(newInputLimitError(request.Record.InputLimit)) {
+				continue
+			}
 			if !guess.isWidened {
 				s.observe(outcome.Position)
 				return nil, newInputLimitError(request.Record.InputLimit)

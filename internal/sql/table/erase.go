@@ -5,6 +5,7 @@ import (
 	"slices"
 	"strings"
 
+	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -32,7 +33,11 @@ func Erase(ctx *eval.Context, c *catalog.Catalog, subject *catalog.Table, home, 
 	ctx.ErasureCount++
 	collector := &ownedRowCollector{ctx: ctx, catalog: c, subject: subject, home: owner, declarationTimes: map[txn.RelationID]txn.Time{}}
 	err = visitOwnedSpans(ctx, c, subject, owner, id, collector, func(definition *catalog.Table, span txn.Span) error {
-		return newTable(definition).eraseSpan(ctx, span)
+		t := newTable(definition)
+		if eraser, isEraser := ctx.Store.(kv.BlindEraser); isEraser && t.isErasureRowLocal() && eraser.TryEraseBlindly(span) {
+			return nil
+		}
+		return t.eraseSpan(ctx, span)
 	})
 	return collector.rows, err
 }
@@ -63,6 +68,13 @@ func ResolveSubject(ctx *eval.Context, subject catalog.TableSummary, home, id va
 	}
 	id, err = ConvertSubjectID(&ctx.Environment, id, subject.KeyKind)
 	return owner, id, err
+}
+
+// isErasureRowLocal reports whether the erasure of a row of t only replaces its stored references by NULL.
+func (t *Table) isErasureRowLocal() bool {
+	personalSet := newColumnSet(t.personalColumns...)
+	return !slices.ContainsFunc(t.indexes, func(x *index) bool { return x.IsPersonal || x.entrySet&personalSet != 0 }) &&
+		!slices.ContainsFunc(t.personalColumns, func(ordinal int) bool { return t.Definition.Columns[ordinal].MissingField != nil })
 }
 
 // eraseSpan erases the rows in span. No foreign key or CHECK can fail, because DDL refuses those on

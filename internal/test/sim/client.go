@@ -73,9 +73,10 @@ func (s *simulation) generateOperation(region txn.Home) operation {
 
 // clientTransaction is one program, retried as a gateway would.
 type clientTransaction struct {
-	node     *node
-	program  program
-	declared workspace.Accesses
+	blindPolicy workspace.BlindPolicy
+	node        *node
+	program     program
+	declared    workspace.Accesses
 	// staleCount and lateCount are the attempts that ended with StatusStaleGuess and StatusNotSequenced.
 	staleCount, lateCount int
 	// onCommit, unless nil, also lifts the limit on lateCount.
@@ -94,6 +95,8 @@ func (s *simulation) startTransaction(n *node) {
 	case choice < 2:
 		key := txn.NewKey(txn.Global, rates).AppendInt(s.random.Int64N(2))
 		t.program.Operations = []operation{{Kind: writeValue, Key: key, Amount: s.random.Int64N(30)}}
+	case s.options.HasBlindErasures && choice < 30:
+		t.program.Operations = s.generateBlindErasureLoad(n.region)
 	case choice < 5:
 		t.program.Operations = []operation{{Kind: eraseSubject, Key: s.pickAccount(s.pickHome(n.region))}}
 	case s.options.HasResolverLoad && n.executor.IsCaughtUp():
@@ -114,6 +117,9 @@ func (s *simulation) submit(t *clientTransaction) {
 	}
 	source := s.newGuessSource(n)
 	recorder := workspace.NewRecorder(source, n.region, t.program.Reference.Owner)
+	if s.options.HasBlindErasures {
+		recorder.AllowBlindErasures(&t.blindPolicy)
+	}
 	recorder.Define(t.program.Reference, getCanary(n.region, t.program.Reference))
 	if _, err := t.program.run(recorder); err != nil && !isProgramFailure(err) {
 		return // a node of the zone is down
@@ -136,6 +142,10 @@ func (s *simulation) submit(t *clientTransaction) {
 		if request.Record.Footprint = t.declared.BuildFootprint(); t.declared.CollectHomes() == 0 {
 			return
 		}
+	}
+	if !recorder.TryDeclareBlindSpans(&request.Record.Footprint) {
+		s.submit(t)
+		return
 	}
 	request.Speculation = source.speculate(&request.Record)
 	if t.positionLead > 0 && t.declared.CollectHomes().Without(n.region) != 0 {

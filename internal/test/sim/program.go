@@ -241,6 +241,9 @@ func (x *programExecution) scan(o operation) error {
 
 func (x *programExecution) erase(prefix txn.Key) error {
 	span := txn.NewPrefixSpan(prefix)
+	if eraser, isEraser := x.store.(kv.BlindEraser); isEraser && eraser.TryEraseBlindly(span) {
+		return nil
+	}
 	if err := x.store.Erase(span); err != nil {
 		return err
 	}

@@ -1,0 +1,53 @@
+package e2e
+
+import (
+	"fmt"
+	"testing"
+
+	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
+	"github.com/domicile-db/domicile/internal/tools/devcluster/devtest"
+)
+
+func TestErasureBeyondTheMemoryBudgetIsAtomic(t *testing.T) {
+	t.Parallel()
+	const rowCount, batchSize = 24000, 500
+	c := createPurgeSchema(t, devtest.Start(t, devtest.Options{Settings: devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2, MemoryMiB: 512}}))
+	c.writer.query("SET statement_timeout = 0")
+	c.writer.query(`CREATE TABLE trips (home region, person_id bigint, id int, address personal.text, route text,
+		PRIMARY KEY (home, person_id, id), FOREIGN KEY (home, person_id) REFERENCES people)`)
+	c.insertPerson(1)
+	c.insertPerson(2)
+	c.writer.query("INSERT INTO trips VALUES ('eu', 2, 1, 'kept', '')")
+	for id := 0; id < rowCount; id += batchSize {
+		c.writer.query(fmt.Sprintf("INSERT INTO trips SELECT 'eu', 1, g, 'address', repeat('x', 10000) FROM generate_series(%d, %d) g", id+1, id+batchSize))
+	}
+
+	var note string
+	erasureErrors := make(chan error, 1)
+	go func() {
+		var err error
+		note, err = c.writer.tryQuery("CALL domicile.erase('people', 'eu', 1); SELECT body FROM notes WHERE home = 'eu' AND person_id = 1")
+		erasureErrors <- err
+	}()
+	reader := connect(t, c.Cluster, "eu-b")
+	waitUntil(t, "the erasure has an effect or an outcome", func() bool {
+		count, err := reader.tryQuery(fmt.Sprintf("SELECT count(address) FROM trips WHERE home = 'eu' AND person_id = 1 AND id IN (1, %d)", rowCount))
+		require.NotEqual(t, "1", count, "a reader saw a part of the erasure")
+		return err == nil && count == "0" || len(erasureErrors) > 0
+	})
+	require.NoError(t, <-erasureErrors)
+	require.Equal(t, "NULL", note)
+
+	applyFault(t, c.Kill, "eu-c")
+	applyFault(t, c.Start, "eu-c")
+	c.writer.query(fmt.Sprintf("UPDATE trips SET address = 'new' WHERE home = 'eu' AND person_id = 1 AND id = %d", rowCount))
+	for _, zone := range euZones {
+		reader = connect(t, c.Cluster, zone)
+		reader.query("SET statement_timeout = 0")
+		reader.requireRows("new;kept", "SELECT address FROM trips WHERE home = 'eu' AND address IS NOT NULL ORDER BY person_id")
+		reader.requireRows(fmt.Sprint(rowCount), "SELECT count(*) FROM trips WHERE home = 'eu' AND length(route) = 10000")
+	}
+	requireEqualDigests(t, c.Cluster)
+}
