@@ -102,7 +102,7 @@ func (e *homeEngine) iterateUnreadSpans(t *transaction) iter.Seq[txn.Span] {
 	return func(yield func(txn.Span) bool) {
 		for spans := t.record.Footprint.Spans; t.nextSpan < len(spans); t.nextSpan, t.spanCursor = t.nextSpan+1, nil {
 			span := spans[t.nextSpan].Span
-			if !e.ownsPartOf(span) {
+			if !e.ownsPartOf(span) || spans[t.nextSpan].IsBlind && !t.isSweep() {
 				continue
 			}
 			if t.spanCursor != nil {
@@ -124,7 +124,7 @@ func (e *homeEngine) needsValues(t *transaction, span txn.Span) bool {
 func (e *homeEngine) gatherSpans(t *transaction) (blocker *transaction, err error) {
 	position := t.position.GetPredecessor()
 	for spans := t.record.Footprint.Spans; t.checkedSpanCount < len(spans); t.checkedSpanCount++ {
-		if span := spans[t.checkedSpanCount].Span; e.ownsPartOf(span) {
+		if span := spans[t.checkedSpanCount].Span; e.ownsPartOf(span) && (t.isSweep() || !spans[t.checkedSpanCount].IsBlind) {
 			if writer := e.findSpanWriter(span, position); writer != nil {
 				return writer, nil
 			}

@@ -208,6 +208,9 @@ func (e *homeEngine) gatherAndExecute(t *transaction) error {
 		return nil
 	}
 	if t.isSweep() {
+		if isBlocked, err := e.awaitEarlierWriters(t); isBlocked || err != nil {
+			return err
+		}
 		e.advanceSweep(t)
 		return nil
 	}

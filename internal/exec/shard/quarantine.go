@@ -199,6 +199,9 @@ func (q *Quarantine) FindConflict(footprint *txn.Footprint) txn.Key {
 		}
 	}
 	for _, access := range footprint.Spans {
+		if access.IsBlind {
+			continue
+		}
 		if index, _ := q.Writes.FindKey(access.Start); index < len(keys) && access.Contains(keys[index].Key) {
 			return keys[index].Key
 		}

@@ -1,10 +1,12 @@
 package shard
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/shard/versionlog"
 	"github.com/domicile-db/domicile/internal/storage"
 )
 
@@ -108,4 +110,45 @@ func (e *homeEngine) installSweepSlice(t *transaction, writes *writeSet) error {
 	e.rows.noteWriteTime(e.frontier.Time)
 	e.advanceSweep(t)
 	return nil
+}
+
+// awaitEarlierWriters reports whether t, a sweep, must wait. It then empties the values of its rows, whose references stay.
+func (e *homeEngine) awaitEarlierWriters(t *transaction) (isBlocked bool, _ error) {
+	var blocker *transaction
+	var keys []txn.Key
+	position := t.position.GetPredecessor()
+	for _, access := range t.record.Footprint.Spans {
+		blocker = cmp.Or(blocker, e.findSpanWriter(access.Span, position))
+		err := e.rows.scan(access.Span, false, false, func(newest *versionlog.Entry, found storage.KeyVersion) bool {
+			if keys = append(keys, slices.Clone(found.Key)); newest != nil {
+				blocker = cmp.Or(blocker, e.rows.findChain(newest).findBlocker(position))
+			}
+			return true
+		})
+		if err != nil {
+			return false, err
+		}
+	}
+	if blocker == nil {
+		return false, nil
+	}
+	blocker.waiters, t.hasWaited = append(blocker.waiters, t), true
+	for _, key := range keys {
+		hash := e.rows.log.ComputeHash(key)
+		newest, err := e.rows.load(key, hash)
+		if err != nil {
+			return true, err
+		}
+		version := newest.GetVersion()
+		values := version.Personal
+		version.Personal = nil
+		for reference := range values.All() {
+			version.Personal = version.Personal.Append(reference, nil)
+		}
+		e.rows.write(key, hash, &version)
+	}
+	for _, access := range t.record.Footprint.Spans {
+		e.rows.erasePersonal(access.Span, t.position)
+	}
+	return true, nil
 }

@@ -12,7 +12,7 @@ import (
 // with erasures that leave their rows to the shards.
 func (t *transaction) trySwitchToBlindErasures(failure error) bool {
 	isTooLarge := sqlerr.HasCode(failure, sqlerr.OutOfMemory) || sqlerr.HasCode(failure, sqlerr.ProgramLimitExceeded)
-	if !isTooLarge || t.blindPolicy != nil || t.isGlobal || t.isStaged ||
+	if !isTooLarge && !sqlerr.HasCode(failure, sqlerr.LockNotAvailable) || t.blindPolicy != nil || t.isGlobal || t.isStaged ||
 		!slices.ContainsFunc(t.bound, func(call *sql.Call) bool { return call != nil && call.Prepared.Erases }) {
 		return false
 	}

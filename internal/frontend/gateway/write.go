@@ -75,7 +75,7 @@ func (s *session) runAttempts(t *transaction) ([]*sql.Result, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) {
+		if err := s.checkQuarantine(&request.Record.Footprint, guess.ambiguousKey); errors.Is(err, errRestart) || t.trySwitchToBlindErasures(err) {
 			continue
 		} else if sqlerr.HasCode(err, sqlerr.LockNotAvailable) && guess.hasAllBranches {
 			// The row may be one that only an untaken branch or an earlier guess needs.
