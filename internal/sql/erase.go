@@ -16,10 +16,10 @@ import (
 
 // eraseSubject implements domicile.erase.
 func eraseSubject(c *eval.Context, arguments []value.Value) (value.Value, error) {
-	return value.Null, eraseKeyHolder(c, arguments, "")
+	return value.Null, eraseKeyHolder(c, arguments, "", nil)
 }
 
-func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) error {
+func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder, listedBackupIDs []string) error {
 	if arguments[0].IsNull() {
 		return sqlerr.New(sqlerr.NullValueNotAllowed, "subject_table must not be null")
 	}
@@ -38,8 +38,9 @@ func eraseKeyHolder(c *eval.Context, arguments []value.Value, holder keyHolder) 
 		return err
 	}
 	erasure.AcknowledgedAt, erasure.SubjectID = c.Now, id.FormatText(time.UTC)
-	if holder != "" {
-		if err := reach.mergeEarlierCall(c, erasure.buildKey(home, pendingErasureRelation)); err != nil {
+	reach.listedBackupIDs = listedBackupIDs
+	if holder != "" || c.IsDeferredCall {
+		if err := reach.mergeEarlierCall(c, erasure.buildKey(home, pendingErasureRelation), holder != ""); err != nil {
 			return err
 		}
 	}
@@ -76,17 +77,31 @@ func eraseLiveRows(c *eval.Context, name string, named catalog.TableSummary, hom
 		return reach, err
 	}
 	formerHolderRows, err := reuse.listFormerHolderRows(c, home, reach.roots)
-	if reach.releases = reuse.releases; err != nil {
+	if reach.releases, reach.isLastHolderUnknown = reuse.releases, reuse.isLastHolderUnknown; err != nil {
 		return reach, err
-	} else if holder == formerHolder && reach.formerBackupTimes == nil && reach.releases == nil {
+	}
+	lostBackups := catalog.SelectBackups(backups, reach.formerBackupTimes)
+	isUnresolved := reuse.isLastHolderUnknown && (holder == formerHolder || holder != bothHolders && !c.IsDeferredCall)
+	if holder == formerHolder && !isUnresolved {
+		if isUnresolved, err = reuse.hasSeveralFormerHolders(c, lostBackups); err != nil {
+			return reach, err
+		}
+	}
+	switch {
+	case (holder == listedHolder || holder == formerHolder) && reach.formerBackupTimes == nil && reach.releases == nil:
 		return reach, newMissingHolderError(c.Catalog, tables)
-	} else if holder == formerHolder {
+	case holder == listedHolder:
+		reach.OwnedRows = formerHolderRows
+		return reach, nil
+	case isUnresolved:
+		return reach, newUnknownHolderError(name, append(lostBackups, reuse.backups...))
+	case holder == formerHolder:
 		reach.OwnedRows = formerHolderRows
 		return reach, reuse.markErased(c, backups, named, home, id, holder)
 	}
 	var formerBackups []catalog.BackupSummary
-	if holder == "" && (isKeyReused || reuse.releases != nil) {
-		reach.holder, formerBackups = currentHolder, append(catalog.SelectBackups(backups, reach.formerBackupTimes), reuse.backups...)
+	if holder == "" && (isKeyReused || reuse.releases != nil) || holder == currentHolder && reuse.isLastHolderUnknown {
+		reach.holder, formerBackups = currentHolder, append(lostBackups, reuse.backups...)
 	}
 	if formerBackups != nil || holder == "" && tables.ambiguousBackups != nil || holder == bothHolders && (tables.hasUnknownTable || tables.hasUnmatchedChild) {
 		if !c.IsDeferredCall {

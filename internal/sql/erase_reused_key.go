@@ -2,10 +2,13 @@ package sql
 
 import (
 	"slices"
+	"strings"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
+	"github.com/domicile-db/domicile/internal/base/row"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
 	"github.com/domicile-db/domicile/internal/base/txn"
+	"github.com/domicile-db/domicile/internal/sql/catalog"
 	"github.com/domicile-db/domicile/internal/sql/eval"
 	"github.com/domicile-db/domicile/internal/sql/table"
 	"github.com/domicile-db/domicile/internal/sql/value"
@@ -18,6 +21,8 @@ const (
 	currentHolder keyHolder = "current"
 	formerHolder  keyHolder = "former"
 	bothHolders   keyHolder = "both"
+	// listedHolder precedes the names of the backups that have the subject, separated by commas.
+	listedHolder keyHolder = "backups:"
 )
 
 var eraseReusedKeyDefinition = defineSystemRoutine("erase_reused_key", value.Void, append(slices.Clip(eraseDefinition.Parameters), defineInput("holder", value.Text))...)
@@ -25,21 +30,52 @@ var eraseReusedKeyDefinition = defineSystemRoutine("erase_reused_key", value.Voi
 // eraseReusedKey implements domicile.erase_reused_key.
 func eraseReusedKey(c *eval.Context, arguments []value.Value) (value.Value, error) {
 	holder := keyHolder(arguments[3].GetText())
-	if holder != currentHolder && holder != formerHolder && holder != bothHolders {
-		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "holder must be '%s', '%s' or '%s'", currentHolder, formerHolder, bothHolders)
+	if names, isList := strings.CutPrefix(string(holder), string(listedHolder)); isList {
+		backupIDs, err := resolveBackupIDs(c, names)
+		if err != nil {
+			return value.Null, err
+		}
+		return value.Null, eraseKeyHolder(c, arguments, listedHolder, backupIDs)
+	} else if holder != currentHolder && holder != formerHolder && holder != bothHolders {
+		return value.Null, sqlerr.New(sqlerr.InvalidParameterValue, "holder must be '%s', '%s', '%s' or '%sNAME,...'", currentHolder, formerHolder, bothHolders, listedHolder)
 	}
-	return value.Null, eraseKeyHolder(c, arguments, holder)
+	return value.Null, eraseKeyHolder(c, arguments, holder, nil)
+}
+
+// resolveBackupIDs takes names that are separated by commas.
+func resolveBackupIDs(c *eval.Context, names string) (ids []string, err error) {
+	backups, err := catalog.ListBackups(c.Store)
+	if names == "" || err != nil {
+		return nil, err
+	}
+	for name := range strings.SplitSeq(names, ",") {
+		index := slices.IndexFunc(backups, func(b catalog.BackupSummary) bool { return b.Name == strings.TrimSpace(name) })
+		if index < 0 {
+			return nil, sqlerr.New(sqlerr.InvalidParameterValue, "holder names a backup other than %q", listBackupNames(backups))
+		} else if !slices.Contains(ids, backups[index].ID) {
+			ids = append(ids, backups[index].ID)
+		}
+	}
+	return ids, nil
 }
 
 // mergeEarlierCall adds to e the reach of the pending row at key, which a call in this transaction has written and e replaces.
-func (e *ErasureReach) mergeEarlierCall(c *eval.Context, key txn.Key) error {
+// isAnswer means that e is that of domicile.erase_reused_key.
+func (e *ErasureReach) mergeEarlierCall(c *eval.Context, key txn.Key, isAnswer bool) error {
 	stored, err := c.Store.Get(key, kv.ForWrite)
 	if stored == nil || err != nil {
 		return err
 	}
 	earlier := DecodeErasure(stored).DecodeReach()
-	if earlier.holder != e.holder {
-		e.holder = bothHolders
+	if e.holder == listedHolder {
+		*e, earlier = earlier, *e
+	}
+	if e.listedBackupIDs = mergeLists(e.listedBackupIDs, earlier.listedBackupIDs); earlier.holder != listedHolder {
+		if !isAnswer {
+			return nil
+		} else if earlier.holder != e.holder {
+			e.holder = bothHolders
+		}
 	}
 	e.roots, e.OwnedRows = mergeLists(e.roots, earlier.roots), mergeLists(e.OwnedRows, earlier.OwnedRows)
 	e.MovedRows = mergeLists(e.MovedRows, earlier.MovedRows)
@@ -72,7 +108,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 	if t := c.Catalog.FindTableByIdentity(searched[0].TableIdentity); t != nil && t.Subject != t.ID {
 		searched = append(searched, c.Catalog.GetTable(t.Subject).GetSummary())
 	}
-	var erasedKeys []txn.Key
+	var erasedKeys []table.LostKey
 	for index, t := range searched {
 		keys, err := table.FindLostKeys(c, t, e.id.AppendKey(txn.NewKey(home, t.OriginalID)))
 		if err != nil {
@@ -86,7 +122,7 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 			}
 			e.keyLosses, e.formerBackupTimes = append(e.keyLosses, key.Restore), append(e.formerBackupTimes, key.BackupTimes...)
 			if isReused = isReused || key.IsReused; index < erasedCount && !isSpared {
-				erasedKeys = append(erasedKeys, key.Key)
+				erasedKeys = append(erasedKeys, key)
 			}
 		}
 		if _, exists := e.findSubject(t); exists && keys != nil && containsTable(tables.ambiguous, t.TableIdentity) {
@@ -98,9 +134,14 @@ func (e *ErasureReach) resolveLostKeys(c *eval.Context, tables erasedTables, hom
 		// The key has only one holder, so the answer concerns only the tables.
 		e.keyLosses, e.formerBackupTimes = nil, nil
 	}
-	erasesFormerHolder := !isReused || e.holder == formerHolder || e.holder == bothHolders
+	erasesFormerHolder := !isReused && e.holder != listedHolder || e.holder == formerHolder || e.holder == bothHolders
 	for i := 0; i < len(erasedKeys) && erasesFormerHolder && err == nil; i++ {
-		err = putSystemRow(c, erasedKeys[i], nil)
+		var stored row.Row
+		if e.holder != bothHolders || !erasedKeys[i].IsReused {
+			// A restore of the former holder's backup needs the mark of reuse in this cluster's backups.
+			stored = table.LostKey{IsReused: erasedKeys[i].IsReused}.Encode()
+		}
+		err = putSystemRow(c, erasedKeys[i].Key, stored)
 	}
 	return isReused, err
 }

@@ -1,6 +1,7 @@
 package sql
 
 import (
+	"math"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/txn"
@@ -20,6 +21,18 @@ type keyReuse struct {
 	backups []catalog.BackupSummary
 	// erasedThrough is the greatest table.KeyHistory.ErasedThrough.
 	erasedThrough txn.Time
+	// keys holds the key in each table that was searched.
+	keys []searchedKey
+	// isLastHolderUnknown means that a truncation or drop may have removed a holder that followed the one of a backup.
+	// backups then includes those that may have the last holder.
+	isLastHolderUnknown bool
+}
+
+type searchedKey struct {
+	table  catalog.TableIdentity
+	rowKey txn.Key
+	// drops is nil if the table is live, or a copy has replaced it.
+	drops []table.KeyRelease
 }
 
 // findKeyReuse searches tables, which are erasedTables.certain, and the table of the first one's data subjects.
@@ -33,39 +46,107 @@ func findKeyReuse(c *eval.Context, backups []catalog.BackupSummary, tables []cat
 	}
 	// A foreign key has declared that these tables give a key to the same subject.
 	linked = c.Catalog.AppendPredecessors(linked)
-	var releases []table.KeyRelease
-	hasHolder := false
-	for _, t := range linked {
-		if live := c.Catalog.FindTableByIdentity(t.TableIdentity); live != nil && live.Subject != live.ID {
+	// A table that takes the name of a dropped one by a rename is its copy.
+	isCopy := c.Catalog.ListEventTimes(catalog.TableRenamed, tables[0].TableIdentity) != nil
+	searched := slices.Clone(linked)
+	for _, t := range tables {
+		searched = appendNewTable(searched, t)
+	}
+	for _, t := range c.Catalog.ListDroppedTables(tables[0].Name) {
+		// A table that no backup has may have had the last holder.
+		if !isCopy && selectEarlierBackups(c.Catalog, backups, table.ListTableReleases(c.Catalog, catalog.TableDropped, t.TableIdentity)...) == nil {
+			searched = appendNewTable(searched, t)
+		}
+	}
+	var histories []table.KeyHistory
+	// heldUntil is when the last known holder was deleted.
+	var heldUntil txn.Time
+	for index, t := range searched {
+		converted, isKey := convertErasedID(id, t)
+		if live := c.Catalog.FindTableByIdentity(t.TableIdentity); !isKey || live != nil && live.Subject != live.ID {
 			continue
 		}
-		history, err := table.ReadKeyHistory(c, t.TableIdentity, id.AppendKey(txn.NewKey(home, t.OriginalID)))
+		key := searchedKey{table: t.TableIdentity, rowKey: converted.AppendKey(txn.NewKey(home, t.OriginalID))}
+		if index == 0 || index >= len(linked) && !isCopy {
+			key.drops = table.ListTableReleases(c.Catalog, catalog.TableDropped, key.table)
+		}
+		history, err := table.ReadKeyHistory(c, key.table, key.rowKey)
 		if err != nil {
 			return reuse, err
 		}
-		hasHolder, reuse.erasedThrough = hasHolder || history.HasHolder, max(reuse.erasedThrough, history.ErasedThrough)
-		if history.Release.Time != 0 {
-			releases = append(releases, history.Release)
+		reuse.keys, histories, reuse.erasedThrough = append(reuse.keys, key), append(histories, history), max(reuse.erasedThrough, history.ErasedThrough)
+		if history.HasHolder && history.LaterReleases == nil {
+			heldUntil = math.MaxInt64
+		} else if history.HasHolder {
+			heldUntil = max(heldUntil, history.LaterReleases[0].Time)
 		}
 	}
-	// A table that takes the name of a dropped one by a rename is its copy.
-	isCopy := c.Catalog.ListEventTimes(catalog.TableRenamed, tables[0].TableIdentity) != nil
-	for _, t := range tables {
-		if hasHolder && !isCopy && !containsTable(linked, t.TableIdentity) {
-			for _, time := range c.Catalog.ListEventTimes(catalog.TableDropped, t.TableIdentity) {
-				releases = append(releases, table.KeyRelease{Table: t.TableIdentity, Time: time, Kind: catalog.TableDropped})
+	var releases, laterReleases []table.KeyRelease
+	for index, key := range reuse.keys {
+		if release := histories[index].Release; release.Time != 0 {
+			releases = append(releases, release)
+		}
+		remaining := slices.Concat(histories[index].LaterReleases, key.drops)
+		if dropTimes := c.Catalog.ListEventTimes(catalog.TableDropped, key.table); dropTimes != nil && dropTimes[0] < heldUntil {
+			releases = append(releases, remaining...)
+		} else {
+			laterReleases = append(laterReleases, remaining...)
+		}
+	}
+	backups = slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool { return b.StartedAt <= reuse.erasedThrough })
+	uncertain := selectUncertainReleases(laterReleases)
+	reuse.isLastHolderUnknown = heldUntil != math.MaxInt64 && selectEarlierBackups(c.Catalog, backups, uncertain...) != nil
+	if reuse.isLastHolderUnknown {
+		releases = append(releases, laterReleases...)
+	}
+	if reuse.backups = selectEarlierBackups(c.Catalog, backups, releases...); reuse.backups != nil {
+		reuse.releases = releases
+	}
+	return reuse, nil
+}
+
+// selectUncertainReleases returns those of releases that a truncation or drop among them has followed.
+func selectUncertainReleases(releases []table.KeyRelease) []table.KeyRelease {
+	var emptiedAt txn.Time
+	for _, release := range releases {
+		if release.Kind != "" {
+			emptiedAt = max(emptiedAt, release.Time)
+		}
+	}
+	return slices.DeleteFunc(slices.Clone(releases), func(release table.KeyRelease) bool { return release.Time >= emptiedAt })
+}
+
+// selectEarlierBackups returns those of backups that may have the holder before one of releases.
+func selectEarlierBackups(c *catalog.Catalog, backups []catalog.BackupSummary, releases ...table.KeyRelease) (earlier []catalog.BackupSummary) {
+	for _, b := range backups {
+		if slices.ContainsFunc(releases, func(release table.KeyRelease) bool { return mayHaveFormerHolder(c, b, release) }) {
+			earlier = append(earlier, b)
+		}
+	}
+	return earlier
+}
+
+// maxComparedDeletionCount bounds the deletions of one key that hasSeveralFormerHolders reads.
+const maxComparedDeletionCount = 1000
+
+// hasSeveralFormerHolders reports whether a release or a restore may separate two of r.backups and lostBackups, which have a lost key.
+func (r keyReuse) hasSeveralFormerHolders(c *eval.Context, lostBackups []catalog.BackupSummary) (bool, error) {
+	if lostBackups != nil && len(listBackupNames(slices.Concat(lostBackups, r.backups))) > len(lostBackups) {
+		return true, nil
+	}
+	for i := 0; i < len(r.keys) && len(r.backups) > 1; i++ {
+		key := r.keys[i]
+		deletions, err := table.ListKeyDeletions(c, key.table, key.rowKey, maxComparedDeletionCount)
+		if len(deletions) == maxComparedDeletionCount || err != nil {
+			return true, err
+		}
+		for _, release := range slices.Concat(deletions, table.ListTableReleases(c.Catalog, catalog.TableTruncated, key.table), key.drops) {
+			if earlier := selectEarlierBackups(c.Catalog, r.backups, release); earlier != nil && len(earlier) < len(r.backups) {
+				return true, nil
 			}
 		}
 	}
-	for _, release := range releases {
-		earlier := slices.DeleteFunc(slices.Clone(backups), func(b catalog.BackupSummary) bool {
-			return b.StartedAt <= reuse.erasedThrough || !mayHaveFormerHolder(c.Catalog, b, release)
-		})
-		if len(earlier) > 0 {
-			reuse.releases, reuse.backups = releases, append(reuse.backups, earlier...)
-		}
-	}
-	return reuse, nil
+	return false, nil
 }
 
 // mayHaveFormerHolder reports whether b may precede release, and have values that belong to the rows of its table.
@@ -112,10 +193,14 @@ func (r keyReuse) listFormerHolderRows(c *eval.Context, home txn.Home, roots []t
 	return rows, nil
 }
 
-// SelectHolderRoots returns those of roots, a result of ListRoots, that name the erased holder of the key in a backup with
+// SelectHolderRoots returns those of roots, a result of ListRoots, that name the erased holder of the key in the backup with backupID,
 // the catalog c and a position at backupTime. isApplied is false if the erasure removes nothing there. hasRow searches that backup.
-func (e ErasureReach) SelectHolderRoots(c *catalog.Catalog, backupTime txn.Time, roots []table.Partition, hasRow func(txn.Key) (bool, error)) (_ []table.Partition, isApplied bool, err error) {
-	if e.holder != currentHolder && e.holder != formerHolder {
+func (e ErasureReach) SelectHolderRoots(backupID string, c *catalog.Catalog, backupTime txn.Time, roots []table.Partition, hasRow func(txn.Key) (bool, error)) (_ []table.Partition, isApplied bool, err error) {
+	if isListed := slices.Contains(e.listedBackupIDs, backupID); isListed {
+		return roots, true, nil
+	} else if e.holder == listedHolder {
+		return nil, false, nil
+	} else if e.holder != currentHolder && e.holder != formerHolder {
 		return roots, true, nil
 	} else if e.hasLostHolder(c, backupTime) {
 		return roots, e.holder == formerHolder, nil

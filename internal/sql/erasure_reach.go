@@ -45,6 +45,10 @@ type ErasureReach struct {
 	restoredTimes []txn.Time
 	// undecidedBackupIDs holds the backups that may have the subject in a table that the erasure does not reach.
 	undecidedBackupIDs []string
+	// listedBackupIDs holds the backups that the caller has named. The erasure reaches them whatever holder is.
+	listedBackupIDs []string
+	// isLastHolderUnknown is that of keyReuse.
+	isLastHolderUnknown bool
 	// isBeforeVersion3 means that sparedTables is unknown, so that name counts only if the backup lacks the root.
 	isBeforeVersion3 bool
 }
@@ -241,6 +245,8 @@ func (e ErasureReach) encode() string {
 		w.PutString(reused.Value)
 		w.PutInt(int64(reused.backupTime))
 	})
+	codec.PutList(&w, e.listedBackupIDs, func(id string, w *codec.Writer) { w.PutString(id) })
+	w.PutBool(e.isLastHolderUnknown)
 	return string(w)
 }
 
@@ -272,6 +278,7 @@ func (e Erasure) DecodeReach() (reach ErasureReach) {
 	reach.reusedRows = codec.GetList(&r, func(r *codec.Reader) reusedRow {
 		return reusedRow{table.Partition{Table: decodeIdentity(r), Value: r.GetString()}, txn.Time(r.GetInt())}
 	})
+	reach.listedBackupIDs, reach.isLastHolderUnknown = codec.GetList(&r, (*codec.Reader).GetString), r.GetBool()
 	return reach
 }
 

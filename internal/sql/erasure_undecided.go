@@ -53,6 +53,14 @@ func newAmbiguityError(c *catalog.Catalog, name string, tables erasedTables, for
 			bothHolders, currentHolder, formerHolder)
 }
 
+// newUnknownHolderError returns the error of an erasure in name whose subject may be in any subset of backups.
+func newUnknownHolderError(name string, backups []catalog.BackupSummary) error {
+	return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `subject_id of table "%s" may have had several data subjects`, name).
+		WithDetail("The backups %q may have a subject with this key. It may have been reused between them, or before a truncation or drop of the table.", listBackupNames(backups)).
+		WithHint("Call domicile.erase_reused_key with the same arguments and '%s' if the key has had one subject, or else '%sNAME,...' with the backups that have this subject. Or delete the backups.",
+			bothHolders, listedHolder)
+}
+
 func listBackupNames(backups []catalog.BackupSummary) (names []string) {
 	for _, backup := range backups {
 		names = append(names, backup.Name)
@@ -74,8 +82,8 @@ func (e Erasure) IsUndecided() bool { return len(e.DecodeReach().undecidedBackup
 
 // IsDecision reports whether the purge of e, a pending erasure, decides the earlier undecided ones of its subject.
 func (e Erasure) IsDecision() bool {
-	holder := e.DecodeReach().holder
-	return (holder == currentHolder || holder == bothHolders) && !e.IsUndecided()
+	reach := e.DecodeReach()
+	return (reach.holder == currentHolder || reach.holder == bothHolders || reach.holder == listedHolder && reach.isLastHolderUnknown) && !e.IsUndecided()
 }
 
 // listUndecidedBackups returns "backup:NAME" for each undecided backup of e that is still registered.

@@ -59,7 +59,7 @@ func newErasedSubjects(b *archive.Backup) (*erasedSubjects, error) {
 	if err != nil {
 		return nil, err
 	}
-	return &erasedSubjects{subjectGraph: newSubjectGraph(c, seal), offsets: archive.LedgerOffsets{}, keys: map[string]bool{}, settledThrough: map[txn.Time]txn.Time{}}, nil
+	return &erasedSubjects{subjectGraph: newSubjectGraph(b.ID, c, seal), offsets: archive.LedgerOffsets{}, keys: map[string]bool{}, settledThrough: map[txn.Time]txn.Time{}}, nil
 }
 
 // readLedger returns the subject keys that the ledger has gained since the previous call. owner is this cluster's

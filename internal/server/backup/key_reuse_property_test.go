@@ -3,6 +3,7 @@ package backup
 import (
 	"fmt"
 	"math/rand/v2"
+	"strings"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -37,38 +38,59 @@ func (m *keyReuseModel) writeValue(key int, format string) {
 	m.persons[m.serial] = modelPerson{key, m.holderCounts[key]}
 }
 
-func (m *keyReuseModel) eraseHolder(key int, holder string) {
+// eraseHolder erases the holder of key with the given number, or all if that is 0.
+func (m *keyReuseModel) eraseHolder(key, number int) {
 	liveValues := listValues(m.loadCatalog(), m.store)
-	answer := fmt.Sprintf("CALL domicile.erase_reused_key('riders', 'eu', %d, '%s')", key, holder)
-	script := answer
-	if holder == "current" {
-		script = fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", key)
+	isSubject := func(serial uint64) bool {
+		return m.persons[serial].key == key && (number == 0 || m.persons[serial].number == number)
 	}
-	if err := m.executeScript(script); err != nil {
-		require.True(m.t, holder != "both" && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
-		if holder == "current" {
+	var backupNames []string
+	for _, b := range m.backups {
+		for serial := range listValues(b.catalog, b.store) {
+			if isSubject(serial) && !m.isErased[serial] {
+				backupNames = append(backupNames, b.backupID)
+			}
+		}
+	}
+	answerHolder := func(holder string) error {
+		return m.executeScript(fmt.Sprintf("CALL domicile.erase_reused_key('riders', 'eu', %d, '%s')", key, holder))
+	}
+	var err error
+	switch {
+	case number == 0:
+		require.NoError(m.t, answerHolder("both"))
+	case number >= m.holderCounts[key]:
+		if err = m.executeScript(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", key)); err != nil {
 			require.True(m.t, m.holderCounts[key] > 1 || m.wasEmptied, "a key with one holder is refused after\n%s", m)
-			m.mustExecute(answer)
+			err = answerHolder("current")
+			_, isRecorded := m.isLive[key]
+			require.False(m.t, err != nil && isRecorded, "%v for a known last holder after\n%s", err, m)
 		}
+	case backupNames == nil:
+		return
+	default:
+		err = answerHolder("former")
+		require.True(m.t, err == nil || m.holderCounts[key] > 2 || m.wasEmptied, "%v for the only former holder after\n%s", err, m)
 	}
-	for serial, person := range m.persons {
-		if person.key == key && (holder == "both" || (holder == "current") == (person.number == m.holderCounts[key])) {
-			m.isErased[serial] = true
-		}
+	if err != nil {
+		require.True(m.t, sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		require.NoError(m.t, answerHolder("backups:"+strings.Join(backupNames, ",")), "%s", m)
+	}
+	for serial := range m.persons {
+		m.isErased[serial] = m.isErased[serial] || isSubject(serial)
 	}
 	m.requireErased(liveValues, func(_ *modelBackup, serial uint64, _ bool) bool { return m.isErased[serial] })
 }
 
 func (m *keyReuseModel) runStep() {
 	key := m.random.IntN(2)
-	isLive, isRecorded := m.isLive[key]
+	isLive := m.isLive[key]
 	switch choice := m.random.IntN(16); {
 	case choice < 3:
 		m.createBackup()
-	case choice < 6 && (isRecorded || m.holderCounts[key] < 2):
-		m.eraseHolder(key, []string{"current", "current", "former", "both"}[m.random.IntN(4)])
 	case choice < 6:
-		m.eraseHolder(key, "both")
+		lastNumber := max(m.holderCounts[key], 1)
+		m.eraseHolder(key, []int{lastNumber, lastNumber, 1 + m.random.IntN(lastNumber), 0}[m.random.IntN(4)])
 	case choice == 6:
 		m.mustExecute([]string{"TRUNCATE riders CASCADE", "DROP TABLE cards, notes, riders;" + createReusedTables}[m.random.IntN(2)])
 		clear(m.isLive)
@@ -127,4 +149,42 @@ func TestSweepKeepsTheDeletionsThatFollowABackup(t *testing.T) {
 	d.mustExecute("INSERT INTO riders (id) VALUES (0), (1)")
 	d.mustExecute("CALL domicile.erase('riders', 'eu', 0)")
 	d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+}
+
+func TestReuseOfAKeyOutlivesItsTable(t *testing.T) {
+	const columns = "(id int PRIMARY KEY, name personal.text)"
+	for _, script := range []string{
+		"TRUNCATE riders", "DROP TABLE riders", "DROP TABLE riders; CREATE TABLE riders " + columns,
+		"INSERT INTO copies SELECT id FROM riders\nDROP TABLE riders; ALTER TABLE copies RENAME TO riders",
+	} {
+		d := newModelDatabase(t)
+		d.mustExecute("CREATE TABLE riders " + columns + "; CREATE TABLE copies " + columns)
+		d.mustExecute("INSERT INTO riders VALUES (1, 'first')")
+		d.createBackup()
+		d.mustExecute("DELETE FROM riders")
+		d.mustExecute("INSERT INTO riders VALUES (1, 'second')")
+		for transaction := range strings.Lines(script) {
+			d.mustExecute(transaction)
+		}
+		d.requireRefusal("CALL domicile.erase('riders', 'eu', 1)")
+		d.mustExecute("CALL domicile.erase('riders', 'eu', 2)")
+	}
+}
+
+func TestAnswersOfOneTransactionSpareTheUnlistedHolder(t *testing.T) {
+	for _, holders := range [][]any{{"current", "backups:b", "backups:c"}, {"backups:b", "backups:c", "current"}} {
+		d := newModelDatabase(t)
+		d.mustExecute(createReusedTables)
+		for range 4 {
+			d.mustExecute("DELETE FROM riders")
+			d.mustExecute("INSERT INTO riders VALUES (1, 'name')")
+			d.createBackup()
+		}
+		const answer = "CALL domicile.erase_reused_key('riders', 'eu', 1, '%s');"
+		d.requireRefusal(fmt.Sprintf(answer, "former"))
+		require.True(t, sqlerr.HasCode(d.executeScript(fmt.Sprintf(answer, "backups:b,absent")), sqlerr.InvalidParameterValue))
+		liveValues := listValues(d.loadCatalog(), d.store)
+		d.mustExecute(fmt.Sprintf(strings.Repeat(answer, len(holders)), holders...))
+		d.requireErased(liveValues, func(b *modelBackup, _ uint64, _ bool) bool { return b != d.backups[0] })
+	}
 }

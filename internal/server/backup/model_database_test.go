@@ -102,7 +102,7 @@ func (d *modelDatabase) createBackup() {
 	}
 	stored = catalog.AppendUnfilledFields(stored, slices.Collect(maps.Keys(finder.isUnfilled)))
 	require.NoError(d.t, d.store.Put(buildRegistrationKey(name), stored))
-	d.backups = append(d.backups, &modelBackup{newSubjectGraph(c, txn.Seal{Time: d.getTime()}), d.store.Clone(), map[string]bool{}, false})
+	d.backups = append(d.backups, &modelBackup{newSubjectGraph(name, c, txn.Seal{Time: d.getTime()}), d.store.Clone(), map[string]bool{}, false})
 	d.log = append(d.log, "-- backup "+name)
 }
 

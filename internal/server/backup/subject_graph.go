@@ -14,8 +14,9 @@ import (
 
 // subjectGraph says whom the rows of one backup belong to. It follows the backup's own links, and those that erasures add.
 type subjectGraph struct {
-	catalog *catalog.Catalog
-	seal    txn.Seal
+	backupID string
+	catalog  *catalog.Catalog
+	seal     txn.Seal
 	// ownLinks and addedLinks are keyed by catalog.Link.Child.
 	ownLinks, addedLinks map[txn.RelationID][]catalog.Link
 	// absentIDs gives an unused ID to each table that an erasure names and the backup lacks.
@@ -24,8 +25,8 @@ type subjectGraph struct {
 	isIncomplete bool
 }
 
-func newSubjectGraph(c *catalog.Catalog, seal txn.Seal) subjectGraph {
-	g := subjectGraph{c, seal, map[txn.RelationID][]catalog.Link{}, map[txn.RelationID][]catalog.Link{}, map[catalog.TableIdentity]txn.RelationID{}, false}
+func newSubjectGraph(backupID string, c *catalog.Catalog, seal txn.Seal) subjectGraph {
+	g := subjectGraph{backupID, c, seal, map[txn.RelationID][]catalog.Link{}, map[txn.RelationID][]catalog.Link{}, map[catalog.TableIdentity]txn.RelationID{}, false}
 	for _, t := range c.ListTables() {
 		g.ownLinks[t.ID] = c.ListBackupLinks(t)
 	}
@@ -55,7 +56,7 @@ func (g *subjectGraph) translateErasure(entry archive.Erasure, home txn.Home, ha
 		reach.DistrustFieldNumbers()
 	}
 	allRoots := reach.ListRoots(g.catalog)
-	holderRoots, isApplied, err := reach.SelectHolderRoots(g.catalog, g.seal.Time, allRoots, hasRow)
+	holderRoots, isApplied, err := reach.SelectHolderRoots(g.backupID, g.catalog, g.seal.Time, allRoots, hasRow)
 	if !isApplied {
 		return nil, nil, err
 	}

@@ -126,11 +126,20 @@ func (m *tableModel) answerAmbiguity(named *modelTable, id int, detail string) {
 	if holder == "both" {
 		same = same[:1]
 	}
+	var backupNames []string
+	for _, b := range m.backups {
+		backupNames = append(backupNames, b.backupID)
+	}
 	for _, t := range same {
-		m.mustExecute(fmt.Sprintf("CALL domicile.erase_reused_key('%s', 'eu', %d, '%s')", t.formatArgument(), id, holder))
 		// All holders of a key in one population are one subject.
-		err := m.executeScript(fmt.Sprintf("CALL domicile.erase_reused_key('%s', 'eu', %d, 'former')", t.formatArgument(), id))
-		require.True(m.t, err == nil || sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		for _, answer := range []string{holder, "former"} {
+			call := fmt.Sprintf("CALL domicile.erase_reused_key('%s', 'eu', %d, '%%s')", t.formatArgument(), id)
+			err := m.executeScript(fmt.Sprintf(call, answer))
+			if err != nil && strings.Contains(sqlerr.Convert(err).Hint, "backups:") {
+				err = m.executeScript(fmt.Sprintf(call, "backups:"+strings.Join(backupNames, ",")))
+			}
+			require.True(m.t, err == nil || answer == "former" && sqlerr.HasCode(err, sqlerr.ObjectNotInPrerequisiteState), "%v after\n%s", err, m)
+		}
 	}
 }
 

@@ -39,6 +39,8 @@ type KeyHistory struct {
 	HasHolder bool
 	// Release is the last one before the insertion of the last known holder, or zero.
 	Release KeyRelease
+	// LaterReleases holds those that no known holder has followed. A truncation leaves no record of the keys that it removes.
+	LaterReleases []KeyRelease
 	// ErasedThrough is the last argument of MarkKeyErased, or -1.
 	ErasedThrough txn.Time
 }
@@ -87,27 +89,22 @@ func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey tx
 			return history, err
 		}
 	}
-	var deletions []KeyRelease
-	err := ctx.Store.Scan(txn.NewPrefixSpan(prefix), kv.Reverse, func(key txn.Key, stored row.Row) (bool, error) {
-		if IsKeyDeletion(key, stored) {
-			deletions = append(deletions, KeyRelease{Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int)})
-		}
-		return len(deletions) < 2, ctx.ChargeRow()
-	})
+	deletions, err := ListKeyDeletions(ctx, identity, rowKey, 2)
 	if err != nil {
 		return history, err
 	}
-	truncationTimes := ctx.Catalog.ListEventTimes(catalog.TableTruncated, identity)
-	if !history.HasHolder && deletions != nil {
-		truncationTimes = slices.DeleteFunc(truncationTimes, func(time txn.Time) bool { return time >= deletions[0].Time })
-		history.HasHolder, deletions = true, deletions[1:]
+	isLive := history.HasHolder
+	if !isLive && deletions != nil {
+		history.HasHolder, history.LaterReleases, deletions = true, []KeyRelease{deletions[0]}, deletions[1:]
 	}
 	if len(deletions) > 0 {
 		history.Release = deletions[0]
 	}
-	for _, time := range truncationTimes {
-		if history.HasHolder && time > history.Release.Time {
-			history.Release = KeyRelease{Table: identity, Time: time, Kind: catalog.TableTruncated}
+	for _, truncation := range ListTableReleases(ctx.Catalog, catalog.TableTruncated, identity) {
+		if !history.HasHolder || !isLive && truncation.Time >= history.LaterReleases[0].Time {
+			history.LaterReleases = append(history.LaterReleases, truncation)
+		} else if truncation.Time > history.Release.Time {
+			history.Release = truncation
 		}
 	}
 	erasure, err := getRow(ctx, prefix.AppendInt(erasureElement), 0)
@@ -115,6 +112,25 @@ func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey tx
 		history.ErasedThrough = txn.Time(getField(erasure, 0).Int)
 	}
 	return history, err
+}
+
+// ListKeyDeletions returns the last maxCount deletions of the partition value of rowKey in the table with identity, newest first.
+func ListKeyDeletions(ctx *eval.Context, identity catalog.TableIdentity, rowKey txn.Key, maxCount int) (deletions []KeyRelease, err error) {
+	err = ctx.Store.Scan(txn.NewPrefixSpan(BuildReleasePrefix(identity, rowKey)), kv.Reverse, func(key txn.Key, stored row.Row) (bool, error) {
+		if IsKeyDeletion(key, stored) {
+			deletions = append(deletions, KeyRelease{Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int)})
+		}
+		return len(deletions) < maxCount, ctx.ChargeRow()
+	})
+	return deletions, err
+}
+
+// ListTableReleases returns the events of kind in the history of the table with identity.
+func ListTableReleases(c *catalog.Catalog, kind catalog.EventKind, identity catalog.TableIdentity) (releases []KeyRelease) {
+	for _, time := range c.ListEventTimes(kind, identity) {
+		releases = append(releases, KeyRelease{Table: identity, Time: time, Kind: kind})
+	}
+	return releases
 }
 
 // IsKeyDeletion reports whether stored, the row at key, records the deletion of a subject.

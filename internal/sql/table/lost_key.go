@@ -14,6 +14,8 @@ import (
 // such a subject may be that subject again, or another. So the restore lists those keys in lostKeyRelation:
 //
 //	(subject's ID, original ID of its table)   (1 if a row has reused the key, time of each backup that has it)
+//
+// An erasure of the former holder removes only the times.
 const lostKeyRelation txn.RelationID = 37
 
 // LostKey is a row of lostKeyRelation.
@@ -49,7 +51,12 @@ func IsReusedKey(key txn.Key, stored row.Row) bool {
 }
 
 // FindLostKeys returns the lost keys that the subject of rowKey, a key of t, equals. It omits those that no backup has any more.
-func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (keys []LostKey, err error) {
+func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) ([]LostKey, error) {
+	return findLostKeys(ctx, t, rowKey, false)
+}
+
+// findLostKeys also returns the keys whose former holder is erased, if includesErased is set.
+func findLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key, includesErased bool) (keys []LostKey, err error) {
 	for _, event := range ctx.Catalog.ListKeyLosses(t) {
 		backups, err := catalog.ListBackups(ctx.Store)
 		if err != nil {
@@ -62,13 +69,15 @@ func FindLostKeys(ctx *eval.Context, t catalog.TableSummary, rowKey txn.Key) (ke
 		stored, err := ctx.Store.Get(lost.Key, kv.ForWrite)
 		if err != nil {
 			return nil, err
+		} else if stored == nil {
+			continue
 		}
 		var field row.Field
 		stored = stored.DecodeNext(&field)
 		for lost.IsReused = field.Int != 0; len(stored) > 0; lost.BackupTimes = append(lost.BackupTimes, txn.Time(field.Int)) {
 			stored = stored.DecodeNext(&field)
 		}
-		if catalog.SelectBackups(backups, lost.BackupTimes) != nil {
+		if includesErased || catalog.SelectBackups(backups, lost.BackupTimes) != nil {
 			keys = append(keys, lost)
 		}
 	}
@@ -82,7 +91,7 @@ func (t *Table) markKeyReused(ctx *eval.Context, key txn.Key) error {
 	}
 	// An erasure in t also reaches its predecessors.
 	for _, reached := range ctx.Catalog.AppendPredecessors([]catalog.TableSummary{t.Definition.GetSummary()}) {
-		keys, err := FindLostKeys(ctx, reached, key)
+		keys, err := findLostKeys(ctx, reached, key, true)
 		for i := 0; i < len(keys) && err == nil; i++ {
 			keys[i].IsReused = true
 			err = putRow(ctx, keys[i].Key, keys[i].Encode())
