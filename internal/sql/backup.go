@@ -35,7 +35,7 @@ func IsBackedUp(c *catalog.Catalog, relation txn.RelationID) bool {
 var (
 	globalWrite       = plan.Effects{WritesGlobal: true}
 	restoreParameters = []catalog.Parameter{defineInput("id", value.Text), defineInput("writes", value.Bytea)}
-	keyLossParameters = []catalog.Parameter{defineInput("summary", value.Bytea), defineInput("backup_time", value.Int8), defineInput("keys", value.Bytea)}
+	keyLossParameters = []catalog.Parameter{defineInput("summary", value.Bytea), defineInput("backup_time", value.Int8), defineInput("keys", value.Bytea), defineInput("origin", value.Int8)}
 	keyParameters     = []catalog.Parameter{defineInput("key", value.Bytea), defineInput("stored", value.Bytea)}
 )
 

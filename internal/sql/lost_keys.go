@@ -32,8 +32,8 @@ func addKeyLoss(c *eval.Context, arguments []value.Value) (value.Value, error) {
 }
 
 // NewLostKeyMarking returns the call of table.MarkKeyLost for each of rowKeys, which have one home.
-func NewLostKeyMarking(t catalog.TableSummary, backupTime txn.Time, rowKeys []txn.Key) InternalCall {
-	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3)", append(encodeKeyLoss(t, backupTime), encodeKeyList(rowKeys))}
+func NewLostKeyMarking(t catalog.TableSummary, backupTime txn.Time, origin table.KeyOrigin, rowKeys []txn.Key) InternalCall {
+	return InternalCall{"CALL domicile.mark_lost_keys($1, $2, $3, $4)", append(encodeKeyLoss(t, backupTime), encodeKeyList(rowKeys), value.NewInt(int64(origin)))}
 }
 
 func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error) {
@@ -41,7 +41,7 @@ func markLostKeys(c *eval.Context, arguments []value.Value) (value.Value, error)
 	r := codec.NewReader(arguments[2].GetBytes())
 	rowKeys, err := codec.GetList(&r, txn.DecodeKey), json.Unmarshal(arguments[0].GetBytes(), &t)
 	for i := 0; i < len(rowKeys) && err == nil; i++ {
-		err = table.MarkKeyLost(c, t.TableIdentity, txn.Time(arguments[1].GetInt()), rowKeys[i])
+		err = table.MarkKeyLost(c, t, txn.Time(arguments[1].GetInt()), table.KeyOrigin(arguments[3].GetInt()), rowKeys[i])
 	}
 	return value.Null, err
 }

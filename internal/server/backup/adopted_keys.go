@@ -7,35 +7,79 @@ import (
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
+	"github.com/domicile-db/domicile/internal/sql/table"
 )
+
+// adoptedBatch is what the keys of one call of sql.NewLostKeyMarking share.
+type adoptedBatch struct {
+	tableID txn.RelationID
+	origin  table.KeyOrigin
+}
+
+// readRestoredKeys returns nil unless j is that of a take-over, and the restored backup can be read.
+func (a *Agent) readRestoredKeys(ctx context.Context, j *job) (finder *lostKeyFinder) {
+	if j.request.Inherited == nil {
+		return nil
+	}
+	err := a.useRestoredBackup(func(b *archive.Backup, _ txn.Time) error {
+		c, _, err := loadCatalog(b)
+		if err != nil {
+			return err
+		}
+		finder = a.newLostKeyFinder(j.request, c)
+		return visitRows(ctx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
+			j.rowCount.Add(1)
+			finder.observeRestoredRow(found.Key, found.Row)
+			return nil
+		})
+	})
+	// applyLateErasures meets the same error.
+	if finder == nil || err != nil {
+		return nil
+	}
+	slices.Sort(finder.restoredHashes)
+	return finder
+}
 
 // markAdoptedKeys does for the backups of a take-over what importLostKeys and buildHistoryRows do for those of a restore.
 func (a *Agent) markAdoptedKeys(ctx context.Context, j *job) (err error) {
 	m, ctx := a.newImporter(ctx, j)
 	submitCall := func(call sql.InternalCall) { m.group.Go(func() error { return m.write(ctx, call, nil) }) }
-	for _, newer := range a.listNewerBackups(j.request) {
-		batches := map[txn.RelationID][]txn.Key{}
-		submitBatch := func(id txn.RelationID) {
-			submitCall(sql.NewLostKeyMarking(newer.tables[id], newer.time, batches[id]))
-			delete(batches, id)
+	backups := a.listNewerBackups(j.request)
+	finder := a.readRestoredKeys(ctx, j)
+	for _, newer := range backups {
+		batches := map[adoptedBatch][]txn.Key{}
+		submitBatch := func(batch adoptedBatch) {
+			submitCall(sql.NewLostKeyMarking(newer.tables[batch.tableID], newer.time, batch.origin, batches[batch]))
+			delete(batches, batch)
+		}
+		var deleted map[txn.RelationID]table.DeletedKeySet
+		if finder != nil {
+			deleted = m.findLostDeletions(ctx, finder, newer)
 		}
 		// findSequenceBounds has logged any error.
 		_ = a.useBackup(newer.request, func(b *archive.Backup) error {
 			return visitRows(ctx, b, func(home txn.Home) bool { return home == a.region }, func(found *archive.Row) error {
-				id := found.Key.GetRelation()
-				if _, exists := newer.tables[id]; exists {
-					j.rowCount.Add(1)
-					if batches[id] = append(batches[id], slices.Clone(found.Key)); len(batches[id]) == maxBatchRowCount {
-						submitBatch(id)
-					}
+				batch := adoptedBatch{found.Key.GetRelation(), table.KeyPossiblyRestored}
+				t, exists := newer.tables[batch.tableID]
+				if !exists {
+					return nil
+				} else if finder != nil && finder.isKeyReplaced(newer, deleted, found.Key) {
+					batch.origin = table.KeyReplaced
+				} else if finder != nil && !finder.isRestored(table.BuildLostKey(t.TableIdentity, found.Key)) {
+					batch.origin = table.KeyNotRestored
+				}
+				j.rowCount.Add(1)
+				if batches[batch] = append(batches[batch], slices.Clone(found.Key)); len(batches[batch]) == maxBatchRowCount {
+					submitBatch(batch)
 				}
 				return nil
 			})
 		})
-		for id, t := range newer.tables {
-			if batches[id] != nil {
-				submitBatch(id)
-			}
+		for batch := range batches {
+			submitBatch(batch)
+		}
+		for _, t := range newer.tables {
 			if a.region == 0 && err == nil {
 				err = m.write(ctx, sql.NewKeyLoss(t, newer.time), nil)
 			}

@@ -188,3 +188,25 @@ func TestAnswersOfOneTransactionSpareTheUnlistedHolder(t *testing.T) {
 		d.requireErased(liveValues, func(b *modelBackup, _ uint64, _ bool) bool { return b != d.backups[0] })
 	}
 }
+
+func TestLargeDeletionRecordsItsKeysInFewRows(t *testing.T) {
+	const rowCount = 30_000
+	d := newModelDatabase(t)
+	d.mustExecute("CREATE TABLE riders (id int PRIMARY KEY, name personal.text)")
+	d.mustExecute(fmt.Sprintf("INSERT INTO riders SELECT generate_series(1, %d)", rowCount))
+	d.createBackup()
+	d.mustExecute("DELETE FROM riders WHERE id <> 29000; INSERT INTO riders VALUES (1), (29001), (29002); DELETE FROM riders WHERE id = 29002")
+	d.mustExecute("INSERT INTO riders VALUES (2), (29002), (29003)")
+	recordCount, deleted, riders := 0, table.DeletedKeySet{}, d.loadCatalog().FindTable("", "riders")
+	for key, stored := range d.store.All() {
+		if table.IsKeyDeletion(key, stored) {
+			recordCount++
+			deleted.AddRow(riders.GetIdentity(), key, stored)
+		}
+	}
+	require.Less(t, recordCount, rowCount*2/3)
+	for id, isReused := range map[int64]bool{1: false, 2: true, 29000: false, 29001: false, 29002: true, 29003: true} {
+		require.Equal(t, isReused, deleted.ContainsKey(txn.NewKey(0, riders.ID).AppendInt(id)), "key %d", id)
+		require.Equal(t, isReused, d.executeScript(fmt.Sprintf("CALL domicile.erase('riders', 'eu', %d)", id)) != nil, "key %d", id)
+	}
+}

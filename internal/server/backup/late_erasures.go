@@ -17,6 +17,18 @@ import (
 
 // applyLateErasures erases the restored values that a restore of the same backup would now omit.
 func (a *Agent) applyLateErasures(ctx context.Context, j *job) error {
+	err := a.useRestoredBackup(func(b *archive.Backup, restoredAt txn.Time) error {
+		return a.eraseRestoredValues(ctx, j, b, restoredAt)
+	})
+	if errors.Is(err, archive.ErrNoBackup) {
+		a.Logger.Warn("the restored backup is deleted, so repeat the erasures that its cluster has made since the restore")
+		return nil
+	}
+	return err
+}
+
+// useRestoredBackup calls use if the history has the cluster's restore. It returns archive.ErrNoBackup if that backup is deleted.
+func (a *Agent) useRestoredBackup(use func(b *archive.Backup, restoredAt txn.Time) error) error {
 	global, c, err := a.loadFreshEra()
 	if err != nil {
 		return err
@@ -35,12 +47,8 @@ func (a *Agent) applyLateErasures(ctx context.Context, j *job) error {
 			if b.ID != restored.ID {
 				return archive.ErrNoBackup
 			}
-			return a.eraseRestoredValues(ctx, j, b, restoredAt)
+			return use(b, restoredAt)
 		})
-	}
-	if errors.Is(err, archive.ErrNoBackup) {
-		a.Logger.Warn("the restored backup is deleted, so repeat the erasures that its cluster has made since the restore")
-		return nil
 	}
 	return err
 }

@@ -1,7 +1,6 @@
 package backup
 
 import (
-	"bytes"
 	"context"
 	"maps"
 	"slices"
@@ -96,23 +95,31 @@ func (f *lostKeyFinder) hasLostTruncation(newer newerBackup, identity catalog.Ta
 	return !slices.Equal(newer.catalog.ListEventTimes(catalog.TableTruncated, identity), f.restored.ListEventTimes(catalog.TableTruncated, identity))
 }
 
-// findLostDeletions returns the results of table.BuildLostKey for the subjects whose deletion only newer records.
-func (m *importer) findLostDeletions(ctx context.Context, f *lostKeyFinder, newer newerBackup) map[string]bool {
-	isDeleted := map[string]bool{}
+// findLostDeletions returns the subjects whose deletion only newer records, by the IDs of their tables in newer.
+func (m *importer) findLostDeletions(ctx context.Context, f *lostKeyFinder, newer newerBackup) map[txn.RelationID]table.DeletedKeySet {
+	deleted := map[txn.RelationID]table.DeletedKeySet{}
+	for id := range newer.tables {
+		deleted[id] = table.DeletedKeySet{}
+	}
 	// findSequenceBounds has logged any error.
 	_ = m.useBackup(newer.request, func(b *archive.Backup) error {
 		return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
 			if table.IsKeyDeletion(found.Key, found.Row) && !f.isRestored(found.Key) {
-				for _, t := range newer.tables {
-					if bytes.HasPrefix(found.Key, table.BuildReleasePrefix(t.TableIdentity, found.Key)) {
-						isDeleted[string(table.BuildLostKey(t.TableIdentity, found.Key))] = true
-					}
+				for id, t := range newer.tables {
+					deleted[id].AddRow(t.TableIdentity, found.Key, found.Row)
 				}
 			}
 			return nil
 		})
 	})
-	return isDeleted
+	return deleted
+}
+
+// isKeyReplaced reports whether the cluster of newer has inserted a restored key again, possibly for another person. rowKey is
+// that of a subject in newer, and deleted the result of findLostDeletions.
+func (f *lostKeyFinder) isKeyReplaced(newer newerBackup, deleted map[txn.RelationID]table.DeletedKeySet, rowKey txn.Key) bool {
+	identity := newer.tables[rowKey.GetRelation()].TableIdentity
+	return f.isRestored(table.BuildLostKey(identity, rowKey)) && (deleted[rowKey.GetRelation()].ContainsKey(rowKey) || f.hasLostTruncation(newer, identity))
 }
 
 // importLostKeys follows observeRestoredRow of every homed row.
@@ -120,14 +127,13 @@ func (m *importer) importLostKeys(ctx context.Context, f *lostKeyFinder) error {
 	slices.Sort(f.restoredHashes)
 	backupTimes, isReused := map[string][]txn.Time{}, map[string]bool{}
 	for _, newer := range f.backups {
-		isDeleted := m.findLostDeletions(ctx, f, newer)
+		deleted := m.findLostDeletions(ctx, f, newer)
 		// findSequenceBounds has logged any error.
 		_ = m.useBackup(newer.request, func(b *archive.Backup) error {
 			return visitRows(ctx, b, func(home txn.Home) bool { return home == m.region }, func(found *archive.Row) error {
 				if summary, exists := newer.tables[found.Key.GetRelation()]; exists {
 					key := table.BuildLostKey(summary.TableIdentity, found.Key)
-					// The cluster of newer has inserted the key again, possibly for another person.
-					isReplaced := f.isRestored(key) && (isDeleted[string(key)] || f.hasLostTruncation(newer, summary.TableIdentity))
+					isReplaced := f.isKeyReplaced(newer, deleted, found.Key)
 					if isReplaced {
 						isReused[string(key)] = true
 					}

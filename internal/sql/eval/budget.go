@@ -5,6 +5,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/kv"
 	"github.com/domicile-db/domicile/internal/base/sqlerr"
+	"github.com/domicile-db/domicile/internal/base/txn"
 )
 
 // Limits of one transaction. Replicas must agree on them, so they are part of the log format.
@@ -50,8 +51,10 @@ type Budget struct {
 	ReplayLimitExponent uint8
 	// allocatedBytes counts large values since the last measurement of the stack.
 	allocatedBytes int
-	// HasReleasedKey means that the transaction may have recorded the deletion of a data subject, which WrittenBytes omits.
-	HasReleasedKey bool
+	// ReleasedKeyBytes is positive once the transaction has recorded the deletion of a data subject, which WrittenBytes omits.
+	// With BatchedReleaseCount, it selects the row of the next such record. MaxBackupStart is a field of all.
+	ReleasedKeyBytes, BatchedReleaseCount int
+	MaxBackupStart                        txn.Time
 }
 
 // minReplayLimitExponent lets every replay take 2^16 steps.

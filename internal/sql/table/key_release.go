@@ -1,6 +1,7 @@
 package table
 
 import (
+	"cmp"
 	"slices"
 
 	"github.com/domicile-db/domicile/internal/base/kv"
@@ -63,21 +64,22 @@ func (t *Table) recordKeyRelease(ctx *eval.Context, old Stored) error {
 	if !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
 		return nil
 	}
-	backups, err := catalog.ListBackups(ctx.Store)
-	if backups == nil || err != nil {
-		return err
+	if ctx.ReleasedKeyBytes == 0 {
+		backups, err := catalog.ListBackups(ctx.Store)
+		if backups == nil || err != nil {
+			return err
+		}
+		ctx.MaxBackupStart = catalog.FindMaxBackupStart(backups, ctx.Now)
 	}
-	ctx.HasReleasedKey = true
-	key := BuildReleasePrefix(t.Definition.GetIdentity(), old.Key).AppendInt(int64(ctx.Now))
-	return ctx.Store.Put(key, row.Row{}.AppendInt(int64(catalog.FindMaxBackupStart(backups, ctx.Now))).AppendInt(int64(ctx.Now)))
+	return t.writeKeyRelease(ctx, old.Key, false)
 }
 
 // cancelKeyRelease precedes the insertion of a row at key. A transaction that deletes and inserts a key has updated its subject.
 func (t *Table) cancelKeyRelease(ctx *eval.Context, key txn.Key) error {
-	if !ctx.HasReleasedKey || !t.hasReusableKeys(ctx) {
+	if ctx.ReleasedKeyBytes == 0 || !t.hasReusableKeys(ctx) {
 		return nil
 	}
-	return ctx.Store.Put(BuildReleasePrefix(t.Definition.GetIdentity(), key).AppendInt(int64(ctx.Now)), nil)
+	return t.writeKeyRelease(ctx, key, true)
 }
 
 // ReadKeyHistory returns the history of the partition value of rowKey in the table with identity, which may be dropped.
@@ -116,13 +118,28 @@ func ReadKeyHistory(ctx *eval.Context, identity catalog.TableIdentity, rowKey tx
 
 // ListKeyDeletions returns the last maxCount deletions of the partition value of rowKey in the table with identity, newest first.
 func ListKeyDeletions(ctx *eval.Context, identity catalog.TableIdentity, rowKey txn.Key, maxCount int) (deletions []KeyRelease, err error) {
+	batched, err := findBatchedReleases(ctx, identity, rowKey)
+	if err != nil {
+		return nil, err
+	}
 	err = ctx.Store.Scan(txn.NewPrefixSpan(BuildReleasePrefix(identity, rowKey)), kv.Reverse, func(key txn.Key, stored row.Row) (bool, error) {
-		if IsKeyDeletion(key, stored) {
-			deletions = append(deletions, KeyRelease{Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int)})
+		deletion := decodeKeyDeletion(identity, key, stored)
+		if _, isSuperseded := batched[deletion.Time]; IsKeyDeletion(key, stored) && !isSuperseded {
+			deletions = append(deletions, deletion)
 		}
 		return len(deletions) < maxCount, ctx.ChargeRow()
 	})
-	return deletions, err
+	for _, release := range batched {
+		if release.RowKey != nil {
+			deletions = append(deletions, release)
+		}
+	}
+	slices.SortFunc(deletions, func(a, b KeyRelease) int { return cmp.Compare(b.Time, a.Time) })
+	return deletions[:min(len(deletions), maxCount)], err
+}
+
+func decodeKeyDeletion(identity catalog.TableIdentity, key txn.Key, stored row.Row) KeyRelease {
+	return KeyRelease{Table: identity, Time: txn.Time(getField(stored, 1).Int), RowKey: key, MaxBackupStart: txn.Time(getField(stored, 0).Int)}
 }
 
 // ListTableReleases returns the events of kind in the history of the table with identity.
@@ -133,7 +150,7 @@ func ListTableReleases(c *catalog.Catalog, kind catalog.EventKind, identity cata
 	return releases
 }
 
-// IsKeyDeletion reports whether stored, the row at key, records the deletion of a subject.
+// IsKeyDeletion reports whether stored, the row at key, records the deletion of a subject, or is a batch.
 func IsKeyDeletion(key txn.Key, stored row.Row) bool {
 	return key.GetRelation() == KeyReleaseRelation && getField(stored, 1).Tag != row.TagNull
 }

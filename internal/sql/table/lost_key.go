@@ -103,20 +103,47 @@ func (t *Table) markKeyReused(ctx *eval.Context, key txn.Key) error {
 	return nil
 }
 
-// MarkKeyLost records that the backup at backupTime has the subject of rowKey in the table with identity, unless the cluster has it.
-func MarkKeyLost(ctx *eval.Context, identity catalog.TableIdentity, backupTime txn.Time, rowKey txn.Key) error {
-	key := BuildLostKey(identity, rowKey)
+// KeyOrigin says how a subject of a backup that a take-over adopts relates to the restored backup.
+type KeyOrigin int
+
+const (
+	// KeyPossiblyRestored means that a row of the cluster with its key counts as the same subject.
+	KeyPossiblyRestored KeyOrigin = iota
+	// KeyNotRestored means that the restored backup lacks its key.
+	KeyNotRestored
+	// KeyReplaced means that the restored backup has an earlier holder of its key.
+	KeyReplaced
+)
+
+// MarkKeyLost records that the backup at backupTime has the subject of rowKey in t, unless the cluster has it.
+func MarkKeyLost(ctx *eval.Context, t catalog.TableSummary, backupTime txn.Time, origin KeyOrigin, rowKey txn.Key) error {
+	key := BuildLostKey(t.TableIdentity, rowKey)
 	stored, err := ctx.Store.Get(key, kv.ForWrite)
 	if err != nil {
 		return err
 	}
-	if stored == nil {
-		if t := ctx.Catalog.FindTableByIdentity(identity); t != nil {
-			if live, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), t.ID), rowKey.PartitionValue()...), 0); live != nil || err != nil {
-				return err
-			}
+	if stored == nil || origin == KeyReplaced {
+		hasHolder, err := hasKeyHolder(ctx, t, origin, rowKey)
+		if hasHolder && origin == KeyPossiblyRestored || err != nil {
+			return err
 		}
-		stored = LostKey{}.Encode()
+		stored = append(LostKey{IsReused: hasHolder || origin == KeyReplaced}.Encode(), stored.DecodeNext(&row.Field{})...)
 	}
 	return ctx.Store.Put(key, slices.Clip(stored).AppendInt(int64(backupTime)))
+}
+
+// hasKeyHolder reports whether t has the key of rowKey. For KeyNotRestored, a deleted row counts too, as does another table with the name of t.
+func hasKeyHolder(ctx *eval.Context, t catalog.TableSummary, origin KeyOrigin, rowKey txn.Key) (bool, error) {
+	live := ctx.Catalog.FindTableByIdentity(t.TableIdentity)
+	if live == nil && origin == KeyNotRestored {
+		live = ctx.Catalog.FindTable("", t.Name)
+	}
+	if live == nil {
+		return false, nil
+	} else if origin == KeyNotRestored {
+		history, err := ReadKeyHistory(ctx, live.GetIdentity(), rowKey)
+		return history.HasHolder, err
+	}
+	stored, err := getRow(ctx, append(txn.NewKey(rowKey.GetHome(), live.ID), rowKey.PartitionValue()...), 0)
+	return stored != nil, err
 }

@@ -30,3 +30,55 @@ func TestErasureOfAReusedKeySparesItsHolderInAnAdoptedBackup(t *testing.T) {
 	c.requireBackupsPurged("canary-1-", "canary-new-3", "canary-4-")
 	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
 }
+
+func TestKeysThatAreReusedBeforeTheTakeOverAreAmbiguous(t *testing.T) {
+	t.Parallel()
+	original, settings := startBackupClusterWithPeople(t)
+	original.runCommand("backup", "--name", "first")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "first")
+	original.writer.query("DELETE FROM notes WHERE home = 'eu'; DELETE FROM people WHERE home = 'eu' AND id = 2")
+	for id := 2; id <= 5; id++ {
+		original.insertPerson(id)
+	}
+	original.runCommand("backup", "--name", "final")
+	original.destroy()
+
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'other-3'), ('eu', 4, 'other-4')")
+	c.writer.query("DELETE FROM people WHERE home = 'eu' AND id = 4")
+	c.runCommand("backup", "take-over")
+	for _, id := range []string{"2", "3", "4"} {
+		c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', "+id+")")
+	}
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 3, 'current')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'backups:final')")
+	c.erase(1)
+	c.erase(5)
+	c.waitForErasure(5, "t|")
+	c.requireBackupsPurged("canary-1-", "canary-4-", "canary-5-")
+	require.NotEmpty(t, scanForCanaries(t, c.getBackupPath(), "canary-3-name"))
+}
+
+func TestSecondRestoreKnowsOfAReuseWhoseFormerHolderIsErased(t *testing.T) {
+	t.Parallel()
+	c, settings := startBackupClusterWithPeople(t)
+	c.runCommand("backup", "--name", "older")
+	c.insertPerson(3)
+	c.insertPerson(4)
+	c.runCommand("backup", "--name", "newer")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "older", "--take-over")
+	c.erase(3)
+	c.writer.query("INSERT INTO people (home, id, name) VALUES ('eu', 3, 'canary-new-3'), ('eu', 4, 'canary-new-4')")
+	c.writer.query("CALL domicile.erase_reused_key('people', 'eu', 4, 'former')")
+	c.runCommand("backup", "--name", "successor")
+	c.destroy()
+
+	c = startBackupCluster(t, settings)
+	c.runCommand("restore", "newer", "--take-over")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 3)")
+	c.writer.requireCode("55000", "CALL domicile.erase('people', 'eu', 4)")
+	c.erase(1)
+}
