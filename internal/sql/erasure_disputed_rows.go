@@ -87,13 +87,23 @@ func (d *disputedRows) addReusedRows(c *eval.Context, backups []catalog.BackupSu
 	return nil
 }
 
-// ListOwnedRows returns those of OwnedRows that count in the backup with a position at backupTime.
-func (e ErasureReach) ListOwnedRows(backupTime txn.Time) []table.Partition {
+// ListOwnedRows returns those of OwnedRows that count in the backup with the catalog c and a position at backupTime.
+func (e ErasureReach) ListOwnedRows(c *catalog.Catalog, backupTime txn.Time) []table.Partition {
 	isSpared := map[table.Partition]bool{}
 	for _, reused := range e.reusedRows {
 		if reused.backupTime == backupTime && e.holder != bothHolders {
 			isSpared[reused.Partition] = true
 		}
 	}
-	return slices.DeleteFunc(slices.Clone(e.OwnedRows), func(p table.Partition) bool { return isSpared[p] })
+	// A table that has lost all its links before the backup has subjects of its own there.
+	isLinked := map[catalog.TableIdentity]bool{}
+	for _, link := range e.links {
+		isLinked[link.Child] = isLinked[link.Child] || !slices.ContainsFunc(c.ListEndedOwnerLinks(link.Child), func(event catalog.HistoryEvent) bool {
+			return event.Time == link.removedAt && c.FindTableByIdentity(link.Child) != nil
+		})
+	}
+	return slices.DeleteFunc(slices.Clone(e.OwnedRows), func(p table.Partition) bool {
+		hasLink, isKnown := isLinked[p.Table]
+		return isSpared[p] || isKnown && !hasLink
+	})
 }

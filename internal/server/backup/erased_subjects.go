@@ -33,6 +33,8 @@ type erasedSubjects struct {
 	segmentNames []string
 	// lacksOwnerRow is set once the subject of a row has depended on a row that those segments lack.
 	lacksOwnerRow bool
+	// missingOwnerKeys collects the keys of those rows, unless it is nil.
+	missingOwnerKeys map[string]bool
 	// postponed holds the entries whose subject depends on a row that the backup may yet write, or that could not be read.
 	postponed []archive.Erasure
 	// postponementErr is the cause of the last of those.
@@ -143,6 +145,9 @@ func (s *erasedSubjects) newFilter(b *archive.Backup) archive.Filter {
 				}
 				stored, err := s.finder.FindRow(b, s.segmentNames, key)
 				s.lacksOwnerRow = s.lacksOwnerRow || stored == nil
+				if stored == nil && s.missingOwnerKeys != nil && len(s.missingOwnerKeys) < maxMissingOwnerCount {
+					s.missingOwnerKeys[string(key)] = true
+				}
 				return stored, err
 			})
 		},

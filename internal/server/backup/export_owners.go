@@ -61,3 +61,48 @@ func (e *export) writeEarlyRowsLocked(rows []archive.Row) error {
 	slices.SortFunc(rows, func(a, b archive.Row) int { return bytes.Compare(a.Key, b.Key) })
 	return e.writeRowsLocked(rows)
 }
+
+// maxMissingOwnerCount bounds the rows that one pass of the purge passes to writeMissingOwnerRows.
+const maxMissingOwnerCount = 100_000
+
+// isExportingNestedOwners reports whether this node is writing the backup with id, and may have rows that name the owners of other nodes' rows.
+func (a *Agent) isExportingNestedOwners(id string) bool {
+	a.segmentMutex.Lock()
+	defer a.segmentMutex.Unlock()
+	e := a.findExportLocked(id)
+	return e != nil && slices.ContainsFunc(listLinkedTables(e.catalog), func(linked *catalog.Table) bool {
+		return slices.ContainsFunc(e.catalog.ListErasedTables(linked), func(t *catalog.Table) bool {
+			owner, _ := e.catalog.FindOwner(t)
+			return owner != nil && t.ID != linked.ID
+		})
+	})
+}
+
+func (a *Agent) findExportLocked(id string) *export {
+	if e := a.runningExport; e != nil && e.hasCapturedChanges && e.backup.ID == id {
+		return e
+	}
+	return nil
+}
+
+// writeMissingOwnerRows writes this node's rows at keys ahead of the scan of the backup with id.
+func (a *Agent) writeMissingOwnerRows(id string, keys map[string]bool) {
+	a.segmentMutex.Lock()
+	defer a.segmentMutex.Unlock()
+	e := a.findExportLocked(id)
+	if e == nil {
+		return
+	}
+	var rows []archive.Row
+	for key := range keys {
+		if stored, err := e.readUnwrittenRowLocked(txn.Key(key)); err != nil {
+			e.job.cancel(err)
+			return
+		} else if stored != nil {
+			rows, e.writtenKeys[key] = append(rows, archive.Row{Key: txn.Key(key), Row: stored}), true
+		}
+	}
+	if err := e.writeEarlyRowsLocked(rows); err != nil {
+		e.job.cancel(err)
+	}
+}

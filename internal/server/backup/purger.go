@@ -248,7 +248,9 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 		if len(names) > len(s.segmentNames) {
 			state.segmentSeenAt = time.Now()
 		}
-		s.segmentNames = names
+		if s.segmentNames, s.missingOwnerKeys = names, nil; p.agent.isExportingNestedOwners(b.ID) {
+			s.missingOwnerKeys = map[string]bool{}
+		}
 	}
 	isStalled := time.Since(state.segmentSeenAt) > stalledBackupTimeout
 	for _, name := range names {
@@ -269,6 +271,7 @@ func (p *purger) purgeBackup(ctx context.Context, b *archive.Backup, entry regis
 	if s := state.subjects; s != nil && state.segments != nil {
 		failure = cmp.Or(failure, s.postponementErr)
 	} else if s != nil && (s.lacksOwnerRow || s.postponed != nil) {
+		p.agent.writeMissingOwnerRows(b.ID, s.missingOwnerKeys)
 		if failure = errBackupRunning; isStalled {
 			failure = cmp.Or(b.Abandon(), failure)
 		}
@@ -308,10 +311,14 @@ func (p *purger) updateFilter(b *archive.Backup, entry registration, state *back
 	appended, err := s.readLedger(b, &entry)
 	all := s.newFilter(b)
 	return archive.Filter{IsErased: all.IsErased, ListSubjects: func(found *archive.Row) ([]txn.Key, error) {
-		if a.Topology.GetBucketOwner(a.Self, found.Key.GetBucket()) != a.Self {
+		if a.Topology.GetBucketOwner(a.Self, found.Key.GetBucket()) == a.Self {
+			return all.ListSubjects(found)
+		} else if s.missingOwnerKeys == nil {
 			return nil, nil
 		}
-		return all.ListSubjects(found)
+		// This node may have a row that names the owner of found.
+		_, err := all.ListSubjects(found)
+		return nil, err
 	}}, append(added, appended...), err
 }
 

@@ -174,6 +174,45 @@ func TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration(t *testing.
 	}
 }
 
+func TestOwnersOutliveTheirKeyWhileABackupPrecedesTheirDeclaration(t *testing.T) {
+	const (
+		dropKey      = "ALTER TABLE cards DROP token, DROP CONSTRAINT c_data_subject"
+		withdrawKey  = "ALTER TABLE cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject"
+		redeclareKey = "ALTER TABLE cards RENAME CONSTRAINT c_not_data_subject TO c_data_subject"
+	)
+	for _, scripts := range [][]string{
+		{dropKey}, {dropKey, "DELETE FROM cards"}, {dropKey, "UPDATE cards SET rider_id = 1"}, {dropKey, "DROP TABLE cards"}, {"DELETE FROM cards", "DROP TABLE cards"},
+		{withdrawKey, "TRUNCATE cards", redeclareKey},
+	} {
+		d := newRiderDatabase(t)
+		d.requireAllErased(false, "INSERT INTO riders (id) VALUES (1), (3)", "UPDATE cards SET rider_id = 3", declareCardOwner)
+		d.requireAllErased(false, append(scripts, "CALL domicile.erase('riders', 'eu', 1)")...)
+		d.requireAllErased(true, "CALL domicile.erase('riders', 'eu', 3)")
+	}
+}
+
+func TestWithdrawnKeyDoesNotResumeWithAnotherParent(t *testing.T) {
+	d := newRiderDatabase(t)
+	d.requireAllErased(false, "INSERT INTO riders (id) VALUES (3)", "UPDATE cards SET rider_id = 3", declareCardOwner,
+		"ALTER TABLE cards RENAME CONSTRAINT c_data_subject TO c_not_data_subject", "CREATE TABLE drivers (id int PRIMARY KEY)", "INSERT INTO drivers VALUES (3)",
+		"ALTER TABLE cards ADD CONSTRAINT d_data_subject FOREIGN KEY (rider_id) REFERENCES drivers", "CALL domicile.erase('riders', 'eu', 3)")
+	d.requireAllErased(true, "CALL domicile.erase('drivers', 'eu', 3)")
+}
+
+func TestDroppedKeyDoesNotApplyToALaterBackup(t *testing.T) {
+	d := newRiderDatabase(t)
+	d.requireAllErased(false, "INSERT INTO riders (id) VALUES (3)", "UPDATE cards SET rider_id = 3", declareCardOwner,
+		"ALTER TABLE cards DROP token, DROP CONSTRAINT c_data_subject", "ALTER TABLE cards ADD holder personal.text", "UPDATE cards SET holder = 'its own subject'")
+	d.createBackup()
+	liveValues := listValues(d.loadCatalog(), d.store)
+	d.mustExecute("CALL domicile.erase('riders', 'eu', 3)")
+	d.requireErased(liveValues, func(b *modelBackup, _ uint64, _ bool) bool { return b == d.backups[0] })
+	require.NoError(t, d.store.Put(buildRegistrationKey("a"), nil))
+	d.mustExecute("CREATE TABLE later (id int)")
+	require.Empty(t, d.loadCatalog().ListRetainedIndexes())
+	require.False(t, d.loadCatalog().IsDropped(d.loadCatalog().FindTable("", "cards").Indexes[0].ID))
+}
+
 func TestRowWhoseOwnerRowIsUnwrittenIsNotOwnerless(t *testing.T) {
 	d := newModelDatabase(t)
 	d.requireAllErased(false, "CREATE TABLE riders (id int PRIMARY KEY);"+createOwnedCards, "CREATE TABLE memos (id int PRIMARY KEY REFERENCES cards, body personal.text)",

@@ -20,9 +20,11 @@ func (c *Catalog) IsResumed(link DroppedLink) bool {
 }
 
 // IsWithdrawn reports whether a declaration has ended the link on the field of link, and none has added it since.
+// A link to another parent counts as the same once link.Parent is dropped.
 func (c *Catalog) IsWithdrawn(link DroppedLink) bool {
 	for _, event := range slices.Backward(c.history) {
-		if (event.Kind == LinkWithdrawn || event.Kind == LinkAdded) && event.Link.Child == link.Child && event.Link.OwnerField == link.OwnerField {
+		isAdded := event.Kind == LinkAdded && (event.Link.Parent == link.Parent || c.identities[link.Parent] == nil)
+		if (event.Kind == LinkWithdrawn || isAdded) && event.Link.Child == link.Child && event.Link.OwnerField == link.OwnerField {
 			return event.Kind == LinkWithdrawn
 		}
 	}

@@ -7,7 +7,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// RetainedIndex is the index of an owner link whose table was dropped or truncated. Its entries stay, because the owner column may
+// RetainedIndex is the index of an owner link that has ended, or whose table was truncated. It outlives its table, because the owner column may
 // have had other values in the backups that precede the link's declaration.
 type RetainedIndex struct {
 	ID txn.RelationID
@@ -23,10 +23,11 @@ func (c *Catalog) ListRetainedIndexes() []HistoryEvent { return c.retainedIndexe
 func findRetainedIndexes(history []HistoryEvent) (retained []HistoryEvent) {
 	for i := range history {
 		switch event := &history[i]; event.Kind {
-		case IndexRetained:
-			retained = append(retained, *event)
-		case IndexReleased:
-			retained = slices.DeleteFunc(retained, func(other HistoryEvent) bool { return other.Index.ID == event.Index.ID })
+		case IndexRetained, IndexReleased:
+			retained = slices.DeleteFunc(retained, func(other HistoryEvent) bool { return other.Index.ID == event.Index.ID && other.Link == event.Link })
+			if event.Kind == IndexRetained {
+				retained = append(retained, *event)
+			}
 		}
 	}
 	return retained
@@ -36,11 +37,11 @@ func (c *Catalog) isRetained(id txn.RelationID) bool {
 	return slices.ContainsFunc(c.retainedIndexes, func(event HistoryEvent) bool { return event.Index.ID == id })
 }
 
-// RetainOwnerIndex adds the event IndexRetained if the base of ch lacks the index of the owner link of t, a table of before.
+// RetainOwnerIndex adds the event IndexRetained for the index of the owner link of t, a table of before.
 func (ch *Change) RetainOwnerIndex(before *Catalog, t *Table, backupIDs []string, now txn.Time) {
 	owner, ownerColumn := before.FindOwner(t)
 	index, keyColumn := t.FindIndexByLeadingColumn(ownerColumn), t.GetKeyColumns()[0]
-	if index == nil || ch.base.indexOwners[index.ID] != nil {
+	if index == nil {
 		return
 	}
 	entryColumns := slices.DeleteFunc(append(slices.Clone(index.Columns), keyColumn), func(ordinal int) bool { return ordinal == t.GetHomeColumn() })
@@ -54,7 +55,7 @@ func (ch *Change) RetainOwnerIndex(before *Catalog, t *Table, backupIDs []string
 func (ch *Change) ReleaseIndexes(backups []BackupSummary, now txn.Time) {
 	for _, event := range ch.base.retainedIndexes {
 		if !slices.ContainsFunc(backups, func(b BackupSummary) bool { return slices.Contains(event.Index.BackupIDs, b.ID) }) {
-			ch.events = append(ch.events, HistoryEvent{Kind: IndexReleased, Time: now, Index: event.Index})
+			ch.events = append(ch.events, HistoryEvent{Kind: IndexReleased, Time: now, Link: event.Link, Index: event.Index})
 		}
 	}
 }

@@ -28,10 +28,11 @@ func (e *execution) recordHistory(before *catalog.Catalog) error {
 
 // checkBackedUpOwnersKept refuses a statement that discards the rows or the owner link of a table, if only those say whom
 // the values in a backup belong to. If the backup has other owners for all rows, it retains the index of the link.
+// So does a withdrawal, since the link may be declared again.
 func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 	for _, previous := range before.ListTables() {
 		owner, ownerColumn := before.FindOwner(previous)
-		if owner == nil || e.redeclaresSubject {
+		if owner == nil {
 			continue
 		}
 		if current := e.Catalog.GetTable(previous.ID); current != nil && slices.ContainsFunc(current.ForeignKeys, catalog.ForeignKey.NamesSubject) {
@@ -44,7 +45,8 @@ func (e *execution) checkBackedUpOwnersKept(before *catalog.Catalog) error {
 		column := &previous.Columns[ownerColumn]
 		var earlierBackupIDs []string
 		for _, backup := range backups {
-			if before.LacksOwnerColumn(backup, previous) || before.PrecedesOwnerLink(backup, previous) && !backup.IsFilled(previous, column) {
+			lacksOwners := before.LacksOwnerColumn(backup, previous) || before.PrecedesOwnerLink(backup, previous) && !backup.IsFilled(previous, column)
+			if lacksOwners && !e.redeclaresSubject {
 				return sqlerr.New(sqlerr.ObjectNotInPrerequisiteState, `personal values in backup "%s" would lose their data subject "%s"`, backup.Name, owner.Name).
 					WithDetail(`The backup may lack the values of column "%s" of table "%s", which names their subjects.`, column.Name, previous.Name).
 					WithHint("Take a new backup, and delete that one.")

@@ -109,11 +109,16 @@ func findDetachment(ctx *eval.Context, c *catalog.Catalog, home txn.Home, p Part
 // recordFormerOwner precedes the deletion of old, or a change of its key or owner.
 func (t *Table) recordFormerOwner(ctx *eval.Context, old image) error {
 	owner, ownerColumn := ctx.Catalog.FindOwner(t.Definition)
+	return t.recordOwnerColumn(ctx, old.Stored, owner.GetIdentity(), ownerColumn)
+}
+
+// recordOwnerColumn is recordFormerOwner for the link from ownerColumn to owner, which may have ended.
+func (t *Table) recordOwnerColumn(ctx *eval.Context, old Stored, owner catalog.TableIdentity, ownerColumn int) error {
 	declaredAt, err := findLateDeclaration(ctx, ctx.Catalog, t.Definition)
 	if declaredAt == 0 || err != nil {
 		return err
 	}
-	values, home := t.decodeAll(ctx, old.Stored), old.Key.GetHome()
+	values, home := t.decodeAll(ctx, old), old.Key.GetHome()
 	child := newPartition(t.Definition, values[t.keyColumns[0]])
 	detachedAt, err := findDetachment(ctx, ctx.Catalog, home, child, kv.ForWrite)
 	if detachedAt == declaredAt || err != nil || values[ownerColumn].IsNull() {
@@ -122,7 +127,7 @@ func (t *Table) recordFormerOwner(ctx *eval.Context, old image) error {
 	if err := ctx.Store.Put(child.buildKey(home, detachedRowElement), row.Row{}.AppendInt(int64(declaredAt))); err != nil {
 		return err
 	}
-	key := append(newPartition(owner, values[ownerColumn]).buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)
+	key := append(Partition{owner, string(values[ownerColumn].AppendKey(nil))}.buildKey(home, ownedRowElement).AppendInt(int64(child.Table.OriginalID)), child.Value...)
 	stored := row.Row{}.AppendInt(int64(child.Table.OriginalID)).AppendInt(int64(child.Table.CreatedAt)).AppendString(child.Value)
 	return ctx.Store.Put(key.AppendInt(int64(detachedAt)), stored.AppendInt(int64(detachedAt)).AppendInt(int64(ctx.Now)))
 }

@@ -28,13 +28,14 @@ func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
 		return nil
 	}
 	var endedAt txn.Time
+	var changedLinks []catalog.DroppedLink
 	isWithdrawn := false
 	for _, event := range ctx.Catalog.ListEndedOwnerLinks(t.Definition.GetIdentity()) {
 		if field := event.Link.OwnerField; !bytes.Equal(old.Key, next.Key) || !bytes.Equal(getEncodedField(t.padRow(old.Row), field), getEncodedField(next.Row, field)) {
 			owner, ownerColumn := ctx.Catalog.FindOwner(t.Definition)
 			isDeclared := owner != nil && t.Definition.Columns[ownerColumn].Field == field
 			if !isDeclared {
-				endedAt, isWithdrawn = event.Time, owner == nil
+				endedAt, isWithdrawn, changedLinks = event.Time, owner == nil, append(changedLinks, event.Link)
 			}
 		}
 	}
@@ -52,12 +53,25 @@ func (t *Table) recordMovedValues(ctx *eval.Context, old, next Stored) error {
 			element = movedRowElement
 		}
 	}
+	for _, event := range ctx.Catalog.ListRetainedIndexes() {
+		ownerColumn := slices.IndexFunc(t.Definition.Columns, func(column catalog.Column) bool { return column.Field == event.Link.OwnerField })
+		// The index is about to lose the owner of the row's earlier values.
+		if element == rewrittenRowElement && ownerColumn >= 0 && slices.Contains(changedLinks, event.Link) && t.hasIndex(event.Index.ID) {
+			if err := t.recordOwnerColumn(ctx, old, event.Link.Parent, ownerColumn); err != nil {
+				return err
+			}
+		}
+	}
 	if element == rewrittenRowElement && !isWithdrawn {
 		// After a link on another field, erasures distrust all owners in the earlier backups.
 		return nil
 	}
 	moved := Partition{t.Definition.GetIdentity(), string(old.Key.PartitionValue())}
 	return ctx.Store.Put(moved.buildKey(old.Key.GetHome(), element), row.Row{}.AppendInt(int64(ctx.Catalog.FindDeclarationTime(moved.Table))))
+}
+
+func (t *Table) hasIndex(id txn.RelationID) bool {
+	return slices.ContainsFunc(t.Definition.Indexes, func(index *catalog.Index) bool { return index.ID == id })
 }
 
 // keepsValues reports whether next has a personal value of old, or a row that belongs to old has any.

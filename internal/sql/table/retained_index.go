@@ -10,7 +10,7 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/value"
 )
 
-// ListRetainedRows returns the rows of home that belonged to owners, transitively, when a catalog.RetainedIndex lost its table.
+// ListRetainedRows returns the rows of home that belonged to owners, transitively, through the link of a catalog.RetainedIndex.
 // Unless maxDropTime is 0, it omits the later indexes.
 func ListRetainedRows(ctx *eval.Context, home txn.Home, owners []Partition, maxDropTime txn.Time) ([]Partition, error) {
 	reached, isListed := slices.Clip(owners), map[Partition]bool{}
@@ -23,7 +23,11 @@ func ListRetainedRows(ctx *eval.Context, home txn.Home, owners []Partition, maxD
 			if err != nil {
 				return nil, err
 			}
-			for _, p := range rows {
+			formerRows, err := ListFormerRows(ctx, home, Partition{event.Link.Parent, reached[i].Value}, maxDropTime)
+			if err != nil {
+				return nil, err
+			}
+			for _, p := range append(rows, formerRows...) {
 				if !isListed[p] {
 					reached, isListed[p] = append(reached, p), true
 				}
