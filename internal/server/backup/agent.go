@@ -247,6 +247,10 @@ func (a *Agent) listBackups() (Response, error) {
 		}
 	}
 	response.Lineage, response.WriterID, response.IsRestored = readID(global, lineageKey), a.GetClusterID(), readRestoreSeal(global) != txn.Seal{}
+	restored, _, err := findRestoredBackup(global, c)
+	if response.RestoredName = restored.Name; err != nil {
+		return response, err
+	}
 	if response.Backups, err = callWithTimeout(listTimeout, a.readSummaries); err != nil {
 		response.DirectoryError = err.Error()
 	}

@@ -7,6 +7,7 @@ import (
 
 	"github.com/domicile-db/domicile/internal/base/txn"
 	"github.com/domicile-db/domicile/internal/base/workspace"
+	"github.com/domicile-db/domicile/internal/exec/globallog"
 	"github.com/domicile-db/domicile/internal/server/backup/archive"
 	"github.com/domicile-db/domicile/internal/sql"
 	"github.com/domicile-db/domicile/internal/sql/catalog"
@@ -33,24 +34,33 @@ func (a *Agent) useRestoredBackup(use func(b *archive.Backup, restoredAt txn.Tim
 	if err != nil {
 		return err
 	}
-	restoredAt := readRestoreSeal(global).Time
+	restored, isRecorded, err := findRestoredBackup(global, c)
+	if !isRecorded || err != nil {
+		return err
+	} else if restored.Name == "" {
+		return archive.ErrNoBackup
+	}
+	return a.useBackup(&Request{Name: restored.Name}, func(b *archive.Backup) error {
+		if b.ID != restored.ID {
+			return archive.ErrNoBackup
+		}
+		return use(b, readRestoreSeal(global).Time)
+	})
+}
+
+// findRestoredBackup reports whether the history of c has the cluster's restore. restored is zero unless its backup is registered.
+func findRestoredBackup(global *globallog.Snapshot, c *catalog.Catalog) (restored catalog.BackupSummary, isRecorded bool, err error) {
 	index := slices.IndexFunc(c.GetHistory(), func(event catalog.HistoryEvent) bool {
-		return event.Kind == catalog.BackupRestored && event.Time == restoredAt
+		return event.Kind == catalog.BackupRestored && event.Time == readRestoreSeal(global).Time
 	})
 	backups, err := catalog.ListBackups(workspace.NewBuffer(global))
 	if index < 0 || err != nil {
-		return err
+		return restored, false, err
 	}
-	err = archive.ErrNoBackup
-	for _, restored := range catalog.SelectBackups(backups, c.GetHistory()[index].BackupTimes) {
-		err = a.useBackup(&Request{Name: restored.Name}, func(b *archive.Backup) error {
-			if b.ID != restored.ID {
-				return archive.ErrNoBackup
-			}
-			return use(b, restoredAt)
-		})
+	if selected := catalog.SelectBackups(backups, c.GetHistory()[index].BackupTimes); selected != nil {
+		restored = selected[0]
 	}
-	return err
+	return restored, true, nil
 }
 
 func (a *Agent) eraseRestoredValues(ctx context.Context, j *job, b *archive.Backup, restoredAt txn.Time) error {

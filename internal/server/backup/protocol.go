@@ -125,6 +125,8 @@ type Response struct {
 	Lineage, WriterID string
 	// IsRestored means that the cluster is known to be restored from a backup.
 	IsRestored bool
+	// RestoredName is the name of that backup while it is registered, and else "".
+	RestoredName string
 	// CatalogError says why the cluster cannot take a restore, or is "".
 	CatalogError string
 	// Region and Regions are the node's and the cluster's.

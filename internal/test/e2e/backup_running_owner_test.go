@@ -5,6 +5,8 @@ import (
 	"testing"
 
 	"github.com/stretchr/testify/require"
+
+	"github.com/domicile-db/domicile/internal/tools/devcluster"
 )
 
 func TestRunningBackupKnowsTheOwnersOfItsRows(t *testing.T) {
@@ -33,4 +35,31 @@ func TestRunningBackupKnowsTheOwnersOfItsRows(t *testing.T) {
 		keptCount += len(scanForCanaries(t, path, "canary-1-memo"))
 	}
 	require.Equal(t, 1, keptCount)
+}
+
+func TestRunningBackupWritesNestedOwnerRowsOfOtherNodes(t *testing.T) {
+	t.Parallel()
+	c := startBackupCluster(t, devcluster.Settings{Regions: []string{"eu"}, NodesPerZone: 2, BackupDirectory: t.TempDir()})
+	c.purgeCluster = createPurgeSchema(t, c.Cluster)
+	c.insertPerson(1)
+	c.writer.query(`CREATE TABLE accounts (home region, id bigint, person_id bigint, PRIMARY KEY (home, id),
+			CONSTRAINT accounts_data_subject FOREIGN KEY (home, person_id) REFERENCES people);
+		CREATE TABLE cards (home region, id bigint, account_id bigint, token personal.text, PRIMARY KEY (home, id),
+			CONSTRAINT cards_data_subject FOREIGN KEY (home, account_id) REFERENCES accounts)`)
+	c.writer.query("INSERT INTO accounts SELECT 'eu', i, (i > 0)::int FROM generate_series(-20000, 40) i")
+	c.writer.query("INSERT INTO cards SELECT 'eu', 100 + i, i, 'canary-1-token' FROM generate_series(1, 40) i")
+	waitForCheckpoints(t, c.Cluster, 2)
+	// The backup needs over an hour to reach the last accounts, and the end of the test kills the command.
+	go c.tryCommand("backup", "--name", "slow", "--max-rows-per-second", "1") //nolint:errcheck // it never succeeds
+	waitUntil(t, "the backup has its position", func() bool {
+		paths, _ := filepath.Glob(c.getBackupPath("eu", "slow", "catalog"))
+		return paths != nil
+	})
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	segmentPaths, err := filepath.Glob(c.getBackupPath("eu", "slow", "rows-*"))
+	require.NoError(t, err)
+	for _, path := range segmentPaths {
+		require.Empty(t, scanForCanaries(t, path, "canary-1-token"))
+	}
 }

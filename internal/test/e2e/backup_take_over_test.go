@@ -24,6 +24,22 @@ func TestTakeOverOmitsABackupThatTheEarlierClusterHasDeleted(t *testing.T) {
 	c.waitForErasure(1, "t|")
 }
 
+func TestTakeOverReportsThatTheRestoredBackupIsDeleted(t *testing.T) {
+	t.Parallel()
+	earlier, settings := startBackupClusterWithPeople(t)
+	earlier.runCommand("backup", "--name", "monday")
+	c := startBackupCluster(t, settings)
+	c.runCommand("restore", "monday")
+	earlier.runCommand("backup", "delete", "monday")
+	earlier.runCommand("backup", "--name", "tuesday")
+	earlier.destroy()
+	c.requireRefusal(`the restored backup "monday" is deleted`, "backup", "take-over")
+	c.erase(1)
+	c.waitForErasure(1, "t|")
+	c.requireBackupsPurged("canary-1-")
+	c.runCommand("backup", "take-over")
+}
+
 func TestRestoreTakesOverAlthoughItChangesThePassword(t *testing.T) {
 	t.Parallel()
 	settings := devcluster.Settings{Regions: []string{"eu"}, BackupDirectory: t.TempDir(), Secure: true}

@@ -72,15 +72,35 @@ func probeBackupLeak(s session, backupName, value string) string {
 	return ""
 }
 
-func eraseAfterLateLinkAndDrop(c *cluster) string {
+func eraseAfterLateLinkAndMove(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL(createRiders + ";" + createCards)
-	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'); INSERT INTO cards VALUES ('eu', 7, 0, '" + canary + "')")
+	s.runSQL("INSERT INTO riders VALUES ('eu', 1, 'Ada'), ('eu', 2, 'Bob'); INSERT INTO cards VALUES ('eu', 7, 0, '" + canary + "')")
 	name := c.createBackup()
 	s.runSQL("UPDATE cards SET rider_id = 1 WHERE home = 'eu'")
 	s.runSQL(declareCardOwner)
-	s.runSQL("ALTER TABLE cards DROP holder, DROP CONSTRAINT cards_data_subject")
+	s.runSQL("UPDATE cards SET holder = 'newer' WHERE home = 'eu'")
+	s.runSQL("ALTER TABLE cards RENAME CONSTRAINT cards_data_subject TO cards_not_data_subject")
+	s.runSQL("UPDATE cards SET rider_id = 2 WHERE home = 'eu'")
+	s.runSQL("ALTER TABLE cards RENAME CONSTRAINT cards_not_data_subject TO cards_data_subject")
 	return probeBackupLeak(s, name, canary)
+}
+
+func takeOverWithoutRestoredBackup(c *cluster) string {
+	s := c.openSession("eu")
+	insertRiders(s)
+	name, settings := c.createBackup(), *oneRegion
+	settings.BackupDirectory = c.getBackupPath()
+	successor := startCluster(c.t, &settings)
+	successor.runCommand("restore", name, "--dir", successor.GetDirectory())
+	purgeFirstRider(s)
+	c.runCommand("backup", "delete", name, "--dir", c.GetDirectory())
+	c.applyToNodes(c.Kill, "eu")
+	_, _ = successor.tryCommand("backup", "take-over", "--dir", successor.GetDirectory()) // it reports the deleted backup
+	if successor.openSession("eu").runSQL("SELECT count(name) FROM riders WHERE home = 'eu' AND id = 1") != "0" {
+		return "the successor serves an erased value"
+	}
+	return ""
 }
 
 func (c *cluster) countTentativeEntries(backupName string) (entryCount int) {

@@ -110,6 +110,9 @@ func (c *Cluster) takeOverBackups(ctx context.Context, regions clientSet, existi
 	if _, err := regions.runCommand(ctx, backup.AwaitToken, request); err != nil {
 		return err
 	}
+	if name := existing.getRegistry().RestoredName; slices.Contains(inheritedNames, name) && (!existing.mayHaveFiles(name) || adopted[name] != "") {
+		return fmt.Errorf("the take-over is complete, but the restored backup %q is deleted: repeat the erasures that the earlier cluster has made since the restore", name)
+	}
 	return c.applyLateErasures(ctx, regions, request)
 }
 
