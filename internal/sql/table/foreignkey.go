@@ -165,7 +165,7 @@ func (w *Writer) Finish() error {
 			return ConvertStagedError(w.ctx, check.key.child.Definition, check.key.IsValidating, err)
 		}
 	}
-	return nil
+	return w.flushKeyReleases()
 }
 
 // requireParentOrPostpone is requireParent, except that a later row of a COPY may still be the parent.

@@ -60,7 +60,8 @@ func (t *Table) hasReusableKeys(ctx *eval.Context) bool {
 }
 
 // recordKeyRelease precedes the removal of old from its key. It reads no homed row, and does not count toward eval.MaxWrittenBytes.
-func (t *Table) recordKeyRelease(ctx *eval.Context, old Stored) error {
+func (w *Writer) recordKeyRelease(t *Table, old Stored) error {
+	ctx := w.ctx
 	if !t.hasReusableKeys(ctx) || old.Key.GetHome() == ctx.GetWorld() {
 		return nil
 	}
@@ -71,15 +72,15 @@ func (t *Table) recordKeyRelease(ctx *eval.Context, old Stored) error {
 		}
 		ctx.MaxBackupStart = catalog.FindMaxBackupStart(backups, ctx.Now)
 	}
-	return t.writeKeyRelease(ctx, old.Key, false)
+	return w.writeKeyRelease(t, old.Key, false)
 }
 
 // cancelKeyRelease precedes the insertion of a row at key. A transaction that deletes and inserts a key has updated its subject.
-func (t *Table) cancelKeyRelease(ctx *eval.Context, key txn.Key) error {
-	if ctx.ReleasedKeyBytes == 0 || !t.hasReusableKeys(ctx) {
+func (w *Writer) cancelKeyRelease(key txn.Key) error {
+	if w.ctx.ReleasedKeyBytes == 0 || !w.table.hasReusableKeys(w.ctx) {
 		return nil
 	}
-	return t.writeKeyRelease(ctx, key, true)
+	return w.writeKeyRelease(w.table, key, true)
 }
 
 // ReadKeyHistory returns the history of the partition value of rowKey in the table with identity, which may be dropped.

@@ -3,6 +3,7 @@ package table
 import (
 	"bytes"
 	"encoding/binary"
+	"maps"
 	"slices"
 	"sync"
 
@@ -15,10 +16,10 @@ import (
 	"github.com/domicile-db/domicile/internal/sql/eval"
 )
 
-// A row for each deleted subject would double the footprint of a large transaction. So after maxUnbatchedReleaseBytes, it appends
-// to batch rows of KeyReleaseRelation. A batch is in the bucket of its subjects, so that an erasure reads from no further node:
+// A row for each deleted subject would double the footprint of a large transaction. So after maxUnbatchedReleaseBytes, each statement
+// writes batch rows of KeyReleaseRelation. A batch is in the bucket of its subjects, so that an erasure reads from no further node:
 //
-//	(an integer of the bucket, batchElement, table, start time of the transaction, group number)   (the fields of a deletion's row, entries)
+//	(an integer of the bucket, batchElement, table, start time of the transaction, releaseBatches.number)   (the fields of a deletion's row, entries)
 //
 // An entry is the result of HashReleasedKey, with insertionFlag if the transaction has inserted the key.
 const (
@@ -26,10 +27,8 @@ const (
 	batchElement = -1
 	// maxUnbatchedReleaseBytes bounds the keys of the rows that a transaction writes for single subjects.
 	maxUnbatchedReleaseBytes = 256 << 10
-	// groupEntryCount bounds the entries that an append copies, to 16 on average.
-	groupEntryCount = 16 * txn.BucketCount
-	batchEntryBytes = 8
-	insertionFlag   = 1
+	batchEntryBytes          = 8
+	insertionFlag            = 1
 )
 
 // getBucketIntegers returns a partition value for each bucket of home 0. Values that share a bucket there do so in every home.
@@ -51,16 +50,37 @@ func HashReleasedKey(rowKey txn.Key) uint64 {
 	return xxhash.Sum64(rowKey.PartitionValue()) &^ insertionFlag
 }
 
+// releaseBatches holds the batches that a Writer has yet to store. Those of a higher number supersede them.
+type releaseBatches struct {
+	number  int
+	batches map[batchID]*releaseBatch
+}
+
+type batchID struct {
+	tableID txn.RelationID
+	home    txn.Home
+	bucket  txn.Bucket
+}
+
+type releaseBatch struct {
+	key     txn.Key
+	entries []byte
+}
+
+func encodeKeyDeletion(ctx *eval.Context) row.Row {
+	return row.Row{}.AppendInt(int64(ctx.MaxBackupStart)).AppendInt(int64(ctx.Now))
+}
+
 // writeKeyRelease records the deletion of the subject at rowKey, or cancels it if isInserted is set.
-func (t *Table) writeKeyRelease(ctx *eval.Context, rowKey txn.Key, isInserted bool) error {
-	identity, stored := t.Definition.GetIdentity(), row.Row{}.AppendInt(int64(ctx.MaxBackupStart)).AppendInt(int64(ctx.Now))
+func (w *Writer) writeKeyRelease(t *Table, rowKey txn.Key, isInserted bool) error {
+	ctx, identity := w.ctx, t.Definition.GetIdentity()
 	if ctx.ReleasedKeyBytes < 2*maxUnbatchedReleaseBytes {
 		key := BuildReleasePrefix(identity, rowKey).AppendInt(int64(ctx.Now))
 		if ctx.ReleasedKeyBytes += len(key); ctx.ReleasedKeyBytes <= maxUnbatchedReleaseBytes {
 			if isInserted {
-				stored = nil
+				return ctx.Store.Put(key, nil)
 			}
-			return ctx.Store.Put(key, stored)
+			return ctx.Store.Put(key, encodeKeyDeletion(ctx))
 		}
 		// A replay that finds fewer rows than its reconnaissance starts the batches at a later one.
 		if ctx.Mode == eval.Reconnaissance {
@@ -69,17 +89,37 @@ func (t *Table) writeKeyRelease(ctx *eval.Context, rowKey txn.Key, isInserted bo
 			}
 		}
 	}
-	key := buildBatchPrefix(identity, rowKey).AppendInt(int64(ctx.Now)).AppendInt(int64(ctx.BatchedReleaseCount / groupEntryCount))
-	ctx.BatchedReleaseCount++
-	previous, err := ctx.Store.Get(key, kv.ForWrite|kv.DeclareOnly)
-	if err != nil {
-		return err
+	// A statement that this one has called may have started later batches.
+	if w.releases == nil || w.releases.number != ctx.ReleaseBatchCount {
+		if err := w.flushKeyReleases(); err != nil {
+			return err
+		}
+		ctx.ReleaseBatchCount++
+		w.releases = &releaseBatches{ctx.ReleaseBatchCount, map[batchID]*releaseBatch{}}
 	}
-	entry := HashReleasedKey(rowKey)
+	id := batchID{t.Definition.ID, rowKey.GetHome(), rowKey.GetBucket()}
+	batch, entry := w.releases.batches[id], HashReleasedKey(rowKey)
+	if batch == nil {
+		batch = &releaseBatch{key: buildBatchPrefix(identity, rowKey).AppendInt(int64(ctx.Now)).AppendInt(int64(w.releases.number))}
+		w.releases.batches[id] = batch
+	}
 	if isInserted {
 		entry |= insertionFlag
 	}
-	return ctx.Store.Put(key, stored.AppendString(string(binary.BigEndian.AppendUint64(slices.Clip(getField(previous, 2).Bytes), entry))))
+	batch.entries = binary.BigEndian.AppendUint64(batch.entries, entry)
+	return nil
+}
+
+func (w *Writer) flushKeyReleases() (err error) {
+	if w.releases == nil {
+		return nil
+	}
+	batches := slices.SortedFunc(maps.Values(w.releases.batches), func(a, b *releaseBatch) int { return bytes.Compare(a.key, b.key) })
+	for i := 0; i < len(batches) && err == nil; i++ {
+		err = w.ctx.Store.Put(batches[i].key, encodeKeyDeletion(w.ctx).AppendString(string(batches[i].entries)))
+	}
+	w.releases = nil
+	return err
 }
 
 // findLastEntry searches stored, a batch, for the result of HashReleasedKey.

@@ -24,6 +24,8 @@ type Writer struct {
 	check Check
 	// pending holds the foreign key work that waits for the end of the statement.
 	pending []pendingCheck
+	// releases is nil until the statement adds to a batch of KeyReleaseRelation.
+	releases *releaseBatches
 }
 
 // NewWriter starts a statement. check may be nil if the table has no CHECK or the statement only deletes.
@@ -49,7 +51,7 @@ func (w *Writer) Insert(values []value.Value) (Stored, error) {
 	if err != nil {
 		return Stored{}, err
 	}
-	if err := w.table.claimKey(w.ctx, key, values); err != nil {
+	if err := w.claimKey(key, values); err != nil {
 		return Stored{}, err
 	}
 	encoded, _ := w.table.encodeRow(values, nil, allColumnsSet)
@@ -80,7 +82,7 @@ func (w *Writer) UpdateColumns(old Stored, values []value.Value, assignment Assi
 			return Stored{}, err
 		}
 		if !bytes.Equal(key, old.Key) {
-			if err := t.claimKey(w.ctx, key, values); err != nil {
+			if err := w.claimKey(key, values); err != nil {
 				return Stored{}, err
 			}
 		}
@@ -194,14 +196,15 @@ func (w *Writer) checkUnmodified(old Stored, verb string) error {
 }
 
 // claimKey fails if a row exists at key.
-func (t *Table) claimKey(ctx *eval.Context, key txn.Key, values []value.Value) error {
+func (w *Writer) claimKey(key txn.Key, values []value.Value) error {
+	t, ctx := w.table, w.ctx
 	existing, err := ctx.Store.Get(key, kv.ForWrite|kv.ExpectAbsent)
 	if err != nil {
 		return err
 	} else if existing != nil {
 		return t.newUniqueViolation(ctx, t.Definition.PrimaryKeyName, t.Definition.PrimaryKey, values)
 	}
-	if err := t.cancelKeyRelease(ctx, key); err != nil {
+	if err := w.cancelKeyRelease(key); err != nil {
 		return err
 	}
 	return t.markKeyReused(ctx, key)
@@ -238,7 +241,7 @@ func (w *Writer) applyChange(t *Table, old, next image, changed columnSet) (Stor
 		}
 	}
 	if old.Exists() && !bytes.Equal(old.Key, next.Key) {
-		if err := t.recordKeyRelease(w.ctx, old.Stored); err != nil {
+		if err := w.recordKeyRelease(t, old.Stored); err != nil {
 			return Stored{}, err
 		}
 		return next.Stored, putRow(w.ctx, old.Key, nil)
