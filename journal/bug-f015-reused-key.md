@@ -10,7 +10,7 @@
 ## Faults that the `restores` tester found in this fix
 
 - `'former'` missed a backup that the take-over had adopted. A restore now leaves an event in the catalog's history, and a later backup without it counts as the former holder's.
-- After a second restore, a key in two backups passed for one person. The restore now reads the newer backup's mark of reuse. **Still open:** that mark is absent if the former holder was erased before that backup.
+- After a second restore, a key in two backups passed for one person. The restore now reads the newer backup's mark of reuse. The mark outlives the former holder's erasure (`TestSecondRestoreKnowsOfAReuseWhoseFormerHolderIsErased`).
 - Test: `TestErasureTellsTheHistoriesOfRestoredClustersApart`.
 
 ## The same mistake as in F011's fix
@@ -21,15 +21,28 @@
 
 - **Fix:** the take-over lists their keys too, by looking each up in the cluster. Test: `TestErasureOfAReusedKeySparesItsHolderInAnAdoptedBackup`. Cost: one transaction for every 1,000 of their subjects.
 - The nodes do the same for a backup whose registration `recover` has lost. Test: `TestKeyThatRecoverHasLostIsReused`.
-- **Still open:** a key that clients insert before either listing.
+- The take-over also compares them with the restored backup, which finds the keys that either cluster has reused before it. Test: `TestKeysThatAreReusedBeforeTheTakeOverAreAmbiguous`. Cost: one more read of each of these backups.
+- **Still open:** a key that clients insert during the take-over, before one that lacks the restored backup, or before the listing after `recover`.
 
 ## A key that is deleted and reused
 
 - **Fix:** while backups exist, a deletion writes a tombstone and `TRUNCATE` an event. An erasure that finds a later holder asks. A backup has the former holder exactly if it lacks that tombstone or event. Comparing times was rejected: a deletion may start before a backup's position and commit after it. A restore marks the keys that a newer backup has reused.
 - **Tests:** `TestErasureRemovesExactlyItsSubjectAfterRandomReuseOfKeys` and `TestErasureTellsADeletedSubjectFromTheNextHolderOfItsKey`. The model of migrations now follows each `'current'` with `'former'`, since its reinserted keys are the same persons.
-- **Cost:** one more written key for each deleted or erased subject, which a sweep removes after the backups' deletion. Deleting 400,000 subjects took 6.6 s instead of 2.0 s, and 5.0 s on the old build with one index (one run each, on a loaded machine). A restore reads the newer backups a third time. A program that saves a person by a deletion and an insertion in two transactions, or reloads a table, must pass `'both'`. An answer holds back `purged_at` until a running backup that precedes the deletion ends.
+- **Cost:** one more written key for each deleted or erased subject, which a sweep removes after the backups' deletion. A restore reads the newer backups a third time. A program that saves a person by a deletion and an insertion in two transactions, or reloads a table, must pass `'both'`. An answer holds back `purged_at` until a running backup that precedes the deletion ends.
 - **Failed attempt (`ecf7f46`):** asking also after a drop and a rename refused the copy and swap of F053's script. Such a table counts as a copy again.
-- **Still open:** `TRUNCATE` and `DROP TABLE` write nothing for each key, so they discard the evidence of a reuse. Asking anyway would refuse erasures of keys that nobody reused. `'former'` cannot select one of several earlier holders.
+
+## A truncation after the reuse, and several former holders
+
+- **Fix:** `TRUNCATE` and `DROP TABLE` write nothing for each key. So after an earlier release of an absent key, they make its last holder unknown, and the erasure gets 55000. So does `'current'`, which would leak if nobody reused the key, and `'former'` if a release separates two of its backups. The caller answers `'both'` or lists the backups. A reuse also survives a copy and swap.
+- **Tests:** `TestReuseOfAKeyOutlivesItsTable` and `TestAnswersOfOneTransactionSpareTheUnlistedHolder`. The model of reuse now erases any one holder at any time.
+- **Cost:** some keys that nobody reused need an answer.
+
+## Large deletions
+
+- **Regression:** the tombstones doubled a deletion's footprint. 400,000 subjects took 6.6 s, and 600,000 got 40003, against 1.8 and 2.8 s on `bd2cc5f`.
+- **Failed attempt:** appending each key to a row of its bucket was no faster, because each append searched the write buffer at random.
+- **Fix:** after 256 KiB of tombstones, a statement collects hashes and writes one row for each bucket at its end. 900,000 subjects took 8.0 and 8.6 s with a backup, 8.4 and 9.9 s without, and 4.4 and 6.4 s on `bd2cc5f`, on a loaded machine. Test: `TestLargeDeletionRecordsItsKeysInFewRows`.
+- **Remaining cost:** a loop of 100,000 single deletions takes 2.5 s instead of 0.7 s (one run).
 
 ## Finds of the `archives` tester
 

@@ -18,7 +18,8 @@
 
 - **Fix:** A backup reports which fields are NULL in some row. While it precedes the declaration, a drop or `TRUNCATE` gets 55000 if the key is among them or they are unknown. Tests: the same, and `TestErasureRemovesExactlyItsSubjectAfterRandomChangesOfOwners`.
 - **Other values in the column:** refusing every `TRUNCATE` was tried, and broke `TestErasureFollowsLaterDeclarationsOfDroppedTables`, which is released behavior. The key's index now outlives its table, and erasures read it. Test: `TestOwnersOutliveTheirTableWhileABackupPrecedesTheirDeclaration`. Cost: its disk space, until DDL follows the backup's deletion. The model of owners found that it must not count while the key is withdrawn.
-- **Still open:** no index is retained if the key is dropped alone, or is withdrawn at the `TRUNCATE`. With 8,000 seeds instead of 1,000, the model of owners finds a leak with seeds 1354 and 3754. On `4dc235f`, ten more fail.
+- **A key that is dropped alone or withdrawn** retains its index too, and a row that then leaves that index records its owner. Erasures also read the former owners of a dropped table. Tests: `TestOwnersOutliveTheirKeyWhileABackupPrecedesTheirDeclaration`, `TestDroppedKeyDoesNotApplyToALaterBackup` and `TestWithdrawnKeyDoesNotResumeWithAnotherParent`. The model of owners passes 12,000 seeds, of which 1354 and 3754 leaked before.
+- **Still open:** a row that takes a newer value to another owner while its key is withdrawn. Only the backup knows that its value is not the one that moved. Recording that owner too would destroy moved values (F013).
 - **Cost:** one more global write for each backup. A backup of an earlier release or cluster blocks all such drops.
 
 ## Finds of the `archives` tester

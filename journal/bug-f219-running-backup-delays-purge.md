@@ -6,4 +6,4 @@
 - **Fix:** an early row takes the node's rows that name its owner with it. The scan starts with the tables of such rows.
 - **Test:** `TestRunningBackupKnowsTheOwnersOfItsRows`.
 - **Cost:** one snapshot read for each early row and owner link.
-- **Limit:** with nested subject keys, the second owner row may be on another node. The purge then waits until that node's scan of the first tables reaches it.
+- **Nested subject keys:** the second owner row may be on another node. While such a backup runs, each writing node follows the links of all written rows, and writes the missing owner rows that it has. Test: `TestRunningBackupWritesNestedOwnerRowsOfOtherNodes`.

@@ -3,8 +3,6 @@ package knownissues
 // testCases is in the order of README.md: worst first.
 var testCases = []testCase{
 	// Lost data.
-	{"F015", eraseReusedKeyAfterTruncation, oneRegion, deterministic, `^the backup lost the value`},
-	{"F015", eraseSecondOfThreeHolders, oneRegion, deterministic, `^the backup lost the value`},
 	{"F015", eraseInSwappedTable, oneRegion, deterministic, `^the backup lost the value`},
 	{"F010", restoreAfterUncommittedErasure, oneRegion, race, `^the restore applied an erasure`},
 	{"F143", recoverFromZoneWithNodeDown, newShortRetentionSettings(), race, lastCheckpointPattern},
@@ -15,7 +13,8 @@ var testCases = []testCase{
 	// Residency and erasure.
 	{"F102", eraseWhileNodeIsDown, oneRegion, deterministic, `^an erased value remains on eu-c`},
 	{"F100", restartIsolatedNodeAfterErasure, twoNodesPerZone, race, `^an erased value remains on eu-a`},
-	{"F055", eraseAfterLateLinkAndDrop, oneRegion, deterministic, `^an erased value remains in the backup$`},
+	{"F209", takeOverWithoutRestoredBackup, oneRegion, deterministic, `^the successor serves an erased value$`},
+	{"F055", eraseAfterLateLinkAndMove, oneRegion, deterministic, `^an erased value remains in the backup$`},
 	{"F067", repeatValueInLargeLoad, nil, deterministic, `^us reads the personal value$`},
 	{"F066", guessLockKeyAbroad, nil, deterministic, `unkeyed hash`},
 	{"F060", lookUpErasedValueInOldSnapshot, nil, race, `^40001`},
