@@ -42,10 +42,13 @@ func (t *Transaction) ExpectResult(call *Call, result *Result) {
 // ReproducesResults restarts t, a Fork, and reports whether each of calls has in c the result that ExpectResult has received.
 func (t *Transaction) ReproducesResults(c *catalog.Catalog, store kv.Store, calls []*Call) bool {
 	t.Restart()
-	return !slices.ContainsFunc(calls, func(call *Call) bool {
-		result, err := t.Run(c, store, t.CopyCall(call), Reconnaissance)
-		return err != nil || t.newResultExpectation(call, result).plainDigest != call.plainDigest
-	})
+	return !slices.ContainsFunc(calls, func(call *Call) bool { return !t.ReproducesResult(c, store, call) })
+}
+
+// ReproducesResult runs call as the next of t, and reports whether it has the result that ExpectResult has received.
+func (t *Transaction) ReproducesResult(c *catalog.Catalog, store kv.Store, call *Call) bool {
+	result, err := t.Run(c, store, t.CopyCall(call), Reconnaissance)
+	return err == nil && t.newResultExpectation(call, result).plainDigest == call.plainDigest
 }
 
 func (t *Transaction) newResultExpectation(call *Call, result *Result) expectation {

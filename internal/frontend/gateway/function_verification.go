@@ -35,6 +35,18 @@ func (s *session) startVerification(t *transaction) {
 	}
 }
 
+// startRepetition prepares a run of t, which has settled calls, on a new snapshot. finish undoes the function calls of that run.
+func (s *session) startRepetition(t *transaction) (finish func()) {
+	t.sql.RestartOnSnapshot()
+	restoreSequences := s.getFunctionState().sequences.SaveValues()
+	s.startVerification(t)
+	return func() {
+		s.verification = callVerification{}
+		s.rewindFunctions(0)
+		restoreSequences()
+	}
+}
+
 // takeExpected returns the original of call, or nil if that must get a new result.
 func (v *callVerification) takeExpected(call *functionCall) *functionCall {
 	v.hasDiverged = v.hasDiverged || len(v.expected) == 0 || v.expected[0].key != call.key

@@ -1,6 +1,7 @@
 package gateway
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
@@ -143,7 +144,10 @@ func (s *session) executeInteractive(calls []Call) ([]*sql.Result, error) {
 	} else {
 		t.source.expireValues()
 	}
-	if s.gateway.measureSince(t.startedAt) > shard.MaxSnapshotAge {
+	hasExpired := func() bool { return s.gateway.measureSince(t.startedAt) > shard.MaxSnapshotAge }
+	if len(calls) > 0 && calls[0].EncodedArguments != "" && hasExpired() && !s.tryRenewSnapshot(t) {
+		return nil, cmp.Or(s.checkDeadline(), newSnapshotTooOldError())
+	} else if hasExpired() {
 		return nil, newSnapshotTooOldError()
 	}
 	t.pipeline = calls

@@ -49,16 +49,8 @@ func (s *session) rebaseTransaction(t *interactiveTransaction, base *catalog.Cat
 	calls, bound := t.calls, t.bound
 	t.calls, t.bound = make([]Call, 0, len(calls)), make([]*sql.Call, 0, len(calls))
 	t.isGlobal, t.writes, s.interactive = false, true, t
-	t.sql.RestartOnSnapshot()
-	if s.functions != nil {
-		defer s.functions.sequences.SaveValues()()
-	}
-	s.startVerification(&t.transaction)
-	defer func() {
-		s.verification = callVerification{}
-		s.rewindFunctions(0)
-		s.Rollback()
-	}()
+	defer s.Rollback()
+	defer s.startRepetition(&t.transaction)()
 	if s.openSnapshot(t, nil) != nil {
 		return false
 	}
