@@ -250,6 +250,8 @@ func (*fakeSession) Discard() {}
 
 func (*fakeSession) DiscardSequences() {}
 
+func (*fakeSession) PrepareRerun() func() { return nil }
+
 func (s *fakeSession) Close() { s.recordEvent("close") }
 
 const testSessionLimit = 4

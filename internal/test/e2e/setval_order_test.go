@@ -125,7 +125,8 @@ func TestSetvalPrecedesDrawsUnlocksAndCommit(t *testing.T) {
 		for i := 1; i < sessionCount; i++ {
 			intervals = append(intervals, commitTimes[i].Sub(commitTimes[i-1]))
 		}
-		require.Less(t, slices.Min(intervals), sleepDuration, "no two transactions have overlapped")
+		slices.Sort(intervals)
+		require.Less(t, intervals[len(intervals)/2], sleepDuration, "most transactions have run one at a time")
 	})
 
 	t.Run("a setval in a staged schema change", func(t *testing.T) {

@@ -19,7 +19,7 @@ func copyForOverAMinute(c *cluster) string {
 	s := c.openSession("eu")
 	s.runSQL("CREATE TABLE samples (id int PRIMARY KEY)")
 	return describeError(retryOperation(func() error {
-		s.runSQL("BEGIN; DELETE FROM samples")
+		s.runSQL("BEGIN; SAVEPOINT a; DELETE FROM samples")
 		input := io.MultiReader(strings.NewReader(formatList("%d\n", "", 50000)), delayReader(70*time.Second), strings.NewReader("0\n"))
 		_, err := s.CopyFrom(c.t.Context(), input, "COPY samples FROM STDIN")
 		s.runSQL("ROLLBACK")
