@@ -11,5 +11,6 @@
 - **Dropped constraints:** one that its own transaction dropped was never validated. The catalog of the transaction now keeps the table's earlier definition as a `DroppedValidation`, which the homes check in steps and writers enforce meanwhile. Validating before the drop was rejected: `VALIDATE CONSTRAINT; SET NOT NULL; DROP CONSTRAINT` is the usual migration of a large table, and would have had the limits of one transaction. Only a constraint on rows that are yet to be filled or copied does so. The first version crashed every node if the transaction also dropped the referenced table, which `difftest` found.
 - **`lastval`:** it missed a fill at `COMMIT`, and preferred a late fill inside the transaction to later draws. Each home's progress row now carries its last draws, and every draw has the order of its statement.
 - **Dropped columns:** one that its own transaction dropped drew nothing. It is now filled before the drop, if its sequence remains. `TRUNCATE` and `DROP TABLE` still discard a fill, since it would give them the limits of one transaction. The manual says so.
+- **`DISCARD SEQUENCES`:** the `constraints` tester found that a pending fill defined `lastval` afterwards. The session now ignores the draws of such a fill.
 - **Tests:** `TestStagedMigrationIsOneTransaction`, `TestFillKeepsTheTypeOfItsStatement`, `TestRollbackKeepsTheFilledValuesThatWereRead`, `TestDroppedConstraintIsValidatedInSteps`, `TestPendingWorkInAnotherHomeReachesItsSession` and the suite `migrations` in `difftest`.
 - **Cost:** such a fill is subject to the limits of one transaction. A migration that adds and drops a constraint is staged, so it needs the homes of the table.

@@ -36,3 +36,9 @@ read again for the new types. A personal field that would become shared gets 425
 its field, since both serial orders agree. For a moved or replaced one no right answer exists: the DDL has committed, so the `COPY`
 cannot precede it, and after it the fields reach other columns. That is now 22P04, which no client retries. `bd2cc5f` matched
 the fields by name, which equals neither order.
+
+**Savepoints (partly fixed).** An error must leave the block open at its savepoints, so the first run stays interactive. If its `COMMIT`
+conflicts while all responses are still buffered, the calls run again as one request, whose results replace them (`pgwire/rerun.go`).
+That equals a retry by the client. The test is `TestWholeTransactionWithASavepointRunsAgainAfterAConflict`. It costs a second execution
+with a timeout of its own, and the first one's sequence values. 40001 remains after `ROLLBACK TO`, which the expected failure now uses, with
+session functions whose effects cannot be undone, and if a statement of the rerun fails, since no open block then exists for its error.

@@ -13,7 +13,8 @@
 - **Fix:** a `COPY` that is the first query of its block takes the snapshot after its last row. An open transaction asks the other zones.
 - **Test:** `TestCopyThatStartsABlockTakesItsSnapshotAfterTheLastRow` and `TestOpenSnapshotSurvivesTheRestartOfAnotherNode`.
 - **Cost:** such a `COPY` reports a violated constraint only after its last row.
-- **Remains:** after another query, the limit of 60 s on a snapshot applies.
+- **After another query:** rows that arrive after the expiry move the block to a new snapshot, if all its calls have the same results there. That runs them again every 60 s. The test is `TestSlowCopyRenewsItsSnapshotIfEarlierResultsHold`. Accepting the rows without running them was rejected: `COPY` would report a success that nothing has checked.
+- **Remains:** a block that cannot run again, as after a savepoint, which the expected failure now uses, and a snapshot that expires while a batch of rows runs.
 
 ## Overlapping backups (fixed)
 
