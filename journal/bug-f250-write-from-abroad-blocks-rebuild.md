@@ -11,7 +11,8 @@ and a rebuild takes no checkpoint with a pending record of its home.
 **Fix.** A replica of the global log's mirror that gets no schedule for 1 s sends its own newest era to the home's logs. Doing so always was rejected: a log would enter an era
 while the executors still run a large global batch, and local writes would wait for that.
 
-With that alone, steady writes from abroad left a pending record in most checkpoints. So a log also drops all fragments once only executors that await a snapshot have reported to it for 4 s.
+With that alone, steady writes from abroad still starved a rebuild: under 80 clients with transactions of two homes, it rejected all 14 checkpoints of 45 s.
+Writes of that home alone delayed it less. So a log also drops all fragments once only executors that await a snapshot have reported to it for 4 s.
 
 **Tests.** `TestRebuildFinishesAfterAWriteFromAbroadInANewEra`, `TestHomeLogEntersAMirroredEraWithoutExecutors`, `TestGateDropsAllFragmentsWhileEveryExecutorAwaitsASnapshot`,
 `TestExecutorReportsToItsLogsThatItAwaitsASnapshot`.

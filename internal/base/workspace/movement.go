@@ -159,8 +159,12 @@ func listMoves(earlier, latest *Accesses) (moves []move) {
 		return nil
 	}
 	origins, destinations := earlier.groupKeys(), latest.groupKeys()
-	for group, keys := range destinations {
-		others := origins[group]
+	// The order of moves is that of Learn's scans, which the simulation must be able to repeat.
+	groups := slices.SortedFunc(maps.Keys(destinations), func(a, b accessGroup) int {
+		return cmp.Or(cmp.Compare(a.relation, b.relation), cmp.Compare(a.role, b.role))
+	})
+	for _, group := range groups {
+		others, keys := origins[group], destinations[group]
 		if len(others) != len(keys) {
 			others, keys = slices.DeleteFunc(others, latest.hasKey), slices.DeleteFunc(keys, earlier.hasKey)
 		}

@@ -3,6 +3,7 @@ package workspace_test
 import (
 	"math"
 	"reflect"
+	"slices"
 	"testing"
 
 	"github.com/stretchr/testify/require"
@@ -123,4 +124,19 @@ func TestTailWideningStaysNearEachMovedKey(t *testing.T) {
 	for key, expected := range map[[2]int64]bool{{1, 900}: true, {1, 4}: false, {2, 5}: false, {3, 0}: true, {3, 900}: true} {
 		require.Equal(t, expected, isCovered(declared, buildKey(1, key[0], key[1])), key)
 	}
+}
+
+func TestLearnScansTheRelationsInKeyOrder(t *testing.T) {
+	var earlier, latest []txn.Key
+	var expected, scanned []txn.RelationID
+	for relation := txn.RelationID(1); relation <= 32; relation++ {
+		prefix := txn.NewKey(0, relation).AppendInt(1)
+		earlier, latest = append(earlier, slices.Clone(prefix).AppendInt(5)), append(latest, prefix.AppendInt(6))
+		expected = append(expected, relation)
+	}
+	workspace.Movement{}.Learn(recordWrites(t, earlier...), recordWrites(t, latest...), func(span txn.Span, _ kv.Flags, _ workspace.Visitor) error {
+		scanned = append(scanned, span.Start.GetRelation())
+		return nil
+	})
+	require.Equal(t, expected, scanned)
 }
